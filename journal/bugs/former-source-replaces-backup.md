@@ -1,6 +1,7 @@
 # An edit of a former source replaced the selected backup
 
-Id: s4-break-control 2. Status: open; c50e309 does the same.
+Id: s4-break-control 2. Status: fixed. [Only a command selects the model](../model-selection.md) now, and `merged_selections::edit_of_a_former_source_changes_nothing` replaces the expected failure.
+The rest of this file describes the earlier design.
 
 **Found by** a model-run test of recent changes to the control plane.
 

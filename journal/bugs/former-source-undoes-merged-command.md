@@ -1,6 +1,7 @@
 # A former source undoes a merged, later `model set`
 
-Id: s4-break-control 1 (a regression of [this fix](merge-requests-vanished-edit.md)). Status: open.
+Id: s4-break-control 1 (a regression of [this fix](merge-requests-vanished-edit.md)). Status: fixed. [Only a command selects the model](../model-selection.md) now, and the test passes in `merged_selections`.
+The rest of this file describes the earlier design.
 
 **Found by** a model-run test of recent changes to the control plane.
 

@@ -1,6 +1,7 @@
 # A late member of a merged history undid the `model set` of a restored file
 
-Id: s3-break-last-1 (a regression). Status: fixed while the source runs.
+Id: s3-break-last-1 (a regression). Status: fixed. [Only a command selects the model](../model-selection.md) now, and `member_that_missed_a_return_to_the_former_model_changes_nothing` replaces the expected failure.
+The rest of this file describes the earlier design.
 
 **Found by** a model-run test of the latest fixes.
 

@@ -1,6 +1,7 @@
 # A merge undoes a `model set` that an earlier release committed
 
-Id: s4-upgrade 4. Status: fixed for a change to a new model on one side; open otherwise.
+Id: s4-upgrade 4. Status: fixed. The migration orders such selections by the state index of their last change, which `later_untimed_selection_outranks_its_ancestor` in `control/src/storage/migration/conversion.rs` checks. If both sides ran a command on an earlier release, the higher index remains. See [model selection](../model-selection.md).
+The rest of this file describes the earlier design.
 
 **Found by** a model-run test of upgrades. On c50e309 the voter of two machines was backed up, and `model set` selected another model.
 After the upgrade the voter was restored, started alone, and committed 25 keys. When the member returned, both answered with the first

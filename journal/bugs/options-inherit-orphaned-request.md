@@ -1,6 +1,7 @@
 # `model set --sessions` applied to a requested model that had lost its source
 
-Id: part of s3-operator-4. Status: partly fixed.
+Id: part of s3-operator-4. Status: fixed. The [committed selection](../model-selection.md) names the machine of its source, and the expected failure passes.
+The rest of this file describes the earlier design.
 
 **Found by** a model-run test of the operator's commands.
 

@@ -4,15 +4,14 @@
 //! decided from an outdated state, and no command is sent to a leader that had already lost its quorum.
 
 use crate::{
-    ControlError, WorkloadRequest,
+    ControlError, SelectionChange,
     access::AccessChange,
     consensus::Consensus,
     message::{BarrierId, Command, Message},
-    state::{State, Version, WorkloadRole},
+    state::{State, Version},
 };
-use layerpool_planner::Workload;
-use layerpool_types::{ContentHash, ModelProfile, NodeId};
-use std::{sync::Arc, time::Duration};
+use layerpool_types::NodeId;
+use std::time::Duration;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
@@ -23,14 +22,7 @@ const INTERNAL_REQUEST_ID: u64 = u64::MAX;
 
 #[derive(Clone, Debug)]
 pub enum Request {
-    /// Is refused if another command has replaced the `WorkloadRequest`.
-    SetWorkload(Arc<Workload>, WorkloadRequest),
-    /// The same for the changed content of the requested workload's source.
-    ReloadWorkload(Arc<Workload>, WorkloadRequest),
-    /// Requests the served workload again, if this one is requested and not served.
-    WithdrawWorkload(Arc<Workload>),
-    /// Replaces the profile of the requested workload, if that has this model.
-    UpdateProfile(ContentHash, Arc<ModelProfile>),
+    ChangeSelection(SelectionChange),
     RemoveNode(NodeId),
     /// Is refused unless exactly this many nodes have been removed.
     RemoveCheckedNode(NodeId, usize),
@@ -69,11 +61,6 @@ pub struct Commands {
     /// This node's own removal is committed.
     has_left: bool,
     results: Vec<RequestResult>,
-}
-
-/// The value that `Command::SetWorkload::replaced` is compared with.
-pub fn get_request_revision(state: &State) -> u64 {
-    state.workloads.get_changed_index(&WorkloadRole::Requested).unwrap_or(0)
 }
 
 pub fn count_removed_nodes(state: &State) -> usize {
@@ -163,14 +150,10 @@ impl Commands {
             {
                 return Some(Ok(()));
             }
-            // Every node submits this at its start. A newer workload has the profile of the release that requested it.
-            Request::UpdateProfile(model, profile) => match state.workloads.get_row(&WorkloadRole::Requested) {
-                Some(workload) if workload.model == *model && workload.profile != *profile => Command::SetWorkload {
-                    workload: Arc::new(Workload { profile: profile.clone(), ..Workload::clone(workload) }),
-                    replaced: get_request_revision(&state),
-                },
-                _ => return Some(Ok(())),
-            },
+            // Every node submits this at its start, and a barrier would cost each of them a commit.
+            Request::ChangeSelection(change @ SelectionChange::UpdateProfile(..)) if change.is_applied(&state) => {
+                return Some(Ok(()));
+            }
             _ if !is_current => {
                 if let Some(recipient) = state.header.leader.filter(|_| is_due && pending.required_version.is_none()) {
                     consensus.outbox.send_message(recipient, Message::Barrier(pending.barrier_id));
@@ -178,29 +161,11 @@ impl Commands {
                 return check_timeout(now, pending);
             }
             Request::Synchronize => return Some(Ok(())),
-            Request::SetWorkload(workload, replaced) | Request::ReloadWorkload(workload, replaced) => {
-                let current = WorkloadRequest {
-                    revision: get_request_revision(&state),
-                    workload: state.workloads.get_row(&WorkloadRole::Requested).cloned(),
-                };
-                if current.revision != replaced.revision && current.workload.as_ref() == Some(workload) {
-                    return Some(Ok(()));
-                } else if current.is_later_than(replaced) {
-                    return refuse("another command has set the model since this one started".into());
-                }
-                let (workload, replaced) = (workload.clone(), current.revision);
-                match pending.request {
-                    Request::ReloadWorkload(..) => Command::ReloadWorkload { workload, replaced },
-                    _ => Command::SetWorkload { workload, replaced },
-                }
+            Request::ChangeSelection(change) if change.is_applied(&state) => return Some(Ok(())),
+            Request::ChangeSelection(change) if change.is_outdated(&state) => {
+                return refuse("another command has set the model since this one started".into());
             }
-            Request::WithdrawWorkload(workload) => {
-                let matches = |role| state.workloads.get_row(&role).map(|other| other.is_same_request(workload));
-                if (matches(WorkloadRole::Requested), matches(WorkloadRole::Served)) != (Some(true), Some(false)) {
-                    return Some(Ok(()));
-                }
-                Command::WithdrawWorkload { replaced: get_request_revision(&state) }
-            }
+            Request::ChangeSelection(change) => Command::ChangeSelection(change.clone()),
             Request::RemoveNode(node) | Request::RemoveCheckedNode(node, _) if !state.is_admitted(node) => {
                 return refuse(format!("node {node} is not a member of this cluster"));
             }

@@ -1,7 +1,7 @@
 //! A fuzz target for control messages, which the leader and the other node of a serving pair both receive.
 
 use crate::{
-    commands::get_request_revision,
+    ModelSelection, SelectionChange,
     consensus::{ConsensusMessage::*, DurableState},
     members::Members,
     message::{Command, Message},
@@ -45,6 +45,7 @@ fn list_samples() -> Vec<Vec<u8>> {
     let (base, start_id) = (committed.version, 1);
     let next = committed.build_successor(State::clone(committed), base.term + 2);
     let (version, term, delta) = (next.version, next.version.term, Some(next.compute_delta(base)));
+    let replaced = committed.get_model().expect("the pair serves").latest_revision;
     let messages = [
         Message::Consensus(VoteRequest { term, is_pre_vote: false, accepted: version }),
         Message::Consensus(VoteReply { term, is_pre_vote: true, is_granted: true, marker: 1 }),
@@ -66,10 +67,15 @@ fn list_samples() -> Vec<Vec<u8>> {
         Message::BudgetCheck { check_id: 1, memory_bytes: 1000, disk_bytes: 1000 },
         Message::BudgetCheckReply { check_id: 1, result: Err("refused".into()) },
         Message::Command(Command::RemoveNode(PAIR.ids[1], Some(0))),
-        Message::Command(Command::SetWorkload {
-            workload: build_workload(1).into(),
-            replaced: get_request_revision(committed),
-        }),
+        Message::Command(Command::ChangeSelection(SelectionChange::Select {
+            selection: ModelSelection {
+                revision: replaced.build_successor(1, 1),
+                workload: build_workload(1).into(),
+                source: None,
+            },
+            replaced,
+            is_provisional: true,
+        })),
     ];
     messages.iter().map(encode_sample).collect()
 }

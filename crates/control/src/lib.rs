@@ -30,6 +30,7 @@ mod view;
 
 pub use access::AccessView;
 pub use layerpool_planner::Workload;
+pub use selection::{ModelSelection, ModelState, Revision, SelectedSource, SelectionChange};
 pub use storage::StorageError;
 pub use view::*;
 
@@ -38,7 +39,7 @@ use consensus::DurableState;
 use driver::{Driver, ReplySender};
 use layerpool_membership::Membership;
 use layerpool_transport::{Admission, ClusterSecret, Identity, Transport};
-use layerpool_types::{ChainId, ClusterId, ContentHash, ModelProfile, NodeId, WorkerReport};
+use layerpool_types::{ChainId, ClusterId, NodeId, WorkerReport};
 use node::ControlNode;
 use std::{
     collections::BTreeMap,
@@ -165,25 +166,9 @@ impl Control {
         self.submit_request(Request::Synchronize).await
     }
 
-    /// Commits `workload` as the requested one. If it does not fit, the current chains keep serving.
-    /// Refused if another command has committed since the caller read `replaced`.
-    pub async fn set_model(&self, workload: Workload, replaced: WorkloadRequest) -> Result<(), ControlError> {
-        self.submit_request(Request::SetWorkload(Arc::new(workload), replaced)).await
-    }
-
-    /// Like `set_model`, for the changed content of the source of `replaced`. In a merge, it outranks no `set_model`.
-    pub async fn reload_model(&self, workload: Workload, replaced: WorkloadRequest) -> Result<(), ControlError> {
-        self.submit_request(Request::ReloadWorkload(Arc::new(workload), replaced)).await
-    }
-
-    /// Requests the served workload in place of `workload`, unless that is served or replaced by then.
-    pub async fn withdraw_model(&self, workload: Workload) -> Result<(), ControlError> {
-        self.submit_request(Request::WithdrawWorkload(Arc::new(workload))).await
-    }
-
-    /// Commits `profile` for the requested workload, unless that has another model than `model`.
-    pub async fn update_profile(&self, model: ContentHash, profile: Arc<ModelProfile>) -> Result<(), ControlError> {
-        self.submit_request(Request::UpdateProfile(model, profile)).await
+    /// Returns once the view shows `change`. While a requested selection does not fit, the current chains keep serving.
+    pub async fn change_selection(&self, change: SelectionChange) -> Result<(), ControlError> {
+        self.submit_request(Request::ChangeSelection(change)).await
     }
 
     /// Revokes `node`, and rotates the cluster's secret unless `node` is this one.

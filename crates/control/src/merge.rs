@@ -3,18 +3,15 @@
 //! A recovery, or a sole voter that starts alone from an old disk, can fork the history. Every node adopts the state
 //! with the highest version. Members, keys, removals and revocations only accumulate within one history, so any that
 //! the adopted state lacks are from another. The node stores them with that state, enforces them, and sends them to the
-//! leader until a committed state has them. Plans cannot be merged, and are recorded as discarded. Of the two
-//! requested workloads, the later one remains.
+//! leader until a committed state has them. Plans cannot be merged, and are recorded as discarded. `selection.rs`
+//! decides which model remains.
 
 use crate::{
-    DiscardedHistory, NodeRecord,
+    DiscardedHistory, ModelState, NodeRecord, Revision, SelectionChange,
     access::{AccessChange, get_cache_generation},
-    commands::get_request_revision,
     message::Command,
-    selection::{combine_requests, find_reloaded_workload},
-    state::{State, WorkloadRole},
+    state::State,
 };
-use layerpool_planner::Workload;
 use layerpool_transport::ClusterSecret;
 use layerpool_types::{KeyId, KeyRecord, NodeId};
 use serde::{Deserialize, Serialize};
@@ -34,8 +31,8 @@ pub struct UnmergedChanges {
     pub rotated_secret: Option<ClusterSecret>,
     /// Descriptions, by the newest epoch of each history.
     pub discarded_histories: BTreeMap<u64, String>,
-    /// A discarded request, and the revision of the earlier one that it replaces.
-    pub workload: Option<(Arc<Workload>, u64)>,
+    /// By the revision of their confirmed selection.
+    pub models: BTreeMap<Revision, Arc<ModelState>>,
 }
 
 impl UnmergedChanges {
@@ -68,17 +65,15 @@ impl UnmergedChanges {
             self.replaced_secrets.insert(secret);
             self.rotated_secret = Some(secret);
         }
-        let later_request = combine_requests(replaced, adopted);
-        self.discarded_histories.extend(describe_discarded_plans(replaced, adopted, later_request.as_ref()));
-        if let Some(workload) = later_request {
-            self.workload = Some((workload, get_request_revision(adopted)));
-        }
+        self.discarded_histories.extend(describe_discarded_plans(replaced, adopted));
+        let model = replaced.get_model().filter(|model| lacks_selection(adopted, model.confirmed.revision));
+        self.models.extend(model.map(|model| (model.confirmed.revision, model.clone())));
     }
 
     /// The commands that make the leader commit these changes.
     pub fn build_commands(&self) -> impl Iterator<Item = Command> {
-        let request = self.workload.clone().map(|(workload, replaced)| Command::MergeWorkload { workload, replaced });
-        request.into_iter().chain([Command::MergeChanges(self.clone().into())])
+        let merges = self.models.values().map(|model| Command::ChangeSelection(SelectionChange::Merge(model.clone())));
+        merges.chain([Command::MergeChanges(self.clone().into())])
     }
 
     /// Drops what the committed state `adopted` has.
@@ -90,7 +85,7 @@ impl UnmergedChanges {
         let has_removal = self.nodes.values().any(|record| record.is_removed);
         self.rotated_secret.take_if(|_| !has_removal && adopted.header.rotated_secret.is_some());
         self.discarded_histories.retain(|epoch, _| adopted.discarded_histories.get_row(epoch).is_none());
-        self.workload.take_if(|(_, revision)| *revision != get_request_revision(adopted));
+        self.models.retain(|revision, _| lacks_selection(adopted, *revision));
     }
 
     /// `secret` is the one with which this node joined. The state holds only the secrets that rotations produce.
@@ -157,38 +152,26 @@ fn lacks_key(state: &State, id: &KeyId, record: &KeyRecord) -> bool {
     state.keys.get_row(id).is_none_or(|own| record.is_revoked && !own.is_revoked)
 }
 
+fn lacks_selection(state: &State, revision: Revision) -> bool {
+    state.get_model().is_none_or(|model| !model.knows_revision(revision))
+}
+
 fn lacks_secret(state: &State, secret: &ClusterSecret) -> bool {
     state.header.rotated_secret != Some(*secret) && state.replaced_secrets.get_row(secret).is_none()
 }
 
 /// Returns the newest plan of `replaced` that `adopted` lacks, and a description of all such plans.
-fn describe_discarded_plans(replaced: &State, adopted: &State, kept: Option<&Arc<Workload>>) -> Option<(u64, String)> {
+fn describe_discarded_plans(replaced: &State, adopted: &State) -> Option<(u64, String)> {
     // Older plans have expired from the state.
     let oldest_epoch = adopted.plans.iter_rows().next().map_or(0, |(epoch, _)| epoch);
     let mut epochs = (replaced.plans.iter_rows())
         .filter(|(epoch, plan)| *epoch >= oldest_epoch && adopted.plans.get_row(epoch) != Some(plan))
         .map(|(epoch, _)| epoch);
     let first_epoch = epochs.next()?;
-    let (last_epoch, mut description) = match epochs.next_back() {
+    Some(match epochs.next_back() {
         Some(last_epoch) => (last_epoch, format!("plans {first_epoch} to {last_epoch}")),
         None => (first_epoch, format!("plan {first_epoch}")),
-    };
-    let get_request = |state: &State| {
-        let workload = state.workloads.get_row(&WorkloadRole::Requested)?;
-        Some((workload.model, workload.profile.name.clone(), workload.session_count, workload.context_tokens))
-    };
-    if let Some((_, name, session_count, context_tokens)) =
-        get_request(replaced).filter(|request| Some(request) != get_request(adopted).as_ref())
-    {
-        let is_kept = kept.zip(replaced.workloads.get_row(&WorkloadRole::Requested)).is_some_and(|(kept, own)| {
-            let is_reloaded = find_reloaded_workload(adopted, replaced, own.model).is_some();
-            kept == own || is_reloaded && **kept == own.replace_model(kept)
-        });
-        let conjunction = if is_kept { "but not" } else { "and" };
-        description +=
-            &format!(" {conjunction} the request for {name} with {session_count} sessions of {context_tokens} tokens");
-    }
-    Some((last_epoch, description))
+    })
 }
 
 #[cfg(test)]

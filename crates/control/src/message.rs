@@ -1,16 +1,16 @@
 //! The control plane's messages. Any of them may be lost, duplicated or reordered.
 
 use crate::{
+    SelectionChange,
     access::AccessChange,
     answers::AnswerAges,
     consensus::ConsensusMessage,
     merge::UnmergedChanges,
     state::{Delta, Version},
 };
-use layerpool_planner::Workload;
 use layerpool_types::{NodeId, WorkerReport};
 use serde::{Deserialize, Serialize};
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -85,29 +85,11 @@ pub struct BarrierId {
 /// A request to the leader. The sender repeats it until the committed state shows its effect.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// Applies only while the requested workload has the revision `replaced`, so a late duplicate undoes nothing.
-    SetWorkload {
-        workload: Arc<Workload>,
-        replaced: u64,
-    },
-    /// Requests the served workload again, under the same condition.
-    WithdrawWorkload {
-        replaced: u64,
-    },
+    ChangeSelection(SelectionChange),
     /// With a count, applies only while exactly that many nodes have been removed.
     RemoveNode(NodeId, Option<usize>),
     ChangeAccess(AccessChange),
     MergeChanges(Box<UnmergedChanges>),
-    /// Like `SetWorkload`, for the changed content of the requested workload's source.
-    ReloadWorkload {
-        workload: Arc<Workload>,
-        replaced: u64,
-    },
-    /// Like `SetWorkload`, for the request that remains of a discarded history.
-    MergeWorkload {
-        workload: Arc<Workload>,
-        replaced: u64,
-    },
 }
 
 #[derive(Debug, Default)]

@@ -3,11 +3,11 @@
 pub use crate::chain_status::ChainStatus;
 
 use crate::{
-    DiscardedHistory, NodeRecord, PlanRecord,
+    DiscardedHistory, ModelState, NodeRecord, PlanRecord, Revision,
     table::{Table, TableDelta},
 };
 use layerpool_membership::Beacon;
-use layerpool_planner::{PolicyState, Workload};
+use layerpool_planner::PolicyState;
 use layerpool_transport::{Admission, ClusterSecret};
 use layerpool_types::{Chain, ChainId, ContentHash, KeyId, KeyRecord, NodeId, ShardSet};
 use serde::{Deserialize, Serialize};
@@ -91,27 +91,6 @@ pub struct Header {
     pub clock_milliseconds: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum WorkloadRole {
-    /// The argument of the latest `set_model`.
-    Requested,
-    /// The workload of the chain that activated last.
-    Served,
-    /// What a `reload_model` after this state index requested instead of this model. Only a merge uses it.
-    Reloaded(u64, ContentHash),
-    /// The other model that a `set_model` after this state index requested. Only a merge uses it.
-    Selected(u64),
-}
-
-/// The Unix times of the commands that have set workloads. They increase within one history, whatever the clocks say.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RequestTimes {
-    /// Of the latest command, even if it was withdrawn.
-    pub latest: u64,
-    /// Of the command for the served workload.
-    pub served: u64,
-}
-
 /// The planner's results about the pool as a whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
@@ -189,7 +168,7 @@ macro_rules! define_state {
 }
 
 define_state! {
-    workloads: WorkloadRole => Workload,
+    models: () => ModelState,
     /// Every node that was ever admitted.
     nodes: NodeId => NodeRecord,
     chains: ChainId => Chain,
@@ -207,7 +186,8 @@ define_state! {
     replaced_secrets: ClusterSecret => (),
     /// What merges could not keep, by the newest epoch of the discarded history.
     discarded_histories: u64 => DiscardedHistory,
-    request_times: () => RequestTimes,
+    /// The confirmed selections that merges have replaced by those of another history.
+    discarded_selections: Revision => DiscardedHistory,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -66,14 +66,9 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
     pub fn insert_row(&mut self, key: K, value: impl Into<Arc<V>>) {
         let value = value.into();
         if self.get_row(&key) != Some(&value) {
-            self.overwrite_row(key, value);
+            Arc::make_mut(&mut self.rows).insert(key, Row { changed_index: UNSTAMPED, value });
+            self.changed_index = UNSTAMPED;
         }
-    }
-
-    /// Like `insert_row`, but storing an equal value is a change too.
-    pub fn overwrite_row(&mut self, key: K, value: Arc<V>) {
-        Arc::make_mut(&mut self.rows).insert(key, Row { changed_index: UNSTAMPED, value });
-        self.changed_index = UNSTAMPED;
     }
 
     /// Applies `change` to the value of `key`, if there is one.
@@ -105,6 +100,12 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
 
     pub fn convert_values<W>(&self, convert: impl Fn(&V) -> W) -> Table<K, W> {
         self.convert_rows(|key, value| Some((key, convert(value))))
+    }
+
+    /// A table whose only row is `value`, which last changed when this table did.
+    pub fn convert_to_row<W>(&self, value: Option<W>) -> Table<(), W> {
+        let rows = value.map(|value| ((), Row { changed_index: self.changed_index, value: Arc::new(value) }));
+        Table { rows: Arc::new(rows.into_iter().collect()), changed_index: self.changed_index, removal_index: 0 }
     }
 
     pub fn has_changes(&self) -> bool {

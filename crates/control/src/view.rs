@@ -1,11 +1,9 @@
 //! What the rest of a node may know about the cluster's committed state.
 
 use crate::{
-    AccessView,
-    commands::get_request_revision,
+    AccessView, ModelState, Revision,
     members::{Members, is_alive},
-    selection::get_model_revision,
-    state::{State, WorkloadRole},
+    state::State,
 };
 use layerpool_planner::Workload;
 use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, LinkEstimate, NodeId, ShardSet};
@@ -28,12 +26,10 @@ pub struct ControlView {
     pub active_epoch: u64,
     /// The workload of the active chains, or the requested one before any chain has activated.
     pub workload: Option<Arc<Workload>>,
-    /// The argument of the latest `set_model`. It differs from `workload` during a change of model.
+    /// The workload of the requested selection. It differs from `workload` during a change of model.
     pub requested_workload: Option<Arc<Workload>>,
-    /// Changes with each `set_model`, also with one that repeats `requested_workload`.
-    pub request_revision: u64,
-    /// The state index of the latest command that changed to the requested model, or reload to or from it; else zero.
-    pub model_revision: u64,
+    /// `None` until a command has selected a model.
+    pub model: Option<Arc<ModelState>>,
     /// Ordered by epoch.
     pub chains: Vec<ChainView>,
     pub condition: ClusterCondition,
@@ -58,6 +54,8 @@ pub struct ControlView {
     pub access: AccessView,
     /// What merges of forked histories have discarded.
     pub discarded_histories: Vec<Arc<DiscardedHistory>>,
+    /// The workloads of the commands that merges have replaced by a later command of the other history.
+    pub discarded_selections: Vec<Arc<DiscardedHistory>>,
     /// This node has left the cluster or was removed from it. It has no `chains` then.
     pub is_removed: bool,
 }
@@ -73,24 +71,9 @@ impl ControlView {
         chains.map(|chain| chain.chain.slot_count).sum()
     }
 
-    pub fn get_request(&self) -> WorkloadRequest {
-        WorkloadRequest { revision: self.request_revision, workload: self.requested_workload.clone() }
-    }
-}
-
-/// The outcome of the latest `set_model` at one time. The default precedes the first.
-#[derive(Clone, Debug, Default)]
-pub struct WorkloadRequest {
-    pub revision: u64,
-    pub workload: Option<Arc<Workload>>,
-}
-
-impl WorkloadRequest {
-    /// Whether a command has replaced `earlier`. An update of the profile is no command.
-    pub fn is_later_than(&self, earlier: &Self) -> bool {
-        let workloads = self.workload.as_ref().zip(earlier.workload.as_ref());
-        let is_profile_update = workloads.is_some_and(|(own, other)| own != other && own.is_same_request(other));
-        self.revision != earlier.revision && !is_profile_update
+    /// The revision that the next selection replaces.
+    pub fn get_latest_revision(&self) -> Revision {
+        self.model.as_ref().map(|model| model.latest_revision).unwrap_or_default()
     }
 }
 
@@ -147,7 +130,7 @@ pub struct PlanRecord {
 pub struct DiscardedHistory {
     /// The time of the merge.
     pub unix_seconds: u64,
-    /// Names the plans, and the requested workload if that was another.
+    /// Names the plans or the workload.
     pub description: String,
 }
 
@@ -194,7 +177,7 @@ pub(crate) fn build_view(
     // Without a leader no pending chain can activate, so draining chains serve unless an active one can.
     let suspends_drains = leader.is_none()
         && state.list_chains().all(|(_, chain, status)| status.phase != ChainPhase::Active || has_absent_stage(chain));
-    let resumed_workload = state.workloads.get_row(&WorkloadRole::Served).filter(|_| suspends_drains);
+    let resumed_workload = state.get_served_workload().filter(|_| suspends_drains);
     // Once the last draining chain is gone, only the pending ones can serve. Their first stages admit when linked.
     let is_complete = |chain: &Chain, workload: &Workload| is_chain_for(chain, workload) && !has_absent_stage(chain);
     let pending_workload = state
@@ -211,7 +194,7 @@ pub(crate) fn build_view(
         let is_replaced = status.is_replaced_by_repair(state);
         ChainView { id, chain: chain.clone(), phase, is_broken, is_replaced, hops: status.hops.clone() }
     });
-    let requested_workload = state.workloads.get_row(&WorkloadRole::Requested).cloned();
+    let requested_workload = state.get_requested_workload().cloned();
     let summary = state.summary.get_row(&()).cloned().unwrap_or_default();
     let mut view = ControlView {
         is_confirmed,
@@ -219,13 +202,9 @@ pub(crate) fn build_view(
         voters: state.header.voters.iter_nodes().collect(),
         missing_voters: list_absent(&mut state.header.voters.iter_nodes()),
         active_epoch: state.header.active_epoch,
-        workload: pending_workload
-            .or(state.workloads.get_row(&WorkloadRole::Served))
-            .cloned()
-            .or(requested_workload.clone()),
+        workload: pending_workload.or(state.get_served_workload()).cloned().or(requested_workload.clone()),
         requested_workload,
-        request_revision: get_request_revision(state),
-        model_revision: get_model_revision(state),
+        model: state.get_model().cloned(),
         chains: chains.collect(),
         placement_problem: Some(summary.problem.clone()).filter(|problem| !problem.is_empty()),
         shortfall_bytes: summary.shortfall_bytes,
@@ -237,6 +216,7 @@ pub(crate) fn build_view(
         plans: state.plans.iter_rows().map(|(_, plan)| plan.clone()).collect(),
         access: state.into(),
         discarded_histories: state.discarded_histories.iter_rows().map(|(_, history)| history.clone()).collect(),
+        discarded_selections: state.discarded_selections.iter_rows().map(|(_, record)| record.clone()).collect(),
         is_removed,
         ..ControlView::default()
     };

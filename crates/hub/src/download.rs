@@ -30,11 +30,6 @@ impl HubFile {
         self.list_copies().find(|path| open_file(path).is_ok_and(|(_, version)| is_recorded(version)))
     }
 
-    /// Whether the record has the single line that an earlier release wrote.
-    pub fn has_earlier_record(&self) -> bool {
-        fs::read_to_string(self.get_record_path()).is_ok_and(|record| record.lines().count() == 1)
-    }
-
     pub fn get_record_path(&self) -> PathBuf {
         self.get_state_path("verified")
     }

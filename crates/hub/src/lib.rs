@@ -171,15 +171,11 @@ impl Repository {
         drop(model);
         let listed_files: Vec<_> = files.iter().map(|file| &file.listed).collect();
         let version = ContentHash::hash_value(&(&self.name, &self.commit, listed_files));
-        // The verification replaces the records.
-        let has_earlier_records = files.iter().any(|file| file.has_earlier_record()) && self.has_newest_records();
 
-        let (file_count, mut missing_files) = (files.len(), files);
+        let mut missing_files = files;
         missing_files.retain(|file| file.find_verified_copy().is_none());
         let present_files: Vec<_> =
             missing_files.iter().copied().filter(|file| file.list_copies().count() > 0).collect();
-        let has_checksums = |file: &&HubFile| file.list_copies().all(|path| file.find_copy_checksum(path).is_some());
-        let is_verified = missing_files.len() == file_count && present_files.iter().all(has_checksums);
         let timeout = self.cache.hub_outage_timeout;
         let counter = ProgressCounter::new(Activity::Verifying, count_bytes(&present_files), progress);
         map_in_parallel(&present_files, |file| {
@@ -198,10 +194,8 @@ impl Repository {
                     map_in_parallel(&missing_files, |file| file.download_file(&counter))
                 },
             )?;
-            let model = self.read_verified_model(quantization, &BTreeMap::new())?.with_verification(is_verified);
-            return Ok(model
-                .with_earlier_records(has_earlier_records)
-                .with_manifest_cache(&self.cache.directory, version));
+            let model = self.read_verified_model(quantization, &BTreeMap::new())?;
+            return Ok(model.with_manifest_cache(&self.cache.directory, version));
         }
         let (relayed_files, known_hashes) = retry_on_full_disk(
             timeout,
@@ -209,18 +203,10 @@ impl Repository {
             || self.has_free_space(),
             || scan_files(&missing_files, &chunks, progress),
         )?;
-        let model = self.read_verified_model(quantization, &relayed_files)?.with_verification(is_verified);
+        let model = self.read_verified_model(quantization, &relayed_files)?;
         let model = model.with_manifest_cache(&self.cache.directory, version).into_remote(&known_hashes, progress)?;
         self.client.set_outage_timeout(RELAY_OUTAGE_TIMEOUT.min(self.cache.hub_outage_timeout));
         Ok(model)
-    }
-
-    /// Whether no other commit of the repository has been verified since this one.
-    fn has_newest_records(&self) -> bool {
-        let paths = std::fs::read_dir(&self.directory).into_iter().flatten().flatten().map(|entry| entry.path());
-        let state_paths = paths.filter(|path| path.extension().is_some_and(|extension| extension == "state"));
-        let newest_path = state_paths.max_by_key(|path| path.metadata().and_then(|metadata| metadata.modified()).ok());
-        newest_path.is_some_and(|path| path.file_stem().is_some_and(|stem| *stem == *self.commit))
     }
 
     fn has_free_space(&self) -> bool {
@@ -255,7 +241,7 @@ impl Repository {
                 result = remote_result;
             }
         }
-        if let Some(path) = self.commit_path.as_ref().filter(|_| result.is_ok() && self.cache.allows_offline_pin) {
+        if let Some(path) = self.commit_path.as_ref().filter(|_| result.is_ok()) {
             let write_commit = || write_file_atomically(path, self.commit.as_bytes());
             retry_on_full_disk(self.cache.hub_outage_timeout, &|_| {}, || true, write_commit)?;
         }
@@ -279,7 +265,6 @@ impl Repository {
         };
         let (model, files) = self.read_model(quantization, open_verified_file)?;
         let records = files.into_iter().map(HubFile::get_record_path).collect();
-        let model = model.with_unpinned_revision(self.commit_path.is_some() && !self.cache.allows_offline_pin);
         Ok(model.with_file_versions(versions).with_verification_records(records))
     }
 

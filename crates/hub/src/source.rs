@@ -79,8 +79,6 @@ pub struct ModelCache {
     pub is_offline: bool,
     /// How long requests are retried while the hub is unavailable and sends no byte.
     pub hub_outage_timeout: Duration,
-    /// Whether a revision that the hub cannot resolve is pinned to the commit of the Hugging Face cache.
-    pub allows_offline_pin: bool,
     /// The cache of Hugging Face's own tools. Its files are used in place.
     pub hugging_face_directory: Option<PathBuf>,
 }
@@ -97,7 +95,6 @@ impl ModelCache {
             hub_token: hugging_face::find_token(&read_variable),
             is_offline: hugging_face::is_offline(&read_variable),
             hub_outage_timeout: DEFAULT_HUB_OUTAGE_TIMEOUT,
-            allows_offline_pin: true,
             hugging_face_directory: hugging_face::find_cache_directory(&read_variable),
         }
     }

@@ -3,6 +3,7 @@
 //! Each step replaces one file atomically and does nothing if that file is current. So the next start completes an
 //! interrupted migration, and also converts a single file that was restored from an old backup.
 
+mod model_settings;
 mod settings;
 
 use std::path::Path;

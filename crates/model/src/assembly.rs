@@ -109,10 +109,7 @@ pub fn assemble_model(model: StoredModel) -> Result<ModelFile> {
     let mut metadata =
         ModelMetadata { header, vocabulary, chat_template, named_chat_templates: chat_templates, sampling };
     metadata.header.metadata_bytes = metadata.encode_bytes().len() as u64;
-    // Nodes still identify a file by its model hash, which format 1 keeps.
-    let bytes = metadata.list_encodings().take(2).last().expect("a model has an encoding").bytes;
-    let metadata = ModelMetadata::decode_bytes(&bytes)?;
-    extents.insert(ShardKey::Metadata, Extent::from_bytes(bytes));
+    extents.insert(ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes()));
     Ok(ModelFile::new(metadata, extents))
 }
 

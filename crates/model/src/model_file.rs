@@ -25,9 +25,6 @@ pub struct ModelFile {
     /// The files which say that a hub's files on this disk match their checksums.
     verification_records: Vec<PathBuf>,
     exact_source: Option<String>,
-    is_verified: bool,
-    has_unpinned_revision: bool,
-    has_earlier_records: bool,
 }
 
 impl ModelFile {
@@ -41,9 +38,6 @@ impl ModelFile {
             file_versions: Vec::new(),
             verification_records: Vec::new(),
             exact_source: None,
-            is_verified: false,
-            has_unpinned_revision: false,
-            has_earlier_records: false,
         }
     }
 
@@ -62,34 +56,6 @@ impl ModelFile {
     /// For a hub's model, `hf:OWNER/REPO@COMMIT[:FILE]`, which opens the same files whatever the hub lists later.
     pub fn get_exact_source(&self) -> Option<&str> {
         self.exact_source.as_deref()
-    }
-
-    pub fn with_verification(self, is_verified: bool) -> Self {
-        Self { is_verified, ..self }
-    }
-
-    /// Whether each file came from a hub, or was compared with its checksum, when this value was opened. A record of an
-    /// earlier verification does not count, since a disk may have damaged the file afterwards.
-    pub fn is_verified(&self) -> bool {
-        self.is_verified
-    }
-
-    pub fn with_unpinned_revision(self, has_unpinned_revision: bool) -> Self {
-        Self { has_unpinned_revision, ..self }
-    }
-
-    /// Whether the commit is that of the Hugging Face cache, which may be any older one, and is not pinned.
-    pub fn has_unpinned_revision(&self) -> bool {
-        self.has_unpinned_revision
-    }
-
-    pub fn with_earlier_records(self, has_earlier_records: bool) -> Self {
-        Self { has_earlier_records, ..self }
-    }
-
-    /// Whether the cache showed, before this value was opened, that an earlier release last used this commit.
-    pub fn has_earlier_records(&self) -> bool {
-        self.has_earlier_records
     }
 
     /// Opens a GGUF file or a safetensors directory, with no manifest cache.
@@ -165,11 +131,10 @@ impl ModelFile {
         replace_metadata(manifest, self.shards[&ShardKey::Metadata].clone())
     }
 
-    /// The hash that the previous release gave this model, whose present manifest is `manifest`.
-    pub fn compute_former_hash(&self, manifest: &Manifest) -> Result<ContentHash> {
-        let content =
-            Extent::from_bytes(self.decode_metadata().list_encodings().last().expect("a model has an encoding").bytes);
-        Ok(replace_metadata(manifest.clone(), content)?.compute_hash())
+    /// Serves `bytes`, from `find_metadata_encoding`, as the metadata shard.
+    pub fn with_metadata_bytes(mut self, bytes: Vec<u8>) -> Self {
+        self.shards.insert(ShardKey::Metadata, Extent::from_bytes(bytes));
+        self
     }
 
     /// Whether `manifest` has this model's shard sizes, its metadata and the middle chunk of each tensor. That reads

@@ -22,21 +22,9 @@ pub struct Workload {
     pub forced_placement: Option<Vec<ForcedStage>>,
 }
 
-impl Workload {
-    /// Compares all but the profiles, which follow from the model and the release.
-    pub fn is_same_request(&self, other: &Self) -> bool {
-        *self == Self { profile: self.profile.clone(), ..other.clone() }
-    }
-
-    /// `reloaded` with the sessions, context and placement of `self`, as far as its model allows them.
-    pub fn replace_model(&self, reloaded: &Self) -> Self {
-        let has_same_layers = self.profile.layers.len() == reloaded.profile.layers.len();
-        Self {
-            session_count: self.session_count,
-            context_tokens: self.context_tokens.min(reloaded.profile.context_limit),
-            forced_placement: self.forced_placement.clone().filter(|_| has_same_layers),
-            ..reloaded.clone()
-        }
+impl std::fmt::Display for Workload {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} for {} sessions of {} tokens", self.profile.name, self.session_count, self.context_tokens)
     }
 }
 

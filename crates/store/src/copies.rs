@@ -171,28 +171,6 @@ impl Store {
         }
     }
 
-    fn check_sources(&self) {
-        let sources = Vec::from_iter(
-            self.lock_index()
-                .sources
-                .iter()
-                .map(|(&model, entry)| (model, entry.reader.clone(), entry.is_detached, entry.is_transient)),
-        );
-        for (model, reader, was_detached, is_transient) in sources {
-            let is_detached = is_transient || !reader.is_persistent();
-            if is_detached != was_detached {
-                self.update_index(|index| {
-                    if let Some(entry) =
-                        index.sources.get_mut(&model).filter(|entry| Arc::ptr_eq(&entry.reader, &reader))
-                    {
-                        entry.is_detached = is_detached;
-                        index.loss_count += u64::from(is_detached);
-                    }
-                });
-            }
-        }
-    }
-
     pub(crate) async fn monitor_copies(self, clock: Clock) -> io::Result<()> {
         loop {
             clock.sleep_until_tick(CHECK_INTERVAL).await;
@@ -217,7 +195,7 @@ impl Store {
     }
 
     /// Copies a shard from a source. Only a failure to write is an error. Blocks.
-    fn copy_source_shard(&self, shard: &Shard, reservation: Reservation) -> Result<(), StoreError> {
+    pub(crate) fn copy_source_shard(&self, shard: &Shard, reservation: Reservation) -> Result<(), StoreError> {
         let mut partial = PartialShard::open_reservation(reservation)?;
         let Ok(mut data) = self.open_data(shard) else { return Ok(()) };
         while partial.get_missing_bytes() > 0 {

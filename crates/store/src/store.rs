@@ -4,6 +4,7 @@ use crate::{
     DiskBudget, DiskCache, Priority, StoreError,
     copies::{ReturnCheck, UnreadableFile},
     removal::UndeletableFile,
+    sources::Source,
     verify::ShardReader,
 };
 use layerpool_transport::{read_state_file, write_state_file};
@@ -54,8 +55,8 @@ pub struct Holdings {
 pub(crate) struct Index {
     pub budget: DiskBudget,
     pub models: BTreeMap<ContentHash, Arc<Model>>,
-    /// By the model that each was added for. A source supplies its shards to every model that has them.
-    pub sources: BTreeMap<ContentHash, Source>,
+    /// By the id of their handle. A source supplies its shards to every model that has them.
+    pub sources: BTreeMap<u64, Source>,
     pub files: BTreeMap<ContentHash, ShardFile>,
     pub unreadable_files: BTreeMap<ContentHash, UnreadableFile>,
     /// Complete files that have disappeared or are half copied. They count again once they are intact.
@@ -75,16 +76,6 @@ pub(crate) struct Index {
     pub pins: BTreeMap<ContentHash, ShardSet>,
     /// Shards for which eviction waits on a peer's confirmation. They are confirmed to nobody meanwhile.
     pub evicting: BTreeSet<ContentHash>,
-}
-
-pub(crate) struct Source {
-    pub reader: Arc<dyn ShardSource>,
-    /// The shards that the source has not failed to deliver, by shard hash.
-    pub keys: BTreeMap<ContentHash, ShardKey>,
-    /// The source's files have been deleted or changed since they were opened, or it is transient.
-    pub is_detached: bool,
-    /// The node would not open this source again after a restart.
-    pub is_transient: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -155,42 +146,14 @@ impl Store {
         Ok(Self(Arc::new(shared)))
     }
 
-    /// The models whose weights all come from a source that is not detached, and has delivered whatever was read.
-    pub fn list_source_models(&self) -> Vec<ContentHash> {
-        let index = self.lock_index();
-        let is_supplied = |shard: Shard| {
-            shard.get_key() == ShardKey::Metadata || index.find_source(&shard).is_some_and(|source| !source.is_detached)
-        };
-        index.models.values().filter(|model| model.list_shards().all(is_supplied)).map(|model| model.hash).collect()
+    pub fn find_manifest(&self, model: ContentHash) -> Option<Arc<Manifest>> {
+        Some(self.find_model(model)?.manifest.clone())
     }
 
-    /// Whether a shard of `model` has a source whose files were deleted or changed, and no other.
-    pub fn has_detached_source(&self, model: ContentHash) -> bool {
-        let index = self.lock_index();
-        let mut shards = index.models.get(&model).into_iter().flat_map(Model::list_shards);
-        shards.any(|shard| index.find_source(&shard).is_some_and(|source| source.is_detached && !source.is_transient))
-    }
-
-    /// Names the sources that a restart would not open, each by the model that it was added for. The next check of the
-    /// copies detaches them.
-    pub fn set_transient_sources(&self, models: &BTreeSet<ContentHash>) {
-        self.lock_index().sources.iter_mut().for_each(|(model, source)| source.is_transient = models.contains(model));
-    }
-
-    /// Serves all shards of `manifest` from `source`, without copying them. Other models that have one of these shards
-    /// get it from `source` too.
-    pub fn add_source(&self, manifest: Arc<Manifest>, source: Arc<dyn ShardSource>) -> Result<(), StoreError> {
-        let model = self.add_manifest(manifest)?;
-        let keys = model.list_shards().map(|shard| (shard.get_hash(), shard.get_key())).collect();
-        self.update_index(|index| {
-            index.sources.insert(model.hash, Source { reader: source, keys, is_detached: false, is_transient: false })
-        });
-        Ok(())
-    }
-
-    /// The stored manifests, by model hash.
-    pub fn list_manifests(&self) -> BTreeMap<ContentHash, Arc<Manifest>> {
-        self.lock_index().models.iter().map(|(&hash, model)| (hash, model.manifest.clone())).collect()
+    /// Whether the stored manifests of `first` and `second` differ in their metadata at most.
+    pub fn has_same_weights(&self, first: ContentHash, second: ContentHash) -> bool {
+        let models = self.find_model(first).zip(self.find_model(second));
+        first == second || models.is_some_and(|(first, second)| first.weight_hash == second.weight_hash)
     }
 
     /// Names the current models and the shards of each that chains use here, which are never evicted. Other

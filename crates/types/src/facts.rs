@@ -20,7 +20,6 @@ pub struct NodeFacts {
     pub model_preparation: Option<ModelPreparation>,
     /// This node will request a model if the cluster has none, so other members do not request their copies.
     pub has_model_request: bool,
-    pub source_state: SourceState,
     /// An active chain has a stage on this node that is not in memory. The committed state shows that only after a
     /// delay, and not at all without a leader.
     pub has_unloaded_stage: bool,
@@ -47,27 +46,16 @@ pub struct NodeFacts {
 pub struct StorageFacts {
     /// The models that this node reads whole from the user's file or a hub, which takes none of its disk budget.
     pub source_models: Vec<ContentHash>,
-    /// Why the source that this node was given does not supply the cluster's model.
+    /// This node has yet to compare the source of a selected model with that model, so it may hold all of it.
+    pub is_opening_source: bool,
+    /// Why a source that this node was given does not supply all of the cluster's model, and the remedy.
     pub source_problem: Option<String>,
-    /// Says that the cluster's model was read from files that have since been deleted or changed, or why a source is not used.
-    pub source_warning: Option<String>,
+    /// Why this node cannot store the copies that are assigned to it.
+    pub backup_problem: Option<String>,
     /// Why `disk_budget_bytes` is below `--disk`.
     pub disk_problem: Option<String>,
     /// Says that the shards of this node's stages exceed an explicit `--disk`, so the leader tries to move them.
     pub budget_problem: Option<String>,
-}
-
-/// The result of opening the stored source at a node's start, unless that source is known to be a copy.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum SourceState {
-    /// The node has no such source, or cannot open it.
-    #[default]
-    Absent,
-    Opening,
-    /// The source has this hash, which the node requests unless the source turns out to be a copy.
-    Changed(ContentHash),
-    /// The source has this hash, and the node requests no change.
-    Settled(ContentHash),
 }
 
 /// What a node does with a model source before it asks the cluster to serve it.

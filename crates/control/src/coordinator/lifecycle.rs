@@ -284,7 +284,7 @@ fn update_served_workload(state: &mut State, diagnoses: &Diagnoses) {
         .map(|(id, chain, _)| (id, is_chain_for(chain, &requested)))
         .partition(|(_, is_current)| *is_current);
     if !current.is_empty() {
-        state.serve_workload(requested);
+        state.serve_requested_selection();
         for (id, _) in outdated {
             retire_chain(state, id, diagnoses);
         }

@@ -22,22 +22,22 @@ pub use job::{PlanJob, PlanOutcome};
 pub(crate) use lifecycle::compute_early_answer_cutoff;
 
 use crate::{
-    NodeRecord,
+    NodeRecord, SelectionChange,
     access::AccessChange,
     answers::RunningAnswers,
-    commands::{count_removed_nodes, get_request_revision},
+    commands::count_removed_nodes,
     consensus::Consensus,
     members::{Members, is_alive},
     message::{Command, Message, Outbox},
     node::Effects,
     outages::Outages,
-    state::{State, WorkloadRole},
+    state::State,
 };
 use barriers::Barriers;
 use diagnosis::Diagnoses;
 use health::Health;
 use layerpool_membership::HopError;
-use layerpool_planner::{Hop, PolicyState, Workload};
+use layerpool_planner::{Hop, PolicyState};
 use layerpool_transport::{ClusterSecret, compute_next_tick};
 use layerpool_types::{LinkEstimate, NodeId};
 use merges::Merges;
@@ -87,13 +87,6 @@ impl Step<'_> {
     }
 }
 
-enum RequestKind {
-    Command,
-    Merge,
-    Reload,
-    Withdrawal,
-}
-
 pub struct Coordinator {
     term: u64,
     random: ChaCha8Rng,
@@ -103,7 +96,7 @@ pub struct Coordinator {
     earliest_step_time: Duration,
     step_due: Duration,
     admission_due: Duration,
-    requested_workload: Option<(Arc<Workload>, RequestKind)>,
+    selection_changes: Vec<SelectionChange>,
     /// Nodes to remove, with the time, the sender and the condition of the latest request.
     removals: BTreeMap<NodeId, (Duration, NodeId, Option<usize>)>,
     access_changes: Vec<AccessChange>,
@@ -126,7 +119,7 @@ impl Coordinator {
             earliest_step_time: now,
             step_due: now,
             admission_due: now,
-            requested_workload: None,
+            selection_changes: Vec::new(),
             removals: BTreeMap::new(),
             access_changes: Vec::new(),
             barriers: Barriers::default(),
@@ -156,26 +149,8 @@ impl Coordinator {
                 }
             }
             Message::BudgetCheckReply { check_id, result } => self.planning.handle_budget_reply(from, check_id, result),
-            Message::Command(Command::SetWorkload { workload, replaced })
-                if replaced == get_request_revision(consensus.get_accepted()) =>
-            {
-                self.requested_workload = Some((workload, RequestKind::Command));
-            }
-            Message::Command(Command::MergeWorkload { workload, replaced })
-                if replaced == get_request_revision(consensus.get_accepted()) && self.requested_workload.is_none() =>
-            {
-                self.requested_workload = Some((workload, RequestKind::Merge));
-            }
-            Message::Command(Command::ReloadWorkload { workload, replaced })
-                if replaced == get_request_revision(consensus.get_accepted()) && self.requested_workload.is_none() =>
-            {
-                self.requested_workload = Some((workload, RequestKind::Reload));
-            }
-            Message::Command(Command::WithdrawWorkload { replaced })
-                if replaced == get_request_revision(consensus.get_accepted()) && self.requested_workload.is_none() =>
-            {
-                let served = consensus.get_accepted().workloads.get_row(&WorkloadRole::Served);
-                self.requested_workload = served.map(|workload| (workload.clone(), RequestKind::Withdrawal));
+            Message::Command(Command::ChangeSelection(change)) if !self.selection_changes.contains(&change) => {
+                self.selection_changes.push(change);
             }
             Message::Command(Command::RemoveNode(node, count)) => _ = self.removals.insert(node, (now, from, count)),
             Message::Command(Command::ChangeAccess(change)) if !self.access_changes.contains(&change) => {
@@ -263,15 +238,7 @@ impl Coordinator {
 
     fn apply_commands(&mut self, step: &mut Step) {
         self.access_changes.drain(..).for_each(|change| change.apply_to_state(&mut step.draft));
-        if let Some((workload, kind)) = self.requested_workload.take() {
-            match kind {
-                RequestKind::Merge => step.draft.merge_workload(workload, step.unix_seconds),
-                RequestKind::Reload => step.draft.reload_workload(workload),
-                RequestKind::Withdrawal => step.draft.workloads.overwrite_row(WorkloadRole::Requested, workload),
-                RequestKind::Command => step.draft.request_workload(workload, step.unix_seconds),
-            }
-            step.draft.update_summary(|summary| (summary.problem, summary.shortfall_bytes) = Default::default());
-        }
+        self.selection_changes.drain(..).for_each(|change| change.apply_to_state(&mut step.draft, step.unix_seconds));
         self.removals.retain(|node, (time, ..)| step.draft.is_admitted(node) && step.now < *time + REMOVAL_TIMEOUT);
         // A voter is replaced first, since revoking it could cost the quorum.
         for (&node, &(_, sender, removed_count)) in &self.removals {

@@ -2,6 +2,7 @@
 
 use super::{
     machine::{KV_BYTES_PER_TOKEN, LAYER_COUNT, build_workload},
+    selections::SelectionRecord,
     world::World,
 };
 use crate::{
@@ -25,6 +26,7 @@ pub struct Checker {
     pub newest: Entry,
     /// A sole voter starts alone from an old disk, and so commits other states at the same indexes.
     pub expects_fork: bool,
+    pub selections: SelectionRecord,
     violation: Option<String>,
 }
 
@@ -57,6 +59,10 @@ impl Checker {
                 return Err(format!("epoch {epoch} names two plans"));
             }
         }
+        let is_descendant = state.version.generation == self.newest.version.generation
+            && state.version > self.newest.version
+            && !self.expects_fork;
+        self.selections.check_state(state, is_descendant.then_some(&*self.newest))?;
         let (mut active_models, mut target_chains) = (BTreeSet::new(), BTreeMap::new());
         for (id, chain, status) in state.list_chains() {
             // Nothing would ever free the memory that one of the two waits for.

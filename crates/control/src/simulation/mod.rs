@@ -11,6 +11,7 @@ mod queries;
 #[cfg(test)]
 mod scenarios;
 pub mod seeds;
+mod selections;
 #[cfg(test)]
 mod steps;
 mod worker;

@@ -93,8 +93,7 @@ impl World {
     /// Requests `workload`, and returns once its chains are pending. No transfer makes progress.
     pub fn start_slow_change(&mut self, workload: Workload) {
         self.ticks_per_shard = u32::MAX;
-        let replaced = self.get_process(0).view.get_request();
-        self.run_request(0, Request::SetWorkload(workload.into(), replaced)).unwrap();
+        self.select_workload(0, workload);
         self.wait_until(30, |world| world.has_phase(ChainPhase::Pending));
         self.run_seconds(2);
     }

@@ -35,6 +35,8 @@ pub enum Defect {
     UncountedCache,
     /// Workers report every chain as loaded and linked.
     EarlyActivation,
+    /// The machine with the model files selects their content whenever it starts.
+    SelectionAtStart,
 }
 
 struct Event {
@@ -121,8 +123,8 @@ impl World {
         if self.defect == Some(Defect::UncountedCache) {
             Arc::make_mut(&mut workload.profile).layers.iter_mut().for_each(|layer| layer.kv_bytes_per_token = 0);
         }
-        let replaced = self.machines[index].process.as_ref().map(|process| process.view.get_request());
-        self.submit_request(index, Request::SetWorkload(workload.into(), replaced.unwrap_or_default()));
+        let request = self.start_model_command(index, workload, false);
+        self.submit_request(index, request);
     }
 
     pub fn submit_request(&mut self, index: usize, request: Request) {
@@ -138,6 +140,9 @@ impl World {
     pub fn start_process(&mut self, index: usize) {
         self.machines[index].start_process(self.now, false, &mut self.random);
         self.call_process(index, |_, _| {});
+        if self.defect == Some(Defect::SelectionAtStart) && index == 0 {
+            self.submit_request(index, self.build_selection(index, build_workload(0), false).1);
+        }
     }
 
     pub fn resume_process(&mut self, index: usize) {

@@ -4,7 +4,7 @@ mod conversion;
 mod types;
 
 use super::StorageError;
-use crate::consensus::DurableState;
+use crate::{consensus::DurableState, state::Entry};
 use conversion::{convert_state, convert_unmerged_changes};
 use layerpool_types::ClusterId;
 use types::{Record, UnmergedChanges};
@@ -20,8 +20,8 @@ pub fn decode_released_record(version: u32, bytes: &[u8]) -> Result<(Option<Clus
     };
     let (cluster_id, Record { term, voted_for, accepted, committed }, unmerged) =
         decoded.ok_or(StorageError::Corrupt)?;
-    let [accepted, committed] = [accepted, committed].map(|state| convert_state(&state).into());
-    let unmerged = convert_unmerged_changes(unmerged);
+    let [accepted, committed] = [accepted, committed].map(|state| Entry::from(convert_state(&state)));
+    let unmerged = convert_unmerged_changes(unmerged, &committed);
     Ok((cluster_id, DurableState { term, voted_for, accepted, committed, unmerged, is_restored: false }))
 }
 

@@ -226,17 +226,21 @@ fn file_with_a_malformed_record_is_verified_again() {
 }
 
 #[test]
-fn model_is_verified_only_by_a_download_or_a_checksum() {
+fn reported_corruption_repeats_the_verification() {
     let fixture = Fixture::start_with_splits();
     let model = fixture.open_model("hf:owner/model").unwrap();
-    assert!(model.is_verified() && !fixture.open_model("hf:owner/model").unwrap().is_verified());
+    let verifies_files = || {
+        let has_verified = std::sync::Mutex::new(false);
+        let record_progress = |progress: layerpool_model::Progress| {
+            let is_verifying = matches!(progress.activity, layerpool_model::Activity::Verifying);
+            *has_verified.lock().unwrap() |= is_verifying && progress.done_bytes > 0;
+        };
+        crate::open_model(&"hf:owner/model".parse().unwrap(), &fixture.cache, &record_progress).unwrap();
+        has_verified.into_inner().unwrap()
+    };
+    assert!(!verifies_files());
     layerpool_types::ShardSource::report_corruption(&model);
-    assert!(fixture.open_model("hf:owner/model").unwrap().is_verified());
-
-    let mut fixture = Fixture::start_with_splits();
-    write_plain_snapshot(&fixture, &fixture.files);
-    fixture.cache.hub_token = None;
-    assert!(!fixture.open_model("hf:owner/model").unwrap().is_verified());
+    assert!(verifies_files());
 }
 
 #[cfg(unix)]

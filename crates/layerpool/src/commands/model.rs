@@ -5,7 +5,7 @@ use super::client::ClientOptions;
 use super::progress::run_with_progress_bar;
 use super::terminal::write_output;
 use super::values::parse_token_count;
-use crate::node::source::format_absolute_source;
+use crate::node::models::format_absolute_source;
 use anyhow::Context;
 use layerpool_api::AdminCommand;
 use layerpool_hub::ModelSource;

@@ -3,7 +3,7 @@
 use super::client::ApiClient;
 use super::status::format_summary;
 use super::terminal::{sanitize_line, write_notice};
-use crate::node::source::convert_progress;
+use crate::node::models::convert_progress;
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 use layerpool_api::{ClusterStatus, Progress};
 use layerpool_model::ProgressCallback;

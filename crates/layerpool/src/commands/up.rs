@@ -9,12 +9,13 @@ use super::{
 };
 use crate::node::{
     Node,
-    data_directory::{DataDirectory, ModelRequest, Settings, StartRequest},
-    defaults::{DEFAULT_SESSION_COUNT, check_memory_budget},
-    source::format_absolute_source,
+    data_directory::{DataDirectory, Settings},
+    defaults::check_memory_budget,
+    models::{ModelOptions, ModelRequest, ModelSettings, UnfinishedStart, format_absolute_source},
 };
 use anyhow::{Context, ensure};
 use clap::{ArgAction, builder::BoolishValueParser};
+use layerpool_control::Revision;
 use layerpool_engine::Isa;
 use layerpool_hub::ModelSource;
 use layerpool_planner::ForcedStage;
@@ -107,18 +108,16 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
     );
     let settings = directory.get_settings();
     let has_cluster = ClusterCredentials::load_from_directory(directory.get_path())?.is_some();
-    let last_request = settings.replaced_model.as_ref().or(settings.model.as_ref()).filter(|_| has_cluster);
-    let adds_session_count = settings.is_session_count_omitted && options.sessions.is_some();
-    let request = request.filter(|request| Some(request) != last_request || adds_session_count);
-    if let Some(request) = &request {
+    if let Some(request) = request.as_ref().filter(|request| !has_cluster || !settings.models.is_repeated(request)) {
         request.inspect_source().with_context(|| format!("cannot serve {}", request.source))?;
     }
     let result = directory.update_settings(|settings| {
         apply_memory_option(settings, memory_bytes);
         settings.disk_bytes = disk_bytes.or(settings.disk_bytes);
         options.node.override_settings(settings);
-        // Naming any model, also the former one, withdraws a change that was interrupted.
-        settings.unfinished_change.take_if(|_| options.model.is_some() || !has_cluster);
+        if !has_cluster {
+            settings.models = ModelSettings::default();
+        }
     });
     // A member whose disk is full must still restart and serve.
     if let Err(error) = result {
@@ -130,7 +129,10 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
         let credentials = establish_cluster(&directory, &options, join_code, &request).await?;
         let has_workload_option = options.sessions.or(options.context).is_some() || options.placement.is_some();
         let is_copy = !options.join.is_empty() || !(directory.get_settings().is_creator || has_workload_option);
-        let request = request.map(|request| StartRequest { request, session_count: options.sessions, is_copy });
+        if let Err(error) = directory.update_settings(|settings| settings.models.apply_start(request.as_ref(), is_copy))
+        {
+            tracing::warn!("--model is in force, but the next start may not remember it: {error:#}");
+        }
         run_node(directory, credentials, options.node.compute.get_isa(), request).await
     });
     // A download or a hash may still be running.
@@ -187,7 +189,9 @@ async fn establish_cluster(
             if !options.new {
                 confirm_new_cluster(&directory.get_settings()).await?;
             }
-            directory.update_settings(|settings| (settings.is_creator, settings.model) = (true, request.clone()))?;
+            let start = request.clone().map(|request| UnfinishedStart::new(request, Some(Revision::default())));
+            directory
+                .update_settings(|settings| (settings.is_creator, settings.models.unfinished_start) = (true, start))?;
             ClusterCredentials::generate_random()
         }
     };
@@ -200,7 +204,7 @@ async fn run_node(
     directory: DataDirectory,
     credentials: ClusterCredentials,
     isa: Isa,
-    request: Option<StartRequest>,
+    request: Option<ModelRequest>,
 ) -> anyhow::Result<()> {
     let settings = directory.get_settings();
     let api_listen = settings.api_listen.map_or_else(|| DEFAULT_API_ADDRESS.parse(), Ok)?;
@@ -219,7 +223,7 @@ async fn run_node(
         write_output(&format!("On each other machine, run:\n\n  layerpool up --join {code}\n\n"));
     }
     tokio::select! {
-        result = run_foreground(&node, &server, node.shards.clone().resume_source(request)) => result,
+        result = run_foreground(&node, &server, node.shards.clone().run_start_request(request)) => result,
         error = node.context.membership.wait_for_duplicate() => Err(error.into()),
     }
 }
@@ -230,12 +234,9 @@ impl UpOptions {
         let read_placement = |path: &PathBuf| {
             read_option_file("--placement", path, |text| toml::from_str(text).map(|file: PlacementFile| file.stage))
         };
-        Ok(Some(ModelRequest {
-            source: format_absolute_source(source)?,
-            session_count: self.sessions.unwrap_or(DEFAULT_SESSION_COUNT),
-            context_tokens: self.context,
-            forced_placement: self.placement.as_ref().map(read_placement).transpose()?,
-        }))
+        let forced_placement = self.placement.as_ref().map(read_placement).transpose()?;
+        let options = ModelOptions { session_count: self.sessions, context_tokens: self.context, forced_placement };
+        Ok(Some(ModelRequest { source: format_absolute_source(source)?, options }))
     }
 }
 

@@ -1,5 +1,6 @@
 //! Converts `settings.json` from format 1 to format 2.
 
+use super::model_settings::convert_model_settings;
 use layerpool_platform::{read_optional_file, write_padded_text};
 use layerpool_types::format_size;
 use serde_json::{Map, Value};
@@ -22,7 +23,7 @@ pub fn migrate_settings(
     memory_option_bytes: Option<u64>,
 ) -> anyhow::Result<()> {
     convert_memory_limit(&mut settings, memory_option_bytes);
-    convert_model_role(&mut settings);
+    settings.insert("models".into(), serde_json::to_value(convert_model_settings(&settings)?)?);
     settings.insert("format_version".into(), 2.into());
     Ok(write_padded_text(&directory.join(FILE_NAME), serde_json::to_string_pretty(&settings)?)?)
 }
@@ -43,15 +44,6 @@ fn convert_memory_limit(settings: &mut ReleasedSettings, option_bytes: Option<u6
     settings.insert("memory_bytes".into(), stored_bytes.min(option_bytes).into());
     settings.insert("is_memory_replaced".into(), true.into());
     settings.insert("replaced_memory_bytes".into(), option_bytes.into());
-}
-
-fn convert_model_role(settings: &mut ReleasedSettings) {
-    let is_set = |name| settings.get(name).is_some_and(|value| !value.is_null() && value != false);
-    // `replaced_model` shows that `model` is from `layerpool model set`.
-    if !settings.contains_key("is_model_copy") && !is_set("is_creator") && is_set("model") && !is_set("replaced_model")
-    {
-        settings.insert("may_be_model_copy".into(), true.into());
-    }
 }
 
 #[cfg(test)]

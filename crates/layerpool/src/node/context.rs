@@ -36,8 +36,7 @@ impl NodeContext {
             StoredState::load_or_create(&path, credentials.cluster_id, identity.get_node_id(), is_only_member)?;
         if stored_state.is_empty() {
             // A creator that has lost its state gets it from the members, like a machine that joins.
-            data_directory
-                .update_settings(|settings| (settings.is_creator, settings.former_models) = (false, Vec::new()))?;
+            data_directory.update_settings(|settings| settings.is_creator = false)?;
         }
         let admission = stored_state.build_admission(credentials.secret);
         let transport = Transport::bind_address(identity, credentials.cluster_id, admission, listen).await;

@@ -1,10 +1,10 @@
 //! The data directory's lock and the settings that `layerpool up` resumes with.
 
+use super::models::ModelSettings;
 use anyhow::{Context, anyhow, bail, ensure};
 use layerpool_api::WRITE_TIMEOUT;
-use layerpool_planner::ForcedStage;
 use layerpool_platform::{open_reserved_file, restrict_permissions, write_padded_text};
-use layerpool_types::{ContentHash, KeyId};
+use layerpool_types::KeyId;
 use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File, TryLockError},
@@ -46,30 +46,7 @@ pub struct Settings {
     /// The join code of this start has replaced the stored secret.
     #[serde(skip)]
     pub has_new_secret: bool,
-    /// The latest model that took effect through this node, which keeps serving its shards from that source.
-    pub model: Option<ModelRequest>,
-    /// `model` only supplies shards, and never changes the cluster's model.
-    pub is_model_copy: bool,
-    /// `model` is from a release that did not record `is_model_copy`, on a node that did not create the cluster.
-    pub may_be_model_copy: bool,
-    /// A copy that `layerpool up` named while the cluster depended on `model`.
-    pub additional_copy: Option<ModelRequest>,
-    /// The hashes that the source of `model` has had since the cluster last agreed with it.
-    pub source_models: Vec<ContentHash>,
-    /// The hashes that were removed from `source_models`, oldest first.
-    pub former_models: Vec<FormerModel>,
-    /// Sources that were requested through this node, oldest first. Each replaces `model` once it is served.
-    pub pending_sources: Vec<(ModelRequest, ContentHash)>,
-    /// Earlier values of `model`, whose chains may still be draining.
-    pub draining_sources: Vec<ModelRequest>,
-    /// The last request of `layerpool up`, if that is not `model`. Repeating the command does not undo a later change.
-    pub replaced_model: Option<ModelRequest>,
-    /// The last request of `layerpool up` had no `--sessions`, so its `session_count` is only the default.
-    pub is_session_count_omitted: bool,
-    /// A change by `layerpool up` that is not committed yet, and the revision of the request that it replaces.
-    pub unfinished_change: Option<(StartRequest, u64)>,
-    /// Set by a release that stored no `source_models`: the source has changed, and the cluster has yet to follow.
-    pub has_changed_source: bool,
+    pub models: ModelSettings,
     /// The node is paused until this time.
     pub pause_end_unix_seconds: Option<u64>,
     pub has_left: bool,
@@ -89,35 +66,6 @@ impl Settings {
     pub fn uses_discovery(&self) -> bool {
         !self.is_discovery_disabled && !self.get_listen_address().ip().is_loopback()
     }
-}
-
-/// A content that `source` had.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FormerModel {
-    pub source: String,
-    pub model: ContentHash,
-    /// `ControlView::model_revision` before this node's reload replaced `model`, or else zero.
-    pub model_revision: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ModelRequest {
-    /// A `ModelSource`, with an absolute path.
-    pub source: String,
-    pub session_count: u32,
-    /// `None` selects the smaller of the default and the model's limit.
-    pub context_tokens: Option<u32>,
-    pub forced_placement: Option<Vec<ForcedStage>>,
-}
-
-/// The model options of a `layerpool up` that does not repeat the previous one.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct StartRequest {
-    pub request: ModelRequest,
-    /// `--sessions`, without the default that `request` has.
-    pub session_count: Option<u32>,
-    /// `request` names this machine's own copy of the cluster's model.
-    pub is_copy: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -33,13 +33,19 @@ pub fn describe_discarded_histories(view: &ControlView) -> impl Iterator<Item = 
         (std::time::UNIX_EPOCH + Duration::from_secs(unix_seconds)).elapsed().unwrap_or_default() < WARNING_DURATION
     };
     let histories = view.discarded_histories.iter().rev().filter(move |history| is_recent(history.unix_seconds));
-    histories.take(MAX_LISTED_NAME_COUNT).map(|history| {
+    let selections = view.discarded_selections.iter().rev().filter(move |record| is_recent(record.unix_seconds));
+    let selections = selections.take(MAX_LISTED_NAME_COUNT).map(|record| {
+        let workload = &record.description;
+        format!("a merge of forked histories discarded the `model set` of {workload}, and kept the other history's later one")
+    });
+    let histories = histories.take(MAX_LISTED_NAME_COUNT).map(|history| {
         format!(
             "`layerpool recover` or an old or unwritable disk forked the cluster's history, and the merge discarded \
              {}; members, keys, removals and revocations were kept",
             history.description
         )
-    })
+    });
+    histories.chain(selections)
 }
 
 /// Names the machines whose owners slow a chain.
@@ -55,11 +61,12 @@ pub fn describe_cpu_shortages(view: &ControlView, members: &MemberMap, names: &D
 pub fn describe_full_disks(members: &MemberMap, names: &DisplayNames) -> Vec<String> {
     let mut warnings = describe_storage_problems(members, names, |storage| &storage.disk_problem);
     warnings.extend(describe_storage_problems(members, names, |storage| &storage.budget_problem));
+    warnings.extend(describe_storage_problems(members, names, |storage| &storage.backup_problem));
     warnings
 }
 
 pub fn describe_lost_sources(members: &MemberMap, names: &DisplayNames) -> Vec<String> {
-    describe_storage_problems(members, names, |storage| &storage.source_warning)
+    describe_storage_problems(members, names, |storage| &storage.source_problem)
 }
 
 fn describe_storage_problems(

@@ -1,8 +1,8 @@
 //! The tokenizer, template and profile of the served model, which every node has.
 
-use super::{context::NodeContext, source::ShardSupply};
+use super::{context::NodeContext, models::ShardSupply};
 use layerpool_api::ServedModel;
-use layerpool_control::ControlError;
+use layerpool_control::{ControlError, SelectionChange};
 use layerpool_engine::build_profile;
 use layerpool_types::{ContentHash, ModelProfile};
 use parking_lot::Mutex;
@@ -53,7 +53,7 @@ async fn commit_profile(
     profile: Arc<ModelProfile>,
 ) -> Result<(), ControlError> {
     loop {
-        match context.control.update_profile(model, profile.clone()).await {
+        match context.control.change_selection(SelectionChange::UpdateProfile(model, profile.clone())).await {
             Err(ControlError::Unavailable(_)) => tokio::time::sleep(RETRY_DELAY).await,
             result => return result,
         }

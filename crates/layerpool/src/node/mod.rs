@@ -12,6 +12,7 @@ mod doctor;
 mod fetch_check;
 mod ledger;
 mod metadata;
+pub mod models;
 mod names;
 mod owner;
 mod page_cache;
@@ -20,7 +21,6 @@ mod progress;
 mod replan;
 mod request_directory;
 mod routes;
-pub mod source;
 mod speed;
 mod speed_history;
 mod stall;
@@ -38,14 +38,14 @@ use layerpool_pipeline::{ComputeThread, Router, StageHost};
 use layerpool_planner::get_usable_bytes;
 use layerpool_store::{ShardExchange, Store};
 use layerpool_transport::ClusterCredentials;
-use layerpool_types::{Availability, NodeFacts, SourceState};
+use layerpool_types::{Availability, NodeFacts, StorageFacts};
 use ledger::MemoryLedger;
+use models::ShardSupply;
 use owner::OwnerControls;
 use page_cache::PageCache;
 use progress::LoadProgress;
 use replan::PlanCommands;
 use request_directory::RequestDirectory;
-use source::ShardSupply;
 use speed::SpeedMonitor;
 use status::StatusBuilder;
 use std::sync::Arc;
@@ -99,7 +99,7 @@ impl Node {
         let disk_budget_bytes = settings.disk_bytes.map_or_else(get_default_disk, Ok)?;
         store.set_disk_budget(disk_budget_bytes);
         store.attach_cache(Arc::new(page_cache::PageDisk(page_store.clone())));
-        let has_model_request = settings.model.is_some() && !settings.is_model_copy;
+        let has_model_request = settings.models.unfinished_start.is_some();
         let facts = NodeFacts {
             name: settings.get_name(),
             version: env!("CARGO_PKG_VERSION").into(),
@@ -110,7 +110,7 @@ impl Node {
             availability: Availability::Available,
             model_preparation: None,
             has_model_request,
-            source_state: if has_model_request { SourceState::Opening } else { SourceState::Absent },
+            storage: StorageFacts { is_opening_source: !settings.models.sources.is_empty(), ..StorageFacts::default() },
             has_unloaded_stage: true,
             holdings: store.watch_holdings().borrow().durable.clone(),
             ..NodeFacts::default()
@@ -142,7 +142,7 @@ impl Node {
         let ledger = Arc::new(MemoryLedger::default());
         let owner = OwnerControls::start_service(context.clone(), ledger.clone(), budget_bytes);
         tokio::spawn(ledger.clone().update_grammar_budget(owner.watch_limits()));
-        let shards = ShardSupply::start_service(context.clone(), store, exchange, disk_budget_bytes);
+        let shards = ShardSupply::start_service(context.clone(), store, exchange);
         let page_cache = PageCache::start_service(context.clone(), pages, host.clone(), router.clone());
         let progress = LoadProgress::start_service(context.clone(), reports.subscribe());
         let worker = Arc::new(Worker {

@@ -192,7 +192,11 @@ impl OwnerControls {
     /// Whether a pending chain may be fetching from a model source on this node.
     fn is_supplying_shards(&self) -> bool {
         self.context.get_view().chains.iter().any(|chain| chain.phase == ChainPhase::Pending)
-            && self.context.data_directory.get_settings().model.is_some()
+            && self
+                .context
+                .get_members()
+                .get(&self.context.get_id())
+                .is_some_and(|own| !own.facts.storage.source_models.is_empty())
     }
 
     /// Whether a chain names this node, and its owner lets it run.

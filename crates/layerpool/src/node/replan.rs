@@ -4,8 +4,8 @@ mod departure;
 mod model_change;
 
 use super::{
-    context::NodeContext, owner::OwnerControls, page_cache::PageCache, request_directory::RequestDirectory,
-    source::ShardSupply,
+    context::NodeContext, models::ShardSupply, owner::OwnerControls, page_cache::PageCache,
+    request_directory::RequestDirectory,
 };
 use anyhow::{Context, bail, ensure};
 use departure::RequestRefusal;

@@ -3,11 +3,11 @@
 use super::{
     context::NodeContext,
     doctor::{describe_cpu_shortages, describe_full_disks, describe_lost_sources, list_network_warnings},
+    models::ShardSupply,
     names::{DisplayNames, is_removed},
     owner::OwnerControls,
     page_cache::PageCache,
     progress::LoadProgress,
-    source::ShardSupply,
 };
 use layerpool_api as api;
 use layerpool_control::{ChainView, ClusterCondition, ControlView};

@@ -1,7 +1,7 @@
 //! Makes this node run exactly its part of the committed chains.
 
 use super::{
-    chain_worker::ChainWorker, context::NodeContext, ledger::MemoryLedger, owner::Limits, source::ShardSupply,
+    chain_worker::ChainWorker, context::NodeContext, ledger::MemoryLedger, models::ShardSupply, owner::Limits,
 };
 use layerpool_control::ControlView;
 use layerpool_engine::Isa;

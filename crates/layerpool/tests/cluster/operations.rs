@@ -3,7 +3,7 @@
 mod exits;
 mod hub_sources;
 mod interrupted_changes;
-mod merged_reloads;
+mod merged_selections;
 mod model_changes;
 mod owner_commands;
 

@@ -74,7 +74,7 @@ async fn a_deleted_source_counts_only_for_the_shards_that_were_preserved() {
     assert_eq!(nodes[0].read_layer(&model, 0).unwrap(), model.shards[&ShardKey::Layer(0)]);
     nodes[0].exchange.preserve_shards(model.get_hash(), &[ShardKey::Layer(1)]).await.unwrap();
     assert_eq!(confirm_layers().await, to_keys(&[1]));
-    assert_eq!(list_keys(&nodes[0].store, model.get_hash()), to_keys(&[1]));
+    assert_eq!(list_keys(&nodes[0].store, model.get_hash()), [ShardKey::Metadata, ShardKey::Layer(1)].into());
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 mod copies;
 
 use futures::future::join_all;
-use layerpool_store::{DiskCache, PeerDirectory, Priority, ShardExchange, Store, StoreError};
+use layerpool_store::{DiskCache, PeerDirectory, Priority, ShardExchange, SourceHandle, Store, StoreError};
 use layerpool_transport::{Service, Transport, testing::create_loopback_cluster};
 use layerpool_types::{ContentHash, Manifest, NodeId, ShardKey, ShardManifest, ShardSet, ShardSource};
 use parking_lot::Mutex;
@@ -105,6 +105,7 @@ struct Node {
     exchange: ShardExchange,
     transport: Transport,
     announced: Announced,
+    sources: Mutex<Vec<SourceHandle>>,
 }
 
 impl Node {
@@ -113,7 +114,10 @@ impl Node {
     }
 
     fn add_source(&self, model: &Arc<TestModel>) {
-        self.store.add_source(Arc::new(model.build_manifest()), model.clone()).unwrap();
+        let keys = model.shards.keys().copied().collect();
+        self.sources
+            .lock()
+            .push(self.store.add_source(Arc::new(model.build_manifest()), &keys, model.clone()).unwrap());
     }
 
     fn restart_exchange(&mut self) {
@@ -168,7 +172,7 @@ async fn start_nodes(node_count: usize, model: &Arc<TestModel>) -> Vec<Node> {
         let store = Store::open_directory(directory.path(), u64::MAX).unwrap();
         let peers = Arc::new(TestDirectory(transport.get_node_id(), announced.clone()));
         let exchange = ShardExchange::start_service(store.clone(), transport.clone(), peers);
-        Node { directory, store, exchange, transport, announced: announced.clone() }
+        Node { directory, store, exchange, transport, announced: announced.clone(), sources: Mutex::default() }
     };
     let nodes: Vec<Node> = create_loopback_cluster(node_count).await.into_iter().map(start_node).collect();
     nodes[0].add_source(model);
@@ -177,7 +181,7 @@ async fn start_nodes(node_count: usize, model: &Arc<TestModel>) -> Vec<Node> {
 }
 
 #[tokio::test]
-async fn fetched_shards_survive_a_restart_and_the_source_is_not_copied() {
+async fn fetched_shards_survive_a_restart_and_the_source_copies_only_its_metadata() {
     let model = TestModel::generate_random(1, 4);
     let mut nodes = start_nodes(2, &model).await;
     let (keys, reports) = (to_keys(&[1, 2]), Mutex::new(Vec::new()));
@@ -191,7 +195,7 @@ async fn fetched_shards_survive_a_restart_and_the_source_is_not_copied() {
     assert_eq!(nodes[1].store.get_received_bytes(), 0);
     assert_eq!(list_keys(&nodes[1].store, model.get_hash()), keys);
     assert_eq!(nodes[1].read_layer(&model, 2).unwrap(), model.shards[&ShardKey::Layer(2)]);
-    assert_eq!(nodes[0].store.get_used_bytes(), 0);
+    assert_eq!(nodes[0].store.get_used_bytes(), model.shards[&ShardKey::Metadata].len() as u64);
     assert!(matches!(nodes[1].fetch_layers(&model, &[9]).await, Err(StoreError::Missing { .. })));
 }
 

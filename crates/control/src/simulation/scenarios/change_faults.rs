@@ -1,12 +1,12 @@
 //! A fault at a random moment of a random change of plan, with tight memory, slow transfers and a long answer.
 
+use crate::Workload;
 use crate::simulation::{
     WIRED_LINK, World, build_workload,
     machine::{SESSION_COUNT, get_machine_index},
     seeds::assert_seeds_pass,
     steps::build_other_workload,
 };
-use crate::{Workload, commands::Request};
 use layerpool_types::{Availability, ChainId, ChainPhase};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -40,8 +40,7 @@ impl World {
             Change::Restoration => return self.set_availability(index, Availability::Available),
             Change::Memory => return self.lower_budget(index),
         };
-        let replaced = self.get_process(0).view.get_request();
-        self.run_request(0, Request::SetWorkload(workload.into(), replaced)).unwrap();
+        self.select_workload(0, workload);
     }
 
     fn start_fault(&mut self, fault: Fault, target: usize) {

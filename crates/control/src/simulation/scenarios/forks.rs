@@ -2,11 +2,13 @@
 
 use crate::simulation::{
     machine::{WIRED_LINK, build_workload, get_machine_index},
+    seeds::assert_seeds_pass,
     world::World,
 };
-use crate::{ControlView, access::AccessChange, commands::Request};
+use crate::{ControlView, SelectionChange, access::AccessChange, commands::Request};
 use layerpool_planner::Workload;
 use layerpool_types::{Availability, KeyId, KeyKind, KeyRecord};
+use rand::Rng;
 use std::time::Duration;
 
 const START_UNIX_SECONDS: u64 = 1_800_000_000;
@@ -96,7 +98,8 @@ fn changes_behind_a_partition_survive_a_recovery_and_restarts() {
         assert!(state.is_removed(&expelled_id) && state.header.rotated_secret.is_some());
         assert!(world.list_views().all(|view| !accepts_key(view, "alice") && accepts_key(view, "bob")));
         let description = &get_view(&world, recovered).discarded_histories.last().unwrap().description;
-        assert!(description.contains("plan") && description.contains("model-1"), "{description}");
+        assert!(description.contains("plan"), "{description}");
+        assert!(world.list_views().all(|view| view.requested_workload.as_deref() == Some(&build_workload(1))));
         assert!(world.machines.iter().all(|machine| machine.disks.last().unwrap().unmerged.is_empty()));
     }
 }
@@ -350,59 +353,54 @@ fn later_request_survives_a_merge() {
     }
 }
 
+/// Both histories run random commands. One member misses the later ones, and returns after the merge.
 #[test]
-fn reload_survives_a_merge_unless_the_other_history_has_set_a_model() {
-    for (has_command, expected) in [(false, 1), (true, 2)] {
-        let mut world = start_cluster(2, 4);
+fn merge_keeps_the_last_confirmed_command_and_names_that_of_the_other_history() {
+    assert_seeds_pass(24, |seed| {
+        let mut world = start_cluster(seed, 4);
         let recovered = (0..4).find(|index| !world.list_voter_machines().contains(index)).unwrap();
-        let voter = (recovered + 1) % 4;
-        let shards = &mut world.machines[recovered].shards;
-        shards.insert(build_workload(2).model, shards[&build_workload(0).model].clone());
-        world.publish_facts(recovered);
+        let (sides, late_member) = ([recovered, (recovered + 1) % 4], (recovered + 2) % 4);
         isolate_machines(&mut world, &[recovered]);
         recover_quorum(&mut world, recovered);
-        world.run_seconds(60);
-        if has_command {
-            change_model(&mut world, recovered, 2);
+        let (mut expected, mut last_commands) = (build_workload(0), [None, None]);
+        let command_count = world.random.random_range(1..6);
+        let first_missed_index = world.random.random_range(0..command_count);
+        for command_index in 0..command_count {
+            if command_index == first_missed_index {
+                world.kill_processes([late_member]);
+            }
+            world.run_seconds(10);
+            let [side, model_index] = [(); 2].map(|()| world.random.random_range(0..2));
+            let mut workload = build_workload(model_index as u8);
+            workload.context_tokens -= command_index + 1;
+            if world.random.random_bool(0.3) {
+                let oversized = Workload { context_tokens: 1_000_000, ..workload };
+                let request = world.start_model_command(sides[side], oversized, true);
+                world.run_request(sides[side], request).unwrap();
+                let withdrawal = SelectionChange::Withdraw(get_view(&world, sides[side]).get_latest_revision());
+                world.run_request(sides[side], Request::ChangeSelection(withdrawal)).unwrap();
+            } else {
+                world.select_workload(sides[side], workload.clone());
+                (expected, last_commands[side]) = (workload.clone(), Some(workload));
+            }
         }
-        world.unix_seconds += 1000;
-        let replaced = get_view(&world, voter).get_request();
-        world.run_request(voter, Request::ReloadWorkload(build_workload(1).into(), replaced)).unwrap();
-        let has_model = |view: &ControlView, index| view.workload.as_ref().unwrap().model.0[0] == index;
-        world.wait_until(200, |world| has_model(get_view(world, voter), 1));
         world.blocked_pairs.clear();
-        world.run_seconds(20);
-        assert!(world.list_views().all(|view| has_model(view, expected)), "{has_command}");
+        world.run_seconds(30);
+        world.start_process(late_member);
+        world.run_seconds(30);
         world.wait_until(200, World::has_recovered);
-    }
-}
-
-#[test]
-fn merge_combines_a_reload_with_a_changed_session_count() {
-    // The history with the later recovery survives.
-    for is_reload_recovered in [false, true] {
-        let mut world = start_cluster(2, 4);
-        let recovered = (0..4).find(|index| !world.list_voter_machines().contains(index)).unwrap();
-        let voter = (recovered + 1) % 4;
-        let [reloading, commanding] = if is_reload_recovered { [recovered, voter] } else { [voter, recovered] };
-        let shards = &mut world.machines[reloading].shards;
-        shards.insert(build_workload(2).model, shards[&build_workload(0).model].clone());
-        world.publish_facts(reloading);
-        isolate_machines(&mut world, &[recovered]);
-        recover_quorum(&mut world, recovered);
-        world.run_seconds(60);
-        world.unix_seconds += 1000;
-        let session_count = build_workload(0).session_count - 1;
-        let [changed, expected] = [0, 2].map(|index| Workload { session_count, ..build_workload(index) });
-        let [first, second] = [commanding, reloading].map(|index| get_view(&world, index).get_request());
-        world.run_request(commanding, Request::SetWorkload(changed.clone().into(), first)).unwrap();
-        world.run_request(reloading, Request::ReloadWorkload(build_workload(2).into(), second)).unwrap();
-        world.wait_until(200, |world| get_view(world, commanding).workload.as_deref() == Some(&changed));
-        world.blocked_pairs.clear();
-        world.run_seconds(60);
-        assert!(world.list_views().all(|view| view.workload.as_deref() == Some(&expected)), "{is_reload_recovered}");
-        world.wait_until(200, World::has_recovered);
-    }
+        let discarded = last_commands.into_iter().flatten().find(|workload| *workload != expected);
+        let is_expected = |view: &ControlView| {
+            let mentions = |text: &str| view.discarded_selections.iter().any(|history| history.description == text);
+            view.workload.as_deref() == Some(&expected)
+                && !mentions(&expected.to_string())
+                && discarded
+                    .as_ref()
+                    .map_or(view.discarded_selections.is_empty(), |workload| mentions(&workload.to_string()))
+        };
+        let is_correct = world.list_views().all(is_expected);
+        is_correct.then_some(()).ok_or(format!("expected {expected}; {:?}", get_view(&world, 0).discarded_selections))
+    });
 }
 
 #[test]

@@ -1,12 +1,12 @@
 //! Faults while a change of plan fetches or drains, with tight memory and slow transfers.
 
+use crate::Workload;
 use crate::simulation::{
     WIRED_LINK, World, build_workload,
     machine::{SESSION_COUNT, compute_budget_bytes, get_machine_index},
     seeds::assert_seeds_pass,
     steps::build_other_workload,
 };
-use crate::{Workload, commands::Request};
 use layerpool_types::{Availability, ChainPhase, ChainReport};
 use rand::{Rng, seq::IndexedRandom};
 use std::time::Duration;
@@ -368,8 +368,7 @@ fn chain_is_reactivated_again_in_a_change_that_follows_a_withdrawn_one() {
     world.start_slow_change(Workload { context_tokens: build_workload(0).context_tokens - 64, ..build_workload(0) });
     world.run_seconds(70);
     assert!(world.is_first_chain_linked() && world.has_phase(ChainPhase::Active));
-    let replaced = world.get_process(0).view.get_request();
-    world.run_request(0, Request::SetWorkload(build_workload(0).into(), replaced)).unwrap();
+    world.select_workload(0, build_workload(0));
     world.wait_until(10, |world| !world.has_phase(ChainPhase::Pending));
     world.start_blocking_drain();
     world.wait_until(70, World::is_fully_serving);

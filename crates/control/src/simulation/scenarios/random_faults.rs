@@ -313,3 +313,8 @@ fn uncounted_cache_is_caught() {
 fn activation_before_loading_is_caught() {
     assert_defect_caught(100, "before its stages have loaded", |seed| run_seed(seed, Some(Defect::EarlyActivation)));
 }
+
+#[test]
+fn selection_without_a_command_is_caught() {
+    assert_defect_caught(100, "without a command", |seed| run_seed(seed, Some(Defect::SelectionAtStart)));
+}

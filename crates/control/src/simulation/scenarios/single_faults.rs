@@ -346,8 +346,7 @@ fn model_that_does_not_fit_leaves_the_old_one_serving_and_repairable() {
     let mut world = World::start_serving(15, &WIRED_FLEET, true);
     let mut oversized = build_workload(1);
     oversized.context_tokens *= 100;
-    let replaced = world.get_process(3).view.get_request();
-    world.run_request(3, Request::SetWorkload(oversized.into(), replaced)).unwrap();
+    world.select_workload(3, oversized);
     world.assert_throughout(10, World::is_fully_serving);
     assert!(world.list_views().all(|view| view.shortfall_bytes > 0));
     world.kill_processes([world.find_target()]);

@@ -4,12 +4,18 @@ use crate::simulation::{
     WIRED_LINK, World, build_workload,
     machine::{CONTEXT_TOKENS, SESSION_COUNT},
 };
-use crate::{ControlError, Workload, commands::Request};
+use crate::{ControlError, Revision, SelectionChange, Workload, commands::Request};
 use layerpool_types::ChainPhase;
 
-fn set_workload(world: &mut World, index: usize, workload: &Workload) {
-    let replaced = world.get_process(index).view.get_request();
-    world.run_request(index, Request::SetWorkload(workload.clone().into(), replaced)).unwrap();
+/// Commits a provisional selection, and returns its revision.
+fn set_workload(world: &mut World, index: usize, workload: &Workload) -> Revision {
+    let request = world.start_model_command(index, workload.clone(), true);
+    world.run_request(index, request).unwrap();
+    world.get_process(index).view.get_latest_revision()
+}
+
+fn withdraw_selection(world: &mut World, index: usize, revision: Revision) {
+    world.run_request(index, Request::ChangeSelection(SelectionChange::Withdraw(revision))).unwrap();
 }
 
 fn is_requested(world: &World, workload: &Workload) -> bool {
@@ -20,9 +26,9 @@ fn is_requested(world: &World, workload: &Workload) -> bool {
 fn earlier_command_is_refused_after_a_later_one_even_if_that_changed_nothing() {
     for later in [build_workload(0), Workload { session_count: 2, ..build_workload(0) }] {
         let mut world = World::start_serving(1, &[(12, WIRED_LINK); 3], true);
-        let replaced = world.get_process(1).view.get_request();
+        let request = world.start_model_command(1, build_workload(1), false);
         set_workload(&mut world, 2, &later);
-        let result = world.run_request(1, Request::SetWorkload(build_workload(1).into(), replaced));
+        let result = world.run_request(1, request);
         assert!(matches!(result, Err(ControlError::Refused(_))), "{result:?}");
         world.run_seconds(5);
         assert!(is_requested(&world, &later));
@@ -32,26 +38,28 @@ fn earlier_command_is_refused_after_a_later_one_even_if_that_changed_nothing() {
 #[test]
 fn profile_update_does_not_refuse_a_running_command() {
     let mut world = World::start_serving(1, &[(12, WIRED_LINK); 3], true);
-    let replaced = world.get_process(1).view.get_request();
+    let request = world.start_model_command(1, build_workload(1), false);
     let mut profile = build_workload(0).profile;
     std::sync::Arc::make_mut(&mut profile).scratch_bytes += 1;
-    world.run_request(1, Request::UpdateProfile(build_workload(0).model, profile)).unwrap();
-    world.run_request(1, Request::SetWorkload(build_workload(1).into(), replaced)).unwrap();
+    world
+        .run_request(1, Request::ChangeSelection(SelectionChange::UpdateProfile(build_workload(0).model, profile)))
+        .unwrap();
+    world.run_request(1, request).unwrap();
 }
 
 #[test]
 fn only_a_workload_that_is_requested_and_not_served_is_withdrawn() {
     let mut world = World::start_serving(1, &[(12, WIRED_LINK); 3], true);
     let oversized = Workload { context_tokens: 1_000_000, ..build_workload(1) };
-    set_workload(&mut world, 1, &oversized);
-    for (withdrawn, expected) in [(build_workload(1), oversized.clone()), (oversized, build_workload(0))] {
-        world.run_request(1, Request::WithdrawWorkload(withdrawn.into())).unwrap();
+    let revision = set_workload(&mut world, 1, &oversized);
+    for (withdrawn, expected) in [(revision.build_successor(0, 0), oversized), (revision, build_workload(0))] {
+        withdraw_selection(&mut world, 1, withdrawn);
         world.run_seconds(2);
         assert!(is_requested(&world, &expected));
     }
-    set_workload(&mut world, 1, &build_workload(1));
+    let revision = set_workload(&mut world, 1, &build_workload(1));
     world.wait_until(30, World::has_all_slots);
-    world.run_request(1, Request::WithdrawWorkload(build_workload(1).into())).unwrap();
+    withdraw_selection(&mut world, 1, revision);
     world.run_seconds(2);
     assert!(is_requested(&world, &build_workload(1)));
 }
@@ -63,13 +71,13 @@ fn old_model_serves_fewer_slots_if_a_machine_fails_after_its_chain_was_retired()
         // One slot of this workload takes as much memory as all slots of the served one.
         let workload =
             Workload { session_count: 1, context_tokens: SESSION_COUNT * CONTEXT_TOKENS, ..build_workload(1) };
-        set_workload(&mut world, 0, &workload);
+        let revision = set_workload(&mut world, 0, &workload);
         world.wait_until(30, |world| {
             world.checker.newest.statuses.iter_rows().all(|(_, status)| status.phase != ChainPhase::Active)
         });
         world.kill_processes([2]);
         if is_withdrawn {
-            world.run_request(0, Request::WithdrawWorkload(workload.clone().into())).unwrap();
+            withdraw_selection(&mut world, 0, revision);
         }
         world.run_seconds(10);
         world.wait_until(80, |world| world.count_serving_slots() > 0);

@@ -4,9 +4,9 @@
 
 use super::types as released;
 use crate::{
-    DiscardedHistory, NodeRecord, PlanRecord,
+    DiscardedHistory, ModelSelection, ModelState, NodeRecord, PlanRecord, Revision,
     merge::UnmergedChanges,
-    state::{ChainStatus, Header, RequestTimes, State, Version, VoterSet, WorkloadRole},
+    state::{ChainStatus, Header, State, Version, VoterSet},
     table::Table,
 };
 use layerpool_planner::{ForcedStage, Workload};
@@ -21,9 +21,7 @@ pub fn convert_state(state: &released::State) -> State {
     State {
         version: Version { generation, voter_epoch, index, term },
         header: convert_header(&state.header),
-        workloads: state
-            .workloads
-            .convert_rows(|role, workload| Some((convert_role(role), convert_workload(workload)))),
+        models: state.workloads.convert_to_row(convert_model(state)),
         nodes: state.nodes.convert_values(convert_node),
         chains: state.chains.convert_rows(|id, chain| Some((convert_chain_id(state, &id)?, convert_chain(chain)))),
         statuses: (state.statuses)
@@ -41,12 +39,17 @@ pub fn convert_state(state: &released::State) -> State {
             unix_seconds: history.unix_seconds,
             description: history.description.clone(),
         }),
-        request_times: (state.request_times)
-            .convert_values(|times| RequestTimes { latest: times.latest, served: times.served }),
+        discarded_selections: Table::default(),
     }
 }
 
-pub fn convert_unmerged_changes(changes: released::UnmergedChanges) -> UnmergedChanges {
+pub fn convert_unmerged_changes(changes: released::UnmergedChanges, committed: &State) -> UnmergedChanges {
+    // The release has already found this request to be the later one.
+    let revision = committed.get_model().map(|model| model.latest_revision).unwrap_or_default().build_successor(0, 0);
+    let convert_request = |(workload, _): &(released::Workload, u64)| {
+        let selection = ModelSelection { revision, workload: convert_workload(workload).into(), source: None };
+        (revision, ModelState::new(selection).into())
+    };
     UnmergedChanges {
         nodes: changes.nodes.iter().map(|(id, record)| (*id, convert_node(record).into())).collect(),
         keys: changes.keys.iter().map(|(id, record)| (*id, convert_key(record).into())).collect(),
@@ -54,7 +57,7 @@ pub fn convert_unmerged_changes(changes: released::UnmergedChanges) -> UnmergedC
         replaced_secrets: changes.replaced_secrets,
         rotated_secret: changes.rotated_secret,
         discarded_histories: changes.discarded_histories,
-        workload: changes.workload.map(|(workload, revision)| (convert_workload(&workload).into(), revision)),
+        models: changes.workload.iter().map(convert_request).collect(),
     }
 }
 
@@ -69,13 +72,25 @@ fn convert_header(header: &released::Header) -> Header {
     }
 }
 
-fn convert_role(role: released::WorkloadRole) -> WorkloadRole {
-    match role {
-        released::WorkloadRole::Requested => WorkloadRole::Requested,
-        released::WorkloadRole::Served => WorkloadRole::Served,
-        released::WorkloadRole::Reloaded(index, model) => WorkloadRole::Reloaded(index, model),
-        released::WorkloadRole::Selected(index) => WorkloadRole::Selected(index),
-    }
+/// Formats 1 and 2 have no request times, so the index of the row's last change orders their selections.
+fn convert_model(state: &released::State) -> Option<ModelState> {
+    let convert_selection = |role, unix_seconds: u64| {
+        let (nonce, workload) = state.workloads.get_changed_index(&role).zip(state.workloads.get_row(&role))?;
+        let revision = Revision { unix_milliseconds: unix_seconds.saturating_mul(1000), nonce };
+        Some(ModelSelection { revision, workload: convert_workload(workload).into(), source: None })
+    };
+    let times = state.request_times.get_row(&());
+    let requested = convert_selection(released::WorkloadRole::Requested, times.map_or(0, |times| times.latest))?;
+    let Some(served) = convert_selection(released::WorkloadRole::Served, times.map_or(0, |times| times.served)) else {
+        return Some(ModelState::new(requested));
+    };
+    Some(ModelState {
+        latest_revision: requested.revision.max(served.revision),
+        // A newer state of the same history may have withdrawn it.
+        provisional: Some(requested).filter(|requested| requested.workload != served.workload),
+        served: Some(served.clone()),
+        ..ModelState::new(served)
+    })
 }
 
 fn convert_workload(workload: &released::Workload) -> Workload {
@@ -180,4 +195,33 @@ fn convert_key(record: &released::KeyRecord) -> KeyRecord {
         released::KeyKind::Link { node, listen } => KeyKind::Link { node, listen },
     };
     KeyRecord { kind, created_unix_seconds: record.created_unix_seconds, is_revoked: record.is_revoked }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SelectionChange;
+
+    /// A state of format 1 whose workload last changed at `index`.
+    fn build_state(index: u64, session_count: u32) -> State {
+        let zero_bytes = [0; 256];
+        let (released::Record { committed: mut state, .. }, _) =
+            released::version_1::decode_record(&zero_bytes).unwrap();
+        for role in [released::WorkloadRole::Requested, released::WorkloadRole::Served] {
+            let workload = released::Workload { session_count, ..postcard::from_bytes(&zero_bytes).unwrap() };
+            state.workloads.insert_row(role, workload);
+        }
+        state.workloads.stamp_changes(index);
+        convert_state(&state)
+    }
+
+    #[test]
+    fn later_untimed_selection_outranks_its_ancestor() {
+        let (ancestor, changed) = (build_state(5, 6), build_state(9, 77));
+        for (mut adopted, replaced) in [(ancestor.clone(), &changed), (changed.clone(), &ancestor)] {
+            SelectionChange::Merge(replaced.get_model().unwrap().clone()).apply_to_state(&mut adopted, 0);
+            assert_eq!(adopted.get_requested_workload().unwrap().session_count, 77);
+            assert_eq!(adopted.discarded_selections.iter_rows().len(), 0);
+        }
+    }
 }

@@ -7,7 +7,10 @@ use super::{
     terminal::write_output,
     values::{parse_token_count, read_option_file},
 };
-use crate::node::{data_directory::ModelRequest, defaults::DEFAULT_SESSION_COUNT};
+use crate::node::{
+    defaults::DEFAULT_SESSION_COUNT,
+    models::{ModelOptions, ModelRequest},
+};
 use anyhow::{Context, bail};
 use layerpool_api::{ChainState, ClusterStatus, MemberState, MemberStatus};
 use layerpool_fleet::Fleet;
@@ -47,11 +50,13 @@ pub struct PlanOptions {
 pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
     let request = ModelRequest {
         source: options.model.to_string(),
-        session_count: options.sessions,
-        context_tokens: options.context,
-        forced_placement: None,
+        options: ModelOptions {
+            session_count: Some(options.sessions),
+            context_tokens: options.context,
+            forced_placement: None,
+        },
     };
-    let mut workload = tokio::task::spawn_blocking(move || request.read_header_workload()).await??;
+    let (mut workload, _) = request.read_workload().await?;
     workload.model = ContentHash::hash_value(&workload.profile);
     let mut serving = None;
     let (mut pool, source_index, fleet) = match &options.fleet {

@@ -6,13 +6,9 @@ use layerpool_control::ControlView;
 use layerpool_membership::{Member, MemberMap, MemberState};
 use layerpool_planner::{Workload, get_shard_disk_bytes, list_weight_shards};
 use layerpool_store::ShardExchange;
-use layerpool_types::{ContentHash, ModelPreparation, NodeId, ShardKey, SourceState};
+use layerpool_types::{ContentHash, ModelPreparation, NodeId, ShardKey};
 use rand::seq::SliceRandom;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// A request can arrive before its source's gossip, usually by about a second.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -91,17 +87,16 @@ async fn wait_for_announcements(context: &NodeContext, workload: &Workload) {
 }
 
 /// Whether a weight shard of `workload` stays unavailable for `ANNOUNCEMENT_TIMEOUT`, although no member opens a source.
-/// `sources` are the members known to have had one. Unless one of those was removed, any member that is off may be the source.
-pub async fn is_model_lost(context: &NodeContext, workload: &Workload, sources: &BTreeSet<NodeId>) -> bool {
+/// `source` is the member on which it was selected. If that is unknown, it may be any member that is off.
+pub async fn is_model_lost(context: &NodeContext, workload: &Workload, source: Option<NodeId>) -> bool {
     let may_be_supplied = |members: &Arc<MemberMap>| {
         let view = context.get_view();
         let ids = view.nodes.iter().filter(|(_, record)| !record.is_removed).map(|(&id, _)| id);
-        let is_dead = |id| members.get(&id).is_some_and(|member| member.state == MemberState::Dead);
-        let has_removed_source = sources.iter().any(|id| is_removed(&view, id));
-        let may_be_absent_source = |id| is_dead(id) && (!has_removed_source || sources.contains(&id));
-        let has_holder = |key| {
-            ids.clone().any(|id| may_be_absent_source(id) || may_hold_shard(members, id, (workload.model, key), true))
-        };
+        let is_absent = |id| members.get(&id).is_none_or(|member| member.state == MemberState::Dead);
+        let may_be_absent_source = |id| is_absent(id) && source.is_none_or(|source| source == id);
+        let may_be_holder =
+            |id, key| members.contains_key(&id) && may_hold_shard(members, id, (workload.model, key), true);
+        let has_holder = |key| ids.clone().any(|id| may_be_absent_source(id) || may_be_holder(id, key));
         list_weight_shards(&workload.profile).all(has_holder)
     };
     tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, context.membership.watch_members().wait_for(may_be_supplied))
@@ -109,7 +104,7 @@ pub async fn is_model_lost(context: &NodeContext, workload: &Workload, sources: 
         .is_err()
 }
 
-/// For each weight shard of node `id`, the other running members that announce it, in random order.
+/// For each shard of node `id`, the other running members that announce it, in random order.
 fn list_other_holders(
     context: &NodeContext,
     view: &ControlView,
@@ -128,7 +123,7 @@ fn list_other_holders(
         (key, holders)
     };
     let is_held = |&key: &ShardKey| may_hold_shard(&members, id, (workload.model, key), is_announced);
-    list_weight_shards(&workload.profile).filter(is_held).map(list_holders).collect()
+    list_weight_shards(&workload.profile).chain([ShardKey::Metadata]).filter(is_held).map(list_holders).collect()
 }
 
 /// Without its facts, or while it opens a source, node `id` may hold every shard. So it may one that no member has
@@ -136,7 +131,7 @@ fn list_other_holders(
 fn may_hold_shard(members: &MemberMap, id: NodeId, (model, key): (ContentHash, ShardKey), is_announced: bool) -> bool {
     let can_send = |member: &Member| member.facts.can_send_shard(model, key);
     let is_opening = |member: &Member| {
-        member.facts.source_state == SourceState::Opening
+        member.facts.storage.is_opening_source
             || matches!(member.facts.model_preparation, Some(ModelPreparation::Reading(_)))
     };
     members.get(&id).is_none_or(|member| can_send(member) || is_opening(member))
@@ -166,7 +161,7 @@ mod tests {
     use super::*;
     use layerpool_api::Progress;
     use layerpool_control::ChainView;
-    use layerpool_types::{Chain, ChainPhase, NodeFacts, Stage};
+    use layerpool_types::{Chain, ChainPhase, NodeFacts, Stage, StorageFacts};
 
     #[test]
     fn stage_is_asked_for_a_shard_that_it_has_not_announced() {
@@ -197,7 +192,10 @@ mod tests {
         let preparation =
             Some(ModelPreparation::Reading(Progress { activity: "hashing".into(), done_bytes: 0, total_bytes: 1 }));
         for facts in [
-            NodeFacts { source_state: SourceState::Opening, ..NodeFacts::default() },
+            NodeFacts {
+                storage: StorageFacts { is_opening_source: true, ..StorageFacts::default() },
+                ..NodeFacts::default()
+            },
             NodeFacts { model_preparation: preparation, ..NodeFacts::default() },
         ] {
             let (id, (start_id, addresses, link)) = (NodeId([1; 32]), Default::default());

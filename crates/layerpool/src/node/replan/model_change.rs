@@ -3,12 +3,10 @@
 use super::{BLOCKED_TIMEOUT, POLL_INTERVAL, PlanCommands};
 use crate::node::{
     admin::is_model_lost,
-    data_directory::ModelRequest,
-    defaults::{DEFAULT_SESSION_COUNT, check_session_count},
-    source::apply_options,
+    models::{ModelOptions, ModelRequest, OpenedModel},
 };
 use anyhow::{Context, bail, ensure};
-use layerpool_control::{ControlError, ControlView, Workload, WorkloadRequest};
+use layerpool_control::{ControlError, ControlView, ModelSelection, SelectedSource, SelectionChange, Workload};
 use layerpool_planner::PlacementError;
 use std::{collections::BTreeSet, time::Instant};
 use tokio::sync::watch;
@@ -23,121 +21,133 @@ impl PlanCommands {
         session_count: Option<u32>,
         context_tokens: Option<u32>,
     ) -> anyhow::Result<String> {
-        let (mut id, source_guard) = (0, self.shards.retain_open_sources());
+        let (mut id, options) = (0, ModelOptions { session_count, context_tokens, forced_placement: None });
         self.model_changes.send_modify(|ids| {
             id = ids.last().map_or(0, |last| last + 1);
             ids.insert(id);
         });
-        let result = self.run_change(id, source, session_count, context_tokens).await;
+        let result = self.run_change(id, source, options).await;
         self.model_changes.send_modify(|ids| _ = ids.remove(&id));
-        drop(source_guard);
-        self.shards.mark_transient_sources();
+        self.shards.reconcile_sources();
         result
     }
 
-    async fn run_change(
-        &self,
-        id: u64,
-        source: Option<String>,
-        session_count: Option<u32>,
-        context_tokens: Option<u32>,
-    ) -> anyhow::Result<String> {
+    async fn run_change(&self, id: u64, source: Option<String>, options: ModelOptions) -> anyhow::Result<String> {
         self.context.control.synchronize_view().await.context("the model was not changed")?;
-        let replaced = self.context.get_view().get_request();
-        let (workload, request) = self.build_workload(&replaced, source, session_count, context_tokens).await?;
-        let description = describe_workload(&workload);
-        let describe_refusal = || format!("cannot serve {description}, so nothing was changed");
+        if source.is_none()
+            && let Some(workload) = self.shards.change_start_options(&options).await?
+        {
+            return Ok(format!("The cluster will serve {workload} as soon as it can."));
+        }
+        let view = self.context.get_view();
+        let replaced = view.get_latest_revision();
+        let opened = match source {
+            Some(source) => {
+                // The options of a change that may still be withdrawn are not inherited.
+                let result = self
+                    .open_source(
+                        ModelRequest { source: source.clone(), options: options.clone() },
+                        view.workload.as_deref(),
+                    )
+                    .await;
+                Some(result.with_context(|| format!("cannot open {source}"))?)
+            }
+            None => None,
+        };
+        let (workload, source) = match &opened {
+            Some(opened) => (opened.workload.clone(), Some(opened.source.clone())),
+            None => self.inherit_model(&view, options).await?,
+        };
         // Such a change needs no further resources, and may be what supplies the shards of a cluster that lacks slots.
-        let is_reload = self.context.get_view().workload.as_ref().is_some_and(|served| {
+        let needs_no_resources = self.context.get_view().workload.as_ref().is_some_and(|served| {
             (served.session_count, served.context_tokens) == (workload.session_count, workload.context_tokens)
-                && (served.model == workload.model || self.shards.has_same_weights(served.model, workload.model))
+                && self.shards.store.has_same_weights(served.model, workload.model)
         });
-        let capacity_result = if is_reload { Ok(()) } else { self.check_capacity(&workload).await };
-        let is_overtaken = self.context.get_view().get_request().is_later_than(&replaced);
-        ensure!(!is_overtaken, "{}: another command has set the model since this one started", describe_refusal());
-        capacity_result.with_context(describe_refusal)?;
+        let capacity_result = if needs_no_resources { Ok(()) } else { self.check_capacity(&workload).await };
+        let is_overtaken = self.context.get_view().get_latest_revision() != replaced;
+        ensure!(
+            !is_overtaken,
+            "{}: another command has set the model since this one started",
+            describe_refusal(&workload)
+        );
+        capacity_result.with_context(|| describe_refusal(&workload))?;
         // A change that started later takes precedence, even if its source takes longer to read.
         self.model_changes.subscribe().wait_for(|ids| ids.last() == Some(&id)).await?;
 
-        let earlier_plan = self.context.get_view().plans.last().cloned();
-        if let Some(request) = &request {
-            let result = self.shards.add_pending_source(request, workload.model);
-            result.inspect_err(|_| self.shards.remove_pending_source(request)).with_context(describe_refusal)?;
-        }
-        let forget_source = || request.iter().for_each(|request| self.shards.remove_pending_source(request));
-        match self.context.control.set_model(workload.clone(), replaced.clone()).await {
-            Err(error @ ControlError::Refused(_)) => {
-                forget_source();
-                return Err(error).with_context(describe_refusal);
-            }
+        let earlier_view = self.context.get_view();
+        let is_provisional = !needs_no_resources && earlier_view.active_epoch > 0;
+        let selection = ModelSelection::new(replaced, workload, source);
+        let change = SelectionChange::Select { selection: selection.clone(), replaced, is_provisional };
+        match self.context.control.change_selection(change).await {
+            Err(error @ ControlError::Refused(_)) => return Err(error).context(describe_refusal(&selection.workload)),
             result => result?,
         }
-        if let Some(request) = &request {
-            self.shards.commit_source_change(request, &workload, &replaced).await;
-        }
+        self.wait_for_selection(&selection, is_provisional, &earlier_view).await
+    }
 
-        let is_replaced = |view: &ControlView| !is_same_request(view.requested_workload.as_deref(), &workload);
-        let is_served = |view: &ControlView| is_same_request(view.workload.as_deref(), &workload);
+    /// Waits until `selection` serves. A provisional one that cannot is withdrawn. `earlier_view` precedes its commit.
+    async fn wait_for_selection(
+        &self,
+        ModelSelection { revision, workload, .. }: &ModelSelection,
+        is_provisional: bool,
+        earlier_view: &ControlView,
+    ) -> anyhow::Result<String> {
+        let is_replaced =
+            |view: &ControlView| view.model.as_ref().is_none_or(|model| model.get_requested().revision != *revision);
+        let is_served = |view: &ControlView| {
+            view.model.as_ref().and_then(|model| model.get_served()).is_some_and(|served| served.revision == *revision)
+        };
         let is_complete = |view: &ControlView| is_served(view) && view.count_serving_slots() == workload.session_count;
         let problem = self.wait_for_plan(|view| is_replaced(view) || is_complete(view)).await.err();
         let mut view = self.context.get_view();
-        if let Some(problem) = problem.as_ref().filter(|_| !is_reload && !is_served(&view) && !is_replaced(&view)) {
+        if let Some(problem) = problem.as_ref().filter(|_| is_provisional && !is_served(&view) && !is_replaced(&view)) {
             // Otherwise a machine that joins later would trigger a change that was reported as refused.
-            let result = self.context.control.withdraw_model(workload.clone()).await;
-            result.with_context(|| format!("cannot serve {description} now ({problem}), nor withdraw the change"))?;
+            let result = self.context.control.change_selection(SelectionChange::Withdraw(*revision)).await;
+            result.with_context(|| format!("cannot serve {workload} now ({problem}), nor withdraw the change"))?;
             view = self.context.get_view();
             if let Some(served) = view.workload.as_ref().filter(|_| !is_served(&view)) {
-                forget_source();
-                match view.plans.last() == earlier_plan.as_ref() {
-                    true => bail!("{}: {problem}", describe_refusal()),
-                    false => bail!(
-                        "cannot serve {description}, so the cluster keeps {}: {problem}",
-                        describe_workload(served)
-                    ),
+                match view.plans.last() == earlier_view.plans.last() {
+                    true => bail!("{}: {problem}", describe_refusal(workload)),
+                    false => bail!("cannot serve {workload}, so the cluster keeps {served}: {problem}"),
                 }
             }
         }
-        ensure!(!is_replaced(&view), "a later `layerpool model set` replaced this change");
-        self.shards.adopt_served_source();
+        ensure!(!is_replaced(&view), "another `layerpool model set` replaced this change");
         Ok(match (problem, view.count_serving_slots()) {
-            (None, _) => format!("Serving {description}."),
+            (None, _) => format!("Serving {workload}."),
             (Some(problem), 1..) if is_served(&view) => {
-                format!("The cluster is set to {description}, and lacks slots for now. {problem}.")
+                format!("The cluster is set to {workload}, and lacks slots for now. {problem}.")
             }
-            (Some(problem), _) => format!("The cluster will serve {description} as soon as it can. {problem}."),
+            (Some(problem), _) => format!("The cluster will serve {workload} as soon as it can. {problem}."),
         })
     }
 
-    /// Also returns the request under which a new source is opened again after a restart.
-    async fn build_workload(
+    /// A hub model that the pool cannot hold is refused before its download.
+    async fn open_source(&self, request: ModelRequest, inherited: Option<&Workload>) -> anyhow::Result<OpenedModel> {
+        let (Workload { model, profile, .. }, is_remote) = request.clone().read_workload().await?;
+        let workload = request.options.build_workload(model, profile, inherited)?;
+        if is_remote && let Some(shortfall) = self.shards.find_download_shortfall(&workload).await {
+            bail!("{}", shortfall.explanation);
+        }
+        self.shards.open_request(&request, inherited).await
+    }
+
+    /// Applies `options` to the requested model, or to the served one if nobody can supply the requested one.
+    async fn inherit_model(
         &self,
-        replaced: &WorkloadRequest,
-        source: Option<String>,
-        session_count: Option<u32>,
-        context_tokens: Option<u32>,
-    ) -> anyhow::Result<(Workload, Option<ModelRequest>)> {
-        // The options of a change that may still be withdrawn are not inherited.
-        let view = self.context.get_view();
-        let served = view.workload.as_deref();
-        let (workload, request) = match source {
-            Some(source) => {
-                let session_count = session_count.or(served.map(|workload| workload.session_count));
-                let session_count = check_session_count(session_count.unwrap_or(DEFAULT_SESSION_COUNT))?;
-                let request = ModelRequest { source, session_count, context_tokens, forced_placement: None };
-                let workload = self.shards.open_source(request.clone(), served).await;
-                (workload.with_context(|| format!("cannot open {}", request.source))?, Some(request))
-            }
-            None => {
-                let requested = replaced.workload.as_deref().context("the cluster has no model yet; name one")?;
-                let sources = self.shards.list_request_sources(requested.model);
-                match served.filter(|served| served.model != requested.model) {
-                    Some(served) if is_model_lost(&self.context, requested, &sources).await => (served.clone(), None),
-                    _ => (requested.clone(), None),
-                }
-            }
-        };
-        let inherited = if request.is_some() { served } else { Some(&workload) };
-        Ok((apply_options(workload.clone(), inherited, session_count, context_tokens)?, request))
+        view: &ControlView,
+        options: ModelOptions,
+    ) -> anyhow::Result<(Workload, Option<SelectedSource>)> {
+        let model = view.model.as_ref().context("the cluster has no model yet; name one")?;
+        let requested = model.get_requested();
+        let source_node = requested.source.as_ref().map(|source| source.node);
+        let ModelSelection { workload, source, .. } =
+            match model.get_served().filter(|served| served.workload.model != requested.workload.model) {
+                Some(served) if is_model_lost(&self.context, &requested.workload, source_node).await => served,
+                _ => requested,
+            };
+        let options = ModelOptions { forced_placement: workload.forced_placement.clone(), ..options };
+        Ok((options.build_workload(workload.model, workload.profile.clone(), Some(workload))?, source.clone()))
     }
 
     /// Fails if `workload` cannot fit, before it displaces another request or causes a plan. A cluster that has never
@@ -170,10 +180,6 @@ impl PlanCommands {
     }
 }
 
-fn is_same_request(current: Option<&Workload>, workload: &Workload) -> bool {
-    current.is_some_and(|current| current.is_same_request(workload))
-}
-
-fn describe_workload(Workload { profile, session_count, context_tokens, .. }: &Workload) -> String {
-    format!("{} for {session_count} sessions of {context_tokens} tokens", profile.name)
+fn describe_refusal(workload: &Workload) -> String {
+    format!("cannot serve {workload}, so nothing was changed")
 }

@@ -73,15 +73,21 @@ async fn start_cluster_with_two_copies() -> Result<Cluster> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn corrupt_copy_does_not_justify_a_removal() -> Result<()> {
     let cluster = start_cluster_with_two_copies().await?;
-    let paths =
-        fs::read_dir(cluster.nodes[1].data_directory.join("shards/shards"))?.flatten().map(|entry| entry.path());
-    let path = paths.max_by_key(|path| path.metadata().map_or(0, |metadata| metadata.len())).expect("there are shards");
-    let intact_bytes = fs::read(&path)?;
-    fs::write(&path, vec![0; intact_bytes.len()])?;
+    let mut files = Vec::new();
+    for entry in fs::read_dir(cluster.nodes[1].data_directory.join("shards/shards"))? {
+        let path = entry?.path();
+        files.push((fs::read(&path)?, path));
+    }
+    // One file of each size: the metadata, a layer, the embedding and the head.
+    files.sort_by_key(|(bytes, _)| bytes.len());
+    files.dedup_by_key(|(bytes, _)| bytes.len());
+    files.iter().try_for_each(|(bytes, path)| fs::write(path, vec![0; bytes.len()]))?;
     // The command is refused until the node has replaced its copy.
     wait_until("the removal succeeds", TIMEOUT, async || cluster.nodes[1].run_cli(&["remove", "node-0"]).map(drop))
         .await?;
-    assert!(fs::read(&path)? == intact_bytes);
+    for (intact_bytes, path) in files {
+        assert!(fs::read(&path)? == intact_bytes);
+    }
     Ok(())
 }
 

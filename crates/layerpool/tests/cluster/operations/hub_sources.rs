@@ -1,18 +1,22 @@
 //! A model on a hub whose commit changes, or whose download is damaged.
 
 use super::model_changes::{
-    prepare_file_cluster, start_serving, wait_for_reference_answer, wait_for_setting, wait_for_warning, write_model,
-    write_role,
+    back_up_model, check_requested_model, prepare_file_cluster, start_serving, wait_for_reference_answer,
+    wait_for_served_source, wait_for_setting, wait_for_warning, write_model, write_role,
 };
-use super::{TIMEOUT, check_answer};
+use super::{TIMEOUT, check_answer, expect_error};
 use anyhow::{Context, Result};
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
-use layerpool_testbed::{Cluster, Node, faults::Disk, skip_unless_root, wait_until};
+use layerpool_platform::format_change_time;
+use layerpool_testbed::{Cluster, Node, faults::Disk, skip_unless_root, status::ClusterStatus, wait_until};
+use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 const SOURCE: &str = "hf:studio/model";
@@ -36,15 +40,19 @@ fn build_response(content: &[u8], uri: &Uri, headers: &HeaderMap) -> Response {
         .into_response()
 }
 
-/// Gives the nodes a hub whose only file has the present content of `path`.
+/// Gives the nodes a hub whose newest commit has the present content of `path`. It keeps the commits that it has served.
 async fn start_hub(cluster: &mut Cluster, path: &Path) -> Result<()> {
     let (listener, path) = (tokio::net::TcpListener::bind("127.0.0.1:0").await?, path.to_owned());
     for node in &mut cluster.nodes {
         node.environment.push(("HF_ENDPOINT".into(), format!("http://{}", listener.local_addr()?)));
         node.environment.push(("HF_HOME".into(), node.host_directory.join("empty").display().to_string()));
     }
+    let commits = Arc::new(Mutex::new(BTreeMap::new()));
     let handle_request = async move |uri: Uri, headers: HeaderMap| {
-        build_response(&fs::read(&path).expect("the model file exists"), &uri, &headers)
+        let (mut commits, newest) = (commits.lock(), fs::read(&path).expect("the model file exists"));
+        commits.insert(compute_checksum(&newest)[..40].to_owned(), newest.clone());
+        let named = commits.iter().find(|(commit, _)| uri.path().contains(*commit));
+        build_response(named.map_or(&newest, |(_, content)| content), &uri, &headers)
     };
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(handle_request)).into_future());
     Ok(())
@@ -55,15 +63,19 @@ fn get_repository_directory(cluster: &Cluster, node_index: usize) -> PathBuf {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn cluster_follows_the_new_commit_once_the_cached_repository_is_deleted() -> Result<()> {
+async fn new_commit_serves_only_after_model_set_even_if_the_cache_is_deleted() -> Result<()> {
     let (mut cluster, path) = prepare_file_cluster(1)?;
     start_hub(&mut cluster, &path).await?;
     cluster.nodes[0].role_arguments[1] = format!("--model={SOURCE}");
     start_serving(&mut cluster).await?;
     cluster.nodes[0].kill_process();
+    back_up_model(&mut cluster, &path)?;
     write_model(&path, 2)?;
     fs::remove_dir_all(get_repository_directory(&cluster, 0))?;
     cluster.nodes[0].start_process()?;
+    check_requested_model(&cluster).await?;
+    cluster.nodes[0].run_cli(&["model", "set", SOURCE])?;
+    cluster.options.model = path.display().to_string();
     wait_for_reference_answer(&cluster).await
 }
 
@@ -80,9 +92,12 @@ async fn new_commit_is_downloaded_only_once_the_pool_can_hold_it() -> Result<()>
     fs::remove_dir_all(&directory)?;
     cluster.nodes[0].budget_bytes = 1_000_000;
     cluster.nodes[0].start_process()?;
-    wait_for_warning(&mut cluster, "is not downloaded").await?;
+    cluster.wait_for_status("the node leads", TIMEOUT, |status| status.leader.is_some()).await?;
+    expect_error(&cluster.nodes[0], &["model", "set", SOURCE], "is not downloaded");
     assert!(!directory.join(&compute_checksum(&fs::read(&path)?)[..40]).exists());
     cluster.nodes[0].run_cli(&["memory", "100MB"])?;
+    wait_until("the new commit is selected", TIMEOUT, async || cluster.nodes[0].run_cli(&["model", "set", SOURCE]))
+        .await?;
     wait_for_reference_answer(&cluster).await
 }
 
@@ -157,16 +172,16 @@ async fn prepare_downloaded_model() -> Result<(Cluster, Vec<u8>, PathBuf)> {
 
 /// Runs `edit_file` so that the record of the file's verification stays valid.
 fn damage_download(path: &Path, edit_file: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
-    let modification_time = path.metadata()?.modified()?;
+    let (modification_time, change_time) = (path.metadata()?.modified()?, format_change_time(&path.metadata()?));
     edit_file(path)?;
     fs::File::options().write(true).open(path)?.set_modified(modification_time)?;
-    write_earlier_record(path.parent().context("no parent")?)
-}
-
-/// The record of an earlier release has only the first line.
-fn write_earlier_record(commit_directory: &Path) -> Result<()> {
-    let record_path = commit_directory.with_extension("state").join("model.gguf.verified");
-    Ok(fs::write(&record_path, fs::read_to_string(&record_path)?.lines().next().context("the record is empty")?)?)
+    let record_path = path.parent().context("no parent")?.with_extension("state").join("model.gguf.verified");
+    let record = fs::read_to_string(&record_path)?;
+    anyhow::ensure!(record.contains(&change_time), "the record {record:?} lacks {change_time:?}");
+    Ok(fs::write(
+        record_path,
+        record.replace(&format!("\n{change_time}"), &format!("\n{}", format_change_time(&path.metadata()?))),
+    )?)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -188,7 +203,7 @@ async fn change_of_model_does_not_download_the_deleted_former_one() -> Result<()
     let node = &mut cluster.nodes[0];
     node.role_arguments[1] = "--model=synthetic:micro".into();
     node.start_process()?;
-    wait_for_setting(node, "/model/source", "synthetic:micro".into()).await?;
+    wait_for_served_source(node, "synthetic:micro").await?;
     assert!(!download_path.exists(), "the former model was downloaded");
     Ok(())
 }
@@ -206,13 +221,18 @@ async fn interrupted_change_is_resumed_unless_the_former_model_is_named() -> Res
         node.kill_process();
         (node.role_arguments, node.budget_bytes) = (vec![format!("--model={SOURCE}")], 1_000_000);
         node.start_process()?;
-        wait_for_setting(node, "/unfinished_change/0/request/source", SOURCE.into()).await?;
+        let is_waiting = async || {
+            let status: serde_json::Value = node.endpoint.fetch_json("/cluster/status").await?;
+            anyhow::ensure!(status["model_preparation"].is_object(), "no model is being prepared");
+            Ok(())
+        };
+        wait_until("the download waits", TIMEOUT / 3, is_waiting).await?;
         node.kill_process();
         let is_withdrawn = !arguments.is_empty();
         (node.role_arguments, node.budget_bytes) = (arguments, budget_bytes);
         node.start_process()?;
-        wait_for_setting(node, "/unfinished_change", serde_json::Value::Null).await?;
-        wait_for_setting(node, "/model/source", if is_withdrawn { "synthetic:micro" } else { SOURCE }.into()).await?;
+        wait_for_setting(node, "/models/unfinished_start", serde_json::Value::Null).await?;
+        wait_for_served_source(node, if is_withdrawn { "synthetic:micro" } else { SOURCE }).await?;
     }
     wait_for_reference_answer(&cluster).await
 }
@@ -243,55 +263,6 @@ fn start_offline_use(node: &mut Node, commit: &str, content: &[u8]) -> Result<Ve
     Ok(environment)
 }
 
-/// Gives the stopped `node` the settings of a release that recorded no hash of its source.
-fn remove_source_models(node: &Node) -> Result<()> {
-    let settings_path = node.data_directory.join("settings.json");
-    let mut settings: serde_json::Value = serde_json::from_slice(&fs::read(&settings_path)?)?;
-    settings.as_object_mut().context("the settings are no object")?.remove("source_models");
-    Ok(fs::write(&settings_path, settings.to_string())?)
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn upgrade_with_a_cleared_cache_does_not_pin_an_older_commit_with_the_same_weights() -> Result<()> {
-    let (mut cluster, _, download_path) = prepare_downloaded_model().await?;
-    write_role(&download_path, b"ASSISTANT")?;
-    let (older_content, directory) = (fs::read(download_path)?, get_repository_directory(&cluster, 0));
-    fs::remove_dir_all(&directory)?;
-    let node = &mut cluster.nodes[0];
-    remove_source_models(node)?;
-    let environment = start_offline_use(node, &compute_checksum(&older_content)[..40], &older_content)?;
-    node.start_process()?;
-    wait_for_warning(&mut cluster, "has another commit").await?;
-    assert!(!directory.join("main.commit").exists(), "the older commit is pinned");
-    cluster.nodes[0].kill_process();
-    cluster.nodes[0].environment = environment;
-    cluster.nodes[0].start_process()?;
-    wait_for_reference_answer(&cluster).await
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn upgrade_without_the_hub_follows_the_new_hash_of_an_unpinned_source() -> Result<()> {
-    let (mut cluster, path) = prepare_file_cluster(1)?;
-    start_hub(&mut cluster, &path).await?;
-    cluster.nodes[0].role_arguments[1] = format!("--model={SOURCE}");
-    let commit = "a".repeat(40);
-    start_offline_use(&mut cluster.nodes[0], &commit, &fs::read(&path)?)?;
-    start_serving(&mut cluster).await?;
-    cluster.nodes[0].kill_process();
-
-    // An upgrade finds neither a pin nor a recorded hash, and may give the same file another one.
-    let pin_path = get_repository_directory(&cluster, 0).join("main.commit");
-    fs::remove_file(&pin_path)?;
-    write_earlier_record(&pin_path.with_file_name(&commit))?;
-    remove_source_models(&cluster.nodes[0])?;
-    write_role(&path, b"ASSISTANT")?;
-    start_offline_use(&mut cluster.nodes[0], &commit, &fs::read(&path)?)?;
-    cluster.nodes[0].start_process()?;
-    wait_for_reference_answer(&cluster).await?;
-    assert_eq!(fs::read_to_string(pin_path)?, commit);
-    Ok(())
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cleared_cache_does_not_restore_an_older_commit_without_the_hub() -> Result<()> {
     let (mut cluster, _, _) = prepare_downloaded_model().await?;
@@ -301,7 +272,7 @@ async fn cleared_cache_does_not_restore_an_older_commit_without_the_hub() -> Res
     let (node, content) = (&mut cluster.nodes[0], fs::read(&older_path)?);
     let environment = start_offline_use(node, &compute_checksum(&content)[..40], &content)?;
     node.start_process()?;
-    wait_for_warning(&mut cluster, "has another commit").await?;
+    wait_for_warning(&mut cluster, &format!("cannot open {SOURCE}@")).await?;
     cluster.nodes[0].kill_process();
     cluster.nodes[0].environment = environment;
     cluster.nodes[0].start_process()?;
@@ -309,7 +280,7 @@ async fn cleared_cache_does_not_restore_an_older_commit_without_the_hub() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn cluster_follows_a_member_whose_unverified_weights_the_hub_has_replaced() -> Result<()> {
+async fn status_names_unverified_weights_that_differ_from_those_of_the_hub() -> Result<()> {
     let (mut cluster, path) = prepare_file_cluster(2)?;
     start_hub(&mut cluster, &path).await?;
     cluster.nodes[0].role_arguments[1] = "--model=synthetic:micro".into();
@@ -325,7 +296,9 @@ async fn cluster_follows_a_member_whose_unverified_weights_the_hub_has_replaced(
     cluster.nodes[1].kill_process();
     cluster.nodes[1].environment = environment;
     cluster.nodes[1].start_process()?;
-    cluster.wait_for_status("the model changes", TIMEOUT / 3, |status| status.epoch > epoch).await.map(drop)
+    assert_eq!(wait_for_warning(&mut cluster, "no longer has the weights").await?.epoch, epoch);
+    cluster.nodes[1].run_cli(&["model", "set", SOURCE])?;
+    wait_for_reference_answer(&cluster).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -368,4 +341,27 @@ async fn first_start_without_the_hub_waits_while_the_disk_of_the_cache_is_full()
     wait_until("the node waits for disk space", TIMEOUT / 6, is_waiting).await?;
     disk.free_space()?;
     wait_for_reference_answer(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn options_of_a_first_model_that_waits_for_memory_can_be_lowered() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(2)?;
+    start_hub(&mut cluster, &path).await?;
+    cluster.nodes[0].role_arguments = vec!["--new".into(), format!("--model={SOURCE}"), "--sessions=2".into()];
+    (cluster.nodes[0].budget_bytes, cluster.nodes[1].budget_bytes) = (50_000_000, 1_000_000);
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    let is_waiting =
+        |status: &ClusterStatus| status.explanation.contains("not downloaded") && status.members.len() == 2;
+    cluster.wait_for_status("the download waits", TIMEOUT, is_waiting).await?;
+    expect_error(&cluster.nodes[1], &["model", "set", "--context=512"], "node-0 has yet to download");
+    expect_error(&cluster.nodes[0], &["model", "set", "--context=1"], "expected 2 to");
+    cluster.nodes[0].run_cli(&["model", "set", "--context=512"])?;
+    // The second start repeats the first command.
+    for _ in 0..2 {
+        assert_eq!(cluster.wait_until_serving(TIMEOUT).await?.chains[0].context_tokens, 512);
+        cluster.nodes[0].kill_process();
+        cluster.nodes[0].start_process()?;
+    }
+    Ok(())
 }

@@ -109,7 +109,7 @@ async fn restarted_stage_reopens_its_source_of_a_replaced_model() -> Result<()> 
     wait_until("the first node answers", TIMEOUT, is_healthy).await?;
     let change = ["synthetic:micro,layers=4", "--context=512"];
     let mut draining = DrainingCluster::change_during_answer(cluster, 1, 1, &change).await?;
-    model_changes::wait_for_setting(&draining.cluster.nodes[1], "/model/source", change[0].into()).await?;
+    model_changes::wait_for_served_source(&draining.cluster.nodes[1], change[0]).await?;
     draining.restart_stage().await
 }
 

@@ -1,4 +1,4 @@
-//! The model, sessions and context are those of the last successful command, and follow the files of its source.
+//! The model, sessions and context are those of the last successful command.
 
 use super::{CONTEXT_TOKENS, SESSION_COUNT, TIMEOUT, check_answer, expect_error};
 use anyhow::{Context, Result, ensure};
@@ -74,6 +74,26 @@ pub(super) async fn wait_for_reference_answer(cluster: &Cluster) -> Result<()> {
     wait_until("the cluster answers as the reference", TIMEOUT / 3, compare_answer).await
 }
 
+/// Copies the creator's file, and makes that copy the reference. Returns its path.
+pub(super) fn back_up_model(cluster: &mut Cluster, path: &Path) -> Result<String> {
+    cluster.options.model = path.with_file_name("backup.gguf").display().to_string();
+    fs::copy(path, &cluster.options.model)?;
+    Ok(cluster.options.model.clone())
+}
+
+/// Waits until the requested model serves, whichever it is, and then for the reference's answer.
+pub(super) async fn check_requested_model(cluster: &Cluster) -> Result<()> {
+    let option = format!("--sessions={SESSION_COUNT}");
+    wait_until("the request serves", TIMEOUT, async || cluster.nodes[0].run_cli(&["model", "set", &option])).await?;
+    wait_for_reference_answer(cluster).await
+}
+
+pub(super) fn restart_with_role(node: &mut Node, path: &Path, role: &[u8; 9]) -> Result<()> {
+    node.kill_process();
+    write_role(path, role)?;
+    node.start_process()
+}
+
 pub(super) async fn wait_for_warning(cluster: &mut Cluster, text: &str) -> Result<ClusterStatus> {
     let has_warning = |status: &ClusterStatus| status.warnings.iter().any(|warning| warning.contains(text));
     cluster.wait_for_status(text, TIMEOUT / 3, has_warning).await
@@ -115,17 +135,17 @@ async fn joiner_waits_for_the_request_of_a_creator_that_still_hashes() -> Result
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn cluster_without_a_model_takes_that_of_a_joiner_and_follows_its_edits() -> Result<()> {
+async fn cluster_without_a_model_takes_that_of_a_joiner_and_keeps_it_after_an_edit() -> Result<()> {
     let (mut cluster, path) = prepare_file_cluster(2)?;
     let model_arguments = cluster.nodes[0].role_arguments.split_off(1);
     cluster.start_creator().await?;
     cluster.nodes[1].role_arguments.extend(model_arguments);
     cluster.start_remaining_nodes()?;
     cluster.wait_until_serving(TIMEOUT).await?;
-    cluster.nodes[1].kill_process();
-    write_role(&path, b"ASSISTANT")?;
-    cluster.nodes[1].start_process()?;
-    wait_for_reference_answer(&cluster).await
+    back_up_model(&mut cluster, &path)?;
+    restart_with_role(&mut cluster.nodes[1], &path, b"ASSISTANT")?;
+    wait_for_warning(&mut cluster, "template or settings").await?;
+    check_requested_model(&cluster).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -168,13 +188,7 @@ async fn creator_that_moves_its_file_keeps_the_sessions_and_context() -> Result<
         cluster.nodes[0].role_arguments = arguments;
         cluster.nodes[0].start_process()?;
         cluster.wait_until_serving(TIMEOUT).await?;
-        let settings_path = cluster.nodes[0].data_directory.join("settings.json");
-        let is_stored = async || {
-            let settings: Value = serde_json::from_slice(&fs::read(&settings_path)?)?;
-            ensure!(settings["model"]["source"].as_str() == moved_path.to_str(), "{settings}");
-            Ok(())
-        };
-        wait_until("the new path is stored", TIMEOUT, is_stored).await?;
+        wait_for_served_source(&cluster.nodes[0], &moved_path.display().to_string()).await?;
         // This inherits the context of the requested workload, even if that is not served.
         cluster.nodes[0].run_cli(&["model", "set", &format!("--sessions={SESSION_COUNT}")])?;
         assert_eq!(fetch_workload(&cluster.nodes[0]).await?, expected);
@@ -184,19 +198,48 @@ async fn creator_that_moves_its_file_keeps_the_sessions_and_context() -> Result<
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn edit_of_the_metadata_and_its_reversal_are_followed_and_other_weights_are_named() -> Result<()> {
-    let (mut cluster, path) = prepare_file_cluster(2)?;
-    start_serving(&mut cluster).await?;
-    for role in [b"ASSISTANT", b"assistant"] {
-        cluster.nodes[0].kill_process();
-        write_role(&path, role)?;
-        cluster.nodes[0].start_process()?;
-        wait_for_reference_answer(&cluster).await?;
-    }
+async fn edited_file_serves_only_after_model_set() -> Result<()> {
+    // No other node has the metadata.
+    let (mut cluster, path) = prepare_file_cluster(1)?;
+    let (source, epoch) = (cluster.options.model.clone(), start_serving(&mut cluster).await?.epoch);
+    back_up_model(&mut cluster, &path)?;
+    restart_with_role(&mut cluster.nodes[0], &path, b"ASSISTANT")?;
+    wait_for_warning(&mut cluster, &format!("`layerpool model set {source}`")).await?;
+    check_requested_model(&cluster).await?;
+    assert_eq!(cluster.wait_until_serving(TIMEOUT).await?.epoch, epoch);
+
+    cluster.nodes[0].run_cli(&["model", "set", &source])?;
+    cluster.options.model = source;
+    wait_for_reference_answer(&cluster).await?;
+    cluster.wait_for_status("the warning ends", TIMEOUT, |status| status.warnings.is_empty()).await?;
     cluster.nodes[0].kill_process();
     write_model(&path, 2)?;
     cluster.nodes[0].start_process()?;
-    wait_for_warning(&mut cluster, "its weights have changed").await.map(drop)
+    wait_for_warning(&mut cluster, "no longer has the weights").await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn file_with_one_changed_layer_supplies_the_others() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(2)?;
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    let weight_bytes = start_serving(&mut cluster).await?.model.context("there is no model")?.weight_bytes;
+    let fetch_received_bytes =
+        async |node: &Node| anyhow::Ok(node.endpoint.fetch_status().await?.local.shard_bytes_received);
+    wait_until("the member has a backup", TIMEOUT, async || {
+        ensure!(fetch_received_bytes(&cluster.nodes[1]).await? >= weight_bytes, "it is incomplete");
+        Ok(())
+    })
+    .await?;
+    back_up_model(&mut cluster, &path)?;
+    cluster.nodes[0].kill_process();
+    let mut bytes = fs::read(&path)?;
+    bytes[weight_bytes as usize / 3] ^= 1;
+    fs::write(&path, bytes)?;
+    cluster.nodes[0].start_process()?;
+    wait_for_warning(&mut cluster, "model.gguf has changed").await?;
+    check_requested_model(&cluster).await?;
+    assert!((1..weight_bytes / 3).contains(&fetch_received_bytes(&cluster.nodes[0]).await?));
+    Ok(())
 }
 
 /// Restarts `node` with `role_arguments`, and without its shard files.
@@ -298,11 +341,11 @@ async fn source_that_is_supplied_while_slots_are_missing_outlasts_a_restart() ->
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn edit_of_the_metadata_is_followed_while_slots_are_missing() -> Result<()> {
+async fn edit_of_the_metadata_is_selected_while_slots_are_missing() -> Result<()> {
     let (mut cluster, path) = start_with_a_missing_slot().await?;
-    cluster.nodes[0].kill_process();
-    write_role(&path, b"ASSISTANT")?;
-    cluster.nodes[0].start_process()?;
+    restart_with_role(&mut cluster.nodes[0], &path, b"ASSISTANT")?;
+    let select_edit = async || cluster.nodes[0].run_cli(&["model", "set", &cluster.options.model]);
+    wait_until("the edit is selected", TIMEOUT / 3, select_edit).await?;
     wait_for_reference_answer(&cluster).await
 }
 
@@ -318,9 +361,9 @@ async fn edit_of_the_metadata_keeps_the_placement_and_moves_no_weights() -> Resu
     cluster.nodes[1].role_arguments.push(format!("--model={}", copy_path.display()));
     cluster.start_remaining_nodes()?;
     let before = cluster.wait_until_serving(TIMEOUT).await?;
-    cluster.nodes[0].kill_process();
-    write_role(&path, b"ASSISTANT")?;
-    cluster.nodes[0].start_process()?;
+    restart_with_role(&mut cluster.nodes[0], &path, b"ASSISTANT")?;
+    let select_edit = async || cluster.nodes[0].run_cli(&["model", "set", &cluster.options.model]);
+    wait_until("the edit is selected", TIMEOUT / 3, select_edit).await?;
     wait_for_reference_answer(&cluster).await?;
     let after = cluster.wait_until_serving(TIMEOUT).await?;
     let list_nodes = |status: &ClusterStatus| {
@@ -332,7 +375,7 @@ async fn edit_of_the_metadata_keeps_the_placement_and_moves_no_weights() -> Resu
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn superseded_source_of_an_earlier_release_does_not_return_when_its_hash_changes() -> Result<()> {
+async fn superseded_source_does_not_return_when_its_hash_changes() -> Result<()> {
     let (mut cluster, path) = prepare_file_cluster(2)?;
     start_serving(&mut cluster).await?;
     let fixed_path = path.with_file_name("fixed.gguf");
@@ -342,23 +385,9 @@ async fn superseded_source_of_an_earlier_release_does_not_return_when_its_hash_c
     cluster.nodes[1].run_cli(&["model", "set", &cluster.options.model])?;
     wait_for_reference_answer(&cluster).await?;
 
-    // An upgrade finds no recorded hash, and may give the same file another one.
-    cluster.nodes[0].kill_process();
-    let settings_path = cluster.nodes[0].data_directory.join("settings.json");
-    let read_settings = || anyhow::Ok(serde_json::from_slice::<Value>(&fs::read(&settings_path)?)?);
-    let mut settings = read_settings()?;
-    settings.as_object_mut().context("the settings are no object")?.remove("source_models");
-    fs::write(&settings_path, settings.to_string())?;
-    write_role(&path, b"Assistant")?;
-    cluster.nodes[0].start_process()?;
-    let is_decided = async || {
-        ensure!(read_settings()?["source_models"].as_array().is_some_and(|models| models.len() == 1), "it is open");
-        Ok(())
-    };
-    wait_until("the node has compared its source", TIMEOUT, is_decided).await?;
-    // This waits for the requested workload, whichever it is.
-    cluster.nodes[1].run_cli(&["model", "set", &format!("--sessions={SESSION_COUNT}")])?;
-    wait_for_reference_answer(&cluster).await
+    restart_with_role(&mut cluster.nodes[0], &path, b"Assistant")?;
+    wait_until("the node answers", TIMEOUT, async || check_answer(&cluster.nodes[0]).await).await?;
+    check_requested_model(&cluster).await
 }
 
 /// Waits until the stored settings of `node` have `expected` at the JSON pointer `pointer`.
@@ -369,6 +398,17 @@ pub(super) async fn wait_for_setting(node: &Node, pointer: &str, expected: Value
         Ok(())
     };
     wait_until(pointer, TIMEOUT / 3, compare_setting).await
+}
+
+/// Waits until `node` has stored that a selection of `source` serves.
+pub(super) async fn wait_for_served_source(node: &Node, source: &str) -> Result<()> {
+    let compare_source = async || {
+        let settings: Value = serde_json::from_slice(&fs::read(node.data_directory.join("settings.json"))?)?;
+        let location = settings["models"]["sources"].as_array().and_then(|sources| sources.last()?.as_str());
+        ensure!(location.and_then(|text| text.split('@').next()) == Some(source), "{settings}");
+        Ok(())
+    };
+    wait_until("the source serves", TIMEOUT / 3, compare_source).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -386,69 +426,28 @@ async fn explicit_default_session_count_replaces_an_inherited_one() -> Result<()
             Ok(())
         };
         wait_until("the workload changes", TIMEOUT / 3, has_changed).await?;
-        wait_for_setting(node, "/replaced_model/source", "synthetic:micro".into()).await?;
+        wait_for_setting(node, "/models/start_request/source", "synthetic:micro".into()).await?;
         node.role_arguments.push("--sessions=6".into());
     }
     Ok(())
 }
 
-/// Kills `node`, and removes the settings that earlier releases did not store.
-fn downgrade_settings(node: &mut Node) -> Result<()> {
-    node.kill_process();
-    let settings_path = node.data_directory.join("settings.json");
-    let mut settings: serde_json::Map<String, Value> = serde_json::from_slice(&fs::read(&settings_path)?)?;
-    settings.retain(|key, _| !["is_model_copy", "may_be_model_copy", "source_models"].contains(&key.as_str()));
-    settings.insert("format_version".into(), 1.into());
-    Ok(fs::write(&settings_path, serde_json::to_string(&settings)?)?)
-}
-
-/// The second node is stopped, and has a copy from an earlier release, whose path is returned.
-async fn start_with_stored_copy() -> Result<(Cluster, PathBuf)> {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn edited_copy_does_not_change_the_model_even_as_its_only_source() -> Result<()> {
     let (mut cluster, path) = prepare_file_cluster(2)?;
     let copy_path = path.with_file_name("copy.gguf");
     fs::copy(&path, &copy_path)?;
     cluster.start_creator().await?;
     cluster.nodes[1].role_arguments.push(format!("--model={}", copy_path.display()));
     cluster.start_remaining_nodes()?;
-    cluster.wait_until_serving(TIMEOUT).await?;
-    wait_for_setting(&cluster.nodes[1], "/is_model_copy", true.into()).await?;
-    downgrade_settings(&mut cluster.nodes[1])?;
-    Ok((cluster, copy_path))
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn copy_that_is_edited_before_the_first_start_after_an_upgrade_does_not_change_the_model() -> Result<()> {
-    let (mut cluster, copy_path) = start_with_stored_copy().await?;
+    wait_until("the member answers", TIMEOUT, async || check_answer(&cluster.nodes[1]).await).await?;
+    back_up_model(&mut cluster, &path)?;
+    cluster.nodes.iter_mut().for_each(Node::kill_process);
+    write_model(&path, 2)?;
     write_role(&copy_path, b"ASSISTANT")?;
-    cluster.nodes[1].start_process()?;
-    wait_for_setting(&cluster.nodes[1], "/is_model_copy", true.into()).await?;
-    // This waits for the requested workload, whichever it is.
-    cluster.nodes[0].run_cli(&["model", "set", &format!("--sessions={SESSION_COUNT}")])?;
-    wait_for_reference_answer(&cluster).await
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn edit_of_the_only_source_of_an_earlier_release_is_followed() -> Result<()> {
-    let (mut cluster, copy_path) = start_with_stored_copy().await?;
-    cluster.nodes[0].kill_process();
-    write_model(Path::new(&cluster.options.model), 2)?;
-    write_role(&copy_path, b"ASSISTANT")?;
-    cluster.options.model = copy_path.display().to_string();
     cluster.nodes.iter_mut().try_for_each(Node::start_process)?;
-    wait_for_reference_answer(&cluster).await
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn copy_from_an_earlier_release_does_not_change_the_model() -> Result<()> {
-    let (mut cluster, copy_path) = start_with_stored_copy().await?;
-    let node = &mut cluster.nodes[1];
-    node.start_process()?;
-    wait_for_setting(node, "/is_model_copy", true.into()).await?;
-
-    node.kill_process();
-    write_role(&copy_path, b"ASSISTANT")?;
-    node.start_process()?;
-    wait_for_reference_answer(&cluster).await
+    wait_for_warning(&mut cluster, "model.gguf has changed").await?;
+    check_requested_model(&cluster).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -522,19 +521,16 @@ async fn session_count_applies_to_a_requested_model_whose_source_is_off() -> Res
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug options-inherit-orphaned-request")]
-async fn restarted_node_knows_that_the_source_of_a_requested_model_was_removed() {
-    let mut cluster = start_with_pending_request(3).await.unwrap();
-    cluster.nodes[0].run_cli(&["remove", "node-1", "--force"]).unwrap();
+async fn restarted_node_knows_that_the_source_of_a_requested_model_was_removed() -> Result<()> {
+    let mut cluster = start_with_pending_request(3).await?;
+    cluster.nodes[0].run_cli(&["remove", "node-1", "--force"])?;
     cluster.nodes.iter_mut().for_each(Node::kill_process);
     let node = &mut cluster.nodes[0];
-    node.start_process().unwrap();
-    restore_leader(node).await.unwrap();
-    let message = node.run_cli(&["model", "set", "--sessions=1"]).err().map(|error| format!("{error:#}"));
-    assert!(
-        !message.is_some_and(|text| text.contains("cannot serve synthetic-sparse")),
-        "known bug options-inherit-orphaned-request"
-    );
+    node.start_process()?;
+    restore_leader(node).await?;
+    let output = node.run_cli(&["model", "set", "--sessions=1"])?;
+    assert!(!output.contains("synthetic-sparse"), "{output}");
+    Ok(())
 }
 
 /// Runs `recover`, unless `node` has a leader without it.

@@ -1,13 +1,14 @@
 //! Keeps this node's share of the model on its disk: its backup shards, and whatever a lost copy has supplied.
 
 use super::ShardSupply;
-use anyhow::Context;
 use layerpool_control::ControlView;
 use layerpool_membership::MemberState;
 use layerpool_planner::list_weight_shards;
 use layerpool_store::Priority;
 use layerpool_types::{ChainPhase, ContentHash, ShardKey, ShardSet};
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
+
+const RETRY_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, PartialEq)]
 struct Assignment {
@@ -28,7 +29,6 @@ impl ShardSupply {
             let stage_keys = stage_keys.chain([ShardKey::Metadata]).collect();
             Some(Assignment { model, backup_keys: view.backup_shards.clone(), stage_keys })
         };
-        self.wait_for_source().await;
         tokio::spawn(self.exchange.clone().maintain_budget());
         self.context
             .follow_view(select_assignment, async |assignment| self.maintain_assignment(assignment).await)
@@ -37,24 +37,31 @@ impl ShardSupply {
 
     /// Fetches the backup shards. After each loss of a copy it also fetches those of the stages, which are in memory.
     async fn maintain_assignment(
-        &self,
+        self: &Arc<Self>,
         Assignment { model, backup_keys, stage_keys }: Assignment,
     ) -> anyhow::Result<()> {
+        *self.backup_problem.lock() = None;
+        self.wait_for_sources(model).await?;
         let mut loss_counts = self.store.watch_loss_count();
         loop {
-            let mut keys = backup_keys.clone();
+            let (mut keys, mut problem) = (backup_keys.clone(), None);
             if *loss_counts.borrow_and_update() > 0 {
                 keys.extend(&stage_keys);
                 let preserved_keys = Vec::from_iter(keys.iter().copied().chain(self.list_unheld_shards(model)));
                 if let Err(error) = self.exchange.preserve_shards(model, &preserved_keys).await {
-                    tracing::warn!("cannot keep the shards of a model file that was deleted or changed: {error}");
+                    problem = Some(format!("the shards of a deleted or changed model file cannot be kept: {error}"));
+                    self.backup_problem.lock().clone_from(&problem);
                 }
             }
+            let result = tokio::select! {
+                result = self.exchange.fetch_shards(model, &keys, Priority::Background, |_, _| {}) => result,
+                Ok(()) = loss_counts.changed() => continue,
+            };
+            problem =
+                problem.or(result.err().map(|error| format!("backup copies of layers cannot be stored: {error}")));
+            self.backup_problem.lock().clone_from(&problem);
             tokio::select! {
-                result = self.exchange.fetch_shards(model, &keys, Priority::Background, |_, _| {}) => {
-                    result.context("cannot copy backup shards")?;
-                    loss_counts.changed().await?;
-                }
+                () = tokio::time::sleep(RETRY_DELAY), if problem.is_some() => {}
                 result = loss_counts.changed() => result?,
             }
         }

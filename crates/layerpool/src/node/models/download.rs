@@ -1,0 +1,188 @@
+//! Reads a source: downloads it if it is on a hub, and hashes it or compares it with a manifest.
+
+use super::{
+    ModelRequest, ShardSupply,
+    selection::{HubAccess, SourceKey},
+};
+use crate::node::defaults::resolve_cache_directory;
+use anyhow::ensure;
+use layerpool_hub::{ModelCache, ModelSource, inspect_model, open_model};
+use layerpool_model::{Activity, MetadataEncoding, ModelFile, ModelHeader, ProgressCallback};
+use layerpool_planner::Workload;
+use layerpool_platform::IdleSleepBlock;
+use layerpool_store::SourceHandle;
+use layerpool_types::{Manifest, Progress, ShardKey, ShardSet, ShardSource};
+use parking_lot::Mutex;
+use std::{sync::Arc, time::Duration};
+
+/// A download takes hours and is left unattended, so it outlasts a night without a connection.
+const HUB_OUTAGE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+/// After this long, status names the hub's error. The caller repeats the attempt.
+const HEADER_OUTAGE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) type ProgressSlot = Mutex<Option<Progress>>;
+
+/// How a source's weights are compared with a manifest. Whoever reads a shard verifies all of it in any case.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Comparison {
+    /// Reads about 1%, and accepts all weights or none.
+    Samples,
+    /// Reads everything, unless the hashes of these files are cached.
+    Hashes,
+    /// Like `Hashes`. After a difference, a hub's files are verified again, which replaces the damaged ones.
+    HashesWithRepair,
+}
+
+pub fn convert_progress(progress: layerpool_model::Progress) -> Progress {
+    let activity = match progress.activity {
+        Activity::Downloading => "downloading",
+        Activity::Synthesizing => "synthesizing",
+        Activity::Hashing => "hashing",
+        Activity::Verifying => "verifying",
+        Activity::WaitingForHub => "waiting for the hub",
+        Activity::WaitingForDisk => "waiting for free space on the model cache's full disk",
+    };
+    Progress { activity: activity.to_owned(), done_bytes: progress.done_bytes, total_bytes: progress.total_bytes }
+}
+
+impl ShardSupply {
+    /// The progress of the newest reading of a source.
+    pub fn get_source_progress(&self) -> Option<Progress> {
+        let mut slots = self.progress_slots.lock();
+        slots.retain(|slot| slot.strong_count() > 0);
+        slots.iter().rev().find_map(|slot| slot.upgrade()?.lock().clone())
+    }
+
+    /// Like `ModelRequest::read_workload`, for a command that nobody waits for.
+    pub(super) async fn inspect_request(&self, request: &ModelRequest) -> anyhow::Result<(Workload, bool)> {
+        let (request, cache) = (request.clone(), self.build_cache(HUB_OUTAGE_TIMEOUT)?);
+        tokio::task::spawn_blocking(move || request.inspect_through_cache(&cache)).await?
+    }
+
+    /// Opens `source`, which downloads it if it fits this node's disk budget, and calls `read` on a blocking thread.
+    pub(super) async fn read_source<T: Send + 'static>(
+        &self,
+        source: ModelSource,
+        read: impl FnOnce(ModelFile, ProgressCallback) -> anyhow::Result<T> + Send + 'static,
+    ) -> anyhow::Result<T> {
+        let (slot, cache) = (Arc::new(ProgressSlot::default()), self.build_cache(HUB_OUTAGE_TIMEOUT)?);
+        // The thread outlives a caller that is cancelled, and its progress must not.
+        let weak_slot = Arc::downgrade(&slot);
+        self.progress_slots.lock().push(weak_slot.clone());
+        let open_and_read = move || {
+            let report_progress =
+                |progress| _ = weak_slot.upgrade().map(|slot| slot.lock().replace(convert_progress(progress)));
+            let _sleep_block = matches!(source, ModelSource::Hub { .. }).then(|| {
+                IdleSleepBlock::acquire_block().inspect_err(|error| tracing::info!("cannot block idle sleep: {error}"))
+            });
+            let file = open_model(&source, &cache, &report_progress)?;
+            if file.is_remote() {
+                tracing::info!("{source} does not fit this machine's disk, so its shards are read from the hub");
+            }
+            read(file, &report_progress)
+        };
+        let result = tokio::task::spawn_blocking(open_and_read).await?;
+        layerpool_platform::release_free_heap();
+        result
+    }
+
+    /// Adds the shards that the source shares with the model to the store. `None` if it has another shape.
+    pub(super) async fn attach_source(
+        &self,
+        key: &SourceKey,
+        comparison: Comparison,
+    ) -> anyhow::Result<Option<SourceHandle>> {
+        let (source, manifest) = (key.location.parse::<ModelSource>()?, self.fetch_manifest(key.model).await?);
+        let is_hub = matches!(source, ModelSource::Hub { .. });
+        if is_hub && !self.check_hub_source(key, source.clone(), &manifest).await? {
+            return Ok(None);
+        }
+        let mut may_repair = is_hub && comparison == Comparison::HashesWithRepair;
+        loop {
+            let (store, manifest) = (self.store.clone(), manifest.clone());
+            let attach_file = move |file: ModelFile, report_progress: ProgressCallback| {
+                let mut keys = list_matching_weights(&file, &manifest, comparison, report_progress)?;
+                let encoding =
+                    manifest.get_shard(ShardKey::Metadata).and_then(|shard| file.find_metadata_encoding(shard));
+                if may_repair && keys.len() + usize::from(encoding.is_some()) < manifest.shards.len() {
+                    file.report_corruption();
+                    return Ok(None);
+                }
+                let Some(MetadataEncoding { bytes, is_incomplete }) = encoding else {
+                    return Ok(Some(store.add_source(manifest, &keys, Arc::new(file))?));
+                };
+                let file = Arc::new(file.with_metadata_bytes(bytes));
+                if is_incomplete {
+                    // The store keeps its copy, and status reports that the source has other metadata.
+                    drop(store.add_source(manifest.clone(), &[ShardKey::Metadata].into(), file.clone())?);
+                } else {
+                    keys.insert(ShardKey::Metadata);
+                }
+                Ok(Some(store.add_source(manifest, &keys, file)?))
+            };
+            if let Some(handle) = self.read_source(source.clone(), attach_file).await? {
+                return Ok(Some(handle));
+            }
+            may_repair = false;
+        }
+    }
+
+    /// Returns whether `source` has the shape of `manifest`. Fails if opening it would start a download that
+    /// `HubAccess` forbids.
+    async fn check_hub_source(
+        &self,
+        key: &SourceKey,
+        source: ModelSource,
+        manifest: &Manifest,
+    ) -> anyhow::Result<bool> {
+        let cache = self.build_cache(HEADER_OUTAGE_TIMEOUT)?;
+        let download_limit_bytes = cache.download_limit_bytes;
+        let (header, is_remote) = tokio::task::spawn_blocking(move || inspect_model(&source, &cache)).await??;
+        let has_shape = has_shard_sizes(&header, manifest);
+        if has_shape && is_remote {
+            // An outdated state may still select a model whose download the user has deleted.
+            self.wait_for_confirmed_view().await?;
+            let is_allowed = match self.list_assignments().get(key) {
+                Some((_, HubAccess::Download)) => true,
+                Some((_, HubAccess::Relay)) => header.count_weight_bytes() > download_limit_bytes,
+                _ => false,
+            };
+            ensure!(is_allowed, "its download was deleted, and is not repeated while another model is requested");
+        }
+        Ok(has_shape)
+    }
+
+    fn build_cache(&self, hub_outage_timeout: Duration) -> anyhow::Result<ModelCache> {
+        let download_limit_bytes =
+            self.store.get_disk_budget().configured_bytes.saturating_sub(self.store.get_used_bytes());
+        Ok(ModelCache { download_limit_bytes, hub_outage_timeout, ..ModelCache::new(resolve_cache_directory()?) })
+    }
+}
+
+fn has_shard_sizes(header: &ModelHeader, manifest: &Manifest) -> bool {
+    let weights = manifest.shards.iter().filter(|shard| shard.key != ShardKey::Metadata);
+    let sizes = header.shards.keys().map(|&key| (key, header.count_shard_bytes(key)));
+    weights.map(|shard| (shard.key, shard.byte_count)).eq(sizes)
+}
+
+/// Blocks.
+fn list_matching_weights(
+    file: &ModelFile,
+    manifest: &Manifest,
+    comparison: Comparison,
+    report_progress: ProgressCallback,
+) -> anyhow::Result<ShardSet> {
+    let own_manifest = match comparison {
+        _ if !has_shard_sizes(file.get_header(), manifest) => return Ok(ShardSet::new()),
+        Comparison::Samples if !file.is_remote() => {
+            let assumed = file.replace_metadata_shard(manifest.clone())?;
+            if !file.matches_manifest(&assumed)? {
+                return Ok(ShardSet::new());
+            }
+            assumed
+        }
+        _ => file.compute_manifest(report_progress)?,
+    };
+    let shards = manifest.shards.iter().filter(|shard| own_manifest.get_shard(shard.key) == Some(shard));
+    Ok(shards.map(|shard| shard.key).filter(|&key| key != ShardKey::Metadata).collect())
+}

@@ -1,0 +1,124 @@
+//! Tells the cluster what this node holds, what it is reading, and about a full disk or a changed source.
+
+use super::{
+    ShardSupply,
+    selection::{SourceCondition, SourceRole, describe_source_problem},
+};
+use crate::node::names::DisplayNames;
+use layerpool_api::PreparationStatus;
+use layerpool_membership::{MemberMap, MemberState};
+use layerpool_store::Holdings;
+use layerpool_types::{ModelPreparation, StorageFacts, format_size};
+use std::{sync::Arc, time::Duration};
+use tokio::sync::watch;
+
+/// Every change of a fact reaches every member, so progress is published in this many steps.
+const PUBLISHED_STEP_COUNT: u64 = 100;
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The free space of a full disk changes constantly, and each declaration reaches every member.
+const CAPACITY_SIGNIFICANT_BITS: u32 = 7;
+
+fn round_capacity(byte_count: u64) -> u64 {
+    let shift = (u64::BITS - byte_count.leading_zeros()).saturating_sub(CAPACITY_SIGNIFICANT_BITS);
+    byte_count >> shift << shift
+}
+
+impl ShardSupply {
+    pub(super) async fn publish_holdings(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
+        let mut holdings = self.store.watch_holdings();
+        loop {
+            let Holdings { durable, volatile, equivalent_models } = holdings.borrow_and_update().clone();
+            self.context.membership.update_facts(|facts| {
+                (facts.holdings, facts.volatile_holdings) = (durable, volatile);
+                facts.equivalent_models = equivalent_models;
+            });
+            holdings.changed().await?;
+        }
+    }
+
+    /// Also logs each problem when it appears.
+    pub(super) async fn publish_facts(self: Arc<Self>) {
+        let (mut sources, clock) = (self.sources.subscribe(), self.context.transport.get_clock());
+        let mut previous = StorageFacts::default();
+        loop {
+            let (disk_budget_bytes, storage) = self.collect_storage_facts().await;
+            let source_problem =
+                storage.source_problem.iter().filter(|_| storage.source_problem != previous.source_problem);
+            let backup_problem = storage.backup_problem.iter().filter(|_| previous.backup_problem.is_none());
+            source_problem.chain(backup_problem).for_each(|problem| tracing::warn!("{problem}"));
+            previous.clone_from(&storage);
+            let mut preparation = self.get_model_preparation();
+            if let Some(ModelPreparation::Reading(progress)) = &mut preparation {
+                progress.done_bytes -= progress.done_bytes % (progress.total_bytes / PUBLISHED_STEP_COUNT).max(1);
+            }
+            let has_model_request = self.get_settings().unfinished_start.is_some();
+            self.context.membership.update_facts(|facts| {
+                (facts.disk_budget_bytes, facts.storage) = (disk_budget_bytes, storage);
+                (facts.model_preparation, facts.has_model_request) = (preparation, has_model_request);
+            });
+            tokio::select! {
+                Ok(()) = sources.changed() => {}
+                () = clock.sleep_until_tick(SAMPLE_INTERVAL) => {}
+            }
+        }
+    }
+
+    /// Also returns the disk budget to declare.
+    async fn collect_storage_facts(&self) -> (u64, StorageFacts) {
+        if self.store.get_disk_budget().capacity_bytes.is_some() {
+            let store = self.store.clone();
+            _ = tokio::task::spawn_blocking(move || store.measure_capacity()).await;
+        }
+        let (budget, conditions) = (self.store.get_disk_budget(), self.list_conditions());
+        let capacity_bytes = budget.capacity_bytes.map(round_capacity);
+        let disk_problem = capacity_bytes.map(|byte_count| {
+            let (directory, size) = (self.context.data_directory.get_path().display(), format_size(byte_count));
+            format!("the disk of {directory} filled up and holds only {size} of shards; free space there")
+        });
+        let storage = StorageFacts {
+            source_models: self.store.list_source_models(),
+            is_opening_source: conditions
+                .iter()
+                .any(|source| matches!(source, (_, SourceRole::Selected, SourceCondition::Opening))),
+            source_problem: describe_source_problem(&self.context.get_view(), &conditions),
+            backup_problem: self.backup_problem.lock().clone(),
+            disk_problem,
+            budget_problem: self.find_budget_problem(),
+        };
+        (capacity_bytes.unwrap_or(budget.configured_bytes), storage)
+    }
+
+    /// This node's own preparation, or else that of any running member.
+    pub fn find_model_preparation(&self, members: &MemberMap, names: &DisplayNames) -> Option<PreparationStatus> {
+        let mut others =
+            members.iter().filter(|(id, member)| **id != self.context.get_id() && member.state != MemberState::Dead);
+        let (id, preparation) = (self.get_model_preparation().map(|preparation| (self.context.get_id(), preparation)))
+            .or_else(|| others.find_map(|(id, member)| Some((*id, member.facts.model_preparation.clone()?))))?;
+        let progress = match preparation {
+            ModelPreparation::WaitingForCapacity => None,
+            ModelPreparation::Reading(progress) => Some(progress),
+        };
+        Some(PreparationStatus { node: names.get_name(&id), progress })
+    }
+
+    fn get_model_preparation(&self) -> Option<ModelPreparation> {
+        let progress = self.get_source_progress();
+        let is_waiting = self.download_shortfall.lock().is_some();
+        progress.map(ModelPreparation::Reading).or(is_waiting.then_some(ModelPreparation::WaitingForCapacity))
+    }
+
+    /// Only an explicit `--disk` counts. A full disk, or a default that follows the free space, must not move layers.
+    fn find_budget_problem(&self) -> Option<String> {
+        let budget_bytes = self.store.get_disk_budget().configured_bytes;
+        if self.store.get_used_bytes() <= budget_bytes
+            || self.context.data_directory.get_settings().disk_bytes.is_none()
+        {
+            return None;
+        }
+        let stage_bytes = Some(self.store.sum_stage_bytes()).filter(|&byte_count| byte_count > budget_bytes)?;
+        let (size, budget) = (format_size(stage_bytes), format_size(budget_bytes));
+        Some(format!(
+            "{size} of shards in use exceed the --disk of {budget}; they stay until other machines can take its layers"
+        ))
+    }
+}

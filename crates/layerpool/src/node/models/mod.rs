@@ -1,0 +1,107 @@
+//! Where this node's shards come from: peers, or the model sources that commands have named on it.
+//!
+//! Only a command selects the cluster's model (`startup.rs` and `replan/model_change.rs`). Everything else here follows
+//! the committed state: a source supplies the shards whose hashes match, and status names a source that has changed.
+
+mod backups;
+mod capacity;
+mod download;
+mod facts;
+mod request;
+mod selection;
+mod startup;
+mod supply;
+
+pub use download::convert_progress;
+pub use request::{ModelOptions, ModelRequest, format_absolute_source};
+pub use selection::{ModelSettings, UnfinishedStart};
+pub use supply::OpenedModel;
+
+use super::context::NodeContext;
+use capacity::DownloadShortfall;
+use download::ProgressSlot;
+use layerpool_model::ModelMetadata;
+use layerpool_store::{Priority, ShardExchange, Store};
+use layerpool_types::{ContentHash, ShardKey};
+use parking_lot::Mutex;
+use selection::SourceKey;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+use supply::Source;
+use tokio::sync::watch;
+
+pub struct ShardSupply {
+    context: NodeContext,
+    pub store: Store,
+    pub exchange: ShardExchange,
+    sources: watch::Sender<BTreeMap<SourceKey, Source>>,
+    /// One for each source that is being read, oldest first.
+    progress_slots: Mutex<Vec<Weak<ProgressSlot>>>,
+    download_shortfall: Mutex<Option<DownloadShortfall>>,
+    backup_problem: Mutex<Option<String>>,
+    /// Locked while the options of `ModelSettings::unfinished_start` are committed or changed.
+    start_lock: tokio::sync::Mutex<()>,
+    /// Locked while a shard is decoded.
+    decoded_metadata: tokio::sync::Mutex<BTreeMap<ContentHash, Weak<ModelMetadata>>>,
+}
+
+impl ShardSupply {
+    pub fn start_service(context: NodeContext, store: Store, exchange: ShardExchange) -> Arc<Self> {
+        let supply = Arc::new(Self {
+            context,
+            store,
+            exchange,
+            sources: watch::Sender::default(),
+            progress_slots: Mutex::default(),
+            download_shortfall: Mutex::default(),
+            backup_problem: Mutex::default(),
+            start_lock: tokio::sync::Mutex::default(),
+            decoded_metadata: tokio::sync::Mutex::default(),
+        });
+        supply.reconcile_sources();
+        tokio::spawn(supply.clone().maintain_sources());
+        tokio::spawn(supply.clone().record_served_sources());
+        tokio::spawn(supply.clone().maintain_copies());
+        tokio::spawn(supply.clone().publish_holdings());
+        tokio::spawn(supply.clone().publish_facts());
+        supply
+    }
+
+    /// Callers get the same copy for as long as one of them keeps it.
+    pub async fn fetch_metadata(self: &Arc<Self>, model: ContentHash) -> anyhow::Result<Arc<ModelMetadata>> {
+        self.wait_for_sources(model).await?;
+        loop {
+            self.exchange.fetch_shards(model, &[ShardKey::Metadata].into(), Priority::Foreground, |_, _| {}).await?;
+            let mut reader = self.store.open_shard(model, ShardKey::Metadata)?;
+            let verify_shard = move || std::io::copy(&mut reader, &mut std::io::sink());
+            let byte_count = match tokio::task::spawn_blocking(verify_shard).await? {
+                // The store has dropped the corrupt shard.
+                Err(error) if error.kind() == std::io::ErrorKind::InvalidData => continue,
+                byte_count => byte_count? as usize,
+            };
+            let mut decoded_metadata = self.decoded_metadata.lock().await;
+            if let Some(metadata) = decoded_metadata.get(&model).and_then(Weak::upgrade) {
+                return Ok(metadata);
+            }
+            let reader = self.store.open_shard(model, ShardKey::Metadata)?;
+            let decode_shard = move || ModelMetadata::decode_stream(reader, byte_count).map(Arc::new);
+            let metadata = tokio::task::spawn_blocking(decode_shard).await??;
+            decoded_metadata.retain(|_, metadata| metadata.strong_count() > 0);
+            decoded_metadata.insert(model, Arc::downgrade(&metadata));
+            return Ok(metadata);
+        }
+    }
+
+    fn get_settings(&self) -> ModelSettings {
+        self.context.data_directory.get_settings().models
+    }
+
+    /// A full disk does not stop the node: `update` takes effect, and is stored with the next write that succeeds.
+    fn update_settings(&self, update: impl FnOnce(&mut ModelSettings)) {
+        if let Err(error) = self.context.data_directory.update_settings(|settings| update(&mut settings.models)) {
+            tracing::warn!("cannot store the model source: {error:#}");
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! The model arguments of a command, and the workload that they describe.
+
+use crate::node::defaults::{
+    DEFAULT_SESSION_COUNT, check_session_count, resolve_cache_directory, resolve_context_tokens,
+};
+use anyhow::ensure;
+use layerpool_engine::build_profile;
+use layerpool_hub::{ModelCache, ModelSource, inspect_model};
+use layerpool_planner::{ForcedStage, Workload};
+use layerpool_types::{ContentHash, ModelProfile};
+use serde::{Deserialize, Serialize};
+use std::sync::Arc;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ModelRequest {
+    /// A `ModelSource`, with an absolute path.
+    pub source: String,
+    pub options: ModelOptions,
+}
+
+/// `None` stands for an omitted option.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ModelOptions {
+    pub session_count: Option<u32>,
+    pub context_tokens: Option<u32>,
+    pub forced_placement: Option<Vec<ForcedStage>>,
+}
+
+impl ModelRequest {
+    /// Reads the model's header alone, and checks that the engine can run it as requested. Returns the workload, whose
+    /// model hash is zero, and whether the weights are still on a hub. Blocks.
+    pub fn inspect_source(&self) -> anyhow::Result<(Workload, bool)> {
+        self.inspect_through_cache(&ModelCache::new(resolve_cache_directory()?))
+    }
+
+    /// Runs `inspect_source` on a blocking thread.
+    pub async fn read_workload(self) -> anyhow::Result<(Workload, bool)> {
+        tokio::task::spawn_blocking(move || self.inspect_source()).await?
+    }
+
+    pub(super) fn inspect_through_cache(&self, cache: &ModelCache) -> anyhow::Result<(Workload, bool)> {
+        let (header, is_remote) = inspect_model(&self.source.parse()?, cache)?;
+        layerpool_platform::release_free_heap();
+        Ok((self.options.build_workload(ContentHash([0; 32]), build_profile(&header)?.into(), None)?, is_remote))
+    }
+}
+
+impl ModelOptions {
+    /// An omitted session count or context is that of `inherited`, or else the default.
+    pub fn build_workload(
+        &self,
+        model: ContentHash,
+        profile: Arc<ModelProfile>,
+        inherited: Option<&Workload>,
+    ) -> anyhow::Result<Workload> {
+        if let Some(stages) = &self.forced_placement {
+            let (layer_count, expected_count) =
+                (stages.iter().map(|stage| u64::from(stage.layer_count)).sum::<u64>(), profile.layers.len());
+            ensure!(
+                layer_count == expected_count as u64,
+                "--placement has {layer_count} layers and the model has {expected_count}"
+            );
+            ensure!(stages.iter().all(|stage| stage.layer_count > 0), "--placement has a stage with layer_count 0");
+        }
+        let session_count = self.session_count.or(inherited.map(|workload| workload.session_count));
+        let inherited_tokens = inherited.map(|workload| workload.context_tokens.min(profile.context_limit));
+        Ok(Workload {
+            model,
+            context_tokens: resolve_context_tokens(self.context_tokens.or(inherited_tokens), profile.context_limit)?,
+            session_count: check_session_count(session_count.unwrap_or(DEFAULT_SESSION_COUNT))?,
+            profile,
+            forced_placement: self.forced_placement.clone(),
+        })
+    }
+}
+
+/// The text under which `source` is found again from any working directory.
+pub fn format_absolute_source(source: &ModelSource) -> anyhow::Result<String> {
+    Ok(match source {
+        ModelSource::Path(path) => ModelSource::Path(std::path::absolute(path)?).to_string(),
+        _ => source.to_string(),
+    })
+}
