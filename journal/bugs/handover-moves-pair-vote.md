@@ -1,6 +1,6 @@
 # After a disk fault, a pair's vote stays on the spare
 
-Id: history-7 (a regression of the fix to F66). Status: fixed for a machine that is no spare.
+Id: history-7 (a regression of the fix to F66). Status: fixed, since [only an operator moves the vote](../epochs.md). That a pair needs its voter is a documented limit.
 
 Found by a model-run test of recorded histories.
 
@@ -18,5 +18,5 @@ second needs two. Status names `recover` for the second.
 
 **Cost.** Once the spare of such a pair has paused, the vote stays with the machine that runs the model, as in a new pair.
 
-**Tests.** `recovered_vote_stays_with_a_spare_that_can_hold_the_model`; the expected failure
-`member_of_a_pair_that_holds_the_model_serves_after_a_restart_without_the_voter`.
+**Tests.** `recovered_vote_stays_with_a_spare_that_can_hold_the_model`,
+`member_of_a_pair_that_restarts_without_the_voter_serves_only_after_a_recovery`.

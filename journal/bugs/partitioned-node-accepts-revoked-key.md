@@ -1,6 +1,6 @@
 # A partitioned node accepts a revoked key
 
-Id: KB16. Status: open; no fix is possible within the promises.
+Id: KB16. Status: a documented limit; no fix is possible within the promises.
 
 **Found by** a model's review of the manual, and then by a model-run load test.
 
@@ -13,4 +13,4 @@ It likewise accepts a removed machine. Keys and machines that the removed one ad
 The manual promises that an intact chain keeps serving in the first case, so it does in the second. A lease would bound the time
 only by breaking that promise.
 
-**Test.** `partitioned_node_stops_accepting_a_revoked_key_within_an_hour` in the simulator, which is expected to fail. It covers keys only.
+**Test.** `partitioned_node_accepts_a_revoked_key_only_until_it_reconnects` in the simulator. It covers keys only.

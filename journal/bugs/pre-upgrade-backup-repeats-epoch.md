@@ -1,6 +1,6 @@
 # A sole voter's backup from before the upgrade repeats epochs
 
-Id: s4-upgrade 1. Status: fixed for a restore that keeps modification times; open otherwise.
+Id: s4-upgrade 1. Status: fixed by [epochs that need no detection of a restore](../epochs.md), which replaced the fix and the tests below.
 
 **Found by** a model-run test of upgrades. A single machine was backed up, upgraded and given another model. After the backup was copied
 into an empty directory, a third model also answered as `epoch-2`.

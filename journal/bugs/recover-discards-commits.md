@@ -1,6 +1,6 @@
 # `recover` discarded confirmed removals, revocations and keys
 
-Id: F14 (KB1). Status: fixed, except for the fork itself, which cannot be prevented.
+Id: F14 (KB1). Status: fixed, except for the fork itself, which cannot be prevented and is a documented limit.
 
 Found by a model-run test of the control plane, after it had been a documented limit.
 
@@ -23,4 +23,4 @@ week. The [later `model set`](merge-discards-model.md) remains.
 **Cost.** Each commit compares the tables of members and keys once more. Storage format 3.
 
 **Tests.** `changes_behind_a_partition_survive_a_recovery_and_restarts`, `merge_removes_a_voter_of_the_surviving_history`,
-`node_that_only_lags_merges_nothing`; the expected failure `plan_behind_a_partition_survives_a_recovery`.
+`node_that_only_lags_merges_nothing`, `plan_that_a_recovery_behind_a_partition_discards_is_named_on_every_node`.

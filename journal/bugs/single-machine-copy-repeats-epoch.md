@@ -1,6 +1,6 @@
 # A restored sole voter repeats the epochs that no member saw
 
-Id: the remainder of F15, and history-4. Status: fixed, except for snapshots and overwritten files.
+Id: the remainder of F15, and history-4. Status: fixed by [epochs that need no detection of a restore](../epochs.md), which replaced the fix and the tests below.
 
 Found by the model that fixed the case of two machines, and by a model-run test of recorded histories.
 

@@ -1,6 +1,6 @@
 # A sole voter with a full disk silently blocked every repair
 
-Id: F66. Status: fixed.
+Id: F66. Status: fixed. Status now names the disk and `recover`, and the automatic recovery below [was removed](../epochs.md).
 
 Found by a model-run test of the control plane.
 

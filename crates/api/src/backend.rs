@@ -35,6 +35,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Committed plans, oldest first.
     fn list_plans(&self) -> Vec<PlanRecord>;
 
+    /// The `PlanRecord::hash` of the plan `epoch`, while `list_plans` has it.
+    fn find_plan_hash(&self, _epoch: u64) -> Option<String> {
+        None
+    }
+
     /// Runs a command whose caller presented the administration key, and returns the text to show to that caller.
     async fn run_command(&self, command: AdminCommand) -> Result<String, AdminError>;
 }

@@ -16,6 +16,8 @@ pub struct ClusterStatus {
     pub pooled_bytes: u64,
     /// The newest plan that has activated; zero before the first.
     pub epoch: u64,
+    /// The `PlanRecord::hash` of that plan.
+    pub plan_hash: Option<String>,
     pub leader: Option<String>,
     pub voters: Vec<String>,
     pub model: Option<ModelStatus>,
@@ -175,6 +177,8 @@ pub struct LocalStatus {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PlanRecord {
     pub epoch: u64,
+    #[serde(default)]
+    pub hash: String,
     pub unix_seconds: u64,
     /// Why this plan was made.
     pub reason: String,

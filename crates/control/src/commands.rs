@@ -17,8 +17,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a recovery collects the entries of the voters that are still up.
 const RECOVERY_DELAY: Duration = Duration::from_secs(2);
-/// The id of a request that no caller waits for.
-const INTERNAL_REQUEST_ID: u64 = u64::MAX;
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -93,13 +91,6 @@ impl Commands {
         }
     }
 
-    /// Starts a recovery, unless one is in progress.
-    pub fn request_recovery(&mut self, now: Duration) {
-        if !self.pending.iter().any(|pending| matches!(pending.request, Request::Recover)) {
-            self.submit_request(now, INTERNAL_REQUEST_ID, Request::Recover);
-        }
-    }
-
     pub fn handle_own_removal(&mut self) {
         self.has_left = true;
     }
@@ -116,7 +107,6 @@ impl Commands {
     pub fn advance_commands(&mut self, now: Duration, leader: Option<NodeId>, consensus: &mut Consensus) {
         for mut pending in std::mem::take(&mut self.pending) {
             match self.advance_request(now, leader, consensus, &mut pending) {
-                Some(_) if pending.request_id == INTERNAL_REQUEST_ID => {}
                 Some(result) => self.results.push((pending.request_id, result)),
                 None => self.pending.push(pending),
             }

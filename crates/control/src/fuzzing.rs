@@ -48,7 +48,7 @@ fn list_samples() -> Vec<Vec<u8>> {
     let replaced = committed.get_model().expect("the pair serves").latest_revision;
     let messages = [
         Message::Consensus(VoteRequest { term, is_pre_vote: false, accepted: version }),
-        Message::Consensus(VoteReply { term, is_pre_vote: true, is_granted: true, marker: 1 }),
+        Message::Consensus(VoteReply { term, is_pre_vote: true, is_granted: true, marker: 1, may_lack_plans: true }),
         Message::Consensus(Append {
             round: 1,
             silence: Duration::ZERO,

@@ -56,8 +56,8 @@ const REQUEST_QUEUE_LENGTH: usize = 16;
 pub struct StoredState {
     storage: Storage,
     durable: DurableState,
-    /// The creator has not yet held its first election.
-    is_new_cluster: bool,
+    /// This process has created the cluster, so the state is known to be current.
+    pub is_new_cluster: bool,
 }
 
 impl StoredState {
@@ -89,13 +89,10 @@ impl StoredState {
         let attach_path = |error| ControlError::Storage { path: path.clone(), error };
         let mut durable = storage.load_state(node).map_err(attach_path)?;
         if durable.is_none() && is_only_member {
-            let state = durable.insert(DurableState::recreate_cluster(node, driver::get_unix_seconds()));
+            let state = durable.insert(DurableState::create_cluster(node));
             storage.save_state(state).map_err(attach_path)?;
         }
-        let durable = durable.unwrap_or_else(|| DurableState { is_restored: true, ..DurableState::default() });
-        let first_checksum = DurableState::create_cluster(node).accepted.get_checksum();
-        let is_new_cluster = durable.term == 0 && durable.accepted.get_checksum() == first_checksum;
-        Ok(Self { storage, durable, is_new_cluster })
+        Ok(Self { storage, durable: durable.unwrap_or_default(), is_new_cluster: false })
     }
 
     pub fn is_empty(&self) -> bool {

@@ -63,10 +63,8 @@ pub enum Message {
     },
     /// The recipient's removal is committed. A removed node is not sent the committed state.
     RemovalNotice,
-    /// The sender is the only voter of the committed state `version`, and cannot write. See `handover.rs`.
-    RecoveryRequest {
-        version: Version,
-    },
+    /// The sender is the only voter, and does not lead because it cannot write.
+    VoterCannotWrite,
     /// Tells a voter that `leader` has not answered the sender for `silence`.
     LeaderSilent {
         leader: NodeId,

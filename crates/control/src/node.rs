@@ -63,6 +63,8 @@ pub struct ControlNode {
     /// The process started from a stored state, and has not met a running leader since.
     is_cold_start: bool,
     exclusion: Option<Exclusion>,
+    /// Has sent `VoterCannotWrite` since a leader last answered this node.
+    blocked_voter: Option<NodeId>,
     /// The secret in the data directory, which a rotation may have replaced.
     join_secret: Option<ClusterSecret>,
     /// While this is the committed version, `join_secret` is newer than that state's secret.
@@ -91,6 +93,7 @@ impl ControlNode {
             coordinator: None,
             is_cold_start: !is_new_cluster,
             exclusion: None,
+            blocked_voter: None,
             join_secret: None,
             outdated_version: None,
             merge_due: Duration::ZERO,
@@ -216,6 +219,7 @@ impl ControlNode {
                 if start_id == self.start_id && version.get_log_rank() >= self.get_term_start() {
                     self.reporter.handle_reply(now, sequence, version);
                     self.is_cold_start &= from == self.id;
+                    self.blocked_voter = None;
                 }
                 return self.fetcher.handle_rumor(now, version, &committed);
             }
@@ -226,12 +230,7 @@ impl ControlNode {
                 return self.consensus.suspect_leader(now, leader, now.saturating_sub(silence));
             }
             Message::AnswerAges(ages) => return self.answers.handle_ages(now, from, ages),
-            Message::RecoveryRequest { version } => {
-                if self.consensus.can_replace_voter(from, version) {
-                    self.commands.request_recovery(now);
-                }
-                return self.fetcher.handle_announcement(now, from, version, committed.version);
-            }
+            Message::VoterCannotWrite => return self.blocked_voter = Some(from),
             Message::RemovalNotice => return self.exclusion = Some(Exclusion::Removed),
             Message::BarrierReply { id, version } => {
                 self.commands.handle_barrier_reply(id, version);
@@ -240,6 +239,9 @@ impl ControlNode {
             Message::Report { .. } | Message::BudgetCheckReply { .. } | Message::Command(_) | Message::Barrier(_) => {
                 match &mut self.coordinator {
                     Some(coordinator) => coordinator.handle_message(now, from, message, &mut self.consensus),
+                    None if from != self.id && self.consensus.is_blocked_by_disk() => {
+                        self.consensus.outbox.send_message(from, Message::VoterCannotWrite);
+                    }
                     // The sender's state may name a former leader.
                     None if from != self.id && committed.header.leader != Some(self.id) => {
                         self.consensus.outbox.send_message(from, Message::Announce { version: committed.version });
@@ -252,7 +254,6 @@ impl ControlNode {
         self.consensus.outbox.send_message(from, reply);
     }
 
-    /// `unix_seconds` only dates the plan history.
     pub fn advance_time(&mut self, now: Duration, unix_seconds: u64) -> Effects {
         let mut effects = Effects::default();
         loop {
@@ -275,8 +276,9 @@ impl ControlNode {
         let is_member = exclusion != Some(Exclusion::Removed);
         let (leader, is_confirmed) =
             (self.get_leader(now).filter(|_| is_member), self.reporter.is_confirmed() && is_member);
-        let (is_starting, is_blocked_by_disk) = (now < STARTUP_PERIOD, self.consensus.is_blocked_by_disk());
-        let status = LocalStatus { leader, is_confirmed, is_starting, is_blocked_by_disk, exclusion };
+        let is_starting = now < STARTUP_PERIOD;
+        let blocked_voter = self.consensus.is_blocked_by_disk().then_some(self.id).or(self.blocked_voter);
+        let status = LocalStatus { leader, is_confirmed, is_starting, blocked_voter, exclusion };
         if self.published_view.replace(status) != Some(status) {
             effects.view = Some(build_view(self.id, &self.build_enforced_state(), &self.members, status));
         }

@@ -84,11 +84,19 @@ pub struct Header {
     pub voters: VoterSet,
     /// The newest committed plan.
     pub epoch: u64,
+    /// Exceeds the epochs of any plans that an old disk or a recovery has lost.
+    pub min_next_epoch: u64,
     pub active_epoch: u64,
     /// Replaces the cluster's original secret once a node has been removed.
     pub rotated_secret: Option<ClusterSecret>,
     /// Monotonic cluster time, which each leader continues from its predecessor's last entry.
     pub clock_milliseconds: u64,
+}
+
+impl Header {
+    pub fn get_next_epoch(&self) -> u64 {
+        self.min_next_epoch.max(self.epoch + 1)
+    }
 }
 
 /// The planner's results about the pool as a whole.
@@ -281,6 +289,7 @@ impl Entry {
         draft.into()
     }
 
+    #[cfg(any(test, fuzzing))]
     pub fn get_checksum(&self) -> ContentHash {
         self.checksum
     }

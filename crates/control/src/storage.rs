@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use std::{
     io,
     path::{Path, PathBuf},
-    time::{SystemTime, UNIX_EPOCH},
+    time::UNIX_EPOCH,
 };
 
 /// `Record` is MessagePack with named fields, so a new field with `#[serde(default)]` needs no new version.
@@ -35,8 +35,6 @@ struct Record {
     /// The accepted state, if that is not `committed`.
     accepted: Option<Box<Delta>>,
     unmerged: UnmergedChanges,
-    /// A copy of the file has another.
-    creation_time: Option<SystemTime>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -68,9 +66,7 @@ impl Storage {
     /// Returns `None` if no state of this cluster was saved. Another cluster's file is renamed. A file of an earlier
     /// format names no cluster, and belongs to this one if it lists `node`.
     pub fn load_state(&mut self, node: NodeId) -> Result<Option<DurableState>, StorageError> {
-        let Some((cluster_id, mut state)) = self.read_record()? else { return Ok(None) };
-        // A file that was linked back from a backup cannot be told from one that was linked into it.
-        state.is_restored |= self.has_other_hard_link();
+        let Some((cluster_id, state)) = self.read_record()? else { return Ok(None) };
         let lists_node =
             |entry: &Entry| entry.nodes.get_row(&node).is_some() || entry.header.voters.contains_node(&node);
         if cluster_id.map_or_else(|| lists_node(&state.accepted), |id| id == self.cluster_id) {
@@ -95,10 +91,8 @@ impl Storage {
 
     /// Returns once `state` is synced.
     pub fn save_state(&mut self, state: &DurableState) -> Result<(), StorageError> {
-        let DurableState { term, voted_for, accepted, committed, unmerged, is_restored } = state;
+        let DurableState { term, voted_for, accepted, committed, unmerged } = state;
         self.unshare_file()?;
-        self.database = Some(self.take_database()?);
-        let creation_time = if *is_restored { Some(UNIX_EPOCH) } else { self.read_creation_time() };
         let record = Record {
             cluster_id: self.cluster_id,
             term: *term,
@@ -106,7 +100,6 @@ impl Storage {
             committed: State::clone(committed),
             accepted: (accepted.version != committed.version).then(|| accepted.compute_delta(committed.version)),
             unmerged: unmerged.clone(),
-            creation_time,
         };
         Ok(self.write_row(FORMAT_VERSION, &rmp_serde::to_vec_named(&record).expect("plain data always serializes"))?)
     }
@@ -114,26 +107,13 @@ impl Storage {
     /// The cluster is `None` in formats 1 and 2.
     fn read_record(&self) -> Result<Option<(Option<ClusterId>, DurableState)>, StorageError> {
         let Some((version, bytes)) = self.read_row()? else { return Ok(None) };
-        let (cluster_id, mut state) = match version {
-            FORMAT_VERSION => decode_record(&bytes, self.read_creation_time())
+        let (cluster_id, state) = match version {
+            FORMAT_VERSION => decode_record(&bytes)
                 .map(|(cluster_id, state)| (Some(cluster_id), state))
                 .ok_or(StorageError::Corrupt)?,
             _ => migration::decode_released_record(version, &bytes)?,
         };
-        state.is_restored |= version < FORMAT_VERSION && self.is_modified_before_creation();
         Ok(Some((cluster_id, state)))
-    }
-
-    /// True for a copy that has kept the original's modification time, as with `cp -a`, until its first write.
-    fn is_modified_before_creation(&self) -> bool {
-        self.path.metadata().and_then(|metadata| Ok(metadata.modified()? < metadata.created()?)).unwrap_or(false)
-    }
-
-    /// The sum of the creation times of the file and its directory, since a backup of hard links shares only the first.
-    /// `None` if the file system records none.
-    fn read_creation_time(&self) -> Option<SystemTime> {
-        let read_time = |path: &Path| path.metadata().ok()?.created().ok().filter(|time| *time > UNIX_EPOCH);
-        read_time(&self.path)?.checked_add(read_time(self.path.parent()?)?.duration_since(UNIX_EPOCH).ok()?)
     }
 
     fn has_other_hard_link(&self) -> bool {
@@ -236,17 +216,15 @@ impl Storage {
 }
 
 /// Returns `None` if `bytes` are corrupt.
-fn decode_record(bytes: &[u8], creation_time: Option<SystemTime>) -> Option<(ClusterId, DurableState)> {
-    let Record { cluster_id, term, voted_for, committed, accepted, unmerged, creation_time: stored_time } =
-        rmp_serde::from_slice(bytes).ok()?;
+fn decode_record(bytes: &[u8]) -> Option<(ClusterId, DurableState)> {
+    let Record { cluster_id, term, voted_for, committed, accepted, unmerged } = rmp_serde::from_slice(bytes).ok()?;
     let committed = Entry::from(committed);
     let accepted = match accepted {
         // The checksum covers the wire encoding, which changes with every added field.
         Some(delta) => committed.apply_unverified_delta(*delta),
         None => committed.clone(),
     };
-    let is_restored = stored_time.is_some() && stored_time != creation_time;
-    Some((cluster_id, DurableState { term, voted_for, accepted, committed, unmerged, is_restored }))
+    Some((cluster_id, DurableState { term, voted_for, accepted, committed, unmerged }))
 }
 
 #[cfg(test)]
@@ -323,7 +301,7 @@ mod tests {
 
     #[cfg(unix)]
     #[test]
-    fn hard_linked_backup_keeps_its_state_and_counts_as_restored() {
+    fn hard_linked_backup_keeps_its_state() {
         for is_reopened in [false, true] {
             let directory = tempfile::tempdir().unwrap();
             let (mut storage, mut state) =
@@ -333,44 +311,15 @@ mod tests {
             if is_reopened {
                 storage = Storage::new(directory.path(), CLUSTER_ID);
             }
-            let creation_time = storage.read_creation_time();
-            let backup = create_newer_directory(directory.path());
+            let backup = tempfile::tempdir().unwrap();
             std::fs::hard_link(storage.get_path(), backup.path().join(FILE_NAME)).unwrap();
             state.term = 6;
             storage.save_state(&state).unwrap();
-            for (directory, expected) in [(&directory, (6, false)), (&backup, (5, creation_time.is_some()))] {
+            for (directory, expected) in [(&directory, 6), (&backup, 5)] {
                 let loaded = Storage::new(directory.path(), CLUSTER_ID).load_state(NODE).unwrap().unwrap();
-                assert_eq!((loaded.term, loaded.is_restored), expected);
+                assert_eq!(loaded.term, expected);
             }
         }
-    }
-
-    #[test]
-    fn hard_linked_backup_counts_as_restored_in_the_same_directory_and_in_an_older_one() {
-        for is_moved in [false, true] {
-            let backup = tempfile::tempdir().unwrap();
-            let directory = create_newer_directory(backup.path());
-            let mut storage = Storage::new(directory.path(), CLUSTER_ID);
-            storage.save_state(&DurableState::create_cluster(NODE)).unwrap();
-            let [path, backup_path] = [&directory, &backup].map(|directory| directory.path().join(FILE_NAME));
-            let has_creation_time = storage.read_creation_time().is_some();
-            drop(storage);
-            std::fs::rename(&path, &backup_path).unwrap();
-            if !is_moved {
-                std::fs::hard_link(&backup_path, &path).unwrap();
-            }
-            let restored = if is_moved { &backup } else { &directory };
-            let loaded = Storage::new(restored.path(), CLUSTER_ID).load_state(NODE).unwrap().unwrap();
-            assert_eq!(loaded.is_restored, !is_moved || has_creation_time, "is_moved = {is_moved}");
-        }
-    }
-
-    /// File systems round creation times to some milliseconds.
-    fn create_newer_directory(older_path: &Path) -> tempfile::TempDir {
-        let read_time = |path: &Path| path.metadata().unwrap().created().ok().filter(|time| *time > UNIX_EPOCH);
-        let is_newer =
-            |other: &tempfile::TempDir| read_time(older_path).is_none_or(|time| read_time(other.path()) > Some(time));
-        std::iter::repeat_with(|| tempfile::tempdir().unwrap()).find(is_newer).unwrap()
     }
 
     fn count_files(directory: &Path) -> usize {

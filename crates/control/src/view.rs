@@ -66,6 +66,11 @@ impl ControlView {
         self.workload.iter().chain(&self.requested_workload).find(|workload| workload.model == model)
     }
 
+    /// `None` once the plan has left `plans`.
+    pub fn find_plan_hash(&self, epoch: u64) -> Option<String> {
+        self.plans.iter().rfind(|plan| plan.epoch == epoch).map(|plan| plan.compute_hash())
+    }
+
     pub fn count_serving_slots(&self) -> u32 {
         let chains = self.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
         chains.map(|chain| chain.chain.slot_count).sum()
@@ -126,6 +131,13 @@ pub struct PlanRecord {
     pub chains: Vec<Arc<Chain>>,
 }
 
+impl PlanRecord {
+    /// Distinguishes two plans of one epoch, which a clock that was set back together with a disk can produce.
+    pub fn compute_hash(&self) -> String {
+        format!("{:.16}", ContentHash::hash_value(self))
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiscardedHistory {
     /// The time of the merge.
@@ -142,8 +154,8 @@ pub(crate) struct LocalStatus {
     pub is_confirmed: bool,
     /// The process is too new to know which members are absent.
     pub is_starting: bool,
-    /// This node is the only voter, and cannot write.
-    pub is_blocked_by_disk: bool,
+    /// The only voter, if it cannot write.
+    pub blocked_voter: Option<NodeId>,
     pub exclusion: Option<Exclusion>,
 }
 
@@ -167,7 +179,7 @@ pub(crate) fn build_view(
     id: NodeId,
     state: &State,
     members: &Members,
-    LocalStatus { leader, is_confirmed, is_starting, is_blocked_by_disk, exclusion }: LocalStatus,
+    LocalStatus { leader, is_confirmed, is_starting, blocked_voter, exclusion }: LocalStatus,
 ) -> ControlView {
     let list_absent = |nodes: &mut dyn Iterator<Item = NodeId>| -> Vec<NodeId> {
         nodes.filter(|node| leader.is_none() && !is_alive(members, node)).collect()
@@ -225,11 +237,11 @@ pub(crate) fn build_view(
         && view.workload.as_ref().is_some_and(|workload| view.count_serving_slots() < workload.session_count)
         && view.chains.iter().all(|chain| chain.phase != ChainPhase::Pending);
     let problem = match leader {
-        _ if is_blocked_by_disk => {
-            "this machine is the only voter and cannot write `control.redb`, so the plan cannot change: free space on \
-             its disk"
-                .into()
-        }
+        _ if blocked_voter.is_some() && view.missing_voters.is_empty() => format!(
+            "{} is the only voter and cannot write `control.redb`, so the plan cannot change: free space on its disk, \
+             or run `layerpool recover` on another machine",
+            state.join_node_names(&blocked_voter)
+        ),
         Some(_) if summary.awaited_nodes.is_empty() && summary.problem.is_empty() && lacks_slots => {
             "the leader is preparing a plan for the others".into()
         }

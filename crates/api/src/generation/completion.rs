@@ -23,6 +23,7 @@ pub struct Completion {
     pub created_unix_seconds: u64,
     /// Known from `Update::Started` on.
     pub epoch: Option<u64>,
+    pub plan_hash: Option<String>,
     pub prompt_token_count: u32,
     pub cached_token_count: u32,
     pub output_token_count: u32,
@@ -112,6 +113,7 @@ impl Completion {
             id: hex::encode(rand::random::<[u8; 12]>()),
             created_unix_seconds: crate::get_unix_seconds(),
             epoch: None,
+            plan_hash: None,
             prompt_token_count: request.generation.prompt.len() as u32,
             cached_token_count: 0,
             output_token_count: 0,
@@ -203,6 +205,7 @@ impl Completion {
             GenerationEvent::Waiting(reason) => Ok(Update::Waiting(reason)),
             GenerationEvent::Started { epoch, cached_tokens } if !is_started => {
                 (self.epoch, self.cached_token_count) = (Some(epoch), cached_tokens);
+                self.plan_hash = self.backend.find_plan_hash(epoch);
                 self.charge.request.release_charge(self.resubmission.take().map_or(0, |each| each.body.len()));
                 self.tracker.record_prompt(self.request.generation.prompt.len(), cached_tokens);
                 Ok(Update::Started)

@@ -20,7 +20,7 @@ const DISCOVERY_PERIOD: Duration = Duration::from_secs(3);
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(15);
 /// The number of discovered members that a sole voter asks.
 const WITNESS_COUNT: usize = 4;
-/// A sole voter that may be forking skips up to this many terms, so that two histories do not share a version.
+/// A restarted sole voter skips up to this many terms, so that two histories from one disk do not share a version.
 const MAX_TERM_GAP: u64 = 1000;
 
 pub(super) struct Confirmation {
@@ -78,13 +78,7 @@ impl Consensus {
             (voters.iter_nodes().filter(is_silent).collect(), is_confirmed)
         };
         if is_confirmed {
-            let is_only_voter = voters.is_only_voter(self.id);
-            let nodes = &self.durable.accepted.nodes;
-            let has_silent_member = nodes.iter_rows().any(|(node, record)| !record.is_removed && is_silent(&node));
-            // Other voters have every entry that this one has committed. Members may have been off.
-            self.durable.is_restored &= is_only_voter;
-            self.may_have_forked = is_only_voter && (has_silent_member || self.durable.is_restored);
-            if self.may_have_forked || is_only_voter && confirmation.responders.is_empty() {
+            if voters.is_only_voter(self.id) {
                 self.durable.term += self.random.random_range(0..MAX_TERM_GAP);
             }
             self.confirmation = None;

@@ -1,8 +1,12 @@
 //! Pre-vote and vote.
+//!
+//! A node cannot tell whether its disk is an old copy. If a committed plan is lost, a voter of every later quorum has
+//! lost it too, by a restart or a recovery. So a leader that such a voter elects continues the epochs from the clock.
 
 use super::{Consensus, ConsensusMessage, Role};
-use crate::state::Version;
+use crate::state::{Header, State, Version};
 use layerpool_types::NodeId;
+use rand::Rng;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -12,6 +16,8 @@ use std::{
 const CAMPAIGN_DEFERRAL: Duration = Duration::from_millis(100);
 /// The wait for votes doubles with each term that elected nobody, at most this many times.
 const MAX_BACKOFF_EXPONENT: u64 = 4;
+/// The least number of epochs that `skip_epochs` skips, if the clock is behind.
+pub(super) const MIN_EPOCH_GAP: u64 = 1000;
 
 pub(super) struct Campaign {
     term: u64,
@@ -19,6 +25,8 @@ pub(super) struct Campaign {
     markers: BTreeMap<NodeId, u64>,
     /// `None` during the pre-vote.
     votes: Option<BTreeSet<NodeId>>,
+    /// True for one of the voters that have replied.
+    may_lack_plans: bool,
 }
 
 impl Consensus {
@@ -28,7 +36,7 @@ impl Consensus {
             return;
         }
         let term = self.durable.term + 1;
-        self.role = Role::Candidate(Campaign { term, markers: BTreeMap::new(), votes: None });
+        self.role = Role::Candidate(Campaign { term, markers: BTreeMap::new(), votes: None, may_lack_plans: false });
         let accepted = self.durable.accepted.clone();
         for voter in accepted.header.voters.iter_nodes() {
             self.send_message(
@@ -54,7 +62,13 @@ impl Consensus {
             is_current && term == self.durable.term && self.durable.voted_for.is_none_or(|node| node == candidate)
         };
         let term = if is_granted { term } else { self.durable.term };
-        let reply = ConsensusMessage::VoteReply { term, is_pre_vote, is_granted, marker: self.marker };
+        let reply = ConsensusMessage::VoteReply {
+            term,
+            is_pre_vote,
+            is_granted,
+            marker: self.marker,
+            may_lack_plans: self.may_lack_plans,
+        };
         if is_granted && !is_pre_vote {
             self.durable.voted_for = Some(candidate);
             self.become_follower(now);
@@ -68,10 +82,19 @@ impl Consensus {
         }
     }
 
-    pub(super) fn handle_vote(&mut self, now: Duration, voter: NodeId, term: u64, is_pre_vote: bool, marker: u64) {
+    pub(super) fn handle_vote(
+        &mut self,
+        now: Duration,
+        voter: NodeId,
+        term: u64,
+        is_pre_vote: bool,
+        marker: u64,
+        may_lack_plans: bool,
+    ) {
         let Role::Candidate(campaign) = &mut self.role else { return };
         let accepted = self.durable.accepted.clone();
         let voters = &accepted.header.voters;
+        campaign.may_lack_plans |= may_lack_plans;
         match &mut campaign.votes {
             _ if term != campaign.term => {}
             None if is_pre_vote => {
@@ -86,11 +109,23 @@ impl Consensus {
                 votes.insert(voter);
                 if voters.has_quorum(|voter| votes.contains(voter)) {
                     let markers = std::mem::take(&mut campaign.markers);
-                    self.become_leader(now, markers);
+                    let mut draft = State::clone(&accepted);
+                    if campaign.may_lack_plans {
+                        self.skip_epochs(&mut draft.header);
+                    }
+                    self.may_lack_plans = false;
+                    self.become_leader(now, markers, draft);
                 }
             }
             _ => {}
         }
+    }
+
+    /// No history commits a plan each millisecond, so the time exceeds every epoch of an earlier one. The random part
+    /// separates histories that start in the same second.
+    fn skip_epochs(&mut self, header: &mut Header) {
+        let first_epoch = (header.epoch + MIN_EPOCH_GAP).max(self.unix_seconds * 1000);
+        header.min_next_epoch = header.min_next_epoch.max(first_epoch + self.random.random_range(0..MIN_EPOCH_GAP));
     }
 
     /// Two campaigns at once would split the votes, which costs a whole election timeout. So this node postpones its
@@ -115,7 +150,13 @@ impl Consensus {
         let accepted = self.durable.accepted.clone();
         for voter in accepted.header.voters.iter_nodes() {
             let message = if voter == self.id {
-                ConsensusMessage::VoteReply { term, is_pre_vote: false, is_granted: true, marker: self.marker }
+                ConsensusMessage::VoteReply {
+                    term,
+                    is_pre_vote: false,
+                    is_granted: true,
+                    marker: self.marker,
+                    may_lack_plans: self.may_lack_plans,
+                }
             } else {
                 ConsensusMessage::VoteRequest { term, is_pre_vote: false, accepted: accepted.version }
             };

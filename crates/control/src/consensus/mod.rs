@@ -7,8 +7,8 @@
 //! `handle_write_result`. Votes wait for that call, and acknowledgements name only the synced entry.
 
 mod confirmation;
+mod disk_failure;
 mod election;
-mod handover;
 mod leader_check;
 mod replication;
 #[cfg(test)]
@@ -23,7 +23,6 @@ use crate::{
 };
 use confirmation::Confirmation;
 use election::Campaign;
-use handover::WriteFailure;
 use layerpool_transport::ClusterSecret;
 use layerpool_types::NodeId;
 use leader_check::Heartbeat;
@@ -45,8 +44,6 @@ const DELIVERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A node whose write has been in progress for this long could not sync a vote in time.
 const SLOW_WRITE_DURATION: Duration = Duration::from_millis(250);
 const WRITE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// The least number of epochs that `skip_epochs` skips.
-const RECOVERY_EPOCH_GAP: u64 = 1000;
 /// These bits of a generation order two recoveries of the same second.
 const GENERATION_RANDOM_BIT_COUNT: u32 = 24;
 
@@ -63,6 +60,7 @@ pub enum ConsensusMessage {
         is_pre_vote: bool,
         is_granted: bool,
         marker: u64,
+        may_lack_plans: bool,
     },
     /// The leader's heartbeat. `entry`, if present, is the state `accepted`.
     Append {
@@ -105,8 +103,6 @@ pub struct DurableState {
     pub accepted: Entry,
     pub committed: Entry,
     pub unmerged: UnmergedChanges,
-    /// The file is a copy or was lost, and this node may have committed plans that it lacks and no other node knows.
-    pub is_restored: bool,
 }
 
 enum Role {
@@ -133,8 +129,8 @@ pub struct Consensus {
     marker: u64,
     /// A delta failed its checksum, so this node asks for complete states.
     is_diverged: bool,
-    /// This node, a sole voter, has confirmed without a member, or from a restored disk, so it may lack plans.
-    may_have_forked: bool,
+    /// This node has restarted or recovered, and has accepted no leader's entry since. See `election.rs`.
+    may_lack_plans: bool,
     unix_seconds: u64,
     election_deadline: Duration,
     last_heartbeat: Option<Heartbeat>,
@@ -142,8 +138,8 @@ pub struct Consensus {
     /// When the unwritten changes to `durable` are next offered to `poll_write`.
     write_due: Option<Duration>,
     pending_write: Option<PendingWrite>,
-    /// `None` if the latest write has succeeded.
-    write_failure: Option<WriteFailure>,
+    /// All writes have failed since this time. `None` if the latest has succeeded.
+    write_failure_time: Option<Duration>,
     /// Messages that wait for the write after `pending_write`.
     deferred_messages: Vec<(NodeId, ConsensusMessage)>,
     pub outbox: Outbox,
@@ -152,18 +148,8 @@ pub struct Consensus {
 impl DurableState {
     /// The state of a new cluster whose only voter is `creator`.
     pub fn create_cluster(creator: NodeId) -> Self {
-        Self::create_from_epoch(creator, 0)
-    }
-
-    /// Like `create_cluster`, for a cluster whose earlier state is lost.
-    pub fn recreate_cluster(creator: NodeId, unix_seconds: u64) -> Self {
-        Self::create_from_epoch(creator, skip_epochs(0, unix_seconds, 0))
-    }
-
-    fn create_from_epoch(creator: NodeId, epoch: u64) -> Self {
         let mut draft = State::default();
         draft.header.voters.current.insert(creator);
-        draft.header.epoch = epoch;
         let entry = Entry::default().build_successor(draft, 0);
         Self { accepted: entry.clone(), committed: entry, ..Self::default() }
     }
@@ -178,12 +164,6 @@ impl DurableState {
     }
 }
 
-/// The epoch that follows `epoch` where absent nodes may know later ones. No history commits a plan each millisecond,
-/// so the time exceeds all of those. `random_value` separates two histories that start in the same second.
-fn skip_epochs(epoch: u64, unix_seconds: u64, random_value: u64) -> u64 {
-    (epoch + RECOVERY_EPOCH_GAP).max(unix_seconds * RECOVERY_EPOCH_GAP + random_value % RECOVERY_EPOCH_GAP)
-}
-
 impl Consensus {
     /// `is_new_cluster` states that `durable` was created by this process, and so needs no confirmation.
     pub fn new(id: NodeId, durable: DurableState, is_new_cluster: bool, mut random: ChaCha8Rng) -> Self {
@@ -193,14 +173,14 @@ impl Consensus {
             confirmation: (!is_new_cluster).then(|| Confirmation::new(random.random(), Duration::ZERO)),
             marker: random.random(),
             is_diverged: false,
-            may_have_forked: false,
+            may_lack_plans: !is_new_cluster,
             unix_seconds: 0,
             election_deadline: Duration::ZERO,
             last_heartbeat: None,
             synced: durable.accepted.version,
             write_due: None,
             pending_write: None,
-            write_failure: None,
+            write_failure_time: None,
             deferred_messages: Vec::new(),
             outbox: Outbox::default(),
             durable,
@@ -264,7 +244,7 @@ impl Consensus {
         if self.confirmation.is_some() {
             return self.advance_confirmation(now, live_members);
         }
-        self.advance_handover(now, live_members);
+        self.resign_if_blocked(now, live_members);
         if matches!(self.role, Role::Leader(_)) {
             self.advance_leadership(now);
         } else if self.may_campaign() && now >= self.election_deadline {
@@ -289,7 +269,9 @@ impl Consensus {
                 self.handle_vote_request(now, from, term, is_pre_vote, accepted);
             }
             VoteReply { term, is_granted: false, .. } => self.observe_term(now, term),
-            VoteReply { term, is_pre_vote, marker, .. } => self.handle_vote(now, from, term, is_pre_vote, marker),
+            VoteReply { term, is_pre_vote, marker, may_lack_plans, .. } => {
+                self.handle_vote(now, from, term, is_pre_vote, marker, may_lack_plans);
+            }
             Append { round, silence, accepted, committed, entry } => {
                 self.handle_append(now, from, round, accepted, committed, entry);
                 self.handle_leader_silence(now, from, silence);
@@ -347,7 +329,7 @@ impl Consensus {
         draft.version.generation = time << GENERATION_RANDOM_BIT_COUNT | random_value;
         draft.header.voters = VoterSet { current: [self.id].into(), outgoing: Default::default() };
         draft.header.leader = None;
-        draft.header.epoch = skip_epochs(draft.header.epoch, self.unix_seconds, random_value);
+        self.may_lack_plans = true;
         let entry = self.durable.accepted.build_successor(draft, self.durable.term);
         self.durable.accepted = entry.clone();
         self.set_committed(entry);
@@ -376,12 +358,12 @@ impl Consensus {
     pub fn handle_write_result(&mut self, now: Duration, is_synced: bool) {
         let Some(write) = self.pending_write.take() else { return };
         if !is_synced {
-            self.write_failure.get_or_insert(WriteFailure::new(now));
+            self.write_failure_time.get_or_insert(now);
             self.deferred_messages.clear();
             self.write_due = Some(now + WRITE_RETRY_INTERVAL);
             return;
         }
-        self.write_failure = None;
+        self.write_failure_time = None;
         for (to, message) in write.messages {
             self.send_message(to, message);
         }
@@ -425,7 +407,7 @@ impl Consensus {
 
     /// A candidate counts only the votes of the first quorum of pre-votes, so a node that cannot sync must not be in it.
     fn can_sync_promptly(&self, now: Duration) -> bool {
-        self.write_failure.is_none()
+        self.write_failure_time.is_none()
             && self.pending_write.as_ref().is_none_or(|write| now < write.start_time + SLOW_WRITE_DURATION)
     }
 

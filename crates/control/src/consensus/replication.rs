@@ -2,12 +2,11 @@
 
 use super::{
     Consensus, ConsensusMessage, DELIVERY_TIMEOUT, DurableState, HEARTBEAT_INTERVAL, IDLE_HEARTBEAT_INTERVAL,
-    QUORUM_TIMEOUT, Role, skip_epochs,
+    QUORUM_TIMEOUT, Role,
 };
 use crate::state::{Delta, State, Version, VoterSet};
 use layerpool_transport::compute_next_tick;
 use layerpool_types::NodeId;
-use rand::Rng;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
@@ -110,17 +109,13 @@ impl Consensus {
         }
     }
 
-    pub(super) fn become_leader(&mut self, now: Duration, markers: BTreeMap<NodeId, u64>) {
+    /// `draft` becomes the first entry of the term.
+    pub(super) fn become_leader(&mut self, now: Duration, markers: BTreeMap<NodeId, u64>, draft: State) {
         let build_follower = |(node, marker)| (node, Follower { marker: Some(marker), ..Follower::default() });
         let followers = markers.into_iter().map(build_follower).collect();
         let chosen_voters = self.durable.accepted.header.voters.current.clone();
         self.role =
             Role::Leader(Leadership { broadcast_time: now, round: 0, chosen_voters, followers, start_time: now });
-        let mut draft = State::clone(&self.durable.accepted);
-        if std::mem::take(&mut self.may_have_forked) {
-            draft.header.epoch = skip_epochs(draft.header.epoch, self.unix_seconds, self.random.random());
-            self.durable.is_restored = false;
-        }
         self.propose_state(now, draft);
     }
 
@@ -190,6 +185,7 @@ impl Consensus {
                 self.set_accepted(entry);
                 self.commit_accepted_entry(committed);
             }
+            self.may_lack_plans &= self.durable.accepted.version != accepted;
         }
         self.send_append_reply(leader, round);
     }

@@ -134,7 +134,7 @@ impl Voter {
 }
 
 fn build_grant(term: u64, is_pre_vote: bool, marker: u64) -> ConsensusMessage {
-    VoteReply { term, is_pre_vote, is_granted: true, marker }
+    VoteReply { term, is_pre_vote, is_granted: true, marker, may_lack_plans: false }
 }
 
 fn is_grant(messages: Vec<ConsensusMessage>) -> bool {
@@ -303,7 +303,10 @@ fn recovery_skips_epochs_and_ignores_the_former_generation() {
     voter.consensus.force_recovery(voter.now);
     voter.consensus.handle_committed_delta(voter.now, *former.compute_delta(Version::default()));
     voter.deliver_message(FIRST, VoteRequest { term: 9, is_pre_vote: false, accepted: former.version });
-    assert_eq!((voter.consensus.get_committed().header.epoch, voter.consensus.durable.term), (RECOVERY_EPOCH_GAP, 1));
+    assert_eq!(voter.consensus.durable.term, 1);
+    voter.advance_time(2000);
+    voter.complete_write(true);
+    assert!(voter.consensus.get_accepted().header.get_next_epoch() >= election::MIN_EPOCH_GAP);
 }
 
 #[test]

@@ -58,7 +58,7 @@ pub(super) fn abort_planned_changes(state: &State) -> (State, Vec<ChainId>) {
 /// Adds the next numbered plan to the draft, with its chains pending. `replacements` is not empty.
 pub(super) fn commit_plan(step: &mut Step, workload: &Workload, replacements: Vec<Replacement>, hops: &Hops) {
     let state = &mut step.draft;
-    state.header.epoch += 1;
+    state.header.epoch = state.header.get_next_epoch();
     let epoch = state.header.epoch;
     let mut reason = replacements[0].reason.clone();
     match replacements.iter().filter(|replacement| replacement.reason != reason).count() {

@@ -22,7 +22,7 @@ pub fn decode_released_record(version: u32, bytes: &[u8]) -> Result<(Option<Clus
         decoded.ok_or(StorageError::Corrupt)?;
     let [accepted, committed] = [accepted, committed].map(|state| Entry::from(convert_state(&state)));
     let unmerged = convert_unmerged_changes(unmerged, &committed);
-    Ok((cluster_id, DurableState { term, voted_for, accepted, committed, unmerged, is_restored: false }))
+    Ok((cluster_id, DurableState { term, voted_for, accepted, committed, unmerged }))
 }
 
 fn decode_version_4(bytes: &[u8]) -> Option<(Option<ClusterId>, Record, UnmergedChanges)> {

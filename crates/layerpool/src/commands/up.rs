@@ -192,6 +192,7 @@ async fn establish_cluster(
             let start = request.clone().map(|request| UnfinishedStart::new(request, Some(Revision::default())));
             directory
                 .update_settings(|settings| (settings.is_creator, settings.models.unfinished_start) = (true, start))?;
+            directory.apply_settings(|settings| settings.has_new_cluster = true);
             ClusterCredentials::generate_random()
         }
     };

@@ -68,6 +68,10 @@ impl Backend for Node {
         self.status.list_plans()
     }
 
+    fn find_plan_hash(&self, epoch: u64) -> Option<String> {
+        self.context.get_view().find_plan_hash(epoch)
+    }
+
     async fn run_command(&self, command: AdminCommand) -> Result<String, AdminError> {
         let result = match command {
             AdminCommand::Invite => {

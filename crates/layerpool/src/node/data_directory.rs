@@ -43,6 +43,9 @@ pub struct Settings {
     pub is_speculation_disabled: bool,
     /// The node that created the cluster, which matters only until the first state is committed.
     pub is_creator: bool,
+    /// This start has created the cluster.
+    #[serde(skip)]
+    pub has_new_cluster: bool,
     /// The join code of this start has replaced the stored secret.
     #[serde(skip)]
     pub has_new_secret: bool,

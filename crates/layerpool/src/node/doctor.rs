@@ -40,7 +40,7 @@ pub fn describe_discarded_histories(view: &ControlView) -> impl Iterator<Item = 
     });
     let histories = histories.take(MAX_LISTED_NAME_COUNT).map(|history| {
         format!(
-            "`layerpool recover` or an old or unwritable disk forked the cluster's history, and the merge discarded \
+            "`layerpool recover` or an old disk forked the cluster's history, and the merge discarded \
              {}; members, keys, removals and revocations were kept",
             history.description
         )

@@ -56,6 +56,7 @@ impl StatusBuilder {
             shortfall_bytes: download.as_ref().map_or(view.shortfall_bytes, |download| download.memory_bytes),
             explanation: download.map_or(explanation, |download| download.explanation),
             epoch: view.active_epoch,
+            plan_hash: view.find_plan_hash(view.active_epoch),
             leader: view.leader.map(|id| names.get_name(&id)),
             voters: view.voters.iter().map(|id| names.get_name(id)).collect(),
             model: view.workload.as_ref().map(|workload| api::ModelStatus {
@@ -108,6 +109,7 @@ impl StatusBuilder {
         };
         let plans = view.plans.iter().map(|plan| api::PlanRecord {
             epoch: plan.epoch,
+            hash: plan.compute_hash(),
             unix_seconds: plan.unix_seconds,
             reason: plan.reason.clone(),
             chains: plan.chains.iter().map(|chain| describe_created(chain)).collect(),

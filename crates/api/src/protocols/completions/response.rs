@@ -104,6 +104,7 @@ impl CompletionEncoder {
             "created": completion.created_unix_seconds,
             "model": request.model.name,
             "system_fingerprint": completion.get_fingerprint(),
+            "plan_hash": completion.plan_hash,
             "seed": request.seed,
         });
         envelope["choices"] = choices.into();

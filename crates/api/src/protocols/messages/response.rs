@@ -92,6 +92,7 @@ impl MessageEncoder {
             "stop_sequence": stop_sequence,
             "usage": build_usage(completion),
             "system_fingerprint": completion.get_fingerprint(),
+            "plan_hash": completion.plan_hash,
             "seed": completion.request.seed,
         });
         Message { fields, content: self.blocks.iter().map(|block| build_block(&block.kind, &block.text)).collect() }

@@ -145,6 +145,7 @@ impl ResponseEncoder {
             "usage": (self.status != "in_progress").then_some(usage),
             "store": false,
             "system_fingerprint": completion.get_fingerprint(),
+            "plan_hash": completion.plan_hash,
             "seed": completion.request.seed,
         });
         for (index, name) in self.echoed_names.iter().enumerate() {

@@ -66,6 +66,7 @@ fn convert_header(header: &released::Header) -> Header {
         leader: header.leader,
         voters: VoterSet { current: header.current_voters.clone(), outgoing: header.outgoing_voters.clone() },
         epoch: header.epoch,
+        min_next_epoch: 0,
         active_epoch: header.active_epoch,
         rotated_secret: header.rotated_secret,
         clock_milliseconds: header.clock_milliseconds,

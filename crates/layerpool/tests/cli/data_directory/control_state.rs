@@ -5,11 +5,10 @@ use anyhow::{Result, ensure};
 use layerpool_testbed::{
     Cluster, ClusterOptions, Endpoint, Isolation, Node, Testbed,
     load::{ChatClient, create_single_turn_request},
-    run_to_completion, skip_unless, wait_until,
+    run_to_completion, wait_until,
 };
 use layerpool_transport::{ClusterCredentials, JoinCode};
 use serde_json::Value;
-use std::time::{Duration, SystemTime};
 use std::{fs, path::Path, process::Command};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-2");
@@ -117,50 +116,54 @@ async fn change_model(cluster: &mut Cluster, layer_count: u32) -> Result<u64> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restored_sole_voter_repeats_no_epoch() -> Result<()> {
+async fn overwritten_state_of_every_voter_repeats_no_epoch() -> Result<()> {
+    for node_count in [1, 3] {
+        let mut cluster = start_creator(node_count).await?;
+        cluster.start_remaining_nodes()?;
+        cluster.wait_for_status("every node votes", TIMEOUT, |status| status.voters.len() == node_count).await?;
+        cluster.nodes.iter_mut().for_each(Node::kill_process);
+        let paths = cluster.nodes.iter().map(|node| (node.data_directory.clone(), node.host_directory.join("backup")));
+        let paths = Vec::from_iter(paths);
+        paths.iter().try_for_each(|(directory, backup)| copy_directory(directory, backup))?;
+        let mut epochs = Vec::new();
+        for layer_count in [3, 5] {
+            // Like a snapshot, this keeps each file's creation time.
+            paths.iter().try_for_each(|(directory, backup)| copy_directory(backup, directory))?;
+            cluster.start_remaining_nodes()?;
+            epochs.push(change_model(&mut cluster, layer_count).await?);
+            cluster.nodes.iter_mut().for_each(Node::kill_process);
+        }
+        assert!(epochs[0] < epochs[1], "{node_count} nodes: {epochs:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_of_version_2_repeats_no_epoch() -> Result<()> {
+    let mut epochs = Vec::new();
+    for _ in 0..2 {
+        let mut cluster = prepare_cluster(FIXTURE_DIRECTORY)?;
+        cluster.start_remaining_nodes()?;
+        epochs.push(change_model(&mut cluster, 3).await?);
+    }
+    assert!(epochs[0] < epochs[1], "{epochs:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn status_and_responses_have_the_hash_of_their_plan() -> Result<()> {
     let mut cluster = start_creator(1).await?;
-    let (directory, backup) = (cluster.nodes[0].data_directory.clone(), cluster.nodes[0].host_directory.join("backup"));
-    cluster.nodes[0].kill_process();
-    copy_directory(&directory, &backup)?;
-    cluster.nodes[0].start_process()?;
-    assert_eq!(change_model(&mut cluster, 3).await?, 2);
-    cluster.nodes[0].kill_process();
-    fs::remove_dir_all(&directory)?;
-    fs::rename(&backup, &directory)?;
-    cluster.nodes[0].start_process()?;
-    assert!(change_model(&mut cluster, 5).await? > 2);
+    change_model(&mut cluster, 3).await?;
+    let endpoint = &cluster.nodes[0].endpoint;
+    let (status, plans): (Value, Value) =
+        (endpoint.fetch_json("/cluster/status").await?, endpoint.fetch_json("/cluster/plans").await?);
+    let mut request = Command::new("curl");
+    request.args(["--silent", "--noproxy", "*", "--json", r#"{"prompt": "a", "max_tokens": 1}"#]);
+    let response = run_to_completion(request.arg(format!("http://{}/v1/completions", endpoint.address)))?;
+    assert!(plans[1]["hash"].is_string() && plans[0]["hash"] != plans[1]["hash"], "{plans}");
+    assert_eq!(status["plan_hash"], plans[1]["hash"]);
+    assert_eq!(serde_json::from_str::<Value>(&response)?["plan_hash"], plans[1]["hash"], "{response}");
     Ok(())
-}
-
-/// Restores the second release's directory, and returns the epoch of the next plan.
-async fn change_model_after_restore(preserves_times: bool) -> Result<u64> {
-    let mut cluster = prepare_cluster(FIXTURE_DIRECTORY)?;
-    if preserves_times {
-        let file = fs::File::open(cluster.nodes[0].data_directory.join("control.redb"))?;
-        file.set_modified(SystemTime::now() - Duration::from_secs(3600))?;
-    }
-    cluster.start_remaining_nodes()?;
-    change_model(&mut cluster, 3).await
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn backup_of_version_2_with_its_modification_time_repeats_no_epoch() -> Result<()> {
-    let test_name = "backup_of_version_2_with_its_modification_time_repeats_no_epoch";
-    let creation_time = prepare_cluster(FIXTURE_DIRECTORY)?.nodes[0].data_directory.metadata()?.created();
-    if skip_unless(creation_time.is_ok_and(|time| time > SystemTime::UNIX_EPOCH), test_name, "file creation times") {
-        return Ok(());
-    }
-    let first_epoch = change_model_after_restore(true).await?;
-    assert!(change_model_after_restore(true).await? > first_epoch);
-    Ok(())
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug pre-upgrade-backup-repeats-epoch")]
-async fn backup_of_version_2_without_its_modification_time_repeats_no_epoch() {
-    let first_epoch = change_model_after_restore(false).await.unwrap();
-    let second_epoch = change_model_after_restore(false).await.unwrap();
-    assert!(second_epoch > first_epoch, "known bug pre-upgrade-backup-repeats-epoch");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
