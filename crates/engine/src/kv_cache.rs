@@ -5,12 +5,11 @@ use crate::batch::BatchRow;
 use crate::error::ensure_argument;
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
-use layerpool_kernels::{KvMemory, KvPages, KvShape, PAGE_POSITIONS, store_page_position};
+use layerpool_kernels::{KvMemory, KvPages, KvShape, PAGE_POSITIONS, store_position};
 use layerpool_model::ModelConfig;
 use layerpool_platform::HugePageBuffer;
 use std::io::{Read, Write};
 use std::marker::PhantomData;
-use std::ops::Range;
 
 const _: () = assert!(PAGE_POSITIONS == layerpool_types::PAGE_TOKENS as usize);
 
@@ -92,13 +91,11 @@ impl Heads {
 
     /// # Safety
     /// The cache is allocated, and nothing else accesses this page of this head while the result is in use.
-    unsafe fn get_page_parts<'a>(&self, head: usize, page: usize) -> [&'a mut [u8]; 2] {
+    unsafe fn get_page<'a>(&self, head: usize, page: usize) -> &'a mut [u8] {
         assert!(page < self.page_count, "page {page} is not below page_count {}", self.page_count);
-        let start = self.locate_head(head);
-        // SAFETY: the two parts are disjoint and inside the head, and the caller guarantees exclusive access.
-        let get_part =
-            |part: Range<usize>| unsafe { std::slice::from_raw_parts_mut(start.add(part.start), part.len()) };
-        self.shape.locate_page(page, self.page_count).map(get_part)
+        let page_bytes = self.shape.get_page_bytes();
+        // SAFETY: the page is inside the head, and the caller guarantees exclusive access.
+        unsafe { std::slice::from_raw_parts_mut(self.locate_head(head).add(page * page_bytes), page_bytes) }
     }
 }
 
@@ -130,16 +127,16 @@ impl KvCache {
     fn list_page_parts(&mut self, page: usize) -> impl Iterator<Item = &mut [u8]> {
         let heads = self.heads;
         // SAFETY: the cache is borrowed exclusively, and the caller writes no page that a background layer reads.
-        (0..heads.head_count).flat_map(move |head| unsafe { heads.get_page_parts(head, page) })
+        (0..heads.head_count).map(move |head| unsafe { heads.get_page(head, page) })
     }
 
     /// The parts of `page` for reading, which a background layer may read at the same time.
     fn list_shared_parts(&self, page: usize) -> impl Iterator<Item = &[u8]> {
         let heads = self.heads;
-        (0..heads.head_count).flat_map(move |head| {
+        (0..heads.head_count).map(move |head| {
             // SAFETY: the cache is borrowed, and a background layer writes only pages that its own rows are filling.
             let memory = unsafe { KvMemory::from_raw_parts(heads.locate_head(head), heads.get_head_bytes()) };
-            heads.shape.locate_page(page, heads.page_count).map(|part| memory.get_part(part))
+            memory.get_page(heads.shape, page)
         })
     }
 
@@ -171,8 +168,7 @@ impl KvCache {
         }
         let heads = self.heads;
         // SAFETY: as in `list_page_parts`, and the two pages differ.
-        let destinations =
-            (0..heads.head_count).flat_map(|head| unsafe { heads.get_page_parts(head, destination_page) });
+        let destinations = (0..heads.head_count).map(|head| unsafe { heads.get_page(head, destination_page) });
         for (source, destination) in self.list_shared_parts(source_page).zip(destinations) {
             destination.copy_from_slice(source);
         }
@@ -195,8 +191,8 @@ impl LayerCache<'_> {
                 let key = &keys.get_row(row_index)[kv_head * key_width..][..key_width];
                 let value = &values.get_row(row_index)[kv_head * value_width..][..value_width];
                 // SAFETY: this closure is called once for each KV head, and no other batch reads a page of `rows`.
-                let parts = unsafe { heads.get_page_parts(kv_head, row.page as usize) };
-                store_page_position(isa, shape, parts, row.position as usize % PAGE_POSITIONS, key, value);
+                let page = unsafe { heads.get_page(kv_head, row.page as usize) };
+                store_position(isa, shape, page, row.position as usize % PAGE_POSITIONS, key, value);
             }
         };
         if rows.len() * kv_head_count <= MAX_SERIAL_STORES {
@@ -206,10 +202,8 @@ impl LayerCache<'_> {
         }
     }
 
-    /// The part of `page` that attention reads at any distance.
-    pub fn get_main_part(&self, kv_head: usize, page: u32) -> &[u8] {
-        let [main, _] = self.geometry.shape.locate_page(page as usize, self.heads.page_count);
-        self.get_memory(kv_head).get_part(main)
+    pub fn get_page(&self, kv_head: usize, page: u32) -> &[u8] {
+        self.get_memory(kv_head).get_page(self.geometry.shape, page as usize)
     }
 
     pub fn get_pages<'b>(&'b self, kv_head: usize, page_table: &'b [u32]) -> KvPages<'b> {

@@ -1,20 +1,18 @@
 //! Selects a token as a pure function of logits, parameters, earlier selections, seed and position.
 //!
 //! The steps are: penalties and bias, the grammar's mask, temperature, `top_k`, `top_p` among the remaining tokens,
-//! `min_p`. Of equal values, the lower token id ranks first. Log-probabilities are those of the unmodified logits.
+//! `min_p`, and Gumbel-max selection. Of equal values, the lower token id ranks first. Log-probabilities are those of
+//! the unmodified logits.
 
 mod logit_processor;
 
 use layerpool_grammar::GrammarCompiler;
-use layerpool_kernels::{Isa, apply_softmax, find_maximum};
+use layerpool_kernels::{GumbelNoise, Isa, apply_softmax, find_maximum};
 use layerpool_types::{SampledToken, SamplingParameters};
 use logit_processor::LogitProcessor;
 use std::cell::RefCell;
 
-/// Independent accumulators, so that the compiler vectorizes a reduction without changing its order.
-const LANE_COUNT: usize = 16;
-
-/// Scans skip or sum this many values at a time.
+/// Scans skip this many values at a time.
 const BLOCK_LENGTH: usize = 256;
 
 /// The exponential of this is zero in `f32`.
@@ -89,7 +87,7 @@ impl Sampler {
             return best_token as u32;
         }
         self.convert_to_probabilities(values, best_token, temperature);
-        let uniform = draw_uniform(seed, position);
+        let noise = GumbelNoise::new(seed, position);
         let has_top_k = top_k > 0 && (top_k as usize) < values.len();
         let (best_probability, min_probability) = (values[best_token], values[best_token] * min_p.min(1.0));
         if has_top_k {
@@ -105,12 +103,9 @@ impl Sampler {
         } else if min_p > 0.0 {
             collect_above(self.isa, values, min_probability, candidates);
         } else {
-            return select_from_all(values, uniform) as u32;
+            return noise.select_from_all(self.isa, values);
         }
-        candidates.retain(|&(_, probability)| probability >= min_probability);
-        let weights = candidates.iter().map(|&(_, probability)| f64::from(probability));
-        let (index, _) = find_quantile(weights, uniform * sum_candidates(candidates));
-        candidates[index].0
+        noise.select_candidate(candidates.iter().copied().filter(|&(_, probability)| probability >= min_probability))
     }
 
     /// The result is finite for any logits.
@@ -136,24 +131,6 @@ impl Sampler {
     }
 }
 
-/// A uniform number in `[0, 1)`: output `position` of a SplitMix64 generator whose state is the hashed seed.
-fn draw_uniform(seed: u64, position: u32) -> f64 {
-    let mix_bits = |bits: u64| {
-        let bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        let bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        bits ^ (bits >> 31)
-    };
-    let state = mix_bits(seed).wrapping_add((u64::from(position) + 1).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-    (mix_bits(state) >> 11) as f64 / (1u64 << 53) as f64
-}
-
-fn sum_block(block: &[f32]) -> f64 {
-    let (chunks, remainder) = block.as_chunks::<LANE_COUNT>();
-    let lanes =
-        chunks.iter().fold([0.0; LANE_COUNT], |sums, chunk| std::array::from_fn(|lane| sums[lane] + chunk[lane]));
-    lanes.iter().chain(remainder).sum::<f32>().into()
-}
-
 /// The first index of the largest value that is not NaN, or zero if there is none.
 pub(crate) fn find_largest(isa: Isa, values: &[f32]) -> usize {
     let (mut largest, mut block_start) = (f32::NEG_INFINITY, 0);
@@ -163,27 +140,6 @@ pub(crate) fn find_largest(isa: Isa, values: &[f32]) -> usize {
         }
     }
     values[block_start..].iter().position(|&value| value == largest).map_or(0, |offset| block_start + offset)
-}
-
-/// The first index at which the cumulative weight exceeds `target`, with the part of `target` that falls on it. If
-/// rounding leaves none, the last index with a positive weight.
-fn find_quantile(weights: impl Iterator<Item = f64>, mut target: f64) -> (usize, f64) {
-    let mut last = (0, 0.0);
-    for (index, weight) in weights.enumerate().filter(|&(_, weight)| weight > 0.0) {
-        last = (index, target);
-        if target < weight {
-            break;
-        }
-        target -= weight;
-    }
-    last
-}
-
-fn select_from_all(probabilities: &[f32], uniform: f64) -> usize {
-    let block_sums = probabilities.chunks(BLOCK_LENGTH).map(sum_block);
-    let (block_index, target) = find_quantile(block_sums.clone(), uniform * block_sums.sum::<f64>());
-    let block = probabilities[block_index * BLOCK_LENGTH..].iter().take(BLOCK_LENGTH);
-    block_index * BLOCK_LENGTH + find_quantile(block.map(|&probability| probability.into()), target).0
 }
 
 /// Replaces `candidates` with the tokens whose probability is at least `threshold`, in order of id.

@@ -66,6 +66,80 @@ fn frequencies_follow_the_filtered_distribution() {
     }
 }
 
+/// Requires Pearson's statistic to lie within five standard deviations of its mean.
+fn assert_counts_fit(counts: &[f64], probabilities: &[f64], case: &str) {
+    let draw_count: f64 = counts.iter().sum();
+    // Adjacent tokens share a class until it expects 20 draws.
+    let mut classes = vec![(0.0, 0.0)];
+    for (&count, &probability) in counts.iter().zip(probabilities) {
+        assert!(probability > 0.0 || count == 0.0, "{case}: an excluded token has {count} draws");
+        if probability > 0.0 && classes.last().unwrap().1 >= 20.0 {
+            classes.push((0.0, 0.0));
+        }
+        let class = classes.last_mut().unwrap();
+        *class = (class.0 + count, class.1 + probability * draw_count);
+    }
+    let statistic: f64 = classes.iter().map(|(count, expected)| (count - expected).powi(2) / expected).sum();
+    let mean = classes.len() as f64 - 1.0;
+    assert!((statistic - mean).abs() < 5.0 * (2.0 * mean).sqrt(), "{case}: chi-squared {statistic}, expected {mean}");
+}
+
+#[test]
+fn draws_over_positions_and_over_seeds_pass_a_chi_squared_test() {
+    for (token_count, draw_count, temperature, top_k, top_p, min_p) in [
+        (700, 200_000, 1.0, 0, 1.0, 0.0),
+        (700, 50_000, 0.4, 0, 1.0, 0.0),
+        (700, 50_000, 0.7, 20, 1.0, 0.0),
+        (700, 50_000, 1.5, 0, 0.8, 0.0),
+        (700, 50_000, 1.0, 0, 1.0, 0.05),
+        (700, 50_000, 2.0, 80, 0.9, 0.2),
+        (150_000, 2_000, 2.0, 0, 1.0, 0.0),
+    ] {
+        let logits = draw_logits(token_count);
+        let parameters = SamplingParameters { temperature, top_k, top_p, min_p, ..Default::default() };
+        for is_seed_varied in [false, true] {
+            let mut counts = vec![0.0; token_count];
+            for index in 0..draw_count {
+                let (seed, position) = if is_seed_varied { (index.into(), 5) } else { (5, index) };
+                let mut sampler = Sampler::new(SamplingParameters { seed, ..parameters.clone() }, None);
+                counts[sampler.sample_token(&logits, position).id as usize] += 1.0;
+            }
+            let case = format!("{token_count} tokens, is_seed_varied {is_seed_varied}, {parameters:?}");
+            assert_counts_fit(&counts, &compute_expected_distribution(&logits, &parameters), &case);
+        }
+    }
+}
+
+#[test]
+fn tokens_at_adjacent_positions_are_independent() {
+    let mut sampler = Sampler::new(SamplingParameters::default(), None);
+    let mut counts = [0.0; 16 * 16];
+    for pair in 0..200_000 {
+        let [first, second] = [0, 1].map(|offset| sampler.sample_token(&[0.0; 16], 2 * pair + offset).id as usize);
+        counts[16 * first + second] += 1.0;
+    }
+    assert_counts_fit(&counts, &[1.0 / 256.0; 256], "pairs of tokens");
+}
+
+/// Shared Gumbel noise agrees with a probability of at least `(1 - d) / (1 + d)` at a total variation distance `d`.
+#[test]
+fn similar_distributions_mostly_select_the_same_token() {
+    const DRAW_COUNT: u32 = 20_000;
+    let (logits, mut random) = (draw_logits(700), ChaCha8Rng::seed_from_u64(6));
+    let draft_logits: Vec<f32> = logits.iter().map(|logit| logit + random.random::<f32>()).collect();
+    for (top_k, top_p) in [(0, 1.0), (20, 0.95)] {
+        let parameters = SamplingParameters { top_k, top_p, ..Default::default() };
+        let [served, draft] = [&logits, &draft_logits].map(|logits| compute_expected_distribution(logits, &parameters));
+        let distance = served.iter().zip(draft).map(|(served, draft)| (served - draft).abs()).sum::<f64>() / 2.0;
+        let mut sampler = Sampler::new(parameters, None);
+        let mut sample = |logits, position| sampler.sample_token(logits, position).id;
+        let equal_count =
+            (0..DRAW_COUNT).filter(|&index| sample(&logits, index) == sample(&draft_logits, index)).count();
+        let agreement = equal_count as f64 / f64::from(DRAW_COUNT);
+        assert!(agreement >= (1.0 - distance) / (1.0 + distance), "agreement {agreement} at distance {distance}");
+    }
+}
+
 #[test]
 fn a_token_depends_on_seed_and_position_and_not_on_call_order() {
     let logits = draw_logits(300);

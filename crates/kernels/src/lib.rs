@@ -14,6 +14,7 @@ mod attention;
 mod block_format;
 mod codebook_format;
 mod elementwise;
+mod gumbel;
 mod input;
 mod isa;
 mod math;
@@ -29,11 +30,12 @@ mod tiling;
 
 pub use attention::{
     AttentionQueries, CHUNK_POSITIONS, KvMemory, KvPages, KvShape, PAGE_POSITIONS, accumulate_attention_chunks,
-    compute_attention, compute_attention_chunks, merge_attention_chunks, store_page_position, store_position,
+    compute_attention, compute_attention_chunks, merge_attention_chunks, store_position,
 };
 pub use elementwise::{
     add_scaled, apply_rms_norm, apply_silu_gate, apply_softmax, compute_exp, find_maximum, normalize_heads,
 };
+pub use gumbel::GumbelNoise;
 pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, choose_block_stride, quantize_input};
 pub use isa::{Isa, IsaError};
 pub use matrix::{GROUP_ROWS, MatrixShape, multiply_matrix};

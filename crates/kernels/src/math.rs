@@ -93,16 +93,6 @@ impl<S: Simd, const IS_SUM: bool> Reduction<S, IS_SUM> {
         self.include_values(vector, self.combine_vectors(self.combine_vectors(a, b), self.combine_vectors(c, d)));
     }
 
-    /// Includes the sums of adjacent partial results of `sum`.
-    #[inline(always)]
-    pub fn include_pair_sums(&mut self, sum: &Sum<S>) {
-        for vector in 0..Self::VECTOR_COUNT {
-            let neighbors =
-                if S::LANES > 1 { self.simd.swap_lanes(sum.partials[vector], 1) } else { sum.partials[vector ^ 1] };
-            self.include_values(vector, self.simd.add_floats(sum.partials[vector], neighbors));
-        }
-    }
-
     #[inline(always)]
     pub fn get_partials(&self) -> [f32; MAX_LANES] {
         read_prefix(bytemuck::cast_slice::<_, f32>(&self.partials))
@@ -116,7 +106,7 @@ impl<S: Simd, const IS_SUM: bool> Reduction<S, IS_SUM> {
         for vector in 0..Self::VECTOR_COUNT {
             let mut inputs = [simd.splat_word(0); 4];
             for index in 0..4 {
-                // With one lane `split_quads` exchanges nothing, so the inputs are transposed here.
+                // With one lane `split_pairs` exchanges nothing, so the inputs are transposed here.
                 let (row, lane) =
                     if S::LANES > 1 { (index, vector * S::LANES) } else { (vector % 4, vector / 4 * 4 + index) };
                 inputs[index] = read_prefix(&partials[row][lane..]);
@@ -132,7 +122,7 @@ impl<S: Simd, const IS_SUM: bool> Reduction<S, IS_SUM> {
 
     #[inline(always)]
     fn combine_adjacent(&self, vectors: [S::Words; 2]) -> S::Words {
-        let [even, odd] = self.simd.split_quads(vectors);
+        let [even, odd] = self.simd.split_pairs(vectors);
         cast(self.combine_vectors(cast(even), cast(odd)))
     }
 
@@ -156,14 +146,6 @@ impl<S: Simd, const IS_SUM: bool> Reduction<S, IS_SUM> {
                     self.combine_vectors(self.partials[0], self.simd.swap_lanes(self.partials[0], 1 << level));
             }
         }
-    }
-
-    /// Reduces the lanes of one vector.
-    #[inline(always)]
-    pub fn reduce_vector(simd: S, vector: S::Floats) -> f32 {
-        let mut reduction = Self::new(simd);
-        reduction.partials[0] = vector;
-        reduction.finish_reduction()
     }
 
     /// Reduces `transform` of `values`. `transform` must map the reduction's identity to itself.

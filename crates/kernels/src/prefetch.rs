@@ -21,6 +21,12 @@ impl Prefetcher {
         }
     }
 
+    /// For a kernel that prefetches `stride` bytes from `start` for each cache line that it reads.
+    #[inline(always)]
+    pub fn with_stride(start: *const u8, stride: usize) -> Prefetcher {
+        Prefetcher { address: start, stride }
+    }
+
     /// The same prefetcher with its start `byte_count` bytes later.
     #[inline(always)]
     pub fn skip_bytes(self, byte_count: usize) -> Prefetcher {

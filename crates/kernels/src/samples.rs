@@ -1,6 +1,7 @@
 //! Seeded inputs for the self-test, the tests and speed measurements. They are the same on every platform.
 
 use crate::block_format::BlockFormat;
+use crate::gumbel::{SPLIT_MIX_INCREMENT, mix_bits};
 use crate::{
     GROUP_ROWS, InputBlock, Isa, KvShape, MatrixShape, PAGE_POSITIONS, TensorType, choose_block_stride, quantize_input,
     store_position,
@@ -17,10 +18,8 @@ impl SampleGenerator {
     }
 
     fn generate_word(&mut self) -> u64 {
-        self.state = self.state.wrapping_add(0x9E37_79B9_7F4A_7C15);
-        let mixed = (self.state ^ (self.state >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
-        let mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
-        mixed ^ (mixed >> 31)
+        self.state = self.state.wrapping_add(SPLIT_MIX_INCREMENT);
+        mix_bits(self.state)
     }
 
     /// Uniform in `-magnitude..magnitude`.

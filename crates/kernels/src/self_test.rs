@@ -38,8 +38,8 @@ const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
     0xc27186e401db8064,
     0x0748e3071d296532,
 ];
-const ATTENTION_HASH: u64 = 0x225166cf5834627f;
-const ELEMENTWISE_HASH: u64 = 0xe8323b118cd8a841;
+const ATTENTION_HASH: u64 = 0x65091a7210e1be1c;
+const ELEMENTWISE_HASH: u64 = 0x151f0363da634aa1;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the {isa} kernel for {kernel} gave hash {actual:#018x}; expected {expected:#018x}")]
@@ -131,7 +131,7 @@ fn run_attention_kernels(isa: Isa) -> Vec<f32> {
     shapes.map(|shape| attend_sample(isa, shape.expect("all widths are multiples of 16"))).concat()
 }
 
-/// The last rows have a distant chunk, and the last head is too large for the coarse keys.
+/// The rows cross a chunk boundary, and one position dominates the last head.
 fn attend_sample(isa: Isa, shape: KvShape) -> Vec<f32> {
     let (key_width, value_width, row_count, head_count) = (shape.get_key_width(), shape.get_value_width(), 4, 3);
     let first_position = 2 * CHUNK_POSITIONS - 2;
@@ -162,7 +162,8 @@ fn run_elementwise_kernels(isa: Isa) -> Vec<f32> {
     add_scaled(isa, &mut values, &input, 0.3);
     let mut probabilities = values.clone();
     apply_softmax(isa, &mut probabilities);
-    [values, probabilities, input.into_iter().map(compute_exp).collect()].concat()
+    let select_token = |position| GumbelNoise::new(102, position).select_from_all(isa, &[0.25; 300]) as f32;
+    [values, probabilities, (0..8).map(select_token).collect(), input.into_iter().map(compute_exp).collect()].concat()
 }
 
 #[cfg(test)]

@@ -98,7 +98,7 @@ SIZES = {
 # The median over positions of the largest logit error, relative to the logits' deviation. The KV cache has 16 bits.
 LOGIT_TOLERANCE = 0.02
 SHORT_POSITIONS = slice(0, 300)
-# From position 512, a query attends to chunks that have 8 bits.
+# From position 512, a query attends to three or more chunks.
 LONG_POSITIONS = slice(512, 1000)
 
 
@@ -209,7 +209,7 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
         )
         yield case_name, None if error < LOGIT_TOLERANCE else f"the error exceeds {LOGIT_TOLERANCE}"
         if options.long_context:
-            difference = f"known bug long-context-logit-error: the error exceeds {LOGIT_TOLERANCE}"
+            difference = f"the error exceeds {LOGIT_TOLERANCE}"
             yield (
                 f"{case_name} from position {LONG_POSITIONS.start}",
                 None if long_error < LOGIT_TOLERANCE else difference,

@@ -2,13 +2,6 @@
 
 use layerpool_types::{ComputeSpeed, ModelProfile, ShardProfile};
 
-/// Attention reads the 8-bit copy of distant positions, which is this fraction of the stored bytes.
-const KV_READ_FRACTION: f64 = 0.5;
-/// The first and the latest positions keep 16 bits, and take about twice as long. This is their number.
-const PRECISE_POSITION_COUNT: f64 = 450.0;
-/// The context at which a node measures its attention rate.
-const MEASURED_POSITION_COUNT: f64 = 2000.0;
-
 #[derive(Clone, Copy)]
 pub(crate) struct Batch {
     pub row_count: f64,
@@ -42,11 +35,8 @@ impl Batch {
 
     /// For rows of one session whose mean position is `position`.
     pub fn compute_attention_seconds(self, speed: &ComputeSpeed, shard: &ShardProfile, position: f64) -> f64 {
-        let weigh_positions = |count: f64| count + count.min(PRECISE_POSITION_COUNT);
-        let equivalent_count =
-            MEASURED_POSITION_COUNT * weigh_positions(position) / weigh_positions(MEASURED_POSITION_COUNT);
-        let operation_count = self.row_count * equivalent_count * shard.attention_operations as f64;
-        let byte_count = position * shard.kv_bytes_per_token as f64 * KV_READ_FRACTION;
+        let operation_count = self.row_count * position * shard.attention_operations as f64;
+        let byte_count = position * shard.kv_bytes_per_token as f64;
         overlap_reads(speed, byte_count, operation_count / speed.attention_operations_per_second.max(1) as f64)
     }
 }

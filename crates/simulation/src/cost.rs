@@ -4,9 +4,6 @@ use layerpool_fleet::Machine;
 use layerpool_pipeline::scheduling::Work;
 use layerpool_types::{ComputeSpeed, ModelProfile};
 
-/// Attention reads the 8-bit copy of distant positions, which is this fraction of the stored bytes.
-const KV_READ_FRACTION: f64 = 0.5;
-
 /// Reads and arithmetic that overlap.
 #[derive(Clone, Copy, Default)]
 struct Phase {
@@ -63,7 +60,7 @@ impl MachineCosts {
             let (rows, end) = (f64::from(work.row_count), f64::from(work.get_end_position()));
             let operations = rows * (end - rows / 2.0) * shard.attention_operations as f64;
             attention.arithmetic_seconds += operations / self.speed.attention_operations_per_second as f64;
-            attention.bytes += end * shard.kv_bytes_per_token as f64 * KV_READ_FRACTION;
+            attention.bytes += end * shard.kv_bytes_per_token as f64;
             row_count += rows;
         }
         let (shared_bytes, expert_bytes) = (shard.shared_read_bytes as f64, shard.expert_bytes as f64);

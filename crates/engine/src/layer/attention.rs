@@ -29,7 +29,7 @@ pub(super) fn locate_pages<'a>(plan: &AttentionPlan, cache: &'a LayerCache, shar
         let Task { job, kv_head, chunks, .. } = plan.get_task(task_index);
         let page_count = (job.span.start_position + job.span.row_count).div_ceil(PAGE_POSITIONS);
         for (range, &page) in ranges.iter_mut().zip(&job.span.page_table[chunks.start * CHUNK_PAGES..page_count]) {
-            *range = cache.get_main_part(kv_head, page);
+            *range = cache.get_page(kv_head, page);
         }
     }
     ranges

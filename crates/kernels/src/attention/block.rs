@@ -1,10 +1,11 @@
 //! Divides queries into blocks, each of which makes one pass over the pages.
 
+use std::f32::consts::LOG2_E;
 use std::ops::Range;
 
 use bytemuck::Zeroable;
 
-use super::chunk::Chunk;
+use super::chunk::{Chunk, count_chunk_scratch_bytes};
 use super::lookahead::{Lookahead, PageStream};
 use super::merge::{PARTIAL_FIELD_COUNT, Totals};
 use super::queries::QueryBlock;
@@ -37,6 +38,8 @@ pub fn attend_queries(
     destination: Destination,
     mut output: OutputRows,
 ) {
+    // Scores are in units of `ln 2`.
+    let queries = &AttentionQueries { scale: queries.scale * LOG2_E, ..*queries };
     for block in split_queries(pages.shape, queries) {
         call_with_scratch(count_scratch_bytes(pages.shape, block.len().div_ceil(TILE_QUERIES)), &mut |scratch| {
             dispatch!(isa, |simd| attend_block(simd, pages, queries, block.clone(), &destination, &mut output, scratch))
@@ -49,7 +52,7 @@ fn count_scratch_bytes(shape: KvShape, tile_count: usize) -> usize {
     let query_count = tile_count * TILE_QUERIES;
     query_count * size_of::<usize>()
         + QueryBlock::count_scratch_bytes(shape, query_count)
-        + Chunk::count_scratch_bytes(shape, query_count)
+        + count_chunk_scratch_bytes(shape, query_count)
 }
 
 /// Splits the queries into blocks, in each of which all queries see the same chunks.
@@ -77,20 +80,13 @@ fn attend_block<S: Simd>(
     mut scratch: Scratch,
 ) {
     let (shape, last_position) = (pages.shape, queries.get_position(block.end - 1));
-    let distant_chunks = 1..last_position / CHUNK_POSITIONS;
     let chunks = match destination {
-        Destination::Results => 0..distant_chunks.end + 1,
+        Destination::Results => 0..last_position / CHUNK_POSITIONS + 1,
         Destination::Partials(chunks) | Destination::MergedPartial(chunks) => chunks.clone(),
     };
     let end_chunk = chunks.end + usize::from(chunks.len() >= MIN_CONTINUED_CHUNKS);
     let end_page = (last_position / PAGE_POSITIONS + 1).min(end_chunk * CHUNK_PAGES);
-    let needs_coarse_codes = !distant_chunks.is_empty();
-    let stream = PageStream {
-        kv: pages,
-        memory_page_count: pages.memory.byte_count / shape.get_page_bytes(),
-        pages: chunks.start * CHUNK_PAGES..end_page,
-        distant_chunks,
-    };
+    let stream = PageStream { kv: pages, pages: chunks.start * CHUNK_PAGES..end_page };
     let is_continued = matches!(destination, Destination::MergedPartial(_)) && chunks.start > 0;
     let mut lookahead = Lookahead::start_stream(&stream, is_continued && end_chunk > chunks.end);
     let starts = scratch.take_slice::<usize>(block.len());
@@ -107,21 +103,11 @@ fn attend_block<S: Simd>(
     }
     let quantized = simd.call_compiled(
         #[inline(always)]
-        || {
-            QueryBlock::quantize_queries(
-                simd,
-                shape,
-                queries,
-                block.clone(),
-                needs_coarse_codes,
-                &mut scratch,
-                &mut lookahead,
-            )
-        },
+        || QueryBlock::quantize_queries(simd, shape, queries, block.clone(), &mut scratch, &mut lookahead),
     );
-    let mut chunk = Chunk::new(&stream, &mut lookahead, quantized, scratch);
+    let mut chunk = Chunk::new(simd, &stream, &mut lookahead, quantized, scratch);
     for (row, chunk_index) in chunks.enumerate() {
-        chunk.compute_weights(simd, chunk_index, &mut softmaxes);
+        chunk.compute_weights(chunk_index, &mut softmaxes);
         let (origin, totals) = if let Destination::Partials(_) = destination {
             softmaxes.write_fields(output.get_columns(row, first_field, field_count));
             (output.get_offset(row, 0), None)
@@ -129,14 +115,14 @@ fn attend_block<S: Simd>(
             totals.add_chunk(simd, &softmaxes, block.len());
             (0, Some(&totals))
         };
-        chunk.sum_values(simd, SumWriter { output, starts, origin, totals });
+        chunk.sum_values(SumWriter { output, starts, origin, totals });
     }
     match destination {
         Destination::Partials(_) => {}
         Destination::MergedPartial(_) => totals.softmaxes.write_fields(output.get_columns(0, first_field, field_count)),
         Destination::Results => {
             for (query, &start) in starts.iter().enumerate() {
-                totals.normalize_sums(simd, shape, query, output.get_columns(0, start, shape.value_width));
+                totals.normalize_sums(simd, query, output.get_columns(0, start, shape.value_width));
             }
         }
     }

@@ -7,240 +7,197 @@ use std::ops::Range;
 
 use bytemuck::cast_slice_mut;
 
+use super::latent::LatentRecords;
 use super::lookahead::{Lookahead, PageStream};
-use super::operands::{KeyOperands, ValueOperands};
-use super::page::{
-    KEY_OFFSET, KEY_SCALES, PANEL_BYTES, PANEL_WIDTH, Page, Panel, ROTARY_SCALES, SCALE_BYTES, SCALE_SECTION_COUNT,
-    transpose_keys,
-};
+use super::operands::{ChunkSteps, KeyOperands, ValueOperands};
+use super::page::{CODE_BYTES, KEY_SCALES, PANEL_WIDTH, ROTARY_SCALES, SCALE_BYTES, SCALE_SECTION_COUNT, load_scales};
 use super::products::{STEP_CODES, compute_products, count_product_steps};
 use super::quantization::MIN_SCALE;
-use super::queries::QueryBlock;
+use super::queries::{QueryBlock, TileStep};
 use super::results::{ScoreWriter, SumWriter};
 use super::scratch::Scratch;
-use super::softmax::{ChunkValues, Softmaxes, TileScores, TileValues, mask_scores};
+use super::softmax::{ChunkValues, Softmaxes, TileScores, mask_scores};
 use super::{CHUNK_PAGES, CHUNK_POSITIONS, KvShape, PAGE_POSITIONS, TILE_QUERIES};
-use crate::math::Maximum;
-use crate::simd::Simd;
-
-/// The largest product of a coarse query's scale, a key's scale and the root of their width, with which a score's
-/// standard error is about 0.08. Larger queries and keys, as in models with key biases, use the precise codes.
-const MAX_COARSE_STEP: f32 = 0.007;
-
-/// The codes and the residuals of one value panel.
-type PanelBuffer = [[u8; PANEL_BYTES]; 2];
+use crate::simd::{MAX_LANES, Simd};
 
 /// One chunk of a sequence, and the weights of a block over it.
-pub struct Chunk<'a> {
+pub struct Chunk<'a, S: Simd> {
+    simd: S,
     stream: &'a PageStream<'a>,
     lookahead: &'a mut Lookahead,
     block: QueryBlock<'a>,
     first_position: usize,
     /// The block sees the first `page_count`.
-    pages: [Page<'a>; CHUNK_PAGES],
+    pages: [&'a [u8]; CHUNK_PAGES],
     page_count: usize,
-    is_distant: bool,
-    /// A query with a larger `coarse_scale` uses the precise keys.
-    max_coarse_scale: f32,
+    /// Replaces `pages` for latent keys.
+    latent: Option<LatentRecords<'a>>,
     /// By section.
     scales: &'a mut [ChunkValues],
-    /// For each query of a tile its scores, then its weights.
+    /// The fields of [`ScoreWriter`], for `count_score_rows` queries.
     scores: &'a mut [ChunkValues],
-    /// The fields of [`ValueOperands`].
-    weights: &'a mut [u64],
-    offsets: &'a mut [TileValues],
-    /// The current value panel of each page of latent keys.
-    transposed: &'a mut [PanelBuffer],
+    maximums: &'a mut [S::Floats],
+    weights: &'a mut [ChunkSteps],
 }
 
-impl<'a> Chunk<'a> {
-    pub fn count_scratch_bytes(shape: KvShape, query_count: usize) -> usize {
-        (SCALE_SECTION_COUNT + TILE_QUERIES) * size_of::<ChunkValues>()
-            + query_count * (CHUNK_POSITIONS * size_of::<i16>() + size_of::<f32>())
-            + usize::from(shape.is_latent) * CHUNK_PAGES * size_of::<PanelBuffer>()
-    }
+/// The whole block shares the transposition of a page of latent keys. Otherwise one tile's scores exist at a time.
+fn count_score_rows(shape: KvShape, query_count: usize) -> usize {
+    if shape.is_latent { query_count } else { TILE_QUERIES }
+}
 
+pub fn count_chunk_scratch_bytes(shape: KvShape, query_count: usize) -> usize {
+    SCALE_SECTION_COUNT * size_of::<ChunkValues>()
+        + count_score_rows(shape, query_count) * (size_of::<ChunkValues>() + size_of::<[f32; MAX_LANES]>())
+        + query_count * size_of::<ChunkSteps>()
+        + usize::from(shape.is_latent) * LatentRecords::count_scratch_bytes(shape)
+}
+
+impl<'a, S: Simd> Chunk<'a, S> {
     #[inline(always)]
     pub fn new(
+        simd: S,
         stream: &'a PageStream,
         lookahead: &'a mut Lookahead,
         block: QueryBlock<'a>,
         mut scratch: Scratch<'a>,
     ) -> Self {
-        let query_count = block.queries.len();
+        let (shape, query_count) = (stream.kv.shape, block.queries.len());
+        let score_row_count = count_score_rows(shape, query_count).min(query_count);
         Chunk {
+            simd,
             stream,
             lookahead,
             block,
             first_position: 0,
             pages: Default::default(),
             page_count: 0,
-            is_distant: false,
-            max_coarse_scale: 0.0,
+            latent: shape.is_latent.then(|| LatentRecords::new(shape, &mut scratch)),
             scales: scratch.take_slice(SCALE_SECTION_COUNT),
-            scores: scratch.take_slice(query_count.min(TILE_QUERIES)),
-            weights: cast_slice_mut(scratch.take_slice::<i16>(query_count * CHUNK_POSITIONS)),
-            offsets: scratch.take_slice(query_count.div_ceil(TILE_QUERIES)),
-            transposed: scratch.take_slice(usize::from(stream.kv.shape.is_latent) * CHUNK_PAGES),
+            scores: scratch.take_slice(score_row_count),
+            maximums: scratch.take_slice(score_row_count),
+            weights: scratch.take_slice(query_count),
         }
     }
 
     /// Moves to chunk `index`, and computes the weights of all queries.
     #[inline(always)]
-    pub fn compute_weights<S: Simd>(&mut self, simd: S, index: usize, softmaxes: &mut Softmaxes) {
-        self.load_scales(simd, index);
-        for start in (0..self.block.queries.len()).step_by(TILE_QUERIES) {
-            let tile = start..self.block.queries.len().min(start + TILE_QUERIES);
-            let mut maximums = [simd.splat_floats(f32::NEG_INFINITY); TILE_QUERIES];
-            let query_scales = &self.compute_scores(simd, tile.clone(), &mut maximums);
-            let (products, value_scales) =
-                (&mut self.scores[..tile.len()], &self.scales[self.stream.kv.shape.get_value_scale_section()]);
-            let scores =
-                TileScores { products, page_count: self.page_count, maximums: &maximums, query_scales, value_scales };
-            let results = (&mut *softmaxes, start / TILE_QUERIES);
-            if self.is_distant {
-                let codes = &mut cast_slice_mut(self.weights)[tile];
-                simd.call_compiled(
-                    #[inline(always)]
-                    || scores.compute_coarse_weights(simd, codes, results, self.lookahead),
-                );
-            } else {
-                let codes = &mut cast_slice_mut(self.weights)[tile];
-                self.offsets[start / TILE_QUERIES] = simd.call_compiled(
-                    #[inline(always)]
-                    || scores.compute_precise_weights(simd, codes, results, self.lookahead),
-                );
+    pub fn compute_weights(&mut self, index: usize, softmaxes: &mut Softmaxes) {
+        self.load_chunk(index);
+        self.compute_latent_scores();
+        for (tile, steps) in self.block.list_tiles() {
+            let mut score_rows = tile.clone();
+            if self.latent.is_none() {
+                score_rows = 0..tile.len();
+                self.compute_tile_scores(tile.len(), steps);
             }
+            self.convert_scores(tile, score_rows, softmaxes);
         }
     }
 
     #[inline(always)]
-    fn load_scales<S: Simd>(&mut self, simd: S, index: usize) {
-        let (shape, query_count) = (self.stream.kv.shape, self.block.queries.len());
-        (self.first_position, self.is_distant) = (index * CHUNK_POSITIONS, self.stream.distant_chunks.contains(&index));
-        self.page_count = self.stream.list_pages(index).len();
+    fn load_chunk(&mut self, index: usize) {
+        let (simd, shape, query_count) = (self.simd, self.stream.kv.shape, self.block.queries.len());
+        (self.first_position, self.page_count) = (index * CHUNK_POSITIONS, self.stream.list_pages(index).len());
         let page_codes = PAGE_POSITIONS * (shape.key_width + shape.value_width);
-        let step_count =
-            self.page_count * count_product_steps::<S>(query_count, page_codes, !self.is_distant) + query_count;
+        let step_count = self.page_count * count_product_steps::<S>(query_count, page_codes) + query_count;
         self.lookahead.start_chunk(self.stream, index, step_count);
-        for (slot, page) in self.stream.list_pages(index).enumerate() {
-            self.pages[slot] = page;
-            let sections = page.main[..SCALE_BYTES].chunks_exact(2 * PAGE_POSITIONS);
-            for (section, scales) in sections.zip(&mut self.scales[..SCALE_SECTION_COUNT]) {
-                for vector in 0..PAGE_POSITIONS / S::LANES {
-                    let offset = vector * S::LANES;
-                    // Unwritten positions hold any bits, and masking needs scales that are positive and finite.
-                    let scale =
-                        simd.select_maximum(simd.load_bf16(&section[2 * offset..]), simd.splat_floats(MIN_SCALE));
-                    simd.store_floats(
-                        simd.select_minimum(scale, simd.splat_floats(f32::MAX)),
-                        &mut scales[slot][offset..],
-                    );
+        if let Some(latent) = &mut self.latent {
+            latent.load_chunk(self.stream, index, self.scales);
+        } else {
+            for (slot, page) in self.stream.list_pages(index).enumerate() {
+                self.pages[slot] = page;
+                for section in 0..SCALE_SECTION_COUNT {
+                    load_scales(simd, page, section, &mut self.scales[section][slot]);
                 }
             }
         }
-        self.max_coarse_scale = if self.is_distant {
-            let key_scale = Maximum::reduce_slice(simd, self.scales[KEY_SCALES].as_flattened(), |scales| scales);
-            MAX_COARSE_STEP / (key_scale * (shape.key_width as f32).sqrt())
-        } else {
-            f32::NEG_INFINITY
-        };
+        // Unwritten positions hold any bits, and masking needs scales that are positive and finite.
+        for scale in cast_slice_mut::<_, S::Floats>(&mut self.scales[..SCALE_SECTION_COUNT]) {
+            let positive_scale = simd.select_maximum(*scale, simd.splat_floats(MIN_SCALE));
+            *scale = simd.select_minimum(positive_scale, simd.splat_floats(f32::MAX));
+        }
     }
 
-    /// Computes the fields of [`TileScores`], and returns its `query_scales`.
     #[inline(always)]
-    fn compute_scores<S: Simd>(&mut self, simd: S, tile: Range<usize>, maximums: &mut [S::Floats]) -> TileValues {
-        let (shape, queries) = (self.stream.kv.shape, &self.block.queries[tile.clone()]);
-        let (precise_count, step_count) = (shape.key_width / STEP_CODES, shape.get_coarse_width() / STEP_CODES);
-        let (mut coarse_mask, [mut query_scales, mut rotary_factors]) = (0, [[0.0; TILE_QUERIES]; 2]);
-        for (row, query) in queries.iter().enumerate().rev() {
-            // This depends on the query and the chunk alone, and so on no other query of the tile.
-            let is_coarse = query.coarse_scale <= self.max_coarse_scale;
-            coarse_mask = 2 * coarse_mask + u32::from(is_coarse);
-            query_scales[row] = if is_coarse { query.coarse_scale } else { query.precise_scales[0] };
-            if shape.is_latent {
-                rotary_factors[row] = query.precise_scales[1] / query_scales[row];
-            }
-        }
-        let (steps, mut panels) = (
-            &self.block.precise_steps[tile.start / TILE_QUERIES * precise_count..][..precise_count],
-            [Panel::default(); CHUNK_PAGES],
-        );
-        let (steps, rotary_steps) = steps.split_at(step_count);
-        let (pages, panels) = (&self.pages[..self.page_count], &mut panels[..self.page_count]);
-        let select_panels = |panels: &mut [Panel<'a>], first_dimension| {
-            panels.iter_mut().zip(pages).for_each(|(panel, page)| *panel = shape.get_key_panel(page, first_dimension));
-        };
-        let key_scales = &self.scales[ROTARY_SCALES];
+    fn compute_tile_scores(&mut self, query_count: usize, steps: &[TileStep]) {
+        let panels = self.pages.map(|page| page.get(SCALE_BYTES..).unwrap_or_default());
+        let operands = KeyOperands { steps, first_slot: 0, panels: &panels[..self.page_count] };
+        let (key_scales, maximums) = (&self.scales[KEY_SCALES], &mut *self.maximums);
+        maximums.fill(self.simd.splat_floats(f32::NEG_INFINITY));
         let mut writer = ScoreWriter::<S> { key_scales, rotary_factors: None, scores: self.scores, maximums };
-        if shape.is_latent {
-            select_panels(panels, shape.get_coarse_width());
-            let operands = KeyOperands { queries, steps: rotary_steps, part: 1, panels };
-            compute_products(simd, 0..tile.len(), &operands, &mut writer, self.lookahead);
-            writer.maximums.fill(simd.splat_floats(f32::NEG_INFINITY));
-            writer.rotary_factors = Some(&rotary_factors);
-        }
-        writer.key_scales = &self.scales[KEY_SCALES];
-        select_panels(panels, 0);
-        for rows in list_bit_runs(coarse_mask ^ ((1 << tile.len()) - 1)) {
-            let operands = KeyOperands { queries, steps, part: 0, panels };
-            compute_products(simd, rows, &operands, &mut writer, self.lookahead);
-        }
-        for rows in list_bit_runs(coarse_mask) {
-            let steps = &self.block.coarse_steps[tile.start / TILE_QUERIES * step_count..][..step_count];
-            let operands = KeyOperands { queries, steps, part: 0, panels };
-            compute_products(simd, rows, &operands, &mut writer, self.lookahead);
-        }
-        if queries[0].position_count < self.first_position + self.page_count * PAGE_POSITIONS {
-            for ((scores, maximum), query) in self.scores.iter_mut().zip(maximums).zip(queries) {
-                *maximum =
-                    mask_scores(simd, &mut scores[..self.page_count], query.position_count - self.first_position);
+        compute_products(self.simd, query_count, &operands, &mut writer, self.lookahead);
+    }
+
+    /// The scores of the whole block, if the keys are latent.
+    #[inline(always)]
+    fn compute_latent_scores(&mut self) {
+        let Some(latent) = &mut self.latent else { return };
+        let (simd, latent_width) = (self.simd, self.stream.kv.shape.value_width);
+        self.maximums.fill(simd.splat_floats(f32::NEG_INFINITY));
+        let (rotary_maximums, mut rotary_factors) = (&mut [simd.splat_floats(0.0); TILE_QUERIES], [0.0; TILE_QUERIES]);
+        for first_slot in 0..self.page_count {
+            let keys = latent.transpose_keys(simd, first_slot, self.lookahead);
+            let (latent_keys, rotary_keys) = keys.split_at(CODE_BYTES * PAGE_POSITIONS * latent_width);
+            for (tile, steps) in self.block.list_tiles() {
+                let (latent_steps, rotary_steps) = steps.split_at(latent_width / STEP_CODES);
+                for (factor, query) in rotary_factors.iter_mut().zip(&self.block.queries[tile.clone()]) {
+                    *factor = query.scales[1] / query.scales[0];
+                }
+                for (steps, keys, section, rotary_factors, maximums) in [
+                    (rotary_steps, rotary_keys, ROTARY_SCALES, None, &mut rotary_maximums[..]),
+                    (
+                        latent_steps,
+                        latent_keys,
+                        KEY_SCALES,
+                        Some(&rotary_factors[..]),
+                        &mut self.maximums[tile.clone()],
+                    ),
+                ] {
+                    let (key_scales, scores) = (&self.scales[section], &mut self.scores[tile.clone()]);
+                    let mut writer = ScoreWriter::<S> { key_scales, rotary_factors, scores, maximums };
+                    let operands = KeyOperands { steps, first_slot, panels: &[keys] };
+                    compute_products(simd, tile.len(), &operands, &mut writer, self.lookahead);
+                }
             }
         }
-        query_scales
+    }
+
+    /// Converts `score_rows` to the weights of the queries of `tile`.
+    #[inline(always)]
+    fn convert_scores(&mut self, tile: Range<usize>, score_rows: Range<usize>, softmaxes: &mut Softmaxes) {
+        let (simd, page_count, queries) = (self.simd, self.page_count, &self.block.queries[tile.clone()]);
+        let (products, maximums) = (&mut self.scores[score_rows.clone()], &mut self.maximums[score_rows]);
+        if queries[0].position_count < self.first_position + page_count * PAGE_POSITIONS {
+            for ((scores, maximum), query) in products.iter_mut().zip(&mut *maximums).zip(queries) {
+                *maximum = mask_scores(simd, &mut scores[..page_count], query.position_count - self.first_position);
+            }
+        }
+        let query_scales = &mut [0.0; TILE_QUERIES];
+        query_scales.iter_mut().zip(queries).for_each(|(scale, query)| *scale = query.scales[0]);
+        let value_scales = &self.scales[self.stream.kv.shape.get_value_scale_section()];
+        let scores = TileScores::<S> { products, page_count, maximums, query_scales, value_scales };
+        let (results, codes) = ((softmaxes, tile.start / TILE_QUERIES), cast_slice_mut(&mut self.weights[tile]));
+        simd.call_compiled(
+            #[inline(always)]
+            || scores.compute_weights(simd, codes, results, self.lookahead),
+        );
     }
 
     /// Writes the weighted sums of values of all queries.
     #[inline(always)]
-    pub fn sum_values<S: Simd>(&mut self, simd: S, mut writer: SumWriter) {
-        let (shape, rows) = (self.stream.kv.shape, 0..self.block.queries.len());
+    pub fn sum_values(&mut self, mut writer: SumWriter) {
+        let shape = self.stream.kv.shape;
         for first_column in (0..shape.value_width).step_by(PANEL_WIDTH) {
             let column_count = PANEL_WIDTH.min(shape.value_width - first_column);
-            let (mut panels, mut buffers) = ([Panel::default(); CHUNK_PAGES], self.transposed.iter_mut());
-            for (panel, page) in panels.iter_mut().zip(&self.pages[..self.page_count]) {
-                *panel = match buffers.next() {
-                    None => shape.get_value_panel(page, first_column),
-                    Some([codes, residuals]) => {
-                        let (keys, byte_count) =
-                            (shape.get_key_panel(page, first_column), PAGE_POSITIONS * column_count);
-                        transpose_keys(simd, keys.codes, KEY_OFFSET, &mut codes[..byte_count]);
-                        if !self.is_distant {
-                            transpose_keys(simd, keys.residuals, 0, &mut residuals[..byte_count]);
-                        }
-                        Panel { codes, residuals }
-                    }
-                };
+            let mut panels = self.pages;
+            let panels = &mut panels[..self.page_count];
+            match &mut self.latent {
+                Some(latent) => latent.interleave_values(self.simd, first_column..first_column + column_count, panels),
+                None => panels.iter_mut().for_each(|page| *page = &page[shape.get_value_offset(first_column)..]),
             }
-            let (weights, offsets, panels) = (&*self.weights, self.offsets.as_flattened(), &panels[..self.page_count]);
-            if self.is_distant {
-                let operands = ValueOperands::<false> { weights, offsets, panels, column_count };
-                compute_products(simd, rows.clone(), &operands, &mut writer, self.lookahead);
-            } else {
-                let operands = ValueOperands::<true> { weights, offsets, panels, column_count };
-                compute_products(simd, rows.clone(), &operands, &mut writer, self.lookahead);
-            }
+            let operands = ValueOperands { weights: self.weights, panels, column_count };
+            compute_products(self.simd, self.block.queries.len(), &operands, &mut writer, self.lookahead);
             writer.origin += PANEL_WIDTH;
         }
     }
-}
-
-/// The ranges of consecutive set bits in `mask`, whose highest bit is clear.
-#[inline(always)]
-fn list_bit_runs(mut mask: u32) -> impl Iterator<Item = Range<usize>> {
-    std::iter::from_fn(move || {
-        let start = (mask != 0).then_some(mask.trailing_zeros())?;
-        let end = start + (mask >> start).trailing_ones();
-        mask = mask >> end << end;
-        Some(start as usize..end as usize)
-    })
 }

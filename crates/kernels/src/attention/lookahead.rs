@@ -2,54 +2,39 @@
 
 use std::ops::Range;
 
-use super::page::{Page, SCALE_BYTES};
-use super::{CHUNK_PAGES, KvPages, PAGE_POSITIONS};
-use crate::prefetch::{CACHE_LINE_BYTES, prefetch_lines};
-
-/// Prefetched at a time. It divides every section of a page.
-const UNIT_BYTES: usize = 4 * CACHE_LINE_BYTES;
+use super::page::SCALE_BYTES;
+use super::{CHUNK_PAGES, KvPages};
+use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher, prefetch_lines};
 
 /// Prefetched at once at the start. A longer burst is slower.
-const START_BYTES: isize = 4096;
+const START_BYTES: usize = 4096;
 
 /// About what memory delivers during one step of quantizing a query.
-const QUERY_BYTES: isize = 256;
+const QUERY_BYTES: usize = 256;
 
-/// Four for each page of the first chunk, and two for each page of the next.
-const MAX_REGION_COUNT: usize = 6 * CHUNK_PAGES;
+/// Two for each page of the first chunk, and one for each page of the next.
+const MAX_REGION_COUNT: usize = 3 * CHUNK_PAGES;
 
 /// The pages that one block of queries reads.
 pub struct PageStream<'a> {
     pub kv: &'a KvPages<'a>,
-    pub memory_page_count: usize,
     pub pages: Range<usize>,
-    pub distant_chunks: Range<usize>,
 }
 
 impl<'a> PageStream<'a> {
     #[inline(always)]
-    pub fn list_pages(&self, chunk: usize) -> impl ExactSizeIterator<Item = Page<'a>> {
-        (chunk * CHUNK_PAGES..self.pages.end).take(CHUNK_PAGES).map(|index| {
-            let [main, residuals] =
-                self.kv.shape.locate_page(self.kv.page_table[index] as usize, self.memory_page_count);
-            Page { main: self.kv.memory.get_part(main), residuals: self.kv.memory.get_part(residuals) }
-        })
-    }
-
-    /// `list_pages` without the residuals that are rarely read.
-    #[inline(always)]
-    fn list_prefetched_pages(&self, chunk: usize) -> impl Iterator<Item = Page<'a>> {
-        let is_distant = self.distant_chunks.contains(&chunk);
-        self.list_pages(chunk).map(move |page| if is_distant { Page { residuals: &[], ..page } } else { page })
+    pub fn list_pages(&self, chunk: usize) -> impl ExactSizeIterator<Item = &'a [u8]> {
+        let indexes = (chunk * CHUNK_PAGES..self.pages.end).take(CHUNK_PAGES);
+        indexes.map(|index| self.kv.memory.get_page(self.kv.shape, self.kv.page_table[index] as usize))
     }
 }
 
 /// Runs up to one chunk ahead of the kernel. Its addresses are never dereferenced.
 pub struct Lookahead {
     region: Range<usize>,
-    step_bytes: isize,
+    step_bytes: usize,
     /// What the steps so far should have prefetched, minus what they have.
-    due_bytes: isize,
+    due_bytes: usize,
     /// The indexes in `regions` that follow `region`.
     queued: Range<usize>,
     regions: [Range<usize>; MAX_REGION_COUNT],
@@ -63,28 +48,29 @@ impl Lookahead {
         let mut lookahead = Lookahead {
             region: 0..0,
             step_bytes: QUERY_BYTES,
-            due_bytes: START_BYTES,
+            due_bytes: 0,
             queued: 0..0,
             regions: Default::default(),
         };
         if is_prefetched {
             return lookahead;
         }
-        for page in stream.list_pages(chunk) {
-            prefetch_lines(page.main.as_ptr(), 0..SCALE_BYTES / CACHE_LINE_BYTES);
-        }
-        for is_keys in [true, false] {
-            for Page { main, residuals } in stream.list_prefetched_pages(chunk) {
-                let codes = main[SCALE_BYTES..].split_at(shape.get_key_start(shape.key_width) - SCALE_BYTES);
-                let residuals =
-                    residuals.split_at_checked(PAGE_POSITIONS * shape.get_coarse_width()).unwrap_or_default();
-                for (keys, values) in [codes, residuals] {
-                    lookahead.queue_region(if is_keys { keys } else { values });
-                }
+        if shape.is_latent {
+            lookahead.queue_chunk(stream, chunk);
+        } else {
+            for page in stream.list_pages(chunk) {
+                prefetch_lines(page.as_ptr(), 0..SCALE_BYTES / CACHE_LINE_BYTES);
+                lookahead.queue_region(&page[SCALE_BYTES..shape.get_value_offset(0)]);
             }
+            stream.list_pages(chunk).for_each(|page| lookahead.queue_region(&page[shape.get_value_offset(0)..]));
         }
-        lookahead.prefetch_step();
+        lookahead.prefetch_bytes(START_BYTES);
         lookahead
+    }
+
+    #[inline(always)]
+    fn queue_chunk(&mut self, stream: &PageStream, chunk: usize) {
+        stream.list_pages(chunk).for_each(|page| self.queue_region(page));
     }
 
     #[inline(always)]
@@ -108,29 +94,44 @@ impl Lookahead {
             self.queued = 0..0;
         }
         // The first rows read all values of a panel, so the rest of this chunk is due after two thirds of its steps.
-        let min_byte_count = self.count_queued_bytes() * 3 / 2;
-        for page in stream.list_prefetched_pages(index + 1) {
-            self.queue_region(page.main);
-            self.queue_region(page.residuals);
-        }
+        // Latent keys are read sooner, since they are not followed by values.
+        let min_byte_count = self.count_queued_bytes() * 3 / if stream.kv.shape.is_latent { 1 } else { 2 };
+        self.queue_chunk(stream, index + 1);
         let byte_count = self.count_queued_bytes().max(min_byte_count);
-        (self.step_bytes, self.due_bytes) = (byte_count.div_ceil(step_count) as isize, 0);
+        (self.step_bytes, self.due_bytes) = (byte_count.div_ceil(step_count), 0);
+    }
+
+    /// Removes up to `byte_count` consecutive addresses from the queue.
+    #[inline(always)]
+    fn take_addresses(&mut self, byte_count: usize) -> Range<usize> {
+        if self.region.is_empty()
+            && let Some(index) = self.queued.next()
+        {
+            self.region = self.regions[index].clone();
+        }
+        let end = self.region.end.min(self.region.start + byte_count);
+        std::mem::replace(&mut self.region.start, end)..end
     }
 
     #[inline(always)]
+    fn prefetch_bytes(&mut self, byte_count: usize) {
+        let addresses = self.take_addresses(byte_count);
+        prefetch_lines(std::ptr::without_provenance(addresses.start), 0..addresses.len().div_ceil(CACHE_LINE_BYTES));
+    }
+
+    /// For a step outside the products.
+    #[inline(always)]
     pub fn prefetch_step(&mut self) {
-        self.due_bytes += self.step_bytes;
-        while self.due_bytes > 0 {
-            if self.region.is_empty() {
-                let Some(index) = self.queued.next() else {
-                    (self.step_bytes, self.due_bytes) = (0, 0);
-                    return;
-                };
-                self.region = self.regions[index].clone();
-            }
-            prefetch_lines(std::ptr::without_provenance(self.region.start), 0..UNIT_BYTES / CACHE_LINE_BYTES);
-            self.region.start += UNIT_BYTES;
-            self.due_bytes -= UNIT_BYTES as isize;
-        }
+        self.prefetch_bytes(self.step_bytes);
+    }
+
+    /// For `step_count` steps of a product, which prefetch once beside each of their `lines_per_step` loads.
+    #[inline(always)]
+    pub fn take_steps(&mut self, step_count: usize, lines_per_step: usize) -> Prefetcher {
+        let line_count = step_count * lines_per_step;
+        self.due_bytes += step_count * self.step_bytes;
+        let addresses = self.take_addresses(self.due_bytes.min(line_count * CACHE_LINE_BYTES));
+        self.due_bytes -= addresses.len();
+        Prefetcher::with_stride(std::ptr::without_provenance(addresses.start), addresses.len().div_ceil(line_count))
     }
 }

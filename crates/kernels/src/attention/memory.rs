@@ -1,13 +1,14 @@
 //! The pages of one KV head, of which a sequence reads some while other threads write others.
 
 use std::marker::PhantomData;
-use std::ops::Range;
+
+use super::KvShape;
 
 /// Unlike a slice, it claims no bytes but those that are read.
 #[derive(Clone, Copy)]
 pub struct KvMemory<'a> {
     start: *const u8,
-    pub(super) byte_count: usize,
+    byte_count: usize,
     borrow: PhantomData<&'a [u8]>,
 }
 
@@ -17,16 +18,17 @@ impl<'a> KvMemory<'a> {
     }
 
     /// # Safety
-    /// The `byte_count` bytes at `start` are initialized and stay allocated for `'a`. During `'a`, nothing writes a part
-    /// that `get_part` returns, which for attention is any page of the sequence's page table.
+    /// The `byte_count` bytes at `start` are initialized and stay allocated for `'a`. During `'a`, nothing writes a page
+    /// that `get_page` returns, which for attention is any page of the sequence's page table.
     pub unsafe fn from_raw_parts(start: *const u8, byte_count: usize) -> Self {
         Self { start, byte_count, borrow: PhantomData }
     }
 
     #[inline(always)]
-    pub fn get_part(self, range: Range<usize>) -> &'a [u8] {
-        assert!(range.start <= range.end && range.end <= self.byte_count);
-        // SAFETY: the range is inside the memory, and both constructors exclude writes to it.
-        unsafe { std::slice::from_raw_parts(self.start.add(range.start), range.len()) }
+    pub fn get_page(self, shape: KvShape, page: usize) -> &'a [u8] {
+        let page_bytes = shape.get_page_bytes();
+        assert!(page.saturating_add(1).saturating_mul(page_bytes) <= self.byte_count);
+        // SAFETY: the page is inside the memory, and both constructors exclude writes to it.
+        unsafe { std::slice::from_raw_parts(self.start.add(page * page_bytes), page_bytes) }
     }
 }

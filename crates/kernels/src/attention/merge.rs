@@ -1,7 +1,5 @@
 //! Merges the results of chunks, in order.
 
-use super::KvShape;
-use super::quantization::{get_mixing_gain, mix_dimensions};
 use super::softmax::{BlockValues, Softmaxes};
 use crate::math::approximate_exp2;
 use crate::simd::Simd;
@@ -77,14 +75,10 @@ impl Totals {
         }
     }
 
-    /// Converts the sums of `query` over all chunks to its result. Inverts the transform of latent keys.
+    /// Converts the sums of `query` over all chunks to its result.
     #[inline(always)]
-    pub fn normalize_sums<S: Simd>(&self, simd: S, shape: KvShape, query: usize, sums: &mut [f32]) {
-        let mut factor = 1.0 / self.softmaxes.weight_sums[query];
-        if shape.is_latent {
-            mix_dimensions(simd, sums, shape.value_width);
-            factor /= get_mixing_gain(sums.len()) as f32;
-        }
+    pub fn normalize_sums<S: Simd>(&self, simd: S, query: usize, sums: &mut [f32]) {
+        let factor = 1.0 / self.softmaxes.weight_sums[query];
         // The addition clears the sign of a zero, which merging a partial result again does not preserve.
         let (factor, zero) = (simd.splat_floats(factor), simd.splat_floats(0.0));
         for lanes in sums.chunks_exact_mut(S::LANES) {

@@ -1,10 +1,10 @@
 //! Causal attention of one KV head over a page table.
 //!
-//! The first chunk and the query's own hold the largest weights, and use 16-bit products. The *distant* chunks between
-//! them use 8-bit products. See `journal/attention-precision.md`.
+//! Every product has 16-bit operands and exact integer sums. See `journal/attention-16-bits.md`.
 
 mod block;
 mod chunk;
+mod latent;
 mod lookahead;
 mod memory;
 mod merge;
@@ -22,7 +22,7 @@ use std::ops::Range;
 use self::block::{Destination, attend_queries};
 pub use self::memory::KvMemory;
 use self::merge::{PARTIAL_FIELD_COUNT, Totals};
-pub use self::page::{store_page_position, store_position};
+pub use self::page::store_position;
 use self::softmax::Softmaxes;
 use crate::simd::{MAX_LANES, dispatch};
 use crate::{Isa, OutputRows, ShapeError};
@@ -67,18 +67,11 @@ impl KvShape {
         Ok(KvShape { is_latent: true, ..Self::new(latent_width + rotary_width, latent_width)? })
     }
 
-    /// The dimensions of each part of a key: those with a coarse form, then any rotary part.
+    /// The dimensions of each part of a key that has its own scale.
     #[inline(always)]
     fn list_key_parts(&self) -> impl Iterator<Item = Range<usize>> {
-        [0..self.get_coarse_width(), self.get_coarse_width()..self.key_width]
-            .into_iter()
-            .filter(|part| !part.is_empty())
-    }
-
-    /// The leading dimensions of a key that distant chunks read without residuals.
-    #[inline(always)]
-    fn get_coarse_width(&self) -> usize {
-        if self.is_latent { self.value_width } else { self.key_width }
+        let boundary = if self.is_latent { self.value_width } else { self.key_width };
+        [0..boundary, boundary..self.key_width].into_iter().filter(|part| !part.is_empty())
     }
 
     pub fn get_key_width(&self) -> usize {
@@ -185,7 +178,7 @@ pub fn merge_attention_chunks(isa: Isa, shape: KvShape, partials: &[&[f32]], out
                 }
             }
             for (head, sums) in output.chunks_exact_mut(shape.value_width).enumerate() {
-                totals.normalize_sums(simd, shape, head, sums);
+                totals.normalize_sums(simd, head, sums);
             }
         }
     })

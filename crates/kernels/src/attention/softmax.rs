@@ -1,24 +1,16 @@
 //! Converts one chunk's scores to softmax weights, and those to integer codes.
 
-use std::f32::consts::SQRT_2;
-
-use bytemuck::{Zeroable, cast};
+use bytemuck::Zeroable;
 
 use super::lookahead::Lookahead;
-use super::page::{RESIDUAL_OFFSET, RESIDUAL_STEPS};
-use super::quantization::MAX_BYTE_CODE;
+use super::quantization::MAX_VALUE_CODE;
 use super::{BLOCK_QUERIES, CHUNK_PAGES, CHUNK_POSITIONS, PAGE_POSITIONS, TILE_QUERIES};
 use crate::math::{Maximum, Reduction, Sum, approximate_exp2, round_product};
-use crate::simd::{MAX_LANES, ROUNDING_BIAS, Simd};
+use crate::simd::{MAX_LANES, Simd};
 use crate::tiling::Aligned;
 
-/// The 16-bit weight codes of a chunk sum to at most this before rounding, so a weighted sum of values fits an `i32`.
-const MAX_PRECISE_CODE_SUM: f32 =
-    (i32::MAX / ((MAX_BYTE_CODE + 1) * RESIDUAL_STEPS as i32) - CHUNK_POSITIONS as i32) as f32;
-
-/// The eight 8-bit weight codes in one half of the words of a step sum to at most this before rounding, so their
-/// weighted sum of values fits an `i16`.
-const MAX_COARSE_CODE_SUM: f32 = (i16::MAX as i32 / MAX_BYTE_CODE - 4) as f32;
+/// The weight codes of a chunk sum to at most this before rounding, so a weighted sum of values fits an `i32`.
+const MAX_CODE_SUM: f32 = (i32::MAX / MAX_VALUE_CODE - CHUNK_POSITIONS as i32) as f32;
 
 /// Vectors that are computed together to hide latency: the same lanes of every `MAX_LANES` positions of a page.
 const INTERLEAVED: usize = PAGE_POSITIONS / MAX_LANES;
@@ -66,7 +58,7 @@ pub struct TileScores<'a, S: Simd> {
     pub products: &'a mut [ChunkValues],
     pub page_count: usize,
     /// Holds each query's largest product in some lane.
-    pub maximums: &'a [S::Floats; TILE_QUERIES],
+    pub maximums: &'a [S::Floats],
     /// Converts each query's products to scores.
     pub query_scales: &'a TileValues,
     pub value_scales: &'a ChunkValues,
@@ -76,16 +68,15 @@ pub struct TileScores<'a, S: Simd> {
 type TilePartials = Aligned<[[f32; MAX_LANES]; TILE_QUERIES]>;
 
 impl<S: Simd> TileScores<'_, S> {
-    /// Writes the 16-bit codes of the weights times `value_scales`, and tile `index` of `softmaxes`. Returns
-    /// `RESIDUAL_OFFSET` times the sum of each query's codes before rounding.
+    /// Writes the 16-bit codes of the weights times `value_scales`, and tile `index` of `softmaxes`.
     #[inline(always)]
-    pub fn compute_precise_weights(
+    pub fn compute_weights(
         self,
         simd: S,
         codes: &mut [[i16; CHUNK_POSITIONS]],
         (softmaxes, index): (&mut Softmaxes, usize),
         lookahead: &mut Lookahead,
-    ) -> TileValues {
+    ) {
         let maximums = self.reduce_maximums(simd);
         let [mut weight_sums, mut scaled_sums, mut scaled_maximums] = [TilePartials::zeroed(); 3];
         for (row, products) in (0..TILE_QUERIES).zip(&mut *self.products) {
@@ -109,13 +100,12 @@ impl<S: Simd> TileScores<'_, S> {
             (weight_sums.0[row], scaled_sums.0[row]) = (weight_sum.get_partials(), scaled_sum.get_partials());
             scaled_maximums.0[row] = scaled_maximum.get_partials();
         }
-        let (mut scales, mut offsets) =
+        let (largest, sums) =
             (reduce_tile::<S, false>(simd, &scaled_maximums), reduce_tile::<S, true>(simd, &scaled_sums));
-        let mut factors = [0.0; TILE_QUERIES];
+        let [mut scales, mut factors] = [[0.0; TILE_QUERIES]; 2];
         for row in 0..TILE_QUERIES {
-            let scale = (scales[row] * (1.0 / f32::from(i16::MAX))).max(offsets[row] * (1.0 / MAX_PRECISE_CODE_SUM));
-            (scales[row], factors[row]) = (scale / RESIDUAL_STEPS, 1.0 / scale);
-            offsets[row] *= factors[row] * f32::from(RESIDUAL_OFFSET);
+            scales[row] = (largest[row] * (1.0 / f32::from(i16::MAX))).max(sums[row] * (1.0 / MAX_CODE_SUM));
+            factors[row] = 1.0 / scales[row];
         }
         for ((weights, codes), factor) in self.products.iter().zip(codes).zip(&factors) {
             lookahead.prefetch_step();
@@ -125,44 +115,6 @@ impl<S: Simd> TileScores<'_, S> {
                     codes[position] = round_product(weights[position], *factor) as i16;
                 }
             }
-        }
-        softmaxes.store_tile(index, maximums, self.query_scales, reduce_tile::<S, true>(simd, &weight_sums), scales);
-        offsets
-    }
-
-    /// The same with 8-bit codes, for a chunk with no masked position.
-    #[inline(always)]
-    pub fn compute_coarse_weights(
-        self,
-        simd: S,
-        codes: &mut [[u8; CHUNK_POSITIONS]],
-        (softmaxes, index): (&mut Softmaxes, usize),
-        lookahead: &mut Lookahead,
-    ) {
-        let maximums = self.reduce_maximums(simd);
-        let biases: TileValues = std::array::from_fn(|row| EXPONENT_BIAS - maximums[row] * self.query_scales[row]);
-        let [mut weight_sums, mut largest_sums] = [TilePartials::zeroed(); 2];
-        for (row, products) in (0..TILE_QUERIES).zip(&mut *self.products) {
-            let (mut weight_sum, mut largest_sum) = (Sum::new(simd), Maximum::new(simd));
-            let (query_scale, bias) = (simd.splat_floats(self.query_scales[row]), simd.splat_floats(biases[row]));
-            lookahead.prefetch_step();
-            for (products, scales) in products.iter_mut().zip(self.value_scales) {
-                let mut page_sums = Sum::new(simd);
-                for vector in 0..MAX_LANES / S::LANES {
-                    let mut weights = load_vectors(simd, products, vector);
-                    for weight in &mut weights {
-                        *weight = estimate_exp2(simd, simd.multiply_add(*weight, query_scale, bias));
-                    }
-                    weight_sum.include_four(vector, weights);
-                    page_sums.include_four(vector, store_products(simd, weights, scales, products, vector));
-                }
-                largest_sum.include_pair_sums(&page_sums);
-            }
-            (weight_sums.0[row], largest_sums.0[row]) = (weight_sum.get_partials(), largest_sum.get_partials());
-        }
-        let scales = reduce_tile::<S, false>(simd, &largest_sums).map(|sum| sum * (1.0 / MAX_COARSE_CODE_SUM));
-        for ((weights, codes), &factor) in self.products.iter().zip(codes).zip(&scales.map(|scale| -1.0 / scale)) {
-            quantize_coarse_weights(simd, weights, factor, codes);
         }
         softmaxes.store_tile(index, maximums, self.query_scales, reduce_tile::<S, true>(simd, &weight_sums), scales);
     }
@@ -203,42 +155,6 @@ fn reduce_tile<S: Simd, const IS_SUM: bool>(simd: S, partials: &TilePartials) ->
         *results = Reduction::<S, IS_SUM>::finish_four(simd, partials);
     }
     results
-}
-
-/// Adding 383 to `x` leaves `x + 127` in the mantissa, with 15 fraction bits. The rest cancels the mean gain of
-/// `estimate_exp2`.
-const EXPONENT_BIAS: f32 = 383.0 - 1.5575;
-
-/// `2^x` within 1.1%, where `biased` is `x + EXPONENT_BIAS` and `x <= 0`. The result times `MIN_SCALE` is normal.
-///
-/// A fixed-point `x` in the exponent and mantissa bits of an `f32` interpolates `2^x` linearly between integers. The
-/// weighted sum of that for `x` and for `x + 1/2` has a quarter of its error.
-#[inline(always)]
-fn estimate_exp2<S: Simd>(simd: S, biased: S::Floats) -> S::Floats {
-    // The shift sets the sign bit, and the subtraction clears it as it adds one half.
-    let negated = simd.shift_left(cast(simd.select_maximum(biased, simd.splat_floats(EXPONENT_BIAS - 60.0))), 8);
-    let shifted = simd.subtract_words(negated, simd.splat_word((1 << 31) - (1 << 22)));
-    simd.multiply_add(cast(negated), simd.splat_floats(-SQRT_2), cast(shifted))
-}
-
-/// Writes one byte for each position, in the order of the lines of a value panel.
-#[inline(always)]
-pub fn quantize_coarse_weights<S: Simd>(
-    simd: S,
-    weights: &ChunkValues,
-    negated_factor: f32,
-    codes: &mut [u8; CHUNK_POSITIONS],
-) {
-    let (factor, bias) = (simd.splat_floats(negated_factor), simd.splat_floats(-ROUNDING_BIAS));
-    for slot in 0..CHUNK_PAGES {
-        for vector in 0..MAX_LANES / S::LANES {
-            let (values, mut words) = (load_vectors(simd, &weights[slot], vector), [simd.splat_word(0); INTERLEAVED]);
-            for index in 0..INTERLEAVED {
-                words[index] = cast(simd.multiply_add(values[index], factor, bias));
-            }
-            simd.pack_bytes(words, vector * S::LANES, &mut codes[slot * PAGE_POSITIONS..]);
-        }
-    }
 }
 
 #[inline(always)]

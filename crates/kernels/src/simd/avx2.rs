@@ -92,37 +92,13 @@ where
         fn add_pair_products(sum: __m256i, a: __m256i, b: __m256i) -> __m256i {
             if HAS_VNNI { add_pairs_fused(sum, a, b) } else { add_pairs(sum, a, b) }
         }
-
-        fn add_byte_products(sum: __m256i, unsigned: __m256i, signed: __m256i) -> __m256i {
-            if HAS_VNNI {
-                add_products_fused(sum, unsigned, signed)
-            } else {
-                add_pairs(sum, _mm256_maddubs_epi16(unsigned, signed), _mm256_set1_epi16(1))
-            }
-        }
-        fn add_narrow_products(sum: __m256i, start: __m256i, factors: [[__m256i; 2]; 4]) -> __m256i {
-            let mut halves = start;
-            for [unsigned, signed] in factors {
-                halves = _mm256_add_epi16(halves, _mm256_maddubs_epi16(unsigned, signed));
-            }
-            _mm256_add_epi32(sum, _mm256_madd_epi16(halves, _mm256_set1_epi16(1)))
-        }
-        fn interleave_bytes(low: __m256i, high: __m256i) -> [__m256i; 2] {
-            [_mm256_unpacklo_epi8(low, high), _mm256_unpackhi_epi8(low, high)]
-        }
-        fn splat_quad(quad: u64) -> [__m256i; 2] { [_mm256_set1_epi64x(quad as i64); 2] }
-        fn split_quads(quads: [__m256i; 2]) -> [__m256i; 2] {
-            let [low, high]: [__m256; 2] = cast(quads);
+        fn split_pairs(words: [__m256i; 2]) -> [__m256i; 2] {
+            let [low, high]: [__m256; 2] = cast(words);
             cast([_mm256_shuffle_ps::<0b10_00_10_00>(low, high), _mm256_shuffle_ps::<0b11_01_11_01>(low, high)])
         }
-        fn pack_bytes(words: [__m256i; 4], first_lane: usize, bytes: &mut [u8]) -> () {
-            let [a, b, c, d] = words;
-            let packed = _mm256_packus_epi16(_mm256_packus_epi16(a, b), _mm256_packus_epi16(c, d));
-            super::write_prefix(packed, &mut bytes[4 * first_lane..])
-        }
-        fn transpose_bytes(bytes: [u8; 16], inverted_bits: u8) -> [u8; 16] {
-            let transposed = _mm_shuffle_epi8(cast(bytes), cast(super::TRANSPOSED_INDICES));
-            cast(_mm_xor_si128(transposed, _mm_set1_epi8(inverted_bits as i8)))
+        fn interleave_words(a: __m256i, b: __m256i) -> [__m256i; 2] {
+            let (low, high) = (_mm256_unpacklo_epi32(a, b), _mm256_unpackhi_epi32(a, b));
+            [_mm256_permute2x128_si256::<0x20>(low, high), _mm256_permute2x128_si256::<0x31>(low, high)]
         }
     }
 

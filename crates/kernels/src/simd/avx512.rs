@@ -90,25 +90,14 @@ impl Simd for Avx512 {
             add_byte_products(sum, codes, inputs)
         }
         fn add_pair_products(sum: __m512i, a: __m512i, b: __m512i) -> __m512i { add_pair_products_fused(sum, a, b) }
-
-        fn add_byte_products(sum: __m512i, unsigned: __m512i, signed: __m512i) -> __m512i {
-            add_byte_products(sum, unsigned, signed)
-        }
-        fn interleave_bytes(low: __m512i, high: __m512i) -> [__m512i; 2] {
-            [_mm512_unpacklo_epi8(low, high), _mm512_unpackhi_epi8(low, high)]
-        }
-        fn splat_quad(quad: u64) -> [__m512i; 2] { [_mm512_set1_epi64(quad as i64); 2] }
-        fn split_quads(quads: [__m512i; 2]) -> [__m512i; 2] {
-            let [low, high]: [__m512; 2] = cast(quads);
+        fn split_pairs(words: [__m512i; 2]) -> [__m512i; 2] {
+            let [low, high]: [__m512; 2] = cast(words);
             cast([_mm512_shuffle_ps::<0b10_00_10_00>(low, high), _mm512_shuffle_ps::<0b11_01_11_01>(low, high)])
         }
-        fn pack_bytes(words: [__m512i; 4], _first_lane: usize, bytes: &mut [u8]) -> () {
-            let [a, b, c, d] = words;
-            super::write_prefix(_mm512_packus_epi16(_mm512_packus_epi16(a, b), _mm512_packus_epi16(c, d)), bytes)
-        }
-        fn transpose_bytes(bytes: [u8; 16], inverted_bits: u8) -> [u8; 16] {
-            let transposed = _mm_shuffle_epi8(cast(bytes), cast(super::TRANSPOSED_INDICES));
-            cast(_mm_xor_si128(transposed, _mm_set1_epi8(inverted_bits as i8)))
+        fn interleave_words(a: __m512i, b: __m512i) -> [__m512i; 2] {
+            let indices: [u32; 32] = std::array::from_fn(|lane| (lane / 2 + lane % 2 * 16) as u32);
+            let [low, high]: [__m512i; 2] = cast(indices);
+            [_mm512_permutex2var_epi32(a, low, b), _mm512_permutex2var_epi32(a, high, b)]
         }
     }
 

@@ -110,9 +110,6 @@ pub const MAX_LANES: usize = 16;
 /// Adding this to a value below 2^22 in magnitude rounds it to an integer, held in the low bits of the sum.
 pub const ROUNDING_BIAS: f32 = 12_582_912.0;
 
-/// The source index of each byte in `transpose_bytes`.
-const TRANSPOSED_INDICES: [u8; 16] = [0, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15];
-
 /// Unsigned weight codes of `bits` bits that stand for `code - offset`.
 #[derive(Clone, Copy)]
 pub struct CodeRange {
@@ -127,6 +124,8 @@ pub trait Compile: Copy {
 
 pub trait Simd: Compile {
     const LANES: usize;
+    /// Whether products of bytes are summed in 16 bits, because widening them takes a second multiplication.
+    const HAS_NARROW_PRODUCTS: bool = false;
     type Floats: Pod;
     /// 32-bit lanes, which some operations read as four bytes or two 16-bit integers.
     type Words: Pod;
@@ -231,38 +230,10 @@ pub trait Simd: Compile {
     fn add_pair_products(self, sum: Self::PairSum, a: Self::Words, b: Self::Words) -> Self::PairSum;
     fn finish_pair_sum(self, sum: Self::PairSum) -> Self::Words;
 
-    /// Whether `add_byte_products` needs a second multiplication, which `add_narrow_products` shares among four calls.
-    const HAS_NARROW_PRODUCTS: bool = false;
-    const UNSIGNED_BYTE_OFFSET: i32 = 0;
-
-    /// Adds the four products `(unsigned - UNSIGNED_BYTE_OFFSET) * signed` of the bytes in each lane. The two products
-    /// `unsigned * signed` in each half of a lane must sum to an `i16`.
-    fn add_byte_products(self, sum: Self::Words, unsigned: Self::Words, signed: Self::Words) -> Self::Words;
-
-    /// Four calls of `add_byte_products` with `HAS_NARROW_PRODUCTS`. In each half of a lane, the eight products are
-    /// added to that half of `start` modulo 2^16, and the result is added to `sum` as an `i16`.
-    fn add_narrow_products(
-        self,
-        _sum: Self::Words,
-        _start: Self::Words,
-        _factors: [[Self::Words; 2]; 4],
-    ) -> Self::Words {
-        unreachable!("add_narrow_products requires HAS_NARROW_PRODUCTS")
-    }
-
-    /// Combines the four bytes of each lane of both operands to a *quad* of 16-bit integers. The order of the quads
-    /// is the instruction set's choice.
-    fn interleave_bytes(self, low: Self::Words, high: Self::Words) -> [Self::Words; 2];
-    fn splat_quad(self, quad: u64) -> [Self::Words; 2];
-    /// The first words and the second words of `quads`, each in the lane from which `interleave_bytes` took the quad.
-    fn split_quads(self, quads: [Self::Words; 2]) -> [Self::Words; 2];
-
-    /// Stores the low byte of lane `l` of `words[j]` at index `i / 4 * 16 + 4 * j + i % 4` of `bytes`, where `i` is
-    /// `first_lane + l`. Each word is negative, and its second byte is zero.
-    fn pack_bytes(self, words: [Self::Words; 4], first_lane: usize, bytes: &mut [u8]);
-
-    /// Transposes a matrix of 4 x 4 bytes, and inverts `inverted_bits` of each.
-    fn transpose_bytes(self, bytes: [u8; 16], inverted_bits: u8) -> [u8; 16];
+    /// The even and the odd lanes of `words`. Each four lanes of a result have two from the same four of either operand.
+    fn split_pairs(self, words: [Self::Words; 2]) -> [Self::Words; 2];
+    /// The lanes of `a` and `b` in alternation.
+    fn interleave_words(self, a: Self::Words, b: Self::Words) -> [Self::Words; 2];
 
     #[inline(always)]
     fn load_floats(self, values: &[f32]) -> Self::Floats {

@@ -17,8 +17,6 @@ impl Simd for Neon {
     type Words = uint32x4_t;
     /// One sum for each of the eight 16-bit lanes.
     type PairSum = [int32x4_t; 2];
-    /// `sdot` takes signed bytes.
-    const UNSIGNED_BYTE_OFFSET: i32 = 128;
 
     define_operations! {
         fn splat_floats(value: f32) -> float32x4_t { vdupq_n_f32(value) }
@@ -73,24 +71,10 @@ impl Simd for Neon {
             [vmlal_s16(sum[0], vget_low_s16(a), vget_low_s16(b)), vmlal_high_s16(sum[1], a, b)]
         }
         fn finish_pair_sum(sum: [int32x4_t; 2]) -> uint32x4_t { cast(vpaddq_s32(sum[0], sum[1])) }
-
-        fn add_byte_products(sum: uint32x4_t, unsigned: uint32x4_t, signed: uint32x4_t) -> uint32x4_t {
-            add_byte_products(sum, veorq_u32(unsigned, vdupq_n_u32(0x8080_8080)), signed)
+        fn split_pairs(words: [uint32x4_t; 2]) -> [uint32x4_t; 2] {
+            [vuzp1q_u32(words[0], words[1]), vuzp2q_u32(words[0], words[1])]
         }
-        fn interleave_bytes(low: uint32x4_t, high: uint32x4_t) -> [uint32x4_t; 2] {
-            cast([vzip1q_u8(cast(low), cast(high)), vzip2q_u8(cast(low), cast(high))])
-        }
-        fn splat_quad(quad: u64) -> [uint32x4_t; 2] { [cast(vdupq_n_u64(quad)); 2] }
-        fn split_quads(quads: [uint32x4_t; 2]) -> [uint32x4_t; 2] {
-            [vuzp1q_u32(quads[0], quads[1]), vuzp2q_u32(quads[0], quads[1])]
-        }
-        fn pack_bytes(words: [uint32x4_t; 4], first_lane: usize, bytes: &mut [u8]) -> () {
-            let [a, b, c, d]: [uint8x16_t; 4] = cast(words);
-            super::write_prefix(vuzp1q_u8(vuzp1q_u8(a, b), vuzp1q_u8(c, d)), &mut bytes[4 * first_lane..])
-        }
-        fn transpose_bytes(bytes: [u8; 16], inverted_bits: u8) -> [u8; 16] {
-            cast(veorq_u8(vqtbl1q_u8(cast(bytes), cast(super::TRANSPOSED_INDICES)), vdupq_n_u8(inverted_bits)))
-        }
+        fn interleave_words(a: uint32x4_t, b: uint32x4_t) -> [uint32x4_t; 2] { [vzip1q_u32(a, b), vzip2q_u32(a, b)] }
     }
 }
 

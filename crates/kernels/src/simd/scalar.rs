@@ -129,32 +129,11 @@ impl Simd for Scalar {
         sum as u32
     }
 
-    #[inline]
-    fn add_byte_products(self, sum: u32, unsigned: u32, signed: u32) -> u32 {
-        let (unsigned, signed): ([u8; 4], [i8; 4]) = (cast(unsigned), cast(signed));
-        sum.wrapping_add_signed((0..4).map(|index| i32::from(unsigned[index]) * i32::from(signed[index])).sum())
+    fn split_pairs(self, words: [u32; 2]) -> [u32; 2] {
+        words
     }
 
-    #[inline]
-    fn interleave_bytes(self, low: u32, high: u32) -> [u32; 2] {
-        cast([0, 1, 2, 3].map(|index| [low.to_le_bytes()[index], high.to_le_bytes()[index]]))
-    }
-
-    fn splat_quad(self, quad: u64) -> [u32; 2] {
-        cast(quad)
-    }
-
-    fn split_quads(self, quads: [u32; 2]) -> [u32; 2] {
-        quads
-    }
-
-    fn pack_bytes(self, words: [u32; 4], first_lane: usize, bytes: &mut [u8]) {
-        for (index, word) in words.into_iter().enumerate() {
-            bytes[first_lane / 4 * 16 + 4 * index + first_lane % 4] = word as u8;
-        }
-    }
-
-    fn transpose_bytes(self, bytes: [u8; 16], inverted_bits: u8) -> [u8; 16] {
-        super::TRANSPOSED_INDICES.map(|index| bytes[usize::from(index)] ^ inverted_bits)
+    fn interleave_words(self, a: u32, b: u32) -> [u32; 2] {
+        [a, b]
     }
 }

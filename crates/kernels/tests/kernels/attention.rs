@@ -4,7 +4,6 @@ use layerpool_kernels::samples::SampleGenerator;
 use layerpool_kernels::*;
 use proptest::prelude::*;
 
-use crate::attention_rounding::RoundedCache;
 use crate::{assert_close, compute_dot, create_config, get_bits};
 
 /// A sequence whose last `row_count` positions have queries.
@@ -105,40 +104,6 @@ impl Sequence {
         }
         (error_squares / result_squares).sqrt()
     }
-
-    /// Bounds the relative error against a reference with the same 8-bit operands by `max_arithmetic_error`.
-    /// Also requires that `relative_error`, which is against exact operands, is what their rounding predicts.
-    fn assert_only_rounding_errors(&self, relative_error: f64, max_arithmetic_error: f64) {
-        let (key_width, value_width) = (self.shape.get_key_width(), self.shape.get_value_width());
-        let cache = RoundedCache::new(&self.keys, &self.values, key_width == value_width + 64);
-        let results = self.attend_all(Isa::detect_best());
-        let (mut error_squares, mut result_squares, mut variance_sum) = (0.0, 0.0, 0.0);
-        for (index, (query, results)) in self.queries.chunks(key_width).zip(results.chunks(value_width)).enumerate() {
-            let position_count = self.keys.len() - self.row_count + index / self.head_count + 1;
-            for (&result, expected) in
-                results.iter().zip(cache.compute_results(query, self.get_scale().into(), position_count))
-            {
-                assert_close(result, expected.value, 3e-3);
-                error_squares += (f64::from(result) - expected.value) * (f64::from(result) - expected.value);
-                result_squares += expected.value * expected.value;
-                variance_sum += expected.variance;
-            }
-        }
-        let [arithmetic_error, predicted_error] =
-            [error_squares, variance_sum].map(|sum| (sum / result_squares).sqrt());
-        println!(
-            "{arithmetic_error:.2e} against rounded operands, {relative_error:.2e} against exact ones, {predicted_error:.2e} predicted"
-        );
-        assert!(
-            arithmetic_error < max_arithmetic_error,
-            "the relative error against rounded operands is {arithmetic_error}"
-        );
-        // At worst each query has one independent error. The sum of their squares is then chi-squared, and this is its
-        // mean plus three standard deviations.
-        let max_variance_ratio = 1.0 + 3.0 * (2.0 / (self.row_count * self.head_count) as f64).sqrt();
-        let max_error = predicted_error * max_variance_ratio.sqrt();
-        assert!(relative_error < max_error, "relative_error {relative_error} exceeds the {max_error} of rounding");
-    }
 }
 
 #[test]
@@ -147,31 +112,28 @@ fn attention_matches_double_precision() {
         ((64, 64), 5, 1e-3),
         ((80, 80), 258, 1e-3),
         ((576, 512), 500, 1e-3),
-        ((128, 128), 3000, 4e-2),
-        ((576, 512), 900, 4e-2),
+        ((128, 128), 3000, 1e-3),
+        ((576, 512), 900, 1e-3),
+        ((128, 128), 30_000, 1e-3),
     ] {
         let sequence = Sequence::generate_random(widths, position_count, 4, 3);
         let relative_error = sequence.assert_accurate(3.0 * max_error);
         assert!(relative_error < max_error, "widths {widths:?} have relative error {relative_error}");
-        if position_count > 2 * CHUNK_POSITIONS {
-            sequence.assert_only_rounding_errors(relative_error, 1e-3);
-        }
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug long-context-logit-error")]
 fn attention_is_as_accurate_beyond_position_512_as_before_it() {
     let [short_error, long_error] = [500, 900]
         .map(|position_count| Sequence::generate_random((576, 512), position_count, 4, 3).assert_accurate(0.12));
-    assert!(long_error < 2.0 * short_error, "known bug long-context-logit-error: {long_error}, against {short_error}");
+    assert!(long_error < 2.0 * short_error, "relative error {long_error}, against {short_error}");
 }
 
 #[test]
 fn large_key_biases_stay_accurate_in_distant_chunks() {
     let mut sequence = Sequence::generate_random((128, 128), 3000, 2, 4);
     sequence.keys.iter_mut().for_each(|key| key[3] += 300.0);
-    assert!(sequence.assert_accurate(4e-2) < 4e-2);
+    assert!(sequence.assert_accurate(1e-2) < 2e-2);
 }
 
 #[test]
@@ -187,8 +149,7 @@ fn outlier_channels_and_a_dominant_position_stay_accurate() {
     sequence.keys[0][3] += 12.0;
     sequence.values[0].iter_mut().for_each(|value| *value *= 0.01);
     let relative_error = sequence.assert_accurate(1e-2);
-    assert!(relative_error < 2e-2);
-    sequence.assert_only_rounding_errors(relative_error, 5e-3);
+    assert!(relative_error < 5e-3, "relative error {relative_error}");
 }
 
 #[test]
@@ -201,7 +162,7 @@ fn extreme_codes_do_not_overflow() {
     }
 }
 
-/// One dimension becomes equal codes in all after the transform, and `period` concentrates them in fewer.
+/// A longer `period` concentrates the norm in fewer dimensions.
 #[test]
 fn parallel_keys_and_queries_do_not_overflow_in_distant_chunks() {
     for (period, sign) in [128, 64, 32, 16, 8, 2].into_iter().flat_map(|period| [(period, 1.0), (period, -1.0)]) {
@@ -217,6 +178,14 @@ fn parallel_keys_and_queries_do_not_overflow_in_distant_chunks() {
             assert_eq!(get_bits(&sequence.attend_all(isa)), get_bits(&sequence.attend_all(Isa::Scalar)), "{isa}");
         }
     }
+}
+
+#[test]
+fn equal_weights_do_not_overflow_a_sum_of_latent_outliers() {
+    let mut sequence = Sequence::generate_random((576, 512), 3 * CHUNK_POSITIONS, 1, 2);
+    sequence.keys.iter_mut().chain(&mut sequence.values).for_each(|row| row[7] = -100.0);
+    sequence.queries.fill(0.0);
+    assert!(sequence.assert_accurate(0.1) < 1e-3);
 }
 
 #[test]
@@ -244,7 +213,7 @@ proptest! {
         stale_byte in prop::sample::select(vec![0x7F, 0x80, 0xFF]),
     ) {
         let mut sequence = Sequence::generate_random(widths, first_position + row_count, row_count, head_count);
-        // These queries use the precise keys, beside others that use the coarse ones.
+        // These queries have a dominant position, beside others that have none.
         sequence.queries.chunks_mut(widths.0).step_by(5).flatten().for_each(|value| *value *= 8.0);
         let expected = sequence.attend_all(Isa::Scalar);
         for isa in Isa::list_supported() {

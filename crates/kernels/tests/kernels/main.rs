@@ -1,7 +1,6 @@
 //! Checks each kernel against plain `f64` arithmetic within a tolerance, and against the scalar kernel bit for bit.
 
 mod attention;
-mod attention_rounding;
 mod elementwise;
 mod matrix;
 

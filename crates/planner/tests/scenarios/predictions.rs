@@ -17,12 +17,13 @@ fn build_traffic(request_count: u64, prompt_ratio: u64, mean_position: u64) -> T
 }
 
 /// Takes each stage's layer count, GB/s, and GOP/s in matrices and in attention. Hops take 2.5 ms at 1.3 Gbit/s.
-fn build_recorded_chain(stages: &[[u32; 4]]) -> Simulation {
+fn build_recorded_chain(stages: &[[u32; 4]], mean_position: f64) -> Simulation {
     let mut text = "switch = [{ name = 'core' }]\n".to_owned();
     let mut forced_stages = Vec::new();
     for (index, &[layer_count, read, matrix, attention]) in stages.iter().enumerate() {
         // The nodes of these runs timed heads of size 64. With size 128, the same core measures 1.25 times the rate.
-        let attention = attention * 5 / 4;
+        // Their kernel took twice as long for 450 positions as for the others, and was timed at position 2,000.
+        let attention = f64::from(attention) * 1.25 * (1.0 + 450.0 / 2000.0) / (1.0 + 450.0 / mean_position);
         text += &format!(
             "[[machine]]\nname = 'node{index}'\nbudget = '30 GB'\ncores = 1\n\
              links = [{{ to = 'core', rate = '1300 Mbit/s', delay_ms = 1.25 }}]\n[machine.speed]\n\
@@ -39,7 +40,7 @@ fn build_recorded_chain(stages: &[[u32; 4]]) -> Simulation {
 }
 
 fn predict_prefill(stages: &[[u32; 4]], prompt_tokens: u32) -> f64 {
-    let Simulation { workload, pool, chains, .. } = build_recorded_chain(stages);
+    let Simulation { workload, pool, chains, .. } = build_recorded_chain(stages, f64::from(prompt_tokens) / 2.0);
     predict_first_token_seconds(&workload, &pool, &chains[0].chain.stages, 6, prompt_tokens).unwrap()
 }
 
@@ -54,7 +55,7 @@ fn recorded_runs_with_a_long_prompt_are_predicted_within_twenty_percent() {
 #[test]
 fn recorded_runs_are_predicted_within_their_tolerances() {
     let predict_chat = |stages: &[[u32; 4]], mean_position| {
-        let mut simulation = build_recorded_chain(stages);
+        let mut simulation = build_recorded_chain(stages, mean_position as f64);
         simulation.get_node_mut("node0").traffic = build_traffic(100_000, 4, mean_position);
         simulation.predict_speed()
     };
