@@ -16,6 +16,6 @@ pub use peer::{PeerOptions, PeerServer};
 pub use pooled_roofline::PooledRoofline;
 pub use report::{Measure, Report};
 pub use roofline::{Roofline, read_model_profile};
-pub use scaled_fleet::{compute_model_budget, count_real_layers, scale_to_model};
+pub use scaled_fleet::{compute_budget, count_real_layers, scale_to_model};
 pub use scenarios::{Scenario, ScenarioOptions, ScenarioResult, ScenarioTarget};
 pub use stage_times::StageTimes;

@@ -163,8 +163,12 @@ pub fn read_model_profile(options: &ClusterOptions) -> Result<ModelProfile> {
     let mut command = Command::new(&options.binary);
     let plan =
         run_to_completion(command.args(["plan", "--json", "--model", &options.model, "--fleet"]).arg(fleet_path))?;
-    serde_json::from_value(serde_json::from_str::<serde_json::Value>(&plan)?["profile"].take())
-        .context("the output of `layerpool plan --json` has no valid profile")
+    let (plan, mut profile) = (plan.parse::<serde_json::Value>()?, serde_json::to_value(ModelProfile::default())?);
+    // A baseline executable lacks the fields that were added later.
+    for (name, value) in plan["profile"].as_object().context("the output of `layerpool plan --json` has no profile")? {
+        profile[name] = value.clone();
+    }
+    Ok(serde_json::from_value(profile)?)
 }
 
 fn average_layers(profile: &ModelProfile, get_value: impl Fn(&ShardProfile) -> f64) -> f64 {

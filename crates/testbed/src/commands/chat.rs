@@ -4,8 +4,8 @@ use super::FleetOptions;
 use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Fleet;
 use layerpool_testbed::bench::{
-    Measure, PooledRoofline, Report, Scenario, ScenarioOptions, ScenarioTarget, compute_model_budget,
-    count_real_layers, read_model_profile, scale_to_model,
+    Measure, PooledRoofline, Report, Scenario, ScenarioOptions, ScenarioTarget, compute_budget, count_real_layers,
+    read_model_profile, scale_to_model,
 };
 use layerpool_testbed::load::write_json_lines;
 use layerpool_testbed::status::ClusterStatus;
@@ -109,13 +109,14 @@ impl ChatOptions {
     }
 
     fn scale_fleet(&self, real_fleet: &Fleet, profile: &ModelProfile, options: &ClusterOptions) -> Result<Fleet> {
-        let cached_tokens = u64::from(options.session_count) * u64::from(options.context_tokens);
+        let ClusterOptions { session_count, context_tokens, .. } = *options;
         let mut fleet = real_fleet.clone();
-        scale_to_model(&mut fleet, profile, cached_tokens);
+        scale_to_model(&mut fleet, profile, session_count, context_tokens);
         if let Some(model) = self.draft.clone() {
             let draft_profile = read_model_profile(&ClusterOptions { model, ..self.cluster.clone() })?;
             let host_index = find_draft_host(&fleet).context("--draft needs a fleet with a wired machine")?;
-            fleet.machines[host_index].budget_bytes += compute_model_budget(&draft_profile, cached_tokens);
+            fleet.machines[host_index].budget_bytes +=
+                compute_budget(&draft_profile, u32::MAX, session_count, context_tokens);
         }
         Ok(fleet)
     }
