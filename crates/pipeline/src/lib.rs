@@ -15,6 +15,7 @@ pub use executor::StageResources;
 pub use executor::compute::ComputeThread;
 pub use ring::datagram_relay::HopEstimator;
 pub use routing::router::{ResumableChain, Route, Router, RoutingTable};
+pub use scheduler::SchedulerOptions;
 pub use stage::host::{RunningStage, StageHost, get_page_format};
 pub use stage::protocol::StageStatus;
 

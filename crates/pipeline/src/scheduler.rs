@@ -9,15 +9,18 @@ mod chunking;
 mod drafting;
 pub mod fair_queue;
 mod issue;
+mod outage;
+mod preemption;
 pub mod prefix_cache;
 mod progress;
 pub mod prompt_priority;
+mod ranking;
 mod reuse;
 mod session;
 mod storage;
 
 pub use progress::PromptCost;
-pub use session::{EarlierOutput, Reservation, find_finish_reason};
+pub use session::{EarlierOutput, find_finish_reason};
 
 use crate::{
     ring::frame::{Audit, Completion, PageMessage, Work},
@@ -51,6 +54,7 @@ pub struct SchedulerConfig {
     pub page_format: PageFormat,
     /// Random, so that no page version of an earlier scheduler recurs.
     pub first_page_version: u64,
+    /// The sessions of a full context that the pages hold.
     pub slot_count: u32,
     pub max_session_count: u32,
     pub context_tokens: u32,
@@ -58,7 +62,7 @@ pub struct SchedulerConfig {
     /// The most prompt rows in one work.
     pub chunk_rows: u32,
     pub chunk_cost: ChunkCost,
-    /// The most prompt and draft rows in flight, which bounds every stage's buffers.
+    /// The most prompt and draft rows in flight. With one decode row for each session, they fill a stage's buffers.
     pub window_rows: u32,
     /// The most chunks of one session in flight: one more than the stages.
     pub session_chunk_count: usize,
@@ -70,24 +74,53 @@ pub struct SchedulerConfig {
 impl SchedulerConfig {
     /// Speculation is disabled.
     pub fn new(chain: &Chain, profile: &ModelProfile, vocabulary_size: u32) -> Self {
+        let max_session_count = chain.get_max_session_count();
         let chunk_rows = profile.get_max_prompt_rows(chain.slot_count);
         Self {
             epoch: chain.epoch,
             page_format: crate::get_page_format(chain.model),
             first_page_version: rand::random(),
             slot_count: chain.slot_count,
-            max_session_count: chain.get_max_session_count(),
+            max_session_count,
             context_tokens: chain.context_tokens,
             vocabulary_size,
             chunk_rows,
             chunk_cost: ChunkCost::from_profile(profile),
-            window_rows: (WINDOW_BATCH_COUNT * profile.max_batch_rows).saturating_sub(chain.slot_count).max(chunk_rows),
+            window_rows: (WINDOW_BATCH_COUNT * profile.max_batch_rows)
+                .saturating_sub(max_session_count)
+                .max(chunk_rows),
             session_chunk_count: chain.stages.len() + 1,
             decode_cost: DecodeCost::from_profile(profile),
             prompt_cost: PromptCost::from_profile(profile),
             is_speculation_enabled: false,
         }
     }
+
+    pub fn apply_options(self, options: SchedulerOptions) -> Self {
+        let session_count = options.extra_session_count.map_or(u32::MAX, |count| count.saturating_add(self.slot_count));
+        Self {
+            is_speculation_enabled: options.is_speculation_enabled,
+            max_session_count: self.max_session_count.min(session_count),
+            ..self
+        }
+    }
+
+    fn count_pages(&self) -> u32 {
+        count_pages(self.slot_count, self.context_tokens)
+    }
+
+    /// A session with a grammar has a thread and a process on the last stage, which take turns if memory is short.
+    fn get_max_grammar_count(&self) -> usize {
+        (self.slot_count + self.slot_count.div_ceil(2)) as usize
+    }
+}
+
+/// A node's settings for the chains that begin on it.
+#[derive(Clone, Copy, Debug)]
+pub struct SchedulerOptions {
+    pub is_speculation_enabled: bool,
+    /// Limits the sessions beyond a chain's slots.
+    pub extra_session_count: Option<u32>,
 }
 
 #[derive(Debug)]
@@ -95,8 +128,6 @@ pub enum Output {
     /// Enters layer 0 with these tokens.
     Work(Work, Vec<u32>),
     Event(RequestId, GenerationEvent),
-    /// For the request's router, which returns the latest one in `EarlierOutput`.
-    Reservation(RequestId, Reservation),
     /// Asks every stage to drop the prompt chunks of `slot`.
     CancelChunks {
         slot: u32,
@@ -140,12 +171,10 @@ pub struct Scheduler {
     is_linked: bool,
     cache_digest: u64,
     recent_conversations: RecentConversations,
-    /// Admitted first, as soon as their pages fit: interrupted streams, and requests that may preempt.
-    urgent_requests: VecDeque<WaitingRequest>,
-    /// Admitted before `queue`.
-    preempted_requests: VecDeque<WaitingRequest>,
+    /// Those that have left `queue` and do not run: they were interrupted or preempted, or wait for pages.
+    suspended_requests: Vec<WaitingRequest>,
     queue: FairQueue<WaitingRequest>,
-    admission_count: u64,
+    turn_count: u64,
     prefill_rate: PrefillRate,
     slots: Vec<Option<Session>>,
     /// Prompt and draft rows in flight.
@@ -160,15 +189,14 @@ impl Scheduler {
     pub fn new(config: SchedulerConfig) -> Self {
         Self {
             config,
-            cache: PrefixCache::new(count_pages(config.slot_count, config.context_tokens), config.first_page_version),
+            cache: PrefixCache::new(config.count_pages(), config.first_page_version),
             is_linked: false,
             cache_digest: 0,
             recent_conversations: RecentConversations::default(),
-            urgent_requests: VecDeque::new(),
-            preempted_requests: VecDeque::new(),
+            suspended_requests: Vec::new(),
             prefill_rate: PrefillRate::new(config.prompt_cost),
             queue: FairQueue::default(),
-            admission_count: 0,
+            turn_count: 0,
             slots: (0..config.max_session_count).map(|_| None).collect(),
             window_row_count: 0,
             decode_step_count: 0,
@@ -195,7 +223,7 @@ impl Scheduler {
     }
 
     pub fn count_queued(&self) -> usize {
-        self.urgent_requests.len() + self.preempted_requests.len() + self.queue.count_items()
+        self.suspended_requests.len() + self.queue.count_items()
     }
 
     /// The work that has been in flight longest: when it was issued, and an audit that looks for it.
@@ -265,6 +293,7 @@ impl Scheduler {
     }
 
     fn advance_sessions(&mut self, now: Instant) {
+        self.extend_reservations();
         while self.release_sessions(now) {
             self.admit_requests(now);
         }

@@ -11,4 +11,4 @@ mod simulation;
 mod stage_pages;
 pub mod statistics;
 
-pub use driver::{ClientMessage, StageCommand};
+pub use driver::StageCommand;

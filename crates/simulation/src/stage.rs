@@ -65,7 +65,7 @@ impl<'a> SimulatedStage<'a> {
         random: SmallRng,
         now: Instant,
     ) -> Self {
-        let limits = BatchLimits::from_profile(profile, chain.slot_count, machine.thread_count);
+        let limits = BatchLimits::from_profile(profile, chain, machine.thread_count);
         Self {
             profile,
             machine,

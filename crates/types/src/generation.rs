@@ -78,6 +78,8 @@ pub struct GenerationRequest {
     pub conversation_key: u64,
     /// Whether the prompt shows an earlier turn, whose chain is then worth a longer search.
     pub is_follow_up: bool,
+    /// It runs only while its chain has no session of another tier.
+    pub is_flex: bool,
 }
 
 impl GenerationRequest {
@@ -92,6 +94,7 @@ impl GenerationRequest {
             cache_scope: CacheScope::default(),
             conversation_key: 0,
             is_follow_up: false,
+            is_flex: false,
         }
     }
 }

@@ -67,9 +67,13 @@ impl Chain {
         self.stages.last().map_or(0, |stage| stage.get_layers().end)
     }
 
-    /// Sessions that may run at once. Those beyond `slot_count` use pages that the others have not reserved.
+    /// Sessions that may run at once. Those beyond `slot_count` use pages that the others leave free.
     pub fn get_max_session_count(&self) -> u32 {
-        self.slot_count + self.slot_count.div_ceil(2)
+        const SESSIONS_PER_SLOT: u32 = 8;
+        /// Batches of more sessions hardly raise the chain's throughput, so each would only slow down the others.
+        const MAX_BATCHED_SESSION_COUNT: u32 = 64;
+        let batched_count = MAX_BATCHED_SESSION_COUNT.min(self.slot_count.saturating_mul(SESSIONS_PER_SLOT));
+        batched_count.max(self.slot_count + self.slot_count.div_ceil(2))
     }
 
     pub fn get_page_count(&self) -> u32 {

@@ -57,9 +57,9 @@ pub struct ModelProfile {
 }
 
 impl ModelProfile {
-    /// The most decode rows in one batch of a chain with `slot_count` slots.
-    pub fn get_max_decode_rows(&self, slot_count: u32) -> u32 {
-        slot_count.min(self.max_batch_rows / 8).max(1)
+    /// The most decode rows in one batch of a chain with `session_count` sessions.
+    pub fn get_max_decode_rows(&self, session_count: u32) -> u32 {
+        session_count.min(self.max_batch_rows / 8).max(1)
     }
 
     /// The rows of a usual prompt chunk. A mixture of experts spreads a chunk's rows over its experts, so it needs longer

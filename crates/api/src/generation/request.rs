@@ -23,6 +23,7 @@ pub struct Request {
     pub stop_strings: Vec<String>,
     pub ignores_eos: bool,
     pub is_streamed: bool,
+    pub is_flex: bool,
     pub user: Option<String>,
     pub safety_identifier: Option<String>,
     pub cache_salt: Option<String>,
@@ -100,6 +101,7 @@ impl Request {
             cache_scope: caller.derive_cache_scope(&cache_labels),
             conversation_key: prompt.conversation_key,
             is_follow_up: prompt.is_follow_up,
+            is_flex: self.is_flex,
         };
         let allows_parallel_tool_calls = matches!(&self.input, Input::Chat(input) if input.allows_parallel_tool_calls);
         let Self { seed, stop_strings, is_streamed, .. } = self;

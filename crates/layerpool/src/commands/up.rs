@@ -81,6 +81,9 @@ struct NodeOptions {
     /// Speculative decoding in the chains that begin on this node. It never changes the output [default: on]
     #[arg(long, value_name = "on|off", env = "LAYERPOOL_SPECULATION", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     speculation: Option<bool>,
+    /// The most sessions beyond --sessions in each chain that begins on this node [default: as many as its cache and batches hold]
+    #[arg(long, value_name = "N")]
+    extra_sessions: Option<u32>,
     #[command(flatten)]
     compute: ComputeOptions,
     #[command(flatten)]
@@ -253,6 +256,7 @@ impl NodeOptions {
         settings.is_discovery_disabled = self.no_discovery || (settings.is_discovery_disabled && !self.discovery);
         settings.is_speculation_disabled =
             self.speculation.map_or(settings.is_speculation_disabled, |is_enabled| !is_enabled);
+        settings.extra_session_count = self.extra_sessions.or(settings.extra_session_count);
     }
 }
 

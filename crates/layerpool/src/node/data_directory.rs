@@ -41,6 +41,7 @@ pub struct Settings {
     pub hints: Vec<SocketAddr>,
     pub is_discovery_disabled: bool,
     pub is_speculation_disabled: bool,
+    pub extra_session_count: Option<u32>,
     /// The node that created the cluster, which matters only until the first state is committed.
     pub is_creator: bool,
     /// This start has created the cluster.

@@ -34,7 +34,7 @@ use data_directory::DataDirectory;
 use layerpool_api::ServedModel;
 use layerpool_engine::{Isa, MAX_CONCURRENT_LOAD_COUNT};
 use layerpool_page_store::{PageService, PageStore};
-use layerpool_pipeline::{ComputeThread, Router, StageHost};
+use layerpool_pipeline::{ComputeThread, Router, SchedulerOptions, StageHost};
 use layerpool_planner::get_usable_bytes;
 use layerpool_store::{ShardExchange, Store};
 use layerpool_transport::ClusterCredentials;
@@ -131,7 +131,10 @@ impl Node {
             pages.clone(),
             path.join("leases"),
             Arc::new(move |peer| directory.estimate_hop(peer)),
-            !settings.is_speculation_disabled,
+            SchedulerOptions {
+                is_speculation_enabled: !settings.is_speculation_disabled,
+                extra_session_count: settings.extra_session_count,
+            },
         );
         let routing_table = watch::Sender::default();
         let router = Router::new(transport.clone(), routing_table.subscribe());

@@ -1,5 +1,6 @@
 //! Many people on one cluster: their keys, the shared address, and limits that keep one client from stopping others.
 
+mod capacity;
 mod durability;
 mod keys;
 mod limits;
@@ -20,9 +21,10 @@ use tokio::task::JoinSet;
 const TIMEOUT: Duration = Duration::from_secs(120);
 const CONTEXT_TOKENS: u32 = 32_768;
 
-/// Any one node holds the model, with one slot.
+/// Any one node holds the model, with one slot. Further requests queue.
 fn prepare_cluster(node_count: usize, isolation: Isolation) -> Result<Cluster> {
-    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
+    let mut options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
+    options.node_arguments.push("--extra-sessions=0".into());
     Cluster::prepare_nodes(&Testbed::create_uniform(node_count, "1 GB", isolation)?, &options, 0..node_count)
 }
 

@@ -9,7 +9,7 @@ use crate::{
     ring::frame::{BatchPolicy, WorkKind},
     scheduler::prompt_priority::PromptPriority,
 };
-use layerpool_types::{ModelProfile, TYPICAL_PROMPT_TIME_SHARE};
+use layerpool_types::{Chain, ModelProfile, TYPICAL_PROMPT_TIME_SHARE};
 use std::ops::Range;
 
 /// The time that a background chunk takes from waiting decode rows, as a multiple of those rows' own. More than the
@@ -35,10 +35,10 @@ pub struct BatchLimits {
 }
 
 impl BatchLimits {
-    pub fn from_profile(profile: &ModelProfile, slot_count: u32, thread_count: usize) -> Self {
+    pub fn from_profile(profile: &ModelProfile, chain: &Chain, thread_count: usize) -> Self {
         Self {
-            prompt_rows: profile.get_max_prompt_rows(slot_count),
-            decode_rows: profile.get_max_decode_rows(slot_count),
+            prompt_rows: profile.get_max_prompt_rows(chain.slot_count),
+            decode_rows: profile.get_max_decode_rows(chain.get_max_session_count()),
             runs_prompts_in_background: profile.expert_count > 0,
             thread_count,
         }

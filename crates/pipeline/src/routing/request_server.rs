@@ -6,8 +6,8 @@ use crate::{
         link::StageAddress,
     },
     routing::retry_drafts::OutputRecorder,
-    scheduler::{ChainEstimate, EarlierOutput, Reservation},
-    stage::{ClientMessage, StageCommand, host::StageHost, leases::StreamId, request_table::SubmittedRequest},
+    scheduler::{ChainEstimate, EarlierOutput},
+    stage::{StageCommand, host::StageHost, leases::StreamId, request_table::SubmittedRequest},
 };
 use layerpool_page_store::PageKey;
 use layerpool_transport::{Connection, write_message};
@@ -61,7 +61,6 @@ pub enum StreamMessage {
         index: u64,
         event: GenerationEvent,
     },
-    Reservation(Reservation),
 }
 
 /// A scheduler knows no conversation from before its own start, as after a restart or in a new chain. The disk does.
@@ -144,23 +143,18 @@ async fn read_heartbeats(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()
 
 async fn write_events(
     writer: &mut (impl AsyncWrite + Unpin),
-    mut events: mpsc::UnboundedReceiver<ClientMessage>,
+    mut events: mpsc::UnboundedReceiver<GenerationEvent>,
     mut output: OutputRecorder<'_>,
 ) -> io::Result<()> {
     let mut index = 0;
     loop {
-        let Ok(message) = timeout(HEARTBEAT_INTERVAL, events.recv()).await else {
+        let Ok(event) = timeout(HEARTBEAT_INTERVAL, events.recv()).await else {
             write_message(writer, &StreamMessage::Heartbeat).await?;
             continue;
         };
-        let event = match message {
-            Some(ClientMessage::Event(event)) => event,
-            Some(ClientMessage::Reservation(reservation)) => {
-                write_message(writer, &StreamMessage::Reservation(reservation)).await?;
-                continue;
-            }
-            None => GenerationEvent::Failed(GenerationError::ChainFailed("its first stage is not loaded".into())),
-        };
+        let event = event.unwrap_or_else(|| {
+            GenerationEvent::Failed(GenerationError::ChainFailed("its first stage is not loaded".into()))
+        });
         match &event {
             GenerationEvent::Token(token) => output.tokens.push(token.id),
             GenerationEvent::Finished(_) => output.is_finished = true,

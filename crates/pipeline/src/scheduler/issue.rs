@@ -8,6 +8,7 @@ use super::{
     Output, Scheduler,
     chunking::{choose_chunk_limit, choose_chunk_rows},
     drafting::{Draft, select_profitable_drafts},
+    prefix_cache::PAGE_LENGTH,
     prompt_priority::PromptPriority,
     session::{Session, WorkInFlight},
 };
@@ -50,7 +51,9 @@ impl Scheduler {
     }
 
     fn can_issue(&self, session: &Session) -> bool {
-        session.is_running() && session.in_flight.len() < self.config.session_chunk_count
+        session.is_running()
+            && session.request.prompt.len() <= session.reserved_page_count as usize * PAGE_LENGTH
+            && session.in_flight.len() < self.config.session_chunk_count
     }
 
     fn select_prompt(&self) -> Option<usize> {
@@ -121,8 +124,9 @@ impl Scheduler {
     /// The drafts that the session may issue after its known tokens.
     fn list_drafts(&self, session: &Session) -> impl Iterator<Item = Draft> {
         let tokens = &session.request.prompt;
+        let page_count = (session.reserved_page_count + self.count_free_pages()) as usize;
         // The last token needs no row.
-        let end_position = session.get_final_length() - 1;
+        let end_position = (session.get_final_length() - 1).min(page_count * PAGE_LENGTH);
         session
             .stream
             .drafts
@@ -139,6 +143,7 @@ impl Scheduler {
         session.issued_count += tokens.len();
         session.stream.drafts.record_issued_drafts(&drafts);
         self.cache.extend_table(&mut session.table, session.issued_count);
+        session.reserved_page_count = session.reserved_page_count.max(session.table.pages.len() as u32);
         let session_setup = (session.announced_page_count == 0).then(|| {
             Box::new(SessionSetup {
                 sampling: session.restore_sampling(),

@@ -38,7 +38,11 @@ impl Scheduler {
     fn start_reading(&mut self, slot: u32, token_count: usize) {
         let preparing_count =
             self.slots.iter().flatten().filter(|session| session.state != SessionState::Running).count()
-                + self.urgent_requests.len();
+                + self
+                    .suspended_requests
+                    .iter()
+                    .filter(|waiting| waiting.wait_reason != Some(WaitReason::Preempted))
+                    .count();
         let session = self.slots[slot as usize].as_mut().expect("the slot is occupied");
         session.state = SessionState::ReadingPages { token_count };
         let (start, mut key) = (session.table.confirmed_count, self.cache.get_last_key(&session.table));

@@ -3,18 +3,23 @@
 use super::{
     Output, RequestId, SchedulerConfig,
     drafting::{Calibration, RetryDrafter, StreamDrafts},
+    ranking::Turn,
     storage::StoredPrefix,
 };
 use crate::{ring::frame::Work, scheduler::prefix_cache::PageTable};
 use layerpool_page_store::PageKey;
 use layerpool_types::{
-    CacheScope, FinishReason, GenerationEvent, GenerationRequest, SampledToken, SamplingParameters, count_pages,
+    CacheScope, FinishReason, GenerationEvent, GenerationRequest, SampledToken, SamplingParameters, WaitReason,
+    count_pages,
 };
 use serde::{Deserialize, Serialize};
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
+
+/// A session reserves pages for this many tokens beyond its known ones.
+pub(super) const RESERVED_TOKENS: usize = 64;
 
 /// What earlier attempts at a request have produced.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,24 +28,8 @@ pub struct EarlierOutput {
     pub delivered_tokens: Vec<u32>,
     /// The output of an equal, interrupted request from its first token. It is delivered only once verified.
     pub draft_tokens: Vec<u32>,
-    pub reservation: Reservation,
-    /// The time since the submission that produced the first of `delivered_tokens`.
+    /// The time since the submission that produced the first of `delivered_tokens`. The stream may preempt newer ones.
     pub age: Duration,
-}
-
-/// The pages that a stream holds. Its router keeps a copy, from which a restarted first stage restores them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Reservation {
-    /// For its `max_tokens` without the last `deferred_token_count`.
-    Held { deferred_token_count: u32 },
-    /// The stream was preempted.
-    Released,
-}
-
-impl Default for Reservation {
-    fn default() -> Self {
-        Self::Held { deferred_token_count: 0 }
-    }
 }
 
 /// The part of a request that outlasts its sessions.
@@ -50,14 +39,11 @@ pub(super) struct Stream {
     pub output_start: usize,
     /// How many tokens before `output_start` belong in the repetition penalty, which keeps no copy of them meanwhile.
     penalized_token_count: usize,
-    /// The part of the client's `max_tokens` for which no pages are reserved. It is added back at a preemption.
-    deferred_token_count: u32,
     pub drafts: StreamDrafts,
     /// Of `EarlierOutput::draft_tokens`.
     draft_token_count: usize,
     pub start_time: Instant,
-    /// Counts the requests that have left the queues. `None` if the stream has its reservation from an earlier connection.
-    pub admission_index: Option<u64>,
+    pub turn: Turn,
     /// The page index and key of each segment that the stages may have on disk.
     pub segments: Vec<(usize, PageKey)>,
 }
@@ -66,6 +52,8 @@ pub(super) struct Stream {
 pub(super) struct WaitingRequest {
     pub stream: Stream,
     pub request: GenerationRequest,
+    /// The latest that its client was told.
+    pub wait_reason: Option<WaitReason>,
 }
 
 impl WaitingRequest {
@@ -90,29 +78,26 @@ impl WaitingRequest {
                 id,
                 output_start,
                 penalized_token_count,
-                deferred_token_count: 0,
                 drafts,
                 draft_token_count,
                 start_time: now.checked_sub(earlier.age).unwrap_or(now),
-                admission_index: None,
+                turn: Turn::Queued,
                 segments: Vec::new(),
             },
             request,
+            wait_reason: None,
         }
     }
 
-    /// Defers the output beyond `max_tokens` to a later session.
-    pub fn limit_output(&mut self, max_tokens: u32) {
-        self.stream.deferred_token_count += std::mem::replace(&mut self.request.max_tokens, max_tokens) - max_tokens;
+    /// Returns the event for the client, if the reason has changed.
+    pub fn set_wait_reason(&mut self, reason: WaitReason) -> Option<Output> {
+        (self.wait_reason.replace(reason) != Some(reason))
+            .then_some(Output::Event(self.stream.id, GenerationEvent::Waiting(reason)))
     }
 
-    /// Reverses `limit_output`.
-    pub fn remove_output_limit(&mut self) {
-        self.request.max_tokens += std::mem::take(&mut self.stream.deferred_token_count);
-    }
-
-    pub fn get_reservation(&self) -> Reservation {
-        Reservation::Held { deferred_token_count: self.stream.deferred_token_count }
+    /// The pages for its prompt and its next `token_count` tokens.
+    pub fn count_needed_pages(&self, token_count: usize, config: &SchedulerConfig) -> u32 {
+        count_session_pages(self.request.prompt.len() + token_count.min(self.request.max_tokens as usize), config)
     }
 
     /// The memory whose size the client controls.
@@ -128,13 +113,14 @@ impl WaitingRequest {
     }
 }
 
+/// The user and the scope. A user's flex requests count as another user's, so that none of them blocks a later request.
 pub(super) fn get_owner(request: &GenerationRequest) -> (u64, CacheScope) {
-    (request.user_key, request.cache_scope)
+    (if request.is_flex { !request.user_key } else { request.user_key }, request.cache_scope)
 }
 
-/// The most pages that a session references: its tokens and the source of a page copy, within one context.
-pub(super) fn count_reserved_pages(request: &GenerationRequest, config: &SchedulerConfig) -> u32 {
-    (count_pages(1, request.prompt.len() as u32 + request.max_tokens) + 1).min(count_pages(1, config.context_tokens))
+/// The most pages that a session of `length` tokens references: those and the source of a page copy, within one context.
+fn count_session_pages(length: usize, config: &SchedulerConfig) -> u32 {
+    (count_pages(1, length as u32) + 1).min(count_pages(1, config.context_tokens))
 }
 
 pub(super) struct WorkInFlight {
@@ -183,6 +169,7 @@ pub(super) struct Session {
     pub request: GenerationRequest,
     /// At admission.
     pub prompt_length: usize,
+    /// At least the pages of `table`. The sum over all sessions is at most the page count.
     pub reserved_page_count: u32,
     pub state: SessionState,
     pub exit_reason: Option<ExitReason>,
@@ -210,9 +197,9 @@ impl Session {
     pub fn new(waiting: WaitingRequest, config: &SchedulerConfig, now: Instant) -> Self {
         let root_key = config.page_format.derive_root_key(waiting.request.cache_scope);
         Self {
+            reserved_page_count: waiting.count_needed_pages(RESERVED_TOKENS, config),
             stream: waiting.stream,
             prompt_length: waiting.request.prompt.len(),
-            reserved_page_count: count_reserved_pages(&waiting.request, config),
             table: PageTable::new(root_key),
             request: waiting.request,
             state: SessionState::Running,
@@ -256,6 +243,12 @@ impl Session {
         self.prompt_length + self.request.max_tokens as usize
     }
 
+    /// Its reservation after `token_count` more tokens.
+    pub fn count_needed_pages(&self, token_count: usize, config: &SchedulerConfig) -> u32 {
+        let length = self.get_final_length().min(self.request.prompt.len() + token_count);
+        count_session_pages(length, config).max(self.reserved_page_count)
+    }
+
     /// The known tokens that have no row yet.
     pub fn count_unissued_rows(&self) -> u32 {
         self.request.prompt.len().saturating_sub(self.issued_count) as u32
@@ -297,15 +290,9 @@ impl Session {
         }
         self.request.prompt.push(token.id);
         emit_event(GenerationEvent::Token(token));
-        match find_finish_reason(&self.request, &self.request.prompt[self.prompt_length..]) {
-            Some(FinishReason::Length) if self.stream.deferred_token_count > 0 => {
-                self.exit_reason = Some(ExitReason::Preempted);
-            }
-            Some(reason) => {
-                emit_event(GenerationEvent::Finished(reason));
-                self.exit_reason = Some(ExitReason::Ended);
-            }
-            None => {}
+        if let Some(reason) = find_finish_reason(&self.request, &self.request.prompt[self.prompt_length..]) {
+            emit_event(GenerationEvent::Finished(reason));
+            self.exit_reason = Some(ExitReason::Ended);
         }
         if !self.stream.drafts.record_token(&self.request.prompt, calibration) || !self.accepts_tokens() {
             self.issued_count = self.request.prompt.len() - 1;
@@ -320,12 +307,7 @@ impl Session {
         self.request.max_tokens -= (self.request.prompt.len() - self.prompt_length) as u32;
         self.stream.segments.extend(self.deleted_segments);
         self.stream.drafts.clear_issued_drafts();
-        let mut waiting = WaitingRequest { stream: self.stream, request: self.request };
-        // After an outage, the interrupted streams must fit together as they did before.
-        if self.exit_reason == Some(ExitReason::Preempted) {
-            waiting.remove_output_limit();
-        }
-        waiting
+        WaitingRequest { stream: self.stream, request: self.request, wait_reason: None }
     }
 }
 

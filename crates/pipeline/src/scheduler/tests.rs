@@ -1,6 +1,7 @@
 //! Runs the scheduler against a mock chain whose KV cell holds a hash of the whole prefix, so that any stale,
 //! overwritten or wrongly shared page changes the output.
 
+mod admission;
 mod cancellation;
 mod durability;
 mod resumption;
@@ -43,6 +44,9 @@ pub const CONFIG: SchedulerConfig = SchedulerConfig {
     prompt_cost: PromptCost { per_token: 100.0, per_token_and_position: 1.0 },
     is_speculation_enabled: true,
 };
+
+/// As with `--extra-sessions 0`.
+const STRICT_CONFIG: SchedulerConfig = SchedulerConfig { max_session_count: CONFIG.slot_count, ..CONFIG };
 
 /// A prompt token is estimated at 20 ms.
 const SLOW_CONFIG: SchedulerConfig =
@@ -89,7 +93,7 @@ struct MockChain {
     page_versions: BTreeMap<u32, u64>,
     disk: Vec<(PageKey, MockPage)>,
     segments: HashMap<PageKey, (Range<usize>, MockPage)>,
-    /// The time of completions, ahead of the real clock. Each adds `step_duration`.
+    /// The time of requests and completions, ahead of the real clock. Each completion adds `step_duration`.
     clock: Instant,
     step_duration: Duration,
     pending_writes: VecDeque<StoreRequest>,
@@ -104,7 +108,7 @@ struct MockChain {
     /// Their pending work runs only on the first stage, which stores its pages.
     cancelled_slots: BTreeSet<u32>,
     events: BTreeMap<RequestId, Vec<GenerationEvent>>,
-    reservations: BTreeMap<RequestId, Reservation>,
+    submission_times: BTreeMap<RequestId, Instant>,
     steps: Vec<DecodeStep>,
     hits: Vec<CacheHits>,
 }
@@ -125,19 +129,26 @@ impl MockChain {
             accepts_stale_pages: false,
             sampled_counts: BTreeMap::new(),
             row_count: 0,
-            pages: vec![[(0, 0); PAGE_LENGTH]; count_pages(CONFIG.slot_count, CONFIG.context_tokens) as usize],
+            pages: vec![[(0, 0); PAGE_LENGTH]; config.count_pages() as usize],
             tables: BTreeMap::new(),
             pending: BTreeMap::new(),
             cancelled_slots: BTreeSet::new(),
             events: BTreeMap::new(),
-            reservations: BTreeMap::new(),
+            submission_times: BTreeMap::new(),
             steps: Vec::new(),
             hits: Vec::new(),
         }
     }
 
     fn submit_request(&mut self, id: RequestId, request: GenerationRequest) {
-        self.scheduler.handle_request(id, request, EarlierOutput::default(), Instant::now());
+        self.submit_with_output(id, request, EarlierOutput::default());
+    }
+
+    /// The stream's age is the time since the first submission of `id`.
+    fn submit_with_output(&mut self, id: RequestId, request: GenerationRequest, earlier: EarlierOutput) {
+        self.clock += Duration::from_nanos(1);
+        let age = self.clock - *self.submission_times.entry(id).or_insert(self.clock);
+        self.scheduler.handle_request(id, request, EarlierOutput { age, ..earlier }, self.clock);
     }
 
     fn break_chain(&mut self, outage: Outage) {
@@ -159,7 +170,7 @@ impl MockChain {
                 events.push(GenerationEvent::Failed(GenerationError::ChainFailed("a restart".into())));
             }
         }
-        self.scheduler.handle_linked(self.scheduler.cache_digest + u64::from(outage != Outage::Link), Instant::now());
+        self.scheduler.handle_linked(self.scheduler.cache_digest + u64::from(outage != Outage::Link), self.clock);
     }
 
     fn write_pages(&mut self) {
@@ -193,7 +204,7 @@ impl MockChain {
                         break;
                     }
                 }
-                self.scheduler.handle_found_pages(slot, stored_count, Instant::now());
+                self.scheduler.handle_found_pages(slot, stored_count, self.clock);
             }
             Output::Pages(PageMessage::Restore(RestoreRequest { slot, pages, segment_keys, .. })) => {
                 self.page_versions.extend(pages.iter().map(|(allocation, _)| (allocation.page, allocation.version)));
@@ -210,7 +221,7 @@ impl MockChain {
                         }
                     }
                 }
-                self.scheduler.handle_restored_pages(result, Instant::now());
+                self.scheduler.handle_restored_pages(result, self.clock);
             }
             _ => unreachable!("{read:?} is not a read"),
         }
@@ -221,7 +232,6 @@ impl MockChain {
             match output {
                 Output::Work(work, tokens) => self.pending.entry(work.slot).or_default().push_back((work, tokens)),
                 Output::Event(id, event) => self.events.entry(id).or_default().push(event),
-                Output::Reservation(id, reservation) => _ = self.reservations.insert(id, reservation),
                 Output::CancelChunks { slot } => assert!(self.cancelled_slots.insert(slot)),
                 Output::DecodeStep(step) => self.steps.push(step),
                 Output::Pages(PageMessage::Store(request)) => self.pending_writes.push_back(request),
@@ -262,7 +272,9 @@ impl MockChain {
             }
         }
         table.extend(&work.new_pages);
-        assert!(work.get_end_position() <= CONFIG.context_tokens && tokens.ends_with(&work.draft_tokens));
+        assert!(
+            work.get_end_position() <= self.scheduler.config.context_tokens && tokens.ends_with(&work.draft_tokens)
+        );
         let (mut hash, mut samples) = (0, Vec::<SampledToken>::new());
         for position in 0..work.get_end_position() as usize {
             let cell = &mut self.pages[table[position / PAGE_LENGTH] as usize][position % PAGE_LENGTH];
@@ -343,7 +355,7 @@ fn random_traffic_with_shared_prefixes_drafts_and_cancellations_is_exact() {
             (0..random.random_range(0..30)).for_each(|_| _ = chain.run_step(&mut random));
             if random.random_bool(0.2) {
                 cancelled.push(random.random_range(id.saturating_sub(3)..=id));
-                chain.scheduler.handle_cancellation(*cancelled.last().unwrap(), Instant::now());
+                chain.scheduler.handle_cancellation(*cancelled.last().unwrap(), chain.clock);
             }
         }
         chain.run_until_idle();
@@ -399,7 +411,7 @@ fn the_prompt_with_the_fewest_remaining_rows_is_issued_first() {
         // The first prompt fills the window, so the others compete for it when that prompt ends.
         for (slot, length) in (0..).zip([40, lengths[0], lengths[1]]) {
             chain.submit_request(slot.into(), GenerationRequest::new(vec![slot; length], 1));
-            chain.scheduler.handle_found_pages(slot, 0, Instant::now());
+            chain.scheduler.handle_found_pages(slot, 0, chain.clock);
         }
         let mut random = ChaCha8Rng::seed_from_u64(0);
         chain.collect_outputs();
@@ -417,7 +429,7 @@ fn long_prompt_leaves_a_part_of_the_window_to_others() {
     {
         let mut chain = MockChain::new(SchedulerConfig { window_rows, ..CONFIG });
         chain.submit_request(0, GenerationRequest::new(vec![0; 300], 1));
-        chain.scheduler.handle_found_pages(0, 0, Instant::now());
+        chain.scheduler.handle_found_pages(0, 0, chain.clock);
         chain.submit_request(1, GenerationRequest::new(vec![1; 10], 1));
         chain.collect_outputs();
         assert_eq!(chain.pending[&0].len(), expected_count);
@@ -460,7 +472,7 @@ fn invalid_and_excess_requests_are_refused() {
         chain.collect_outputs();
         assert!(matches!(chain.events[&id][..], [GenerationEvent::Failed(GenerationError::Invalid(_))]));
     }
-    let last_id = 10 + QUEUE_CAPACITY as u64 + u64::from(CONFIG.slot_count);
+    let last_id = 10 + QUEUE_CAPACITY as u64 + u64::from(CONFIG.max_session_count);
     (10..=last_id).for_each(|id| chain.submit_request(id, GenerationRequest::new(vec![0], 1)));
     chain.collect_outputs();
     assert_eq!(chain.events[&(last_id - 1)][0], GenerationEvent::Queued { position: QUEUE_CAPACITY as u32 });
@@ -469,7 +481,7 @@ fn invalid_and_excess_requests_are_refused() {
 
 #[test]
 fn queue_is_limited_in_bytes_at_the_expense_of_the_user_with_the_most() {
-    let mut chain = MockChain::new(CONFIG);
+    let mut chain = MockChain::new(STRICT_CONFIG);
     (0..100).for_each(|id| chain.submit_request(id, GenerationRequest::new(vec![0], 1)));
     let mut large_request = GenerationRequest { user_key: 1, ..GenerationRequest::new(vec![0], 1) };
     large_request.sampling.grammar = Some("a".repeat(1 << 20));
@@ -494,8 +506,10 @@ fn waiting_request_keeps_no_second_copy_of_its_prompt() {
 #[test]
 fn unlabelled_requests_start_within_three_turns_each_beside_scopes_that_always_have_a_request() {
     // With one slot, no scope holds the two sessions that let others start out of turn.
-    let (mut chain, mut random) =
-        (MockChain::new(SchedulerConfig { slot_count: 1, ..CONFIG }), ChaCha8Rng::seed_from_u64(0));
+    let (mut chain, mut random) = (
+        MockChain::new(SchedulerConfig { slot_count: 1, max_session_count: 1, ..CONFIG }),
+        ChaCha8Rng::seed_from_u64(0),
+    );
     let (unlabelled_count, scope_count) = (13, 6);
     (0..unlabelled_count).for_each(|id| chain.submit_request(id, GenerationRequest::new(vec![0; 10], 30)));
     let (mut newest_ids, mut next_id) = (vec![None; scope_count], unlabelled_count);
@@ -521,15 +535,14 @@ fn unlabelled_requests_start_within_three_turns_each_beside_scopes_that_always_h
 }
 
 #[test]
-#[should_panic(expected = "known bug unbounded-queue-time")]
-fn queued_request_gets_a_token_or_an_error_within_two_minutes() {
+fn queued_request_has_no_timeout_and_is_told_its_position() {
     let (mut chain, mut random) = (MockChain::new(CONFIG), ChaCha8Rng::seed_from_u64(0));
-    (chain.clock, chain.step_duration) = (Instant::now(), Duration::from_secs(1));
-    let ids = 0..13;
-    ids.clone().for_each(|id| chain.submit_request(id, GenerationRequest::new(vec![0; 10], 300)));
-    (0..120).for_each(|_| assert!(chain.run_step(&mut random)));
-    chain.collect_outputs();
-    let has_output = |id| !chain.list_tokens(id).is_empty() || chain.events[&id].iter().any(GenerationEvent::is_final);
-    assert!(has_output(0));
-    assert!(ids.into_iter().all(has_output), "known bug unbounded-queue-time");
+    chain.step_duration = Duration::from_secs(60);
+    let request = GenerationRequest::new(vec![0; 10], 300);
+    (0..13).for_each(|id| chain.submit_request(id, request.clone()));
+    chain.run_steps(60, &mut random);
+    for (id, position) in (3..13).zip(1..) {
+        assert_eq!(chain.events[&id].last(), Some(&GenerationEvent::Queued { position }));
+    }
+    chain.check_all_outputs(&vec![request; 13]);
 }

@@ -18,7 +18,7 @@ use crate::{
         link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
     },
     routing::open_streams::fetch_stream_numbers,
-    scheduler::{ChainEstimate, Output, RequestId, Reservation},
+    scheduler::{ChainEstimate, Output, RequestId},
     stage::leases::LeaseQuery,
 };
 use layerpool_engine::StageModel;
@@ -42,7 +42,7 @@ pub enum StageCommand {
         conversation_key: u64,
         reply: oneshot::Sender<(ChainEstimate, PageKey)>,
     },
-    Submit(Box<SubmittedRequest>, mpsc::UnboundedSender<ClientMessage>),
+    Submit(Box<SubmittedRequest>, mpsc::UnboundedSender<GenerationEvent>),
     /// Follows each `Submit`.
     Disconnect {
         id: RequestId,
@@ -52,11 +52,6 @@ pub enum StageCommand {
     StorePrefix(CacheScope, Vec<u32>),
     ClearCache,
     SuspendAdmission,
-}
-
-pub enum ClientMessage {
-    Event(GenerationEvent),
-    Reservation(Reservation),
 }
 
 pub struct StageDriver {
@@ -69,7 +64,7 @@ pub struct StageDriver {
     pub outbound: FrameSender,
     pub inbound: Option<InboundLink>,
     pub pages: StagePages,
-    pub clients: HashMap<RequestId, mpsc::UnboundedSender<ClientMessage>>,
+    pub clients: HashMap<RequestId, mpsc::UnboundedSender<GenerationEvent>>,
     pub commands: mpsc::UnboundedSender<StageCommand>,
     pub status: watch::Sender<StageStatus>,
 }
@@ -193,8 +188,7 @@ impl StageDriver {
 
     fn deliver_output(&mut self, output: Output) {
         match output {
-            Output::Event(id, event) => self.send_to_client(id, ClientMessage::Event(event)),
-            Output::Reservation(id, reservation) => self.send_to_client(id, ClientMessage::Reservation(reservation)),
+            Output::Event(id, event) => _ = self.clients.get(&id).map(|client| client.send(event)),
             Output::FindPages { slot, parent, tokens } => self.pages.start_lookup(slot, parent, tokens),
             Output::Pages(PageMessage::Store(request)) => self.pages.writer.store_pages(&request),
             Output::Pages(PageMessage::Restore(request)) => self.pages.start_restore(request),
@@ -202,12 +196,6 @@ impl StageDriver {
             Output::DecodeStep(step) => self.host.statistics.record_decode(step),
             Output::CacheHits(hits) => self.host.page_service.record_hits(hits),
             Output::Work(..) | Output::CancelChunks { .. } => unreachable!("the protocol turns these into commands"),
-        }
-    }
-
-    fn send_to_client(&self, id: RequestId, message: ClientMessage) {
-        if let Some(client) = self.clients.get(&id) {
-            _ = client.send(message);
         }
     }
 

@@ -11,7 +11,7 @@ use crate::{
         link::{FrameSender, LinkRequest, OutboundLink, StageAddress},
     },
     routing::{open_streams::fetch_stream_numbers, request_server::serve_request, retry_drafts::RetryDrafts},
-    scheduler::SchedulerConfig,
+    scheduler::{SchedulerConfig, SchedulerOptions},
     stage::{
         driver::{ExecutorDriver, StageCommand, StageDriver},
         lease_file::LeaseFile,
@@ -55,7 +55,7 @@ pub struct StageHost {
     pub(super) lease_file: LeaseFile,
     stages: Mutex<HashMap<StageAddress, Registration>>,
     next_id: AtomicU64,
-    is_speculation_enabled: bool,
+    scheduler_options: SchedulerOptions,
 }
 
 /// A running stage. Dropping it ends its streams, and the compute thread then frees its memory.
@@ -70,14 +70,14 @@ pub struct RunningStage {
 }
 
 impl StageHost {
-    /// Starts to accept chain links and requests. `is_speculation_enabled` applies to the chains that begin on this node.
+    /// Starts to accept chain links and requests. `scheduler_options` apply to the chains that begin on this node.
     pub fn start_service(
         transport: Transport,
         compute: ComputeThread,
         page_service: Arc<PageService>,
         lease_path: PathBuf,
         estimate_hop: HopEstimator,
-        is_speculation_enabled: bool,
+        scheduler_options: SchedulerOptions,
     ) -> Arc<Self> {
         let (datagram_relay, relay) = DatagramRelay::create_with_sender(transport.clone(), estimate_hop);
         let (mut links, mut requests) =
@@ -92,7 +92,7 @@ impl StageHost {
             stages: Mutex::default(),
             lease_file: LeaseFile::start_writer(lease_path),
             next_id: AtomicU64::new(0),
-            is_speculation_enabled,
+            scheduler_options,
         });
         let receiver = host.clone();
         tokio::spawn(datagram_relay.relay_frames(move |sender, address, frame, acknowledgement| {
@@ -183,12 +183,12 @@ impl StageHost {
         let stage_count = chain.stages.len();
         let address = StageAddress { chain: chain.compute_id(), stage_index };
         let next_address = StageAddress { stage_index: (stage_index + 1) % stage_count, ..address };
-        let limits = BatchLimits::from_profile(profile, chain.slot_count, self.compute.thread_count);
+        let limits = BatchLimits::from_profile(profile, &chain, self.compute.thread_count);
         let scheduler = SchedulerConfig::new(&chain, profile, resources.model.get_vocabulary_size() as u32);
         let config = StageConfig {
             address,
             stage_count,
-            scheduler: SchedulerConfig { is_speculation_enabled: self.is_speculation_enabled, ..scheduler },
+            scheduler: if stage_index == 0 { scheduler.apply_options(self.scheduler_options) } else { scheduler },
             stored_leases: self.lease_file.get_leases(address.chain).map(|stored| stored.streams).unwrap_or_default(),
             seed: rand::random(),
         };

@@ -261,7 +261,7 @@ async fn last_page_is_stored_although_the_next_request_takes_its_memory_at_once(
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cancelled_prefill_frees_its_slot_while_a_later_stage_is_busy() {
     let mut random = ChaCha8Rng::seed_from_u64(7);
-    let cluster = Cluster::start_nodes("llama", &mut random).await;
+    let cluster = Cluster::start_limited_nodes("llama", Some(0), &mut random).await;
     let chain = Arc::new(Chain { slot_count: 1, ..Chain::clone(&cluster.build_chain(1, &[(0, 0), (1, 1)])) });
     let _stages = cluster.start_chain(&chain);
     // Each of the last stage's seven layers takes half a second.

@@ -6,7 +6,8 @@ use layerpool_engine::{ComputePool, Isa, LoadedShard, Reference, StageModel, bui
 use layerpool_model::{ModelFile, SyntheticSpec};
 use layerpool_page_store::{PageService, PageStore};
 use layerpool_pipeline::{
-    ComputeThread, ResumableChain, Route, Router, RoutingTable, RunningStage, StageHost, StageResources,
+    ComputeThread, ResumableChain, Route, Router, RoutingTable, RunningStage, SchedulerOptions, StageHost,
+    StageResources,
 };
 use layerpool_transport::{Transport, testing::create_loopback_cluster};
 use layerpool_types::*;
@@ -36,6 +37,14 @@ struct Cluster {
 
 impl Cluster {
     async fn start_nodes(architecture: &str, random: &mut ChaCha8Rng) -> Self {
+        Self::start_limited_nodes(architecture, None, random).await
+    }
+
+    async fn start_limited_nodes(
+        architecture: &str,
+        extra_session_count: Option<u32>,
+        random: &mut ChaCha8Rng,
+    ) -> Self {
         let spec = SyntheticSpec {
             layer_count: LAYER_COUNT as usize,
             context_limit: CONTEXT_TOKENS,
@@ -68,7 +77,7 @@ impl Cluster {
                 page_service.clone(),
                 lease_path,
                 Arc::new(move |_| link),
-                true,
+                SchedulerOptions { is_speculation_enabled: true, extra_session_count },
             )
         };
         let hosts = transports.iter().zip(&page_services).map(start_host).collect();

@@ -18,7 +18,9 @@ async fn start_node() -> Result<Cluster> {
 }
 
 async fn start_node_with_slots(slot_count: u32, budget: &str) -> Result<Cluster> {
-    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro,layers=2", slot_count, 32_768);
+    let mut options =
+        ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro,layers=2", slot_count, 32_768);
+    options.node_arguments.push("--extra-sessions=0".into());
     let testbed = Testbed::create_uniform(1, budget, Isolation::Loopback)?;
     start_nodes(Cluster::prepare_nodes(&testbed, &options, 0..1)?).await
 }

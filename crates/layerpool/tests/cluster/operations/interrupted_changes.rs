@@ -115,7 +115,8 @@ async fn restarted_stage_reopens_its_source_of_a_replaced_model() -> Result<()> 
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn waiting_request_is_answered_by_the_new_model() -> Result<()> {
-    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", 1, 32768);
+    let mut options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", 1, 32768);
+    options.node_arguments.push("--extra-sessions=0".into());
     let testbed = Testbed::create_uniform(2, "1 GB", Isolation::Loopback)?;
     let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
     cluster.wait_until_serving(TIMEOUT).await?;

@@ -7,7 +7,7 @@ use crate::{
         request_server::{RouterMessage, StreamMessage},
         retry_drafts::OutputRecorder,
     },
-    scheduler::{EarlierOutput, Reservation},
+    scheduler::EarlierOutput,
 };
 use futures::FutureExt;
 use layerpool_transport::{Connection, write_message};
@@ -27,7 +27,6 @@ pub struct Relay<'a> {
     pub client: mpsc::Sender<GenerationEvent>,
     pub output: OutputRecorder<'a>,
     pub stream: OpenStream,
-    reservation: Reservation,
     /// The time of the latest submission that had no output.
     submission_time: Instant,
     /// The chain that has accepted the request most recently.
@@ -53,7 +52,6 @@ impl<'a> Relay<'a> {
             client,
             output,
             stream,
-            reservation: Reservation::default(),
             submission_time: Instant::now(),
             chain: None,
             outage_start: watch::Sender::new(None),
@@ -73,7 +71,6 @@ impl<'a> Relay<'a> {
         let earlier = EarlierOutput {
             delivered_tokens: self.output.tokens.clone(),
             draft_tokens: self.output.find_draft(),
-            reservation: self.reservation,
             age: self.submission_time.elapsed(),
         };
         let message = RouterMessage::Submit {
@@ -119,10 +116,6 @@ impl<'a> Relay<'a> {
         loop {
             let (index, event) = match read_within(reader, SILENCE_TIMEOUT).await? {
                 StreamMessage::Event { index, event } => (index, event),
-                StreamMessage::Reservation(reservation) => {
-                    self.reservation = reservation;
-                    continue;
-                }
                 StreamMessage::Heartbeat => continue,
             };
             if index != expected_index {

@@ -42,9 +42,8 @@ impl MockChain {
     }
 
     pub(super) fn resubmit_request(&mut self, id: RequestId, request: &GenerationRequest) {
-        let reservation = self.reservations.get(&id).copied().unwrap_or_default();
-        let earlier = EarlierOutput { delivered_tokens: self.list_tokens(id), reservation, ..EarlierOutput::default() };
-        self.scheduler.handle_request(id, request.clone(), earlier, Instant::now());
+        let earlier = EarlierOutput { delivered_tokens: self.list_tokens(id), ..EarlierOutput::default() };
+        self.submit_with_output(id, request.clone(), earlier);
     }
 
     /// Returns the rows that were computed for the request.
@@ -79,7 +78,7 @@ fn run_random_faults(seed: u64, accepts_stale_pages: bool) -> MockChain {
             *token ^= 1;
         }
         let earlier = EarlierOutput { draft_tokens, ..Default::default() };
-        chain.scheduler.handle_request(id, request.clone(), earlier, Instant::now());
+        chain.submit_with_output(id, request.clone(), earlier);
         requests.push(request);
         (0..random.random_range(0..60)).for_each(|_| _ = chain.run_step(&mut random));
         match random.random_range(0..14) {
@@ -90,7 +89,7 @@ fn run_random_faults(seed: u64, accepts_stale_pages: bool) -> MockChain {
             5 | 6 => {
                 let cancelled_id = random.random_range(id.saturating_sub(5)..=id);
                 cancelled.insert(cancelled_id);
-                chain.scheduler.handle_cancellation(cancelled_id, Instant::now());
+                chain.scheduler.handle_cancellation(cancelled_id, chain.clock);
             }
             _ => {}
         }
@@ -217,28 +216,11 @@ fn concurrent_requests_of_one_scope_compute_their_prefix_once() {
 }
 
 #[test]
-fn second_user_starts_at_once_and_preempts_only_if_no_pages_are_unreserved() {
-    for (max_tokens, expected_preempted_count) in [(100, 0), (300, 1)] {
-        let (mut chain, mut random) = (MockChain::new(CONFIG), ChaCha8Rng::seed_from_u64(0));
-        let mut requests: Vec<_> = (0..4).map(|_| create_request(&mut random, &[], 20, max_tokens)).collect();
-        requests.iter().zip(0..).for_each(|(request, id)| chain.submit_request(id, request.clone()));
-        (0..10).for_each(|_| _ = chain.run_step(&mut random));
-        requests.push(GenerationRequest { user_key: 1, ..create_request(&mut random, &[], 10, 3) });
-        chain.submit_request(4, requests[4].clone());
-        (0..20).for_each(|_| _ = chain.run_step(&mut random));
-        assert!(!chain.list_tokens(4).is_empty() && chain.list_tokens(3).is_empty());
-        chain.run_until_idle();
-        requests.iter().zip(0..).for_each(|(request, id)| chain.check_output(id, request));
-        assert_eq!((0..5).filter(|&id| chain.has_waited(id, WaitReason::Preempted)).count(), expected_preempted_count);
-    }
-}
-
-#[test]
 fn retry_verifies_its_earlier_output_without_decode_steps() {
     let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled: false, ..CONFIG });
     let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 20, 250);
     let earlier = EarlierOutput { draft_tokens: generate_expected(&request)[..200].into(), ..Default::default() };
-    chain.scheduler.handle_request(0, request.clone(), earlier, Instant::now());
+    chain.scheduler.handle_request(0, request.clone(), earlier, chain.clock);
     chain.run_until_idle();
     chain.check_output(0, &request);
     assert_eq!(chain.steps.len(), 49);
@@ -249,83 +231,7 @@ fn draft_of_a_model_with_a_larger_vocabulary_is_dropped() {
     let mut chain = MockChain::new(CONFIG);
     let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 20, 30);
     let earlier = EarlierOutput { draft_tokens: vec![1, CONFIG.vocabulary_size, 2], ..Default::default() };
-    chain.scheduler.handle_request(0, request.clone(), earlier, Instant::now());
+    chain.scheduler.handle_request(0, request.clone(), earlier, chain.clock);
     chain.run_until_idle();
     assert_eq!(chain.list_tokens(0), generate_expected(&request));
-}
-
-#[test]
-fn session_is_preempted_only_if_that_frees_enough_pages() {
-    // Each request is its user and its `max_tokens`. Of 15 pages, 300 tokens reserve five and 100 reserve three.
-    for (running, prompt_length, expected_preempted_ids) in [
-        (&[(0, 300), (0, 40), (1, 300), (2, 100)][..], 20, &[0][..]),
-        (&[(0, 40), (0, 300), (1, 300), (2, 100)], 20, &[1]),
-        (&[(0, 40), (0, 40), (1, 300), (2, 300)], 20, &[1]),
-        (&[(0, 40), (0, 40), (1, 300), (2, 300)], 65, &[]),
-    ] {
-        let (mut chain, mut random) =
-            (MockChain::new(SchedulerConfig { is_speculation_enabled: false, ..CONFIG }), ChaCha8Rng::seed_from_u64(0));
-        let requests = Vec::from_iter([running, &[(3, 320 - prompt_length)]].concat().into_iter().map(
-            |(user_key, max_tokens)| {
-                let length = if user_key == 3 { prompt_length as usize } else { 20 };
-                GenerationRequest { user_key, ..create_request(&mut random, &[], length, max_tokens) }
-            },
-        ));
-        for (request, id) in requests.iter().zip(0..) {
-            chain.submit_request(id, request.clone());
-            chain.collect_outputs();
-            while id < 4 && chain.list_tokens(id).is_empty() {
-                chain.run_step(&mut random);
-            }
-        }
-        (0..20).for_each(|_| _ = chain.run_step(&mut random));
-        let preempted_ids = Vec::from_iter((0..5).filter(|&id| chain.has_waited(id, WaitReason::Preempted)));
-        assert_eq!(preempted_ids, expected_preempted_ids);
-        assert_eq!(chain.list_tokens(4).is_empty(), expected_preempted_ids.is_empty());
-        chain.run_until_idle();
-        requests.iter().zip(0..).for_each(|(request, id)| chain.check_output(id, request));
-    }
-}
-
-#[test]
-fn entitled_request_starts_in_fewer_pages_than_its_worst_case_and_completes() {
-    for seed in 0..200 {
-        let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled: seed % 2 == 0, ..CONFIG });
-        let requests = [(0, 40), (0, 40), (1, 300), (2, 300), (3, 300)].map(|(user_key, max_tokens)| {
-            GenerationRequest { user_key, ..create_request(&mut random, &[], 20, max_tokens) }
-        });
-        requests[..4].iter().zip(0..).for_each(|(request, id)| chain.submit_request(id, request.clone()));
-        let mut draft_tokens = generate_expected(&requests[4]);
-        draft_tokens.truncate(random.random_range(0..600usize).saturating_sub(300));
-        let earlier = EarlierOutput { draft_tokens, ..Default::default() };
-        chain.scheduler.handle_request(4, requests[4].clone(), earlier, Instant::now());
-        chain.collect_outputs();
-        while chain.list_tokens(4).is_empty() {
-            assert!(chain.run_step(&mut random));
-            chain.collect_outputs();
-        }
-        assert!((0..4).all(|id| !chain.events[&id].iter().any(GenerationEvent::is_final)), "seed {seed}");
-        (0..random.random_range(0..400)).for_each(|_| _ = chain.run_step(&mut random));
-        if seed % 3 == 0 {
-            chain.break_chain(Outage::LaterStage);
-        }
-        chain.run_until_idle();
-        requests.iter().zip(0..).for_each(|(request, id)| chain.check_output(id, request));
-        assert!(chain.has_waited(4, WaitReason::Preempted) || chain.has_waited(4, WaitReason::StageUnavailable));
-    }
-}
-
-#[test]
-fn request_behind_another_of_its_scope_hides_no_entitled_request() {
-    let (mut chain, mut random) = (MockChain::new(CONFIG), ChaCha8Rng::seed_from_u64(0));
-    // Each request is its user, its scope, its prompt length and its `max_tokens`.
-    let running = [(0, 0, 20, 40), (0, 0, 20, 40), (1, 0, 20, 300), (2, 0, 20, 300)];
-    let waiting = [(3, 0, 300, 20), (3, 0, 20, 5), (4, 0, 300, 20), (4, 1, 20, 5)];
-    for ((user_key, scope_byte, length, max_tokens), id) in running.into_iter().chain(waiting).zip(0..) {
-        let request = create_request(&mut random, &[], length, max_tokens);
-        chain.submit_request(id, GenerationRequest { user_key, cache_scope: CacheScope([scope_byte; 32]), ..request });
-    }
-    (0..20).for_each(|_| _ = chain.run_step(&mut random));
-    assert!(!chain.list_tokens(7).is_empty() && chain.list_tokens(4).is_empty());
 }

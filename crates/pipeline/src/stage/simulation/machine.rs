@@ -82,7 +82,7 @@ impl Machine {
         let (header, layers) = (fixture.model.get_header(), chain.stages[stage_index].get_layers());
         let model = StageModel::new(header, layers, fixture.shards.clone(), chain.get_page_count()).unwrap();
         let resources = StageResources { model, reservation: Arc::new(()) };
-        let limits = BatchLimits::from_profile(&fixture.profile, chain.slot_count, 1);
+        let limits = BatchLimits::from_profile(&fixture.profile, chain, 1);
         let context = Arc::new(Mutex::new(Context {
             now,
             frames: Vec::new(),

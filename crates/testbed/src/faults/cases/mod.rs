@@ -114,8 +114,22 @@ impl Case {
         }
     }
 
+    /// The `--extra-sessions` of a case that needs requests in the queue.
+    fn get_extra_session_count(self) -> Option<u32> {
+        match self {
+            Self::KilledStage | Self::PausedStage | Self::CutOffStage => Some(1),
+            Self::ShortPause | Self::ShortCutOff | Self::ShortRestart | Self::ShortPowerLoss => Some(0),
+            Self::ClientDisconnects | Self::ClientStalls => Some(0),
+            _ => None,
+        }
+    }
+
     /// Returns what the case measured.
     pub async fn run_script(self, harness: &mut Harness, soak_duration: Duration) -> Result<String> {
+        for node in &mut harness.cluster.nodes {
+            node.extra_arguments
+                .extend(self.get_extra_session_count().map(|count| format!("--extra-sessions={count}")));
+        }
         match self {
             Self::KilledStage => stage_failures::time_stream_errors(harness, FaultKind::Kill, 1.0).await,
             Self::PausedStage => stage_failures::time_stream_errors(harness, FaultKind::Pause, 6.0).await,
