@@ -1,6 +1,6 @@
 # A link ends if its machine hears of an earlier `share --stop` only afterwards
 
-Id: control-1. Status: partly fixed.
+Id: control-1. Status: fixed by [committing before success](../durable-commands.md), which replaced the mechanisms and the tests below.
 
 **Found by** a model-run test of the fix for [links of machines that are off](share-stop-misses-uncommitted-link.md).
 

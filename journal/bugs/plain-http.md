@@ -1,6 +1,6 @@
 # Keys and prompts cross the LAN in the clear
 
-Id: KB17. Status: partly fixed.
+Id: KB17. Status: fixed by [TLS for links](../durable-commands.md#tls) and `up --require-key`. Both are options, for the reasons below.
 
 **Found by** a model's review of the manual.
 
@@ -14,8 +14,8 @@ counts, so a client cannot hide behind one that it adds. The pages still load, a
 
 **Cost.** A proxy that authenticates remote clients itself must add a key. A proxy with local clients is unaffected.
 
-**Open.** TLS is a feature: browsers trust no certificate for a `.local` name unless each user installs one. A proxy that adds no
+**Why no default.** Browsers trust no certificate for a `.local` name unless each user installs one. A proxy that adds no
 forwarding header, as nginx by default, sends the same bytes as a local client, which is promised chat without a key.
 
 **Tests.** `remote_client_of_a_proxy_that_rewrites_host_needs_a_key` in crates/api/tests/http/access.rs.
-`shared_listener_takes_no_key_over_plain_http` there is expected to fail. It binds the shared listener to loopback.
+`crates/layerpool/tests/cluster/access/tls.rs` covers both options.

@@ -1,6 +1,6 @@
 # A node that is restored from before its `share` revokes the link
 
-Id: s4-upgrade 2. Status: open.
+Id: s4-upgrade 2. Status: fixed by [committing before success](../durable-commands.md), which replaced the mechanisms and the tests below.
 
 **Found by** a model-run test of upgrades and restores. One of three nodes was restored from a backup that preceded its `share`, and every
 node then refused the link's key. Restoring another node kept it.

@@ -1,6 +1,6 @@
 # After an upgrade on a full disk, a revocation without a quorum did not outlast a restart
 
-Id: s3-operator-7 (a regression). Status: fixed.
+Id: s3-operator-7 (a regression). Status: fixed. [Revocations now live in `control.redb`](../durable-commands.md), which replaced the fix and the test below.
 
 **Found by** a model-run test of the operator's commands. It also found that the changelog did not name the files `revoked-keys` and `replaced-secrets`, which it now does.
 

@@ -1,6 +1,6 @@
 # On a Btrfs disk that was full at the upgrade, a revocation without a quorum was not stored
 
-Id: part of s3-operator-7. Status: fixed.
+Id: part of s3-operator-7. Status: fixed. [Revocations now live in `control.redb`](../durable-commands.md), which replaced the fix and the test below.
 
 **Found by** a model, which read the [fix for ext4](revocation-after-full-disk-upgrade.md). The test below reproduced it on Btrfs.
 

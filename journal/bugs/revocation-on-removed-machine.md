@@ -1,6 +1,6 @@
 # `keys revoke` succeeded on a removed machine
 
-Id: s4-core 2. Status: partly fixed.
+Id: s4-core 2. Status: fixed by [committing before success](../durable-commands.md), which replaced the mechanisms and the tests below.
 
 **Found by** a model-run test of the core under faults.
 

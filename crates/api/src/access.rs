@@ -136,7 +136,7 @@ impl KeyStatus {
     }
 }
 
-/// Checks a key that this node has accepted before. The policy may have pruned its record since its revocation.
+/// Checks a key that this node has accepted before.
 pub fn check_admitted_key(state: &ApiState, id: KeyId) -> Result<(), ApiError> {
     let is_own_link = id == KeyId::hash_key(&state.get_chat_key());
     match state.policy.borrow().keys.get(&id) {
@@ -150,7 +150,7 @@ fn build_key_revoked_error() -> ApiError {
     ApiError::new(StatusCode::UNAUTHORIZED, "key_revoked", "this key has been revoked")
 }
 
-pub fn build_sharing_ended_error() -> ApiError {
+fn build_sharing_ended_error() -> ApiError {
     ApiError::new(StatusCode::UNAUTHORIZED, "sharing_ended", "sharing with this link has ended")
 }
 

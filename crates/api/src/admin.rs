@@ -66,15 +66,18 @@ fn deserialize_budget<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Resu
 pub struct ShareRequest {
     /// `None` ends sharing on every node, and revokes the keys of all links.
     pub listen: Option<SocketAddr>,
+    /// `None` keeps the files of this node's link, if it has any.
+    pub tls: Option<layerpool_types::TlsFiles>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShareReply {
     /// The bound address of the shared listener, if there is one.
     pub address: Option<SocketAddr>,
+    pub tls: Option<layerpool_types::LinkTls>,
     pub chat_key: String,
     pub sharing: crate::SharingStatus,
-    /// Present if the change is in effect, but is not yet stored or committed.
+    /// Present if `chat_key` could not be stored.
     pub warning: Option<String>,
 }
 

@@ -1,7 +1,7 @@
 //! What the API of one node needs from the rest of its cluster: keys, sharing, and the other nodes' requests.
 
 use crate::{AdminError, OpenRequests, RequestSummary};
-use layerpool_types::KeyId;
+use layerpool_types::{KeyId, LinkListener};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 use tokio::sync::watch;
@@ -10,19 +10,20 @@ use tokio::sync::watch;
 pub trait Cluster: Send + Sync + 'static {
     fn watch_policy(&self) -> watch::Receiver<AccessPolicy>;
 
-    fn publish_sharing(&self, sharing: LocalSharing);
+    /// `port` is that of `AccessPolicy::gateway_listen`, once it is open.
+    fn publish_gateway_port(&self, port: Option<u16>);
 
     /// Returns once the key is committed and in the policy.
     async fn add_personal_key(&self, name: &str, id: KeyId) -> Result<(), AdminError>;
 
-    /// Returns once the policy holds every earlier commit, or after a short timeout.
-    async fn synchronize_policy(&self);
+    /// Returns once the policy holds every earlier commit.
+    async fn synchronize_policy(&self) -> Result<(), AdminError>;
 
-    /// Exempts this node's link from the calls of `revoke_links`, on any node, that this node knows of.
-    async fn register_link(&self) -> Result<(), AdminError>;
+    /// Returns once a link of this node with the key `id` is committed and in the policy, or that key is revoked.
+    async fn add_link(&self, id: KeyId, listener: LinkListener) -> Result<(), AdminError>;
 
-    /// Revokes `own_id` and the key of every share link. Returns a warning if that is stored but not committed.
-    async fn revoke_links(&self, own_id: Option<KeyId>) -> Result<Option<String>, AdminError>;
+    /// Returns once the revocation of `own_id` and of every link is committed and in the policy.
+    async fn revoke_links(&self, own_id: KeyId) -> Result<(), AdminError>;
 
     /// The table in which the API records this node's requests.
     fn get_open_requests(&self) -> Arc<OpenRequests>;
@@ -43,6 +44,8 @@ pub struct AccessPolicy {
     /// Differs between any two nodes that run on different machines.
     pub machine_id: String,
     pub keys: BTreeMap<KeyId, KeyStatus>,
+    /// The listener of the link that `layerpool share` has committed for this node.
+    pub link: Option<LinkListener>,
     /// Where this node serves the cluster's share, if it is one of the gateways.
     pub gateway_listen: Option<SocketAddr>,
     pub sharing: SharingStatus,
@@ -75,17 +78,8 @@ pub struct SharingStatus {
     pub cluster_id: String,
     /// The URL of the `.local` name, which always resolves to a live gateway.
     pub name_url: Option<String>,
-    /// The URLs of the live gateways.
+    /// The URLs of the live gateways, and of the links with TLS.
     pub urls: Vec<String>,
     /// The name of the caller's personal key.
     pub key_name: Option<String>,
-}
-
-/// This node's part in sharing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct LocalSharing {
-    /// The key and listen address of the link that `layerpool share` printed on this node.
-    pub link: Option<(KeyId, SocketAddr)>,
-    /// The port of `AccessPolicy::gateway_listen`, once it is open.
-    pub gateway_port: Option<u16>,
 }

@@ -11,8 +11,6 @@ pub const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 pub const ADDRESS_FILE_NAME: &str = "api-address";
 pub const ADMIN_KEY_FILE_NAME: &str = "admin-key";
 pub const CHAT_KEY_FILE_NAME: &str = "api-key";
-/// Holds the address of the shared listener, while sharing is on.
-pub const SHARE_FILE_NAME: &str = "share-address";
 
 /// Without a directory, nothing is found and nothing is written.
 #[derive(Clone)]
@@ -68,11 +66,6 @@ impl ApiFiles {
             tracing::warn!("{error}");
         }
         Ok(key)
-    }
-
-    pub fn remove_value(&self, file_name: &str) -> io::Result<()> {
-        let path = self.directory.as_ref().map(|directory| directory.join(file_name));
-        path.filter(|path| path.exists()).map_or(Ok(()), std::fs::remove_file)
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::error::{ApiError, convert_rejection};
 use crate::key_format::generate_key;
 use crate::state::ApiState;
-use crate::{AdminError, KeyStatus, SharingStatus};
+use crate::{KeyStatus, SharingStatus};
 use axum::Json;
 use axum::extract::{State, rejection::JsonRejection};
 use layerpool_types::KeyId;
@@ -30,8 +30,7 @@ pub async fn create_key(
     request: Result<Json<CreateKeyRequest>, JsonRejection>,
 ) -> Result<Json<CreateKeyReply>, ApiError> {
     let (name, key) = (request.map_err(convert_rejection)?.name.trim().to_owned(), generate_key());
-    let cluster = state.cluster.as_ref().ok_or_else(|| AdminError::Refused("only a cluster has keys".to_owned()))?;
-    cluster.add_personal_key(&name, KeyId::hash_key(&key)).await?;
+    state.get_cluster()?.add_personal_key(&name, KeyId::hash_key(&key)).await?;
     Ok(Json(CreateKeyReply { name, key, sharing: state.policy.borrow().sharing.clone() }))
 }
 

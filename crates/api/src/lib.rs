@@ -30,6 +30,7 @@ mod server;
 mod sharing;
 mod state;
 mod status;
+mod tls;
 
 pub use admin::*;
 pub use async_trait::async_trait;

@@ -6,8 +6,6 @@ mod table;
 pub use table::{Connection, ConnectionTable};
 
 use crate::exposure::Exposure;
-use crate::routes::build_router;
-use crate::state::ApiState;
 use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::ConnectInfo;
@@ -26,10 +24,13 @@ use table::{Peer, Phase, RETRY_DELAY};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_util::either::Either;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 /// For a request's header, counted from the connection's start or its previous response.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(250);
 /// When a listener's backlog has not been empty for this time, a peer that holds most connections gets no more.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(2);
@@ -47,14 +48,21 @@ pub struct Listener {
 }
 
 impl Listener {
-    pub fn bind_address(listen: SocketAddr, exposure: Exposure, state: &Arc<ApiState>) -> io::Result<Self> {
-        let socket = std::net::TcpListener::bind(listen)
-            .map_err(|error| io::Error::new(error.kind(), format!("cannot listen for HTTP on {listen}: {error}")))?;
+    /// With an `acceptor`, the listener serves only TLS.
+    pub fn bind_address(
+        listen: SocketAddr,
+        exposure: Exposure,
+        router: Router,
+        acceptor: Option<TlsAcceptor>,
+        table: &Arc<ConnectionTable>,
+        shutdown: &CancellationToken,
+    ) -> io::Result<Self> {
+        let socket = bind_socket(listen)?;
         socket.set_nonblocking(true)?;
         SockRef::from(&socket).listen(BACKLOG_LENGTH)?;
         let (address, socket) = (socket.local_addr()?, TcpListener::from_std(socket)?);
-        let (router, shutdown) = (build_router(state, exposure), state.shutdown.child_token());
-        let accept_loop = accept_connections(socket, exposure, router, state.connections.clone(), shutdown.clone());
+        let shutdown = shutdown.child_token();
+        let accept_loop = accept_connections(socket, exposure, router, acceptor, table.clone(), shutdown.clone());
         let task = tokio::spawn(shutdown.clone().run_until_cancelled_owned(accept_loop));
         Ok(Self { address, shutdown: shutdown.drop_guard(), task })
     }
@@ -64,6 +72,11 @@ impl Listener {
         drop(self.shutdown);
         _ = self.task.await;
     }
+}
+
+pub fn bind_socket(listen: SocketAddr) -> io::Result<std::net::TcpListener> {
+    std::net::TcpListener::bind(listen)
+        .map_err(|error| io::Error::new(error.kind(), format!("cannot listen for HTTP on {listen}: {error}")))
 }
 
 /// Tells its connection when hyper has taken the whole body.
@@ -100,6 +113,7 @@ async fn accept_connections(
     socket: TcpListener,
     exposure: Exposure,
     router: Router,
+    acceptor: Option<TlsAcceptor>,
     table: Arc<ConnectionTable>,
     shutdown: CancellationToken,
 ) {
@@ -115,7 +129,8 @@ async fn accept_connections(
                 let peer = Peer::new(address.ip(), exposure);
                 if let Some(connection) = table.insert_connection(peer, refusal_time, shutdown.child_token()).await {
                     let abort = connection.abort.clone();
-                    let task = serve_connection(stream, address, router.clone(), table.clone(), connection);
+                    let task =
+                        serve_connection(stream, address, router.clone(), acceptor.clone(), table.clone(), connection);
                     tokio::spawn(abort.run_until_cancelled_owned(task));
                 }
             }
@@ -132,6 +147,7 @@ async fn serve_connection(
     stream: TcpStream,
     peer: SocketAddr,
     router: Router,
+    acceptor: Option<TlsAcceptor>,
     table: Arc<ConnectionTable>,
     connection: Arc<Connection>,
 ) -> io::Result<()> {
@@ -163,7 +179,17 @@ async fn serve_connection(
     });
     let mut builder = hyper::server::conn::http1::Builder::new();
     builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).max_buf_size(MAX_BUFFER_BYTES);
-    let mut http = pin!(builder.serve_connection(TokioIo::new(ClientSocket::new(stream, connection.clone())), service));
+    let socket = ClientSocket::new(stream, connection.clone());
+    let socket = match acceptor {
+        Some(acceptor) => {
+            let handshake = acceptor.accept_with(socket, |session| session.set_buffer_limit(Some(MAX_BUFFER_BYTES)));
+            let handshake = connection.shutdown.run_until_cancelled(timeout(HANDSHAKE_TIMEOUT, Box::pin(handshake)));
+            let Some(result) = handshake.await else { return Ok(()) };
+            Either::Left(Box::new(result??))
+        }
+        None => Either::Right(socket),
+    };
+    let mut http = pin!(builder.serve_connection(TokioIo::new(socket), service));
     let serve_requests = async {
         if connection.shutdown.run_until_cancelled(http.as_mut()).await.is_none() {
             http.as_mut().graceful_shutdown();

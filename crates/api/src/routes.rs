@@ -10,8 +10,7 @@ use crate::exposure::Exposure;
 use crate::intake::{admit_chat_body, receive_admin_body};
 use crate::state::ApiState;
 use crate::{
-    AdminCommand, AdminReply, ClusterStatus, KeyType, ShareReply, ShareRequest, SharingStatus, dashboard, keys,
-    metrics, protocols, request_list, sharing,
+    AdminCommand, AdminReply, ClusterStatus, KeyType, SharingStatus, dashboard, keys, metrics, protocols, request_list,
 };
 use axum::extract::State;
 use axum::extract::rejection::JsonRejection;
@@ -26,7 +25,8 @@ use std::sync::Arc;
 
 type SharedState = State<Arc<ApiState>>;
 
-pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
+/// Without `share_router`, the result has no administration routes.
+pub fn build_router(state: &Arc<ApiState>, exposure: Exposure, share_router: Option<Router<Arc<ApiState>>>) -> Router {
     let mut router = protocols::build_model_router()
         .route("/cluster/status", get(get_status))
         .route("/cluster/plans", get(async |State(state): SharedState| Json(state.backend.list_plans())))
@@ -42,12 +42,11 @@ pub fn build_router(state: &Arc<ApiState>, exposure: Exposure) -> Router {
         // A generation request waits longer for the confirmation, as an open request.
         .merge(protocols::build_router(state))
         .route_layer(from_fn(require_chat_permission));
-    if exposure != Exposure::Shared {
-        let admin_router = Router::new()
+    if let Some(share_router) = share_router {
+        let admin_router = share_router
             .route("/admin/access", get(async || StatusCode::NO_CONTENT))
             .route("/admin/command", post(run_command))
             .route("/admin/keys", get(keys::list_keys).post(keys::create_key))
-            .route("/admin/share", post(set_sharing))
             .route_layer(from_fn(receive_admin_body))
             .route_layer(from_fn(require_admin_permission));
         router = router.merge(admin_router);
@@ -95,20 +94,6 @@ async fn run_command(
     // A separate task, so that a caller who disconnects does not leave the command half done.
     let task = tokio::spawn(async move { state.backend.run_command(command).await });
     Ok(Json(AdminReply { message: task.await.map_err(convert_failure)?? }))
-}
-
-async fn set_sharing(
-    State(state): SharedState,
-    request: Result<Json<ShareRequest>, JsonRejection>,
-) -> Result<Json<ShareReply>, ApiError> {
-    let Json(request) = request.map_err(convert_rejection)?;
-    let task = tokio::spawn(async move {
-        match request.listen {
-            Some(listen) => sharing::start_sharing(&state, listen).await,
-            None => sharing::stop_sharing(&state).await,
-        }
-    });
-    task.await.map_err(convert_failure)?.map(Json)
 }
 
 async fn get_sharing(State(state): SharedState, Extension(caller): Extension<Caller>) -> Json<SharingStatus> {

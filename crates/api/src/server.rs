@@ -6,7 +6,8 @@ use crate::files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, ApiFiles, CHAT_KEY_FI
 use crate::intake::BodyQueues;
 use crate::item_cache::ItemCache;
 use crate::listener::{ConnectionTable, Listener};
-use crate::sharing;
+use crate::routes::build_router;
+use crate::sharing::Sharing;
 use crate::state::ApiState;
 use crate::{Backend, Cluster};
 use parking_lot::Mutex;
@@ -24,23 +25,26 @@ pub struct ApiServer {
 
 /// Binds `listen` and serves `backend` in background tasks.
 ///
-/// With a `data_directory`, the keys and the shared listener persist there, and the address is published there for
+/// With a `data_directory`, the keys persist there, and the address is published there for
 /// client commands.
 pub async fn start_api(
     listen: SocketAddr,
     data_directory: Option<&Path>,
     backend: Arc<dyn Backend>,
 ) -> io::Result<ApiServer> {
-    start_server(listen, data_directory, backend, None).await
+    start_server(listen, data_directory, backend, None, false).await
 }
 
-/// As `start_api`, with the keys, sharing and request list of the cluster of `node`.
+/// As `start_api`, with the keys, sharing and request list of `cluster`. With `requires_key`, chat needs a
+/// key on loopback too.
 pub async fn start_cluster_api(
     listen: SocketAddr,
     data_directory: &Path,
-    node: Arc<impl Backend + Cluster>,
+    backend: Arc<dyn Backend>,
+    cluster: Arc<dyn Cluster>,
+    requires_key: bool,
 ) -> io::Result<ApiServer> {
-    start_server(listen, Some(data_directory), node.clone(), Some(node)).await
+    start_server(listen, Some(data_directory), backend, Some(cluster), requires_key).await
 }
 
 async fn start_server(
@@ -48,6 +52,7 @@ async fn start_server(
     data_directory: Option<&Path>,
     backend: Arc<dyn Backend>,
     cluster: Option<Arc<dyn Cluster>>,
+    requires_key: bool,
 ) -> io::Result<ApiServer> {
     let files = ApiFiles::new(data_directory.map(Path::to_owned));
     let headroom_bytes = cluster.as_ref().map_or(u64::MAX, |cluster| cluster.get_headroom_bytes());
@@ -65,20 +70,19 @@ async fn start_server(
         body_queues: BodyQueues::default(),
         grammar_queue: Arc::default(),
         connections: Arc::new(ConnectionTable::new(capacity.connection_count)),
-        shared_listeners: tokio::sync::Mutex::default(),
         shutdown: CancellationToken::new(),
         files,
     });
-    let exposure = if listen.ip().is_loopback() { Exposure::Loopback } else { Exposure::Network };
-    let server = ApiServer { listener: Listener::bind_address(listen, exposure, &state)?, state };
+    let exposure = if listen.ip().is_loopback() && !requires_key { Exposure::Loopback } else { Exposure::Network };
+    let router = build_router(&state, exposure, Some(Sharing::start_service(state.clone()).await.build_router()));
+    let listener = Listener::bind_address(listen, exposure, router, None, &state.connections, &state.shutdown);
+    let server = ApiServer { listener: listener.inspect_err(|_| state.shutdown.cancel())?, state };
     let state = &server.state;
     let address = server.get_address().to_string();
     // A node whose disk is full must still restart and serve.
     if let Err(error) = state.files.write_value(ADDRESS_FILE_NAME, &address) {
         tracing::warn!("commands need --api {address}, since the address cannot be stored: {error}");
     }
-    sharing::resume_sharing(state).await?;
-    tokio::spawn(state.shutdown.clone().run_until_cancelled_owned(sharing::follow_policy(state.clone())));
     Ok(server)
 }
 
@@ -117,7 +121,7 @@ impl ApiServer {
 
 impl Drop for ApiServer {
     fn drop(&mut self) {
-        // The tasks hold the state that holds the shared listeners.
+        // Background tasks hold the shared listeners.
         self.state.shutdown.cancel();
     }
 }

@@ -1,186 +1,206 @@
 //! The listeners for other machines: that of this node's own share link, and its gateway to the cluster's.
 //!
-//! The node's files, not the committed state, define its own link. So sharing starts and stops without a quorum.
+//! Both follow the access policy. `share` and `share --stop` only commit a change to it.
 
 use crate::access::check_admitted_key;
-use crate::error::{ApiError, convert_failure};
+use crate::error::{ApiError, convert_failure, convert_rejection};
 use crate::exposure::Exposure;
-use crate::files::{ApiFiles, CHAT_KEY_FILE_NAME, SHARE_FILE_NAME};
+use crate::files::CHAT_KEY_FILE_NAME;
 use crate::key_format::generate_key;
-use crate::listener::Listener;
+use crate::listener::{Listener, bind_socket};
+use crate::routes::build_router;
 use crate::state::ApiState;
-use crate::{LocalSharing, ShareReply};
-use layerpool_types::KeyId;
+use crate::tls::load_certificate;
+use crate::{AdminError, ShareReply, ShareRequest};
+use axum::extract::rejection::JsonRejection;
+use axum::{Json, Router, routing::post};
+use layerpool_types::{KeyId, LinkListener, LinkTls};
 use std::{io, net::SocketAddr, sync::Arc, time::Duration};
-use tokio::time::{sleep, timeout};
+use tokio::{sync::Mutex, time::sleep};
 
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
 const BIND_RETRY_DELAY: Duration = Duration::from_secs(2);
 
+pub struct Sharing {
+    state: Arc<ApiState>,
+    listeners: Mutex<Listeners>,
+}
+
 #[derive(Default)]
-pub struct SharedListeners {
-    /// Kept even if it cannot be bound, since the gateways still serve the link.
-    link_address: Option<SocketAddr>,
-    link_listener: Option<Listener>,
-    /// The chat key has been replaced, and its file still has the previous one.
-    has_unstored_key: bool,
-    gateway_listener: Option<Listener>,
+struct Listeners {
+    link: Option<(LinkListener, Listener)>,
+    gateway: Option<Listener>,
 }
 
-/// Opens the listener of the stored link, if there is one.
-pub async fn resume_sharing(state: &Arc<ApiState>) -> io::Result<()> {
-    let mut listeners = state.shared_listeners.lock().await;
-    if let Some(text) = state.files.read_value(SHARE_FILE_NAME)? {
-        listeners.link_address = text.parse().ok();
-        let listen = listeners.link_address.ok_or_else(|| io::Error::other("it is not an address"));
-        // The machine's address may have changed since; the node must start regardless.
-        match listen.and_then(|listen| Listener::bind_address(listen, Exposure::Shared, state)) {
-            Ok(listener) => listeners.link_listener = Some(listener),
-            Err(error) => tracing::warn!("sharing on {text} is off until `layerpool share` is run again: {error}"),
+impl Sharing {
+    /// Opens the listeners of the current policy, and then follows it in a background task.
+    pub async fn start_service(state: Arc<ApiState>) -> Arc<Self> {
+        let sharing = Arc::new(Self { state, listeners: Mutex::default() });
+        // The machine's address may have changed; the node must start regardless.
+        if let Err(error) = sharing.update_listeners().await {
+            tracing::warn!("this machine's share link is closed: {error}");
+        }
+        let shutdown = sharing.state.shutdown.clone();
+        tokio::spawn(shutdown.clone().run_until_cancelled_owned(sharing.clone().follow_listeners()));
+        tokio::spawn(shutdown.run_until_cancelled_owned(sharing.clone().follow_revocations()));
+        sharing
+    }
+
+    pub fn build_router(self: Arc<Self>) -> Router<Arc<ApiState>> {
+        let set_sharing = async move |request: Result<Json<ShareRequest>, JsonRejection>| {
+            let Json(request) = request.map_err(convert_rejection)?;
+            // A separate task, so that a caller who disconnects does not leave the command half done.
+            let task = tokio::spawn(async move {
+                match request.listen {
+                    Some(listen) => self.start_sharing(listen, request).await,
+                    None => self.stop_sharing().await,
+                }
+            });
+            task.await.map_err(convert_failure)?.map(Json)
+        };
+        Router::new().route("/admin/share", post(set_sharing))
+    }
+
+    async fn start_sharing(&self, listen: SocketAddr, request: ShareRequest) -> Result<ShareReply, ApiError> {
+        let cluster = self.state.get_cluster()?;
+        let refuse = |error: io::Error| AdminError::Refused(error.to_string());
+        cluster.synchronize_policy().await?;
+        let current_tls = self.state.policy.borrow().link.clone().and_then(|link| link.tls);
+        let tls = match request.tls.or(current_tls.map(|tls| tls.files)) {
+            Some(files) => Some(LinkTls { host_name: load_certificate(&files).await.map_err(refuse)?.1, files }),
+            None => None,
+        };
+        let link = LinkListener { address: self.check_address(listen).await.map_err(refuse)?, tls };
+        self.replace_revoked_key();
+        self.store_key().await.map_err(convert_failure)?;
+        let chat_key = self.state.get_chat_key();
+        cluster.add_link(KeyId::hash_key(&chat_key), link.clone()).await?;
+        // The files may hold a renewed certificate.
+        let mut listeners = self.listeners.lock().await;
+        close_listener(listeners.link.take_if(|(link, _)| link.tls.is_some()).map(|(_, listener)| listener)).await;
+        drop(listeners);
+        self.update_listeners().await.map_err(convert_failure)?;
+        let policy = self.state.policy.borrow();
+        if policy.link.as_ref() != Some(&link) {
+            return Err(AdminError::Refused("a concurrent `layerpool share` has changed the link".into()).into());
+        }
+        Ok(ShareReply {
+            address: Some(link.address),
+            tls: link.tls,
+            chat_key,
+            sharing: policy.sharing.clone(),
+            warning: None,
+        })
+    }
+
+    /// Ends sharing in the whole cluster.
+    async fn stop_sharing(&self) -> Result<ShareReply, ApiError> {
+        self.state.get_cluster()?.revoke_links(KeyId::hash_key(&self.state.get_chat_key())).await?;
+        self.update_listeners().await.map_err(convert_failure)?;
+        self.replace_revoked_key();
+        let warning = self.store_key().await.err().map(describe_unstored_key);
+        let sharing = self.state.policy.borrow().sharing.clone();
+        Ok(ShareReply { address: None, tls: None, chat_key: self.state.get_chat_key(), sharing, warning })
+    }
+
+    /// Fails if another program has `listen`, or this machine lacks it. Returns it with a free port in place of port 0.
+    async fn check_address(&self, listen: SocketAddr) -> io::Result<SocketAddr> {
+        let listeners = self.listeners.lock().await;
+        let mut own_listeners = listeners.link.iter().map(|(_, listener)| listener).chain(&listeners.gateway);
+        match own_listeners.any(|listener| listener.address.port() == listen.port()) {
+            true => bind_socket((listen.ip(), 0).into()).map(|_| listen),
+            false => bind_socket(listen)?.local_addr(),
         }
     }
-    Ok(())
-}
 
-pub async fn start_sharing(state: &Arc<ApiState>, listen: SocketAddr) -> Result<ShareReply, ApiError> {
-    if let Some(cluster) = &state.cluster {
-        cluster.synchronize_policy().await;
-    }
-    let mut listeners = state.shared_listeners.lock().await;
-    listeners.close_revoked_link(state).await;
-    if let (Some(cluster), None) = (&state.cluster, listeners.link_address) {
-        cluster.register_link().await?;
-    }
-    let result = listeners.open_link(state, listen).await.map_err(convert_failure);
-    listeners.update_gateway(state).await;
-    drop(listeners);
-    let (address, id, mut policy) = (result?, KeyId::hash_key(&state.get_chat_key()), state.policy.clone());
-    let commit = policy.wait_for(|policy| {
-        policy.keys.contains_key(&id) && !(address.ip().is_unspecified() && policy.sharing.urls.is_empty())
-    });
-    let is_late = timeout(COMMIT_TIMEOUT, commit).await.is_err() && !state.policy.borrow().keys.contains_key(&id);
-    let warning = "the link works only on this machine until the voters commit its key, and it ends if this machine \
-                   has missed a `layerpool share --stop`";
-    Ok(build_reply(state, Some(address), is_late.then(|| warning.to_owned())))
-}
-
-/// Ends sharing in the whole cluster.
-pub async fn stop_sharing(state: &Arc<ApiState>) -> Result<ShareReply, ApiError> {
-    let mut listeners = state.shared_listeners.lock().await;
-    let own_id = KeyId::hash_key(&state.get_chat_key());
-    let revoked_id = listeners.link_address.map(|_| own_id);
-    listeners.close_link(state).await;
-    listeners.update_gateway(state).await;
-    let revoke_links = async |own_id| match &state.cluster {
-        Some(cluster) => cluster.revoke_links(own_id).await,
-        None => Ok(None),
-    };
-    // A stalled disk must not delay the revocation.
-    let (local_result, mut result) = tokio::join!(listeners.store_closed_link(state), revoke_links(revoked_id));
-    listeners.update_gateway(state).await;
-    drop(listeners);
-    // The key's revocation also ends the link after a restart that finds the previous files.
-    match local_result {
-        Err(error) if state.cluster.is_none() => {
-            return Err(convert_failure(io::Error::other(describe_storage_failure(&error))));
-        }
-        Err(_) if revoked_id.is_none() => result = revoke_links(Some(own_id)).await,
-        _ => {}
-    }
-    Ok(build_reply(state, None, result?))
-}
-
-/// Applies each change of the policy to the open requests and, independently of them, to the listeners.
-pub async fn follow_policy(state: Arc<ApiState>) {
-    let cancel_requests = async {
-        let mut policy = state.policy.clone();
+    async fn follow_revocations(self: Arc<Self>) {
+        let (state, mut policy) = (&self.state, self.state.policy.clone());
+        policy.mark_changed();
         while policy.changed().await.is_ok() {
             let is_draining = |id| state.policy.borrow().keys.get(&id).is_some_and(|key| key.is_draining);
-            state.open_requests.cancel_by_key(|id| check_admitted_key(&state, id).err().filter(|_| !is_draining(id)));
-        }
-    };
-    tokio::join!(cancel_requests, update_listeners(&state));
-}
-
-async fn update_listeners(state: &Arc<ApiState>) {
-    let mut policy = state.policy.clone();
-    loop {
-        policy.mark_unchanged();
-        let mut listeners = state.shared_listeners.lock().await;
-        listeners.close_revoked_link(state).await;
-        let is_complete = listeners.update_gateway(state).await;
-        drop(listeners);
-        tokio::select! {
-            result = policy.changed() => if result.is_err() { return },
-            () = sleep(BIND_RETRY_DELAY), if !is_complete => {}
-        }
-    }
-}
-
-impl SharedListeners {
-    /// Returns the bound address.
-    async fn open_link(&mut self, state: &Arc<ApiState>, listen: SocketAddr) -> io::Result<SocketAddr> {
-        if self.link_listener.as_ref().is_some_and(|listener| listener.address == listen) {
-            return Ok(listen);
-        }
-        self.store_closed_link(state).await?;
-        close_listener(self.gateway_listener.take_if(|listener| listener.address.port() == listen.port())).await;
-        let listener = Listener::bind_address(listen, Exposure::Shared, state)?;
-        let address = listener.address;
-        state.files.run_write(move |files| files.write_value(SHARE_FILE_NAME, &address.to_string())).await?;
-        (self.link_address, self.link_listener) = (Some(address), Some(listener));
-        Ok(address)
-    }
-
-    async fn close_revoked_link(&mut self, state: &Arc<ApiState>) {
-        let own_id = KeyId::hash_key(&state.get_chat_key());
-        let is_revoked = state.policy.borrow().keys.get(&own_id).is_some_and(|key| key.is_revoked);
-        if is_revoked {
-            self.close_link(state).await;
-            if let Err(error) = self.store_closed_link(state).await {
-                tracing::warn!("{}", describe_storage_failure(&error));
+            state.open_requests.cancel_by_key(|id| check_admitted_key(state, id).err().filter(|_| !is_draining(id)));
+            if self.replace_revoked_key() {
+                // A stalled disk must not delay the next revocation.
+                let sharing = self.clone();
+                tokio::spawn(async move {
+                    sharing.store_key().await.map_err(|error| tracing::warn!("{}", describe_unstored_key(error)))
+                });
             }
         }
     }
 
-    /// Closes the listener and replaces the chat key. `store_closed_link` makes that durable.
-    async fn close_link(&mut self, state: &Arc<ApiState>) {
-        let old_id = KeyId::hash_key(&std::mem::replace(&mut *state.chat_key.lock(), generate_key()));
-        state.open_requests.cancel_by_key(|id| (id == old_id).then(crate::access::build_sharing_ended_error));
-        (self.link_address, self.has_unstored_key) = (None, true);
-        close_listener(self.link_listener.take()).await;
+    /// Returns whether the chat key was revoked. `store_key` makes its successor durable.
+    fn replace_revoked_key(&self) -> bool {
+        let key = self.state.get_chat_key();
+        let is_revoked = self.state.policy.borrow().keys.get(&KeyId::hash_key(&key)).is_some_and(|key| key.is_revoked);
+        let mut current_key = self.state.chat_key.lock();
+        let is_replaced = is_revoked && *current_key == key;
+        if is_replaced {
+            *current_key = generate_key();
+        }
+        is_replaced
     }
 
-    async fn store_closed_link(&mut self, state: &ApiState) -> io::Result<()> {
-        if self.has_unstored_key {
-            let key = state.get_chat_key();
-            let write = move |files: &ApiFiles| {
-                files.remove_value(SHARE_FILE_NAME).and(files.write_value(CHAT_KEY_FILE_NAME, &key))
-            };
-            state.files.run_write(write).await?;
-            self.has_unstored_key = false;
-        }
-        Ok(())
+    async fn store_key(&self) -> io::Result<()> {
+        let state = self.state.clone();
+        self.state.files.run_write(move |files| files.write_value(CHAT_KEY_FILE_NAME, &state.get_chat_key())).await
     }
 
-    /// Opens or closes the gateway, and publishes the result. Returns `false` if its address cannot be bound.
-    async fn update_gateway(&mut self, state: &Arc<ApiState>) -> bool {
-        let link_port = self.link_listener.as_ref().map(|listener| listener.address.port());
-        let gateway_listen = state.policy.borrow().gateway_listen;
-        let listen = gateway_listen.filter(|listen| Some(listen.port()) != link_port);
-        close_listener(self.gateway_listener.take_if(|listener| Some(listener.address) != listen)).await;
-        if let (Some(listen), None) = (listen, &self.gateway_listener) {
-            let listener = Listener::bind_address(listen, Exposure::Shared, state);
-            self.gateway_listener = listener.inspect_err(|error| tracing::debug!("not a gateway: {error}")).ok();
+    async fn follow_listeners(self: Arc<Self>) {
+        let mut policy = self.state.policy.clone();
+        loop {
+            policy.mark_unchanged();
+            let is_complete = self.update_listeners().await.is_ok_and(|is_gateway_complete| is_gateway_complete);
+            tokio::select! {
+                result = policy.changed() => if result.is_err() { return },
+                () = sleep(BIND_RETRY_DELAY), if !is_complete => {}
+            }
         }
-        let is_complete = listen.is_none() || self.gateway_listener.is_some();
-        if let Some(cluster) = &state.cluster {
-            cluster.publish_sharing(LocalSharing {
-                link: self.link_address.map(|address| (KeyId::hash_key(&state.get_chat_key()), address)),
-                gateway_port: gateway_listen.filter(|_| is_complete).map(|listen| listen.port()),
-            });
+    }
+
+    /// Fails if the link cannot be opened. Returns `false` if only the gateway cannot.
+    async fn update_listeners(&self) -> io::Result<bool> {
+        let mut listeners = self.listeners.lock().await;
+        let (link, gateway_listen) = {
+            let policy = self.state.policy.borrow();
+            (policy.link.clone(), policy.gateway_listen)
+        };
+        // The link's listener is also the gateway on its port, unless it has TLS.
+        let gateway_link =
+            link.as_ref().filter(|link| Some(link.address.port()) == gateway_listen.map(|each| each.port()));
+        let separate_listen = gateway_listen.filter(|_| gateway_link.is_none());
+        close_listener(listeners.gateway.take_if(|listener| Some(listener.address) != separate_listen)).await;
+        let outdated = listeners.link.take_if(|(current, _)| Some(&*current) != link.as_ref());
+        close_listener(outdated.map(|(_, listener)| listener)).await;
+        let mut result = Ok(());
+        if let (Some(link), None) = (&link, &listeners.link) {
+            result = self.open_listener(link).await.map(|listener| listeners.link = Some((link.clone(), listener)));
         }
-        is_complete
+        if let (Some(address), None) = (separate_listen, &listeners.gateway) {
+            let listener = self.open_listener(&LinkListener { address, tls: None }).await;
+            listeners.gateway = listener.inspect_err(|error| tracing::debug!("not a gateway: {error}")).ok();
+        }
+        let is_gateway =
+            listeners.gateway.is_some() || result.is_ok() && gateway_link.is_some_and(|link| link.tls.is_none());
+        if let Some(cluster) = &self.state.cluster {
+            cluster.publish_gateway_port(gateway_listen.filter(|_| is_gateway).map(|listen| listen.port()));
+        }
+        result.map(|()| separate_listen.is_none() || is_gateway)
+    }
+
+    async fn open_listener(&self, link: &LinkListener) -> io::Result<Listener> {
+        let acceptor = match &link.tls {
+            Some(tls) => Some(load_certificate(&tls.files).await?.0),
+            None => None,
+        };
+        let router = build_router(&self.state, Exposure::Shared, None);
+        Listener::bind_address(
+            link.address,
+            Exposure::Shared,
+            router,
+            acceptor,
+            &self.state.connections,
+            &self.state.shutdown,
+        )
     }
 }
 
@@ -190,10 +210,6 @@ async fn close_listener(listener: Option<Listener>) {
     }
 }
 
-fn describe_storage_failure(error: &io::Error) -> String {
-    format!("sharing is off, but this machine could not store that, so a restart may resume it: {error}")
-}
-
-fn build_reply(state: &ApiState, address: Option<SocketAddr>, warning: Option<String>) -> ShareReply {
-    ShareReply { address, chat_key: state.get_chat_key(), sharing: state.policy.borrow().sharing.clone(), warning }
+fn describe_unstored_key(error: io::Error) -> String {
+    format!("the revoked key stays revoked, but its successor is not in the file `{CHAT_KEY_FILE_NAME}`: {error}")
 }

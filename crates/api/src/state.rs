@@ -6,8 +6,7 @@ use crate::files::ApiFiles;
 use crate::intake::{BodyQueues, GrammarQueue};
 use crate::item_cache::ItemCache;
 use crate::listener::ConnectionTable;
-use crate::sharing::SharedListeners;
-use crate::{AccessPolicy, Backend, Cluster, OpenRequests};
+use crate::{AccessPolicy, AdminError, Backend, Cluster, OpenRequests};
 use parking_lot::Mutex;
 use std::sync::Arc;
 use tokio::sync::watch;
@@ -28,12 +27,15 @@ pub struct ApiState {
     pub body_queues: BodyQueues,
     pub grammar_queue: Arc<GrammarQueue>,
     pub connections: Arc<ConnectionTable>,
-    pub shared_listeners: tokio::sync::Mutex<SharedListeners>,
     pub shutdown: CancellationToken,
     pub files: ApiFiles,
 }
 
 impl ApiState {
+    pub fn get_cluster(&self) -> Result<&dyn Cluster, AdminError> {
+        self.cluster.as_deref().ok_or_else(|| AdminError::Refused("only a cluster has keys and links".to_owned()))
+    }
+
     pub fn get_chat_key(&self) -> String {
         self.chat_key.lock().clone()
     }

@@ -1,9 +1,13 @@
 //! The part of the committed state that concerns users: API keys, and the generation of their cached conversations.
 
 use crate::{Control, ControlError, commands::Request, state::State};
-use layerpool_types::{KeyId, KeyKind, KeyRecord, NodeId};
+use layerpool_types::{KeyId, KeyKind, KeyRecord, LinkListener, NodeId};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc, time::UNIX_EPOCH};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::UNIX_EPOCH,
+};
 
 /// Revoked keys count too. They are never removed, so that their holders are told why they are refused, and so that
 /// neither a delayed command, a machine that was off nor a merge can make them valid again.
@@ -16,6 +20,27 @@ pub struct AccessView {
     pub keys: BTreeMap<KeyId, Arc<KeyRecord>>,
     /// Increases with each `clear_cache`.
     pub cache_generation: u64,
+    /// Revoked in `keys`, but not yet in the committed state.
+    pub uncommitted_revocations: BTreeSet<KeyId>,
+}
+
+pub struct Link<'a> {
+    pub id: KeyId,
+    pub node: NodeId,
+    pub listener: &'a LinkListener,
+    pub created_unix_seconds: u64,
+}
+
+impl AccessView {
+    /// The links that are not revoked.
+    pub fn list_links(&self) -> impl Iterator<Item = Link<'_>> {
+        self.keys.iter().filter_map(|(&id, record)| match &record.kind {
+            KeyKind::Link { node, listener } if !record.is_revoked => {
+                Some(Link { id, node: *node, listener, created_unix_seconds: record.created_unix_seconds })
+            }
+            _ => None,
+        })
+    }
 }
 
 /// Applying a change twice, or after a revocation of its key, has no effect.
@@ -29,13 +54,12 @@ pub enum AccessChange {
 impl AccessChange {
     pub fn apply_to_state(&self, state: &mut State) {
         match self {
-            Self::StoreKey(id, _) if state.keys.get_row(id).is_some_and(|record| record.is_revoked) => {}
+            Self::StoreKey(id, record) if !lacks_key(state, id, record) => {}
             Self::StoreKey(..) if self.find_conflict(state).is_some() => {}
             Self::StoreKey(id, record) => state.keys.insert_row(*id, record.clone()),
             Self::RevokeKeys(ids) => {
                 for id in ids {
-                    let record = state.keys.get_row(id).map_or_else(build_tombstone, |record| KeyRecord::clone(record));
-                    state.keys.insert_row(*id, KeyRecord { is_revoked: true, ..record });
+                    state.keys.insert_row(*id, build_revoked_record(state.keys.get_row(id)));
                 }
             }
             Self::RaiseCacheGeneration(generation) => {
@@ -56,7 +80,7 @@ impl AccessChange {
         if state.keys.get_row(id).is_some() {
             None
         } else if list_valid_keys().any(has_name) {
-            Some(format!("{name:?} already has a key; revoke it first, or choose another name"))
+            Some(format!("\"{name}\" already has a key; revoke it first, or choose another name"))
         } else if state.keys.iter_rows().len() >= MAX_KEY_COUNT {
             Some(format!("the cluster has already issued {MAX_KEY_COUNT} keys, revoked ones included"))
         } else {
@@ -72,10 +96,24 @@ impl AccessChange {
     }
 }
 
-/// The record of a key that is revoked before it is stored, which only happens to a link's key.
-fn build_tombstone() -> KeyRecord {
-    let kind = KeyKind::Link { node: NodeId([0; 32]), listen: ([0; 4], 0).into() };
-    KeyRecord { kind, created_unix_seconds: 0, is_revoked: true }
+/// Whether `state` has neither `record` nor a later state of the key `id`.
+pub fn lacks_key(state: &State, id: &KeyId, record: &KeyRecord) -> bool {
+    // A link's time increases when `share` changes its listener.
+    let is_outdated = |own: &KeyRecord| record.is_revoked || record.created_unix_seconds > own.created_unix_seconds;
+    state.keys.get_row(id).is_none_or(|own| !own.is_revoked && is_outdated(own))
+}
+
+/// `record` is `None` for a key that is revoked before it is stored.
+pub fn build_revoked_record(record: Option<&Arc<KeyRecord>>) -> KeyRecord {
+    let Some(record) = record else {
+        let listener = LinkListener { address: ([0; 4], 0).into(), tls: None };
+        return KeyRecord {
+            kind: KeyKind::Link { node: NodeId([0; 32]), listener },
+            created_unix_seconds: 0,
+            is_revoked: true,
+        };
+    };
+    KeyRecord { is_revoked: true, ..KeyRecord::clone(record) }
 }
 
 pub fn get_cache_generation(state: &State) -> u64 {
@@ -85,7 +123,7 @@ pub fn get_cache_generation(state: &State) -> u64 {
 impl From<&State> for AccessView {
     fn from(state: &State) -> Self {
         let keys = state.keys.iter_rows().map(|(id, record)| (id, record.clone())).collect();
-        Self { keys, cache_generation: get_cache_generation(state) }
+        Self { keys, cache_generation: get_cache_generation(state), uncommitted_revocations: BTreeSet::new() }
     }
 }
 
@@ -93,6 +131,17 @@ impl Control {
     /// Commits `record` for the key `id`, unless that key has been revoked.
     pub async fn store_key(&self, id: KeyId, record: KeyRecord) -> Result<(), ControlError> {
         self.submit_request(Request::ChangeAccess(AccessChange::StoreKey(id, record))).await
+    }
+
+    /// Revokes `ids` in this node's view, without a quorum. The node stores that, and sends it to each leader until it is
+    /// committed.
+    pub async fn enforce_revocations(&self, ids: Vec<KeyId>) -> Result<(), ControlError> {
+        self.submit_request(Request::EnforceRevocations(ids)).await
+    }
+
+    /// Fails if this node's latest write of its state has failed or is stalled.
+    pub async fn check_storage(&self) -> Result<(), ControlError> {
+        self.submit_request(Request::CheckStorage).await
     }
 
     /// Also revokes those `ids` that are not yet stored.
@@ -139,6 +188,27 @@ mod tests {
         assert!(changes.iter().all(|change| change.is_applied(&committed)));
         let view = AccessView::from(&*committed);
         assert_eq!((view.keys[&id].is_revoked, view.cache_generation), (true, 2));
+    }
+
+    #[test]
+    fn latest_listener_of_a_link_outlasts_a_late_duplicate_and_a_merge() {
+        let id = build_key(1).0;
+        let [first, second] = [1, 2].map(|port| {
+            let listener = LinkListener { address: ([0; 4], port).into(), tls: None };
+            let kind = KeyKind::Link { node: NodeId([1; 32]), listener };
+            AccessChange::StoreKey(id, KeyRecord { kind, created_unix_seconds: port.into(), is_revoked: false })
+        });
+        let commit_change = |entry: &Entry, change: &AccessChange| {
+            let mut draft = State::clone(entry);
+            change.apply_to_state(&mut draft);
+            entry.build_successor(draft, 1)
+        };
+        let base = commit_change(&Entry::default(), &first);
+        let moved = commit_change(&commit_change(&base, &second), &first);
+        let (mut changes, mut merged) = (crate::merge::UnmergedChanges::default(), State::clone(&base));
+        changes.collect_changes(&moved, &base);
+        changes.apply_to_state(&mut merged, 0, |secret| secret);
+        assert_eq!(AccessView::from(&merged).list_links().next().unwrap().listener.address.port(), 2);
     }
 
     #[test]

@@ -10,7 +10,7 @@ use crate::{
     message::{BarrierId, Command, Message},
     state::{State, Version},
 };
-use layerpool_types::NodeId;
+use layerpool_types::{KeyId, NodeId};
 use std::time::Duration;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
@@ -26,6 +26,9 @@ pub enum Request {
     RemoveCheckedNode(NodeId, usize),
     Recover,
     ChangeAccess(AccessChange),
+    /// Concerns only this node, like `CheckStorage`.
+    EnforceRevocations(Vec<KeyId>),
+    CheckStorage,
     /// Only passes the barrier.
     Synchronize,
 }
@@ -134,6 +137,14 @@ impl Commands {
                 return refuse("this machine was removed from the cluster; run the command on a member".into());
             }
             Request::Recover => return advance_recovery(now, leader, consensus, pending),
+            Request::EnforceRevocations(ids) => {
+                consensus.add_revocations(ids);
+                return Some(Ok(()));
+            }
+            Request::CheckStorage if consensus.can_sync_promptly(now) => return Some(Ok(())),
+            Request::CheckStorage => {
+                return Some(Err(ControlError::Unavailable("this machine's disk has not completed the write".into())));
+            }
             // A removal is permanent, so even an outdated state proves it.
             Request::RemoveNode(node) | Request::RemoveCheckedNode(node, _)
                 if state.is_removed(node) || *node == self.id && self.has_left =>

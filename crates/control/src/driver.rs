@@ -193,7 +193,7 @@ impl Driver {
     }
 }
 
-fn get_unix_seconds() -> u64 {
+pub fn get_unix_seconds() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
 }
 

@@ -28,10 +28,10 @@ mod storage;
 mod table;
 mod view;
 
-pub use access::AccessView;
+pub use access::{AccessView, Link};
 pub use layerpool_planner::Workload;
 pub use selection::{ModelSelection, ModelState, Revision, SelectedSource, SelectionChange};
-pub use storage::StorageError;
+pub use storage::{ReleasedAccess, StorageError, migrate_state};
 pub use view::*;
 
 use commands::Request;
@@ -87,12 +87,12 @@ impl StoredState {
         let mut storage = Storage::new(data_directory, cluster_id);
         let path = storage.get_path().to_owned();
         let attach_path = |error| ControlError::Storage { path: path.clone(), error };
-        let mut durable = storage.load_state(node).map_err(attach_path)?;
-        if durable.is_none() && is_only_member {
-            let state = durable.insert(DurableState::create_cluster(node));
-            storage.save_state(state).map_err(attach_path)?;
+        let mut durable = storage.load_state().map_err(attach_path)?.unwrap_or_default();
+        if durable.accepted.version.index == 0 && is_only_member {
+            durable = DurableState { unmerged: durable.unmerged, ..DurableState::create_cluster(node) };
+            storage.save_state(&durable).map_err(attach_path)?;
         }
-        Ok(Self { storage, durable: durable.unwrap_or_default(), is_new_cluster: false })
+        Ok(Self { storage, durable, is_new_cluster: false })
     }
 
     pub fn is_empty(&self) -> bool {

@@ -8,7 +8,7 @@
 
 use crate::{
     DiscardedHistory, ModelState, NodeRecord, Revision, SelectionChange,
-    access::{AccessChange, get_cache_generation},
+    access::{AccessChange, build_revoked_record, get_cache_generation, lacks_key},
     message::Command,
     state::State,
 };
@@ -20,7 +20,7 @@ use std::{
     sync::Arc,
 };
 
-/// What this node has known as committed, and its committed state lacks.
+/// What this node's committed state lacks: changes that it has known as committed, and revocations without a quorum.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct UnmergedChanges {
     pub nodes: BTreeMap<NodeId, Arc<NodeRecord>>,
@@ -52,7 +52,7 @@ impl UnmergedChanges {
             }
         }
         for (id, record) in replaced.keys.iter_rows().filter(|(id, record)| lacks_key(adopted, id, record)) {
-            // Earlier releases removed all but 1,000 revoked keys, and such a key must not return.
+            // Only a revoked key can have been removed from a state, and it must not return.
             let may_be_revoked = !record.is_revoked && replaced.keys.precedes_removal(&id, &adopted.keys);
             if !may_be_revoked && self.keys.get(&id).is_none_or(|known| !known.is_revoked) {
                 self.keys.insert(id, record.clone());
@@ -86,6 +86,22 @@ impl UnmergedChanges {
         self.rotated_secret.take_if(|_| !has_removal && adopted.header.rotated_secret.is_some());
         self.discarded_histories.retain(|epoch, _| adopted.discarded_histories.get_row(epoch).is_none());
         self.models.retain(|revision, _| lacks_selection(adopted, *revision));
+    }
+
+    /// Returns whether any of `ids` was not revoked before.
+    pub fn add_revocations(&mut self, ids: &[KeyId], committed: &State) -> bool {
+        let mut has_changed = false;
+        for id in ids {
+            let record = Arc::new(build_revoked_record(self.keys.get(id).or(committed.keys.get_row(id))));
+            if lacks_key(committed, id, &record) {
+                has_changed |= self.keys.insert(*id, record.clone()) != Some(record);
+            }
+        }
+        has_changed
+    }
+
+    pub fn list_revocations(&self) -> BTreeSet<KeyId> {
+        self.keys.iter().filter(|(_, record)| record.is_revoked).map(|(id, _)| *id).collect()
     }
 
     /// `secret` is the one with which this node joined. The state holds only the secrets that rotations produce.
@@ -127,7 +143,9 @@ impl UnmergedChanges {
             state.rotate_secret(draw_secret(secret));
         }
         for (id, record) in &self.keys {
-            if lacks_key(state, id, record) {
+            if record.is_revoked {
+                state.keys.insert_row(*id, build_revoked_record(state.keys.get_row(id).or(Some(record))));
+            } else if lacks_key(state, id, record) {
                 state.keys.insert_row(*id, record.clone());
             }
         }
@@ -146,10 +164,6 @@ impl UnmergedChanges {
 
 fn lacks_node(state: &State, id: &NodeId, record: &NodeRecord) -> bool {
     state.nodes.get_row(id).is_none_or(|own| record.is_removed && !own.is_removed)
-}
-
-fn lacks_key(state: &State, id: &KeyId, record: &KeyRecord) -> bool {
-    state.keys.get_row(id).is_none_or(|own| record.is_revoked && !own.is_revoked)
 }
 
 fn lacks_selection(state: &State, revision: Revision) -> bool {
@@ -187,7 +201,7 @@ mod tests {
     }
 
     #[test]
-    fn key_that_an_earlier_release_has_removed_is_not_merged_but_a_later_one_is() {
+    fn removed_key_is_not_merged_but_a_later_one_is() {
         let record =
             KeyRecord { kind: KeyKind::Personal { name: "a".into() }, created_unix_seconds: 0, is_revoked: false };
         let [removed_id, new_id] = ["removed", "new"].map(KeyId::hash_key);

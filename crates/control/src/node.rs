@@ -154,6 +154,7 @@ impl ControlNode {
     pub fn submit_request(&mut self, now: Duration, request_id: u64, request: Request) {
         // A recovery declares the absent machines lost, so repairs need not wait for them.
         self.is_cold_start &= !matches!(request, Request::Recover);
+        self.published_view.take_if(|_| matches!(request, Request::EnforceRevocations(_)));
         self.commands.submit_request(now, request_id, request);
     }
 
@@ -280,7 +281,8 @@ impl ControlNode {
         let blocked_voter = self.consensus.is_blocked_by_disk().then_some(self.id).or(self.blocked_voter);
         let status = LocalStatus { leader, is_confirmed, is_starting, blocked_voter, exclusion };
         if self.published_view.replace(status) != Some(status) {
-            effects.view = Some(build_view(self.id, &self.build_enforced_state(), &self.members, status));
+            let view = effects.view.insert(build_view(self.id, &self.build_enforced_state(), &self.members, status));
+            view.access.uncommitted_revocations = self.consensus.get_unmerged().list_revocations();
         }
         let deadlines = [
             self.consensus.get_deadline(),

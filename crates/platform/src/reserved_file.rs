@@ -29,14 +29,6 @@ pub fn open_reserved_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
     Ok(content)
 }
 
-/// Makes `NAME.spare`, which reserved the space in earlier releases, the spare of an existing `path` that has none.
-pub fn migrate_spare_file(path: &Path) {
-    let (former_path, [spare_path, _]) = (path.with_added_extension("spare"), build_hidden_paths(path));
-    if path.exists() && !spare_path.exists() && is_exclusive_file(&former_path) {
-        _ = fs::rename(former_path, spare_path);
-    }
-}
-
 /// Replaces `path` durably. After a crash, it has either the old or the new content. If `path` is a symbolic or hard
 /// link, the linked file is unchanged.
 pub fn write_reserved_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
@@ -103,18 +95,25 @@ fn replace_spare(path: &Path, byte_count: usize) -> io::Result<()> {
 }
 
 fn create_spare(path: &Path, spare_path: &Path, byte_count: usize) -> io::Result<()> {
-    fs::create_dir_all(spare_path.parent().ok_or(io::ErrorKind::InvalidInput)?)?;
+    let mut file = create_overwritable_file(path, spare_path)?;
+    file.write_all(&vec![0; byte_count.max(1).next_multiple_of(BLOCK_BYTES)])?;
+    file.sync_all()
+}
+
+/// Creates an empty private file at `new_path`, which is to replace `path`. Overwriting its blocks needs no free space,
+/// where the file system allows that.
+pub fn create_overwritable_file(path: &Path, new_path: &Path) -> io::Result<fs::File> {
+    fs::create_dir_all(new_path.parent().ok_or(io::ErrorKind::InvalidInput)?)?;
     let mut options = fs::File::options();
     #[cfg(unix)]
     std::os::unix::fs::OpenOptionsExt::mode(&mut options, 0o600);
-    let mut file = options.write(true).create_new(true).open(spare_path)?;
+    let file = options.read(true).write(true).create_new(true).open(new_path)?;
     copy_owner(path, &file);
     // Btrfs overwrites in place only with this flag, which it accepts on an empty file. Other file systems refuse it.
     #[cfg(target_os = "linux")]
     let _ = rustix::fs::ioctl_getflags(&file)
         .and_then(|flags| rustix::fs::ioctl_setflags(&file, flags | rustix::fs::IFlags::NOCOW));
-    file.write_all(&vec![0; byte_count.max(1).next_multiple_of(BLOCK_BYTES)])?;
-    file.sync_all()
+    Ok(file)
 }
 
 #[cfg(test)]
@@ -143,19 +142,6 @@ mod tests {
             assert_eq!(open_reserved_file(&path).unwrap().unwrap(), expected.as_bytes());
             assert_writes_succeed(&path);
         }
-    }
-
-    #[test]
-    fn spare_of_an_earlier_release_is_reused_only_beside_its_file() {
-        let directory = tempfile::tempdir().unwrap();
-        let [path, former_path] = ["value", "value.spare"].map(|name| directory.path().join(name));
-        fs::write(&former_path, "spare").unwrap();
-        migrate_spare_file(&path);
-        assert!(former_path.exists());
-        fs::write(&path, "old").unwrap();
-        migrate_spare_file(&path);
-        assert_eq!(fs::read_to_string(&build_hidden_paths(&path)[0]).unwrap(), "spare");
-        assert_eq!(open_reserved_file(&path).unwrap().unwrap(), b"old");
     }
 
     #[test]

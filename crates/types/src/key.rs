@@ -15,8 +15,29 @@ pub struct KeyRecord {
 pub enum KeyKind {
     /// Held by one person or script.
     Personal { name: String },
-    /// The key in the link that `layerpool share --listen LISTEN` printed on `node`. Many people hold it.
-    Link { node: NodeId, listen: SocketAddr },
+    /// The key in the link that `layerpool share` printed on `node`. Many people hold it.
+    Link { node: NodeId, listener: LinkListener },
+}
+
+/// How the node of a link accepts its clients.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkListener {
+    pub address: SocketAddr,
+    pub tls: Option<LinkTls>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkTls {
+    pub files: TlsFiles,
+    /// A name for which the certificate is valid.
+    pub host_name: Option<String>,
+}
+
+/// Absolute paths of PEM files on the link's node. The private key never leaves that node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TlsFiles {
+    pub certificate_path: String,
+    pub key_path: String,
 }
 
 impl KeyId {

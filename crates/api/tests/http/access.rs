@@ -1,9 +1,22 @@
 //! Keys, sharing, and the checks of `Host` and `Origin`.
 
-use crate::{CHAT_PATH, Fixture, build_request, read_json};
-use layerpool_api::{ADDRESS_FILE_NAME, ShareReply};
+use crate::{CHAT_PATH, Fixture, build_request, memory_cluster::MemoryCluster, read_json, support::ScriptedBackend};
+use layerpool_api::{ADDRESS_FILE_NAME, ShareReply, start_cluster_api};
 use reqwest::{Method, RequestBuilder};
 use serde_json::{Value, json};
+use std::sync::Arc;
+use tempfile::TempDir;
+
+async fn start_member(directory: &TempDir, cluster: Arc<MemoryCluster>) -> Fixture {
+    let (backend, jobs) = ScriptedBackend::create_with_job_queue();
+    let server = start_cluster_api(([127, 0, 0, 1], 0).into(), directory.path(), backend, cluster, false).await;
+    Fixture { server: server.unwrap(), jobs }
+}
+
+async fn start_new_member() -> (Fixture, TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    (start_member(&directory, Arc::default()).await, directory)
+}
 
 async fn fetch_status_code(request: RequestBuilder) -> u16 {
     request.send().await.unwrap().status().as_u16()
@@ -16,7 +29,7 @@ async fn set_sharing(fixture: &Fixture, listen: Value) -> ShareReply {
 
 #[tokio::test]
 async fn loopback_refuses_other_hosts_and_origins() {
-    let fixture = Fixture::start_server(None).await;
+    let (fixture, _directory) = start_new_member().await;
     let own_origin = format!("http://{}", fixture.server.get_address());
     for (name, value, expected) in [
         ("host", "localhost:1", 200),
@@ -32,7 +45,7 @@ async fn loopback_refuses_other_hosts_and_origins() {
 
 #[tokio::test]
 async fn administration_needs_the_admin_key_even_on_loopback() {
-    let fixture = Fixture::start_server(None).await;
+    let (fixture, _directory) = start_new_member().await;
     let chat_key = set_sharing(&fixture, Value::Null).await.chat_key;
     let build_invite = || fixture.build_request(Method::POST, "/admin/command").json(&json!({"command": "invite"}));
     assert_eq!(fetch_status_code(build_invite()).await, 401);
@@ -43,7 +56,7 @@ async fn administration_needs_the_admin_key_even_on_loopback() {
 
 #[tokio::test]
 async fn shared_listener_needs_the_chat_key_and_cannot_administer() {
-    let fixture = Fixture::start_server(None).await;
+    let (fixture, _directory) = start_new_member().await;
     let reply = set_sharing(&fixture, json!("127.0.0.1:0")).await;
     let build_shared = |method, path| build_request(reply.address.unwrap(), method, path);
     for path in ["/v1/models", "/cluster/status", "/cluster/plans", "/cluster/activity", "/metrics"] {
@@ -61,7 +74,7 @@ async fn shared_listener_needs_the_chat_key_and_cannot_administer() {
 
 #[tokio::test]
 async fn item_reference_resolves_on_another_listener() {
-    let (mut fixture, path) = (Fixture::start_server(None).await, "/v1/responses");
+    let ((mut fixture, _directory), path) = (start_new_member().await, "/v1/responses");
     let key = fixture.server.get_admin_key().to_owned();
     let request = fixture.build_request(Method::POST, path).bearer_auth(&key).json(&json!({"input": "Q"}));
     let answer_job = async {
@@ -82,13 +95,14 @@ async fn item_reference_resolves_on_another_listener() {
 #[tokio::test]
 async fn keys_and_sharing_survive_a_restart_until_sharing_stops() {
     let directory = tempfile::tempdir().unwrap();
-    let first = Fixture::start_server(Some(directory.path())).await;
+    let cluster = Arc::new(MemoryCluster::default());
+    let first = start_member(&directory, cluster.clone()).await;
     let shared = set_sharing(&first, json!("127.0.0.1:0")).await;
     let admin_key = first.server.get_admin_key().to_owned();
     drop(first);
     tokio::task::yield_now().await;
 
-    let second = Fixture::start_server(Some(directory.path())).await;
+    let second = start_member(&directory, cluster).await;
     let published_address = std::fs::read_to_string(directory.path().join(ADDRESS_FILE_NAME)).unwrap();
     assert_eq!(published_address.trim(), second.server.get_address().to_string());
     assert_eq!(second.server.get_admin_key(), admin_key);
@@ -102,7 +116,7 @@ async fn keys_and_sharing_survive_a_restart_until_sharing_stops() {
 
 #[tokio::test]
 async fn valid_key_works_from_any_origin_and_host_in_either_header() {
-    let fixture = Fixture::start_server(None).await;
+    let (fixture, _directory) = start_new_member().await;
     let reply = set_sharing(&fixture, json!("127.0.0.1:0")).await;
     for (address, refusal) in [(fixture.server.get_address(), 403), (reply.address.unwrap(), 401)] {
         for (name, value) in
@@ -127,32 +141,22 @@ async fn valid_key_works_from_any_origin_and_host_in_either_header() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug shared-cache-scope")]
-async fn clients_of_one_link_behind_one_address_have_different_cache_scopes() {
-    let mut fixture = Fixture::start_server(None).await;
+async fn clients_of_one_link_behind_one_address_are_separated_only_by_a_cache_salt() {
+    let (mut fixture, _directory) = start_new_member().await;
     let (reply, mut scopes) = (set_sharing(&fixture, json!("127.0.0.1:0")).await, Vec::new());
-    for user_agent in ["first client", "second client"] {
+    for (user_agent, fields) in [("first", json!({})), ("second", json!({})), ("second", json!({"cache_salt": "a"}))] {
         let request = build_request(reply.address.unwrap(), Method::POST, CHAT_PATH).header("user-agent", user_agent);
         tokio::select! {
             job = fixture.jobs.recv() => scopes.push(job.unwrap().request.cache_scope),
-            response = request.bearer_auth(&reply.chat_key).json(&crate::build_chat(json!({}))).send() => panic!("{response:?}"),
+            response = request.bearer_auth(&reply.chat_key).json(&crate::build_chat(fields)).send() => panic!("{response:?}"),
         }
     }
-    assert!(scopes[0] != scopes[1], "known bug shared-cache-scope");
-}
-
-#[tokio::test]
-#[should_panic(expected = "known bug plain-http")]
-async fn shared_listener_takes_no_key_over_plain_http() {
-    let fixture = Fixture::start_server(None).await;
-    let reply = set_sharing(&fixture, json!("127.0.0.1:0")).await;
-    let request = build_request(reply.address.unwrap(), Method::GET, "/v1/models").bearer_auth(&reply.chat_key);
-    assert!(!request.send().await.is_ok_and(|response| response.status().is_success()), "known bug plain-http");
+    assert!(scopes[0] == scopes[1] && scopes[1] != scopes[2]);
 }
 
 #[tokio::test]
 async fn remote_client_of_a_proxy_that_rewrites_host_needs_a_key() {
-    let fixture = Fixture::start_server(None).await;
+    let (fixture, _directory) = start_new_member().await;
     for (name, value, expected) in [
         ("x-forwarded-for", "192.0.2.1", 401),
         ("x-forwarded-for", "127.0.0.1, 2001:db8::1", 401),
@@ -175,7 +179,7 @@ async fn remote_client_of_a_proxy_that_rewrites_host_needs_a_key() {
 
 #[tokio::test]
 async fn chat_key_gets_no_totals_of_prompt_tokens() {
-    let fixture = Fixture::start_server(None).await;
+    let (fixture, _directory) = start_new_member().await;
     let chat_key = set_sharing(&fixture, json!("127.0.0.1:0")).await.chat_key;
     for (key, is_owner) in [(chat_key.as_str(), false), (fixture.server.get_admin_key(), true), ("unused", true)] {
         let fetch_path = async |path| fixture.build_request(Method::GET, path).bearer_auth(key).send().await.unwrap();

@@ -24,7 +24,7 @@ use crate::{
 use confirmation::Confirmation;
 use election::Campaign;
 use layerpool_transport::ClusterSecret;
-use layerpool_types::NodeId;
+use layerpool_types::{KeyId, NodeId};
 use leader_check::Heartbeat;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
@@ -206,6 +206,12 @@ impl Consensus {
 
     pub fn add_join_secret(&mut self, secret: ClusterSecret) {
         if self.durable.unmerged.add_join_secret(secret, &self.durable.committed) {
+            self.mark_dirty();
+        }
+    }
+
+    pub fn add_revocations(&mut self, ids: &[KeyId]) {
+        if self.durable.unmerged.add_revocations(ids, &self.durable.committed) {
             self.mark_dirty();
         }
     }
@@ -406,7 +412,7 @@ impl Consensus {
     }
 
     /// A candidate counts only the votes of the first quorum of pre-votes, so a node that cannot sync must not be in it.
-    fn can_sync_promptly(&self, now: Duration) -> bool {
+    pub fn can_sync_promptly(&self, now: Duration) -> bool {
         self.write_failure_time.is_none()
             && self.pending_write.as_ref().is_none_or(|write| now < write.start_time + SLOW_WRITE_DURATION)
     }

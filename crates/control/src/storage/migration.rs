@@ -1,16 +1,71 @@
-//! Reads the released formats: 1, 2 and 4.
+//! Rewrites a file of a released format (1, 2 or 4) in the current one.
 
 mod conversion;
 mod types;
 
-use super::StorageError;
-use crate::{consensus::DurableState, state::Entry};
+use super::{FORMAT_VERSION, Storage, StorageError};
+use crate::{ControlError, consensus::DurableState, state::Entry};
 use conversion::{convert_state, convert_unmerged_changes};
-use layerpool_types::ClusterId;
+use layerpool_types::{ClusterId, KeyId, KeyKind, KeyRecord, LinkListener, NodeId};
+use std::{net::SocketAddr, path::Path};
 use types::{Record, UnmergedChanges};
 
+/// What the released versions stored in other files.
+#[derive(Default, PartialEq)]
+pub struct ReleasedAccess {
+    /// Committed or not.
+    pub revoked_ids: Vec<KeyId>,
+    pub link: Option<(KeyId, SocketAddr)>,
+}
+
+/// Converts the state of `node` and adds `access` to it, in one write. Repeating this changes nothing.
+pub fn migrate_state(
+    data_directory: &Path,
+    cluster_id: ClusterId,
+    node: NodeId,
+    access: &ReleasedAccess,
+) -> Result<(), ControlError> {
+    let mut storage = Storage::new(data_directory, cluster_id);
+    migrate_file(&mut storage, node, access).map_err(|error| ControlError::Storage { path: storage.file.path, error })
+}
+
+fn migrate_file(storage: &mut Storage, node: NodeId, access: &ReleasedAccess) -> Result<(), StorageError> {
+    let released_row = storage.file.read_row()?.filter(|(version, _)| *version != FORMAT_VERSION);
+    let mut state = match &released_row {
+        None if *access == ReleasedAccess::default() => return Ok(()),
+        None => storage.load_state()?.unwrap_or_default(),
+        Some((version, bytes)) => {
+            let (cluster_id, state) = decode_released_record(*version, bytes)?;
+            let lists_node =
+                state.accepted.nodes.get_row(&node).is_some() || state.accepted.header.voters.contains_node(&node);
+            if !cluster_id.map_or(lists_node, |id| id == storage.cluster_id) {
+                storage.rename_foreign_file()?;
+                return migrate_file(storage, node, access);
+            }
+            state
+        }
+    };
+    state.unmerged.add_revocations(&access.revoked_ids, &state.committed);
+    let is_known = |id: &KeyId| state.accepted.keys.get_row(id).is_some() || state.unmerged.keys.contains_key(id);
+    match (access.link.filter(|(id, _)| !is_known(id)), released_row) {
+        // Format 1 has no keys, so its release never committed a link.
+        (Some((id, address)), Some((1, _))) => {
+            let kind = KeyKind::Link { node, listener: LinkListener { address, tls: None } };
+            let created_unix_seconds = crate::driver::get_unix_seconds();
+            state.unmerged.keys.insert(id, KeyRecord { kind, created_unix_seconds, is_revoked: false }.into());
+        }
+        // A `share --stop` that this node has missed may have ended it.
+        (Some((_, address)), _) => tracing::warn!(
+            "this machine's share link was not committed before the upgrade; `layerpool share --listen {address}` opens \
+             it again"
+        ),
+        (None, _) => {}
+    }
+    storage.save_state(&state)
+}
+
 /// The cluster is `None` in formats 1 and 2.
-pub fn decode_released_record(version: u32, bytes: &[u8]) -> Result<(Option<ClusterId>, DurableState), StorageError> {
+fn decode_released_record(version: u32, bytes: &[u8]) -> Result<(Option<ClusterId>, DurableState), StorageError> {
     let add_defaults = |(record, _)| (None, record, UnmergedChanges::default());
     let decoded = match version {
         1 => types::version_1::decode_record(bytes).map(add_defaults),

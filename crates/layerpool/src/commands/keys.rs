@@ -3,17 +3,17 @@
 use super::admin::send_command;
 use super::client::ClientOptions;
 use super::share::format_addresses;
-use super::terminal::{format_table, write_notice, write_output};
+use super::terminal::{format_table, sanitize_line, write_notice, write_output};
 use layerpool_api::{AdminCommand, CreateKeyReply, CreateKeyRequest, KeyStatus};
 use std::time::{Duration, UNIX_EPOCH};
 
 #[derive(clap::Subcommand)]
 pub enum KeysCommand {
-    /// Print a new key, which works on every machine of the cluster
+    /// Print a new key for each NAME, which works on every machine of the cluster
     Create {
-        /// The person or script that will use it
-        #[arg(required = true)]
-        name: Vec<String>,
+        /// The person or script that will use it. Quote a name with spaces
+        #[arg(required = true, value_name = "NAME")]
+        names: Vec<String>,
         #[command(flatten)]
         client: ClientOptions,
     },
@@ -31,7 +31,7 @@ pub enum KeysCommand {
 
 pub async fn run_keys_command(command: KeysCommand) -> anyhow::Result<()> {
     match command {
-        KeysCommand::Create { name, client } => create_key(name.join(" "), &client).await,
+        KeysCommand::Create { names, client } => create_keys(&names, &client).await,
         KeysCommand::List(client) => list_keys(&client).await,
         KeysCommand::Revoke { name, client } => {
             send_command(&client, &AdminCommand::RevokeKey { key: name.join(" ") }).await
@@ -39,16 +39,24 @@ pub async fn run_keys_command(command: KeysCommand) -> anyhow::Result<()> {
     }
 }
 
-/// Standard output has the key alone, for scripts.
-async fn create_key(name: String, client: &ClientOptions) -> anyhow::Result<()> {
-    let CreateKeyReply { key, sharing, .. } =
-        client.build_client()?.post_json("/admin/keys", &CreateKeyRequest { name }).await?;
-    write_output(&format!("{key}\n"));
-    let addresses = match sharing.urls.is_empty() {
-        true => "`layerpool share` opens an address at which other machines can use it.\n".to_owned(),
-        false => format_addresses(sharing.name_url.as_ref(), &sharing.urls, &key),
-    };
-    write_notice(format!("\nNo machine stores this key, so it cannot be shown again.\n{addresses}"));
+/// Standard output has one line for each name, in order, with the key alone, for scripts.
+async fn create_keys(names: &[String], client: &ClientOptions) -> anyhow::Result<()> {
+    let client = client.build_client()?;
+    let mut is_shared = false;
+    for name in names {
+        let CreateKeyReply { name, key, sharing } =
+            client.post_json("/admin/keys", &CreateKeyRequest { name: name.clone() }).await?;
+        if names.len() > 1 {
+            write_notice(format!("The key of {}:\n", sanitize_line(&name)));
+        }
+        write_output(&format!("{key}\n"));
+        is_shared = !sharing.urls.is_empty();
+        write_notice(format_addresses(sharing.name_url.as_ref().filter(|_| is_shared), &sharing.urls, &key) + "\n");
+    }
+    write_notice("No machine stores a key, so it cannot be shown again.\n");
+    if !is_shared {
+        write_notice("`layerpool share` opens an address at which other machines can use it.\n");
+    }
     Ok(())
 }
 

@@ -4,7 +4,8 @@ use super::client::ClientOptions;
 use super::terminal::{sanitize_line, write_notice, write_output};
 use super::values::parse_listen_address;
 use layerpool_api::{ShareReply, ShareRequest};
-use std::net::SocketAddr;
+use layerpool_types::TlsFiles;
+use std::{net::SocketAddr, path::PathBuf};
 
 #[derive(clap::Args)]
 pub struct ShareOptions {
@@ -13,14 +14,27 @@ pub struct ShareOptions {
     /// The address that colleagues connect to
     #[arg(long, value_name = "ADDR:PORT", default_value = "0.0.0.0:7182", value_parser = parse_listen_address)]
     listen: SocketAddr,
+    /// Serve HTTPS with this PEM certificate chain, on this machine only, until sharing is stopped
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's unencrypted PEM private key
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
     /// Stop sharing on all machines, and revoke the keys of all share links
-    #[arg(long, conflicts_with = "listen")]
+    #[arg(long, conflicts_with_all = ["listen", "tls_cert"])]
     stop: bool,
 }
 
 pub async fn run_share(options: ShareOptions) -> anyhow::Result<()> {
-    let request = ShareRequest { listen: (!options.stop).then_some(options.listen) };
-    let ShareReply { address, chat_key, sharing, warning } =
+    let format_path = |path| std::path::absolute(path).map(|path| path.display().to_string());
+    let tls = match options.tls_cert.zip(options.tls_key) {
+        Some((certificate, key)) => {
+            Some(TlsFiles { certificate_path: format_path(certificate)?, key_path: format_path(key)? })
+        }
+        None => None,
+    };
+    let request = ShareRequest { listen: (!options.stop).then_some(options.listen), tls };
+    let ShareReply { address, tls, chat_key, sharing, warning } =
         options.client.build_client()?.post_json("/admin/share", &request).await?;
     if let Some(warning) = warning {
         write_notice(format!("Warning: {}.\n", sanitize_line(&warning)));
@@ -29,12 +43,20 @@ pub async fn run_share(options: ShareOptions) -> anyhow::Result<()> {
         write_output("Sharing is off, and the old key no longer works.\n");
         return Ok(());
     };
-    let urls: Vec<_> = expand_wildcard(address)?.iter().map(|address| format!("http://{address}")).collect();
-    let name_url = sharing.name_url.filter(|_| address.ip().is_unspecified());
+    let scheme = if tls.is_some() { "https" } else { "http" };
+    let urls = match tls.as_ref().and_then(|tls| tls.host_name.as_ref()) {
+        Some(host_name) => vec![format!("{scheme}://{host_name}:{}", address.port())],
+        None => expand_wildcard(address)?.iter().map(|address| format!("{scheme}://{address}")).collect(),
+    };
+    let name_url = sharing.name_url.filter(|_| address.ip().is_unspecified() && tls.is_none());
+    let advice = match tls {
+        Some(_) => "Run `layerpool share` again after renewing the certificate",
+        None => "This address uses plain HTTP, so share it on a network that you trust, or pass --tls-cert",
+    };
     write_output(&format_addresses(name_url.as_ref(), &urls, &chat_key));
     write_output(&format!(
-        "API key:    {chat_key}\n\nThe key allows chat and status, not administration. This address uses plain HTTP, \
-         so share it on a network that you trust.\n`layerpool keys create NAME` gives a person a key of their own. \
+        "API key:    {chat_key}\n\nThe key allows chat and status, not administration. {advice}.\n\
+         `layerpool keys create NAME` gives a person a key of their own. \
          `layerpool share --stop` ends sharing.\n"
     ));
     Ok(())

@@ -69,6 +69,9 @@ struct NodeOptions {
     /// The address of the HTTP API [default: 127.0.0.1:7180]
     #[arg(long, value_name = "ADDR:PORT", value_parser = parse_listen_address)]
     api_listen: Option<SocketAddr>,
+    /// Whether chat needs a key on loopback too, as behind a proxy that adds no forwarding header [default: off]
+    #[arg(long, value_name = "on|off", num_args = 0..=1, default_missing_value = "on", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    require_key: Option<bool>,
     /// A node to contact besides those that discovery finds; repeatable
     #[arg(long = "peer", value_name = "HOST:PORT", value_parser = parse_peer)]
     peers: Vec<String>,
@@ -213,8 +216,14 @@ async fn run_node(
     let settings = directory.get_settings();
     let api_listen = settings.api_listen.map_or_else(|| DEFAULT_API_ADDRESS.parse(), Ok)?;
     let node = Node::start_services(directory, credentials, isa).await?;
-    let server =
-        layerpool_api::start_cluster_api(api_listen, node.context.data_directory.get_path(), node.clone()).await;
+    let server = layerpool_api::start_cluster_api(
+        api_listen,
+        node.context.data_directory.get_path(),
+        node.clone(),
+        node.clone(),
+        settings.requires_key,
+    )
+    .await;
     let server = server.with_context(|| format!("cannot serve the API on {api_listen}; pass another --api-listen"))?;
     if settings.is_creator {
         // The code holds the cluster's secret, which stays out of log files.
@@ -250,6 +259,7 @@ impl NodeOptions {
         settings.thread_count = self.compute.threads.or(settings.thread_count);
         settings.listen = self.listen.or(settings.listen);
         settings.api_listen = self.api_listen.or(settings.api_listen);
+        settings.requires_key = self.require_key.unwrap_or(settings.requires_key);
         if !self.peers.is_empty() {
             settings.peers = self.peers.clone();
         }

@@ -6,11 +6,13 @@ use super::{
     status::{find_exiting_node, is_chain_intact},
 };
 use layerpool_api::{
-    AccessPolicy, AdminCommand, AdminError, Backend, Cluster, ClusterStatus, LocalSharing, OpenRequests, PlanRecord,
-    RequestSummary, ServedModel,
+    AccessPolicy, AdminCommand, AdminError, Backend, Cluster, ClusterStatus, OpenRequests, PlanRecord, RequestSummary,
+    ServedModel,
 };
 use layerpool_control::{ChainView, ClusterCondition, ControlError};
-use layerpool_types::{CacheScope, ChainPhase, ChainReport, ContentHash, GenerationEvent, GenerationRequest, KeyId};
+use layerpool_types::{
+    CacheScope, ChainPhase, ChainReport, ContentHash, GenerationEvent, GenerationRequest, KeyId, LinkListener,
+};
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::{mpsc, watch},
@@ -111,24 +113,23 @@ impl Cluster for Node {
         self.access.watch_policy()
     }
 
-    fn publish_sharing(&self, sharing: LocalSharing) {
-        self.access.publish_sharing(sharing);
+    fn publish_gateway_port(&self, port: Option<u16>) {
+        self.access.publish_gateway_port(port);
     }
 
     async fn add_personal_key(&self, name: &str, id: KeyId) -> Result<(), AdminError> {
         self.access.add_personal_key(name, id).await.map_err(convert_error)
     }
 
-    async fn synchronize_policy(&self) {
-        self.access.synchronize_policy().await;
+    async fn synchronize_policy(&self) -> Result<(), AdminError> {
+        self.access.synchronize_policy().await.map_err(convert_error)
     }
 
-    async fn register_link(&self) -> Result<(), AdminError> {
-        self.require_membership().map_err(convert_error)?;
-        self.access.register_link().await.map_err(convert_error)
+    async fn add_link(&self, id: KeyId, listener: LinkListener) -> Result<(), AdminError> {
+        self.access.add_link(id, listener).await.map_err(convert_error)
     }
 
-    async fn revoke_links(&self, own_id: Option<KeyId>) -> Result<Option<String>, AdminError> {
+    async fn revoke_links(&self, own_id: KeyId) -> Result<(), AdminError> {
         self.access.revoke_links(own_id).await.map_err(convert_error)
     }
 

@@ -4,7 +4,6 @@ use super::models::ModelSettings;
 use anyhow::{Context, anyhow, bail, ensure};
 use layerpool_api::WRITE_TIMEOUT;
 use layerpool_platform::{open_reserved_file, restrict_permissions, write_padded_text};
-use layerpool_types::KeyId;
 use serde::{Deserialize, Serialize};
 use std::{
     fs::{self, File, TryLockError},
@@ -36,6 +35,7 @@ pub struct Settings {
     pub thread_count: Option<usize>,
     pub listen: Option<SocketAddr>,
     pub api_listen: Option<SocketAddr>,
+    pub requires_key: bool,
     pub peers: Vec<String>,
     /// The addresses in the join code.
     pub hints: Vec<SocketAddr>,
@@ -54,8 +54,6 @@ pub struct Settings {
     /// The node is paused until this time.
     pub pause_end_unix_seconds: Option<u64>,
     pub has_left: bool,
-    /// Uncommitted revocations that an earlier release stored, or that the file `revoked-keys` could not take yet.
-    pub pending_revocations: Vec<KeyId>,
 }
 
 impl Settings {
@@ -164,7 +162,6 @@ pub async fn wait_for_write(write: impl Future<Output = anyhow::Result<()>>) -> 
 }
 
 fn read_settings(path: &Path) -> anyhow::Result<Settings> {
-    layerpool_platform::migrate_spare_file(path);
     let Some(bytes) = open_reserved_file(path)? else { return Ok(Settings::default()) };
     let describe_error = || format!("{SETTINGS_FILE_NAME} is corrupt");
     let Versioned { format_version, content } =

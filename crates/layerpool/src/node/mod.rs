@@ -165,7 +165,7 @@ impl Node {
         }
         let requests = RequestDirectory::start_service(context.clone());
         Ok(Arc::new(Self {
-            access: AccessManager::start_service(context.clone())?,
+            access: AccessManager::start_service(context.clone()),
             served_model: metadata::follow_served_model(context.clone(), shards.clone()),
             status: StatusBuilder {
                 context: context.clone(),

@@ -7,6 +7,7 @@ mod limits;
 mod occupancy;
 mod schemas;
 mod sharing;
+mod tls;
 
 pub use schemas::limit_total_memory;
 

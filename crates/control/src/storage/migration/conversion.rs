@@ -11,8 +11,8 @@ use crate::{
 };
 use layerpool_planner::{ForcedStage, Workload};
 use layerpool_types::{
-    Chain, ChainId, ChainPhase, KeyKind, KeyRecord, LinkEstimate, ModelProfile, ShardKey, ShardProfile, Stage,
-    StageMemory,
+    Chain, ChainId, ChainPhase, KeyKind, KeyRecord, LinkEstimate, LinkListener, ModelProfile, ShardKey, ShardProfile,
+    Stage, StageMemory,
 };
 use std::sync::Arc;
 
@@ -193,7 +193,9 @@ fn convert_shard_key(key: &released::ShardKey) -> ShardKey {
 fn convert_key(record: &released::KeyRecord) -> KeyRecord {
     let kind = match record.kind.clone() {
         released::KeyKind::Personal { name } => KeyKind::Personal { name },
-        released::KeyKind::Link { node, listen } => KeyKind::Link { node, listen },
+        released::KeyKind::Link { node, listen } => {
+            KeyKind::Link { node, listener: LinkListener { address: listen, tls: None } }
+        }
     };
     KeyRecord { kind, created_unix_seconds: record.created_unix_seconds, is_revoked: record.is_revoked }
 }

@@ -1,18 +1,17 @@
-//! The administrator's commands for keys and links. Each succeeds only once its effect is committed or stored.
+//! The administrator's commands for keys and links. Each succeeds only once its effect is committed.
 
-use super::{AccessManager, build_record, revocations::generate_marker};
-use crate::node::{MIN_ID_PREFIX_LENGTH, data_directory::wait_for_write};
+use super::AccessManager;
+use crate::node::MIN_ID_PREFIX_LENGTH;
 use anyhow::{Context, bail, ensure};
+use layerpool_api::get_unix_seconds;
 use layerpool_control::ControlError;
-use layerpool_types::{KeyId, KeyKind, KeyRecord};
+use layerpool_types::{KeyId, KeyKind, KeyRecord, LinkListener};
 use std::time::Duration;
 use tokio::time::timeout;
 
 const MAX_NAME_BYTES: usize = 63;
-const SYNCHRONIZATION_TIMEOUT: Duration = Duration::from_secs(2);
-/// Exceeds the time that a restarted sole voter waits for its members.
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
-const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The revocation stays in force afterward, and is committed once the voters can.
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl AccessManager {
     pub async fn add_personal_key(&self, name: &str, id: KeyId) -> anyhow::Result<()> {
@@ -20,102 +19,115 @@ impl AccessManager {
             (1..=MAX_NAME_BYTES).contains(&name.len()) && !name.contains(char::is_control),
             "a key's name has 1 to {MAX_NAME_BYTES} bytes and no control character"
         );
-        // A pending revocation may free the name.
+        // An uncommitted revocation may free the name.
         self.commit_revocations().await.context("no key was created")?;
-        let result = self.context.control.store_key(id, build_record(KeyKind::Personal { name: name.into() })).await;
+        let kind = KeyKind::Personal { name: name.into() };
+        let record = KeyRecord { kind, created_unix_seconds: get_unix_seconds(), is_revoked: false };
+        let result = self.context.control.store_key(id, record).await;
         if let Err(ControlError::Unavailable(_)) = result {
             // A later commit would block the name with a key that nobody has.
-            self.revocations.update_content(|revocations| revocations.add_keys([id]));
-            self.refresh_policy().await;
+            self.context.control.enforce_revocations(vec![id]).await?;
             bail!(ControlError::Unavailable("no key was created, since no leader with a quorum answered".into()));
         }
         result?;
-        self.refresh_policy().await;
+        self.refresh_policy();
+        Ok(())
+    }
+
+    /// Commits a link with the key `id`, unless that is revoked, and moves this node's other links to `listener`.
+    pub async fn add_link(&self, id: KeyId, listener: LinkListener) -> anyhow::Result<()> {
+        let (own_node, view) = (self.context.get_id(), self.context.get_view());
+        let own_ids = view.access.list_links().filter(|link| link.node == own_node).map(|link| link.id);
+        for id in Vec::from_iter(own_ids.filter(|own_id| *own_id != id).chain([id])) {
+            // A merge of two histories keeps the record with the later time.
+            let earliest_time = view.access.keys.get(&id).map_or(0, |record| record.created_unix_seconds + 1);
+            let kind = KeyKind::Link { node: own_node, listener: listener.clone() };
+            if view.access.keys.get(&id).is_none_or(|record| record.kind != kind) {
+                let created_unix_seconds = get_unix_seconds().max(earliest_time);
+                self.context.control.store_key(id, KeyRecord { kind, created_unix_seconds, is_revoked: false }).await?;
+            }
+        }
+        self.refresh_policy();
         Ok(())
     }
 
     /// `query` is a key's name in any letter case, or the start of its id.
     pub async fn revoke_key(&self, query: &str) -> anyhow::Result<String> {
-        let is_current = self.synchronize_policy().await;
-        let (id, name) = match &self.find_keys(query)[..] {
-            [] if !is_current => {
-                bail!("this machine knows no key with the name or id {query:?}, and reaches no leader that may know it")
-            }
-            [] => bail!("no key has the name or id {query:?}; `layerpool keys list` lists them"),
-            [key] => key.clone(),
-            keys => bail!("{query:?} matches {} keys; pass an id from `layerpool keys list`", keys.len()),
+        let mut name = String::new();
+        let select_key = || {
+            let (id, key_name) = self.find_key(query)?;
+            name = key_name;
+            Ok(vec![id])
         };
-        let stale_warning = "this machine reached no leader, so a newer key with that name would still work";
-        let warning = self.revoke_keys(vec![id]).await?.or((!is_current).then(|| stale_warning.to_owned()));
-        let warning = warning.map(|warning| format!("\nWarning: {warning}."));
-        Ok(format!("Revoked the key {name:?}, and ended its requests.{}", warning.unwrap_or_default()))
+        self.revoke_keys(select_key).await?;
+        Ok(format!("Revoked the key \"{name}\", and ended its requests."))
     }
 
     /// Includes the links of removed machines, which keep the gateways open for personal keys.
-    pub async fn revoke_links(&self, own_id: Option<KeyId>) -> anyhow::Result<Option<String>> {
-        self.revocations.update_content(|revocations| revocations.add_keys(own_id));
-        let is_current = self.synchronize_policy().await;
-        let view = self.context.get_view();
-        let is_link = |record: &KeyRecord| !record.is_revoked && matches!(record.kind, KeyKind::Link { .. });
-        let ids = view.access.keys.iter().filter(|(_, record)| is_link(record)).map(|(id, _)| *id);
-        let stale_warning = "this machine reached no leader, so links that it does not know of may still work";
-        let warning = self.revoke_keys(ids.chain(own_id).chain([generate_marker()]).collect()).await?;
-        Ok(warning.or((!is_current).then(|| stale_warning.to_owned())))
+    pub async fn revoke_links(&self, own_id: KeyId) -> anyhow::Result<()> {
+        let select_keys =
+            || Ok(self.context.get_view().access.list_links().map(|link| link.id).chain([own_id]).collect());
+        self.revoke_keys(select_keys).await
     }
 
-    /// Records that this node's link is newer than every `share --stop` that this node knows of.
-    pub async fn register_link(&self) -> anyhow::Result<()> {
-        // An unconfirmed node accepts no link's key, and may have missed a stop that would end this link.
-        let mut views = self.context.control.watch_view();
-        if !timeout(CONFIRMATION_TIMEOUT, views.wait_for(|view| view.is_confirmed)).await.is_ok_and(|view| view.is_ok())
-        {
-            bail!(ControlError::Unavailable(
-                "no link was created, since this machine has not reached its cluster".into()
-            ));
+    /// Returns once the policy holds every commit that precedes this call, which takes a quorum.
+    pub async fn synchronize_policy(&self) -> anyhow::Result<()> {
+        let is_removed = self.context.get_view().is_removed;
+        ensure!(!is_removed, "this machine was removed from the cluster; run the command on a member");
+        self.context.control.synchronize_view().await?;
+        self.refresh_policy();
+        Ok(())
+    }
+
+    /// Refuses the result of `select_keys` at once. It then selects again from the current state, and commits both.
+    async fn revoke_keys(&self, mut select_keys: impl FnMut() -> anyhow::Result<Vec<KeyId>>) -> anyhow::Result<()> {
+        let control = &self.context.control;
+        self.refresh_policy();
+        let known_ids = select_keys();
+        if let Ok(ids) = &known_ids {
+            control.enforce_revocations(ids.clone()).await?;
         }
-        self.refresh_policy().await;
-        self.revocations.update_content(|revocations| revocations.register_link());
-        wait_for_write(self.revocations.store_content()).await
-    }
-
-    /// Returns whether the policy holds every commit that precedes this call, which takes a quorum.
-    pub async fn synchronize_policy(&self) -> bool {
-        let view = self.context.get_view();
-        let is_current = (view.leader.is_some() || !view.is_confirmed)
-            && matches!(timeout(SYNCHRONIZATION_TIMEOUT, self.context.control.synchronize_view()).await, Ok(Ok(())));
-        self.refresh_policy().await;
-        is_current
-    }
-
-    /// Returns a warning if the revocation is stored but not yet committed, and an error if it is neither.
-    async fn revoke_keys(&self, ids: Vec<KeyId>) -> anyhow::Result<Option<String>> {
-        self.revocations.update_content(|revocations| revocations.add_keys(ids.iter().copied()));
-        self.refresh_policy().await;
-        let mut revocations = self.revocations.content.subscribe();
-        let commit = revocations.wait_for(|revocations| !ids.iter().any(|id| revocations.pending.contains(id)));
-        if timeout(COMMIT_TIMEOUT, commit).await.is_ok() {
-            return Ok(None);
+        let commit = async {
+            self.synchronize_policy().await?;
+            control.enforce_revocations(select_keys()?).await?;
+            self.commit_revocations().await?;
+            self.refresh_policy();
+            Ok(())
+        };
+        if let Ok(result) = timeout(REVOCATION_TIMEOUT, commit).await {
+            return result;
         }
-        anyhow::ensure!(
-            !self.context.get_view().is_removed,
-            "this machine was removed from the cluster, so the revocation cannot reach it; run the command on a member"
-        );
-        wait_for_write(self.revocations.store_revocations(&ids)).await.context(
-            "the revocation is in force on the machines that this one reaches, but a restart may undo it, since it is \
-             neither committed nor stored; repeat the command once the disk can be written",
-        )?;
-        Ok(Some("until the voters can commit the revocation, it holds only on machines that this one reaches".into()))
+        let effect = match (known_ids, control.check_storage().await) {
+            (Err(error), _) => format!("nothing was revoked, since in this machine's state {error}"),
+            (_, Ok(())) => "the revocation is in force only on the machines that this one reaches".into(),
+            (_, Err(error)) => format!(
+                "the revocation is in force only on the machines that this one reaches, and a restart may undo it, since \
+                 {error}"
+            ),
+        };
+        let seconds = REVOCATION_TIMEOUT.as_secs();
+        bail!(ControlError::Unavailable(format!(
+            "no leader committed the command within {seconds} s, so repeat it once `layerpool status` shows one: {effect}"
+        )))
     }
 
-    /// The valid keys that match `query`, or else those with a pending revocation, so that the command can be repeated.
-    fn find_keys(&self, query: &str) -> Vec<(KeyId, String)> {
-        let (query, view, policy) = (query.trim().to_lowercase(), self.context.get_view(), self.policy.borrow());
-        let matches = policy.keys.iter().filter(|(id, key)| {
-            view.access.keys.get(id).is_some_and(|record| !record.is_revoked)
-                && (key.name.to_lowercase() == query
-                    || query.len() >= MIN_ID_PREFIX_LENGTH && key.id.starts_with(&query))
+    async fn commit_revocations(&self) -> Result<(), ControlError> {
+        let ids = Vec::from_iter(self.context.get_view().access.uncommitted_revocations.iter().copied());
+        self.context.control.revoke_keys(ids).await
+    }
+
+    /// The id and the name of the valid key that matches `query`, or else of a revoked one, so that the command can be
+    /// repeated.
+    fn find_key(&self, query: &str) -> anyhow::Result<(KeyId, String)> {
+        let (lowercase_query, policy) = (query.trim().to_lowercase(), self.policy.borrow());
+        let matches = policy.keys.iter().filter(|(_, key)| {
+            key.name.to_lowercase() == lowercase_query
+                || lowercase_query.len() >= MIN_ID_PREFIX_LENGTH && key.id.starts_with(&lowercase_query)
         });
-        let has_valid_key = matches.clone().any(|(_, key)| !key.is_revoked);
-        matches.filter(|(_, key)| key.is_revoked != has_valid_key).map(|(id, key)| (*id, key.name.clone())).collect()
+        let valid_count = matches.clone().filter(|(_, key)| !key.is_revoked).count();
+        ensure!(valid_count <= 1, "\"{query}\" matches {valid_count} keys; pass an id from `layerpool keys list`");
+        let (id, key) = (matches.min_by_key(|(_, key)| key.is_revoked))
+            .with_context(|| format!("no key has the name or id \"{query}\"; `layerpool keys list` lists them"))?;
+        Ok((*id, key.name.clone()))
     }
 }

@@ -6,8 +6,8 @@ use crate::node::names::{DisplayNames, is_removed};
 use layerpool_api::{AccessPolicy, KeyStatus, KeyType, SharingStatus};
 use layerpool_control::{ClusterCondition, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
-use layerpool_types::{Availability, ClusterId, KeyId, KeyKind, NodeId};
-use std::collections::{BTreeMap, BTreeSet};
+use layerpool_types::{Availability, ClusterId, KeyId, KeyKind, LinkListener, NodeId};
+use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
@@ -22,8 +22,6 @@ pub struct PolicyInputs<'a> {
     pub host_name: Option<&'a str>,
     pub view: Arc<ControlView>,
     pub members: Arc<MemberMap>,
-    /// Every revocation that this node knows of, committed or not.
-    pub revoked_ids: BTreeSet<KeyId>,
     /// This node's fact, which reaches `members` only after a delay.
     pub gateway_port: Option<u16>,
     /// This node's last attempt to connect to a first stage has failed.
@@ -39,6 +37,7 @@ impl PolicyInputs<'_> {
             // Nodes that listen on loopback reach only each other, so they share one machine.
             machine_id: if self.listen_address.is_loopback() { String::new() } else { self.node.to_string() },
             keys: self.describe_keys(&names),
+            link: self.find_own_link(),
             gateway_listen: None,
             sharing: SharingStatus { cluster_id: self.cluster_id.to_string(), ..SharingStatus::default() },
         };
@@ -50,7 +49,28 @@ impl PolicyInputs<'_> {
             policy.sharing.urls =
                 addresses.map(|each| format!("http://{}", SocketAddr::new(each.ip(), port))).collect();
         }
+        policy.sharing.urls.extend(self.list_tls_urls());
         policy
+    }
+
+    fn find_own_link(&self) -> Option<LinkListener> {
+        let links = self.view.access.list_links().filter(|link| link.node == self.node && !self.view.is_removed);
+        links.max_by_key(|link| link.created_unix_seconds).map(|link| link.listener.clone())
+    }
+
+    /// A link with TLS has no gateways, since only its own machine has the private key.
+    fn list_tls_urls(&self) -> impl Iterator<Item = String> {
+        self.view.access.list_links().filter(|link| !is_removed(&self.view, &link.node)).filter_map(|link| {
+            let LinkListener { mut address, ref tls } = *link.listener;
+            let member = self.members.get(&link.node).filter(|member| member.state != MemberState::Dead)?;
+            if let Some(host_name) = &tls.as_ref()?.host_name {
+                return Some(format!("https://{host_name}:{}", address.port()));
+            }
+            if address.ip().is_unspecified() {
+                address.set_ip(member.addresses.first()?.ip());
+            }
+            Some(format!("https://{address}"))
+        })
     }
 
     /// The order in which this node answers for the host name; `None` unless its gateway is open.
@@ -73,9 +93,9 @@ impl PolicyInputs<'_> {
                     (KeyType::Link, format!("link of {}", names.get_name(node)), is_removed(&self.view, node))
                 }
             };
-            let is_revoked = record.is_revoked || self.revoked_ids.contains(id);
             let has_left = |node| self.view.nodes.get(node).is_some_and(|record| record.has_left());
-            let is_draining = !is_revoked && matches!(&record.kind, KeyKind::Link { node, .. } if has_left(node));
+            let is_draining =
+                !record.is_revoked && matches!(&record.kind, KeyKind::Link { node, .. } if has_left(node));
             (
                 *id,
                 KeyStatus {
@@ -83,42 +103,21 @@ impl PolicyInputs<'_> {
                     name,
                     kind,
                     created_unix_seconds: record.created_unix_seconds,
-                    is_revoked: is_revoked || is_exposed,
+                    is_revoked: record.is_revoked || is_exposed,
                     is_draining,
                 },
             )
         });
-        // A node accepts its own link's key even without a record.
-        let describe_unknown_key = |id: &KeyId| {
-            let (name, kind) = (String::new(), KeyType::Link);
-            (
-                *id,
-                KeyStatus {
-                    id: id.to_string(),
-                    name,
-                    kind,
-                    created_unix_seconds: 0,
-                    is_revoked: true,
-                    is_draining: false,
-                },
-            )
-        };
-        let unknown_ids = self.revoked_ids.iter().filter(|id| !self.view.access.keys.contains_key(id));
-        keys.chain(unknown_ids.map(describe_unknown_key)).collect()
+        keys.collect()
     }
 
-    /// The port of the oldest link that listens on all addresses, and the live machines that serve it: the voters,
+    /// The port of the oldest plain link on all addresses, and the live machines that serve it: the voters,
     /// which are chosen for staying on, the link's own machine, and others if those are too few.
     fn select_gateways(&self) -> Option<(u16, Vec<NodeId>)> {
-        let keys =
-            self.view.access.keys.iter().filter(|(id, record)| !record.is_revoked && !self.revoked_ids.contains(id));
-        let links = keys.filter_map(|(_, record)| match record.kind {
-            KeyKind::Link { node, listen } if listen.ip().is_unspecified() => {
-                Some((record.created_unix_seconds, node, listen.port()))
-            }
-            _ => None,
-        });
-        let (_, origin, port) = links.min()?;
+        let links = self.view.access.list_links();
+        let links = links.filter(|link| link.listener.address.ip().is_unspecified() && link.listener.tls.is_none());
+        let (_, origin, port) =
+            links.map(|link| (link.created_unix_seconds, link.node, link.listener.address.port())).min()?;
         let mut gateways = Vec::new();
         let mut add_gateway = |node: NodeId, max_count: usize| {
             let is_reachable = || {
@@ -163,7 +162,7 @@ mod tests {
             members.insert(id, Member { state: MemberState::Alive, start_id, facts, addresses, link });
             view.nodes.insert(id, Arc::default());
         }
-        let kind = KeyKind::Link { node: ORIGIN, listen: ([0; 4], 7182).into() };
+        let kind = KeyKind::Link { node: ORIGIN, listener: LinkListener { address: ([0; 4], 7182).into(), tls: None } };
         view.access.keys.insert(LINK_ID, KeyRecord { kind, created_unix_seconds: 0, is_revoked: false }.into());
         view.voters.push(node);
         PolicyInputs {
@@ -173,7 +172,6 @@ mod tests {
             host_name: None,
             view: view.into(),
             members: members.into(),
-            revoked_ids: BTreeSet::new(),
             gateway_port: None,
             is_cut_off: false,
         }
@@ -212,7 +210,7 @@ mod tests {
         let policy = inputs.build_policy();
         assert!(policy.keys[&LINK_ID].is_revoked);
         assert_eq!(policy.gateway_listen, Some(([127, 0, 0, 1], 7182).into()));
-        inputs.revoked_ids.insert(LINK_ID);
+        Arc::make_mut(Arc::make_mut(&mut inputs.view).access.keys.get_mut(&LINK_ID).unwrap()).is_revoked = true;
         assert_eq!(inputs.build_policy().gateway_listen, None);
     }
 }

@@ -7,12 +7,15 @@ use super::{
     TIMEOUT,
     control_state::{check_key, copy_directory, get_credentials},
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
 use layerpool_testbed::{
     Cluster, ClusterOptions, Endpoint, Isolation, Reference, Testbed,
+    faults::Disk,
     load::{ChatClient, Outcome, create_single_turn_request},
+    skip_unless_root, wait_until,
 };
 use layerpool_transport::JoinCode;
+use layerpool_types::KeyId;
 use serde_json::Value;
 use std::{fs, path::Path};
 
@@ -70,4 +73,75 @@ async fn cluster_of_version_4_keeps_its_plan_and_the_effect_of_every_command() -
         cluster.nodes.iter_mut().for_each(|node| node.kill_process());
     }
     Ok(())
+}
+
+/// `node-1` is left out, since its link has a fixed address.
+fn prepare_first_node() -> Result<Cluster> {
+    let mut cluster = prepare_cluster()?;
+    cluster.nodes.truncate(1);
+    Ok(cluster)
+}
+
+/// A node that reaches no voter answers 401 only for a key that it has stored as revoked.
+async fn check_stored_revocation(cluster: &mut Cluster, key_name: &str) -> Result<()> {
+    cluster.start_remaining_nodes()?;
+    let status = cluster.wait_for_status("the node runs", TIMEOUT, |_| true).await?;
+    assert_eq!((status.epoch, status.voters.len()), (1, 3));
+    let endpoint = Endpoint { api_key: Some(read_fixture(key_name)?), ..cluster.nodes[0].endpoint.clone() };
+    assert_eq!(endpoint.fetch_path("/v1/models").await?.0, 401, "{key_name}");
+    cluster.nodes[0].kill_process();
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn uncommitted_revocation_is_migrated_from_each_file_that_held_one() -> Result<()> {
+    let id = KeyId::hash_key(&read_fixture("valid-key")?);
+    let mut settings: Value = serde_json::from_str(&read_fixture("node-0/settings.json")?)?;
+    settings["pending_revocations"] = serde_json::to_value([id])?;
+    for (file_name, content) in [
+        ("settings.json".into(), settings.to_string().into_bytes()),
+        ("revoked-keys".into(), [&[1, 1], &id.0[..], &[0, 0]].concat()),
+        (format!("revoked-key-{id}"), Vec::new()),
+    ] {
+        let mut cluster = prepare_first_node()?;
+        fs::write(cluster.nodes[0].data_directory.join(&file_name), content)?;
+        for _ in 0..2 {
+            check_stored_revocation(&mut cluster, "valid-key").await.context(file_name.clone())?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn interrupted_migration_is_completed_and_an_old_file_is_converted_again() -> Result<()> {
+    let mut cluster = prepare_first_node()?;
+    let directory = cluster.nodes[0].data_directory.clone();
+    fs::write(directory.join("control.new"), "an interrupted write")?;
+    for old_names in [&[][..], &["revoked-keys", "settings.json"], &["settings.json"], &["control.redb"]] {
+        for name in old_names {
+            fs::copy(Path::new(FIXTURE_DIRECTORY).join("node-0").join(name), directory.join(name))?;
+        }
+        check_stored_revocation(&mut cluster, "revoked-key").await?;
+        assert!(!directory.join("revoked-keys").exists());
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn migration_on_a_full_disk_names_the_cause_and_loses_nothing() -> Result<()> {
+    if skip_unless_root("migration_on_a_full_disk_names_the_cause_and_loses_nothing") {
+        return Ok(());
+    }
+    let mut cluster = prepare_first_node()?;
+    let directory = cluster.nodes[0].data_directory.clone();
+    let disk = Disk::mount_new_image(directory.parent().unwrap(), 64 << 20)?;
+    copy_directory(&Path::new(FIXTURE_DIRECTORY).join("node-0"), &directory)?;
+    disk.fill_space()?;
+    cluster.start_remaining_nodes()?;
+    wait_until("the node exits", TIMEOUT, async || cluster.check_processes().err().context("it is running")).await?;
+    let log = cluster.nodes[0].read_log()?;
+    assert!(log.contains("cannot upgrade the data directory") && log.contains("No space left"), "{log}");
+    cluster.nodes[0].kill_process();
+    disk.free_space()?;
+    check_stored_revocation(&mut cluster, "revoked-key").await
 }

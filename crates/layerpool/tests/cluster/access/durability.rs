@@ -1,7 +1,10 @@
 //! Revocations and settings outlast restarts and full disks, and storing them changes no file of the user.
 
 use super::*;
-use layerpool_testbed::{faults::Disk, skip_unless, skip_unless_root};
+use layerpool_testbed::{
+    faults::{Disk, copy_directory},
+    skip_unless, skip_unless_root,
+};
 use std::{fs, os::unix::fs::PermissionsExt};
 
 /// Returns the index of the only voter, and that of the other node.
@@ -9,6 +12,12 @@ async fn find_pair_roles(cluster: &Cluster) -> Result<[usize; 2]> {
     let leader = cluster.nodes[0].endpoint.fetch_status().await?.leader.context("there is no leader")?;
     let leader_index = cluster.find_node(&leader)?;
     Ok([leader_index, 1 - leader_index])
+}
+
+/// Runs a revocation that no leader can commit.
+fn revoke_without_quorum(node: &Node, command: &str) {
+    let message = node.run_cli(&Vec::from_iter(command.split(' '))).expect_err(command).to_string();
+    assert!(message.contains("no leader committed") && message.contains("is in force"), "{message}");
 }
 
 async fn wait_for_revocations(node: &Node, keys: &[String]) -> Result<()> {
@@ -37,7 +46,7 @@ async fn revocations_without_a_quorum_reach_a_restarted_node_and_outlast_their_o
             commands.spawn_blocking(move || command.output());
         }
         for output in commands.join_all().await {
-            assert!(output.as_ref().is_ok_and(|output| output.status.success()), "{output:?}");
+            assert!(output.as_ref().is_ok_and(|output| output.status.code() == Some(1)), "{output:?}");
         }
     }
     cluster.nodes[voters[0]].start_process()?;
@@ -67,31 +76,28 @@ async fn node_whose_stored_state_lacks_a_committed_revocation_still_refuses_the_
     member.kill_process();
     fs::write(&state_path, old_state)?;
     member.start_process()?;
-    wait_until("the key is refused", TIMEOUT, async || {
-        check_error_code(&endpoint, Some("key_revoked"))
-            .await
-            .or(check_error_code(&endpoint, Some("sharing_ended")).await)
-    })
-    .await
+    wait_until("the member runs", TIMEOUT, async || member.endpoint.fetch_status().await).await?;
+    // Together, these take longer than a restarted node waits for a leader.
+    for _ in 0..4 {
+        check_error_code(&endpoint, Some("not_serving")).await?;
+    }
+    leader.start_process()?;
+    wait_for_error_code(&endpoint, Some("key_revoked")).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn stop_ends_an_uncommitted_link_of_a_machine_that_is_off() -> Result<()> {
+async fn stop_ends_the_link_of_a_machine_that_is_off() -> Result<()> {
     let mut cluster = start_loopback_cluster(2).await?;
     let indices = find_pair_roles(&cluster).await?;
     let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
     // The second round starts from a link that is newer than the first stop.
     for _ in 0..2 {
-        leader.kill_process();
         let old_link = Endpoint { api_key: share_on_loopback(member)?.api_key, ..member.endpoint.clone() };
-        check_error_code(&old_link, None).await?;
+        wait_for_error_code(&old_link, None).await?;
         member.kill_process();
-        leader.start_process()?;
-        wait_until("sharing is stopped", TIMEOUT, async || leader.run_cli(&["share", "--stop"])).await?;
+        leader.run_cli(&["share", "--stop"])?;
         member.start_process()?;
         wait_for_error_code(&old_link, Some("sharing_ended")).await?;
-        // The member refuses the link before it has confirmed its state, and accepts no key until it has.
-        wait_until("the member is healthy", TIMEOUT, async || member.endpoint.check_health().await).await?;
     }
     let new_link = share_on_loopback(member)?;
     member.kill_process();
@@ -100,35 +106,28 @@ async fn stop_ends_an_uncommitted_link_of_a_machine_that_is_off() -> Result<()> 
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn stop_ends_a_link_that_follows_an_uncommitted_stop() -> Result<()> {
+async fn share_needs_a_quorum_and_then_outlasts_every_earlier_stop() -> Result<()> {
     let mut cluster = start_loopback_cluster(2).await?;
     let indices = find_pair_roles(&cluster).await?;
     let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
-    leader.kill_process();
-    member.run_cli(&["share", "--stop"])?;
-    let link = Endpoint { api_key: share_on_loopback(member)?.api_key, ..member.endpoint.clone() };
-    check_error_code(&link, None).await?;
-    member.kill_process();
-    leader.start_process()?;
-    wait_until("sharing is stopped", TIMEOUT, async || leader.run_cli(&["share", "--stop"])).await?;
-    member.start_process()?;
-    wait_for_error_code(&link, Some("sharing_ended")).await
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn node_that_missed_a_stop_shares_only_after_it_has_confirmed_its_state() -> Result<()> {
-    let mut cluster = start_loopback_cluster(2).await?;
-    let indices = find_pair_roles(&cluster).await?;
-    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    // The member misses the first stop, and the leader the second.
     member.kill_process();
     leader.run_cli(&["share", "--stop"])?;
     leader.kill_process();
     member.start_process()?;
     wait_until("the member runs", TIMEOUT, async || member.endpoint.fetch_status().await).await?;
-    let message = share_on_loopback(member).map(drop).expect_err("the link would end").to_string();
-    assert!(message.contains("has not reached its cluster"), "{message}");
+    let refused_link = Endpoint { address: Testbed::allocate_loopback_address(), ..member.endpoint.clone() };
+    let mut command = member.create_cli_command(&["share", "--listen", &refused_link.address.to_string()]);
+    let refusal = tokio::task::spawn_blocking(move || layerpool_testbed::run_to_completion(&mut command));
+    revoke_without_quorum(member, "share --stop");
+    let message = refusal.await?.expect_err("no leader can commit the link").to_string();
+    assert!(message.contains("reaches no leader"), "{message}");
     leader.start_process()?;
-    let link = wait_until("the member shares", TIMEOUT, async || share_on_loopback(member)).await?;
+    wait_until("the leader commits", TIMEOUT, async || create_key(member, "Ana")).await?;
+    assert!(refused_link.open_connection().await.is_err());
+    let link = share_on_loopback(member)?;
+    // The command commits every revocation that its node knows.
+    create_key(member, "Ben")?;
     wait_for_error_code(&link, None).await
 }
 
@@ -148,51 +147,31 @@ async fn key_that_the_owner_chooses_for_a_link_outlasts_an_earlier_stop() -> Res
     check_error_code(&link, None).await
 }
 
-/// Restores a pair's member from a backup that precedes its link, and returns whether the leader accepts the link's key.
-/// With `stops_sharing`, the member runs `share --stop` before the restore, while the leader is off.
-async fn is_link_valid_after_restore(stops_sharing: bool) -> Result<bool> {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restore_undoes_neither_a_link_nor_its_stop() -> Result<()> {
     let mut cluster = start_loopback_cluster(2).await?;
     let indices = find_pair_roles(&cluster).await?;
     let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
-    let (directory, backup) = (member.data_directory.clone(), member.host_directory.join("backup"));
+    let backup = member.host_directory.join("backup");
     member.kill_process();
-    layerpool_testbed::run_to_completion(std::process::Command::new("cp").arg("-R").arg(&directory).arg(&backup))?;
+    copy_directory(&member.data_directory, &backup)?;
     member.start_process()?;
     let link = wait_until("the member shares", TIMEOUT, async || share_on_loopback(member)).await?;
-    let link = Endpoint { api_key: link.api_key, ..leader.endpoint.clone() };
-    wait_until("the link is committed", TIMEOUT, async || {
-        ensure!(leader.run_cli(&["keys", "list"])?.contains("link of"), "`keys list` has no link");
-        check_error_code(&link, None).await
-    })
-    .await?;
-    if stops_sharing {
-        leader.kill_process();
+    let key = link.api_key.clone().unwrap();
+    for (name, expected) in [("first", None), ("second", Some("sharing_ended"))] {
+        member.kill_process();
+        copy_directory(&backup, &member.data_directory)?;
+        member.start_process()?;
+        // The command commits every revocation that its node knows.
+        wait_until("the member has the current state", TIMEOUT, async || create_key(member, name)).await?;
+        if expected.is_none() {
+            wait_for_error_code(&link, None).await?;
+        }
+        for node in [&*leader, &*member] {
+            check_error_code(&attach_key(&node.endpoint, &key), expected).await?;
+        }
         member.run_cli(&["share", "--stop"])?;
     }
-    member.kill_process();
-    fs::remove_dir_all(&directory)?;
-    fs::rename(backup, directory)?;
-    if stops_sharing {
-        leader.start_process()?;
-    }
-    member.start_process()?;
-    // No event shows that a revocation will not follow.
-    _ = wait_until("the link ends", TIMEOUT / 2, async || check_error_code(&link, Some("sharing_ended")).await).await;
-    if check_error_code(&link, None).await.is_ok() {
-        return Ok(true);
-    }
-    check_error_code(&link, Some("sharing_ended")).await.map(|()| false)
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug restored-node-revokes-link")]
-async fn committed_link_outlasts_a_restore_from_before_its_creation() {
-    assert!(is_link_valid_after_restore(false).await.unwrap(), "known bug restored-node-revokes-link");
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn uncommitted_stop_outlasts_a_restore_from_before_the_link() -> Result<()> {
-    assert!(!is_link_valid_after_restore(true).await?);
     Ok(())
 }
 
@@ -204,10 +183,10 @@ async fn command_that_is_neither_stored_nor_committed_fails_and_can_be_repeated(
     let endpoint = attach_key(&member.endpoint, &create_key(member, "Ana")?);
     leader.kill_process();
     // No file can replace a directory.
-    let paths = ["settings.json", "revoked-keys"].map(|name| member.data_directory.join(name));
+    let paths = ["settings.json", "control.redb"].map(|name| member.data_directory.join(name));
     for path in &paths {
-        _ = fs::remove_file(path);
-        fs::create_dir(path)?;
+        let replace_file = async || Ok(fs::remove_file(path).and_then(|()| fs::create_dir(path))?);
+        wait_until("a directory has the file's name", TIMEOUT, replace_file).await?;
     }
     let commands = ["keys revoke Ana", "share --stop", "memory 900MB", "pause", "resume"];
     let run_command = |command: &str| member.run_cli(&Vec::from_iter(command.split(' ')));
@@ -217,25 +196,31 @@ async fn command_that_is_neither_stored_nor_committed_fails_and_can_be_repeated(
     }
     check_error_code(&endpoint, Some("key_revoked")).await?;
     paths.iter().try_for_each(fs::remove_dir)?;
+    leader.start_process()?;
+    wait_until("the leader commits", TIMEOUT, async || create_key(leader, "Ben")).await?;
     commands.into_iter().try_for_each(|command| run_command(command).map(drop))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn revocation_that_its_file_cannot_take_is_stored_in_the_settings() -> Result<()> {
-    let mut cluster = start_loopback_cluster(2).await?;
+async fn uncommitted_revocation_outlasts_a_restart_on_a_full_disk() -> Result<()> {
+    if skip_unless_root("uncommitted_revocation_outlasts_a_restart_on_a_full_disk") {
+        return Ok(());
+    }
+    let cluster = prepare_cluster(2, Isolation::Loopback)?;
+    let mount_disk = |node: &Node| Disk::mount_new_image(node.data_directory.parent().unwrap(), 64 << 20);
+    let disks = cluster.nodes.iter().map(mount_disk).collect::<Result<Vec<_>>>()?;
+    let mut cluster = start_nodes(cluster).await?;
     let indices = find_pair_roles(&cluster).await?;
     let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
     let key = create_key(member, "Ana")?;
     leader.kill_process();
-    let path = member.data_directory.join("revoked-keys");
-    _ = fs::remove_file(&path);
-    fs::create_dir(&path)?;
-    member.run_cli(&["keys", "revoke", "Ana"])?;
+    disks.iter().try_for_each(Disk::fill_space)?;
+    revoke_without_quorum(member, "keys revoke Ana");
     member.kill_process();
-    fs::remove_dir(&path)?;
     member.start_process()?;
     leader.start_process()?;
-    wait_for_revocations(leader, &[key]).await
+    wait_for_revocations(leader, &[key]).await?;
+    wait_until("the leader commits on its full disk", TIMEOUT, async || create_key(leader, "Ana")).await.map(drop)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -261,48 +246,6 @@ async fn commands_on_a_full_btrfs_disk_survive_a_restart() -> Result<()> {
     node.start_process()?;
     wait_for_revocations(node, &[key]).await?;
     wait_for_error_code(&Endpoint { api_key: link.api_key, ..node.endpoint.clone() }, Some("sharing_ended")).await
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn revocations_survive_a_restart_on_a_btrfs_disk_that_was_full_at_the_upgrade() -> Result<()> {
-    let test_name = "revocations_survive_a_restart_on_a_btrfs_disk_that_was_full_at_the_upgrade";
-    let has_btrfs = fs::read_to_string("/proc/filesystems")?.contains("btrfs");
-    if skip_unless_root(test_name) || skip_unless(has_btrfs, test_name, "a kernel with Btrfs") {
-        return Ok(());
-    }
-    let cluster = prepare_cluster(1, Isolation::Loopback)?;
-    let disk = Disk::mount_new_btrfs_image(cluster.nodes[0].data_directory.parent().unwrap(), 160 << 20)?;
-    let mut cluster = start_nodes(cluster).await?;
-    let node = &mut cluster.nodes[0];
-    let directory = node.data_directory.clone();
-    let (link, key) = (share_on_loopback(node)?, create_key(node, "Ana")?);
-    let valid_endpoint = attach_key(&node.endpoint, &create_key(node, "Ben")?);
-    node.kill_process();
-    // The previous release had no file for revocations, and a spare that Btrfs copies on write.
-    for name in ["revoked-keys", ".revoked-keys.layerpool-spare", ".settings.json.layerpool-spare"] {
-        fs::remove_file(directory.join(name))?;
-    }
-    fs::write(directory.join("settings.json.spare"), "\n")?;
-    layerpool_testbed::run_to_completion(std::process::Command::new("sync").arg("--file-system").arg(&directory))?;
-    disk.fill_space()?;
-    node.start_process()?;
-    wait_until("the node lists the keys", TIMEOUT, async || node.run_cli(&["keys", "list"])).await?;
-    for command in ["keys revoke Ana", "share --stop"] {
-        node.run_cli(&Vec::from_iter(command.split(' ')))?;
-    }
-    node.kill_process();
-    assert!(!directory.join("revoked-keys").exists());
-    disk.free_space()?;
-    node.start_process()?;
-    wait_for_error_code(&valid_endpoint, None).await?;
-    check_error_code(&attach_key(&node.endpoint, &key), Some("key_revoked")).await?;
-    check_error_code(&Endpoint { api_key: link.api_key, ..node.endpoint.clone() }, Some("sharing_ended")).await?;
-    wait_until("the empty files are removed", TIMEOUT, async || {
-        let mut names = fs::read_dir(&directory)?.flatten().map(|entry| entry.file_name());
-        ensure!(!names.any(|name| name.to_string_lossy().starts_with("revoked-key-")), "one remains");
-        Ok(())
-    })
-    .await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -404,27 +347,22 @@ async fn node_restricts_its_secrets_and_changes_no_file_of_the_user() -> Result<
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug revocation-on-removed-machine")]
-async fn uncommitted_revocation_outlasts_the_departure_of_its_origin() {
-    let mut cluster = start_loopback_cluster(2).await.unwrap();
-    let indices = find_pair_roles(&cluster).await.unwrap();
-    let [leader, member] = cluster.nodes.get_disjoint_mut(indices).unwrap();
-    let key = create_key(member, "Ana").unwrap();
+async fn revocation_that_its_origin_may_take_away_fails() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    create_key(member, "Ana")?;
     leader.kill_process();
-    member.run_cli(&["pause"]).unwrap();
-    member.run_cli(&["keys", "revoke", "Ana"]).unwrap();
-    member.run_cli(&["leave"]).expect_err("no leader confirms the removal");
-    member.wait_for_clean_exit(TIMEOUT).await.unwrap();
-    leader.start_process().unwrap();
-    wait_until("the leader commits", TIMEOUT, async || create_key(leader, "Ben")).await.unwrap();
-    let result = check_error_code(&attach_key(&leader.endpoint, &key), Some("key_revoked")).await;
-    result.expect("known bug revocation-on-removed-machine");
+    member.run_cli(&["pause"])?;
+    revoke_without_quorum(member, "keys revoke Ana");
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn revocation_fails_on_a_removed_machine() -> Result<()> {
-    let cluster = start_loopback_cluster(2).await?;
-    let [leader, member] = find_pair_roles(&cluster).await?.map(|index| &cluster.nodes[index]);
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
     create_key(member, "Ana")?;
     leader.run_cli(&["remove", &member.endpoint.name, "--force"])?;
     wait_until("the machine knows of its removal", TIMEOUT, async || {
@@ -437,5 +375,10 @@ async fn revocation_fails_on_a_removed_machine() -> Result<()> {
     .await?;
     let message = member.run_cli(&["keys", "revoke", "Ana"]).expect_err("no member learns of it").to_string();
     assert!(message.contains("run the command on a member"), "{message}");
+    leader.kill_process();
+    member.kill_process();
+    member.start_process()?;
+    wait_until("the member runs", TIMEOUT, async || member.endpoint.fetch_status().await).await?;
+    member.run_cli(&["keys", "revoke", "Ana"]).expect_err("the restarted machine reaches no member either");
     Ok(())
 }

@@ -114,3 +114,19 @@ async fn restarted_node_neither_accepts_a_revoked_key_nor_rejects_a_new_one() ->
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_name_gets_a_key_and_is_printed_as_text() -> Result<()> {
+    let cluster = start_loopback_cluster(1).await?;
+    let (node, name) = (&cluster.nodes[0], "अनुष्का शर्मा");
+    let output = node.run_cli(&["keys", "create", "ana", name, "carla"])?;
+    assert!(create_key(node, name).unwrap_err().to_string().contains(&format!("\"{name}\" already has a key")));
+    for _ in 0..2 {
+        assert!(node.run_cli(&["keys", "revoke", name])?.contains(name));
+    }
+    assert_eq!(output.lines().count(), 3);
+    for (key, expected) in output.lines().zip([None, Some("key_revoked"), None]) {
+        check_error_code(&attach_key(&node.endpoint, key), expected).await?;
+    }
+    Ok(())
+}

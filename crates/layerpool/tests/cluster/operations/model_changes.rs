@@ -599,34 +599,3 @@ async fn source_that_a_restart_would_forget_counts_as_no_copy() -> Result<()> {
     cluster.nodes[0].start_process()?;
     wait_for_reference_answer(&cluster).await
 }
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug revocation-on-removed-machine")]
-async fn revocation_fails_on_a_removed_machine_after_a_restart() {
-    let is_confirmed = revoke_on_restarted_removed_machine().await.unwrap();
-    assert!(!is_confirmed, "known bug revocation-on-removed-machine");
-}
-
-/// Returns whether `keys revoke` succeeds.
-async fn revoke_on_restarted_removed_machine() -> Result<bool> {
-    let (mut cluster, _) = prepare_file_cluster(2)?;
-    start_serving(&mut cluster).await?;
-    cluster.nodes[1].run_cli(&["keys", "create", "Ana"])?;
-    cluster.nodes[0].run_cli(&["remove", &cluster.nodes[1].endpoint.name, "--force"])?;
-    let wait_for_refusal = async |node: &Node| {
-        wait_until("the revocation is refused", TIMEOUT, async || {
-            let result = node.run_cli(&["keys", "revoke", "Ana"]);
-            anyhow::ensure!(
-                result.as_ref().is_err_and(|error| error.to_string().contains("was removed")),
-                "{result:?}"
-            );
-            Ok(())
-        })
-        .await
-    };
-    wait_for_refusal(&cluster.nodes[1]).await?;
-    cluster.nodes.iter_mut().for_each(Node::kill_process);
-    cluster.nodes[1].start_process()?;
-    let revoke_key = async || cluster.nodes[1].run_cli(&["keys", "revoke", "Ana"]);
-    Ok(wait_until("the revocation succeeds", TIMEOUT, revoke_key).await.is_ok())
-}
