@@ -1,0 +1,370 @@
+# Bugs by cause
+
+Each file says how one bug showed, its cause, the fix and its test. Its second paragraph has the status. The groups are model-labelled.
+
+## Tests and checkers were wrong or too weak
+
+- [Three tests with a real model were made easier](agent-tests-loosened.md)
+- [The second checker skipped cache scopes for most requests](checker-skips-scopes.md)
+- [No test paused a gateway before the model had a second copy](gateway-before-backups-untested.md)
+- [The case `corrupt-last-copy` failed in its set-up](last-copy-case-set-up.md)
+- [The accuracy bounds of attention were raised up to 40 times](loosened-attention-bounds.md)
+- [The limits of the comparison with llama.cpp were raised](loosened-llama-cpp-limits.md)
+- [The accuracy bounds of matrix products were raised](loosened-matrix-bounds.md)
+- [The bound of a prompt's time share was raised](loosened-prompt-share-test.md)
+- [An outage run got longer answers after it had failed](outage-workload-changed.md)
+- [The test of a 21 GB model had its allowance doubled](peak-memory-allowance-doubled.md)
+- [`testbed scale` aborted after a quick repair](scale-check-precedes-death.md)
+- [`testbed scale` ended at a refused status request](scale-run-queries-stopped-node.md)
+- [The stage-failure cases allow 38 s for the error](stage-failure-error-limit.md)
+- [Nine mutants of the prefix cache survived](surviving-cache-mutants.md)
+
+## Pages and the terminal kept stale state
+
+- [The chat page showed other text than the answer](answer-shown-with-other-text.md)
+- [`layerpool chat` cut a line that was pasted during an answer](chat-cuts-pasted-line.md)
+- [The chat page lost drafts](chat-drafts-lost.md)
+- [`layerpool chat` dropped the indentation of a paste's first line](chat-drops-indentation.md)
+- [Five controls of the chat page did the wrong thing](chat-page-controls.md)
+- [The chat page retried for ever under "No connection"](chat-page-retries-for-ever.md)
+- [The dashboard cancelled the wrong chat](dashboard-cancels-wrong-request.md)
+- [In `layerpool chat`, Escape consumes the next key](escape-consumes-next-key.md)
+- [One Markdown request allocated gigabytes](markdown-table-memory.md)
+- [Repeated input, two keys and small screens on the pages](page-controls-and-phones.md)
+- [The pause dialog omitted an outage, waiting answers and a warning](pause-dialog-omissions.md)
+- [With redirected output, `layerpool chat` split a paste during an answer](redirected-chat-splits-paste.md)
+- [A window resize ended or hung `layerpool chat`](resize-ends-terminal-chat.md)
+- [The chat page sent another history than it showed](sent-history-differs-from-shown.md)
+- [The dashboard said that sharing was off while a link served](sharing-reported-off.md)
+- [A long suspension could cut an answer of `layerpool chat`](suspension-cuts-chat-answer.md)
+- [The terminal chat's prompt blocked its connections](terminal-chat-blocks-runtime.md)
+- [The terminal chat sent another conversation than it showed](terminal-chat-loses-turns.md)
+- [A tab with unsaved text erased another tab's turn](unsaved-tab-erases-stored-turn.md)
+
+## Code guessed what an earlier release had meant
+
+- [A leftover `control.redb` replaced another cluster's state](foreign-control-state.md)
+- [The first release's wrong defaults survive where the model file is gone](former-defaults.md)
+- [An upgrade without the hub could adopt an older commit's metadata](offline-upgrade-adopts-older-metadata.md)
+- [After an upgrade without the hub, a cached model did not open](offline-upgrade-needs-token-map.md)
+- [An upgrade without the hub stopped service](offline-upgrade-stops-service.md)
+- [A sole voter's backup from before the upgrade repeats epochs](pre-upgrade-backup-repeats-epoch.md)
+- [After an upgrade on a full disk, a revocation without a quorum did not outlast a restart](revocation-after-full-disk-upgrade.md)
+- [On a Btrfs disk that was full at the upgrade, a revocation without a quorum was not stored](revocation-on-full-btrfs-after-upgrade.md)
+- [An upgrade on a full disk lost the space for the settings](upgrade-loses-reserved-space.md)
+- [An upgrade that repeats `--memory` undoes an earlier `layerpool memory`](upgrade-undoes-memory-command.md)
+
+## Nodes inferred the selected model from their files
+
+- [Status did not name a requested model's file that had changed](changed-requested-source-not-named.md)
+- [An intact copy was matched with an older, damaged manifest](copy-matched-with-older-manifest.md)
+- [A joiner's copy replaced the cluster's model](copy-replaces-model.md)
+- [A deleted model file counted as a copy](deleted-model-file-counts.md)
+- [An earlier `model set` replaced or rolled back a later one](earlier-model-set-wins.md)
+- [A source that a restart would forget counted as a copy](forgotten-source-counts-as-copy.md)
+- [A node that could not load the former model was left out of the new one](former-model-excludes-source.md)
+- [An edit of a former source replaced the selected backup](former-source-replaces-backup.md)
+- [A former source undoes a merged, later `model set`](former-source-undoes-merged-command.md)
+- [A restart forgot the change that `up --model` was downloading](interrupted-up-change-forgotten.md)
+- [A joiner's copy dropped the creator's sessions and context](joiner-overrides-creator.md)
+- [A late member of a merged history undid the `model set` of a restored file](late-member-undoes-restored-model.md)
+- [A merge of histories discarded a confirmed `model set`](merge-discards-model.md)
+- [A merge discarded a reload if the other side had changed the session count](merge-discards-reload.md)
+- [A merge returned to a former hash after two reloads, or a reload and a command](merge-discards-repeated-reload.md)
+- [A merge replaced a selected backup with the other history's edit](merge-reloads-selected-backup.md)
+- [A merge requested content that the model file no longer had](merge-requests-vanished-edit.md)
+- [A merge undoes a `model set` that an earlier release committed](merge-undoes-untimed-request.md)
+- [A change of metadata moved the weights, or stopped the cluster](metadata-change-moves-weights.md)
+- [`model set` is withdrawn while the leader still waits for a dead stage](model-set-withdrawn-during-wait.md)
+- [`model set --sessions` applied to a requested model that had lost its source](options-inherit-orphaned-request.md)
+- [A requested model without a source made `remove` refuse every machine](orphaned-request-blocks-remove.md)
+- [A cluster that was created again ignored `--model`](recreated-cluster-has-no-model.md)
+- [An automatic reload outranked a confirmed `model set` in a merge](reload-outranks-model-set.md)
+- [`remove` was refused right after `model set`, although the stage had every shard](remove-refused-after-model-set.md)
+- [`remove` took the only holder of the model while it hashed its file](remove-takes-hashing-source.md)
+- [A restarted source does not reopen the file of a replaced model](replaced-source-not-reopened.md)
+- [`remove` and `leave` ignored a model that was still being distributed](requested-model-unprotected.md)
+- [Undoing an edit of a model's metadata was ignored](reverted-metadata-ignored.md)
+- [A superseded model was downloaded again](superseded-model-downloaded-again.md)
+- [An upgrade undid a confirmed `model set`](superseded-source-returns.md)
+- [`model set SOURCE` forgot the source when slots were missing](supplied-source-forgotten.md)
+
+## Downloads and cached files were trusted, or not retried
+
+- [A cleared cache rolled the cluster back to an older commit](cleared-cache-restores-older-commit.md)
+- [A member's damaged download was never replaced](damaged-download-becomes-relay.md)
+- [A download that the disk had damaged was never replaced](damaged-download-kept.md)
+- [A damaged header of a hub download became the cluster's model](damaged-header-becomes-model.md)
+- [`model set` refused a hub model that fitted](download-check-ignores-context.md)
+- [A maintenance page or a damaged header stopped a download for good](download-never-recovers.md)
+- [A disk that was briefly full ended a download and its node](full-disk-ends-download.md)
+- [A hub's reply changed the served weights](hub-reply-changes-weights.md)
+- [The documented update of a hub model left the old weights serving](hub-update-ignored.md)
+- [An update by deletion downloaded a commit that the pool cannot hold](hub-update-skips-capacity-check.md)
+- [An interrupted first download served without the token map](interrupted-download-omits-token-map.md)
+- [Damaged weights kept serving after the hub had replaced a member's file](member-keeps-damaged-weights.md)
+- [A mirror's temporary 404 was pinned as an empty file](mirror-404-pinned-as-empty-file.md)
+- [A mirror's failure for an unused file delayed or refused the model](mirror-fails-for-unused-file.md)
+- [A mirror's 403 for an unused file refused the model](mirror-forbids-unused-file.md)
+- [A mirror that lists no file sizes was refused](mirror-without-sizes.md)
+- [A first start without the hub exited if the cache's disk was briefly full](offline-pin-on-full-disk.md)
+- [A first start without the hub pinned no commit](offline-start-pins-nothing.md)
+- [A maintenance page in plain text became the start of a download](plain-maintenance-page.md)
+- [A replaced model file kept the former file's hashes](stale-file-hashes.md)
+- [A damaged model file was recorded as verified, and an incomplete split was served](unverified-file-recorded.md)
+- [An intact hub model is not served if its verification cannot be recorded](unwritable-verification-record.md)
+
+## Links and revocations had several authorities
+
+- [`approve` sent a join code that a removal had replaced](approve-sends-replaced-code.md)
+- [Two simultaneous removals took a shard's last copies](concurrent-removals.md)
+- [Commands reported a failure and took effect, and two keys got one name](failed-key-command-takes-effect.md)
+- [`leave` reported an outcome that was not the committed one](leave-confirmed-before-commit.md)
+- [`leave` failed every stream of the machine's share link](leave-ends-link-streams.md)
+- [A link ends if its machine hears of an earlier `share --stop` only afterwards](link-after-missed-stop-ends.md)
+- [After 1,000 revocations, a merge drops new keys](merge-beyond-revoked-key-limit.md)
+- [A node that had missed a `remove` refused all newer members](outdated-secret-refuses-members.md)
+- [A partitioned node accepts a revoked key](partitioned-node-accepts-revoked-key.md)
+- [Beyond 1,000 revoked keys, a revocation did not end open requests](pruned-revocation-keeps-requests.md)
+- [`share` and `invite` succeeded on a removed machine](removed-machine-prints-link.md)
+- [`recover` on a removed machine undid its removal](removed-node-recovers.md)
+- [A node that is restored from before its `share` revokes the link](restored-node-revokes-link.md)
+- [A stored revocation was deleted without a commit](revocation-dropped-by-outdated-state.md)
+- [A revocation was lost with the machine that issued it](revocation-lost-with-its-node.md)
+- [`keys revoke` succeeded on a removed machine](revocation-on-removed-machine.md)
+- [Only 24 uncommitted revocations reached a restarted member](revocations-beyond-gossip-limit.md)
+- [`share --stop` missed the link of a machine that was off](share-stop-misses-uncommitted-link.md)
+
+## A history forked, or a voter was lost
+
+- [A creator without `control.redb` started a second history](creator-restarts-history.md)
+- [One dead voter of three and one restart stop all planning](dead-voter-and-restart-stop-planning.md)
+- [After a disk fault, a pair's vote stays on the spare](handover-moves-pair-vote.md)
+- [A backup of hard links changed with the node's control state](linked-backup-changes.md)
+- [A leader that had just become a voter, or restarted, failed running answers](new-voter-knows-no-answers.md)
+- [`pause` and `leave` failed while the only voter was off](paused-leave-needs-voter.md)
+- [`recover` discarded confirmed removals, revocations and keys](recover-discards-commits.md)
+- [After a restore on Btrfs, a revocation on a full disk was lost at a restart](restored-spare-on-btrfs.md)
+- [Two recoveries gave one epoch to two plans](second-recovery-repeats-epoch.md)
+- [Two simulated clusters served but did not settle](simulated-cluster-does-not-settle.md)
+- [A restored sole voter repeats the epochs that no member saw](single-machine-copy-repeats-epoch.md)
+- [A leader that can send but not receive is replaced late](slow-election-after-inbound-loss.md)
+- [A node that held a whole chain confirmed its state with itself](sole-stage-serves-stale-state.md)
+- [A sole voter with a full disk silently blocked every repair](sole-voter-full-disk.md)
+- [A sole voter on an old disk repeated epochs and lost keys](sole-voter-old-disk.md)
+- [A sole voter with a stalled disk silently blocked every repair](sole-voter-stalled-disk.md)
+- [A machine that woke from sleep trusted its state at once](wake-trusts-old-state.md)
+
+## A call or a schema was constrained and parsed by different rules
+
+- [Numbers in a call's arguments were rounded](argument-digits-rounded.md)
+- [JSON inside `arguments` escaped the limit on values](arguments-exceed-value-limit.md)
+- [A bound on a number changed values that had an exponent or a trailing zero](bounded-number-changed.md)
+- [A string with a length bound failed in mid-answer](bounded-string-fails.md)
+- [A call whose arguments had another key was returned without them](call-loses-misplaced-arguments.md)
+- [Calls were lost in reasoning and prose, and invented from examples](calls-lost-or-invented.md)
+- [A closing tag inside an argument cut its value](closing-tag-in-argument.md)
+- [A continuation was parsed without the text before it](continuation-parsed-as-new-answer.md)
+- [A continued answer repeats the whitespace at which it was cut](continued-answer-repeats-whitespace.md)
+- [A call that is cut and then continued stays text](continued-call-stays-text.md)
+- [A constant in a tagged call bypassed the schema's other keywords](enum-bypasses-keywords.md)
+- [Constrained JSON corrupted characters that the model wrote as escapes](json-escape-corrupted.md)
+- [A schema masks some spellings of valid JSON values](json-spelling-masked.md)
+- [A schema that was not strict was refused](lenient-schema-refused.md)
+- [Hundreds of strict tools were refused in the tagged formats](many-tagged-tools-refused.md)
+- [A missing closing tag merged two arguments](missing-closing-tag.md)
+- [An optional property is lost if the model writes a later one first](optional-property-cannot-follow.md)
+- [Qwen3-Coder's lists came back as strings](python-literal-argument.md)
+- [A key was repeated to satisfy `minProperties`](repeated-key-satisfies-min-properties.md)
+- [A restricted string of a tagged call is changed under a grammar](restricted-tagged-string-needs-quotes.md)
+- [On a full budget, a batch of constrained requests got 429](schema-batch-refused.md)
+- [A schema's 64-bit integers gave a value outside the schema](schema-integers-rounded.md)
+- [A tagged argument with a union schema got the wrong type](tagged-argument-type.md)
+- [Texts before and after a call were joined without whitespace](texts-joined-around-call.md)
+- [A strict GLM call that the token limit cut was returned](truncated-call-in-related-format.md)
+- [A call that the token limit cut was returned as finished](unfinished-call-returned.md)
+
+## A prompt or a response differed from what its protocol means
+
+- [`top_logprobs` had the wrong value for two alternatives with one text](alternative-overwritten.md)
+- [BOS and EOS were missing from prompts unless `tokenizer_config.json` named them](boundary-tokens-missing.md)
+- [A chat prompt lacked BOS, and an answer began with a space](chat-bos-and-prefix-space.md)
+- [`/v1/messages` and `/v1/responses` rendered consecutive assistant messages as separate turns](consecutive-assistant-messages.md)
+- [A vocabulary with a repeated token got another hash](duplicate-token-changes-hash.md)
+- [A response format's description never reached the model](format-description-ignored.md)
+- [Output ran on after end-of-generation tokens that stop llama.cpp](hidden-end-tokens-do-not-stop.md)
+- [Ignored fields of `thinking` and `output_config` were not listed](ignored-fields-unlisted.md)
+- [An image in a result that is JSON text blocked the conversation](image-in-json-text.md)
+- [The first template of Qwen3-Instruct-2507 counted as a reasoning template](instruct-template-counted-as-reasoning.md)
+- [`item_reference` items belonged to a listener](items-belong-to-listener.md)
+- [A final message that opened the reasoning was dropped](reasoning-prefill-dropped.md)
+- [Text of a request became control tokens](request-text-becomes-control-token.md)
+- [Text in a tool's result was replaced by a notice](result-text-omitted.md)
+- [Results of parallel calls were paired by position](results-out-of-order.md)
+- [A model with `split_special_tokens` stopped serving after an upgrade](split-special-tokens-refused.md)
+- [A stop string that names a control token never matched](stop-string-control-token.md)
+- [Templates dropped the system message, or the text beside a call](system-message-dropped.md)
+- [Templates differed from Jinja](template-percent-formatting.md)
+- [Further keys of `tokenizer_config.json` gave other token ids than in Transformers](tokenizer-settings-ignored.md)
+- [An answer that was cut inside a character ended in U+FFFD](truncated-character-replaced.md)
+
+## Arithmetic or settings differed from another implementation
+
+- [Logits are less accurate beyond position 512](long-context-logit-error.md)
+- [Some model settings silently gave another model than in Transformers](model-settings-differ.md)
+- [`synthetic:moe` was 1.06% from llama.cpp's perplexity](moe-perplexity-differs.md)
+- [Qwen's GGUF files omitted NFC, and latent norms used another epsilon](qwen-nfc-and-latent-epsilon.md)
+- [Rare GGUF keys and `config.json` values were read differently from their reference implementation](rare-settings-misread.md)
+- [A GGUF file with `yarn_beta_fast` gives other results than in llama.cpp](yarn-beta-differs-from-llama-cpp.md)
+
+## Memory or CPU time was outside a budget
+
+- [Programs in the node's session stalled every stream](busy-session-starves-compute.md)
+- [After a freeze, new prompts got no compute for eleven times as long](freeze-starves-prefill.md)
+- [On a full budget, a long valid answer ended with `invalid_schema`](full-budget-ends-answer.md)
+- [Grammar workers' memory was outside the budget](grammar-memory-unbudgeted.md)
+- [JSON within the limits took several times the memory bound](nested-json-memory.md)
+- [Ordinary load took 32 to 49 MB beyond the budget](ordinary-load-exceeds-overhead.md)
+- [Freed page buffers stayed resident](page-buffers-stay-resident.md)
+- [A schema with the integer -2^63 aborted the node](schema-aborts-node.md)
+- [A request that waited for its schema check was silent](schema-queue-is-silent.md)
+- [A schema of 1 kB took unbounded memory and time](schema-unbounded-cost.md)
+- [The tokenizer's memory is outside the plans](tokenizer-memory-unbudgeted.md)
+- [Unsent output and queued prompts were outside every limit](unsent-output-memory.md)
+- [A whole response with log-probabilities took up to 1 GB](whole-response-logprobs-memory.md)
+
+## A full, slow or damaged disk was mishandled
+
+- [A restart undid commands that ran on a full Btrfs disk](commands-undone-on-full-btrfs.md)
+- [A damaged shard on a full disk was never fetched again](damaged-shard-on-full-disk.md)
+- [Two machines over their `--disk` passed the same layers back and forth](disk-drains-alternate.md)
+- [An eviction on a hung disk froze the node](eviction-on-hung-disk-freezes-node.md)
+- [A shard whose eviction failed no longer counted against `--disk`](failed-eviction-uncounted.md)
+- [Root's first start after an upgrade locked out the data directory's owner](first-start-by-root-locks-out-owner.md)
+- [A node deleted a user's files below `pages`](foreign-files-in-pages.md)
+- [A command was not stored on a full Btrfs disk](full-btrfs-command-fails.md)
+- [A full disk prevented a member's start](full-disk-prevents-start.md)
+- [An incomplete shard file did not count against the disk budget](incomplete-shard-outside-budget.md)
+- [Key files that the owner wrote stayed readable by every user](key-files-readable-by-others.md)
+- [A lowered `--disk` evicted nothing](lowered-disk-budget.md)
+- [A plan that changes soon after a cold start has no backups](no-backups-after-cold-start.md)
+- [A preallocated shard file was deleted while it was being copied](preallocated-shard-deleted.md)
+- [One read error deleted an intact shard](read-error-deletes-shard.md)
+- [Shard files that returned exceeded the disk budget](returned-shards-exceed-budget.md)
+- [Shards that were unreachable for a second were forgotten](returned-shards-forgotten.md)
+- [A shard file that was being moved back was deleted](returning-shard-deleted.md)
+- [Shard files that were absent at the start were not noticed when they returned](shards-absent-at-start.md)
+- [A stage kept its shards beyond a lowered `--disk`, without a warning](stage-exceeds-lowered-disk-budget.md)
+- [Commands on a stalled disk froze the whole node](stalled-disk-freezes-node.md)
+- [One start by root made the data directory unusable for its owner](start-by-root-locks-out-owner.md)
+- [`model synth` did not sync its file](synth-not-synced.md)
+- [A node overwrote its user's files](user-files-overwritten-by-reserved-files.md)
+
+## Stored pages were lost, shared or misnamed
+
+- [KV memory had aliased mutable references](aliased-kv-references.md)
+- [A follow-up right after a drain has few cached tokens](follow-up-after-drain-uncached.md)
+- [A full connection table closed connections that clients were about to reuse](idle-eviction-breaks-reuse.md)
+- [`user` did not separate two people in two places](labels-do-not-separate-people.md)
+- [A conversation's last page was lost if the next request evicted it at once](last-page-lost.md)
+- [After the clock was set back, a full page store kept no new conversation](page-store-clock-step.md)
+- [Follow-ups went to the replica without their pages after a restart or a drain](replica-follow-up-misses-pages.md)
+- [People who share a cache scope can probe each other's prompts](shared-cache-scope.md)
+- [After an eviction or a restart, a follow-up that omitted the answer's end computed up to 63 old tokens](shortened-answer-recomputes-page.md)
+- [Pages that could not be deleted were forgotten](undeleted-pages-forgotten.md)
+
+## Failures and running streams were inferred from timers
+
+- [A blocked drain asked to switch on the draining machine](blocked-drain-names-itself.md)
+- [A change committed at the moment of a stage's return, and failed its streams](change-commits-at-stage-return.md)
+- [One long answer blocked new requests during a change](drain-blocks-new-requests.md)
+- [A draining chain did not await a stream whose end it had computed but not delivered](drain-drops-finished-stream.md)
+- [A draining chain took no request while a replanned successor fetched](drain-outlasts-successor.md)
+- [A stream on a draining chain did not survive a short outage](draining-stream-lost-in-outage.md)
+- [A machine that fails repeatedly costs both slots and replans](failure-penalty.md)
+- [A fault during `model set` left no chain, or the refused model serving](fault-during-model-set.md)
+- [Other nodes reported health while an interrupted stage refused every request](healthy-during-interrupt.md)
+- [Ctrl-C waited 70 s, or 10 minutes, for a stream that had ended](interrupt-awaits-ended-stream.md)
+- [Ctrl-C on a needed stage exited during a short outage of the first stage](interrupt-during-outage.md)
+- [One Ctrl-C failed other people's streams, and cut off a whole response](interrupt-fails-streams.md)
+- [Ctrl-C never exited beside a stalled client or overlapping requests](interrupt-never-exits.md)
+- [A change of leader ended the answers of a draining chain](leader-change-ends-drain.md)
+- [Streams on a chain that served without a quorum failed at a short outage](leaderless-successor-loses-streams.md)
+- [`leave` cut off the streams of its own clients](leave-cuts-off-streams.md)
+- [After `memory`, another stage's short restart failed the draining streams](lowered-budget-drain-fails-streams.md)
+- [New requests failed during a change of model](model-change-fails-new-requests.md)
+- [Waiting requests fail at a change of model](model-change-fails-waiting-requests.md)
+- [A dead stage was not replaced while a new model was fetched](no-repair-during-fetch.md)
+- [Without a leader, a stream waited 10 minutes for a paused stage](paused-stage-awaited-without-leader.md)
+- [Without a leader, status said that a paused stage is loading](paused-stage-without-leader.md)
+- [Quick restarts of a stage were taken for a failed hop](quick-restarts-blame-hop.md)
+- [After a quorum loss during a drain, an intact chain took no request](quorum-loss-during-drain.md)
+- [A short fault made a reactivated chain block new requests again](reactivated-chain-blocks-again.md)
+- [A refused `model set --sessions` committed two plans](refused-sessions-replan.md)
+- [The repair of one chain ended the answers of another](repair-affects-intact-chain.md)
+- [A stage that died during a drain stopped service until `resume`](repair-ignores-draining-machine.md)
+- [A repair gave the layers to the node whose compute thread hung](repair-reuses-stalled-node.md)
+- [A restart soon after a freeze was taken for a failed hop](restart-after-freeze-blames-hop.md)
+- [`kill PID; layerpool up` was refused, and then no node ran](restart-after-sigterm-refused.md)
+- [A restart during a drain deadlocked the cluster](restart-during-drain-deadlocks.md)
+- [A restart during the fetch of a new model stopped service](restart-during-fetch-stops-service.md)
+- [A quick restart of the first stage failed the answers of a reactivated chain](restarted-leader-ends-reactivated-chain.md)
+- [A restarted first stage awaited a cut-off client's stream for only 5 s](restarted-stage-forgets-streams.md)
+- [A constrained stream failed when it was resumed](resumed-grammar-fails.md)
+- [A resumed stream omitted one token, and completed](resumed-stream-omits-token.md)
+- [After `leave`, the service restarted the node every 5 s](service-restarts-after-leave.md)
+- [A short return between two outages was taken for a failed hop](short-return-blames-hop.md)
+- [A slow layer made a live stage drop its links](slow-layer-drops-links.md)
+- [All slots took 74.8 s to return after 100 deaths](slow-recovery-after-many-deaths.md)
+- [A former model's retry draft made a valid request fail](stale-retry-draft.md)
+- [A stalled single node was blamed for its hop to itself](stalled-node-blames-own-hop.md)
+- [A young answer failed at a quick restart if a spare was ready](young-answer-fails-at-restart.md)
+
+## Requests were admitted, queued or cancelled unfairly
+
+- [A disconnect during a long prefill held the slot for seconds](cancelled-prefill-holds-slot.md)
+- [One client locked everyone out of a node's API](connection-lockout.md)
+- [An entitled request waited behind whole answers](entitled-request-waits.md)
+- [A stream had a gap of 1.35 s in `client-stalls`](gap-beside-stalled-client.md)
+- [A truncated HTTP/1.0 stream looked complete](http-1-0-silent-truncation.md)
+- [After a first stage's restart, a request that was admitted in fewer pages displaced another user's stream](limited-stream-displaces-another.md)
+- [Closing a listener cut a large whole response](listener-change-cuts-response.md)
+- [A client that paused for over 75 s got a reset in place of `client_stalled`](paused-reader-reset.md)
+- [After a first stage's restart, queued requests took the slots of running streams](queued-request-takes-stream-slot.md)
+- [A slow reader was cancelled as stalled](slow-reader-cancelled.md)
+- [The dashboard showed a speed while no token was produced](speed-of-waiting-requests.md)
+- [A disconnect did not cancel a request that was followed by other bytes](trailing-bytes-prevent-cancellation.md)
+- [A queued request could get no token for over 120 s](unbounded-queue-time.md)
+- [A preemption freed too few pages, and two requests stalled](useless-preemption.md)
+
+## Gossip, names and connections failed under load or behind a filter
+
+- [Control messages used only the first path](control-uses-one-path.md)
+- [A recorded datagram is accepted again after a restart](datagram-replay.md)
+- [Status omitted a failed path of a slow node](failed-path-not-checked.md)
+- [Four checks failed on overloaded cores](failures-on-overloaded-cores.md)
+- [A fast hop with loss was treated as lossless](fast-lossy-hop.md)
+- [Idle connections of an outsider delay every new connection between members](idle-handshakes-block-members.md)
+- [The link's name stayed on a gateway that could not serve](name-points-to-cut-off-gateway.md)
+- [The `.local` name stayed with a gateway that refused requests](name-points-to-departing-gateway.md)
+- [Keys and prompts cross the LAN in the clear](plain-http.md)
+- [An interface that was created again with its address received no mDNS](recreated-interface-misses-mdns.md)
+- [Failures that only long runs have shown](seen-only-in-long-runs.md)
+- [Gossip about a node's earlier process outranked the running one](stale-gossip-outranks-process.md)
+- [Starved members were declared dead again and again](starved-members-cause-gossip-storm.md)
+- [The testbed's starved relay cut off a Wi-Fi cell](starved-relay-cuts-off-cell.md)
+
+## A command raced with another, or reported the wrong state
+
+- [An expired pause returned when the clock was set back](expired-pause-returns.md)
+- [A pending handover overwrote a later pause or resume](handover-overwrites-later-command.md)
+- [`--help` and `--version` exited with 0 if their output was lost](help-write-error-ignored.md)
+- [The last member gave useless advice](last-member-advice.md)
+- [On busy cores, a speed measurement delayed the next request by half a minute](measurement-delays-first-answer.md)
+- [Commands ignored a failure to write their output](output-write-error-ignored.md)
+- [Some predictions miss their goal of 20%](prediction-errors.md)
+- [Repeating the first command undid `layerpool memory`](repeated-memory-option.md)
+- [`resume` was confirmed, and the machine left for good](resume-during-leave.md)
+- [SIGTERM ended the first process of a container by SIGSEGV](sigterm-crashes-first-process.md)
+- [Status briefly names the wrong cause](status-names-wrong-cause.md)
+- [Status named only some of the machines that were left out for their failures](status-omits-excluded-machine.md)
