@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
+RELAY_PATH = "crates/pipeline/src/routing/router/relay.rs"
 RUN_TIMEOUT_SECONDS = 1800
 
 
@@ -23,8 +24,12 @@ class Edit:
 @dataclass
 class Defect:
     edits: list[Edit]
-    fault_kind: str
+    testbed_arguments: list[str]
     expected_promise: str
+
+
+def build_campaign_arguments(fault_kind: str) -> list[str]:
+    return ["faults", "--topologies=mixed", "--faults-per-cluster=4", "--kinds", fault_kind]
 
 
 # Replaces the C library's function. The database is created durably, and the plans that follow are never synced.
@@ -41,16 +46,19 @@ DEFECTS = {
     # A stream whose chain fails accepts the frames of the next epoch's chain. The router and the API both prevent it.
     "foreign-epoch": Defect(
         [
-            Edit(
-                "crates/pipeline/src/routing/router.rs",
-                ".filter(|_| !relay.output.tokens.is_empty())",
-                ".filter(|_| false)",
-            ),
-            Edit("crates/pipeline/src/routing/router/relay.rs", "self.output.tokens.clone()", "Vec::new()"),
+            Edit("crates/pipeline/src/routing/router.rs", "if !relay.output.tokens.is_empty()", "if false"),
+            Edit(RELAY_PATH, "delivered_tokens: self.output.tokens.clone()", "delivered_tokens: Vec::new()"),
+            Edit(RELAY_PATH, "plan_epoch: self.plan_epoch", "plan_epoch: None"),
             Edit("crates/api/src/generation/completion.rs", "{ position } if !is_started", "{ position }"),
             Edit("crates/api/src/generation/completion.rs", "cached_tokens } if !is_started", "cached_tokens }"),
         ],
-        "empty-disk",
+        ["cases", "unlisted-repair"],
+        "SingleEpoch",
+    ),
+    # A stream keeps its epoch, and continues on a chain of a later plan.
+    "unlisted-chain": Defect(
+        [Edit("crates/types/src/plan.rs", "self.epoch <= plan_epoch", "plan_epoch > 0")],
+        ["cases", "unlisted-repair"],
         "SingleEpoch",
     ),
     "skipped-layer": Defect(
@@ -61,7 +69,7 @@ DEFECTS = {
                 "pool, batch.layer..batch.layer + u32::from(batch.layer != 50),",
             )
         ],
-        "kill",
+        build_campaign_arguments("kill"),
         "ExactOutput",
     ),
     "dropped-final-event": Defect(
@@ -72,12 +80,12 @@ DEFECTS = {
                 "(String::new(), true)",
             )
         ],
-        "kill",
+        build_campaign_arguments("kill"),
         "ExplicitEnd",
     ),
     "unsynced-plan": Defect(
         [Edit("crates/control/src/storage.rs", "pub struct Storage {", SKIPPED_SYNC + "pub struct Storage {")],
-        "blackout",
+        build_campaign_arguments("blackout"),
         "DurablePlan",
     ),
     # A stage accepts the stored KV of other tokens.
@@ -89,22 +97,22 @@ DEFECTS = {
                 '"layerpool page encryption", &[]',
             )
         ],
-        "corrupt-pages",
+        build_campaign_arguments("corrupt-pages"),
         "ExactOutput",
     ),
     "uncounted-cache": Defect(
         [Edit("crates/planner/src/memory.rs", "sum::<u64>() * cached_tokens", "sum::<u64>() * cached_tokens.min(1)")],
-        "kill",
+        build_campaign_arguments("kill"),
         "MemoryBudget",
     ),
 }
 
 
-def run_campaign(copy_directory: Path, fault_kind: str) -> str:
-    """Builds the copy and returns the output of a short campaign."""
+def run_testbed(copy_directory: Path, arguments: list[str]) -> str:
+    """Builds the copy and returns the output of `testbed` with `arguments`."""
     build_command = ["cargo", "build", "--quiet", "--target-dir=target", "-p", "layerpool", "-p", "layerpool-testbed"]
     subprocess.run(build_command, cwd=copy_directory, check=True)
-    command = ["target/debug/testbed", "faults", "--topologies=mixed", "--faults-per-cluster=4", "--kinds", fault_kind]
+    command = ["target/debug/testbed", *arguments]
     return subprocess.run(
         command, cwd=copy_directory, stdout=subprocess.PIPE, text=True, timeout=RUN_TIMEOUT_SECONDS, check=False
     ).stdout
@@ -117,7 +125,7 @@ def is_defect_caught(copy_directory: Path, defect: Defect) -> bool:
         if source.count(edit.original) != 1:
             raise SystemExit(f"{edit.path} contains {edit.original!r} {source.count(edit.original)} times, not once")
         path.write_text(source.replace(edit.original, edit.replacement))
-    output = run_campaign(copy_directory, defect.fault_kind)
+    output = run_testbed(copy_directory, defect.testbed_arguments)
     subprocess.run(["git", "restore", "."], cwd=copy_directory, check=True)
     print(output, flush=True)
     return f"VIOLATION {defect.expected_promise}" in output

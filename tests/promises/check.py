@@ -32,6 +32,11 @@ def has_overlap(record, interval, start_margin=0, end_margin=0):
     return start_time <= record["end_time"] and record["start_time"] <= end_time
 
 
+def collect_chains(events):
+    """The stages of each chain that a node has reported, by id."""
+    return {chain_id: stages for status in events["status"] for chain_id, stages in status["chains"].items()}
+
+
 def check_plans(events):
     """An epoch stands for one plan, whose chains cover every layer once within the budgets."""
     plans, budgets, layer_counts = {}, Counter(), set()
@@ -40,29 +45,44 @@ def check_plans(events):
         for epoch, chains in status["plans"]:
             if plans.setdefault(epoch, chains) != chains:
                 yield f"epoch {epoch} is both {plans[epoch]} and {chains}"
-    for epoch, stages in ((epoch, stages) for epoch, chains in plans.items() for stages in chains):
+    planned_chains = [(f"epoch {epoch}", stages) for epoch, chains in plans.items() for stages in chains]
+    for name, stages in planned_chains + list(collect_chains(events).items()):
         next_layer, assigned_bytes = 0, Counter()
         for node, first_layer, layer_count, byte_count in stages:
             assigned_bytes[node] += byte_count
             if first_layer != next_layer or assigned_bytes[node] > budgets[node]:
-                yield f"epoch {epoch} skips a layer or exceeds the budget of {node}: {stages}"
+                yield f"{name} skips a layer or exceeds the budget of {node}: {stages}"
             next_layer += layer_count
         layer_counts.add(next_layer)
     if len(layer_counts) != 1:
         yield f"the chains have {layer_counts} layers"
-    for record in filter(has_output, events["request"]):
-        if len(record["epochs"]) != 1 or record["epochs"][0] not in plans:
-            yield f"{describe_request(record)} has the epochs {record['epochs']}, expected one committed epoch"
-            continue
-        output_time = record.get("output_time", record["end_time"])
-        halts = (halt for halt in events["halt"] if halt["start_time"] < record["start_time"])
-        halted_nodes = {halt["name"] for halt in halts if output_time < halt["end_time"]}
-        if all(halted_nodes & {stage[0] for stage in stages} for stages in plans[record["epochs"][0]]):
-            yield f"{describe_request(record)} got output while {halted_nodes} did not run"
     for fault in events["fault"]:
         epoch = max((status["epoch"] for status in events["status"] if status["time"] < fault["start_time"]), default=0)
         if fault["epoch"] < epoch:
             yield f"the cluster recovered to epoch {fault['epoch']} after epoch {epoch} had activated"
+
+
+def check_chains(events):
+    """A request has one committed plan, which listed each chain that computed it, and those chains were complete."""
+    chains = collect_chains(events)
+    epochs = {epoch for status in events["status"] for epoch, _ in status["plans"]}
+    for record in filter(has_output, events["request"]):
+        if len(record["epochs"]) != 1 or record["epochs"][0] not in epochs:
+            yield f"{describe_request(record)} has the epochs {record['epochs']}, expected one committed epoch"
+            continue
+        first_tokens = [chain["first_token"] for chain in record["chains"]]
+        if first_tokens != sorted({0, *first_tokens}):
+            yield f"{describe_request(record)} names the chains {record['chains']}, expected one for each token"
+        for index, chain_id in enumerate(chain["id"] for chain in record["chains"]):
+            # An id begins with the first plan that listed the chain.
+            if chain_id not in chains or int(chain_id.split("-")[0]) > record["epochs"][0]:
+                yield f"{describe_request(record)} ran on chain {chain_id}, which its plan did not list"
+                continue
+            output_time = record["end_time"] if index else record.get("output_time", record["end_time"])
+            halts = (halt for halt in events["halt"] if halt["start_time"] < record["start_time"])
+            halted_nodes = {halt["name"] for halt in halts if output_time < halt["end_time"]}
+            if halted_nodes & {stage[0] for stage in chains[chain_id]}:
+                yield f"{describe_request(record)} got output from chain {chain_id} while {halted_nodes} did not run"
 
 
 def check_outcomes(events):
@@ -168,6 +188,7 @@ def count_coverage(events):
             counts["retries"] += bool(record.get("attempt_index"))
             counts["cache probes"] += "expected_cached_tokens" in record
             counts["read pages"] += any(reason == "reading-pages" for reason, _ in record["waits"])
+            counts["moved"] += len(record["chains"]) > 1
             counts["resumed"] += any(0 < length < len(record["text"]) for _, length in record["waits"])
     return dict(counts)
 
@@ -183,7 +204,7 @@ def list_violations(events):
     violations = [event["message"] for event in events["violation"]]
     if not any(record["outcome"] == "completed" for record in events["request"]):
         violations.append("no request completed")
-    checks = (check_plans, check_outcomes, check_cache, check_keys, check_schemas)
+    checks = (check_plans, check_chains, check_outcomes, check_cache, check_keys, check_schemas)
     return violations + [violation for check in checks for violation in check(events)]
 
 

@@ -34,7 +34,15 @@ def record_request(node, key, path, body, cancel_length=None):
     A stream is cancelled once its text has `cancel_length` characters.
     """
     record = {"type": "request", "node": node, "path": path, "body": body, "start_time": time.time()}
-    record |= {"outcome": "unreachable", "text": "", "call": "", "logprobs": [], "epochs": [], "waits": []}
+    record |= {
+        "outcome": "unreachable",
+        "text": "",
+        "call": "",
+        "logprobs": [],
+        "epochs": [],
+        "chains": [],
+        "waits": [],
+    }
     timeout = STREAM_TIMEOUT_SECONDS if body["stream"] else WHOLE_TIMEOUT_SECONDS
     connection = http.client.HTTPConnection(node, timeout=timeout)
     try:
@@ -67,6 +75,8 @@ def read_stream(record, response, cancel_length):
                 apply_payload(record, json.loads(line[6:]))
             elif line.startswith(b": waiting "):
                 record["waits"].append([json.loads(line[10:])["reason"], len(record["text"])])
+            elif line.startswith(b": chain "):
+                record["chains"].append(json.loads(line[8:]))
         if cancel_length is not None and len(record["text"]) >= cancel_length and record["outcome"] == "truncated":
             record["outcome"] = "cancelled"
             return
@@ -80,6 +90,7 @@ def apply_payload(record, payload):
     envelope = payload.get("response") or payload.get("message") or payload
     if fingerprint := envelope.get("system_fingerprint"):
         record["epochs"] = sorted({*record["epochs"], int(fingerprint.removeprefix("epoch-"))})
+    record["chains"] += payload.get("chains", [])
     apply_fields = {RESPONSES: apply_response, MESSAGES: apply_message}.get(record["path"], apply_completion)
     apply_fields(record, payload)
     if record["text"] or record["call"]:

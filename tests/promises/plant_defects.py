@@ -3,7 +3,7 @@
 import sys
 from pathlib import Path
 
-from check import list_violations, read_events
+from check import collect_chains, list_violations, read_events
 
 
 def select_requests(events):
@@ -33,6 +33,13 @@ def reuse_epoch(events):
     select_stages(events)[0][0] = "another node"
 
 
+def continue_on_unlisted_chain(events):
+    record = select_requests(events)[0]
+    chain_id = f"{record['epochs'][0] + 1}-later"
+    events["status"][-1]["chains"][chain_id] = collect_chains(events)[record["chains"][0]["id"]]
+    record["chains"].append({"id": chain_id, "first_token": record["chains"][-1]["first_token"] + 1})
+
+
 def share_scopes(events):
     for index, record in enumerate(select_requests(events)):
         record["scope"] = [index]
@@ -45,6 +52,7 @@ def halt_all_nodes(events):
 
 DEFECTS = {
     "two epochs": change_request(epochs=[1, 2]),
+    "unlisted chain": continue_on_unlisted_chain,
     "silent truncation": change_request(outcome="truncated"),
     "broken connection": change_request(outcome="broken", node="a healthy node"),
     "failure without a fault": change_request(outcome="error", error={"retryable": True}, end_time=0),

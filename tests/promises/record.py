@@ -114,6 +114,8 @@ class Recorder:
             current["plans"] = [
                 [plan["epoch"], [list_stages(chain) for chain in plan["chains"]]] for plan in plans[-3:]
             ]
+            chains = status["chains"] + status["pending_chains"]
+            current["chains"] = {chain["id"]: list_stages(chain) for chain in chains}
             if current != previous:
                 self.write_event({"type": "status", "node": node} | current)
             previous = current

@@ -1,7 +1,7 @@
-"""The checker reports a hit in another scope, and a broken connection to a node that runs."""
+"""The checker reports a hit in another scope, an unlisted chain, and a broken connection to a node that runs."""
 
 import pytest
-from check import check_cache, check_outcomes, read_events
+from check import check_cache, check_chains, check_outcomes, read_events
 
 PROMPT = "x" * 200
 
@@ -38,3 +38,14 @@ def test_cached_tokens_need_an_earlier_request_or_an_interrupted_prefill(is_stre
 def test_only_a_refused_connection_is_excused_after_an_outage(outcome, is_reported):
     halts = [{"nodes": ["a"], "start_time": 0, "end_time": 9}]
     assert any(check_outcomes(create_events(create_record("ana", 10, outcome=outcome), halt=halts))) == is_reported
+
+
+@pytest.mark.parametrize(
+    ("chain_ids", "is_reported"),
+    [(["2-a"], False), (["2-a", "1-a"], False), (["2-a", "3-a"], True), (["2-unknown"], True), ([], True)],
+)
+def test_stream_moves_only_to_a_chain_that_its_plan_listed(chain_ids, is_reported):
+    status = {"plans": [[2, []]], "chains": {"1-a": [], "2-a": [], "3-a": []}}
+    chains = [{"id": chain_id, "first_token": index} for index, chain_id in enumerate(chain_ids)]
+    record = create_record("ana", 0, epochs=[2], chains=chains)
+    assert any(check_chains(create_events(record, status=[status]))) == is_reported

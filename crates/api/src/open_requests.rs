@@ -310,7 +310,7 @@ impl OpenRequest {
                 Some(RequestState::Waiting)
             }
             GenerationEvent::Waiting(_) => Some(RequestState::Waiting),
-            GenerationEvent::Started { .. } => Some(RequestState::Generating),
+            GenerationEvent::Started { .. } | GenerationEvent::Chain(_) => Some(RequestState::Generating),
             GenerationEvent::Token(_) => {
                 progress.output_tokens += 1;
                 let sample = (Instant::now(), progress.output_tokens);

@@ -97,6 +97,9 @@ pub type LinkStatus = layerpool_types::LinkEstimate;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ChainStatus {
+    /// As responses name the chain.
+    #[serde(default)]
+    pub id: String,
     pub epoch: u64,
     pub state: ChainState,
     pub slot_count: u32,

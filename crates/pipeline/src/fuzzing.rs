@@ -10,7 +10,7 @@ use crate::{
         link::{LinkMessage, read_frames, write_frame},
     },
     routing::request_server::{RouterMessage, StreamMessage},
-    stage::leases::StreamId,
+    stage::leases::{Lease, Leases, StreamId},
 };
 use futures::FutureExt;
 use layerpool_page_store::PageFormat;
@@ -61,15 +61,16 @@ fn list_streams() -> Vec<Vec<u8>> {
     };
     let tokens = vec![SampledToken { id: 7, logprob: Some(-1.0), top_logprobs: vec![(7, -1.0)], ..Default::default() }];
     let completion = Completion { slot: 1, end_position: 34, decode_serial: Some(9), tokens, timing: work.timing };
-    let streams = vec![StreamId { router: NodeId([2; 32]), number: 3 }];
+    let leases =
+        Leases::from([(StreamId { router: NodeId([2; 32]), number: 3 }, Lease { plan_epoch: 1, is_early: true })]);
     let mut stream = Vec::new();
     let fragment = LinkMessage::Fragment(Cow::Borrowed(serde_bytes::Bytes::new(&[0; MAX_ACTIVATION_BYTES])));
     RUNTIME.block_on(layerpool_transport::write_message(&mut stream, &fragment)).unwrap();
     for frame in [
         Frame::Work(fence, work, Vec::new()),
         Frame::Completion(fence, completion),
-        Frame::Begin(fence, Default::default(), streams.clone()),
-        Frame::Leases { fence, streams, may_grant: true },
+        Frame::Begin(fence, Default::default(), leases.clone()),
+        Frame::Leases { fence, leases, may_grant: true },
         Frame::Pages(fence, restore),
         Frame::Cancel(fence, 0),
         Frame::Cancelled(fence, 0),

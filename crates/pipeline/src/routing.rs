@@ -5,3 +5,4 @@ pub mod open_streams;
 pub mod request_server;
 pub mod retry_drafts;
 pub mod router;
+pub mod table;

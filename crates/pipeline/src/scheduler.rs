@@ -155,6 +155,8 @@ pub struct ChainEstimate {
     pub request_count: u32,
     /// Zero if unknown.
     pub token_seconds: f32,
+    /// The mean time of one of this prompt's tokens.
+    pub prompt_token_seconds: f32,
 }
 
 /// The ring delivered a completion that matches no work in flight. The incarnation must end.
@@ -246,6 +248,8 @@ impl Scheduler {
             request_count: (self.count_running() + self.count_queued()) as u32,
             // An idle chain's average may be stale, and only being chosen would refresh it.
             token_seconds: if self.count_running() == 0 { 0.0 } else { self.ring_times.round_trip },
+            prompt_token_seconds: self.prefill_rate.estimate_duration(0..prompt.len()).as_secs_f32()
+                / prompt.len() as f32,
         }
     }
 

@@ -51,6 +51,9 @@ pub struct LinkStatus {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ChainStatus {
+    /// `EPOCH-HASH`, with the epoch of the first plan that listed the chain. Benchmarks also run releases without it.
+    #[serde(default)]
+    pub id: String,
     pub epoch: u64,
     /// `loading`, `serving`, `draining` or `broken`.
     pub state: String,

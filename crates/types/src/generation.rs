@@ -1,5 +1,6 @@
 //! A validated, tokenized request and the events that answer it.
 
+use crate::ChainId;
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -153,8 +154,8 @@ impl WaitReason {
     }
 }
 
-/// A stream is `(Queued | Prefill | Waiting)* Started Token (Token | Waiting)* Finished`, and `Failed` may end it at
-/// any point. A stream that closes without `Finished` or `Failed` has failed. Dropping the receiver cancels the request.
+/// A stream is `(Queued | Prefill | Waiting)* Started Chain? Token (Chain? Token | Waiting)* Finished`, and `Failed` may
+/// end it at any point. A stream that closes without `Finished` or `Failed` has failed. Dropping the receiver cancels it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum GenerationEvent {
     /// The request was accepted. `position` is 1 for the first in the queue, and 0 if it does not queue.
@@ -165,11 +166,13 @@ pub enum GenerationEvent {
     Prefill(PrefillProgress),
     /// Holds until the next event.
     Waiting(WaitReason),
-    /// Directly precedes the first token; from here on the request cannot move to another chain.
+    /// Precedes the first token. From here on, the request runs only on chains that the plan `epoch` lists.
     Started {
         epoch: u64,
         cached_tokens: u32,
     },
+    /// This chain computes the following tokens. The reference has none.
+    Chain(ChainId),
     Token(SampledToken),
     Finished(FinishReason),
     Failed(GenerationError),

@@ -2,7 +2,7 @@
 
 use crate::{ContentHash, NodeId, PAGE_TOKENS, ShardKey};
 use serde::{Deserialize, Serialize};
-use std::ops::Range;
+use std::{fmt, ops::Range};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StageMemory {
@@ -44,6 +44,20 @@ impl Stage {
 pub struct ChainId {
     pub epoch: u64,
     pub hash: ContentHash,
+}
+
+impl ChainId {
+    /// Whether the plan `plan_epoch` listed this chain, which still exists, when it was committed. Every plan from a
+    /// chain's first to its removal lists it.
+    pub fn is_listed_by(self, plan_epoch: u64) -> bool {
+        self.epoch <= plan_epoch
+    }
+}
+
+impl fmt::Display for ChainId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:.12}", self.epoch, self.hash)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

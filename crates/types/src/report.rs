@@ -26,11 +26,23 @@ pub enum ChainReport {
         hop_fault: Option<(NodeId, HopFault)>,
         /// Only the first stage's value counts. It is `false` only once that stage has seen the chain drain and is idle.
         has_requests: bool,
+        /// Every stage knows this, also during an outage. `None` after a restart, until it has learnt it again.
+        streams: Option<StreamSummary>,
     },
     /// This node cannot hold its part: a lower budget, a full disk, a paused node.
     Refused {
         reason: String,
     },
+}
+
+/// The streams that have a lease on a chain: those that are queued, running, interrupted or not yet delivered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamSummary {
+    pub has_streams: bool,
+    /// No stream belongs to an earlier plan, nor would a new one, as far as this stage knows.
+    pub oldest_epoch: u64,
+    /// A stream was there while the chain drained, or has come with earlier output.
+    pub has_early_stream: bool,
 }
 
 impl ChainPhase {

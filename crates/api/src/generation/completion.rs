@@ -24,6 +24,7 @@ pub struct Completion {
     /// Known from `Update::Started` on.
     pub epoch: Option<u64>,
     pub plan_hash: Option<String>,
+    pub chains: Vec<ChainUse>,
     pub prompt_token_count: u32,
     pub cached_token_count: u32,
     pub output_token_count: u32,
@@ -50,7 +51,15 @@ pub enum Update {
     Prefill(PrefillProgress),
     Waiting(WaitReason),
     Started,
+    Chain(ChainUse),
     Output(Output),
+}
+
+/// The chain `id` computed the output from the token with the index `first_token` on.
+#[derive(Clone, serde::Serialize)]
+pub struct ChainUse {
+    id: String,
+    first_token: u32,
 }
 
 /// What one token adds to the response, or what several have added.
@@ -116,6 +125,7 @@ impl Completion {
             plan_hash: None,
             prompt_token_count: request.generation.prompt.len() as u32,
             cached_token_count: 0,
+            chains: Vec::new(),
             output_token_count: 0,
             reasoning_token_count: 0,
             events: relay_pending_events(events, charge.clone()),
@@ -209,6 +219,11 @@ impl Completion {
                 self.charge.request.release_charge(self.resubmission.take().map_or(0, |each| each.body.len()));
                 self.tracker.record_prompt(self.request.generation.prompt.len(), cached_tokens);
                 Ok(Update::Started)
+            }
+            GenerationEvent::Chain(id) if is_started => {
+                let chain = ChainUse { id: id.to_string(), first_token: self.output_token_count };
+                self.chains.push(chain.clone());
+                Ok(Update::Chain(chain))
             }
             GenerationEvent::Token(token) if token.is_grammar_failure_transient => {
                 let reason = "its last stage cannot start a grammar worker, or needs a higher `--memory` for it";

@@ -1,6 +1,6 @@
 //! Streamed and whole responses, with keep-alives. Neither can end cleanly without a stop reason or an error.
 
-use super::completion::{Completion, Output, Update};
+use super::completion::{ChainUse, Completion, Output, Update};
 use super::fragments::{Fragment, FragmentList};
 use crate::error::{ApiError, convert_failure};
 use axum::body::{Body, Bytes};
@@ -111,6 +111,7 @@ fn encode_update(
         }
         Ok(Some(Update::Waiting(reason))) => (encode_comment("waiting", json!({"reason": reason.get_code()})), false),
         Ok(Some(Update::Started)) => (encoder.encode_start(completion), false),
+        Ok(Some(Update::Chain(chain))) => (encode_comment("chain", json!(chain)), false),
         Ok(Some(Update::Output(output))) => (encoder.encode_output(completion, &output), output.stop_reason.is_some()),
     }
 }
@@ -142,6 +143,14 @@ async fn build_whole_response(completion: Completion, encoder: impl Encoder) -> 
     Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
 }
 
+#[derive(Serialize)]
+struct WholeResponse<'a, Fields> {
+    #[serde(flatten)]
+    fields: Fields,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    chains: &'a [ChainUse],
+}
+
 async fn collect_response(mut completion: Completion, encoder: impl Encoder) -> Result<FragmentList, ApiError> {
     let mut whole_output = Output::default();
     while whole_output.stop_reason.is_none() {
@@ -150,6 +159,7 @@ async fn collect_response(mut completion: Completion, encoder: impl Encoder) -> 
         }
     }
     let fragments = encoder.get_fragments().to_vec();
-    let text = serde_json::to_string(&encoder.build_whole_response(&completion, &whole_output));
+    let fields = encoder.build_whole_response(&completion, &whole_output);
+    let text = serde_json::to_string(&WholeResponse { fields, chains: &completion.chains });
     Ok(FragmentList::new(&completion, text.map_err(convert_failure)?, &fragments, whole_output.tokens))
 }

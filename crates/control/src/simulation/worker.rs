@@ -161,6 +161,7 @@ impl World {
         Some(ChainReport::Loaded {
             is_linked: task.linked_time.is_some(),
             hop_fault: hop_fault.filter(|_| task.hop_time.is_none()),
+            streams: None,
             has_requests: task.idle_time.is_none_or(|time| now < time),
         })
     }

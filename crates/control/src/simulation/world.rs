@@ -219,8 +219,12 @@ impl World {
             }
             let mut report = self.advance_worker(index);
             if self.defect == Some(Defect::EarlyActivation) {
-                let loaded =
-                    layerpool_types::ChainReport::Loaded { is_linked: true, hop_fault: None, has_requests: true };
+                let loaded = layerpool_types::ChainReport::Loaded {
+                    is_linked: true,
+                    hop_fault: None,
+                    has_requests: true,
+                    streams: None,
+                };
                 report.values_mut().for_each(|state| *state = loaded.clone());
             }
             self.publish_answer_ages(index, &report);

@@ -189,7 +189,14 @@ mod tests {
             let (name, is_failed) = (format!("node-{index:02}"), index == 7);
             let stages = vec![StageStatus { node: name.clone(), ..Default::default() }];
             let state = if is_failed { ChainState::Broken } else { ChainState::Serving };
-            status.chains.push(ChainStatus { epoch: 1, state, slot_count: 1, context_tokens: 1, stages });
+            status.chains.push(ChainStatus {
+                id: String::new(),
+                epoch: 1,
+                state,
+                slot_count: 1,
+                context_tokens: 1,
+                stages,
+            });
             let state = if is_failed { MemberState::Dead } else { MemberState::Alive };
             status.members.push(MemberStatus { name, state, ..Default::default() });
         }

@@ -270,9 +270,16 @@ impl ChainWorker {
     async fn serve_stages(&mut self, stages: &[(usize, RunningStage)]) -> anyhow::Result<Infallible> {
         let mut statuses: Vec<_> = stages.iter().map(|(_, stage)| stage.watch_status()).collect();
         let mut faults: Vec<_> = stages.iter().map(|(_, stage)| stage.watch_hop_fault()).collect();
+        let mut views = self.worker.context.control.watch_view();
         self.phases.mark_changed();
+        views.mark_changed();
         loop {
             tokio::select! {
+                biased;
+                result = views.changed() => {
+                    result?;
+                    stages.iter().for_each(|(_, stage)| stage.set_plan_epoch(views.borrow().active_epoch));
+                }
                 result = self.phases.changed() => {
                     result?;
                     stages.iter().for_each(|(_, stage)| stage.set_phase(*self.phases.borrow()));
@@ -292,6 +299,7 @@ impl ChainWorker {
                 hop_fault: (stages.iter().zip(&faults))
                     .find_map(|((index, _), fault)| Some((get_next_node(*index), (*fault.borrow())?))),
                 has_requests: current.iter().any(|(index, status)| *index == 0 && !status.is_drained),
+                streams: current.first().and_then(|(_, status)| status.streams),
             });
         }
     }

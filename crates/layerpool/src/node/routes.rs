@@ -37,6 +37,9 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
         let earlier_time = || previous.find_resumable(*id)?.broken_since;
         ResumableChain {
             chain: *id,
+            model: chain.model,
+            context_tokens: chain.context_tokens,
+            phase: *phase,
             first_node: chain.stages[0].node,
             broken_since: (*is_broken && *phase != ChainPhase::Pending)
                 .then(|| earlier_time().unwrap_or_else(Instant::now)),
@@ -49,6 +52,7 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
     RoutingTable {
         routes: list_chains(ChainPhase::Active).map(build_route).collect(),
         resumable_chains: view.chains.iter().filter(is_resumable).map(build_resumable).collect(),
+        plan_epochs: view.plans.iter().map(|plan| plan.epoch).collect(),
         // Without a leader, no pending chain can activate.
         loading_models: list_chains(ChainPhase::Pending)
             .filter(|chain| view.leader.is_some() && !chain.is_broken)

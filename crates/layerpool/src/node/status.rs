@@ -268,6 +268,7 @@ fn describe_chain(chain: &Chain, state: api::ChainState, names: &DisplayNames) -
         progress: None,
     });
     api::ChainStatus {
+        id: chain.compute_id().to_string(),
         epoch: chain.epoch,
         state,
         slot_count: chain.slot_count,

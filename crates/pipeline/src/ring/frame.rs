@@ -1,6 +1,6 @@
 //! What travels around a chain's ring: first stage, later stages, and back to the first.
 
-use crate::stage::leases::StreamId;
+use crate::stage::leases::Leases;
 use layerpool_page_store::PageKey;
 use layerpool_types::{ChainId, SampledToken, SamplingParameters};
 use serde::{Deserialize, Serialize};
@@ -17,7 +17,7 @@ pub struct Fence {
 pub enum Frame {
     /// Makes each stage forget its sessions and adopt the fence. The chain is linked when this frame returns.
     /// It collects the later stages' leases, for a first stage that has restarted.
-    Begin(Fence, CacheIdentity, Vec<StreamId>),
+    Begin(Fence, CacheIdentity, Leases),
     /// A link was reset or a stage lost its state. Travels on to the first stage.
     Broken {
         reason: String,
@@ -34,7 +34,7 @@ pub enum Frame {
     /// All leases of the first stage, and whether it may grant further ones.
     Leases {
         fence: Fence,
-        streams: Vec<StreamId>,
+        leases: Leases,
         may_grant: bool,
     },
     /// Asks the first stage, to which it travels, to refuse new requests for a few seconds.

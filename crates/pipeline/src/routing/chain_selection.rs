@@ -1,6 +1,6 @@
 //! Chooses among replica chains without the leader, and with no state shared between routers.
 
-use crate::{routing::router::Route, scheduler::ChainEstimate};
+use crate::{routing::table::Route, scheduler::ChainEstimate};
 use layerpool_types::{CacheScope, ContentHash};
 
 /// Chains that are asked for an estimate at once.
@@ -21,11 +21,15 @@ pub fn rank_routes(routes: &mut [Route], scope: CacheScope, conversation_key: u6
 impl ChainEstimate {
     /// Whether further chains need not be asked.
     pub fn ends_search(&self, is_follow_up: bool) -> bool {
-        if is_follow_up {
-            self.holds_conversation && !self.is_overloaded()
-        } else {
-            self.request_count < self.slot_count
-        }
+        if is_follow_up { self.holds_conversation && !self.is_overloaded() } else { self.has_free_slot() }
+    }
+
+    pub fn has_free_slot(&self) -> bool {
+        self.request_count < self.slot_count
+    }
+
+    pub fn get_prefill_seconds(&self) -> f32 {
+        self.prompt_token_seconds * self.uncached_tokens as f32
     }
 
     /// A request would wait for a whole round of others.
@@ -61,7 +65,14 @@ mod tests {
     use super::*;
 
     fn build_estimate(uncached_tokens: u32, request_count: u32, token_seconds: f32) -> ChainEstimate {
-        ChainEstimate { uncached_tokens, holds_conversation: false, slot_count: 6, request_count, token_seconds }
+        ChainEstimate {
+            uncached_tokens,
+            holds_conversation: false,
+            slot_count: 6,
+            request_count,
+            token_seconds,
+            prompt_token_seconds: 0.0,
+        }
     }
 
     #[test]

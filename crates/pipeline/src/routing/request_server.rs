@@ -39,6 +39,8 @@ pub enum RouterMessage<'a> {
     Submit {
         chain: ChainId,
         stream_number: u64,
+        /// That of `GenerationEvent::Started`, once the stream has output.
+        plan_epoch: Option<u64>,
         request: Cow<'a, GenerationRequest>,
         earlier: EarlierOutput,
     },
@@ -107,14 +109,14 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                 send_command(chain, StageCommand::StorePrefix(scope, tokens.into_owned()));
                 write_message(&mut writer, &()).await?;
             }
-            RouterMessage::Submit { chain, stream_number, request, mut earlier } => {
+            RouterMessage::Submit { chain, stream_number, plan_epoch, request, mut earlier } => {
                 let (id, (sender, events)) = (host.allocate_id(), mpsc::unbounded_channel());
                 // A retry may arrive through another router.
                 let mut output = host.retry_drafts.start_recording(&request);
                 output.tokens.clone_from(&earlier.delivered_tokens);
                 earlier.draft_tokens = std::cmp::max_by_key(earlier.draft_tokens, output.find_draft(), Vec::len);
                 let stream = StreamId { router, number: stream_number };
-                let request = SubmittedRequest { id, stream, request: request.into_owned(), earlier };
+                let request = SubmittedRequest { id, stream, plan_epoch, request: request.into_owned(), earlier };
                 send_command(chain, StageCommand::Submit(Box::new(request), sender));
                 // The router closes first: closing over unread heartbeats would reset the connection and discard
                 // events that are still in the socket's buffer.

@@ -1,5 +1,6 @@
-//! The client's node: pins a request to one chain, relays its events, and resumes it after an outage of that chain.
+//! The client's node: sends a request to one chain, relays its events, and continues it after an outage.
 
+mod continuation;
 mod relay;
 
 use crate::{
@@ -9,6 +10,7 @@ use crate::{
         open_streams::OpenStreams,
         request_server::RouterMessage,
         retry_drafts::RetryDrafts,
+        table::{ResumableChain, Route, RoutingTable},
     },
     scheduler::{ChainEstimate, find_finish_reason},
     stage::leases::ABSENCE_TIMEOUT,
@@ -32,57 +34,23 @@ const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a request waits for a chain at all. Time in a chain's queue does not count. It covers a drain of 30
 /// minutes that must precede the loading.
 const LOADING_TIMEOUT: Duration = Duration::from_secs(45 * 60);
-/// How long a request waits for its broken chain while no node is absent. A restarted workstation needs minutes to load.
-const RELINK_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 /// How long the other estimates of a round are awaited after the first.
 const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// How often a queued request looks for a free slot on other chains.
 const QUEUE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-/// An active chain.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Route {
-    pub chain: ChainId,
-    pub model: ContentHash,
-    pub first_node: NodeId,
-    /// Broken chains are tried only when there is no other, since they may have relinked.
-    pub is_broken: bool,
+/// A chain that would take a request on `connection`.
+struct Offer {
+    chain: ChainId,
+    connection: Connection,
+    estimate: ChainEstimate,
 }
 
-/// A chain that no repair replaces, so that its streams may outlast an outage.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ResumableChain {
-    pub chain: ChainId,
-    pub first_node: NodeId,
-    pub broken_since: Option<Instant>,
-    pub has_absent_node: bool,
-}
-
-impl ResumableChain {
-    fn get_outage_timeout(&self) -> Duration {
-        if self.has_absent_node { ABSENCE_TIMEOUT } else { RELINK_TIMEOUT }
-    }
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct RoutingTable {
-    pub routes: Vec<Route>,
-    pub resumable_chains: Vec<ResumableChain>,
-    /// The models of the committed chains that are still loading.
-    pub loading_models: Vec<ContentHash>,
-    /// What the cluster is waiting for.
-    pub explanation: String,
-}
-
-impl RoutingTable {
-    pub fn find_resumable(&self, chain: ChainId) -> Option<&ResumableChain> {
-        self.resumable_chains.iter().find(|resumable| resumable.chain == chain)
-    }
-
-    /// Whether chains are active, and no active or loading one has `model`.
-    fn has_replaced_model(&self, model: ContentHash) -> bool {
-        !self.routes.is_empty() && list_routes(self, model).is_empty() && !self.loading_models.contains(&model)
+impl Offer {
+    fn select_best(mut offers: Vec<Self>, max_tokens: u32) -> Option<Self> {
+        let estimates = Vec::from_iter(offers.iter().map(|offer| offer.estimate));
+        Some(offers.swap_remove(select_estimate(&estimates, max_tokens)?))
     }
 }
 
@@ -124,10 +92,10 @@ impl Router {
         events
     }
 
-    /// Asks the chain of `epoch` that has `tokens` in memory to store their last page, so that they are found on disk.
+    /// Asks the chain of the plan `epoch` that has `tokens` in memory to store their last page, so that the disk has them.
     pub fn store_prefix(&self, epoch: u64, scope: CacheScope, conversation_key: u64, tokens: Vec<u32>) {
         let (router, mut routes) = (self.clone(), self.table.borrow().routes.clone());
-        routes.retain(|route| route.chain.epoch == epoch);
+        routes.retain(|route| route.chain.is_listed_by(epoch));
         rank_routes(&mut routes, scope, conversation_key);
         // `select_chain` considers no others.
         routes.truncate(ROUND_SIZE * MAX_ROUND_COUNT);
@@ -162,8 +130,8 @@ impl Router {
         let (mut loading_seen_at, mut outage_seen_at) = (arrival_time, arrival_time);
         loop {
             let Err(error) = self.run_attempt(model, &mut relay).await else { return Ok(()) };
-            if let Some(chain) = relay.chain.filter(|_| !relay.output.tokens.is_empty()) {
-                return self.resume_stream(chain, &mut relay, error).await;
+            if !relay.output.tokens.is_empty() {
+                return Err(error);
             }
             relay.stream.set_chain(None);
             if relay.chain.is_some() && is_outage(&error) {
@@ -184,7 +152,7 @@ impl Router {
                     _ = relay.client.send(GenerationEvent::Waiting(WaitReason::ModelLoading)).await;
                 }
             }
-            let waiting_since = relay.outage_start.borrow().unwrap_or(arrival_time);
+            let waiting_since = relay.outage.borrow().as_ref().map_or(arrival_time, |outage| outage.start_time);
             let may_return = |chain: &ResumableChain| match relay.chain == Some(chain.chain) {
                 true => waiting_since.elapsed() < chain.get_outage_timeout(),
                 false => chain.broken_since.is_some_and(|start| start.elapsed() < ABSENCE_TIMEOUT),
@@ -194,7 +162,7 @@ impl Router {
                 outage_seen_at = Instant::now();
             }
             // A chain that has just returned gets a full timeout, since the last attempt may have preceded its return.
-            let has_intact_chain = list_routes(&table, model).iter().any(|route| !route.is_broken);
+            let has_intact_chain = table.list_routes(model).iter().any(|route| !route.is_broken);
             let timeout_start = if has_intact_chain { outage_seen_at } else { arrival_time };
             let is_unavailable =
                 !awaits_chain && timeout_start.max(loading_seen_at).max(waiting_since).elapsed() > UNAVAILABLE_TIMEOUT;
@@ -207,91 +175,54 @@ impl Router {
         }
     }
 
-    /// Continues a stream whose connection has ended with `error`, on its own `chain` only.
-    async fn resume_stream(
+    /// Runs the request on `chain`. Once it has output, it reconnects after each outage.
+    async fn run_on_chain(
         &self,
         chain: ChainId,
+        connection: Connection,
         relay: &mut Relay<'_>,
-        mut error: GenerationError,
     ) -> Result<(), GenerationError> {
-        let expiry = self.wait_for_expiry(chain, relay.outage_start.subscribe());
-        let reconnect = async {
-            loop {
-                if let Some(reason) = find_finish_reason(relay.request, &relay.output.tokens) {
-                    relay.output.is_finished = true;
-                    _ = relay.client.send(GenerationEvent::Finished(reason)).await;
-                    return Ok(());
-                }
-                relay.begin_outage().await;
-                if !is_outage(&error) || relay.has_too_many_outages() {
-                    return Err(error);
-                }
-                sleep(RETRY_DELAY).await;
-                let first_node = self.table.borrow().find_resumable(chain).map(|chain| chain.first_node);
-                if let Some(node) = first_node
-                    && let Ok(connection) = self.connect_node(node).await
-                {
-                    let Err(next_error) = relay.run_connection(chain, connection).await else { return Ok(()) };
-                    error = next_error;
-                }
+        let Err(mut error) = relay.run_connection(chain, connection).await else { return Ok(()) };
+        while !relay.output.tokens.is_empty() {
+            if let Some(reason) = find_finish_reason(relay.request, &relay.output.tokens) {
+                relay.output.is_finished = true;
+                _ = relay.client.send(GenerationEvent::Finished(reason)).await;
+                return Ok(());
             }
-        };
-        tokio::select! {
-            error = expiry => Err(error),
-            result = reconnect => result,
-        }
-    }
-
-    /// Returns when `chain` is replaced during an outage, or an outage has lasted too long.
-    async fn wait_for_expiry(
-        &self,
-        chain: ChainId,
-        mut outage_starts: watch::Receiver<Option<Instant>>,
-    ) -> GenerationError {
-        let mut tables = self.table.clone();
-        loop {
-            let Ok(Some(start)) = outage_starts.wait_for(Option::is_some).await.map(|start| *start) else {
-                return std::future::pending().await;
-            };
-            let Some(outage_timeout) =
-                tables.borrow_and_update().find_resumable(chain).map(ResumableChain::get_outage_timeout)
-            else {
-                return GenerationError::ChainFailed("a stage was lost, and the chain is being replaced".into());
-            };
-            if start.elapsed() > outage_timeout {
-                return GenerationError::ChainFailed(format!("a stage did not return within {outage_timeout:?}"));
+            relay.begin_outage().await;
+            if !is_outage(&error) || relay.has_too_many_outages() {
+                break;
             }
-            tokio::select! {
-                Ok(()) = tables.changed() => {}
-                () = sleep(RETRY_DELAY) => {}
+            sleep(RETRY_DELAY).await;
+            let first_node = self.table.borrow().find_resumable(chain).map(|chain| chain.first_node);
+            if let Some(node) = first_node
+                && let Ok(connection) = self.connect_node(node).await
+            {
+                let Err(next_error) = relay.run_connection(chain, connection).await else { return Ok(()) };
+                error = next_error;
             }
         }
+        Err(error)
     }
 
     async fn run_attempt(&self, model: ContentHash, relay: &mut Relay<'_>) -> Result<(), GenerationError> {
         let mut table = self.table.clone();
-        let routes = list_routes(&table.borrow_and_update(), model);
+        let routes = table.borrow_and_update().list_routes(model);
         // A connection to a silent node takes seconds to fail, and its replacement may be active before then.
         let selection = tokio::select! {
             selection = self.select_chain(routes.clone(), relay.request) => selection,
             _ = table.wait_for(|table| {
-                let current = list_routes(table, model);
+                let current = table.list_routes(model);
                 !current.iter().any(|route| routes.contains(route))
             }) => None,
         };
         let (mut chain, mut connection) =
             selection.ok_or_else(|| GenerationError::Unavailable("no chain answered".into()))?;
         loop {
-            let mut outage_starts = relay.outage_start.subscribe();
-            let expiry = async move {
-                // An outage that precedes this attempt is not one of this connection.
-                _ = outage_starts.changed().await;
-                self.wait_for_expiry(chain, outage_starts).await
-            };
-            (chain, connection) = tokio::select! {
-                error = expiry => return Err(error),
-                other = self.find_free_slot((model, chain), relay.request, relay.queue_position.subscribe()) => other,
-                result = relay.run_connection(chain, connection) => return result,
+            Offer { chain, connection, .. } = tokio::select! {
+                result = self.find_next_chain((model, chain), relay.request, relay.outage.subscribe()) => result?,
+                offer = self.find_free_slot((model, chain), relay.request, relay.queue_position.subscribe()) => offer,
+                result = self.run_on_chain(chain, connection, relay) => return result,
             };
         }
     }
@@ -303,58 +234,58 @@ impl Router {
         (model, chain): (ContentHash, ChainId),
         request: &GenerationRequest,
         queue_position: watch::Receiver<u32>,
-    ) -> (ChainId, Connection) {
+    ) -> Offer {
         loop {
             sleep(QUEUE_CHECK_INTERVAL).await;
-            let mut routes = list_routes(&self.table.borrow(), model);
+            let mut routes = self.table.borrow().list_routes(model);
             routes.retain(|route| route.chain != chain && *queue_position.borrow() > 0);
             rank_routes(&mut routes, request.cache_scope, request.conversation_key);
             for &route in routes.iter().take(ROUND_SIZE) {
-                if let Ok((other, connection, Some(estimate))) = self.request_estimate(route, request).await
+                if let Some(offer @ Offer { estimate, .. }) = self.request_offer(route, request).await
                     && (estimate.holds_conversation || !request.is_follow_up)
                     && (1..=estimate.slot_count.saturating_sub(estimate.request_count))
                         .contains(&queue_position.borrow())
                 {
-                    return (other, connection);
+                    return offer;
                 }
             }
         }
     }
 
-    async fn select_chain(&self, mut routes: Vec<Route>, request: &GenerationRequest) -> Option<(ChainId, Connection)> {
+    async fn select_chain(&self, routes: Vec<Route>, request: &GenerationRequest) -> Option<(ChainId, Connection)> {
         if let [route] = routes[..] {
             return Some((route.chain, self.connect_node(route.first_node).await.ok()?));
         }
+        let offer = Offer::select_best(self.collect_offers(routes, request).await, request.max_tokens)?;
+        Some((offer.chain, offer.connection))
+    }
+
+    async fn collect_offers(&self, mut routes: Vec<Route>, request: &GenerationRequest) -> Vec<Offer> {
         rank_routes(&mut routes, request.cache_scope, request.conversation_key);
-        let (mut estimates, mut connections) = (Vec::new(), Vec::new());
+        let mut offers = Vec::new();
         for round in routes.chunks(ROUND_SIZE).take(MAX_ROUND_COUNT) {
             let mut answers: FuturesUnordered<_> =
-                round.iter().map(|&route| self.request_estimate(route, request)).collect();
+                round.iter().map(|&route| self.request_offer(route, request)).collect();
             let mut deadline = Instant::now() + SILENCE_TIMEOUT;
             while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
-                if let Ok((chain, connection, Some(estimate))) = answer {
-                    estimates.push(estimate);
-                    connections.push((chain, connection));
+                if let Some(offer) = answer {
+                    offers.push(offer);
                     deadline = deadline.min(Instant::now() + OFFER_GRACE_PERIOD);
                 }
             }
-            if estimates.iter().any(|estimate| estimate.ends_search(request.is_follow_up)) {
+            if offers.iter().any(|offer| offer.estimate.ends_search(request.is_follow_up)) {
                 break;
             }
         }
-        Some(connections.swap_remove(select_estimate(&estimates, request.max_tokens)?))
+        offers
     }
 
     async fn connect_node(&self, node: NodeId) -> io::Result<Connection> {
         limit_time(SILENCE_TIMEOUT, self.transport.connect_to_node(node, Service::Requests)).await
     }
 
-    async fn request_estimate(
-        &self,
-        route: Route,
-        request: &GenerationRequest,
-    ) -> io::Result<(ChainId, Connection, Option<ChainEstimate>)> {
-        let mut connection = self.connect_node(route.first_node).await?;
+    async fn request_offer(&self, route: Route, request: &GenerationRequest) -> Option<Offer> {
+        let mut connection = self.connect_node(route.first_node).await.ok()?;
         let message = RouterMessage::EstimateRequest {
             chain: route.chain,
             scope: request.cache_scope,
@@ -362,16 +293,10 @@ impl Router {
             conversation_key: request.conversation_key,
             is_follow_up: request.is_follow_up,
         };
-        write_message(&mut connection, &message).await?;
-        let estimate = read_within(&mut connection, SILENCE_TIMEOUT).await?;
-        Ok((route.chain, connection, estimate))
+        write_message(&mut connection, &message).await.ok()?;
+        let estimate: Option<ChainEstimate> = read_within(&mut connection, SILENCE_TIMEOUT).await.ok()?;
+        Some(Offer { chain: route.chain, connection, estimate: estimate? })
     }
-}
-
-fn list_routes(table: &RoutingTable, model: ContentHash) -> Vec<Route> {
-    let routes = table.routes.iter().copied().filter(|route| route.model == model);
-    let (broken, intact): (Vec<Route>, Vec<Route>) = routes.partition(|route| route.is_broken);
-    if intact.is_empty() { broken } else { intact }
 }
 
 fn is_outage(error: &GenerationError) -> bool {

@@ -35,6 +35,7 @@ pub enum StageCommand {
     AcceptFrame(Frame, Acknowledgement),
     ReportViolation(Fence, String),
     SetPhase(ChainPhase),
+    SetPlanEpoch(u64),
     /// A chain that takes no requests drops the sender. The estimate omits stored pages, whose root key follows it.
     EstimateRequest {
         scope: CacheScope,
@@ -127,6 +128,7 @@ impl StageDriver {
             }
             StageCommand::ReportViolation(fence, reason) => self.protocol.handle_violation(fence, reason, now),
             StageCommand::SetPhase(phase) => self.protocol.handle_phase(phase),
+            StageCommand::SetPlanEpoch(epoch) => self.protocol.handle_plan_epoch(epoch),
             StageCommand::EstimateRequest { scope, prompt, conversation_key, reply } => {
                 if self.protocol.is_admitting()
                     && let Some(scheduler) = self.protocol.get_scheduler_mut()
@@ -182,7 +184,7 @@ impl StageDriver {
                     }
                 });
             }
-            Action::StoreLeases(streams) => self.host.lease_file.set_leases(self.address.chain, streams),
+            Action::StoreLeases(leases) => self.host.lease_file.set_leases(self.address.chain, leases),
         }
     }
 

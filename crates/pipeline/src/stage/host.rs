@@ -161,7 +161,7 @@ impl StageHost {
     async fn count_stored_leases(&self, chain: ChainId) -> usize {
         let Some(stored) = self.lease_file.get_leases(chain) else { return 0 };
         let mut leases = LeaseTable::default();
-        leases.detach_leases(stored.streams, stored.update_time);
+        leases.adopt_leases(stored.leases, stored.update_time);
         let queries = leases.list_queries(Instant::now());
         let replies =
             join_all(queries.iter().map(|query| fetch_stream_numbers(&self.transport, query.router, chain))).await;
@@ -169,7 +169,7 @@ impl StageHost {
             reply.iter().for_each(|numbers| leases.handle_reply(query, numbers));
         }
         leases.remove_expired_leases(Instant::now());
-        leases.count_leases()
+        leases.get_leases().len()
     }
 
     /// Runs stage `stage_index` of `chain`. It takes no request before `RunningStage::set_phase`.
@@ -189,7 +189,7 @@ impl StageHost {
             address,
             stage_count,
             scheduler: if stage_index == 0 { scheduler.apply_options(self.scheduler_options) } else { scheduler },
-            stored_leases: self.lease_file.get_leases(address.chain).map(|stored| stored.streams).unwrap_or_default(),
+            stored_leases: self.lease_file.get_leases(address.chain).map(|stored| stored.leases).unwrap_or_default(),
             seed: rand::random(),
         };
         let protocol = StageProtocol::new(config, Instant::now());
@@ -276,6 +276,11 @@ impl StageHost {
 impl RunningStage {
     pub fn set_phase(&self, phase: ChainPhase) {
         _ = self.commands.send(StageCommand::SetPhase(phase));
+    }
+
+    /// New requests belong to the plan `epoch`, or to the chain's first plan if that is later.
+    pub fn set_plan_epoch(&self, epoch: u64) {
+        _ = self.commands.send(StageCommand::SetPlanEpoch(epoch));
     }
 
     pub fn watch_status(&self) -> watch::Receiver<StageStatus> {

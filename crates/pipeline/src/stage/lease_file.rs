@@ -2,7 +2,7 @@
 //!
 //! The file is not synced, and a damaged one counts as empty: other stages and reconnecting routers restore its content.
 
-use super::leases::StreamId;
+use super::leases::Leases;
 use layerpool_types::ChainId;
 use std::{
     collections::BTreeMap,
@@ -15,7 +15,7 @@ const MIN_WRITE_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct StoredLeases {
-    pub streams: Vec<StreamId>,
+    pub leases: Leases,
     /// When a stage last held them, or else the start of this process.
     pub update_time: Instant,
 }
@@ -26,15 +26,15 @@ pub struct LeaseFile(watch::Sender<BTreeMap<ChainId, StoredLeases>>);
 impl LeaseFile {
     /// Reads `path`, and rewrites it after each change.
     pub fn start_writer(path: PathBuf) -> Self {
-        let entries: Vec<(ChainId, Vec<StreamId>)> =
+        let entries: Vec<(ChainId, Leases)> =
             postcard::from_bytes(&std::fs::read(&path).unwrap_or_default()).unwrap_or_default();
         let update_time = Instant::now();
-        let entries = entries.into_iter().map(|(chain, streams)| (chain, StoredLeases { streams, update_time }));
+        let entries = entries.into_iter().map(|(chain, leases)| (chain, StoredLeases { leases, update_time }));
         let (sender, mut receiver) = watch::channel(BTreeMap::from_iter(entries));
         tokio::spawn(async move {
             while receiver.changed().await.is_ok() {
                 let entries = receiver.borrow_and_update().clone();
-                let entries = Vec::from_iter(entries.into_iter().map(|(chain, stored)| (chain, stored.streams)));
+                let entries = Vec::from_iter(entries.into_iter().map(|(chain, stored)| (chain, stored.leases)));
                 let bytes = postcard::to_stdvec(&entries).expect("plain data always serializes");
                 if let Err(error) = tokio::fs::write(&path, bytes).await {
                     tracing::debug!("cannot write {}: {error}", path.display());
@@ -49,17 +49,17 @@ impl LeaseFile {
         self.0.borrow().get(&chain).cloned()
     }
 
-    pub fn set_leases(&self, chain: ChainId, streams: Vec<StreamId>) {
-        if streams.is_empty() {
+    pub fn set_leases(&self, chain: ChainId, leases: Leases) {
+        if leases.is_empty() {
             return self.retain_chains(|other| other != chain);
         }
-        self.0.send_modify(|entries| _ = entries.insert(chain, StoredLeases { streams, update_time: Instant::now() }));
+        self.0.send_modify(|entries| _ = entries.insert(chain, StoredLeases { leases, update_time: Instant::now() }));
     }
 
     /// Call this when a stage of `chain` stops.
     pub fn renew_leases(&self, chain: ChainId) {
         if let Some(stored) = self.get_leases(chain) {
-            self.set_leases(chain, stored.streams);
+            self.set_leases(chain, stored.leases);
         }
     }
 

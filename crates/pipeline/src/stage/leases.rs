@@ -5,7 +5,7 @@
 //! Otherwise the stage asks the router each second, until that denies the stream or has been silent for
 //! `ABSENCE_TIMEOUT`. See `journal/stream-leases.md`.
 
-use layerpool_types::NodeId;
+use layerpool_types::{NodeId, StreamSummary};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::BTreeMap,
@@ -24,6 +24,17 @@ pub struct StreamId {
     pub number: u64,
 }
 
+/// What all stages, and their files, record of a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    /// The stream belongs to this plan, or to a later one if it had no output when the lease was granted.
+    pub plan_epoch: u64,
+    /// See `StreamSummary::has_early_stream`.
+    pub is_early: bool,
+}
+
+pub type Leases = BTreeMap<StreamId, Lease>;
+
 /// Asks `router` for the numbers of its streams that depend on the chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LeaseQuery {
@@ -31,75 +42,93 @@ pub struct LeaseQuery {
     start_time: Instant,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Lease {
-    Attached,
-    Detached { renewal_time: Instant },
-}
-
 #[derive(Default)]
 pub struct LeaseTable {
-    leases: BTreeMap<StreamId, Lease>,
-    /// Set while a lease is detached.
+    leases: Leases,
+    /// Of the detached leases.
+    renewal_times: BTreeMap<StreamId, Instant>,
     next_query_time: Option<Instant>,
     has_changed: bool,
 }
 
 impl LeaseTable {
-    pub fn count_leases(&self) -> usize {
-        self.leases.len()
+    pub fn get_leases(&self) -> &Leases {
+        &self.leases
     }
 
-    pub fn list_streams(&self) -> Vec<StreamId> {
-        self.leases.keys().copied().collect()
+    /// `plan_epoch` is that of a new stream.
+    pub fn summarize_leases(&self, plan_epoch: u64) -> StreamSummary {
+        StreamSummary {
+            has_streams: !self.leases.is_empty(),
+            oldest_epoch: self.leases.values().map(|lease| lease.plan_epoch).fold(plan_epoch, u64::min),
+            has_early_stream: self.leases.values().any(|lease| lease.is_early),
+        }
     }
 
-    /// Whether `list_streams` has changed since the previous call.
+    /// Whether `get_leases` has changed since the previous call.
     pub fn take_change(&mut self) -> bool {
         std::mem::take(&mut self.has_changed)
     }
 
-    pub fn attach_lease(&mut self, stream: StreamId) {
-        self.has_changed |= self.leases.insert(stream, Lease::Attached).is_none();
+    /// Grants `lease` unless `stream` has one.
+    pub fn attach_lease(&mut self, stream: StreamId, lease: Lease) {
+        self.insert_lease(stream, lease);
+        self.renewal_times.remove(&stream);
+    }
+
+    /// A lease that is already detached keeps its expiry.
+    pub fn detach_lease(&mut self, stream: StreamId, now: Instant) {
+        self.renewal_times.entry(stream).or_insert(now);
+        self.next_query_time.get_or_insert(now + QUERY_INTERVAL);
+    }
+
+    pub fn detach_all_leases(&mut self, now: Instant) {
+        self.leases.clone().into_keys().for_each(|stream| self.detach_lease(stream, now));
     }
 
     pub fn release_lease(&mut self, stream: StreamId) {
         self.has_changed |= self.leases.remove(&stream).is_some();
+        self.renewal_times.remove(&stream);
     }
 
-    /// Replaces all leases with attached ones for `streams`, which are in order.
-    pub fn replace_leases(&mut self, streams: &[StreamId]) {
-        self.has_changed |= !self.leases.keys().eq(streams);
-        self.leases = streams.iter().map(|&stream| (stream, Lease::Attached)).collect();
+    /// Afterwards all are attached.
+    pub fn replace_leases(&mut self, leases: Leases) {
+        self.has_changed |= std::mem::replace(&mut self.leases, leases) != self.leases;
+        self.renewal_times.clear();
     }
 
-    /// Gives each of `streams` a detached lease. One that is already detached keeps its expiry.
-    pub fn detach_leases(&mut self, streams: impl IntoIterator<Item = StreamId>, now: Instant) {
-        for stream in streams {
-            if self.leases.get(&stream).is_none_or(|lease| *lease == Lease::Attached) {
-                self.has_changed |= self.leases.insert(stream, Lease::Detached { renewal_time: now }).is_none();
-                self.next_query_time.get_or_insert(now + QUERY_INTERVAL);
+    /// Adds those of `leases` whose stream has none, detached.
+    pub fn adopt_leases(&mut self, leases: Leases, now: Instant) {
+        for (stream, lease) in leases {
+            if self.insert_lease(stream, lease) {
+                self.detach_lease(stream, now);
             }
         }
     }
 
-    /// Gives each of `streams` that has no lease a detached one.
-    pub fn adopt_leases(&mut self, mut streams: Vec<StreamId>, now: Instant) {
-        streams.retain(|stream| !self.leases.contains_key(stream));
-        self.detach_leases(streams, now);
+    pub fn mark_leases_as_early(&mut self) {
+        self.leases.values_mut().for_each(|lease| self.has_changed |= !std::mem::replace(&mut lease.is_early, true));
+    }
+
+    /// Returns whether `stream` had no lease.
+    fn insert_lease(&mut self, stream: StreamId, lease: Lease) -> bool {
+        let is_new = !self.leases.contains_key(&stream);
+        self.leases.entry(stream).or_insert(lease);
+        self.has_changed |= is_new;
+        is_new
     }
 
     /// `stream_numbers` is the router's answer, or empty if its machine refuses connections and so has no process.
     pub fn handle_reply(&mut self, query: LeaseQuery, stream_numbers: &[u64]) {
-        let previous_count = self.leases.len();
-        self.leases.retain(|stream, lease| match lease {
-            Lease::Detached { renewal_time } if stream.router == query.router && *renewal_time < query.start_time => {
-                *renewal_time = query.start_time;
-                stream_numbers.contains(&stream.number)
+        for (stream, renewal_time) in self.renewal_times.clone() {
+            match stream.router == query.router && renewal_time < query.start_time {
+                true if stream_numbers.contains(&stream.number) => {
+                    _ = self.renewal_times.insert(stream, query.start_time)
+                }
+                true => self.release_lease(stream),
+                false => {}
             }
-            _ => true,
-        });
-        self.has_changed |= self.leases.len() < previous_count;
+        }
     }
 
     /// When to call `handle_timeout`.
@@ -117,16 +146,17 @@ impl LeaseTable {
 
     /// One for each router that has a detached lease.
     pub fn list_queries(&self, now: Instant) -> Vec<LeaseQuery> {
-        let detached = self.leases.iter().filter(|(_, lease)| **lease != Lease::Attached);
-        let mut queries =
-            Vec::from_iter(detached.map(|(stream, _)| LeaseQuery { router: stream.router, start_time: now }));
+        let mut queries = Vec::from_iter(
+            self.renewal_times.keys().map(|stream| LeaseQuery { router: stream.router, start_time: now }),
+        );
         queries.dedup();
         queries
     }
 
     pub fn remove_expired_leases(&mut self, now: Instant) {
-        let is_expired = |_: &StreamId, lease: &mut Lease| matches!(*lease, Lease::Detached { renewal_time } if now >= renewal_time + ABSENCE_TIMEOUT);
-        self.has_changed |= self.leases.extract_if(.., is_expired).count() > 0;
+        for (stream, _) in self.renewal_times.extract_if(.., |_, renewal_time| now >= *renewal_time + ABSENCE_TIMEOUT) {
+            self.has_changed |= self.leases.remove(&stream).is_some();
+        }
     }
 }
 
@@ -134,6 +164,7 @@ impl LeaseTable {
 mod tests {
     use super::*;
 
+    const LEASE: Lease = Lease { plan_epoch: 1, is_early: false };
     const STREAMS: [StreamId; 3] = [
         StreamId { router: NodeId([1; 32]), number: 1 },
         StreamId { router: NodeId([1; 32]), number: 2 },
@@ -143,7 +174,7 @@ mod tests {
     #[test]
     fn detached_lease_lasts_while_its_router_confirms_it_and_ends_at_a_denial_or_after_silence() {
         let (mut table, start_time) = (LeaseTable::default(), Instant::now());
-        table.detach_leases(STREAMS, start_time);
+        table.adopt_leases(STREAMS.map(|stream| (stream, LEASE)).into(), start_time);
         let mut change_seconds = Vec::new();
         while let Some(now) = table.poll_timeout() {
             let seconds = (now - start_time).as_secs();
@@ -153,7 +184,7 @@ mod tests {
                 }
             }
             if table.take_change() {
-                change_seconds.push((seconds, table.list_streams()));
+                change_seconds.push((seconds, Vec::from_iter(table.get_leases().keys().copied())));
             }
         }
         assert_eq!(change_seconds, [(1, vec![STREAMS[0], STREAMS[2]]), (60, vec![STREAMS[0]]), (560, vec![])]);
@@ -162,13 +193,13 @@ mod tests {
     #[test]
     fn denial_that_precedes_a_later_connection_ends_no_lease() {
         let (mut table, start_time) = (LeaseTable::default(), Instant::now());
-        table.detach_leases([STREAMS[0]], start_time);
+        table.adopt_leases([(STREAMS[0], LEASE)].into(), start_time);
         let query = table.handle_timeout(start_time + QUERY_INTERVAL)[0];
-        table.attach_lease(STREAMS[0]);
+        table.attach_lease(STREAMS[0], LEASE);
         table.handle_reply(query, &[]);
-        assert_eq!(table.count_leases(), 1);
-        table.detach_leases([STREAMS[0]], start_time + 2 * QUERY_INTERVAL);
+        assert_eq!(table.get_leases().len(), 1);
+        table.detach_lease(STREAMS[0], start_time + 2 * QUERY_INTERVAL);
         table.handle_reply(query, &[]);
-        assert_eq!(table.count_leases(), 1);
+        assert_eq!(table.get_leases().len(), 1);
     }
 }

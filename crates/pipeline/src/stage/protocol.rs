@@ -16,7 +16,7 @@ mod streams;
 mod tests;
 
 use super::{
-    leases::{LeaseQuery, LeaseTable, StreamId},
+    leases::{LeaseQuery, LeaseTable, Leases},
     request_table::RequestTable,
 };
 use crate::{
@@ -27,7 +27,7 @@ use crate::{
     },
     scheduler::{Output, Scheduler, SchedulerConfig},
 };
-use layerpool_types::ChainPhase;
+use layerpool_types::{ChainPhase, GenerationEvent, StreamSummary};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -53,8 +53,7 @@ enum Timer {
 pub struct StageStatus {
     /// At the first stage: the whole ring shares an incarnation. Elsewhere: this stage has one.
     pub is_linked: bool,
-    /// A stream has a lease on the chain. Every stage knows this, also during an outage.
-    pub has_streams: bool,
+    pub streams: Option<StreamSummary>,
     /// No stream has a lease, and the first stage grants none.
     pub is_idle: bool,
     /// At the first stage: the chain is draining and idle.
@@ -73,7 +72,7 @@ pub enum Action {
     /// Answered by `handle_lease_reply`, unless the router is silent.
     QueryRouter(LeaseQuery),
     /// For `StageConfig::stored_leases` of this stage's next start.
-    StoreLeases(Vec<StreamId>),
+    StoreLeases(Leases),
 }
 
 /// Answers `Output::FindPages` or `PageMessage::Restored`, unless an `ExecutorCommand::Reset` has followed that.
@@ -87,7 +86,7 @@ pub struct StageConfig {
     pub stage_count: usize,
     /// Only the first stage runs a scheduler.
     pub scheduler: SchedulerConfig,
-    pub stored_leases: Vec<StreamId>,
+    pub stored_leases: Leases,
     /// Must differ at each start.
     pub seed: u64,
 }
@@ -97,11 +96,13 @@ pub struct StageProtocol {
     is_last: bool,
     /// Present at the first stage.
     requests: Option<RequestTable>,
+    /// The plan to which a request belongs if it gets its first token now.
+    plan_epoch: u64,
     leases: LeaseTable,
     /// The `may_grant` of the latest `Frame::Leases` of this incarnation that the stage has sent or received.
     may_grant: Option<bool>,
-    /// The first stage has added the later stages' leases to its own, so its list may replace theirs.
-    has_collected_leases: bool,
+    /// This process has had other stages' leases. Only then may the first stage's replace theirs.
+    has_received_leases: bool,
     fence: Option<Fence>,
     /// The scheduler whose pages this stage holds, and this stage's term of the digest.
     cache_identity: CacheIdentity,
@@ -117,16 +118,17 @@ pub struct StageProtocol {
 impl StageProtocol {
     pub fn new(config: StageConfig, now: Instant) -> Self {
         let (mut random, mut leases) = (StdRng::seed_from_u64(config.seed), LeaseTable::default());
-        leases.detach_leases(config.stored_leases, now);
+        leases.adopt_leases(config.stored_leases, now);
         let is_first = config.address.stage_index == 0;
         let timers = [(Timer::Audit, now + AUDIT_INTERVAL), (Timer::Resumption, now + RESUMPTION_PERIOD)];
         Self {
             address: config.address,
             is_last: config.address.stage_index + 1 == config.stage_count,
-            requests: is_first.then(|| RequestTable::new(config.scheduler)),
+            requests: is_first.then(|| RequestTable::new(config.address.chain, config.scheduler)),
+            plan_epoch: config.address.chain.epoch,
             leases,
             may_grant: None,
-            has_collected_leases: false,
+            has_received_leases: false,
             fence: None,
             cache_identity: CacheIdentity { scheduler_id: random.random(), digest: random.random() },
             decode_serials: vec![0; config.scheduler.max_session_count as usize],
@@ -148,11 +150,10 @@ impl StageProtocol {
 
     pub fn get_status(&self) -> StageStatus {
         let scheduler = self.requests.as_ref().map(|requests| &requests.scheduler);
-        let has_streams = self.leases.count_leases() > 0;
-        let is_idle = !has_streams && !self.may_grant_leases();
+        let is_idle = self.leases.get_leases().is_empty() && !self.may_grant_leases();
         StageStatus {
             is_linked: scheduler.map_or(self.fence.is_some(), Scheduler::is_linked),
-            has_streams,
+            streams: self.summarize_streams(),
             is_idle,
             is_drained: is_idle
                 && self.requests.as_ref().and_then(RequestTable::get_phase) == Some(ChainPhase::Draining),
@@ -202,15 +203,15 @@ impl StageProtocol {
         }
         match (frame, self.get_scheduler_mut()) {
             (Frame::Broken { reason }, _) => self.handle_break(reason, now),
-            (Frame::Begin(fence, identity, streams), None) => {
+            (Frame::Begin(fence, identity, leases), None) => {
                 if fence.chain == self.address.chain {
-                    self.begin_incarnation(fence, identity, streams, now);
+                    self.begin_incarnation(fence, identity, leases, now);
                 }
             }
-            (Frame::Begin(_, identity, streams), Some(scheduler)) => {
+            (Frame::Begin(_, identity, leases), Some(scheduler)) => {
                 scheduler.handle_linked(identity.digest, now);
-                if !std::mem::replace(&mut self.has_collected_leases, true) {
-                    self.leases.adopt_leases(streams, now);
+                if !std::mem::replace(&mut self.has_received_leases, true) {
+                    self.leases.adopt_leases(leases, now);
                 }
             }
             (Frame::Work(_, work, activations), None) => {
@@ -227,8 +228,8 @@ impl StageProtocol {
             (Frame::Cancelled(_, slot), Some(scheduler)) => scheduler.handle_cancelled_chunks(slot, now),
             (Frame::Audit(fence, audit), None) => self.execute_command(ExecutorCommand::Audit(fence, audit)),
             (Frame::Audit(_, audit), Some(_)) => self.finish_audit(audit, now),
-            (Frame::Leases { streams, may_grant, .. }, None) => {
-                self.leases.replace_leases(&streams);
+            (Frame::Leases { leases, may_grant, .. }, None) => {
+                self.leases.replace_leases(leases);
                 self.forward_leases(may_grant);
             }
             (Frame::SuspendAdmission, _) => self.handle_suspension(now),
@@ -252,7 +253,7 @@ impl StageProtocol {
         if let Some(scheduler) = self.get_scheduler_mut() {
             scheduler.handle_broken(&reason);
             let fence = Fence { chain: self.address.chain, incarnation: self.random.random() };
-            self.begin_incarnation(fence, CacheIdentity { digest: 0, ..self.cache_identity }, Vec::new(), now);
+            self.begin_incarnation(fence, CacheIdentity { digest: 0, ..self.cache_identity }, Leases::new(), now);
         } else {
             self.set_fence(None, now);
             self.actions.push_back(Action::SendFrame(Frame::Broken { reason }));
@@ -279,7 +280,10 @@ impl StageProtocol {
         }
     }
 
-    fn dispatch_output(&mut self, output: Output, now: Instant) {
+    fn dispatch_output(&mut self, mut output: Output, now: Instant) {
+        if let Output::Event(_, GenerationEvent::Started { epoch, .. }) = &mut output {
+            *epoch = self.plan_epoch;
+        }
         match output {
             Output::Work(work, tokens) => self.submit_work(work, WorkInput::Tokens(tokens), now),
             Output::CancelChunks { slot } => {
@@ -346,23 +350,21 @@ impl StageProtocol {
         newest.map(|newest| *newest = serial).is_some()
     }
 
-    /// `previous` has the digest of the stages before this one, and `streams` their leases.
-    fn begin_incarnation(&mut self, fence: Fence, previous: CacheIdentity, mut streams: Vec<StreamId>, now: Instant) {
+    /// `previous` has the digest of the stages before this one, and `leases` has theirs.
+    fn begin_incarnation(&mut self, fence: Fence, previous: CacheIdentity, mut leases: Leases, now: Instant) {
         if self.cache_identity.scheduler_id != previous.scheduler_id {
             self.cache_identity = CacheIdentity { digest: self.random.random(), ..previous };
         }
         self.set_fence(Some(fence), now);
         if self.requests.is_none() {
-            streams.extend(self.leases.list_streams());
-            streams.sort();
-            streams.dedup();
+            leases.extend(self.leases.get_leases());
             // The first stage would otherwise admit requests as soon as `Begin` returns.
             if self.timers.contains_key(&Timer::Suspension) {
                 self.actions.push_back(Action::SendFrame(Frame::SuspendAdmission));
             }
         }
         let digest = previous.digest.wrapping_add(self.cache_identity.digest);
-        self.actions.push_back(Action::SendFrame(Frame::Begin(fence, CacheIdentity { digest, ..previous }, streams)));
+        self.actions.push_back(Action::SendFrame(Frame::Begin(fence, CacheIdentity { digest, ..previous }, leases)));
     }
 
     fn set_fence(&mut self, fence: Option<Fence>, now: Instant) {
@@ -370,7 +372,7 @@ impl StageProtocol {
         self.decode_serials.fill(0);
         self.execute_command(ExecutorCommand::Reset(fence));
         if self.requests.is_none() {
-            self.leases.detach_leases(self.leases.list_streams(), now);
+            self.leases.detach_all_leases(now);
         }
     }
 }

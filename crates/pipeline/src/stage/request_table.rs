@@ -1,8 +1,8 @@
 //! The first stage's requests: which it accepts, and which stream each one serves. Performs no I/O.
 
-use super::leases::{LeaseTable, StreamId};
+use super::leases::{Lease, LeaseTable, StreamId};
 use crate::scheduler::{EarlierOutput, Output, RequestId, Scheduler, SchedulerConfig};
-use layerpool_types::{ChainPhase, GenerationError, GenerationEvent, GenerationRequest};
+use layerpool_types::{ChainId, ChainPhase, GenerationError, GenerationEvent, GenerationRequest};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Instant,
@@ -12,6 +12,8 @@ use std::{
 pub struct SubmittedRequest {
     pub id: RequestId,
     pub stream: StreamId,
+    /// The stream's plan, if it has output.
+    pub plan_epoch: Option<u64>,
     pub request: GenerationRequest,
     pub earlier: EarlierOutput,
 }
@@ -24,7 +26,7 @@ struct Connection {
 
 pub struct RequestTable {
     pub scheduler: Scheduler,
-    epoch: u64,
+    chain: ChainId,
     /// `None` until the node has told the stage.
     phase: Option<ChainPhase>,
     connections: BTreeMap<RequestId, Connection>,
@@ -32,10 +34,10 @@ pub struct RequestTable {
 }
 
 impl RequestTable {
-    pub fn new(config: SchedulerConfig) -> Self {
+    pub fn new(chain: ChainId, config: SchedulerConfig) -> Self {
         Self {
             scheduler: Scheduler::new(config),
-            epoch: config.epoch,
+            chain,
             phase: None,
             connections: BTreeMap::new(),
             refusals: VecDeque::new(),
@@ -57,11 +59,11 @@ impl RequestTable {
         self.phase == Some(ChainPhase::Active) && self.scheduler.is_linked()
     }
 
-    /// Unless the chain `is_admitting`, only a stream that already has output is accepted.
+    /// `admission_epoch` is the plan of new requests. Without one, only a stream that already has output is accepted.
     pub fn handle_request(
         &mut self,
-        SubmittedRequest { id, stream, request, earlier }: SubmittedRequest,
-        is_admitting: bool,
+        SubmittedRequest { id, stream, plan_epoch, request, earlier }: SubmittedRequest,
+        admission_epoch: Option<u64>,
         leases: &mut LeaseTable,
         now: Instant,
     ) {
@@ -71,12 +73,14 @@ impl RequestTable {
             self.refuse_request(earlier_id, "the stream has another connection".into());
         }
         let has_served = matches!(self.phase, Some(ChainPhase::Active | ChainPhase::Draining));
-        if is_admitting || (has_served && !earlier.delivered_tokens.is_empty()) {
-            leases.attach_lease(stream);
-            self.connections.insert(id, Connection { stream, is_finished: false });
-            self.scheduler.handle_request(id, request, earlier, now);
-        } else {
-            self.refuse_request(id, format!("the chain of epoch {} is not linked and active", self.epoch));
+        match plan_epoch.or(admission_epoch).filter(|_| has_served) {
+            Some(epoch) if self.chain.is_listed_by(epoch) => {
+                leases.attach_lease(stream, Lease { plan_epoch: epoch, is_early: plan_epoch.is_some() });
+                self.connections.insert(id, Connection { stream, is_finished: false });
+                self.scheduler.handle_request(id, request, earlier, now);
+            }
+            Some(epoch) => self.refuse_request(id, format!("plan {epoch} does not list chain {}", self.chain)),
+            None => self.refuse_request(id, format!("chain {} is not linked and active", self.chain)),
         }
     }
 
@@ -85,7 +89,7 @@ impl RequestTable {
         let Some(Connection { stream, is_finished }) = self.connections.remove(&id) else { return };
         match is_released {
             true => leases.release_lease(stream),
-            false => leases.detach_leases([stream], now),
+            false => leases.detach_lease(stream, now),
         }
         if !is_finished {
             self.scheduler.handle_cancellation(id, now);

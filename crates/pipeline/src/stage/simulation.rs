@@ -122,7 +122,7 @@ impl<'a> World<'a> {
     fn run_to_completion(mut self, has_outages: bool) -> Coverage {
         let start_time = self.now;
         while self.clients.iter().any(Client::is_open)
-            || self.machines.iter().any(|machine| machine.protocol.get_status().has_streams)
+            || self.machines.iter().any(|machine| !machine.stored_leases.is_empty())
             || self.machines[0].protocol.get_status().running_count > 0
         {
             self.now += self.random.random_range(Duration::ZERO..MAX_STEP_DURATION);
@@ -148,7 +148,7 @@ impl<'a> World<'a> {
             1 => self.hops[index].lose_next_work(),
             2 => self.clients[self.random.random_range(0..CLIENT_COUNT)].cut_off_router(&mut self.random, self.now),
             _ => {
-                self.machines[index].stored_leases.retain(|_| self.volatile_index != Some(index));
+                self.machines[index].stored_leases.retain(|_, _| self.volatile_index != Some(index));
                 self.machines[index].restart_process(self.fixture, &mut self.random, self.now);
                 self.hops[index].reset_connection();
                 self.hops[(index + stage_count - 1) % stage_count].reset_connection();
@@ -227,7 +227,11 @@ impl<'a> World<'a> {
         for (index, machine) in self.machines.iter().enumerate() {
             if self.volatile_index != Some(index) || (index == 0 && machine.protocol.get_status().is_linked) {
                 for client in self.clients.iter().filter(|client| client.needs_lease()) {
-                    assert!(machine.stored_leases.contains(&client.stream), "stage {index} lacks {:?}", client.stream);
+                    assert!(
+                        machine.stored_leases.contains_key(&client.stream),
+                        "stage {index} lacks {:?}",
+                        client.stream
+                    );
                 }
             }
         }

@@ -213,6 +213,9 @@ async fn waiting_request_keeps_trying_a_chain_that_has_returned() {
         let build_table = |is_broken: bool| RoutingTable {
             routes: vec![Route { chain, model: MODEL_HASH, first_node, is_broken }],
             resumable_chains: vec![ResumableChain {
+                model: MODEL_HASH,
+                context_tokens: 64,
+                phase: ChainPhase::Active,
                 chain,
                 first_node,
                 broken_since: is_broken.then_some(start_time),

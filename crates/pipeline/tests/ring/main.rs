@@ -1,6 +1,7 @@
 //! Whole chains over loopback connections, compared with the reference.
 
 mod durability;
+mod moves;
 
 use layerpool_engine::{ComputePool, Isa, LoadedShard, Reference, StageModel, build_profile, load_all_shards};
 use layerpool_model::{ModelFile, SyntheticSpec};
@@ -146,12 +147,16 @@ impl Cluster {
             Route { chain: chain.compute_id(), model: MODEL_HASH, first_node: chain.stages[0].node, is_broken: false };
         let resumable = ResumableChain {
             chain: route.chain,
+            model: MODEL_HASH,
+            context_tokens: chain.context_tokens,
+            phase: ChainPhase::Active,
             first_node: route.first_node,
             broken_since: None,
             has_absent_node: false,
         };
         self.table.send_modify(|table| {
             table.routes.push(route);
+            table.plan_epochs.push(chain.epoch);
             table.resumable_chains.push(resumable);
         });
         (0..chain.stages.len()).map(|stage_index| self.start_stage(chain, stage_index)).collect()
@@ -177,6 +182,8 @@ struct Outcome {
     epoch: u64,
     cached_tokens: u32,
     tokens: Vec<SampledToken>,
+    /// Each with the index of its first token.
+    chains: Vec<(ChainId, usize)>,
     wait_reasons: Vec<WaitReason>,
     end: Option<GenerationEvent>,
 }
@@ -189,6 +196,7 @@ impl Outcome {
             GenerationEvent::Started { epoch, cached_tokens } => {
                 (self.epoch, self.cached_tokens) = (epoch, cached_tokens)
             }
+            GenerationEvent::Chain(chain) => self.chains.push((chain, self.tokens.len())),
             GenerationEvent::Token(token) => {
                 assert!(!token.has_grammar_failed);
                 self.tokens.push(token);

@@ -1,9 +1,10 @@
 //! Tests a history against the promises. The comparison with the reference is separate, since it needs the model.
 
 use super::history::{History, OutageKind, format_time, get_host_name};
-use crate::load::{Outcome, RequestRecord};
+use crate::load::{ChainUse, Outcome, RequestRecord};
 use crate::status::{ChainStatus, StageStatus};
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 /// Of the synthetic models: one KV head of size 64, keys and values, 16 bits each.
 pub const KV_BYTES_PER_TOKEN_AND_LAYER: u64 = 64 * 2 * 2;
@@ -12,7 +13,7 @@ const FIXED_OVERHEAD_BYTES: u64 = 30_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
-    /// Each request is computed under one committed epoch.
+    /// Each request is computed under one committed epoch, by chains that its plan listed.
     SingleEpoch,
     /// Output equals the reference.
     ExactOutput,
@@ -41,15 +42,21 @@ struct Checker<'a> {
     history: &'a History,
     /// Every chain that any node has reported as committed, by epoch.
     chains: BTreeMap<u64, BTreeMap<Placement<'a>, &'a ChainStatus>>,
+    chains_by_id: BTreeMap<&'a str, &'a ChainStatus>,
     violations: BTreeSet<Violation>,
 }
 
 pub fn check_history(history: &History) -> Vec<Violation> {
-    let mut checker = Checker { history, chains: BTreeMap::new(), violations: BTreeSet::new() };
+    let mut checker =
+        Checker { history, chains: BTreeMap::new(), chains_by_id: BTreeMap::new(), violations: BTreeSet::new() };
     let statuses = history.observations.iter().map(|observation| &observation.status);
     let reported_chains = statuses.flat_map(|status| status.chains.iter().chain(&status.pending_chains));
     for chain in reported_chains.chain(history.plans.iter().flat_map(|plan| &plan.chains)) {
         checker.chains.entry(chain.epoch).or_default().insert(get_placement(chain), chain);
+        let first = *checker.chains_by_id.entry(&chain.id).or_insert(chain);
+        checker.check_promise(get_placement(first) == get_placement(chain), Promise::DurablePlan, || {
+            format!("chain {} is both {} and {}", chain.id, first.describe_placement(), chain.describe_placement())
+        });
     }
     checker.check_epochs();
     checker.check_chains();
@@ -59,7 +66,7 @@ pub fn check_history(history: &History) -> Vec<Violation> {
     for record in &history.requests {
         checker.check_ending(record);
         if !record.chunk_times.is_empty() {
-            checker.check_serving_chain(record);
+            checker.check_serving_chains(record);
         }
     }
     checker.violations.into_iter().collect()
@@ -201,9 +208,11 @@ impl Checker<'_> {
         });
     }
 
-    /// Some chain of the stream's epoch must have had no stage halted from the request until the first token.
-    fn check_serving_chain(&mut self, record: &RequestRecord) {
-        let Some(chains) = record.get_epoch().and_then(|epoch| self.chains.get(&epoch)) else {
+    /// The stream has one committed plan, and names a chain of that plan for each of its tokens.
+    fn check_serving_chains(&mut self, record: &RequestRecord) {
+        let is_committed =
+            |epoch: &u64| self.chains.contains_key(epoch) || self.history.plans.iter().any(|plan| plan.epoch == *epoch);
+        let Some(epoch) = record.get_epoch().filter(is_committed) else {
             return self.check_promise(false, Promise::SingleEpoch, || {
                 format!(
                     "{} has the fingerprints {:?}, expected one committed epoch",
@@ -212,17 +221,37 @@ impl Checker<'_> {
                 )
             });
         };
-        let was_halted = |stage: &StageStatus| {
-            self.history.outages.iter().any(|outage| {
-                (outage.kind, outage.host.as_str()) == (OutageKind::Halted, get_host_name(&stage.node))
-                    && outage.start_time < record.start_time
-                    && record.chunk_times[0] < outage.get_end_time()
-            })
-        };
-        let has_complete_chain = chains.values().any(|chain| !chain.stages.iter().any(was_halted));
-        self.check_promise(has_complete_chain, Promise::CompleteChain, || {
-            format!("{} got tokens under {:?} while a stage was down", describe_request(record), record.fingerprints)
+        let covers_tokens = record.chains.first().is_some_and(|chain| chain.first_token == 0)
+            && record.chains.is_sorted_by(|earlier, later| earlier.first_token < later.first_token);
+        self.check_promise(covers_tokens, Promise::SingleEpoch, || {
+            format!("{} names the chains {:?}, expected one for each token", describe_request(record), record.chains)
         });
+        let mut earliest_submission_time = record.start_time;
+        for ChainUse { id, time, .. } in &record.chains {
+            let is_listed = id
+                .split_once('-')
+                .and_then(|(first_epoch, _)| first_epoch.parse().ok())
+                .is_some_and(|first_epoch: u64| first_epoch <= epoch);
+            let chain = self.chains_by_id.get(id.as_str()).copied();
+            self.check_promise(is_listed && chain.is_some(), Promise::SingleEpoch, || {
+                format!("{} ran on chain {id}, which plan {epoch} did not list", describe_request(record))
+            });
+            let mut stages = chain.into_iter().flat_map(|chain| &chain.stages);
+            let is_complete = !stages.any(|stage| self.was_halted(stage, earliest_submission_time..*time));
+            self.check_promise(is_complete, Promise::CompleteChain, || {
+                format!("{} got tokens from chain {id} while a stage was down", describe_request(record))
+            });
+            earliest_submission_time = record.outage_notice_time.unwrap_or(*time).max(*time);
+        }
+    }
+
+    /// Whether the process of `stage` did not run at any time of `period`.
+    fn was_halted(&self, stage: &StageStatus, period: Range<f64>) -> bool {
+        self.history.outages.iter().any(|outage| {
+            (outage.kind, outage.host.as_str()) == (OutageKind::Halted, get_host_name(&stage.node))
+                && outage.start_time < period.start
+                && period.end < outage.get_end_time()
+        })
     }
 }
 
@@ -245,7 +274,14 @@ mod tests {
         let status = ClusterStatus {
             epoch: 2,
             model: Some(ModelStatus { layer_count: 2, weight_bytes: 2000 }),
-            chains: vec![ChainStatus { epoch: 2, state: "serving".into(), slot_count: 1, context_tokens: 10, stages }],
+            chains: vec![ChainStatus {
+                id: "2-a".into(),
+                epoch: 2,
+                state: "serving".into(),
+                slot_count: 1,
+                context_tokens: 10,
+                stages,
+            }],
             ..Default::default()
         };
         let budgets = BTreeMap::from([("a".to_owned(), 3600), ("b".to_owned(), 3600)]);
@@ -257,6 +293,7 @@ mod tests {
                 chunk_times: vec![3.0],
                 end_time: 4.0,
                 fingerprints: ["epoch-2".to_owned()].into(),
+                chains: vec![ChainUse { id: "2-a".into(), first_token: 0, time: 3.0 }],
                 outcome: Outcome::Completed,
                 ..Default::default()
             }],
@@ -267,9 +304,19 @@ mod tests {
         }
     }
 
+    /// The stream of plan 2 continues on a chain of plan `epoch`.
+    fn move_stream(history: &mut History, epoch: u64) {
+        let chain = ChainStatus { id: format!("{epoch}-b"), epoch, ..history.observations[0].status.chains[0].clone() };
+        history.requests[0].chains.push(ChainUse { id: chain.id.clone(), first_token: 1, time: 3.5 });
+        history.observations[0].status.pending_chains.push(chain);
+    }
+
     #[test]
     fn each_defect_breaks_exactly_its_promise() {
-        assert_eq!(check_history(&build_valid_history()), []);
+        let mut history = build_valid_history();
+        assert_eq!(check_history(&history), []);
+        move_stream(&mut history, 1);
+        assert_eq!(check_history(&history), []);
         let check_defect = |expected: Promise, plant_defect: fn(&mut History)| {
             let mut history = build_valid_history();
             plant_defect(&mut history);
@@ -278,6 +325,9 @@ mod tests {
         };
         check_defect(Promise::SingleEpoch, |history| history.requests[0].fingerprints.extend(["epoch-3".to_owned()]));
         check_defect(Promise::SingleEpoch, |history| history.requests[0].fingerprints = ["epoch-3".to_owned()].into());
+        check_defect(Promise::SingleEpoch, |history| move_stream(history, 3));
+        check_defect(Promise::SingleEpoch, |history| history.requests[0].chains[0].id = "2-unknown".into());
+        check_defect(Promise::SingleEpoch, |history| history.requests[0].chains.clear());
         check_defect(Promise::ExplicitEnd, |history| history.requests[0].outcome = Outcome::Truncated);
         check_defect(Promise::ExplicitEnd, |history| history.requests[0].outcome = Outcome::TransportError("".into()));
         check_defect(Promise::DurablePlan, |history| history.checkpoints[0].status.epoch = 1);

@@ -23,7 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use conversations::{ConversationLoad, TurnQueue};
 pub use prose::Prose;
-pub use record::{ChatClient, Outcome, RequestRecord, TurnKind, Usage, get_unix_time};
+pub use record::{ChainUse, ChatClient, Outcome, RequestRecord, TurnKind, Usage, get_unix_time};
 pub use schedule::{ScheduleOptions, Turn, TurnSchedule};
 pub use script::ChatScript;
 pub use summary::{Distribution, LoadSummary};

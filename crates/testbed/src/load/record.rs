@@ -6,10 +6,10 @@ use eventsource_stream::{EventStreamError, Eventsource};
 use futures::{StreamExt, TryStreamExt};
 use http_body_util::BodyExt;
 use hyper::{Method, StatusCode};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use std::collections::BTreeSet;
-use std::sync::OnceLock;
 use std::time::{Duration, SystemTime};
 use tokio::net::TcpStream;
 use tokio_util::sync::CancellationToken;
@@ -64,12 +64,26 @@ pub struct RequestRecord {
     pub chunk_times: Vec<f64>,
     /// The arrival of the first comment that says that a stage is unavailable.
     pub outage_notice_time: Option<f64>,
+    /// The arrival of the first later `waiting` comment with another reason, which a working chain sends.
+    pub resumption_notice_time: Option<f64>,
+    /// The `chain` comments.
+    #[serde(default)]
+    pub chains: Vec<ChainUse>,
     pub text: String,
     pub logprobs: Vec<Value>,
     /// Every distinct `system_fingerprint`. A chunk without one adds the empty string.
     pub fingerprints: BTreeSet<String>,
     pub finish_reason: Option<String>,
     pub usage: Option<Usage>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ChainUse {
+    pub id: String,
+    pub first_token: u64,
+    /// The arrival of the comment, which directly precedes that token.
+    #[serde(default)]
+    pub time: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,13 +158,15 @@ impl ChatClient {
                 Err(_) => Outcome::TimedOut,
             };
         }
-        let notice_time = OnceLock::new();
+        let (comments, mut line) = (Mutex::new(Vec::new()), Vec::new());
         let body = response.into_body().into_data_stream().inspect_ok(|bytes| {
-            if String::from_utf8_lossy(bytes)
-                .lines()
-                .any(|line| line.starts_with(": waiting") && line.contains("stage-unavailable"))
-            {
-                notice_time.get_or_init(get_unix_time);
+            for piece in bytes.split_inclusive(|&byte| byte == b'\n') {
+                line.extend(piece);
+                if let Some(complete_line) = line.strip_suffix(b"\n") {
+                    let comment = complete_line.strip_prefix(b": ").map(String::from_utf8_lossy);
+                    comments.lock().extend(comment.map(|text| (text.into_owned(), get_unix_time())));
+                    line.clear();
+                }
             }
         });
         let mut events = body.eventsource();
@@ -163,7 +179,11 @@ impl ChatClient {
                 Ok(Some(Err(error))) => return Outcome::Malformed(error.to_string()),
                 Err(_) => return Outcome::TimedOut,
             };
-            record.outage_notice_time = notice_time.get().copied();
+            for (comment, time) in std::mem::take(&mut *comments.lock()) {
+                if let Err(error) = record.apply_comment(&comment, time) {
+                    return Outcome::Malformed(format!("{error}: {comment}"));
+                }
+            }
             let chunk_count = record.chunk_times.len();
             if let Err(error) = record.apply_event(&data, &mut outcome) {
                 return Outcome::Malformed(format!("{error}: {data}"));
@@ -215,6 +235,20 @@ impl RequestRecord {
     /// Whether the cluster failed or refused the request.
     pub fn has_failed(&self) -> bool {
         !matches!(self.outcome, Outcome::Completed | Outcome::Cancelled)
+    }
+
+    fn apply_comment(&mut self, comment: &str, time: f64) -> Result<()> {
+        match comment.split_once(' ') {
+            Some(("waiting", value)) if value.contains("stage-unavailable") => {
+                _ = self.outage_notice_time.get_or_insert(time)
+            }
+            Some(("waiting", _)) if self.outage_notice_time.is_some() => {
+                _ = self.resumption_notice_time.get_or_insert(time)
+            }
+            Some(("chain", value)) => self.chains.push(ChainUse { time, ..serde_json::from_str(value)? }),
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Adds the data of one server-sent event. `outcome` is what the stream would be if the body ended now.

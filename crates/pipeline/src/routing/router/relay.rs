@@ -22,17 +22,29 @@ use tokio::{
 /// A request that keeps breaking chains is given up after this many outages without progress.
 const MAX_OUTAGE_COUNT: u32 = 10;
 
+/// What a request is waiting for.
+#[derive(Clone)]
+pub struct Outage {
+    pub start_time: Instant,
+    /// `None` if the request has no output.
+    pub plan_epoch: Option<u64>,
+    pub delivered_tokens: Vec<u32>,
+}
+
 pub struct Relay<'a> {
     pub request: &'a GenerationRequest,
     pub client: mpsc::Sender<GenerationEvent>,
     pub output: OutputRecorder<'a>,
     pub stream: OpenStream,
-    /// The time of the latest submission that had no output.
+    /// The time of the latest submission that had no output, or went to another chain.
     submission_time: Instant,
     /// The chain that has accepted the request most recently.
     pub chain: Option<ChainId>,
-    /// The start of the outage that the request is waiting for.
-    pub outage_start: watch::Sender<Option<Instant>>,
+    /// The plan to which the request belongs from its first token on.
+    plan_epoch: Option<u64>,
+    /// The chain that computed the latest token.
+    output_chain: Option<ChainId>,
+    pub outage: watch::Sender<Option<Outage>>,
     /// Zero unless the request is in a queue.
     pub queue_position: watch::Sender<u32>,
     /// Outages since the request last advanced.
@@ -54,7 +66,9 @@ impl<'a> Relay<'a> {
             stream,
             submission_time: Instant::now(),
             chain: None,
-            outage_start: watch::Sender::new(None),
+            plan_epoch: None,
+            output_chain: None,
+            outage: watch::Sender::new(None),
             queue_position: watch::Sender::new(0),
             outage_count: 0,
             processed_tokens: 0,
@@ -65,7 +79,8 @@ impl<'a> Relay<'a> {
     pub async fn run_connection(&mut self, chain: ChainId, connection: Connection) -> Result<(), GenerationError> {
         let (mut reader, mut writer) = tokio::io::split(connection);
         self.stream.set_chain(Some(chain));
-        if self.output.tokens.is_empty() {
+        // A stream that moves counts as new, so that it preempts none of that chain's own.
+        if self.output.tokens.is_empty() || self.chain != Some(chain) {
             self.submission_time = Instant::now();
         }
         let earlier = EarlierOutput {
@@ -76,6 +91,7 @@ impl<'a> Relay<'a> {
         let message = RouterMessage::Submit {
             chain,
             stream_number: self.stream.number,
+            plan_epoch: self.plan_epoch,
             request: Cow::Borrowed(self.request),
             earlier,
         };
@@ -98,8 +114,9 @@ impl<'a> Relay<'a> {
 
     /// Does nothing during an outage.
     pub async fn begin_outage(&mut self) {
-        if self.outage_start.borrow().is_none() {
-            self.outage_start.send_replace(Some(Instant::now()));
+        if self.outage.borrow().is_none() {
+            let (plan_epoch, delivered_tokens) = (self.plan_epoch, self.output.tokens.clone());
+            self.outage.send_replace(Some(Outage { start_time: Instant::now(), plan_epoch, delivered_tokens }));
             self.outage_count += 1;
             _ = self.client.send(GenerationEvent::Waiting(WaitReason::StageUnavailable)).await;
         }
@@ -123,12 +140,13 @@ impl<'a> Relay<'a> {
             }
             expected_index += 1;
             // This future may be dropped at any await, so none lies between recording an event and delivering it.
-            let Ok(permits) = client.reserve_many(2).await else { return Ok(Ok(())) };
+            let Ok(permits) = client.reserve_many(3).await else { return Ok(Ok(())) };
             self.queue_position.send_replace(if let GenerationEvent::Queued { position } = event {
                 position
             } else {
                 0
             });
+            let mut chain_event = None;
             match &event {
                 GenerationEvent::Failed(error) => return Ok(Err(error.clone())),
                 GenerationEvent::Waiting(WaitReason::StageUnavailable) => {
@@ -144,12 +162,18 @@ impl<'a> Relay<'a> {
                 GenerationEvent::Prefill(progress) if progress.processed_tokens > self.processed_tokens => {
                     (self.processed_tokens, self.outage_count) = (progress.processed_tokens, 0);
                 }
-                // Withheld until its token, so that a stream is pinned to a chain exactly when it has output.
+                // Withheld until its token, so that a stream belongs to a plan exactly when it has output.
                 GenerationEvent::Started { .. } => {
                     start_event = Some(event);
                     continue;
                 }
                 GenerationEvent::Token(token) => {
+                    if let Some(GenerationEvent::Started { epoch, .. }) = start_event {
+                        self.plan_epoch = Some(epoch);
+                    }
+                    if self.output_chain.replace(chain) != Some(chain) {
+                        chain_event = Some(GenerationEvent::Chain(chain));
+                    }
                     self.output.tokens.push(token.id);
                     self.outage_count = 0;
                 }
@@ -157,8 +181,8 @@ impl<'a> Relay<'a> {
                 _ => {}
             }
             self.chain = Some(chain);
-            self.outage_start.send_if_modified(|start| start.take().is_some());
-            for (permit, event) in permits.zip(start_event.take().into_iter().chain([event])) {
+            self.outage.send_if_modified(|outage| outage.take().is_some());
+            for (permit, event) in permits.zip(start_event.take().into_iter().chain(chain_event).chain([event])) {
                 permit.send(event);
             }
             if self.output.is_finished {
@@ -191,7 +215,7 @@ mod tests {
         {
             write_message(&mut bytes, &StreamMessage::Event { index, event }).await.unwrap();
         }
-        for capacity in 2..8 {
+        for capacity in 3..9 {
             let (request, drafts) = (GenerationRequest::new(vec![0], 100), RetryDrafts::default());
             let (client, mut events) = mpsc::channel(capacity);
             let mut relay =

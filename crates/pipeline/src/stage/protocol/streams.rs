@@ -9,7 +9,7 @@ use crate::{
         request_table::{RequestTable, SubmittedRequest},
     },
 };
-use layerpool_types::ChainPhase;
+use layerpool_types::{ChainPhase, StreamSummary};
 use std::time::Instant;
 
 impl StageProtocol {
@@ -24,13 +24,21 @@ impl StageProtocol {
         if (requests.get_phase(), phase) == (Some(ChainPhase::Pending), ChainPhase::Active) {
             self.timers.remove(&Timer::Resumption);
         }
+        if phase == ChainPhase::Draining {
+            self.leases.mark_leases_as_early();
+        }
         requests.set_phase(phase);
     }
 
+    /// `epoch` is the newest plan that has activated.
+    pub fn handle_plan_epoch(&mut self, epoch: u64) {
+        self.plan_epoch = epoch.max(self.address.chain.epoch);
+    }
+
     pub fn handle_request(&mut self, request: SubmittedRequest, now: Instant) {
-        let is_admitting = self.is_admitting();
+        let admission_epoch = self.is_admitting().then_some(self.plan_epoch);
         if let Some(requests) = &mut self.requests {
-            requests.handle_request(request, is_admitting, &mut self.leases, now);
+            requests.handle_request(request, admission_epoch, &mut self.leases, now);
         }
     }
 
@@ -54,6 +62,15 @@ impl StageProtocol {
         self.leases.handle_reply(query, stream_numbers);
     }
 
+    /// `None` while a stage that has just started has no lease, and may have lost some.
+    pub(super) fn summarize_streams(&self) -> Option<StreamSummary> {
+        let is_known = match self.requests {
+            Some(_) => !self.timers.contains_key(&Timer::Resumption),
+            None => self.has_received_leases,
+        };
+        Some(self.leases.summarize_leases(self.plan_epoch)).filter(|summary| is_known || summary.has_streams)
+    }
+
     /// Whether a stream may get a lease of which this stage does not know yet.
     pub(super) fn may_grant_leases(&self) -> bool {
         match self.requests {
@@ -66,16 +83,16 @@ impl StageProtocol {
     pub(super) fn publish_leases(&mut self) {
         let (has_changed, may_grant) = (self.leases.take_change(), self.may_grant_leases());
         if has_changed {
-            self.actions.push_back(Action::StoreLeases(self.leases.list_streams()));
+            self.actions.push_back(Action::StoreLeases(self.leases.get_leases().clone()));
         }
-        if self.has_collected_leases && (has_changed || self.may_grant != Some(may_grant)) {
+        if self.requests.is_some() && self.has_received_leases && (has_changed || self.may_grant != Some(may_grant)) {
             self.forward_leases(may_grant);
         }
     }
 
     pub(super) fn forward_leases(&mut self, may_grant: bool) {
         self.may_grant = Some(may_grant);
-        let streams = self.leases.list_streams();
-        self.forward_frame(|fence| Frame::Leases { fence, streams, may_grant });
+        let leases = self.leases.get_leases().clone();
+        self.forward_frame(|fence| Frame::Leases { fence, leases, may_grant });
     }
 }

@@ -3,7 +3,10 @@
 use super::*;
 use crate::{
     scheduler::{EarlierOutput, RequestId, tests::CONFIG},
-    stage::{leases::ABSENCE_TIMEOUT, request_table::SubmittedRequest},
+    stage::{
+        leases::{ABSENCE_TIMEOUT, StreamId},
+        request_table::SubmittedRequest,
+    },
 };
 use layerpool_types::{
     ChainId,
@@ -16,7 +19,7 @@ const CHAIN: ChainId = ChainId { epoch: CONFIG.epoch, hash: ContentHash([1; 32])
 
 struct TestRing {
     stages: Vec<StageProtocol>,
-    stored_leases: Vec<Vec<StreamId>>,
+    stored_leases: Vec<Leases>,
     /// The router's answer to lease queries, or `None` while it is silent.
     router_reply: Option<Vec<u64>>,
     now: Instant,
@@ -25,7 +28,7 @@ struct TestRing {
 impl TestRing {
     /// The ring is linked, and its first stage has seen `phases`.
     fn new(stage_count: usize, phases: &[ChainPhase]) -> Self {
-        let stored_leases = vec![Vec::new(); stage_count];
+        let stored_leases = vec![Leases::new(); stage_count];
         let mut ring = Self { stages: Vec::new(), stored_leases, router_reply: None, now: Instant::now() };
         ring.stages = (0..stage_count).map(|stage_index| ring.create_stage(stage_index)).collect();
         ring.restart_first_stage(phases);
@@ -59,7 +62,7 @@ impl TestRing {
                 (Action::SendFrame(frame), _) => {
                     self.stages[(index + 1) % self.stored_leases.len()].handle_frame(frame, now)
                 }
-                (Action::StoreLeases(streams), _) => self.stored_leases[index] = streams,
+                (Action::StoreLeases(leases), _) => self.stored_leases[index] = leases,
                 (Action::QueryRouter(query), Some(numbers)) => self.stages[index].handle_lease_reply(query, numbers),
                 _ => {}
             }
@@ -67,7 +70,14 @@ impl TestRing {
     }
 
     fn submit_request(&mut self, id: RequestId, earlier: EarlierOutput) {
-        let request = SubmittedRequest { id, stream: STREAM, request: GenerationRequest::new(vec![1; 5], 3), earlier };
+        let plan_epoch = (!earlier.delivered_tokens.is_empty()).then_some(CHAIN.epoch);
+        let request = SubmittedRequest {
+            id,
+            stream: STREAM,
+            plan_epoch,
+            request: GenerationRequest::new(vec![1; 5], 3),
+            earlier,
+        };
         self.stages[0].handle_request(request, self.now);
         self.perform_actions();
     }
@@ -121,7 +131,7 @@ fn restarted_first_stage_of_a_draining_chain_awaits_a_router_that_is_cut_off_for
     for (stage_count, keeps_file) in [(1, true), (2, false)] {
         let mut ring = TestRing::new(stage_count, &[Pending, Active]);
         ring.submit_request(0, EarlierOutput::default());
-        ring.stored_leases[0].retain(|_| keeps_file);
+        ring.stored_leases[0].retain(|_, _| keeps_file);
         ring.restart_first_stage(&[Draining]);
         assert_eq!(ring.wait_until_drained(14), None);
         ring.submit_request(1, create_earlier_output());
@@ -150,6 +160,33 @@ fn suspension_reaches_a_restarted_first_stage_before_it_admits() {
     ring.perform_actions();
     ring.restart_first_stage(&[Active]);
     assert!(ring.stages[0].get_status().is_linked && !ring.stages[0].is_admitting());
+}
+
+#[test]
+fn first_stage_refuses_a_stream_whose_plan_does_not_list_its_chain() {
+    for (epoch, expected_count) in [(CHAIN.epoch - 1, 0), (CHAIN.epoch, 1), (CHAIN.epoch + 1, 1)] {
+        let mut ring = TestRing::new(1, &[Pending, Active]);
+        let (request, earlier) = (GenerationRequest::new(vec![1; 5], 3), create_earlier_output());
+        ring.stages[0].handle_request(
+            SubmittedRequest { id: 0, stream: STREAM, plan_epoch: Some(epoch), request, earlier },
+            ring.now,
+        );
+        assert_eq!(ring.stages[0].get_status().running_count, expected_count, "epoch {epoch}");
+    }
+}
+
+#[test]
+fn last_stage_knows_the_streams_during_an_outage_of_the_first() {
+    let mut ring = TestRing::new(3, &[Pending, Active]);
+    assert_eq!([0, 2].map(|index| ring.create_stage(index).get_status().streams), [None, None]);
+    ring.stages.iter_mut().for_each(|stage| stage.handle_plan_epoch(20));
+    ring.submit_request(0, EarlierOutput::default());
+    ring.stages.iter_mut().for_each(|stage| stage.handle_plan_epoch(30));
+    let summary = StreamSummary { has_streams: true, oldest_epoch: 20, has_early_stream: false };
+    assert_eq!(ring.stages[2].get_status().streams, Some(summary));
+    assert_eq!(ring.wait_until_drained(0), None);
+    ring.stages[2].handle_break("an outage".into(), ring.now);
+    assert_eq!(ring.stages[2].get_status().streams, Some(StreamSummary { has_early_stream: true, ..summary }));
 }
 
 #[test]

@@ -132,7 +132,13 @@ impl Client {
                 draft_tokens: self.draft_tokens.clone(),
                 ..EarlierOutput::default()
             };
-            let request = SubmittedRequest { id: new_id, stream: self.stream, request: self.request.clone(), earlier };
+            let request = SubmittedRequest {
+                id: new_id,
+                stream: self.stream,
+                plan_epoch: (self.delivered_count > 0).then_some(1),
+                request: self.request.clone(),
+                earlier,
+            };
             first_stage.handle_request(request, now);
         }
     }

@@ -9,7 +9,7 @@ use crate::{
     },
     scheduler::{Output, SchedulerConfig, prefix_cache::PAGE_LENGTH},
     stage::{
-        leases::StreamId,
+        leases::Leases,
         protocol::{Action, PageOutcome, StageConfig, StageProtocol},
     },
 };
@@ -29,7 +29,7 @@ const CLOCK_INCREMENT: Duration = Duration::from_micros(200);
 
 pub struct Machine {
     pub protocol: StageProtocol,
-    pub stored_leases: Vec<StreamId>,
+    pub stored_leases: Leases,
     chain: Arc<Chain>,
     config: SchedulerConfig,
     stage_index: usize,
@@ -56,7 +56,7 @@ impl Machine {
         random: &mut impl Rng,
         now: Instant,
     ) -> Self {
-        let mut machine = Self::start_process(fixture, (chain, config), (stage_index, Vec::new()), random, now);
+        let mut machine = Self::start_process(fixture, (chain, config), (stage_index, Leases::new()), random, now);
         if stage_index == 0 {
             machine.protocol.handle_break("the ring has connected".into(), now);
         }
@@ -66,7 +66,7 @@ impl Machine {
     fn start_process(
         fixture: &Fixture,
         (chain, config): (&Arc<Chain>, SchedulerConfig),
-        (stage_index, stored_leases): (usize, Vec<StreamId>),
+        (stage_index, stored_leases): (usize, Leases),
         random: &mut impl Rng,
         now: Instant,
     ) -> Self {

@@ -23,12 +23,14 @@ const SETTLE_DURATION: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Case {
-    /// Streams are told within 1 s of the death of a stage, and fail when its repair is committed
+    /// Streams are told within 1 s of the death of a stage, and continue on a replica
     KilledStage,
     /// The same within 6 s when a stage stays paused
     PausedStage,
     /// The same within 6 s when a stage stays cut off
     CutOffStage,
+    /// Streams whose plan lists no other chain fail when a repair is committed
+    UnlistedRepair,
     /// No stream fails when a stage is paused for 30 s beside a ready spare
     ShortPause,
     /// The same when it is cut off
@@ -104,7 +106,7 @@ impl Case {
             Self::CreatorLoss | Self::TwoClusters | Self::PlannedChanges => Topology::Mixed,
             Self::SpareTakeover | Self::LeaderTakeover | Self::CorruptLastCopy => Topology::Triple,
             Self::QuickRestart | Self::Blackout | Self::VotersStayOff => Topology::Tight,
-            Self::ClientDisconnects | Self::ClientStalls => Topology::Pair,
+            Self::ClientDisconnects | Self::ClientStalls | Self::UnlistedRepair => Topology::Pair,
             Self::QuorumLoss => Topology::Spacious,
             Self::LargePacketLoss | Self::LeaderLargePacketLoss | Self::SlowPath => Topology::Spacious,
             Self::IsolatedPair => Topology::Wireless,
@@ -131,9 +133,10 @@ impl Case {
                 .extend(self.get_extra_session_count().map(|count| format!("--extra-sessions={count}")));
         }
         match self {
-            Self::KilledStage => stage_failures::time_stream_errors(harness, FaultKind::Kill, 1.0).await,
-            Self::PausedStage => stage_failures::time_stream_errors(harness, FaultKind::Pause, 6.0).await,
-            Self::CutOffStage => stage_failures::time_stream_errors(harness, FaultKind::OutboundLoss, 6.0).await,
+            Self::KilledStage => stage_failures::time_stream_moves(harness, FaultKind::Kill, 1.0).await,
+            Self::PausedStage => stage_failures::time_stream_moves(harness, FaultKind::Pause, 6.0).await,
+            Self::CutOffStage => stage_failures::time_stream_moves(harness, FaultKind::OutboundLoss, 6.0).await,
+            Self::UnlistedRepair => stage_failures::time_stream_errors(harness).await,
             Self::ShortPause => durability::outlast_outages(harness, FaultKind::Pause, 30).await,
             Self::ShortCutOff => durability::outlast_outages(harness, FaultKind::OutboundLoss, 30).await,
             Self::ShortRestart => durability::outlast_outages(harness, FaultKind::Kill, 30).await,

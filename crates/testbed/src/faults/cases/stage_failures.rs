@@ -10,6 +10,7 @@ use crate::status::ClusterStatus;
 use crate::wait_until;
 use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Link;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 /// The limit on detecting a killed stage.
@@ -21,65 +22,113 @@ const TAKEOVER_MARGIN_SECONDS: f64 = 2.0;
 const ADMISSION_DURATION: Duration = Duration::from_millis(500);
 
 /// Fails a first, a middle and a last stage in turn while every slot streams. Each node's client is another user.
-pub async fn time_stream_errors(harness: &mut Harness, kind: FaultKind, limit_seconds: f64) -> Result<String> {
+pub async fn time_stream_moves(harness: &mut Harness, kind: FaultKind, limit_seconds: f64) -> Result<String> {
     harness.form_cluster().await?;
-    let (mut longest_seconds, mut failed_count, mut untouched_count) = (0.0f64, 0, 0);
-    let (mut latest_error_seconds, mut excess_count) = (0.0f64, 0);
+    let (mut longest_seconds, mut moved_count, mut untouched_count) = (0.0f64, 0, 0);
+    let (mut latest_move_seconds, mut excess_count) = (0.0f64, 0);
     for (position_share, busy_user_count) in [(0.0, usize::MAX), (0.5, 2), (0.99, 4)] {
         let status = harness.wait_until_settled().await?;
         let stage_nodes = harness.list_stage_nodes(status.chains.first())?;
         let target = stage_nodes[(position_share * stage_nodes.len() as f64) as usize];
         let session_counts =
             fill_slots(harness, &status, &harness.list_other_nodes(&[target]), busy_user_count).await?;
-        let mut affected_count = 0;
+        let (mut affected_count, mut broken_ids) = (0, Vec::new());
         for (chain, session_count) in status.chains.iter().zip(&session_counts) {
-            affected_count += if harness.list_stage_nodes([chain])?.contains(&target) { *session_count } else { 0 };
+            if harness.list_stage_nodes([chain])?.contains(&target) {
+                affected_count += session_count;
+                broken_ids.push(&chain.id);
+            }
         }
         let fault_time = get_unix_time();
         let fault = harness.inject_fault(kind, target, target).await?;
+        harness.check_no_request_failed(fault_time).await?;
         let records = harness.collect_requests(fault_time).await;
         let was_open = |record: &&RequestRecord| record.chunk_times.first().is_some_and(|&time| time < fault_time);
         let open_count = records.iter().filter(was_open).count();
         let started_count: usize = session_counts.iter().sum();
         ensure!(open_count == started_count, "{open_count} streams were open at the fault, expected {started_count}");
         excess_count += open_count - harness.get_session_count() as usize;
-        let failed: Vec<_> = records.iter().filter(|record| record.has_failed()).collect();
-        ensure!(failed.len() == affected_count, "{} streams failed, expected {affected_count}", failed.len());
-        // The error can arrive before the recorder's next poll has shown the repair.
-        harness.monitor_nodes(Duration::from_secs(1)).await?;
-        let answer_seconds = failed.iter().map(|record| fault_time - record.start_time).fold(0.0, f64::max);
-        let error_limit_seconds = limit_seconds + GRACE_SECONDS.max(answer_seconds / 2.0) + TAKEOVER_MARGIN_SECONDS;
-        for record in &failed {
-            let seconds = record.outage_notice_time.unwrap_or(record.end_time) - fault_time;
-            ensure!(matches!(record.outcome, Outcome::ErrorEvent(_)), "a stream ended with {:?}", record.outcome);
-            ensure!(
-                seconds <= limit_seconds,
-                "a stream was told of the outage after {seconds:.2} s, expected {limit_seconds} s at most"
-            );
-            longest_seconds = longest_seconds.max(seconds);
-            let repair_time = find_repair_time(harness, &status, &record.node, fault_time);
-            let delay_seconds =
-                record.end_time - repair_time.context("a stream failed, and no repair was committed")?;
-            ensure!(
-                delay_seconds <= 1.0,
-                "a stream got its error {delay_seconds:.2} s after the repair, expected 1 s at most"
-            );
-            let error_seconds = record.end_time - fault_time;
-            ensure!(
-                error_seconds <= error_limit_seconds,
-                "a stream got its error after {error_seconds:.1} s, expected {error_limit_seconds:.1} s at most"
-            );
-            latest_error_seconds = latest_error_seconds.max(error_seconds);
+        let (moved, untouched): (Vec<_>, Vec<_>) =
+            records.iter().filter(was_open).partition(|record| record.chains.len() > 1);
+        ensure!(moved.len() == affected_count, "{} streams moved, expected {affected_count}", moved.len());
+        ensure!(
+            untouched.iter().all(|record| record.outage_notice_time.is_none()),
+            "a stream of an intact chain had an outage"
+        );
+        for record in &moved {
+            let is_broken = Vec::from_iter(record.chains.iter().map(|chain| broken_ids.contains(&&chain.id)));
+            ensure!(is_broken == [true, false], "a stream ran on {:?}, and {broken_ids:?} broke", record.chains);
+            longest_seconds = longest_seconds.max(check_outage_notice(record, fault_time, limit_seconds)?);
+            let move_time = record.resumption_notice_time.context("a stream moved without a comment")?;
+            latest_move_seconds = latest_move_seconds.max(check_wait(&moved, fault_time..move_time, limit_seconds)?);
         }
-        (failed_count, untouched_count) = (failed_count + failed.len(), untouched_count + open_count - failed.len());
+        (moved_count, untouched_count) = (moved_count + moved.len(), untouched_count + untouched.len());
+        let observer_index = harness.list_other_nodes(&[target])[0];
+        let check_repair = async || {
+            find_repair_time(harness, &status, harness.get_host_name(observer_index), fault_time)
+                .context("no plan follows")
+        };
+        wait_until("a repair is committed", RECOVERY_TIMEOUT, check_repair).await?;
         harness.undo_fault(fault).await?;
     }
     ensure!(untouched_count > 0, "the case needs a plan with several chains");
     ensure!(excess_count > 0, "no stream started beyond the slots");
     Ok(format!(
-        "{failed_count} streams were told within {longest_seconds:.3} s and failed within {latest_error_seconds:.1} s; \
+        "{moved_count} streams were told within {longest_seconds:.3} s and moved within {latest_move_seconds:.1} s; \
          {untouched_count} on other chains completed; {excess_count} had started beyond the slots"
     ))
+}
+
+/// Kills one of two needed stages while every slot streams. A machine joins only then, so the streams' plan lists no
+/// chain that could continue them.
+pub async fn time_stream_errors(harness: &mut Harness) -> Result<String> {
+    let status = harness.form_settled_cluster().await?;
+    let started_count: usize = fill_slots(harness, &status, &[0], 1).await?.iter().sum();
+    let fault_time = get_unix_time();
+    harness.inject_fault(FaultKind::Kill, 1, 1).await?;
+    add_extra_node(harness).await?;
+    let records = harness.collect_requests(fault_time).await;
+    let failed = Vec::from_iter(records.iter().filter(|record| record.has_failed()));
+    ensure!(failed.len() == started_count, "{} streams failed, expected {started_count}", failed.len());
+    // The error can arrive before the recorder's next poll has shown the repair.
+    harness.monitor_nodes(Duration::from_secs(1)).await?;
+    let mut latest_error_seconds = 0.0f64;
+    for record in &failed {
+        ensure!(matches!(record.outcome, Outcome::ErrorEvent(_)), "a stream ended with {:?}", record.outcome);
+        check_outage_notice(record, fault_time, DETECTION_SECONDS)?;
+        let repair_time = find_repair_time(harness, &status, &record.node, fault_time);
+        let delay_seconds = record.end_time - repair_time.context("a stream failed, and no repair was committed")?;
+        ensure!(
+            delay_seconds <= 1.0,
+            "a stream got its error {delay_seconds:.2} s after the repair, expected 1 s at most"
+        );
+        latest_error_seconds =
+            latest_error_seconds.max(check_wait(&failed, fault_time..record.end_time, DETECTION_SECONDS)?);
+    }
+    harness.wait_until_recovered().await?;
+    Ok(format!("{started_count} streams failed within {latest_error_seconds:.1} s; the queued requests completed"))
+}
+
+/// Returns the seconds from `fault_time` until the stream was told of the outage.
+fn check_outage_notice(record: &RequestRecord, fault_time: f64, limit_seconds: f64) -> Result<f64> {
+    let seconds = record.outage_notice_time.unwrap_or(record.end_time) - fault_time;
+    ensure!(
+        seconds <= limit_seconds,
+        "a stream was told of the outage after {seconds:.2} s, expected {limit_seconds} s at most"
+    );
+    Ok(seconds)
+}
+
+/// Returns the seconds of `period`, for which one of the `affected` streams waited for its broken chain.
+fn check_wait(affected: &[&RequestRecord], period: Range<f64>, detection_seconds: f64) -> Result<f64> {
+    let answer_seconds = affected.iter().map(|record| period.start - record.start_time).fold(0.0, f64::max);
+    let limit_seconds = detection_seconds + GRACE_SECONDS.max(answer_seconds / 2.0) + TAKEOVER_MARGIN_SECONDS;
+    let seconds = period.end - period.start;
+    ensure!(
+        seconds <= limit_seconds,
+        "a stream awaited its chain for {seconds:.1} s, expected {limit_seconds:.1} s at most"
+    );
+    Ok(seconds)
 }
 
 /// The first `busy_user_count` clients fill all slots and queue, and each other client then sends one request, which may

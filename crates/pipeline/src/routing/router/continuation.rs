@@ -1,0 +1,128 @@
+//! Where a stream continues after an outage: on its own chain, or on another that its plan lists.
+//!
+//! Another chain may have to compute the whole conversation again. While its own chain may return, a stream therefore
+//! moves only once it has waited as long as that would take. See `journal/moved-streams.md`.
+
+use super::{Offer, RETRY_DELAY, Router, relay::Outage};
+use crate::routing::table::{ResumableChain, Route, RoutingTable};
+use layerpool_types::{ChainId, ChainPhase, ContentHash, GenerationError, GenerationRequest};
+use std::time::Duration;
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
+
+/// A reset link is back sooner, with the stream's pages in memory.
+const MIN_MOVE_DELAY: Duration = Duration::from_secs(2);
+const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(10);
+
+/// A request that is in `outage` on `chain`.
+struct InterruptedStream<'a> {
+    model: ContentHash,
+    chain: ChainId,
+    request: &'a GenerationRequest,
+    outage: Outage,
+}
+
+impl InterruptedStream<'_> {
+    /// The other chains that the stream's plan lists, and that hold the stream now or once they have loaded.
+    fn list_alternatives<'a>(&'a self, table: &'a RoutingTable) -> impl Iterator<Item = &'a ResumableChain> {
+        let plan_epoch = self.outage.plan_epoch.filter(|epoch| table.plan_epochs.contains(epoch));
+        let token_count = self.request.prompt.len() + self.request.max_tokens as usize;
+        table.resumable_chains.iter().filter(move |other| {
+            plan_epoch.is_some_and(|epoch| other.chain.is_listed_by(epoch))
+                && other.chain != self.chain
+                && other.model == self.model
+                && other.context_tokens as usize >= token_count
+                && other.phase != ChainPhase::Draining
+        })
+    }
+
+    fn list_routes(&self, table: &RoutingTable) -> Vec<Route> {
+        let alternatives = Vec::from_iter(self.list_alternatives(table).map(|other| other.chain));
+        table.routes.iter().copied().filter(|route| !route.is_broken && alternatives.contains(&route.chain)).collect()
+    }
+
+    fn awaits_own_chain(&self, table: &RoutingTable) -> bool {
+        table.find_resumable(self.chain).is_some_and(|own| self.outage.start_time.elapsed() <= own.get_outage_timeout())
+    }
+
+    /// Fails once no chain is left to wait for.
+    fn check_expiry(&self, table: &RoutingTable) -> Result<(), GenerationError> {
+        let chains = self.list_alternatives(table).chain(table.find_resumable(self.chain));
+        Err(GenerationError::ChainFailed(match chains.map(ResumableChain::get_outage_timeout).max() {
+            Some(timeout) if self.outage.start_time.elapsed() <= timeout => return Ok(()),
+            Some(timeout) => format!("a stage did not return within {timeout:?}"),
+            None => "a stage was lost, and the chain is being replaced".into(),
+        }))
+    }
+}
+
+impl Router {
+    /// Returns the chain to which a request should move during an outage of `chain`, or the error that ends it.
+    pub(super) async fn find_next_chain(
+        &self,
+        (model, chain): (ContentHash, ChainId),
+        request: &GenerationRequest,
+        mut outages: watch::Receiver<Option<Outage>>,
+    ) -> Result<Offer, GenerationError> {
+        // A request without output has had its outage on an earlier attempt.
+        let mut outage = outages.borrow_and_update().clone().filter(|outage| outage.plan_epoch.is_some());
+        loop {
+            let end_outage = async {
+                let Some(outage) = outage else { return std::future::pending().await };
+                let stream = InterruptedStream { model, chain, request, outage };
+                tokio::select! {
+                    error = self.wait_for_expiry(&stream) => Err(error),
+                    offer = self.select_alternative(&stream) => Ok(offer),
+                }
+            };
+            outage = tokio::select! {
+                biased;
+                Ok(()) = outages.changed() => outages.borrow_and_update().clone(),
+                result = end_outage => return result,
+            };
+        }
+    }
+
+    async fn wait_for_expiry(&self, stream: &InterruptedStream<'_>) -> GenerationError {
+        let mut tables = self.table.clone();
+        loop {
+            if let Err(error) = stream.check_expiry(&tables.borrow_and_update()) {
+                return error;
+            }
+            wait_for_change(&mut tables).await;
+        }
+    }
+
+    async fn select_alternative(&self, stream: &InterruptedStream<'_>) -> Offer {
+        let prompt = [&stream.request.prompt[..], &stream.outage.delivered_tokens].concat();
+        let request = GenerationRequest { prompt, is_follow_up: false, ..stream.request.clone() };
+        let (mut tables, start_time) = (self.table.clone(), Instant::now());
+        let mut search_time = start_time + MIN_MOVE_DELAY;
+        loop {
+            let awaits_own_chain = stream.awaits_own_chain(&tables.borrow_and_update());
+            if !awaits_own_chain || Instant::now() >= search_time {
+                let routes = stream.list_routes(&tables.borrow());
+                let mut offers = self.collect_offers(routes, &request).await;
+                let waited = start_time.elapsed();
+                offers.retain(|Offer { estimate, .. }| {
+                    !awaits_own_chain
+                        || estimate.has_free_slot() && estimate.get_prefill_seconds() <= waited.as_secs_f32()
+                });
+                if let Some(offer) = Offer::select_best(offers, request.max_tokens) {
+                    return offer;
+                }
+                search_time = Instant::now() + (waited / 2).min(MAX_SEARCH_INTERVAL);
+            }
+            wait_for_change(&mut tables).await;
+        }
+    }
+}
+
+/// Returns after `RETRY_DELAY` at the latest.
+async fn wait_for_change(tables: &mut watch::Receiver<RoutingTable>) {
+    if let Ok(Err(_)) = timeout(RETRY_DELAY, tables.changed()).await {
+        tokio::time::sleep(RETRY_DELAY).await;
+    }
+}
