@@ -1,6 +1,6 @@
 # Ctrl-C waited 70 s, or 10 minutes, for a stream that had ended
 
-Id: break2-chains 2. Status: fixed. The wait is necessary after a first stage that lost power.
+Id: break2-chains 2. Status: fixed; [leases](../stream-leases.md) have replaced the fix below. Ctrl-C awaits a silent machine only if a client of that machine had a stream, for 60 s after the outage is detected. That is inherent, and in the manual.
 
 **Found by** a model-run test of the fixes to exits and drains.
 

@@ -1,6 +1,6 @@
 # A restarted first stage awaited a cut-off client's stream for only 5 s
 
-Id: s3-history 5. Status: fixed, unless the client's node was listed as dead before the restart and the change begins after it.
+Id: s3-history 5. Status: fixed by [leases](../stream-leases.md), which replaced the fix below, its cost and its remainder.
 
 **Found by** a model-run test that drew short faults during planned changes.
 
@@ -22,5 +22,5 @@ another member failed. New requests wait meanwhile if the next chain needs the m
 as one laptop is asleep, which is more common than the remaining case. A member that gossip takes over 5 s to suspect is also missed.
 
 **Tests.** `interrupted_stage_finishes_the_stream_of_a_frozen_node_after_a_restart_of_the_first_stage`, and
-`restarted_first_stage_of_a_draining_chain_awaits_a_router_that_is_cut_off_for_fourteen_seconds`. For the remainder,
-`interrupt_after_a_restart_of_the_first_stage_finishes_the_stream_of_a_node_that_was_already_dead` is expected to fail.
+`restarted_first_stage_of_a_draining_chain_awaits_a_router_that_is_cut_off_for_fourteen_seconds`. The latter once sent the stage the very signal that it was meant to test; now only time passes.
+`interrupt_after_a_restart_of_the_first_stage_finishes_the_stream_of_a_node_that_was_already_dead` was the expected failure, and passes.
