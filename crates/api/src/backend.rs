@@ -61,9 +61,7 @@ impl ServedModel {
     pub fn new(hash: ContentHash, metadata: &ModelMetadata, context_tokens: u32) -> Result<Self, ModelError> {
         let tool_source = metadata.named_chat_templates.get("tool_use").map(String::as_str);
         let template = match &metadata.chat_template {
-            Some(source) => ChatTemplate::new(source, tool_source)
-                .map(|template| template.with_model_name(&metadata.header.name))
-                .map_err(|error| error.to_string()),
+            Some(source) => ChatTemplate::new(source, tool_source).map_err(|error| error.to_string()),
             None => Err("the model has no chat template; use /v1/completions".to_owned()),
         };
         let tokenizer = Tokenizer::get_shared_instance(&metadata.vocabulary)?;

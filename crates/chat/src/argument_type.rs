@@ -1,203 +1,136 @@
 //! The type of a tagged argument. Its strings have no quotes, so the schema decides whether its text is JSON.
 
 use super::json_text::{compact_json, convert_python_literal};
-use super::schema;
-use serde_json::Value;
-use std::cell::Cell;
+use super::schema::{Alternative, FunctionSchema, Parameter};
+use super::schema_limits::is_supported_pattern;
+use super::schema_validation::{
+    Validator, find_unchecked_string_keyword, list_constant_sets, list_patterns, matches_type, translate_pattern,
+};
+use super::syntax::quote_alternatives;
+use regex_syntax::hir::{Class, Hir, HirKind, Look};
+use serde_json::{Value, json};
 
-/// Bound the walk of a schema whose references form a cycle.
-const MAX_VISITED_SCHEMA_COUNT: usize = 1 << 18;
-const MAX_SCHEMA_DEPTH: usize = 64;
-const CHECKED_KEYWORDS: [&str; 19] = [
-    "type",
-    "enum",
-    "const",
-    "$ref",
-    "allOf",
-    "anyOf",
-    "oneOf",
-    "items",
-    "properties",
-    "required",
-    "additionalProperties",
-    "minimum",
-    "maximum",
-    "exclusiveMinimum",
-    "exclusiveMaximum",
-    "minItems",
-    "maxItems",
-    "minLength",
-    "maxLength",
-];
-
-/// The schema of one argument of a function.
-pub struct ArgumentSchema<'a> {
-    parameters: &'a Value,
-    name: &'a str,
-    /// Whether a grammar applies, which puts quotes around strings that have a pattern or a length.
-    is_constrained: bool,
-    visited_count: Cell<usize>,
+/// What a grammar allows as a tagged value. It never requires quotes around a string, which the prompt does not show.
+pub enum ValueForm<'a> {
+    /// The mask cannot apply a length or a pattern that allows `<`: the closing tag after a value that does not match
+    /// yet would become its text. Such a value is validated when the call is complete.
+    AnyText,
+    /// The texts that match this Lark expression, none of which has a `<`.
+    RestrictedText(String),
+    Json {
+        unquoted_constants: Vec<&'a str>,
+    },
 }
 
-impl<'a> ArgumentSchema<'a> {
-    pub fn new(parameters: &'a Value, name: &'a str, is_constrained: bool) -> Self {
-        Self { parameters, name, is_constrained, visited_count: Cell::new(0) }
-    }
-
-    /// The alternatives from which the grammar is built.
-    fn list_alternatives(&self) -> Vec<&'a Value> {
-        let object = schema::resolve_reference(self.parameters, self.parameters);
-        schema::list_alternatives(&object["properties"][self.name], self.parameters)
-    }
-
-    /// The arguments that the grammar allows directly after this one: those up to the next required one.
-    pub fn list_next_names(&self) -> impl Iterator<Item = &'a str> {
-        let object = schema::resolve_reference(self.parameters, self.parameters);
-        let is_required =
-            |name: &str| object["required"].as_array().is_some_and(|names| names.iter().any(|other| other == name));
-        let names = object["properties"].as_object().into_iter().flat_map(|properties| properties.keys());
-        let later_names: Vec<&str> = names.map(String::as_str).skip_while(|&name| name != self.name).skip(1).collect();
-        let count = later_names.iter().position(|name| is_required(name)).map_or(usize::MAX, |index| index + 1);
-        later_names.into_iter().take(count)
-    }
-
-    /// Whether the grammar allows any text as the value.
-    pub fn accepts_any_text(&self) -> bool {
-        self.list_alternatives().into_iter().any(schema::accepts_any_string)
-    }
-
-    pub fn is_string_constant(&self, text: &str) -> bool {
-        self.list_alternatives().into_iter().flat_map(list_unquoted_constants).any(|constant| constant == text)
-    }
-
-    /// The compact JSON that `text` stands for.
-    pub fn convert_text(&self, text: &str) -> String {
-        // The model may write as Python does, since some templates render earlier calls in that way.
-        let json = compact_json(text).or_else(|| convert_python_literal(text));
-        let is_json = |json: &String| match self.is_constrained && !self.accepts_any_text() {
-            true => true,
-            false => self.prefers_json(json, text),
+/// Fails if the function is strict, and a string has a keyword that neither the mask nor the validator applies.
+pub fn select_value_form<'a>(
+    function: &'a FunctionSchema<'a>,
+    parameter: &'a Parameter<'a>,
+    is_strict: bool,
+) -> Result<ValueForm<'a>, String> {
+    let alternatives = parameter.alternatives.as_deref().unwrap_or_default();
+    let strings = alternatives.iter().filter(|members| allows_type(members, &json!("")));
+    let validator = Validator::new(function, true);
+    let is_constant_list = |members: &Alternative| {
+        find_constants(members).is_some() && members.iter().all(|member| list_patterns(member).next().is_none())
+    };
+    if strings.clone().all(is_constant_list) {
+        let list_valid_constants = |members: &'a Alternative<'a>| {
+            let is_valid = |constant: &&Value| validator.matches_alternatives(constant, std::slice::from_ref(members));
+            find_constants(members).into_iter().flatten().filter(is_valid).filter_map(Value::as_str).collect::<Vec<_>>()
         };
-        json.filter(|json| !self.is_string_constant(text) && is_json(json))
-            .unwrap_or_else(|| Value::from(text).to_string())
+        return Ok(ValueForm::Json { unquoted_constants: strings.flat_map(list_valid_constants).collect() });
     }
-
-    /// Chooses between the value `json` and the string `text`.
-    fn prefers_json(&self, json: &str, text: &str) -> bool {
-        let Ok(value) = json.parse::<Value>() else { return !self.accepts_value(&text.into()) };
-        if !self.is_constrained {
-            let is_untyped = [Value::Null, true.into(), 0.5.into()].iter().all(|value| self.accepts_value(value));
-            if is_untyped || !self.accepts_value(&text.into()) {
-                return true;
-            }
-        }
-        // A client would read the number 3.10 as 3.1.
-        let changes_digits = value.as_number().is_some_and(|number| number.is_f64() && number.to_string() != text);
-        !value.is_string() && !changes_digits && self.accepts_value(&value)
-    }
-
-    fn accepts_value(&self, value: &Value) -> bool {
-        let mut declarations = Vec::new();
-        self.visited_count.set(0);
-        self.collect_declarations(self.parameters, 0, &mut declarations);
-        match declarations.is_empty() {
-            true => {
-                let additional_schema = &self.parameters["additionalProperties"];
-                !additional_schema.is_object() || self.matches_schema(value, additional_schema, 0)
-            }
-            false => declarations.into_iter().any(|schema| self.matches_schema(value, schema, 0)),
+    for member in strings.clone().flatten().filter(|_| is_strict) {
+        let has_unsupported_pattern = member["pattern"].as_str().is_some_and(|pattern| !is_supported_pattern(pattern));
+        if let Some(keyword) = find_unchecked_string_keyword(member).or(has_unsupported_pattern.then_some("pattern")) {
+            return Err(format!("has the unsupported {keyword:?} {}", member[keyword]));
         }
     }
-
-    /// Finds the argument in `object`, in its reference and in the members of its combinations.
-    fn collect_declarations(&self, object: &'a Value, depth: usize, declarations: &mut Vec<&'a Value>) {
-        if self.visit_schema(depth) {
-            declarations.extend(object["properties"].get(self.name));
-            let members = ["allOf", "anyOf", "oneOf"].into_iter().filter_map(|keyword| object[keyword].as_array());
-            for member in members.flatten().chain(schema::find_target(object, self.parameters)) {
-                self.collect_declarations(member, depth + 1, declarations);
-            }
-        }
-    }
-
-    /// Counts a visit, and returns whether it is within the limits.
-    fn visit_schema(&self, depth: usize) -> bool {
-        self.visited_count.set(self.visited_count.get() + 1);
-        depth < MAX_SCHEMA_DEPTH && self.visited_count.get() <= MAX_VISITED_SCHEMA_COUNT
-    }
-
-    /// Checks `CHECKED_KEYWORDS`. Under a grammar the result must be valid, so any other keyword is a mismatch.
-    fn matches_schema(&self, value: &Value, schema: &Value, depth: usize) -> bool {
-        let has_unchecked_keyword = || schema::find_other_keyword(schema, &CHECKED_KEYWORDS).is_some();
-        if !self.visit_schema(depth) || *schema == false || (self.is_constrained && has_unchecked_keyword()) {
-            return false;
-        }
-        let matches_part = |part: &Value, schema: &Value| self.matches_schema(part, schema, depth + 1);
-        let matches_member = |member: &Value| matches_part(value, member);
-        let matches_any =
-            |keyword: &str| schema[keyword].as_array().is_none_or(|members| members.iter().any(matches_member));
-        let matches_field = |(name, field): (&String, &Value)| {
-            matches_part(field, schema["properties"].get(name).unwrap_or(&schema["additionalProperties"]))
-        };
-        let mut required_names = schema["required"].as_array().into_iter().flatten().filter_map(Value::as_str);
-        matches_type_and_constants(value, schema)
-            && (!self.is_constrained || matches_bounds(value, schema))
-            && schema::find_target(schema, self.parameters).is_none_or(matches_member)
-            && schema["allOf"].as_array().into_iter().flatten().all(matches_member)
-            && matches_any("anyOf")
-            && matches_any("oneOf")
-            && value.as_array().into_iter().flatten().all(|item| matches_part(item, &schema["items"]))
-            && value.as_object().is_none_or(|fields| {
-                required_names.all(|name| fields.contains_key(name)) && fields.iter().all(matches_field)
-            })
-    }
+    let is_type_allowed = |example: &Value| alternatives.iter().any(|members| allows_type(members, example));
+    let has_other_type = [json!(true), json!(0), json!([]), json!({})].iter().any(is_type_allowed);
+    let null = is_type_allowed(&Value::Null).then(|| quote_alternatives(["null"]));
+    let expressions: Option<Vec<String>> = strings.map(build_string_expression).chain(null.map(Some)).collect();
+    Ok(expressions
+        .filter(|_| !has_other_type)
+        .map_or(ValueForm::AnyText, |each| ValueForm::RestrictedText(each.join(" | "))))
 }
 
-/// The string constants of `schema` that certainly satisfy its other keywords. The grammar allows them without quotes.
-pub fn list_unquoted_constants(schema: &Value) -> impl Iterator<Item = &str> {
-    const UNCHECKED_KEYWORDS: [&str; 8] = ["pattern", "format", "$ref", "allOf", "anyOf", "oneOf", "not", "if"];
-    let is_checked = UNCHECKED_KEYWORDS.iter().all(|keyword| schema.get(keyword).is_none());
-    let lengths = schema["minLength"].as_f64().unwrap_or(0.0)..=schema["maxLength"].as_f64().unwrap_or(f64::MAX);
-    schema::list_string_constants(schema).filter(move |&text| {
-        is_checked
-            && lengths.contains(&(text.chars().count() as f64))
-            && matches_type_and_constants(&text.into(), schema)
+/// Whether `alternative` can match a value of the type of `example`.
+fn allows_type(alternative: &Alternative, example: &Value) -> bool {
+    let has_type = |constant: &Value| std::mem::discriminant(constant) == std::mem::discriminant(example);
+    alternative.iter().all(|member| {
+        matches_type(example, member) && list_constant_sets(member).all(|constants| constants.iter().any(has_type))
     })
 }
 
-fn matches_bounds(value: &Value, schema: &Value) -> bool {
-    let (size, [minimum, maximum]) = match value {
-        Value::Array(items) => (Some(items.len() as f64), ["minItems", "maxItems"]),
-        Value::String(text) => (Some(text.chars().count() as f64), ["minLength", "maxLength"]),
-        _ => (value.as_f64(), ["minimum", "maximum"]),
-    };
-    let check_bound = |keyword: &str, size: Option<f64>, compare: fn(&f64, &f64) -> bool| {
-        size.zip(schema.get(keyword))
-            .is_none_or(|(size, bound)| bound.as_f64().is_some_and(|bound| compare(&size, &bound)))
-    };
-    check_bound(minimum, size, f64::ge)
-        && check_bound(maximum, size, f64::le)
-        && check_bound("exclusiveMinimum", value.as_f64(), f64::gt)
-        && check_bound("exclusiveMaximum", value.as_f64(), f64::lt)
+fn find_constants<'a>(alternative: &Alternative<'a>) -> Option<&'a [Value]> {
+    alternative.iter().copied().flat_map(list_constant_sets).next()
 }
 
-fn matches_type_and_constants(value: &Value, schema: &Value) -> bool {
-    (schema["type"].is_null() || matches_type(value, schema))
-        && schema["enum"].as_array().is_none_or(|constants| constants.contains(value))
-        && schema.get("const").is_none_or(|constant| constant == value)
-}
-
-fn matches_type(value: &Value, schema: &Value) -> bool {
-    let has_type = |type_name| schema::has_type(schema, type_name);
-    match value {
-        // `nullable` is OpenAPI's spelling.
-        Value::Null => has_type("null") || schema["nullable"] == true,
-        Value::Bool(_) => has_type("boolean"),
-        Value::Number(number) => {
-            has_type("number") || (has_type("integer") && number.as_f64().is_some_and(|number| number.fract() == 0.0))
-        }
-        Value::String(_) => has_type("string"),
-        Value::Array(_) => has_type("array"),
-        Value::Object(_) => has_type("object"),
+/// A Lark expression for the strings of `alternative`. `None` if one of them may have a `<`.
+fn build_string_expression(alternative: &Alternative) -> Option<String> {
+    let patterns = alternative.iter().copied().flat_map(list_patterns).filter(|pattern| excludes_tags(pattern));
+    let mut factors: Vec<String> = patterns.map(|pattern| format!("/{}/", translate_pattern(pattern))).collect();
+    let constants = find_constants(alternative).map(|constants| constants.iter().filter_map(Value::as_str));
+    factors.extend(constants.filter(|texts| texts.clone().all(|text| !text.contains('<'))).map(quote_alternatives));
+    if factors.is_empty() {
+        return None;
     }
+    for member in alternative {
+        let [minimum, maximum] = ["minLength", "maxLength"].map(|keyword| member[keyword].as_u64());
+        let maximum = maximum.and_then(|length| i32::try_from(length).ok()).map(|length| length.to_string());
+        if minimum.is_some() || maximum.is_some() {
+            factors.push(format!("/(?s:.{{{},{}}})/", minimum.unwrap_or(0), maximum.unwrap_or_default()));
+        }
+    }
+    Some(format!("({})", factors.join(" & ")))
+}
+
+/// Whether `pattern` describes a whole text, which has no `<`.
+fn excludes_tags(pattern: &str) -> bool {
+    is_supported_pattern(pattern)
+        && regex_syntax::parse(&translate_pattern(pattern)).is_ok_and(|expression| {
+            let properties = expression.properties();
+            properties.look_set_prefix().contains(Look::Start)
+                && properties.look_set_suffix().contains(Look::End)
+                && !can_match_tag_start(&expression)
+        })
+}
+
+fn can_match_tag_start(expression: &Hir) -> bool {
+    match expression.kind() {
+        HirKind::Literal(literal) => literal.0.contains(&b'<'),
+        HirKind::Class(Class::Unicode(class)) => class.iter().any(|range| (range.start()..=range.end()).contains(&'<')),
+        HirKind::Class(Class::Bytes(class)) => class.iter().any(|range| (range.start()..=range.end()).contains(&b'<')),
+        kind => kind.subs().iter().any(can_match_tag_start),
+    }
+}
+
+/// The compact JSON that the unquoted `text` stands for, and whether `validator` accepts it.
+pub fn convert_text<'a>(
+    text: &str,
+    alternatives: &[Alternative<'a>],
+    validator: &Validator<'a>,
+    is_constrained: bool,
+) -> (String, bool) {
+    let accepts_value = |value: &Value| validator.matches_alternatives(value, alternatives);
+    let string = Value::from(text);
+    let is_valid_string = accepts_value(&string);
+    let is_constant =
+        is_valid_string && alternatives.iter().filter_map(find_constants).any(|set| set.contains(&string));
+    // The model may write as Python does, since some templates render earlier calls in that way.
+    let json = compact_json(text).or_else(|| convert_python_literal(text)).filter(|_| !is_constant);
+    let Some(json) = json else { return (string.to_string(), is_valid_string) };
+    let value = json.parse::<Value>().ok();
+    let is_valid_json = value.as_ref().is_some_and(accepts_value);
+    let is_untyped = is_valid_json && [Value::Null, true.into(), 0.5.into()].iter().all(accepts_value);
+    let is_json = match value {
+        _ if !is_constrained && (is_untyped || !is_valid_string) => true,
+        // A client would read the number 3.10 as 3.1.
+        Some(Value::Number(number)) if number.is_f64() && number.to_string() != text && is_valid_string => is_untyped,
+        Some(Value::String(_)) => false,
+        _ => is_valid_json,
+    };
+    if is_json { (json, is_valid_json) } else { (string.to_string(), is_valid_string) }
 }

@@ -2,7 +2,7 @@
 
 use crate::escape::mark_delimiter;
 use crate::json::format_json;
-use layerpool_grammar::tool_format::{KIMI, MISTRAL, ToolFormat};
+use layerpool_grammar::tool_format::{MISTRAL, ToolFormat};
 use serde_json::Value;
 
 /// Writes calls in OpenAI's form as the model would, for a prompt. Arguments that are a string are written verbatim.
@@ -27,14 +27,14 @@ fn write_call(format: &ToolFormat, call: &Value, index: usize) -> String {
         }
         (arguments, _) => write_value(arguments),
     };
-    let name_suffix = if *format == KIMI { format!(":{index}") } else { String::new() };
+    let name_suffix = if format.has_call_index { format!(":{index}") } else { String::new() };
     let [start, middle, end] = format.call_delimiters.map(mark_delimiter);
     format!("{start}{}{name_suffix}{middle}{arguments}{end}", write_value(&call["function"]["name"]))
 }
 
 /// The id that the model expects for call `index` of a conversation, or `None` if `id` will do.
 pub fn convert_call_id(format: &ToolFormat, id: &str, function_name: &str, index: usize) -> Option<String> {
-    if *format == KIMI {
+    if format.has_call_index {
         return Some(format!("functions.{function_name}:{index}"));
     }
     let is_mistral_id = id.len() == 9 && id.bytes().all(|byte| byte.is_ascii_alphanumeric());

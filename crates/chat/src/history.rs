@@ -4,6 +4,7 @@ use super::call_writer::{convert_call_id, write_calls};
 use super::json::format_json;
 use layerpool_grammar::tool_format::ToolFormat;
 use serde_json::{Map, Value, json};
+use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap};
 
 /// How a template needs an assistant message with tool calls.
@@ -76,6 +77,42 @@ pub fn move_calls_to_content(message: &mut Value, format: &ToolFormat) {
     if let Some(Value::Array(calls)) = message.as_object_mut().and_then(|fields| fields.remove("tool_calls")) {
         append_content(message, "\n", &write_calls(format, &calls));
     }
+}
+
+/// Removes the start of a call that `max_tokens` has cut, where the continuation has returned the whole call. That call
+/// is in the same message or the next one. Only letters are compared, since whitespace and indexes can differ.
+pub fn remove_continued_calls<'a>(messages: &'a [Value], format: &ToolFormat) -> Cow<'a, [Value]> {
+    if !messages
+        .iter()
+        .any(|message| message["role"] == "assistant" && get_content(message).contains(format.start_marker))
+    {
+        return Cow::Borrowed(messages);
+    }
+    let mut messages = messages.to_vec();
+    let find_fragment = |text: &str, message: &Value| {
+        let (offset, call) = (text.rfind(format.start_marker)?, message["tool_calls"].get(0)?);
+        let mut written_call = json!({"tool_calls": [call]});
+        move_calls_to_content(&mut written_call, format);
+        let [fragment, call] = [&text[offset..], get_content(&written_call)]
+            .map(|text| text.chars().filter(|character| character.is_alphabetic()).collect::<String>());
+        call.starts_with(&fragment).then(|| text[..offset].trim_end().len())
+    };
+    messages.dedup_by(|message, previous| {
+        let is_continuation = previous["role"] == "assistant"
+            && previous["tool_calls"].is_null()
+            && get_content(message).is_empty()
+            && find_fragment(get_content(previous), message).is_some();
+        if is_continuation {
+            previous["tool_calls"] = message["tool_calls"].take();
+        }
+        is_continuation
+    });
+    for message in &mut messages {
+        if let Some(offset) = find_fragment(get_content(message), message) {
+            message["content"] = get_content(message)[..offset].into();
+        }
+    }
+    Cow::Owned(messages)
 }
 
 /// Moves the texts of the messages at `indexes` to where a template renders them: a message's calls join its text, and

@@ -5,20 +5,24 @@ mod assembled_tokens;
 mod call_order;
 mod call_writer;
 mod code_tracker;
+mod constrained_syntax;
 mod escape;
+mod free_syntax;
 mod history;
 mod jinja;
 mod jinja_filters;
 mod jinja_modulo;
 mod json;
 mod json_text;
-mod model_name;
 mod output_grammar;
 mod output_parser;
 mod renderer;
 mod scanner;
 mod schema;
 mod schema_limits;
+mod schema_validation;
+mod string_formats;
+mod syntax;
 mod tagged_arguments;
 mod tool_parser;
 
@@ -27,13 +31,12 @@ pub use output_parser::{OutputEvent, OutputParser};
 pub use renderer::THINKING_VARIABLES;
 
 use assembled_tokens::replace_texts;
-use layerpool_grammar::{THINK_END, THINK_START};
+use layerpool_grammar::{THINK_END, THINK_START, append_continued_text};
 use layerpool_tokenizer::Tokenizer;
 use output_parser::ReasoningMode;
 use renderer::Renderer;
 use serde_json::{Map, Value};
-use std::borrow::Cow;
-use tagged_arguments::ArgumentTags;
+use std::collections::HashSet;
 use tool_parser::ToolParser;
 
 /// Marks the end of a final message in the rendered text. Its space shows whether the template trims the message.
@@ -65,12 +68,16 @@ pub struct ChatInput {
     /// In OpenAI's form. If any function is `strict`, all calls are constrained to their schemas.
     pub tools: Vec<Value>,
     pub tool_choice: ToolChoice,
+    /// If present, the model sees all tools and can call only these, of which at least one is in `tools`.
+    pub allowed_function_names: Option<HashSet<String>>,
     pub allows_parallel_tool_calls: bool,
     pub response_schema: Option<ResponseSchema>,
     /// The date that the template sees.
     pub unix_seconds: i64,
-    /// `None` keeps the template's default.
+    /// The request's own switch. `None` keeps the default.
     pub enable_thinking: Option<bool>,
+    /// Replaces the template's default. Unlike `enable_thinking`, it does not imply that the model can think.
+    pub default_thinking: Option<bool>,
     /// Further template variables (`chat_template_kwargs`).
     pub variables: Map<String, Value>,
 }
@@ -82,18 +89,23 @@ impl ChatInput {
     }
 
     fn is_constrained(&self) -> bool {
-        self.has_forced_format() || self.tools.iter().any(|tool| tool["function"]["strict"] == true)
+        self.has_forced_format()
+            || self.allowed_function_names.is_some()
+            || self.tools.iter().any(|tool| tool["function"]["strict"] == true)
     }
 
     fn allows_several_calls(&self) -> bool {
         self.allows_parallel_tool_calls && !matches!(self.tool_choice, ToolChoice::Function(_))
     }
 
-    /// The functions that `tool_choice` allows.
+    /// The functions that the model may call. Of several with one name, the first counts.
     fn list_callable_functions(&self) -> impl Iterator<Item = &Value> {
-        self.tools.iter().map(|tool| &tool["function"]).filter(|function| match &self.tool_choice {
-            ToolChoice::Function(name) => function["name"] == **name,
-            ToolChoice::Auto | ToolChoice::Required => true,
+        let mut names = HashSet::new();
+        self.tools.iter().map(|tool| &tool["function"]).filter(move |&function| {
+            let name = function["name"].as_str().unwrap_or_default();
+            !matches!(&self.tool_choice, ToolChoice::Function(selected_name) if selected_name != name)
+                && self.allowed_function_names.as_ref().is_none_or(|allowed_names| allowed_names.contains(name))
+                && names.insert(name)
         })
     }
 }
@@ -136,18 +148,7 @@ impl ChatTemplate {
         })
     }
 
-    /// A thinking model can have the template of Qwen3-Instruct-2507, and then only its name tells them apart.
-    pub fn with_model_name(mut self, name: &str) -> Self {
-        let is_thinking_model = model_name::implies_thinking(name);
-        for renderer in std::iter::once(&mut self.default_renderer).chain(&mut self.tool_renderer) {
-            let capabilities = &mut renderer.capabilities;
-            capabilities.thinks_without_switch |=
-                is_thinking_model && renderer.has_reasoning && !capabilities.has_thinking_switch;
-        }
-        self
-    }
-
-    /// Whether `ChatInput::enable_thinking` can change the prompt.
+    /// Whether the template shows that the model can think.
     pub fn supports_thinking(&self) -> bool {
         let capabilities = &self.default_renderer.capabilities;
         capabilities.thinks_without_switch || capabilities.has_thinking_switch
@@ -166,26 +167,20 @@ impl ChatTemplate {
     pub fn encode_chat(&self, tokenizer: &Tokenizer, input: &ChatInput) -> Result<ChatPrompt, ChatError> {
         let has_tools = !input.tools.is_empty();
         let renderer = self.tool_renderer.as_ref().filter(|_| has_tools).unwrap_or(&self.default_renderer);
-        let RenderedPrompt { text, reasoning, answer_prefix } = render_prompt(renderer, tokenizer, input)?;
+        let RenderedPrompt { text, reasoning, continued_text } = render_prompt(renderer, tokenizer, input)?;
         let format = renderer.tool_format;
-        let mut input = Cow::Borrowed(input);
-        // The grammar puts quotes around a restricted string, which the prompt of a tagged format does not show.
-        let has_tagged_grammar = input.is_constrained() && ArgumentTags::from_format(format).is_some();
-        if has_tagged_grammar {
-            input.to_mut().tools.iter_mut().for_each(schema::simplify_string_arguments);
-        }
-        let grammar = output_grammar::build_grammar(&input, reasoning, format)?;
-        if has_tagged_grammar {
-            input.to_mut().tools.iter_mut().for_each(schema::remove_string_bounds);
-        }
-        let input = &*input;
-        let call_heads = grammar.is_some().then(|| output_grammar::list_call_heads(input, format));
-        let tool_parser = has_tools.then(|| ToolParser::new(format, &input.tools, call_heads));
+        let constraint = input.is_constrained().then(|| output_grammar::build_grammar(input, reasoning, format));
+        let (mut grammar, syntax) = constraint.transpose()?.unzip();
+        let syntax = syntax.unwrap_or_else(|| has_tools.then(|| free_syntax::build_free_syntax(format)));
+        let tool_parser = syntax.map(|syntax| ToolParser::new(format, input.list_callable_functions(), syntax));
         let mut output_parser = OutputParser::new(reasoning, tool_parser);
-        let continues_text = !answer_prefix.trim().is_empty() || matches!(reasoning, ReasoningMode::Continued);
+        let continues_text = !continued_text.trim().is_empty() || matches!(reasoning, ReasoningMode::Continued);
         output_parser.strips_prefix_space = tokenizer.adds_prefix_space() && !continues_text;
-        output_parser.continue_answer(&answer_prefix, &text);
         output_parser.has_response_schema = input.response_schema.is_some();
+        if !continued_text.is_empty() {
+            let grammar_text = output_parser.continue_message(&escape::unescape_text(&continued_text), &text);
+            grammar.iter_mut().for_each(|grammar| append_continued_text(grammar, &grammar_text));
+        }
         let tokens = tokenizer.encode_with_control_tokens(&text, escape::unescape_text);
         Ok(ChatPrompt { tokens, output_parser, grammar })
     }
@@ -196,14 +191,15 @@ struct RenderedPrompt {
     text: String,
     /// The state at the end of `text`.
     reasoning: ReasoningMode,
-    /// The content of the final message if the output continues its answer, and otherwise empty.
-    answer_prefix: String,
+    /// The answer or the reasoning of the final message, if the output continues it, and otherwise empty.
+    continued_text: String,
 }
 
 fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) -> Result<RenderedPrompt, ChatError> {
     let escape = |value: &Value| escape::escape_value(tokenizer, value.clone());
+    let original_messages = history::remove_continued_calls(&input.messages, renderer.tool_format);
     let mut messages: Vec<Value> =
-        input.messages.iter().map(|message| escape::escape_message(tokenizer, message)).collect();
+        original_messages.iter().map(|message| escape::escape_message(tokenizer, message)).collect();
     call_order::align_results_with_calls(&mut messages);
     let tools = if input.tools.is_empty() { Value::Null } else { input.tools.iter().map(escape).collect() };
     // Templates drop or close the reasoning of a message, so unfinished reasoning follows a generation prompt instead.
@@ -224,7 +220,8 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
         history::describe_response_schema(&mut messages, &escape(&response.schema));
     }
     // With thinking off, a template would close the block that is to be continued.
-    let enable_thinking = if reasoning_prefix.is_some() { Some(true) } else { input.enable_thinking };
+    let enable_thinking =
+        if reasoning_prefix.is_some() { Some(true) } else { input.enable_thinking.or(input.default_thinking) };
     let [bos_text, eos_text] = tokenizer.get_boundary_texts().map(|text| escape::mark_control_tokens(tokenizer, &text));
     let mut variables = renderer::build_common_variables([&bos_text, &eos_text], input.unix_seconds, enable_thinking);
     variables.insert("add_generation_prompt".to_owned(), (!continues_answer).into());
@@ -233,7 +230,7 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
     request_variables.extend(input.variables.iter().map(|(name, value)| (name.clone(), escape(value))));
     let text = marked_renderer.render_chat(messages, tools, &request_variables)?;
     let mut text = assembled_tokens::resolve_control_tokens(tokenizer, &text, || {
-        let mut messages = input.messages[..message_count].iter().map(replace_texts).collect();
+        let mut messages = original_messages[..message_count].iter().map(replace_texts).collect();
         if input.response_schema.is_some() {
             history::describe_response_schema(&mut messages, &Value::Null);
         }
@@ -246,16 +243,19 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
 
     let is_open = text.trim_end().ends_with(THINK_START);
     let block_start = if is_open { String::new() } else { format!("{THINK_START}\n") };
-    let lacks_switch = is_open || renderer.capabilities.thinks_without_switch;
+    // Models that think and models that do not share the first template of Qwen3-Instruct-2507, so the request decides.
+    let may_think =
+        renderer.has_reasoning && !renderer.capabilities.has_thinking_switch && input.enable_thinking.is_some();
+    let lacks_switch = is_open || renderer.capabilities.thinks_without_switch || may_think;
     let reasoning = if continues_answer {
         cut_at_continuation_tag(&mut text)?;
         ReasoningMode::Absent
-    } else if let Some(reasoning) = reasoning_prefix {
+    } else if let Some(reasoning) = &reasoning_prefix {
         text += &format!("{block_start}{reasoning}");
         if reasoning.is_empty() { ReasoningMode::Started } else { ReasoningMode::Continued }
     } else if text.trim_end().ends_with(THINK_END) {
         ReasoningMode::Absent
-    } else if input.enable_thinking == Some(false) && lacks_switch {
+    } else if enable_thinking == Some(false) && lacks_switch {
         text += &format!("{block_start}\n{THINK_END}\n\n");
         ReasoningMode::Absent
     } else if is_open {
@@ -265,7 +265,7 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
     } else {
         ReasoningMode::Absent
     };
-    Ok(RenderedPrompt { text, reasoning, answer_prefix })
+    Ok(RenderedPrompt { text, reasoning, continued_text: reasoning_prefix.unwrap_or(answer_prefix) })
 }
 
 /// The reasoning, perhaps empty, of an assistant message that has begun it and not its answer.

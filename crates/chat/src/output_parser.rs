@@ -8,17 +8,15 @@
 
 use super::code_tracker::CodeTracker;
 use super::scanner::{Mismatch, ScanResult};
-use super::tool_parser::{Call, ToolParser};
-use layerpool_grammar::tool_format::{GRANITE, HERMES, LLAMA, ToolFormat};
+use super::tagged_arguments::ArgumentTags;
+use super::tool_parser::{BlockEvents, ToolParser};
+use layerpool_grammar::tool_format::UnmarkedCall;
 use layerpool_grammar::{THINK_END, THINK_START};
 
 /// Starts a Llama call without a marker, and also an answer in JSON.
 const UNMARKED_JSON_START: &str = "{";
-
-/// The markers that open a block in generated text. Granite 3.1 also writes one that its template does not name.
-pub(super) fn list_start_markers(format: &ToolFormat) -> Vec<&'static str> {
-    [format.start_marker].into_iter().chain((*format == GRANITE).then_some(HERMES.start_marker)).collect()
-}
+/// Stands for the part of a continued message that is known to be free text.
+const FREE_TEXT_PLACEHOLDER: &str = ".";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum OutputEvent {
@@ -29,6 +27,8 @@ pub enum OutputEvent {
         name: String,
         arguments: String,
     },
+    /// The reason why a call cannot be returned as the model wrote it. The reply must fail.
+    InvalidCall(String),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +69,10 @@ pub struct OutputParser {
     state: State,
     /// Output whose meaning is not known yet.
     buffer: String,
+    /// Of the whole output, including a continued message. The buffer is its end.
+    output_bytes: usize,
+    /// Of the start of the output that the client already has, in a continued message.
+    known_bytes: usize,
     /// Whether the last consumed text was a marker, whose following whitespace is dropped.
     follows_marker: bool,
     tool_parser: Option<ToolParser>,
@@ -82,6 +86,11 @@ pub struct OutputParser {
     code_tracker: Option<CodeTracker>,
     /// The whitespace around the calls since the last text.
     separator: String,
+    /// How the arguments of the last tagged call have ended, until the next block. If later text ends in the same way,
+    /// it is the rest of an argument.
+    arguments_end: Option<String>,
+    /// Whether there is text since the last call.
+    has_later_text: bool,
 }
 
 impl OutputParser {
@@ -94,6 +103,8 @@ impl OutputParser {
         Self {
             state,
             buffer: String::new(),
+            output_bytes: 0,
+            known_bytes: 0,
             follows_marker: matches!(reasoning, ReasoningMode::Started),
             tool_parser,
             strips_prefix_space: false,
@@ -101,26 +112,33 @@ impl OutputParser {
             has_response_schema: false,
             code_tracker: None,
             separator: String::new(),
+            arguments_end: None,
+            has_later_text: false,
         }
     }
 
-    /// Sets the state for an output that follows `content`, a message that the client has, with which `prompt` ends.
-    pub(super) fn continue_answer(&mut self, content: &str, prompt: &str) {
-        let (text, whitespace) = content.split_at(content.trim_end().len());
-        if text.is_empty() || !prompt.ends_with(whitespace) {
-            self.omitted_whitespace = whitespace.to_owned();
+    /// Reads `content`, the start of the reasoning or of the answer, which the client has and with which `prompt` ends.
+    /// Returns a text that puts a grammar into the same state.
+    pub(super) fn continue_message(&mut self, content: &str, prompt: &str) -> String {
+        let (mut text, whitespace) = content.split_at(content.trim_end().len());
+        match (text.is_empty() && !self.is_reasoning()) || !prompt.ends_with(whitespace) {
+            true => self.omitted_whitespace = whitespace.to_owned(),
+            false => text = content,
         }
-        let parts = content.trim_start().strip_prefix(THINK_START).and_then(|rest| rest.split_once(THINK_END));
-        let answer = parts.map_or(content, |(_, answer)| answer);
-        if self.tool_parser.is_some() && !answer.trim().is_empty() {
-            self.state = State::Text;
-            self.code_tracker.get_or_insert_default().push_text(answer);
-        }
+        let parts = text.trim_start().strip_prefix(THINK_START).and_then(|rest| rest.split_once(THINK_END));
+        self.buffer = parts.map_or(text, |(_, answer)| answer).to_owned();
+        (self.output_bytes, self.known_bytes) = (self.buffer.len(), self.buffer.len());
+        self.parse_buffer(Progress::Running);
+        self.buffer.shrink_to_fit();
+        self.arguments_end = None;
+        [if self.buffer.len() < self.output_bytes { FREE_TEXT_PLACEHOLDER } else { "" }, &self.buffer].concat()
     }
 
-    /// The size of the tools' schemas and of the omitted whitespace.
+    /// The size of the tools' syntax and of what is kept of a continued message.
     pub fn count_retained_bytes(&self) -> usize {
-        self.tool_parser.as_ref().map_or(0, ToolParser::count_retained_bytes) + self.omitted_whitespace.len()
+        self.tool_parser.as_ref().map_or(0, ToolParser::count_retained_bytes)
+            + self.omitted_whitespace.len()
+            + self.buffer.len()
     }
 
     pub fn is_reasoning(&self) -> bool {
@@ -130,19 +148,20 @@ impl OutputParser {
     pub fn push_text(&mut self, text: &str) -> Vec<OutputEvent> {
         let new_text = text.strip_prefix(' ').filter(|_| self.strips_prefix_space).unwrap_or(text);
         self.strips_prefix_space &= text.is_empty();
-        let new_text = self.strip_repeated_whitespace(new_text);
+        self.known_bytes += self.count_repeated_whitespace(new_text);
+        self.output_bytes += new_text.len();
         self.buffer += new_text;
         self.parse_buffer(Progress::Running)
     }
 
-    fn strip_repeated_whitespace<'a>(&mut self, text: &'a str) -> &'a str {
+    fn count_repeated_whitespace(&mut self, text: &str) -> usize {
         let pairs = text.chars().zip(self.omitted_whitespace.chars());
         let byte_count: usize = pairs.take_while(|(left, right)| left == right).map(|(left, _)| left.len_utf8()).sum();
         self.omitted_whitespace.drain(..byte_count);
         if byte_count < text.len() {
             self.omitted_whitespace = String::new();
         }
-        &text[byte_count..]
+        byte_count
     }
 
     /// For an output that the model has ended.
@@ -158,7 +177,7 @@ impl OutputParser {
     /// Releases what is held back, at a point where the answer may end. `None` inside reasoning or a call.
     pub fn flush_answer(&mut self) -> Option<Vec<OutputEvent>> {
         let is_in_call = matches!(self.state, State::ToolBlock { marker } if marker != UNMARKED_JSON_START)
-            && self.parse_all_blocks(true).is_err();
+            && self.clone().parse_all_blocks(true).is_err();
         (!self.is_reasoning() && !is_in_call).then(|| self.finish_output())
     }
 
@@ -168,6 +187,9 @@ impl OutputParser {
             if self.follows_marker {
                 self.drop_leading_whitespace();
                 self.follows_marker = self.buffer.is_empty();
+            }
+            if let Some(parser) = &mut self.tool_parser {
+                parser.release_blocks(self.output_bytes - self.buffer.len());
             }
             match self.advance_state(progress, &mut events) {
                 Some(state) => self.state = state,
@@ -180,7 +202,7 @@ impl OutputParser {
     fn advance_state(&mut self, progress: Progress, events: &mut Vec<OutputEvent>) -> Option<State> {
         let is_final = progress != Progress::Running;
         let (visible, format) = (self.buffer.trim_start(), self.tool_parser.as_ref().map(|parser| parser.format));
-        let mut markers = self.tool_parser.as_ref().map(ToolParser::list_block_starts).unwrap_or_default();
+        let mut markers: Vec<&str> = self.tool_parser.as_ref().map(ToolParser::list_block_starts).unwrap_or_default();
         match self.state {
             State::BeforeReasoning if visible.starts_with(THINK_START) => {
                 self.consume_marker(THINK_START);
@@ -190,7 +212,7 @@ impl OutputParser {
             State::Reasoning => {
                 markers.push(THINK_END);
                 let (text, marker) = self.take_until_marker(&markers, is_final);
-                events.extend(text.map(OutputEvent::Reasoning));
+                self.emit_reasoning(text, events);
                 if marker? == THINK_END {
                     self.consume_marker(THINK_END);
                     return Some(State::BeforeText);
@@ -200,24 +222,29 @@ impl OutputParser {
                     return Some(State::Text);
                 }
                 // The grammar does not end the reasoning at a `THINK_END` within the JSON of a block.
-                let parser = self.tool_parser.as_ref().filter(|_| is_constrained);
-                let remaining_bytes = match parser.map(|parser| parser.parse_reasoning_block(&self.buffer, is_final)) {
-                    Some(Ok((_, rest))) => rest.len(),
-                    Some(Err(Mismatch::Unfinished)) => 0,
-                    Some(Err(Mismatch::Malformed { remaining_bytes })) => remaining_bytes,
-                    None => self.buffer.len(),
-                };
+                let parser = self.tool_parser.as_mut().filter(|_| is_constrained);
+                let remaining_bytes =
+                    match parser.map(|parser| parser.parse_block(&self.buffer, self.output_bytes, is_final, true)) {
+                        Some(Ok((_, rest))) => rest.len(),
+                        Some(Err(Mismatch::Unfinished)) => 0,
+                        Some(Err(Mismatch::Malformed { remaining_bytes })) => remaining_bytes,
+                        None => self.buffer.len(),
+                    };
                 let byte_count = (self.buffer.len() - remaining_bytes).max(self.count_marker_bytes(marker?));
-                events.extend(self.take_prefix(byte_count).map(OutputEvent::Reasoning));
+                let text = self.take_prefix(byte_count);
+                self.emit_reasoning(text, events);
                 Some(State::Reasoning)
             }
-            State::BeforeText if format == Some(&LLAMA) => match visible.chars().next() {
-                Some('{') => Some(State::ToolBlock { marker: UNMARKED_JSON_START }),
-                first => (first.is_some() || is_final).then_some(State::Text),
-            },
+            State::BeforeText if format.is_some_and(|format| format.unmarked_call == UnmarkedCall::WholeAnswer) => {
+                match visible.chars().next() {
+                    Some('{') => Some(State::ToolBlock { marker: UNMARKED_JSON_START }),
+                    first => (first.is_some() || is_final).then_some(State::Text),
+                }
+            }
             State::BeforeText => Some(State::Text),
             State::Text if format.is_none() => {
-                events.extend(self.take_prefix(self.buffer.len()).map(OutputEvent::Text));
+                let text = self.take_prefix(self.buffer.len())?;
+                events.extend(self.omit_known_text(text).map(OutputEvent::Text));
                 None
             }
             State::Text => {
@@ -226,12 +253,28 @@ impl OutputParser {
                     self.tool_parser = None;
                     return Some(State::Text);
                 }
-                let (text, marker) = self.take_until_marker(&markers, is_final);
-                self.emit_text(text, events);
-                Some(State::ToolBlock { marker: marker? })
+                self.take_text(&markers, is_final, events)
             }
             State::ToolBlock { marker } => self.take_block(marker, progress, events).map(|()| State::Text),
         }
+    }
+
+    /// Takes the text before the next of `markers`. Returns the next state, or `None` if more output is needed.
+    fn take_text(&mut self, markers: &[&'static str], is_final: bool, events: &mut Vec<OutputEvent>) -> Option<State> {
+        let arguments_end = self.arguments_end.take();
+        let ends: Vec<&str> = markers.iter().copied().chain(arguments_end.as_deref()).collect();
+        let (text, end) = self.take_until_marker(&ends, is_final);
+        self.emit_text(text, events);
+        let Some(end) = end else {
+            self.arguments_end = arguments_end;
+            return None;
+        };
+        let marker = markers.iter().find(|&&marker| marker == end);
+        if marker.is_none() && self.has_later_text {
+            let reason = format!("{end:?} occurs again after a call, so the end of its last argument is ambiguous");
+            events.push(OutputEvent::InvalidCall(reason));
+        }
+        Some(marker.map_or(State::Text, |marker| State::ToolBlock { marker }))
     }
 
     /// Takes the block at the start of the buffer as calls or as text. `None` if more output is needed.
@@ -240,14 +283,18 @@ impl OutputParser {
         if is_in_code && self.take_final_calls(progress, events)? {
             return Some(());
         }
-        let remaining_bytes = match self.tool_parser.as_ref()?.parse_block(&self.buffer, progress != Progress::Running)
-        {
-            Ok((calls, rest)) if !is_in_code || !self.is_example(rest, progress)? => {
-                self.emit_calls(calls, rest.len(), events);
+        let block = self.tool_parser.as_mut()?.parse_block(
+            &self.buffer,
+            self.output_bytes,
+            progress != Progress::Running,
+            false,
+        );
+        let remaining_bytes = match block.map(|(calls, rest)| (calls, rest.len())) {
+            Ok((calls, remaining_bytes)) if !is_in_code || !self.is_example(remaining_bytes, progress)? => {
+                self.emit_calls(&[calls], remaining_bytes, events);
                 return Some(());
             }
-            Ok((_, rest)) => rest.len(),
-            Err(Mismatch::Malformed { remaining_bytes }) => remaining_bytes,
+            Ok((_, remaining_bytes)) | Err(Mismatch::Malformed { remaining_bytes }) => remaining_bytes,
             Err(Mismatch::Unfinished) => match progress {
                 Progress::Running => return None,
                 // An example may be a fragment, which a call follows.
@@ -261,15 +308,16 @@ impl OutputParser {
         Some(())
     }
 
-    /// Whether a block in open code is an example, given the text `rest` after it. A delimiter that nothing closes has
-    /// started no code. `None` if more output is needed.
-    fn is_example(&self, mut rest: &str, progress: Progress) -> Option<bool> {
-        let (parser, is_final) = (self.tool_parser.as_ref()?, progress != Progress::Running);
+    /// Whether a block in open code, which the last `remaining_bytes` of the buffer follow, is an example. A delimiter
+    /// that nothing closes has started no code. `None` if more output is needed.
+    fn is_example(&mut self, remaining_bytes: usize, progress: Progress) -> Option<bool> {
+        let (parser, is_final) = (self.tool_parser.as_mut()?, progress != Progress::Running);
+        let mut rest = &self.buffer[self.buffer.len() - remaining_bytes..];
         // The delimiters in the arguments of later blocks close nothing.
         let mut text = String::new();
         while let Some(index) = parser.list_block_starts().into_iter().filter_map(|marker| rest.find(marker)).min() {
             text += &rest[..index];
-            rest = match parser.parse_block(&rest[index..], is_final) {
+            rest = match parser.parse_block(&rest[index..], self.output_bytes, is_final, false) {
                 Ok((_, later_text)) => later_text,
                 Err(Mismatch::Unfinished) if !is_final => "",
                 Err(_) => &rest[index + 1..],
@@ -285,31 +333,42 @@ impl OutputParser {
         match (self.parse_all_blocks(progress != Progress::Running), progress) {
             (Ok(_) | Err(Mismatch::Unfinished), Progress::Running) => None,
             (Ok(calls), Progress::Finished) => {
-                self.emit_calls(calls, 0, events);
+                self.emit_calls(&calls, 0, events);
                 Some(true)
             }
             _ => Some(false),
         }
     }
 
-    fn parse_all_blocks(&self, is_final: bool) -> ScanResult<Vec<Call>> {
-        let (mut calls, mut text) = (Vec::new(), self.buffer.as_str());
-        while let Some(parser) = self.tool_parser.as_ref().filter(|_| !text.trim_start().is_empty()) {
-            let parse_block =
-                if self.is_reasoning() { ToolParser::parse_reasoning_block } else { ToolParser::parse_block };
-            let (block_calls, rest) = parse_block(parser, text, is_final)?;
-            calls.extend(block_calls);
+    fn parse_all_blocks(&mut self, is_final: bool) -> ScanResult<Vec<BlockEvents>> {
+        let (mut blocks, mut text, is_reasoning) = (Vec::new(), self.buffer.as_str(), self.is_reasoning());
+        while let Some(parser) = self.tool_parser.as_mut().filter(|_| !text.trim_start().is_empty()) {
+            let (calls, rest) = parser.parse_block(text, self.output_bytes, is_final, is_reasoning)?;
+            blocks.push(calls);
             text = rest;
         }
-        Ok(calls)
+        Ok(blocks)
     }
 
-    /// `calls` replace all but the last `remaining_bytes` of the buffer.
-    fn emit_calls(&mut self, calls: Vec<Call>, remaining_bytes: usize, events: &mut Vec<OutputEvent>) {
+    /// The calls of `blocks` replace all but the last `remaining_bytes` of the buffer.
+    fn emit_calls(&mut self, blocks: &[BlockEvents], remaining_bytes: usize, events: &mut Vec<OutputEvent>) {
         self.drop_leading_whitespace();
         self.buffer.drain(..self.buffer.len() - remaining_bytes);
-        self.follows_marker = true;
-        events.extend(calls.into_iter().map(|(name, arguments)| OutputEvent::ToolCall { name, arguments }));
+        let tags = self.tool_parser.as_ref().and_then(|parser| ArgumentTags::from_format(parser.format));
+        self.arguments_end = tags.as_ref().map(ArgumentTags::build_arguments_end);
+        (self.follows_marker, self.has_later_text) = (true, false);
+        events.extend(blocks.concat());
+    }
+
+    /// The part of `text`, which directly precedes the buffer, that the client does not have. `None` if that is empty.
+    fn omit_known_text(&self, mut text: String) -> Option<String> {
+        let new_bytes = (self.output_bytes - self.buffer.len()).saturating_sub(self.known_bytes);
+        text.drain(..text.floor_char_boundary(text.len().saturating_sub(new_bytes)));
+        (!text.is_empty()).then_some(text)
+    }
+
+    fn emit_reasoning(&self, text: Option<String>, events: &mut Vec<OutputEvent>) {
+        events.extend(text.and_then(|text| self.omit_known_text(text)).map(OutputEvent::Reasoning));
     }
 
     fn emit_text(&mut self, text: Option<String>, events: &mut Vec<OutputEvent>) {
@@ -322,7 +381,8 @@ impl OutputParser {
         };
         let text = format!("{separator}{text}");
         self.code_tracker.get_or_insert_default().push_text(&text);
-        events.push(OutputEvent::Text(text));
+        self.has_later_text = true;
+        events.extend(self.omit_known_text(text).map(OutputEvent::Text));
     }
 
     fn drop_leading_whitespace(&mut self) {

@@ -2,6 +2,12 @@
 
 use serde::de::IgnoredAny;
 
+pub const BLANK_CHARACTERS: [char; 4] = [' ', '\t', '\r', '\n'];
+/// Before each word of a delimiter, in output that no grammar constrains.
+pub const MAX_FREE_BLANK_COUNT: u8 = u8::MAX;
+/// Unfinished JSON is checked again when it has grown by this part of its length, which keeps the total time linear.
+const JSON_GROWTH_DIVISOR: usize = 8;
+
 /// Why a text does not start with the expected element.
 #[derive(Clone, Copy, Debug)]
 pub enum Mismatch {
@@ -27,14 +33,31 @@ pub fn convert_to_option<T>(result: ScanResult<T>) -> ScanResult<Option<T>> {
     }
 }
 
-/// Skips whitespace before each word of `delimiter`, and none after it.
-pub fn strip_delimiter<'a>(text: &'a str, delimiter: &str) -> ScanResult<&'a str> {
-    let mut words = delimiter.split_whitespace().flat_map(|word| word.split_inclusive('>'));
-    words.try_fold(text, |text, word| match text.trim_start().strip_prefix(word) {
-        Some(rest) => Ok(rest),
-        None if word.starts_with(text.trim_start()) => Err(Mismatch::Unfinished),
-        None => Err(Mismatch::from_remaining_text(text)),
+/// The parts of `delimiter` between which a model may write other whitespace than its template.
+pub fn split_words(delimiter: &str) -> impl Iterator<Item = &str> {
+    delimiter.split_whitespace().flat_map(|word| word.split_inclusive('>'))
+}
+
+/// Skips up to `max_blank_count` blanks before each of `words`, and none after them.
+pub fn strip_words<'a, 'b>(
+    text: &'a str,
+    mut words: impl Iterator<Item = &'b str>,
+    max_blank_count: u8,
+) -> ScanResult<&'a str> {
+    words.try_fold(text, |text, word| {
+        let blanks =
+            text.chars().take(max_blank_count.into()).take_while(|character| BLANK_CHARACTERS.contains(character));
+        let visible = &text[blanks.count()..];
+        match visible.strip_prefix(word) {
+            Some(rest) => Ok(rest),
+            None if word.starts_with(visible) => Err(Mismatch::Unfinished),
+            None => Err(Mismatch::from_remaining_text(text)),
+        }
     })
+}
+
+pub fn strip_delimiter<'a>(text: &'a str, delimiter: &str) -> ScanResult<&'a str> {
+    strip_words(text, split_words(delimiter), MAX_FREE_BLANK_COUNT)
 }
 
 pub fn strip_optional_delimiter<'a>(text: &'a str, delimiter: &str) -> ScanResult<Option<&'a str>> {
@@ -46,13 +69,50 @@ pub fn split_before(text: &str, is_end: impl Fn(char) -> bool) -> ScanResult<(&s
     Ok(text.split_at(text.find(is_end).ok_or(Mismatch::Unfinished)?))
 }
 
-/// Splits `text` after its leading JSON object or array.
-pub fn split_after_json(text: &str) -> ScanResult<(&str, &str)> {
-    if strip_optional_delimiter(text, "[")?.is_none() {
-        strip_delimiter(text, "{")?;
+/// Finds the end of one JSON value. It follows only brackets and strings, and leaves the syntax to serde_json.
+#[derive(Clone, Debug, Default)]
+pub struct JsonScanner {
+    /// Of the next byte to read.
+    offset: usize,
+    depth: usize,
+    is_in_string: bool,
+    /// The length at which an unfinished value is checked again.
+    next_check_bytes: usize,
+}
+
+impl JsonScanner {
+    /// The rest of `text` after its leading value. `text` extends that of all earlier calls.
+    pub fn strip_value<'a>(&mut self, text: &'a str, is_final: bool) -> ScanResult<&'a str> {
+        if !text.starts_with(['[', '{', '"']) {
+            let is_end = |character: char| !character.is_ascii_alphanumeric() && !"+-.".contains(character);
+            let (scalar, rest) = split_before(text, is_end)?;
+            return if scalar.is_empty() { Err(Mismatch::from_remaining_text(text)) } else { Ok(rest) };
+        }
+        while let Some(byte) = text.as_bytes().get(self.offset).filter(|_| !self.is_closed()) {
+            self.offset += 1;
+            match (byte, self.is_in_string) {
+                (b'"', _) => self.is_in_string ^= true,
+                (b'\\', true) => self.offset += 1,
+                (b'[' | b'{', false) => self.depth += 1,
+                (b']' | b'}', false) => self.depth -= 1,
+                _ => {}
+            }
+        }
+        if !self.is_closed() && !is_final && text.len() < self.next_check_bytes {
+            return Err(Mismatch::Unfinished);
+        }
+        self.next_check_bytes = text.len() + text.len() / JSON_GROWTH_DIVISOR;
+        strip_checked_json(text)
     }
+
+    fn is_closed(&self) -> bool {
+        self.offset > 0 && self.depth == 0 && !self.is_in_string
+    }
+}
+
+fn strip_checked_json(text: &str) -> ScanResult<&str> {
     let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
-    let Some(Err(error)) = values.next() else { return Ok(text.split_at(values.byte_offset())) };
+    let Some(Err(error)) = values.next() else { return Ok(&text[values.byte_offset()..]) };
     let line_offset: usize = text.split_inclusive('\n').take(error.line() - 1).map(str::len).sum();
     // serde_json reports a number that is cut after its sign or its point as invalid.
     match line_offset + error.column() {

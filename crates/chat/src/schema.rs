@@ -1,22 +1,167 @@
-//! What the parser and the grammar need to know about a tool's JSON schema.
+//! The normal form of a function's JSON schema, from which the grammar, the parser and the validator all work.
 
+use indexmap::IndexMap;
 use serde_json::{Map, Value, json};
-use std::collections::{HashMap, HashSet};
+use std::cell::Cell;
+use std::collections::HashSet;
 
-/// Bounds the walk of a schema whose references form a cycle.
-const MAX_VISITED_SCHEMA_COUNT: usize = 4096;
-const MAX_SCHEMA_DEPTH: usize = 64;
-/// The time and memory to compile an object or a pattern are quadratic in its size.
-const MAX_PROPERTY_COUNT: usize = 1000;
-const MAX_PATTERN_BYTES: usize = 2048;
-/// Of a `BoundedString`. With a larger `minLength`, the closing tag after a short value would count as its text.
-const MAX_UNQUOTED_MIN_LENGTH: u64 = 1;
-const MAX_UNQUOTED_MAX_LENGTH: u64 = i32::MAX as u64;
-/// The lexeme of a nonempty string is an intersection, which exceeds the worker's limits at a `maxLength` of 32,768.
-const MAX_UNQUOTED_NONEMPTY_MAX_LENGTH: u64 = 4096;
+pub const MAX_SCHEMA_DEPTH: usize = 64;
+/// References and unions can make the normal form exponentially larger than the schema. These bound it.
+const STEPS_PER_BYTE: usize = 16;
+const MIN_STEP_COUNT: usize = 4096;
+/// With other keywords at the top of a schema, the validity of one argument can depend on the others.
+const INDEPENDENT_KEYWORDS: [&str; 6] = ["type", "properties", "required", "additionalProperties", "$ref", "allOf"];
 /// Keywords that restrict no value.
 const ANNOTATIONS: [&str; 10] =
     ["title", "description", "default", "examples", "deprecated", "$comment", "$schema", "$id", "$defs", "definitions"];
+
+/// Schemas that a value must all match. Their `$ref`, `allOf`, `anyOf` and `oneOf` have been applied, and mean nothing.
+pub type Alternative<'a> = Vec<&'a Value>;
+
+pub struct FunctionSchema<'a> {
+    root: &'a Value,
+    /// The alternatives of `root`, or `None` if it has no normal form.
+    objects: Option<Vec<Alternative<'a>>>,
+    /// By name, in the order of the schema.
+    pub parameters: IndexMap<&'a str, Parameter<'a>>,
+    remaining_step_count: Cell<usize>,
+}
+
+#[derive(Default)]
+pub struct Parameter<'a> {
+    pub is_required: bool,
+    /// A value must match all schemas of one of these lists.
+    declarations: Vec<Vec<&'a Value>>,
+    /// The normal form of `declarations`. `None` if it is too large, or if a reference is no JSON pointer.
+    pub alternatives: Option<Vec<Alternative<'a>>>,
+}
+
+impl<'a> FunctionSchema<'a> {
+    /// `byte_count` is the length of the schema and of the values to check, and bounds the time of all methods.
+    pub fn new(root: &'a Value, byte_count: usize) -> Self {
+        let remaining_step_count = Cell::new(MIN_STEP_COUNT + byte_count * STEPS_PER_BYTE);
+        let schema = Self { root, objects: None, parameters: IndexMap::new(), remaining_step_count };
+        let (objects, mut parameters) = (schema.list_alternatives(&[root]), IndexMap::<&str, Parameter>::new());
+        let mut required_names: Option<HashSet<&str>> = None;
+        for members in objects.as_deref().unwrap_or(&[vec![root]]) {
+            let mut declarations = IndexMap::<&str, Vec<&Value>>::new();
+            for (name, property) in members.iter().filter_map(|member| member["properties"].as_object()).flatten() {
+                declarations.entry(name).or_default().push(property);
+            }
+            for (name, schemas) in declarations {
+                parameters.entry(name).or_default().declarations.push(schemas);
+            }
+            let is_common = |name: &&str| required_names.as_ref().is_none_or(|names| names.contains(name));
+            required_names = Some(list_required_names(members).filter(is_common).collect());
+        }
+        for (name, parameter) in &mut parameters {
+            parameter.is_required = required_names.as_ref().is_some_and(|names| names.contains(name));
+            let unions = parameter.declarations.iter().map(|schemas| schema.list_alternatives(schemas));
+            parameter.alternatives = unions.collect::<Option<Vec<_>>>().map(|unions| unions.concat());
+        }
+        Self { objects, parameters, ..schema }
+    }
+
+    /// Explains why a call that has the required arguments, and a valid value for each argument, can still be invalid.
+    /// Unless `is_strict`, that matters only if every such call is.
+    pub fn check_independent_parameters(&self, is_strict: bool) -> Result<(), String> {
+        let objects = self.objects.as_deref().unwrap_or_default();
+        if let [members] = objects
+            && let Some(name) = list_required_names(members).find(|name| !self.parameters.contains_key(name))
+        {
+            return Err(format!("the required property {name:?} is not in properties"));
+        }
+        let find_keyword = |member: &&'a Value| {
+            let restricts_other_members = member.get("additionalProperties").is_some_and(|schema| schema != true)
+                && member["properties"].as_object().map_or(0, Map::len) < self.parameters.len();
+            find_other_keyword(member, &INDEPENDENT_KEYWORDS)
+                .or(restricts_other_members.then_some("additionalProperties"))
+        };
+        match objects.iter().flatten().find_map(find_keyword).or(self.objects.is_none().then_some("$ref")) {
+            Some(keyword) if is_strict => {
+                Err(format!("this model's call format does not support this {keyword:?} at the top of a schema"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The alternatives for the value of an argument, which need not be declared.
+    pub fn list_argument_alternatives(&self, name: &str) -> Vec<Alternative<'a>> {
+        let alternatives = match (self.parameters.get(name), &self.root["additionalProperties"]) {
+            (Some(parameter), _) => parameter.alternatives.clone(),
+            (None, schema) => {
+                Some(schema).filter(|schema| schema.is_object()).and_then(|schema| self.list_alternatives(&[schema]))
+            }
+        };
+        alternatives.unwrap_or_else(|| vec![Vec::new()])
+    }
+
+    /// The schema of `parameter` as a document of its own.
+    pub fn build_standalone_schema(&self, parameter: &Parameter) -> Value {
+        let schema = match &parameter.declarations[..] {
+            [schemas] if schemas.len() == 1 => schemas[0].clone(),
+            unions => json!({"anyOf": unions.iter().map(|schemas| json!({"allOf": schemas})).collect::<Value>()}),
+        };
+        if !schema.to_string().contains("\"$ref\"") {
+            return schema;
+        }
+        // References are relative to `root`, which is no longer the document.
+        let text = json!({"allOf": [schema], "$defs": {"root": self.root}}).to_string();
+        let schema = text.replace(r##""$ref":"#"##, r##""$ref":"#/$defs/root"##).parse();
+        schema.expect("only the content of strings has changed")
+    }
+
+    /// A value matches all of `schemas` if it matches one of the results.
+    pub fn list_alternatives(&self, schemas: &[&'a Value]) -> Option<Vec<Alternative<'a>>> {
+        schemas.iter().try_fold(vec![Vec::new()], |alternatives, schema| {
+            self.intersect_unions(&alternatives, &self.expand_schema(schema, &mut Vec::new())?)
+        })
+    }
+
+    fn expand_schema(&self, schema: &'a Value, ancestors: &mut Vec<&'a Value>) -> Option<Vec<Alternative<'a>>> {
+        self.count_steps(1).filter(|()| ancestors.len() < MAX_SCHEMA_DEPTH)?;
+        if *schema == false || ancestors.iter().any(|&ancestor| std::ptr::eq(ancestor, schema)) {
+            return Some(Vec::new());
+        }
+        let target = if schema["$ref"].is_null() { None } else { Some(find_target(schema, self.root)?) };
+        let parts =
+            target.into_iter().chain(schema["allOf"].as_array().into_iter().flatten()).map(std::slice::from_ref);
+        let unions = ["anyOf", "oneOf"].into_iter().filter_map(|keyword| Some(schema[keyword].as_array()?.as_slice()));
+        let mut alternatives = vec![vec![schema]];
+        ancestors.push(schema);
+        for members in parts.chain(unions) {
+            let union: Option<Vec<_>> = members.iter().map(|member| self.expand_schema(member, ancestors)).collect();
+            alternatives = self.intersect_unions(&alternatives, &union?.concat())?;
+        }
+        ancestors.pop();
+        Some(alternatives)
+    }
+
+    /// A member costs a step for each entry that a user of the result may visit.
+    fn intersect_unions(&self, left: &[Alternative<'a>], right: &[Alternative<'a>]) -> Option<Vec<Alternative<'a>>> {
+        let count_entries = |member: &&Value| {
+            let lengths = ["enum", "required"].map(|keyword| member[keyword].as_array().map_or(0, Vec::len));
+            1 + lengths.iter().sum::<usize>()
+                + member["properties"].as_object().map_or(0, Map::len)
+                + member["pattern"].as_str().map_or(0, str::len)
+        };
+        let alternatives = left.iter().flat_map(|left| right.iter().map(move |right| [&left[..], right].concat()));
+        alternatives
+            .map(|members| self.count_steps(members.iter().map(count_entries).sum()).map(|()| members))
+            .collect()
+    }
+
+    /// `None` once the limit is reached.
+    fn count_steps(&self, step_count: usize) -> Option<()> {
+        let remaining_step_count = self.remaining_step_count.get().checked_sub(step_count);
+        self.remaining_step_count.set(remaining_step_count.unwrap_or(0));
+        remaining_step_count.map(drop)
+    }
+}
+
+fn list_required_names<'a>(members: &[&'a Value]) -> impl Iterator<Item = &'a str> {
+    members.iter().filter_map(|member| member["required"].as_array()).flatten().filter_map(Value::as_str)
+}
 
 /// The first keyword of `schema` that restricts values and is not one of `known_keywords`.
 pub fn find_other_keyword<'a>(schema: &'a Value, known_keywords: &[&str]) -> Option<&'a str> {
@@ -32,143 +177,4 @@ pub fn resolve_reference<'a>(schema: &'a Value, root: &'a Value) -> &'a Value {
 
 pub fn find_target<'a>(schema: &Value, root: &'a Value) -> Option<&'a Value> {
     root.pointer(schema["$ref"].as_str()?.strip_prefix('#')?)
-}
-
-/// Whether every value of `root` would have to contain itself. llguidance accepts such a schema, whose text never ends.
-pub fn is_infinite(root: &Value) -> bool {
-    has_only_cyclic_paths(root, root, &mut Vec::new(), &mut 0)
-}
-
-/// A schema beyond the limits of depth and count is taken to be finite.
-fn has_only_cyclic_paths<'a>(
-    schema: &'a Value,
-    root: &'a Value,
-    ancestors: &mut Vec<&'a Value>,
-    visited_count: &mut usize,
-) -> bool {
-    let is_cycle = ancestors.iter().any(|&ancestor| std::ptr::eq(ancestor, schema));
-    *visited_count += 1;
-    if is_cycle || ancestors.len() == MAX_SCHEMA_DEPTH || *visited_count > MAX_VISITED_SCHEMA_COUNT {
-        return is_cycle;
-    }
-    let list_members = |keyword| schema[keyword].as_array().map_or(&[][..], Vec::as_slice);
-    let names = list_members("required").iter().filter_map(Value::as_str).filter(|_| schema["type"] == "object");
-    let items = (schema["type"] == "array" && schema["minItems"].as_u64() > Some(0)).then_some(&schema["items"]);
-    let properties = names.map(|name| &schema["properties"][name]);
-    let mut required_parts = properties.chain(items).chain(list_members("allOf")).chain(find_target(schema, root));
-    let mut unions = ["anyOf", "oneOf"].map(list_members).into_iter().filter(|members| !members.is_empty());
-    ancestors.push(schema);
-    let mut is_cyclic = |part| has_only_cyclic_paths(part, root, ancestors, visited_count);
-    let result = required_parts.any(&mut is_cyclic) || unions.any(|members| members.iter().all(&mut is_cyclic));
-    ancestors.pop();
-    result
-}
-
-/// Explains why some part of `schema` is too large to compile.
-pub fn find_oversized_part(schema: &Value) -> Option<String> {
-    let property_count = schema["properties"].as_object().map_or(0, Map::len);
-    if property_count > MAX_PROPERTY_COUNT {
-        return Some(format!("an object has {property_count} properties; the limit is {MAX_PROPERTY_COUNT}"));
-    }
-    let name_patterns = schema["patternProperties"].as_object().into_iter().flat_map(Map::keys);
-    let pattern_bytes: usize = name_patterns.map(String::len).chain(schema["pattern"].as_str().map(str::len)).sum();
-    if pattern_bytes > MAX_PATTERN_BYTES {
-        return Some(format!("a pattern has {pattern_bytes} bytes; the limit is {MAX_PATTERN_BYTES}"));
-    }
-    let fields = schema.as_object().into_iter().flat_map(Map::values);
-    fields.chain(schema.as_array().into_iter().flatten()).find_map(find_oversized_part)
-}
-
-/// Expands references and unions. A value that matches one of the results matches `schema`.
-pub fn list_alternatives<'a>(schema: &'a Value, root: &'a Value) -> Vec<&'a Value> {
-    let (mut pending, mut visited, mut alternatives) = (vec![schema], HashSet::new(), Vec::new());
-    while let Some(schema) = pending.pop().map(|schema| resolve_reference(schema, root)) {
-        if !visited.insert(std::ptr::from_ref(schema)) {
-            continue;
-        }
-        let find_members =
-            |keyword| schema[keyword].as_array().filter(|_| find_other_keyword(schema, &[keyword]).is_none());
-        match find_members("anyOf").or(find_members("oneOf")) {
-            Some(members) => pending.extend(members),
-            None => alternatives.push(schema),
-        }
-    }
-    alternatives
-}
-
-pub fn has_type(schema: &Value, type_name: &str) -> bool {
-    schema["type"] == type_name
-        || schema["type"].as_array().is_some_and(|names| names.iter().any(|name| name == type_name))
-}
-
-pub fn accepts_any_string(schema: &Value) -> bool {
-    has_type(schema, "string") && find_other_keyword(schema, &["type"]).is_none()
-}
-
-/// Removes from the string arguments of `tool` the keywords that would only keep `accepts_any_string` from holding:
-/// further annotations, a `minLength` of 0, and one of 1 unless the tool is strict.
-pub fn simplify_string_arguments(tool: &mut Value) {
-    let max_ignored_length = if tool["function"]["strict"] == true { 0.0 } else { 1.0 };
-    let is_ignored = |keyword: &str, value: &Value| match keyword {
-        "minLength" => value.as_f64().is_some_and(|length| length <= max_ignored_length),
-        _ => keyword.starts_with("x-") || ["example", "readOnly", "writeOnly"].contains(&keyword),
-    };
-    let simplify_schema = |schema: &mut Value| {
-        let mut simplified = schema.clone();
-        if let Some(keywords) = simplified.as_object_mut() {
-            keywords.retain(|keyword, value| !is_ignored(keyword, value));
-        }
-        if accepts_any_string(&simplified) {
-            *schema = simplified;
-        }
-    };
-    let properties = tool.pointer_mut("/function/parameters/properties").and_then(Value::as_object_mut);
-    for property in properties.into_iter().flat_map(Map::values_mut) {
-        simplify_schema(property);
-        property.get_mut("anyOf").and_then(Value::as_array_mut).into_iter().flatten().for_each(simplify_schema);
-    }
-}
-
-/// A string argument that only its length restricts, and that the grammar allows without quotes.
-pub struct BoundedString {
-    pub min_length: u64,
-    pub max_length: Option<u64>,
-    pub is_nullable: bool,
-}
-
-/// By argument name. Empty if a reference can lead to an argument, since `remove_string_bounds` would change its target.
-pub fn find_bounded_strings(parameters: &Value) -> HashMap<String, BoundedString> {
-    let is_definition = |target: &str| ["\"#/$defs/", "\"#/definitions/"].iter().any(|path| target.starts_with(path));
-    let is_supported =
-        parameters.get("$ref").is_none() && parameters.to_string().split("\"$ref\":").skip(1).all(is_definition);
-    let properties = parameters["properties"].as_object().filter(|_| is_supported).into_iter().flatten();
-    properties.filter_map(|(name, schema)| Some((name.clone(), parse_bounded_string(schema, parameters)?))).collect()
-}
-
-fn parse_bounded_string(schema: &Value, root: &Value) -> Option<BoundedString> {
-    let is_null = |schema: &&Value| schema["type"] == "null" && find_other_keyword(schema, &["type"]).is_none();
-    let (nulls, others): (Vec<_>, Vec<_>) = list_alternatives(schema, root).into_iter().partition(is_null);
-    let [string] = others[..] else { return None };
-    let has_null_type = [json!(["string", "null"]), json!(["null", "string"])].contains(&string["type"]);
-    let parse_length = |keyword| string.get(keyword).map_or(Some(None), |length| length.as_u64().map(Some));
-    let (min_length, max_length) = (parse_length("minLength")?.unwrap_or(0), parse_length("maxLength")?);
-    let length_limit = if min_length == 0 { MAX_UNQUOTED_MAX_LENGTH } else { MAX_UNQUOTED_NONEMPTY_MAX_LENGTH };
-    let is_bounded = (string["type"] == "string" || has_null_type)
-        && !accepts_any_string(string)
-        && find_other_keyword(string, &["type", "minLength", "maxLength"]).is_none()
-        && min_length <= MAX_UNQUOTED_MIN_LENGTH
-        && max_length.is_none_or(|length| (1..=length_limit).contains(&length));
-    is_bounded.then_some(BoundedString { min_length, max_length, is_nullable: has_null_type || !nulls.is_empty() })
-}
-
-/// Makes the parser read each `BoundedString` of `tool` as unquoted text. The grammar enforces its length.
-pub fn remove_string_bounds(tool: &mut Value) {
-    for (name, string) in find_bounded_strings(&tool["function"]["parameters"]) {
-        let type_names = if string.is_nullable { json!(["string", "null"]) } else { json!("string") };
-        tool["function"]["parameters"]["properties"][name] = json!({"type": type_names});
-    }
-}
-
-pub fn list_string_constants(schema: &Value) -> impl Iterator<Item = &str> {
-    schema["enum"].as_array().into_iter().flatten().chain([&schema["const"]]).filter_map(Value::as_str)
 }

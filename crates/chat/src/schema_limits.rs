@@ -1,10 +1,17 @@
-//! The keywords that llguidance accepts and then enforces wrongly, or refuses even where a schema is not strict.
+//! The schemas that llguidance cannot compile within its limits, and the keywords that it accepts and then enforces
+//! wrongly, or refuses even where a schema is not strict.
 
-use super::schema::resolve_reference;
-use regex_automata::util::syntax;
-use serde_json::{Map, Value};
+use super::ChatError;
+use super::schema::{MAX_SCHEMA_DEPTH, find_target, resolve_reference};
+use super::schema_validation::translate_pattern;
+use serde_json::{Map, Value, json};
 use std::collections::HashSet;
 
+/// Bounds the walk of a schema whose references form a cycle.
+const MAX_VISITED_SCHEMA_COUNT: usize = 4096;
+/// The time and memory to compile an object or a pattern are quadratic in its size.
+const MAX_PROPERTY_COUNT: usize = 1000;
+const MAX_PATTERN_BYTES: usize = 2048;
 /// llguidance holds a schema's numbers as `f64`, which has every integer below this.
 const MAX_EXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 /// It converts bounds to `i64`.
@@ -21,8 +28,76 @@ const BOUNDS: [(&str, f64); 4] =
 const SCHEMA_MAP_KEYWORDS: [&str; 5] = ["properties", "patternProperties", "dependentSchemas", "$defs", "definitions"];
 const DATA_KEYWORDS: [&str; 5] = ["const", "enum", "default", "example", "examples"];
 
-/// Removes each such keyword unless `is_strict`. Otherwise narrows it to one that can be enforced, or explains why not.
-pub fn adapt_keywords(schema: &mut Value, is_strict: bool) -> Result<(), String> {
+/// `schema` as the text for llguidance. The JSON is on one line: free whitespace costs tokens, and lets a model loop.
+pub fn write_enforced_schema(schema: &Value, is_strict: bool) -> Result<String, ChatError> {
+    if is_infinite(schema) {
+        return Err(ChatError::Schema("no finite value matches it, since a required part refers to itself".to_owned()));
+    }
+    let mut schema = if schema.is_object() { schema.clone() } else { json!({"allOf": [schema]}) };
+    adapt_keywords(&mut schema, is_strict).map_err(ChatError::Schema)?;
+    schema["x-guidance"] = json!({
+        "item_separator": ", ?",
+        "key_separator": ": ?",
+        "whitespace_flexible": false,
+        "lenient": !is_strict,
+    });
+    Ok(schema.to_string())
+}
+
+pub fn check_byte_count(byte_count: usize, max_bytes: usize) -> Result<(), ChatError> {
+    match byte_count <= max_bytes {
+        true => Ok(()),
+        false => Err(ChatError::Schema(format!("the schemas need a grammar of more than {max_bytes} bytes"))),
+    }
+}
+
+/// Whether every value of `root` would have to contain itself. llguidance accepts such a schema, whose text never ends.
+fn is_infinite(root: &Value) -> bool {
+    has_only_cyclic_paths(root, root, &mut Vec::new(), &mut 0)
+}
+
+/// A schema beyond the limits of depth and count is taken to be finite.
+fn has_only_cyclic_paths<'a>(
+    schema: &'a Value,
+    root: &'a Value,
+    ancestors: &mut Vec<&'a Value>,
+    visited_count: &mut usize,
+) -> bool {
+    let is_cycle = ancestors.iter().any(|&ancestor| std::ptr::eq(ancestor, schema));
+    *visited_count += 1;
+    if is_cycle || ancestors.len() == MAX_SCHEMA_DEPTH || *visited_count > MAX_VISITED_SCHEMA_COUNT {
+        return is_cycle;
+    }
+    let list_members = |keyword| schema[keyword].as_array().map_or(&[][..], Vec::as_slice);
+    let names = list_members("required").iter().filter_map(Value::as_str).filter(|_| schema["type"] == "object");
+    let items = (schema["type"] == "array" && schema["minItems"].as_u64() > Some(0)).then_some(&schema["items"]);
+    let properties = names.map(|name| &schema["properties"][name]);
+    let mut required_parts = properties.chain(items).chain(list_members("allOf")).chain(find_target(schema, root));
+    let mut unions = ["anyOf", "oneOf"].map(list_members).into_iter().filter(|members| !members.is_empty());
+    ancestors.push(schema);
+    let mut is_cyclic = |part| has_only_cyclic_paths(part, root, ancestors, visited_count);
+    let result = required_parts.any(&mut is_cyclic) || unions.any(|members| members.iter().all(&mut is_cyclic));
+    ancestors.pop();
+    result
+}
+
+/// Explains why some part of `schema` is too large to compile.
+pub fn find_oversized_part(schema: &Value) -> Option<String> {
+    let property_count = schema["properties"].as_object().map_or(0, Map::len);
+    if property_count > MAX_PROPERTY_COUNT {
+        return Some(format!("an object has {property_count} properties; the limit is {MAX_PROPERTY_COUNT}"));
+    }
+    let name_patterns = schema["patternProperties"].as_object().into_iter().flat_map(Map::keys);
+    let pattern_bytes: usize = name_patterns.map(String::len).chain(schema["pattern"].as_str().map(str::len)).sum();
+    if pattern_bytes > MAX_PATTERN_BYTES {
+        return Some(format!("a pattern has {pattern_bytes} bytes; the limit is {MAX_PATTERN_BYTES}"));
+    }
+    let fields = schema.as_object().into_iter().flat_map(Map::values);
+    fields.chain(schema.as_array().into_iter().flatten()).find_map(find_oversized_part)
+}
+
+/// Removes each unenforceable keyword unless `is_strict`. Otherwise narrows it, or explains why that is impossible.
+fn adapt_keywords(schema: &mut Value, is_strict: bool) -> Result<(), String> {
     // A reference to a member of an `allOf` applies that member without the others.
     let is_member_referenced = schema.to_string().contains("/allOf/");
     adapt_subschema(schema, &Context { root: schema.clone(), is_strict, is_member_referenced }, 0)
@@ -138,7 +213,7 @@ fn has_inexact_number(value: &Value) -> bool {
 }
 
 /// The syntax has no lookaround and no backreference, and llguidance has no word boundary.
-fn is_supported_pattern(pattern: &str) -> bool {
-    let expression = syntax::parse(&llguidance::regex_to_lark(pattern, "dw"));
+pub fn is_supported_pattern(pattern: &str) -> bool {
+    let expression = regex_syntax::parse(&translate_pattern(pattern));
     expression.is_ok_and(|expression| !expression.properties().look_set().contains_word())
 }

@@ -35,12 +35,20 @@ pub const MAX_SCHEMA_BYTES: usize = 256 << 10;
 /// A grammar travels with the first chunk of its prompt. The rules of a tagged argument are longer than its schema.
 pub const MAX_GRAMMAR_BYTES: usize = 2 * MAX_SCHEMA_BYTES;
 const MAX_VALID_HASH_COUNT: usize = 256;
+/// Between the Lark text of a grammar, which has no such character, and the text that the output continues.
+const CONTINUED_TEXT_SEPARATOR: char = '\0';
 
 static WORKER_ARGUMENT: OnceLock<&str> = OnceLock::new();
 
 /// When this program is started with `argument`, it must call [`run_grammar_worker`].
 pub fn enable_grammar_workers(argument: &'static str) {
     WORKER_ARGUMENT.get_or_init(|| argument);
+}
+
+/// Changes `grammar` into that of the texts which can follow `text` in it.
+pub fn append_continued_text(grammar: &mut String, text: &str) {
+    grammar.push(CONTINUED_TEXT_SEPARATOR);
+    grammar.push_str(text);
 }
 
 #[derive(Clone, Debug, thiserror::Error, serde::Serialize, serde::Deserialize)]

@@ -2,7 +2,7 @@
 
 use super::escape_decoder::{EscapeDecoder, EscapeTokens};
 use super::number_spellings::add_number_spellings;
-use super::{GrammarError, convert_error};
+use super::{CONTINUED_TEXT_SEPARATOR, GrammarError, convert_error};
 use crate::output_text::get_output_bytes;
 use layerpool_tokenizer::Tokenizer;
 use llguidance::api::{GrammarInit, ParserLimits, TopLevelGrammar};
@@ -89,26 +89,40 @@ impl GrammarParserFactory {
     }
 
     /// The first mask reports a fault of `grammar`.
-    pub fn create_parser(&self, grammar: String) -> GrammarParser {
+    pub fn create_parser(&self, mut grammar: String) -> GrammarParser {
+        let (rules, continued_text) = grammar.split_once(CONTINUED_TEXT_SEPARATOR).unwrap_or((&grammar, ""));
+        let continued_tokens = self.0.tok_env().tok_trie().greedy_tokenize(continued_text.as_bytes());
+        grammar.truncate(rules.len());
         let matcher = Matcher::new(panic_utils::catch_unwind(AssertUnwindSafe(|| {
             let source = GrammarInit::Serialized(TopLevelGrammar::from_lark(grammar));
             let (rules, mut lexer) = source.to_internal(Some(self.0.tok_env().clone()), self.0.limits().clone())?;
             add_number_spellings(&mut lexer)?;
             self.0.create_parser_from_init_default(GrammarInit::Internal(rules, lexer))
         })));
-        GrammarParser(EscapeDecoder::new(matcher, self.1.clone()))
+        if let Some(error) = matcher.get_error() {
+            return GrammarParser(Err(convert_error(error)));
+        }
+        let mut decoder = EscapeDecoder::new(matcher, self.1.clone());
+        GrammarParser(match continued_tokens.into_iter().try_for_each(|id| decoder.accept_token(id)) {
+            Ok(()) => Ok(decoder),
+            Err(_) => Err(convert_error("the unfinished call in the final message does not match it")),
+        })
     }
 }
 
-pub struct GrammarParser(EscapeDecoder);
+pub struct GrammarParser(Result<EscapeDecoder, GrammarError>);
 
 impl GrammarParser {
     pub fn compute_mask(&mut self) -> Result<TokenMask, GrammarError> {
-        Ok(self.0.compute_mask()?.as_slice().to_vec())
+        Ok(self.get_decoder()?.compute_mask()?.as_slice().to_vec())
     }
 
     pub fn accept_token(&mut self, id: u32) -> Result<(), GrammarError> {
-        self.0.accept_token(id)
+        self.get_decoder()?.accept_token(id)
+    }
+
+    fn get_decoder(&mut self) -> Result<&mut EscapeDecoder, GrammarError> {
+        self.0.as_mut().map_err(|error| error.clone())
     }
 }
 

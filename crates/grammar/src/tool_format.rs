@@ -1,12 +1,15 @@
-//! How the model families write tool calls. The writer, the parser and the grammar all read this one table.
+//! How the model families write tool calls. The writer and the syntax trees of requests read this one table.
 
 /// A block is `start_marker`, `list_delimiters[0]`, one or more calls, `list_delimiters[1]` and `end_marker`. All
 /// delimiters have the whitespace that the family's template writes.
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq, Eq, Hash)]
 pub struct ToolFormat {
     /// Texts of which any identifies the format in a template's source.
     signatures: &'static [&'static str],
     pub start_marker: &'static str,
+    /// Another start marker, which the model writes although its template does not.
+    alternative_marker: Option<&'static str>,
+    pub unmarked_call: UnmarkedCall,
     /// Without one, the block extends to the end of the output.
     pub end_marker: Option<&'static str>,
     pub list_delimiters: [&'static str; 2],
@@ -14,23 +17,38 @@ pub struct ToolFormat {
     pub call_separator: Option<&'static str>,
     /// Before the function's name, between the name and the arguments, and after the arguments.
     pub call_delimiters: [&'static str; 3],
+    /// Whether the function's name is followed by a colon and the index of the call in the conversation.
+    pub has_call_index: bool,
     /// Before an argument's name, between the name and the value, and after the value. Such a value is JSON, except
     /// that a string has no quotes. Without these delimiters, the arguments are one JSON object.
     pub argument_delimiters: Option<[&'static str; 3]>,
+}
+
+/// Where a model writes a call without the start marker.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum UnmarkedCall {
+    Never,
+    Anywhere,
+    /// As a JSON object that is the whole answer.
+    WholeAnswer,
 }
 
 /// Qwen 2.5 and 3, SmolLM3, Granite 4 and Hermes. Models whose template has no known format are taught this one.
 pub const HERMES: ToolFormat = ToolFormat {
     signatures: &["<tool_call>"],
     start_marker: "<tool_call>",
+    alternative_marker: None,
+    unmarked_call: UnmarkedCall::Never,
     end_marker: Some("</tool_call>"),
     list_delimiters: ["\n", "\n"],
     call_separator: None,
     call_delimiters: [r#"{"name": ""#, r#"", "arguments": "#, "}"],
+    has_call_index: false,
     argument_delimiters: None,
 };
-pub const QWEN_CODER: ToolFormat = ToolFormat {
+const QWEN_CODER: ToolFormat = ToolFormat {
     signatures: &["<parameter="],
+    unmarked_call: UnmarkedCall::Anywhere,
     call_delimiters: ["<function=", ">\n", "</function>"],
     argument_delimiters: Some(["<parameter=", ">\n", "\n</parameter>\n"]),
     ..HERMES
@@ -56,13 +74,14 @@ const MINIMAX: ToolFormat = ToolFormat {
     call_separator: Some("\n"),
     call_delimiters: ["<invoke name=\"", "\">\n", "</invoke>"],
     argument_delimiters: Some(["<parameter name=\"", "\">", "</parameter>\n"]),
+    ..HERMES
 };
-/// The function's name is followed by a colon and the index of the call in the conversation.
-pub const KIMI: ToolFormat = ToolFormat {
+const KIMI: ToolFormat = ToolFormat {
     signatures: &["<|tool_calls_section_begin|>"],
     start_marker: "<|tool_calls_section_begin|>",
     end_marker: Some("<|tool_calls_section_end|>"),
     call_delimiters: ["<|tool_call_begin|>functions.", "<|tool_call_argument_begin|>", "<|tool_call_end|>"],
+    has_call_index: true,
     ..DEEPSEEK_3_1
 };
 const DEEPSEEK_3: ToolFormat = ToolFormat {
@@ -74,21 +93,26 @@ const DEEPSEEK_3: ToolFormat = ToolFormat {
 const DEEPSEEK_3_1: ToolFormat = ToolFormat {
     signatures: &["<｜tool▁calls▁begin｜>"],
     start_marker: "<｜tool▁calls▁begin｜>",
+    alternative_marker: None,
+    unmarked_call: UnmarkedCall::Never,
     end_marker: Some("<｜tool▁calls▁end｜>"),
     list_delimiters: ["", ""],
     call_separator: Some(""),
     call_delimiters: ["<｜tool▁call▁begin｜>", "<｜tool▁sep｜>", "<｜tool▁call▁end｜>"],
+    has_call_index: false,
     argument_delimiters: None,
 };
-pub const GRANITE: ToolFormat = ToolFormat {
+const GRANITE: ToolFormat = ToolFormat {
     signatures: &["<|tool_call|>"],
     start_marker: "<|tool_call|>",
+    alternative_marker: Some(HERMES.start_marker),
     end_marker: None,
     list_delimiters: ["[", "]"],
     call_separator: Some(", "),
     ..HERMES
 };
-pub const MISTRAL: ToolFormat = ToolFormat { signatures: &["[TOOL_CALLS]"], start_marker: "[TOOL_CALLS]", ..GRANITE };
+pub const MISTRAL: ToolFormat =
+    ToolFormat { signatures: &["[TOOL_CALLS]"], start_marker: "[TOOL_CALLS]", alternative_marker: None, ..GRANITE };
 const MISTRAL_3: ToolFormat = ToolFormat {
     signatures: &["[ARGS]"],
     list_delimiters: ["", ""],
@@ -96,10 +120,10 @@ const MISTRAL_3: ToolFormat = ToolFormat {
     call_delimiters: ["", "[ARGS]", ""],
     ..MISTRAL
 };
-/// The call is the whole reply, and usually has no start marker.
-pub const LLAMA: ToolFormat = ToolFormat {
+const LLAMA: ToolFormat = ToolFormat {
     signatures: &["<|start_header_id|>ipython"],
     start_marker: "<|python_tag|>",
+    unmarked_call: UnmarkedCall::WholeAnswer,
     end_marker: None,
     list_delimiters: ["", ""],
     call_delimiters: [r#"{"name": ""#, r#"", "parameters": "#, "}"],
@@ -127,6 +151,11 @@ impl ToolFormat {
         TOOL_FORMATS.into_iter().find(|format| format.signatures.iter().any(|text| template.contains(text)))
     }
 
+    /// The markers that open a block in generated text.
+    pub fn list_start_markers(&self) -> impl Iterator<Item = &'static str> + use<> {
+        [self.start_marker].into_iter().chain(self.alternative_marker)
+    }
+
     /// Whether only the end marker shows that a call has all of its name and arguments, as in GLM's formats.
     pub fn needs_end_marker(&self) -> bool {
         self.argument_delimiters.is_some() && self.call_delimiters[2].is_empty()
@@ -135,7 +164,7 @@ impl ToolFormat {
     /// The text with which every call of `function_name` starts.
     pub fn build_call_head(&self, function_name: &str) -> String {
         let [start, middle, _] = self.call_delimiters;
-        [start, function_name, if *self == KIMI { ":" } else { middle }].concat()
+        [start, function_name, if self.has_call_index { ":" } else { middle }].concat()
     }
 
     /// Whether `text` is part of a marker or a delimiter.
@@ -143,4 +172,9 @@ impl ToolFormat {
         let markers = [self.start_marker].into_iter().chain(self.end_marker).chain(self.call_delimiters);
         markers.chain(self.argument_delimiters.into_iter().flatten()).any(|marker| marker.contains(text))
     }
+}
+
+/// Whether a function's name can contain `character` in every format.
+pub fn is_name_character(character: char) -> bool {
+    !(character.is_whitespace() || character.is_control() || "<>[\"\\`".contains(character))
 }

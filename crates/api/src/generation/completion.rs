@@ -234,19 +234,19 @@ impl Completion {
                 Err(ApiError::new(StatusCode::BAD_REQUEST, "invalid_schema", message))
             }
             GenerationEvent::Token(token) if is_started && !is_at_limit && !self.has_stop_token => {
-                let output = self.handle_token(token);
+                let output = self.handle_token(token)?;
                 self.charge.add_bytes(output.count_retained_bytes(self.request.is_streamed))?;
                 Ok(Update::Output(output))
             }
             GenerationEvent::Finished(FinishReason::StopToken) if self.has_stop_token => {
-                Ok(Update::Output(self.finish_output()))
+                self.finish_output().map(Update::Output)
             }
-            GenerationEvent::Finished(FinishReason::Length) if is_at_limit => Ok(Update::Output(self.finish_output())),
+            GenerationEvent::Finished(FinishReason::Length) if is_at_limit => self.finish_output().map(Update::Output),
             _ => Err(build_chain_error(&format!("an event is out of order after {} tokens", self.output_token_count))),
         }
     }
 
-    fn handle_token(&mut self, token: SampledToken) -> Output {
+    fn handle_token(&mut self, token: SampledToken) -> Result<Output, ApiError> {
         self.output_token_count += 1;
         self.tracker.record_token();
         let mut output = Output::default();
@@ -262,36 +262,37 @@ impl Completion {
             let was_reasoning = self.is_reasoning();
             let events = self.parse_text(text);
             self.reasoning_token_count += u32::from(was_reasoning || self.is_reasoning());
-            self.apply_events(events, &mut output);
-            self.match_control_token(id, &mut output);
+            self.apply_events(events, &mut output)?;
+            self.match_control_token(id, &mut output)?;
         }
-        output
+        Ok(output)
     }
 
     /// Most control tokens decode to no text, but a stop string can name one.
-    fn match_control_token(&mut self, id: u32, output: &mut Output) {
+    fn match_control_token(&mut self, id: u32, output: &mut Output) -> Result<(), ApiError> {
         let model = self.request.model.clone();
         let Some(text) = layerpool_grammar::get_hidden_text(&model.tokenizer, id)
             .filter(|text| self.stop_filter.names_control_token(text))
         else {
-            return;
+            return Ok(());
         };
         let Some(events) = self.request.output_parser.as_mut().map_or(Some(Vec::new()), OutputParser::flush_answer)
         else {
-            return;
+            return Ok(());
         };
-        self.apply_events(events, output);
+        self.apply_events(events, output)?;
         output.text += &self.stop_filter.push_control_token(text);
         if self.stop_filter.is_stopped() {
             output.stop_reason = Some(self.get_stop_reason());
         }
+        Ok(())
     }
 
     fn is_reasoning(&self) -> bool {
         self.request.output_parser.as_ref().is_some_and(OutputParser::is_reasoning)
     }
 
-    fn finish_output(&mut self) -> Output {
+    fn finish_output(&mut self) -> Result<Output, ApiError> {
         // A continuation generates a character that `max_tokens` has truncated again, so it must not become U+FFFD.
         let text = if self.has_stop_token { self.decoder.finish_text() } else { String::new() };
         let mut events = self.parse_text(text);
@@ -299,10 +300,10 @@ impl Completion {
             if self.has_stop_token { OutputParser::finish_output } else { OutputParser::finish_truncated_output };
         events.extend(self.request.output_parser.iter_mut().flat_map(finish_parser));
         let mut output = Output::default();
-        self.apply_events(events, &mut output);
+        self.apply_events(events, &mut output)?;
         output.text += &self.stop_filter.flush_text();
         output.stop_reason.get_or_insert(if self.has_stop_token { self.get_stop_reason() } else { StopReason::Length });
-        output
+        Ok(output)
     }
 
     fn parse_text(&mut self, text: String) -> Vec<OutputEvent> {
@@ -313,11 +314,15 @@ impl Completion {
     }
 
     /// Stop strings apply to the answer only: a match in reasoning or in a call's arguments would leave no answer.
-    fn apply_events(&mut self, events: Vec<OutputEvent>, output: &mut Output) {
+    fn apply_events(&mut self, events: Vec<OutputEvent>, output: &mut Output) -> Result<(), ApiError> {
         for event in events {
             match event {
                 OutputEvent::Text(text) => output.text += &self.stop_filter.push_text(&text),
                 OutputEvent::Reasoning(text) => output.reasoning += &text,
+                OutputEvent::InvalidCall(reason) => {
+                    let message = format!("the model wrote an invalid call: {reason}");
+                    return Err(ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "invalid_tool_call", message));
+                }
                 OutputEvent::ToolCall { name, arguments } => {
                     output.text += &self.stop_filter.flush_text();
                     let id = format!("call_{}_{}", self.id, self.tool_call_count);
@@ -327,9 +332,10 @@ impl Completion {
             }
             if self.stop_filter.is_stopped() || (self.tool_call_count > 0 && !self.request.allows_parallel_tool_calls) {
                 output.stop_reason = Some(self.get_stop_reason());
-                return;
+                return Ok(());
             }
         }
+        Ok(())
     }
 
     fn get_stop_reason(&self) -> StopReason {

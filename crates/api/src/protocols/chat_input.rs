@@ -69,7 +69,9 @@ impl Conversation {
             unix_seconds: fields
                 .take_in_range("template_unix_seconds", 0..=MAX_UNIX_SECONDS)?
                 .unwrap_or(today_unix_seconds),
-            enable_thinking: enable_thinking.or(self.default_thinking),
+            enable_thinking,
+            default_thinking: self.default_thinking,
+            allowed_function_names: None,
             variables,
         };
         input.continues_final_message = take_continuation_switch(fields, &input)?;

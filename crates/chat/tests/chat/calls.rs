@@ -4,42 +4,6 @@ use super::*;
 
 const JSON_CALL: &str = "<tool_call>\n{\"name\": \"find\", \"arguments\": {\"days\": 2}}\n</tool_call>";
 const TAGGED_CALL: &str = "<tool_call>\n<function=find>\n<parameter=days>\n2\n</parameter>\n</function>\n</tool_call>";
-const TAGGED_FAMILIES: [&str; 4] = [QWEN_CODER, GLM, GLM_4_7, MINIMAX];
-
-fn build_find_input(properties: Value, is_strict: bool) -> ChatInput {
-    let parameters = json!({"type": "object", "properties": properties});
-    let tools = vec![json!({"function": {"name": "find", "parameters": parameters, "strict": is_strict}})];
-    ChatInput { tools, enable_thinking: Some(false), ..build_history(&[("user", "")]) }
-}
-
-fn write_tagged_call(family: &str, arguments: &[(&str, &str)]) -> String {
-    let (call, argument) = match family {
-        QWEN_CODER => ("<tool_call>\n<function=find>\n@</function>\n</tool_call>", "<parameter=#>\n@\n</parameter>\n"),
-        GLM => ("<tool_call>find\n@</tool_call>", "<arg_key>#</arg_key>\n<arg_value>@</arg_value>\n"),
-        GLM_4_7 => ("<tool_call>find@</tool_call>", "<arg_key>#</arg_key><arg_value>@</arg_value>"),
-        _ => (
-            "<minimax:tool_call>\n<invoke name=\"find\">\n@</invoke>\n</minimax:tool_call>",
-            "<parameter name=\"#\">@</parameter>\n",
-        ),
-    };
-    let write_argument = |(name, value): &(&str, &str)| argument.replace('#', name).replace('@', value);
-    call.replace('@', &arguments.iter().map(write_argument).collect::<String>())
-}
-
-fn is_output_allowed(source: &str, input: &ChatInput, output: &str) -> bool {
-    let grammar = ChatTemplate::new(source, None).unwrap().encode_chat(&TOKENIZER, input).unwrap().grammar;
-    grammar.is_none_or(|grammar| {
-        let mut matcher = GrammarCompiler::new(TOKENIZER.clone()).compile_grammar(&grammar).unwrap();
-        let mut tokens = TOKENIZER.encode_text(output).into_iter().chain([TOKENIZER.get_stop_tokens()[0]]);
-        tokens.all(|id| matcher.accept_token(id).is_ok())
-    })
-}
-
-/// As `parse_output`, for an output that the grammar must allow if there is one.
-fn parse_allowed_output(source: &str, input: &ChatInput, output: &str) -> Vec<OutputEvent> {
-    assert!(is_output_allowed(source, input, output), "the grammar refuses {output:?}");
-    parse_output(source, input, output)
-}
 
 fn build_raw_call(arguments: &str) -> OutputEvent {
     ToolCall { name: "find".to_owned(), arguments: arguments.to_owned() }
@@ -140,21 +104,22 @@ fn constrained_value_can_have_an_unmatched_delimiter() {
     let input = build_find_input(json!({"code": {"type": "string"}, "path": {"type": "string"}}), true);
     for family in TAGGED_FAMILIES {
         let closing_tag = if [GLM, GLM_4_7].contains(&family) { "</arg_value>" } else { "</parameter>" };
-        for value in ["a\n#\nb", "#\n\nb\n#\né", "a\n#\n  <b/>", "a\n#\n #\nb", "a\n#\n "] {
+        for value in [
+            "a\n#\nb",
+            "#\n\nb\n#\né",
+            "a\n#\n  <b/>",
+            "a\n#\n<b/>",
+            "a\n#\n</b>",
+            "a\n#\n</function>\nb",
+            "a\n#\n #\nb",
+            "a\n#\n ",
+        ] {
             let value = value.replace('#', closing_tag);
             let output = write_tagged_call(family, &[("code", &value), ("path", &value)]);
             let expected = build_call(json!({"code": value, "path": value}));
             assert_eq!(parse_allowed_output(family, &input, &output), [expected], "{output}");
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "known bug closing-tag-in-argument")]
-fn constrained_value_can_have_a_tag_directly_after_an_unmatched_delimiter() {
-    let input = build_find_input(json!({"code": {"type": "string"}}), true);
-    let output = write_tagged_call(QWEN_CODER, &[("code", "a\n</parameter>\n<b/>")]);
-    assert!(is_output_allowed(QWEN_CODER, &input, &output), "known bug closing-tag-in-argument");
 }
 
 #[test]
@@ -298,6 +263,8 @@ fn every_constrained_output_with_calls_in_its_reasoning_parses_to_valid_calls() 
             let mut events = parse_output(&source, &input, &output);
             events.retain(|event| !matches!(event, Reasoning(_)));
             assert!(events.len() == 1 || (allows_parallel_tool_calls && events.len() > 1), "{source}: {output:?}");
+            // The fragments can start a call within a value.
+            events.retain(|event| !matches!(event, InvalidCall(reason) if reason.contains("unclosed tag")));
             for event in events {
                 let ToolCall { arguments, .. } = event else { panic!("{source}: {output:?} gave {event:?}") };
                 check_arguments(&arguments);
@@ -570,11 +537,20 @@ fn call_with_misplaced_arguments_is_text() {
 }
 
 #[test]
-#[should_panic(expected = "known bug call-loses-misplaced-arguments")]
-fn call_with_a_misplaced_parameter_named_index_is_text() {
-    let input = build_find_input(json!({"days": {"type": "integer"}, "index": {"type": "integer"}}), false);
-    let call = format!("<tool_call>\n{}\n</tool_call>", r#"{"name": "find", "arguments": {"days": 2}, "index": 1}"#);
-    assert_eq!(parse_output(HERMES, &input, &call), [Text(call)], "known bug call-loses-misplaced-arguments");
+fn call_with_any_misplaced_parameter_is_text() {
+    let write_call =
+        |member: &str| format!(r#"<tool_call>{{"name": "find", "arguments": {{"days": 2}}, {member}}}</tool_call>"#);
+    for name in ["index", "id", "type", "exact"] {
+        let object = json!({"properties": {"days": {"type": "integer"}, name: {}}});
+        for parameters in [json!({"$ref": "#/$defs/a", "$defs": {"a": object}}), json!({"allOf": [object]}), object] {
+            let mut input = build_find_input(json!({}), false);
+            input.tools[0]["function"]["parameters"] = parameters;
+            let call = write_call(&format!("\"{name}\": 1"));
+            assert_eq!(parse_output(HERMES, &input, &call), [Text(call)]);
+            let events = parse_output(HERMES, &input, &write_call(r#""type": "function""#));
+            assert_eq!(events, [build_call(json!({"days": 2}))]);
+        }
+    }
 }
 
 fn is_response_allowed(schema: Value, output: &str) -> bool {
@@ -615,135 +591,14 @@ fn bounded_number_can_have_an_exponent() {
     assert!(is_response_allowed(schema, "1e-05"));
 }
 
-/// Whether a forced call can have an unquoted string of `schema`, which must then be returned unchanged.
-fn is_unquoted_string_allowed(schema: &Value, is_strict: bool) -> bool {
-    let input = ChatInput { tool_choice: ToolChoice::Required, ..build_find_input(json!({"a": schema}), is_strict) };
-    TAGGED_FAMILIES.into_iter().all(|family| {
-        [r"C:\new\table.txt", "print(\"a\")\nb", r#""a\n""#].into_iter().all(|text| {
-            let output = write_tagged_call(family, &[("a", text)]);
-            let is_allowed = is_output_allowed(family, &input, &output);
-            assert!(!is_allowed || parse_output(family, &input, &output) == [build_call(json!({"a": text}))], "{text}");
-            is_allowed
-        })
-    })
-}
-
 #[test]
-fn nonempty_or_annotated_tagged_string_needs_no_quotes() {
-    let nonempty = json!({"type": "string", "minLength": 1});
-    for (schema, is_strict) in [
-        (nonempty.clone(), false),
-        (json!({"anyOf": [nonempty, {"type": "null"}]}), false),
-        (json!({"type": "string", "minLength": 0, "x-order": 1, "example": "a", "readOnly": false}), true),
-    ] {
-        assert!(is_unquoted_string_allowed(&schema, is_strict), "{schema}");
-    }
-    let input = build_find_input(json!({"a": nonempty}), true);
-    assert!(!is_output_allowed(GLM, &input, &write_tagged_call(GLM, &[("a", "")])));
-    let events = parse_allowed_output(GLM, &input, &write_tagged_call(GLM, &[("a", "\"\"")]));
-    assert_eq!(events, [build_call(json!({"a": "\"\""}))]);
-}
-
-#[test]
-fn tagged_string_with_a_maximum_length_needs_no_quotes() {
-    for schema in [
-        json!({"type": "string", "maxLength": 100}),
-        json!({"type": "string", "minLength": 1}),
-        json!({"anyOf": [{"type": "string", "minLength": 1, "maxLength": 4096}, {"type": "null"}]}),
-        json!({"type": "string", "maxLength": 1_000_000}),
-    ] {
-        assert!(is_unquoted_string_allowed(&schema, true), "{schema}");
-    }
-}
-
-#[test]
-fn nonempty_tagged_string_may_start_with_another_closing_tag() {
-    let input = build_find_input(json!({"a": {"type": "string", "minLength": 1}}), true);
-    for family in TAGGED_FAMILIES {
-        for text in ["</body></html>", "\n</p>"] {
-            let events = parse_allowed_output(family, &input, &write_tagged_call(family, &[("a", text)]));
-            assert_eq!(events, [build_call(json!({"a": text}))]);
-        }
-    }
-}
-
-#[test]
-fn nonempty_tagged_string_with_a_large_maximum_length_is_quoted() {
-    let input = build_find_input(json!({"a": {"type": "string", "minLength": 1, "maxLength": 32_768}}), true);
-    let events = parse_allowed_output(GLM, &input, &write_tagged_call(GLM, &[("a", "\"text\"")]));
-    assert_eq!(events, [build_call(json!({"a": "text"}))]);
-}
-
-fn build_bounded_string_input() -> ChatInput {
-    let properties = json!({
-        "a": {"$ref": "#/$defs/a"}, "b": {"type": ["string", "null"], "maxLength": 2}, "c": {"type": "string", "maxLength": 40},
-    });
-    let mut input =
-        ChatInput { tool_choice: ToolChoice::Function("find".into()), ..build_find_input(properties, true) };
-    input.tools[0]["function"]["parameters"]["$defs"] =
-        json!({"a": {"type": "string", "minLength": 1, "maxLength": 3}});
-    input
-}
-
-#[test]
-fn unquoted_string_length_is_enforced() {
-    let input = build_bounded_string_input();
-    for family in TAGGED_FAMILIES {
-        for text in ["1", "\n", "ü東😀", "\"\"", "<a>"] {
-            let output = write_tagged_call(family, &[("a", text), ("b", "null"), ("c", "null")]);
-            let expected = build_call(json!({"a": text, "b": null, "c": "null"}));
-            assert_eq!(parse_allowed_output(family, &input, &output), [expected]);
-        }
-        for text in ["", "abcd", "abc\n"] {
-            assert!(!is_output_allowed(family, &input, &write_tagged_call(family, &[("a", text)])), "{text:?}");
-        }
-    }
-}
-
-#[test]
-fn end_of_reasoning_abandons_a_bounded_string_only_in_a_draft() {
-    let input = ChatInput { enable_thinking: None, ..build_bounded_string_input() };
-    for family in [QWEN_CODER, GLM, MINIMAX] {
-        let call = write_tagged_call(family, &[("a", "1"), ("c", "a</think>b")]);
-        let output = format!("{}</think>{call}", call.split_once("</think>").unwrap().0);
-        let mut events = parse_allowed_output(&format!("{family}<think>"), &input, &output);
-        events.retain(|event| !matches!(event, Reasoning(_)));
-        assert_eq!(events, [build_call(json!({"a": "1", "c": "a</think>b"}))], "{family}");
-    }
-}
-
-#[test]
-fn every_allowed_unquoted_string_has_a_valid_length() {
-    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
-    let input = build_bounded_string_input();
-    for family in TAGGED_FAMILIES {
-        let grammar =
-            ChatTemplate::new(family, None).unwrap().encode_chat(&TOKENIZER, &input).unwrap().grammar.unwrap();
-        for _ in 0..50 {
-            let output = generate_text(&grammar, &[], &mut random);
-            let events = parse_output(family, &input, &output);
-            let Some(ToolCall { arguments, .. }) = events.last() else { panic!("{output:?} gave {events:?}") };
-            let arguments: Value = arguments.parse().unwrap();
-            for (name, lengths) in [("a", 1..=3), ("b", 0..=2), ("c", 0..=40)] {
-                let value = arguments.get(name).filter(|value| name != "b" || !value.is_null());
-                let length = value.map(|value| value.as_str().unwrap().chars().count());
-                assert!(length.is_none_or(|length| lengths.contains(&length)), "{output:?}");
-            }
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "known bug restricted-tagged-string-needs-quotes")]
-fn tagged_string_with_a_pattern_needs_no_quotes() {
-    let is_allowed = is_unquoted_string_allowed(&json!({"type": "string", "pattern": "a"}), true);
-    assert!(is_allowed, "known bug restricted-tagged-string-needs-quotes");
-}
-
-#[test]
-#[should_panic(expected = "known bug optional-property-cannot-follow")]
-fn optional_property_can_follow_a_later_one() {
-    let schema = json!({"type": "object", "properties": {"city": {}, "name": {}}});
+fn constrained_properties_have_the_order_of_the_schema() {
+    let mut schema = json!({"type": "object", "properties": {"city": {}, "name": {}}});
     assert!(is_response_allowed(schema.clone(), r#"{"city": 1, "name": 2}"#));
-    assert!(is_response_allowed(schema, r#"{"name": 2, "city": 1}"#), "known bug optional-property-cannot-follow");
+    assert!(is_response_allowed(schema.clone(), r#"{"name": 2}"#));
+    assert!(!is_response_allowed(schema.clone(), r#"{"name": 2, "city": 1}"#));
+    // The manual's remedy keeps the model from skipping a property.
+    schema["required"] = json!(["city"]);
+    assert!(is_response_allowed(schema.clone(), r#"{"city": null, "name": 2}"#));
+    assert!(!is_response_allowed(schema, r#"{"name": 2}"#));
 }

@@ -3,9 +3,11 @@
 mod calls;
 mod prompts;
 mod spellings;
+mod syntax;
+mod tagged_strings;
 mod tokens;
 
-use OutputEvent::{Reasoning, Text, ToolCall};
+use OutputEvent::{InvalidCall, Reasoning, Text, ToolCall};
 use layerpool_chat::*;
 use layerpool_grammar::*;
 use layerpool_model::*;
@@ -29,6 +31,7 @@ const DEEPSEEK_3: &str = "{# function<｜tool▁sep｜> #}<think>\n\n";
 const DEEPSEEK_3_1: &str = "{# <｜tool▁calls▁begin｜> #}";
 const FAMILIES: [&str; 12] =
     [HERMES, QWEN_CODER, GLM, GLM_4_7, MINIMAX, KIMI, LLAMA, GRANITE, MISTRAL, MISTRAL_3, DEEPSEEK_3, DEEPSEEK_3_1];
+const TAGGED_FAMILIES: [&str; 4] = [QWEN_CODER, GLM, GLM_4_7, MINIMAX];
 /// Renders neither tools nor calls.
 const PLAIN: &str =
     "{% for m in messages %}[{{ m.role }}]{{ m.content }};{% endfor %}{{ '[assistant]' if add_generation_prompt }}";
@@ -55,24 +58,63 @@ fn render_template(source: &str, input: &ChatInput) -> Result<String, ChatError>
     Ok(String::from_utf8(tokens.iter().flat_map(|&id| TOKENIZER.get_token_bytes(id)).copied().collect()).unwrap())
 }
 
-/// Joins consecutive events of one kind. Checks that character-wise and whole input give the same result.
+/// Joins consecutive events of one kind.
+fn parse_pieces(parser: &OutputParser, pieces: Vec<&str>) -> Vec<OutputEvent> {
+    let mut parser = parser.clone();
+    let mut events: Vec<OutputEvent> = pieces.into_iter().flat_map(|piece| parser.push_text(piece)).collect();
+    events.extend(parser.finish_output());
+    events.dedup_by(|next, previous| match (previous, next) {
+        (Text(head), Text(tail)) | (Reasoning(head), Reasoning(tail)) => {
+            *head += tail;
+            true
+        }
+        _ => false,
+    });
+    events
+}
+
+/// Checks that character-wise and whole input give the same result.
 fn parse_output(source: &str, input: &ChatInput, output: &str) -> Vec<OutputEvent> {
     let parser = ChatTemplate::new(source, None).unwrap().encode_chat(&TOKENIZER, input).unwrap().output_parser;
-    let [whole, streamed] = [vec![output], output.split_inclusive(|_| true).collect()].map(|pieces| {
-        let mut parser = parser.clone();
-        let mut events: Vec<OutputEvent> = pieces.into_iter().flat_map(|piece| parser.push_text(piece)).collect();
-        events.extend(parser.finish_output());
-        events.dedup_by(|next, previous| match (previous, next) {
-            (Text(head), Text(tail)) | (Reasoning(head), Reasoning(tail)) => {
-                *head += tail;
-                true
-            }
-            _ => false,
-        });
-        events
-    });
+    let [whole, streamed] =
+        [vec![output], output.split_inclusive(|_| true).collect()].map(|pieces| parse_pieces(&parser, pieces));
     assert_eq!(whole, streamed);
     whole
+}
+
+fn build_find_input(properties: Value, is_strict: bool) -> ChatInput {
+    let parameters = json!({"type": "object", "properties": properties});
+    let tools = vec![json!({"function": {"name": "find", "parameters": parameters, "strict": is_strict}})];
+    ChatInput { tools, enable_thinking: Some(false), ..build_history(&[("user", "")]) }
+}
+
+fn write_tagged_call(family: &str, arguments: &[(&str, &str)]) -> String {
+    let (call, argument) = match family {
+        QWEN_CODER => ("<tool_call>\n<function=find>\n@</function>\n</tool_call>", "<parameter=#>\n@\n</parameter>\n"),
+        GLM => ("<tool_call>find\n@</tool_call>", "<arg_key>#</arg_key>\n<arg_value>@</arg_value>\n"),
+        GLM_4_7 => ("<tool_call>find@</tool_call>", "<arg_key>#</arg_key><arg_value>@</arg_value>"),
+        _ => (
+            "<minimax:tool_call>\n<invoke name=\"find\">\n@</invoke>\n</minimax:tool_call>",
+            "<parameter name=\"#\">@</parameter>\n",
+        ),
+    };
+    let write_argument = |(name, value): &(&str, &str)| argument.replace('#', name).replace('@', value);
+    call.replace('@', &arguments.iter().map(write_argument).collect::<String>())
+}
+
+fn is_output_allowed(source: &str, input: &ChatInput, output: &str) -> bool {
+    let grammar = ChatTemplate::new(source, None).unwrap().encode_chat(&TOKENIZER, input).unwrap().grammar;
+    grammar.is_none_or(|grammar| {
+        let mut matcher = GrammarCompiler::new(TOKENIZER.clone()).compile_grammar(&grammar).unwrap();
+        let mut tokens = TOKENIZER.encode_text(output).into_iter().chain([TOKENIZER.get_stop_tokens()[0]]);
+        tokens.all(|id| matcher.accept_token(id).is_ok())
+    })
+}
+
+/// As `parse_output`, for an output that the grammar must allow if there is one.
+fn parse_allowed_output(source: &str, input: &ChatInput, output: &str) -> Vec<OutputEvent> {
+    assert!(is_output_allowed(source, input, output), "the grammar refuses {output:?}");
+    parse_output(source, input, output)
 }
 
 fn build_call(arguments: Value) -> OutputEvent {
@@ -325,8 +367,21 @@ fn generate_text(grammar: &str, extra_fragments: &[&str], random: &mut impl Rng)
     const FRAGMENTS: &str = "<think> </think> <tool_call> </tool_call> <function= </parameter> </arg_value> \" { } a \n \
         <minimax:tool_call> <|tool_calls_section_begin|> <|tool_call|> <|python_tag|> [TOOL_CALLS] <｜tool▁calls▁begin｜> \
         \n</parameter>\n </arg_value>\n \n<parameter> <arg_value>";
-    let mut fragments: Vec<Vec<u32>> =
-        FRAGMENTS.split(' ').chain(extra_fragments.iter().copied()).map(|text| TOKENIZER.encode_text(text)).collect();
+    // Nothing is masked within a tagged value, so only the model ends one.
+    const VALUE_ENDS: [&str; 6] = [
+        "\n</parameter>\n<parameter=",
+        "\n</parameter>\n</function>\n</tool_call>",
+        "</parameter>\n<parameter name=\"",
+        "</parameter>\n</invoke>",
+        "</arg_value>\n<arg_key>",
+        "</arg_value>\n</tool_call>",
+    ];
+    let mut fragments: Vec<Vec<u32>> = FRAGMENTS
+        .split(' ')
+        .chain(VALUE_ENDS)
+        .chain(extra_fragments.iter().copied())
+        .map(|text| TOKENIZER.encode_text(text))
+        .collect();
     fragments.push(TOKENIZER.get_stop_tokens().to_vec());
     let mut matcher = GrammarCompiler::new(TOKENIZER.clone()).compile_grammar(grammar).expect(grammar);
     let (mut text, mut decoder, mut fragment) = (String::new(), StreamDecoder::default(), &[][..]);
@@ -383,6 +438,10 @@ fn every_text_that_a_grammar_allows_parses_to_what_was_requested() {
                     ToolCall { name, arguments } if name == "find" => check_arguments(&arguments),
                     ToolCall { name, arguments } => assert_eq!([name, arguments], ["find_all", "{}"], "{output:?}"),
                     Reasoning(_) => {}
+                    // Only free text can repeat the end of a call.
+                    InvalidCall(reason) => {
+                        assert!(!input.has_forced_format() && reason.contains("occurs again"), "{output:?}")
+                    }
                 }
             }
             assert!(call_counts.contains(&call_count) && !answer.contains("find"), "{source}: {output:?}");

@@ -190,7 +190,7 @@ fn percent_operator_formats_a_string() {
 #[test]
 fn qwen3_template_without_a_switch_or_an_open_block_does_not_think() {
     let qwen3 = "{% set last_query_index = 0 %}{# Splits earlier answers at <think> and </think>. #}a";
-    let input = ChatInput { enable_thinking: Some(false), ..build_history(&[("user", "")]) };
+    let input = ChatInput { default_thinking: Some(false), ..build_history(&[("user", "")]) };
     for (source, is_thinking_model, expected) in [
         (qwen3.to_owned(), false, "a"),
         (format!("{qwen3}<think>"), true, "a<think>\n</think>\n\n"),
@@ -201,41 +201,17 @@ fn qwen3_template_without_a_switch_or_an_open_block_does_not_think() {
         assert_eq!([template.supports_thinking(), template.thinks_by_default()], [is_thinking_model; 2], "{source}");
         assert_eq!(render_template(&source, &input).unwrap(), expected);
     }
-    // A model that was fine-tuned to think may keep the template.
-    let supports_thinking = |name| ChatTemplate::new(qwen3, None).unwrap().with_model_name(name).supports_thinking();
-    assert_eq!(["Qwen3 4B Thinking 2507", "Qwen3 4B Instruct 2507"].map(supports_thinking), [true, false]);
-    assert_eq!(parse_output(qwen3, &input, "<think>b</think>c"), [Reasoning("b".into()), Text("c".into())]);
 }
 
 #[test]
-fn negation_or_owner_in_a_model_name_does_not_imply_thinking() {
+fn request_decides_whether_a_model_with_the_instruct_template_thinks() {
     let source = "{% set last_query_index = 0 %}{# <think></think> #}a";
-    let supports_thinking = |name| ChatTemplate::new(source, None).unwrap().with_model_name(name).supports_thinking();
-    for name in [
-        "Qwen3-4B-NoThink",
-        "qwen3-4b-no-think",
-        "qwen3_4b_nothinking",
-        "Qwen3 4B Non Thinking",
-        "Qwen3InstructNoThink",
-        "Qwen3-4B-Thinking-2507-NO_THINK",
-        "Qwen3-4B-without-thinking",
-        "Qwen3-4B-thinking-off",
-        "deepthink/Qwen3-4B-Instruct-2507",
-    ] {
-        assert!(!supports_thinking(name), "{name}");
+    let build_input = |enable_thinking| ChatInput { enable_thinking, ..build_history(&[("user", "")]) };
+    assert_eq!(render_template(source, &build_input(Some(false))).unwrap(), "a<think>\n\n</think>\n\n");
+    for input in [None, Some(true)].map(build_input) {
+        assert_eq!(render_template(source, &input).unwrap(), "a");
+        assert_eq!(parse_output(source, &input, "<think>b</think>c"), [Reasoning("b".into()), Text("c".into())]);
     }
-    for name in ["Nano-Thinking", "NANO-THINK", "CanonThinker", "no-think/Qwen3-4B-Thinking", "Qwen3-Thinking-Official"]
-    {
-        assert!(supports_thinking(name), "{name}");
-    }
-}
-
-#[test]
-#[should_panic(expected = "known bug instruct-template-counted-as-reasoning")]
-fn thinking_model_with_the_instruct_template_and_another_name_supports_the_switch() {
-    let template = ChatTemplate::new("{% set last_query_index = 0 %}{# <think></think> #}a", None).unwrap();
-    let supports_thinking = template.with_model_name("Qwen3 4B Reasoner").supports_thinking();
-    assert!(supports_thinking, "known bug instruct-template-counted-as-reasoning");
 }
 
 #[test]
@@ -307,9 +283,8 @@ fn continued_answer_can_make_a_call() {
 }
 
 #[test]
-#[should_panic(expected = "known bug continued-call-stays-text")]
 fn continuation_completes_a_truncated_call() {
     let (content, output) = HERMES_CALL.split_at(HERMES_CALL.len() / 2);
     let events = parse_continuation_with_tools(HERMES, content, output);
-    assert_eq!(events, [build_call(json!({}))], "known bug continued-call-stays-text");
+    assert_eq!(events, [build_call(json!({}))]);
 }

@@ -1,0 +1,74 @@
+//! The syntax of a block that no grammar constrains. Names, the order of arguments and whitespace are the model's.
+
+use super::scanner::{MAX_FREE_BLANK_COUNT, split_words};
+use super::syntax::{Field, FreeLexeme, Lexeme, Literal, Node, NodeId, TreeBuilder};
+use super::tagged_arguments::ArgumentTags;
+use super::tool_parser::CallSyntax;
+use layerpool_grammar::tool_format::{TOOL_FORMATS, ToolFormat, UnmarkedCall};
+
+pub fn build_free_syntax(format: &'static ToolFormat) -> CallSyntax {
+    let mut tree = TreeBuilder::default();
+    let own_body = add_block_body(&mut tree, format);
+    let mut bodies = vec![own_body];
+    // Models also write the syntax of a related family.
+    for other in TOOL_FORMATS.into_iter().filter(|&other| other.start_marker == format.start_marker && other != format)
+    {
+        let label = tree.add_node(Node::Label(Field::RelatedFormat(other), String::new()));
+        let body = add_block_body(&mut tree, other);
+        bodies.push(tree.add_sequence([label, body]));
+    }
+    let markers: Vec<NodeId> = format.list_start_markers().map(|marker| tree.add_exact_text(marker)).collect();
+    let parts = [tree.add_choice(markers), tree.add_choice(bodies)];
+    let marked_block = tree.add_sequence(parts);
+    let unmarked_block = (format.unmarked_call != UnmarkedCall::Never).then_some(own_body);
+    let block = tree.add_choice([marked_block].into_iter().chain(unmarked_block));
+    CallSyntax { nodes: tree.into_nodes(), block, reasoning_block: block, is_constrained: false }
+}
+
+/// All of a block but its start marker.
+fn add_block_body(tree: &mut TreeBuilder, format: &'static ToolFormat) -> NodeId {
+    let calls = if format.call_delimiters[0].starts_with('{') {
+        add_field(tree, Field::JsonCalls, FreeLexeme::JsonContainer)
+    } else if format.call_delimiters[0].is_empty() {
+        add_call(tree, format)
+    } else {
+        let (separator, call) =
+            (add_delimiter(tree, format.call_separator.unwrap_or_default()), add_call(tree, format));
+        let later_call = tree.add_sequence([separator, call]);
+        let later_calls = tree.add_node(Node::Repetition(later_call));
+        tree.add_sequence([call, later_calls])
+    };
+    let end_marker = format.end_marker.map(|marker| add_delimiter(tree, marker));
+    let boundary =
+        (!format.needs_end_marker()).then(|| tree.add_lexeme(Lexeme::Free(FreeLexeme::BlockBoundary(format))));
+    let end = tree.add_choice(end_marker.into_iter().chain(boundary));
+    tree.add_sequence([calls, end])
+}
+
+fn add_call(tree: &mut TreeBuilder, format: &'static ToolFormat) -> NodeId {
+    let [start, middle, end] = format.call_delimiters.map(|delimiter| add_delimiter(tree, delimiter));
+    let name = add_field(tree, Field::FunctionName, FreeLexeme::FunctionName);
+    let arguments = match ArgumentTags::from_format(format) {
+        Some(tags) => {
+            let parts = [
+                add_delimiter(tree, tags.name_start),
+                add_field(tree, Field::ArgumentName, FreeLexeme::ArgumentName(tags.into())),
+                add_delimiter(tree, tags.name_end),
+                add_field(tree, Field::RawValue, FreeLexeme::BalancedValue(tags.into())),
+            ];
+            let argument = tree.add_sequence(parts);
+            tree.add_node(Node::Repetition(argument))
+        }
+        None => add_field(tree, Field::JsonArguments, FreeLexeme::JsonContainer),
+    };
+    tree.add_sequence([start, name, middle, arguments, end])
+}
+
+fn add_field(tree: &mut TreeBuilder, field: Field, lexeme: FreeLexeme) -> NodeId {
+    let lexeme = tree.add_lexeme(Lexeme::Free(lexeme));
+    tree.add_node(Node::Capture(field, lexeme))
+}
+
+fn add_delimiter(tree: &mut TreeBuilder, delimiter: &str) -> NodeId {
+    tree.add_literal(Literal::new(split_words(delimiter), MAX_FREE_BLANK_COUNT))
+}

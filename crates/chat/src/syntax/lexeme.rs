@@ -1,0 +1,142 @@
+//! The leaves of a syntax tree, and how far each extends in a text that may still grow.
+
+use crate::scanner::{
+    JsonScanner, Mismatch, ScanResult, convert_to_option, split_before, strip_optional_delimiter, strip_words,
+};
+use crate::tagged_arguments::{ArgumentTags, OpenTag};
+use layerpool_grammar::tool_format::{ToolFormat, is_name_character};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Lexeme {
+    Literal(Literal),
+    /// Lazy. Any text that has `parts` in this order, and ends with the last one.
+    Text {
+        parts: Vec<String>,
+        excluded_start: Option<Box<Literal>>,
+    },
+    /// Lazy. A text up to the first `end`. The mask restricts it to the Lark `expression`, which matches no `end`.
+    RestrictedText {
+        expression: String,
+        end: &'static str,
+    },
+    /// A JSON value, which the mask restricts to `schema`.
+    Json {
+        schema: String,
+    },
+    Free(FreeLexeme),
+}
+
+/// Occurs only in the syntax of output that no grammar constrains, and so may look ahead.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum FreeLexeme {
+    /// Whitespace, and an object or an array.
+    JsonContainer,
+    /// Whitespace, and a name.
+    FunctionName,
+    ArgumentName(Box<ArgumentTags>),
+    /// A value in which tags are paired, with its padding and closing tag.
+    BalancedValue(Box<ArgumentTags>),
+    /// Lazy. Matches no text, where another block or the end of the output follows.
+    BlockBoundary(&'static ToolFormat),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Literal {
+    pub words: Vec<String>,
+    /// Before each word.
+    pub max_blank_count: u8,
+    pub is_lazy: bool,
+}
+
+impl Literal {
+    pub fn new<'a>(words: impl IntoIterator<Item = &'a str>, max_blank_count: u8) -> Self {
+        let mut words: Vec<String> = words.into_iter().filter(|word| !word.is_empty()).map(str::to_owned).collect();
+        words.shrink_to_fit();
+        Self { words, max_blank_count, is_lazy: false }
+    }
+
+    fn strip_from<'a>(&self, text: &'a str) -> ScanResult<&'a str> {
+        strip_words(text, self.words.iter().map(String::as_str), self.max_blank_count)
+    }
+}
+
+/// What earlier scans of a lexeme have found, so that a long one is read only once.
+#[derive(Clone, Debug, Default)]
+pub struct ScanState {
+    /// Where the search continues.
+    offset: usize,
+    found_part_count: usize,
+    json: JsonScanner,
+    open_tags: Vec<OpenTag>,
+}
+
+impl Lexeme {
+    pub fn is_lazy(&self) -> bool {
+        match self {
+            Self::Literal(literal) => literal.is_lazy,
+            Self::Text { .. } | Self::RestrictedText { .. } | Self::Free(FreeLexeme::BlockBoundary(_)) => true,
+            Self::Json { .. } | Self::Free(_) => false,
+        }
+    }
+
+    pub fn count_heap_bytes(&self) -> usize {
+        match self {
+            Self::Literal(Literal { words: texts, .. }) | Self::Text { parts: texts, .. } => {
+                texts.iter().map(|text| size_of::<String>() + text.len()).sum()
+            }
+            Self::RestrictedText { expression: text, .. } | Self::Json { schema: text } => text.len(),
+            Self::Free(_) => size_of::<ArgumentTags>(),
+        }
+    }
+
+    /// The rest of `text` after this lexeme. `text` extends that of all earlier calls with `state`.
+    pub fn strip_from<'a>(&self, text: &'a str, state: &mut ScanState, is_final: bool) -> ScanResult<&'a str> {
+        match self {
+            Self::Literal(literal) => literal.strip_from(text),
+            Self::Text { excluded_start: Some(start), .. } if convert_to_option(start.strip_from(text))?.is_some() => {
+                Err(Mismatch::from_remaining_text(text))
+            }
+            Self::Text { parts, .. } => state.skip_parts(text, parts),
+            Self::RestrictedText { end, .. } => state.skip_parts(text, &[end]),
+            Self::Json { .. } => state.json.strip_value(text, is_final),
+            Self::Free(lexeme) => lexeme.strip_from(text, state, is_final),
+        }
+    }
+}
+
+impl FreeLexeme {
+    fn strip_from<'a>(&self, text: &'a str, state: &mut ScanState, is_final: bool) -> ScanResult<&'a str> {
+        let mismatch = Mismatch::from_remaining_text(text);
+        match self {
+            Self::JsonContainer if text.trim_start().starts_with(|first| !matches!(first, '[' | '{')) => Err(mismatch),
+            Self::JsonContainer => state.json.strip_value(text.trim_start(), is_final),
+            Self::FunctionName => match split_before(text.trim_start(), |character| !is_name_character(character))? {
+                ("", _) => Err(mismatch),
+                (_, rest) => Ok(rest),
+            },
+            Self::ArgumentName(tags) => Ok(tags.split_after_name(text)?.1),
+            Self::BalancedValue(tags) => {
+                tags.strip_balanced_value(text, &mut state.offset, &mut state.open_tags, is_final)
+            }
+            Self::BlockBoundary(_) if is_final && text.trim_start().is_empty() => Ok(text),
+            Self::BlockBoundary(format) => {
+                let mut results = format.list_start_markers().map(|marker| strip_optional_delimiter(text, marker));
+                results.find_map(Result::transpose).ok_or(mismatch)?.map(|_| text)
+            }
+        }
+    }
+}
+
+impl ScanState {
+    fn skip_parts<'a>(&mut self, text: &'a str, parts: &[impl AsRef<str>]) -> ScanResult<&'a str> {
+        for part in parts[self.found_part_count..].iter().map(AsRef::as_ref) {
+            let Some(index) = text[self.offset..].find(part) else {
+                self.offset = text.floor_char_boundary(text.len().saturating_sub(part.len())).max(self.offset);
+                return Err(Mismatch::Unfinished);
+            };
+            self.offset += index + part.len();
+            self.found_part_count += 1;
+        }
+        Ok(&text[self.offset..])
+    }
+}
