@@ -79,7 +79,10 @@ pub enum StopReason {
     StopToken,
     StopString(String),
     ToolCalls,
-    Length,
+    MaxTokens,
+    ContextFull,
+    /// The request has only put its prompt into the cache.
+    NoOutputRequested,
 }
 
 pub struct ToolCall {
@@ -233,6 +236,9 @@ impl Completion {
                 let message = format!("the schema is too complex to enforce after {} tokens", self.output_token_count);
                 Err(ApiError::new(StatusCode::BAD_REQUEST, "invalid_schema", message))
             }
+            GenerationEvent::Token(_) if is_started && self.request.requested_max_tokens == 0 => {
+                Ok(Update::Output(Output { stop_reason: Some(StopReason::NoOutputRequested), ..Output::default() }))
+            }
             GenerationEvent::Token(token) if is_started && !is_at_limit && !self.has_stop_token => {
                 let output = self.handle_token(token)?;
                 self.charge.add_bytes(output.count_retained_bytes(self.request.is_streamed))?;
@@ -302,7 +308,9 @@ impl Completion {
         let mut output = Output::default();
         self.apply_events(events, &mut output)?;
         output.text += &self.stop_filter.flush_text();
-        output.stop_reason.get_or_insert(if self.has_stop_token { self.get_stop_reason() } else { StopReason::Length });
+        let is_context_full = self.request.requested_max_tokens > self.output_token_count.into();
+        let limit = if is_context_full { StopReason::ContextFull } else { StopReason::MaxTokens };
+        output.stop_reason.get_or_insert(if self.has_stop_token { self.get_stop_reason() } else { limit });
         Ok(output)
     }
 

@@ -18,7 +18,7 @@ pub struct Request {
     pub sampling: SamplingParameters,
     /// As the client wrote it, which may be negative.
     pub seed: Number,
-    /// Not yet limited to the context.
+    /// Not yet limited to the context. With 0, the request only puts its prompt into the cache.
     pub max_tokens: u64,
     pub stop_strings: Vec<String>,
     pub ignores_eos: bool,
@@ -46,6 +46,8 @@ pub struct ParameterNames {
 pub struct ValidRequest {
     pub model: Arc<ServedModel>,
     pub generation: GenerationRequest,
+    /// `Request::max_tokens`.
+    pub requested_max_tokens: u64,
     pub seed: Number,
     pub stop_strings: Vec<String>,
     /// `None` for raw completions.
@@ -94,7 +96,7 @@ impl Request {
         let cache_labels = vec![self.user, self.safety_identifier, self.cache_salt];
         let generation = GenerationRequest {
             prompt: prompt.tokens,
-            max_tokens: self.max_tokens.min(u64::from(context_tokens) - prompt_token_count as u64) as u32,
+            max_tokens: self.max_tokens.clamp(1, u64::from(context_tokens) - prompt_token_count as u64) as u32,
             stop_tokens: if self.ignores_eos { Vec::new() } else { model.tokenizer.get_stop_tokens().to_vec() },
             sampling,
             user_key: caller.get_queue_key(),
@@ -108,6 +110,7 @@ impl Request {
         Ok(ValidRequest {
             model,
             generation,
+            requested_max_tokens: self.max_tokens,
             seed,
             stop_strings,
             output_parser: prompt.output_parser,

@@ -11,12 +11,14 @@ use serde::Serialize;
 use serde_json::json;
 use std::convert::Infallible;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
 /// How long a whole response withholds its status line, so that a failure can still be an HTTP error. Node's `fetch`
 /// waits 300 s for headers, and the OpenAI SDKs wait 600 s.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(240);
+/// How long a stream that has not started sends only comments. Codex ignores those, and waits 300 s for an event.
+const FIRST_EVENT_TIMEOUT: Duration = Duration::from_secs(240);
 const LINE_FEED: Bytes = Bytes::from_static(b"\n");
 
 /// Writes one response in a protocol's format. The `encode_` methods return server-sent events.
@@ -28,6 +30,11 @@ pub trait Encoder: Send + 'static {
 
     /// Ends the stream if `output` has a stop reason.
     fn encode_output(&mut self, completion: &Completion, output: &Output) -> String;
+
+    /// An event without output, for clients whose idle timeout ignores comments. It may precede `encode_start`.
+    fn encode_heartbeat(&mut self, _: &Completion) -> String {
+        String::new()
+    }
 
     /// Ends the stream, in a way on which the protocol's clients raise an error.
     fn encode_error(&mut self, completion: &Completion, error: &ApiError) -> String;
@@ -41,11 +48,7 @@ pub trait Encoder: Send + 'static {
 
     /// The size of what the encoder keeps of the request.
     fn count_retained_bytes(&self) -> usize {
-        let sizes = self.get_fragments().iter().map(|fragment| match fragment {
-            Fragment::Text(text) => text.len(),
-            Fragment::TokenArray(_) => 0,
-        });
-        sizes.sum()
+        0
     }
 }
 
@@ -62,12 +65,19 @@ async fn build_streamed_response(mut completion: Completion, mut encoder: impl E
     let first_text = encode_comment("seed", &completion.request.seed)
         + &encode_update(&completion, &mut encoder, Ok(first_update)).0;
     let first_text = FragmentList::new(&completion, first_text, encoder.get_fragments(), Vec::new());
-    let later_texts = stream::unfold(Some((completion, encoder)), async |state| {
-        let (mut completion, mut encoder) = state?;
+    let later_texts = stream::unfold(Some((completion, encoder, Instant::now())), async |state| {
+        let (mut completion, mut encoder, mut last_event_time) = state?;
         let update = receive_or_idle(&mut completion).await;
-        let (text, is_last) = encode_update(&completion, &mut encoder, update);
+        let is_event = matches!(update, Err(_) | Ok(Some(Update::Started | Update::Output(_))));
+        let (mut text, is_last) = encode_update(&completion, &mut encoder, update);
+        let max_silence =
+            if completion.get_fingerprint().is_some() { KEEP_ALIVE_INTERVAL } else { FIRST_EVENT_TIMEOUT };
+        if is_event || last_event_time.elapsed() >= max_silence {
+            text.extend((!is_event).then(|| encoder.encode_heartbeat(&completion)));
+            last_event_time = Instant::now();
+        }
         let text = FragmentList::new(&completion, text, encoder.get_fragments(), Vec::new());
-        Some((text, (!is_last).then_some((completion, encoder))))
+        Some((text, (!is_last).then_some((completion, encoder, last_event_time))))
     });
     let headers = [
         (header::CONTENT_TYPE, "text/event-stream"),

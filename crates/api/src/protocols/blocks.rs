@@ -1,6 +1,6 @@
 //! Divides output into consecutive blocks of one kind: Anthropic's content blocks, and OpenAI's output items.
 
-use crate::generation::Output;
+use crate::generation::{Output, StopReason};
 
 #[derive(PartialEq, Eq)]
 pub enum BlockKind {
@@ -21,13 +21,15 @@ pub enum BlockEvent<'a> {
     End,
 }
 
-/// Returns the events with the indexes of their blocks. A finished response has at least one block.
+/// Returns the events with the indexes of their blocks. A finished response has a block if it was to have output.
 pub fn append_output<'a>(blocks: &mut Vec<Block>, output: &'a Output) -> Vec<(usize, BlockEvent<'a>)> {
     let calls = output
         .tool_calls
         .iter()
         .map(|call| (BlockKind::ToolCall { id: call.id.clone(), name: call.name.clone() }, &call.arguments));
-    let is_empty_response = blocks.is_empty() && !output.has_content() && output.stop_reason.is_some();
+    let is_empty_response = blocks.is_empty()
+        && !output.has_content()
+        && !matches!(output.stop_reason, None | Some(StopReason::NoOutputRequested));
     let mut events = Vec::new();
     for (kind, text) in
         [(BlockKind::Reasoning, &output.reasoning), (BlockKind::Text, &output.text)].into_iter().chain(calls)

@@ -59,7 +59,8 @@ pub fn parse_body(bytes: &[u8]) -> Result<Fields, ApiError> {
 fn check_definition_size(body: &Value) -> Result<(), ApiError> {
     let fields =
         body.as_object().into_iter().flatten().filter(|(name, _)| !CONTENT_FIELD_NAMES.contains(&name.as_str()));
-    let value_count: usize = fields.map(|(_, value)| count_nested_values(value)).sum();
+    let additional_tools = body["input"].as_array().into_iter().flatten().map(|item| &item["tools"]);
+    let value_count: usize = fields.map(|(_, value)| value).chain(additional_tools).map(count_nested_values).sum();
     if value_count > MAX_DEFINITION_VALUE_COUNT {
         let message = format!(
             "tools, schemas and other parameters have {value_count} JSON values, and the limit is {MAX_DEFINITION_VALUE_COUNT}"

@@ -2,7 +2,8 @@
 
 use super::body::{count_nested_values, refuse_reserved_key};
 use super::fields::Fields;
-use super::result_parts::{convert_result_array, omit_serialized_media};
+use super::responses::qualify_name;
+use super::result_parts::convert_result;
 use crate::ServedModel;
 use crate::error::ApiError;
 use crate::generation::Input;
@@ -26,14 +27,22 @@ const RESERVED_VARIABLES: [&str; 4] = ["messages", "tools", "add_generation_prom
 pub struct Conversation {
     pub messages: Vec<Value>,
     pub tools: Vec<Value>,
-    /// `None` hides the tools from the model.
-    pub tool_choice: Option<ToolChoice>,
+    pub tool_selection: ToolSelection,
     pub allows_parallel_tool_calls: bool,
     pub response_schema: Option<ResponseSchema>,
+    /// The protocol's own switch.
+    pub enable_thinking: Option<bool>,
     /// Applies if no parameter turns thinking on or off.
     pub default_thinking: Option<bool>,
     pub reasoning_effort: Option<String>,
     pub verbosity: Option<String>,
+}
+
+pub struct ToolSelection {
+    /// `None` hides the tools from the model.
+    pub choice: Option<ToolChoice>,
+    /// `None` allows all tools.
+    pub allowed_names: Option<HashSet<String>>,
 }
 
 impl Conversation {
@@ -62,16 +71,16 @@ impl Conversation {
         let mut input = ChatInput {
             messages: self.messages,
             continues_final_message: false,
-            tools: if self.tool_choice.is_some() { self.tools } else { Vec::new() },
-            tool_choice: self.tool_choice.unwrap_or_default(),
+            tools: if self.tool_selection.choice.is_some() { self.tools } else { Vec::new() },
+            tool_choice: self.tool_selection.choice.unwrap_or_default(),
             allows_parallel_tool_calls: self.allows_parallel_tool_calls,
             response_schema: self.response_schema,
             unix_seconds: fields
                 .take_in_range("template_unix_seconds", 0..=MAX_UNIX_SECONDS)?
                 .unwrap_or(today_unix_seconds),
-            enable_thinking,
+            enable_thinking: enable_thinking.or(self.enable_thinking),
             default_thinking: self.default_thinking,
-            allowed_function_names: None,
+            allowed_function_names: self.tool_selection.allowed_names,
             variables,
         };
         input.continues_final_message = take_continuation_switch(fields, &input)?;
@@ -80,17 +89,19 @@ impl Conversation {
 
     fn check_tools(&self, fields: &Fields) -> Result<(), ApiError> {
         let has_function = |name: &str| self.tools.iter().any(|tool| tool["function"]["name"] == name);
-        match &self.tool_choice {
+        let ToolSelection { choice, allowed_names } = &self.tool_selection;
+        let forced_name = if let Some(ToolChoice::Function(name)) = choice { Some(name) } else { None };
+        let mut names = allowed_names.iter().flatten().chain(forced_name);
+        match choice {
             _ if self.tools.len() > MAX_TOOL_COUNT => {
                 Err(fields.build_error("tools", format!("expected at most {MAX_TOOL_COUNT}, got {}", self.tools.len())))
             }
             Some(ToolChoice::Required) if self.tools.is_empty() => {
                 Err(fields.build_error("tool_choice", "a call is required, but tools is empty"))
             }
-            Some(ToolChoice::Function(name)) if !has_function(name) => {
+            _ => names.find(|name| !has_function(name)).map_or(Ok(()), |name| {
                 Err(fields.build_error("tool_choice", format!("tools has no function {name:?}")))
-            }
-            _ => Ok(()),
+            }),
         }
     }
 }
@@ -108,7 +119,8 @@ fn take_thinking_switch(
         switches.push(switch.map_err(|error| fields.build_error(&format!("chat_template_kwargs.{name}"), error))?);
     }
     if let Some(mut thinking) = fields.take_object("thinking")? {
-        switches.push(Some(thinking.take_choice("type", &["enabled", "adaptive", "disabled"])? != "disabled"));
+        let mode = thinking.take_choice("type", &["enabled", "adaptive", "disabled", "between_tools"])?;
+        switches.push(Some(matches!(mode, "enabled" | "adaptive")));
     }
     if switches.contains(&Some(true)) && switches.contains(&Some(false)) {
         let reason = "reasoning_effort, thinking, enable_thinking and chat_template_kwargs contradict each other";
@@ -181,14 +193,16 @@ pub fn take_text(fields: &mut Fields, name: &str) -> Result<Option<String>, ApiE
 }
 
 /// Takes a tool's result. Nothing is refused, since the user cannot remove a result from the conversation: other JSON
-/// becomes text, and the model is told of each image or file that it cannot see.
+/// becomes text, and the model is told of the result's status, and of each image or file that it cannot see.
 pub fn take_result_text(fields: &mut Fields, name: &str) -> Result<String, ApiError> {
-    Ok(match fields.take_optional(name)? {
-        None => String::new(),
-        Some(Value::String(text)) => omit_serialized_media(&text).unwrap_or(text),
-        Some(Value::Array(elements)) => convert_result_array(elements),
-        Some(value) => value.to_string(),
-    })
+    let is_error = fields.take_optional("is_error")? == Some(true);
+    let prefix = match fields.get_value("status").as_str() {
+        status if is_error || status == Some("failed") => "Error: ",
+        Some("running" | "in_progress") => "Still running: ",
+        Some("incomplete") => "Incomplete: ",
+        _ => "",
+    };
+    Ok(prefix.to_owned() + &fields.take_optional(name)?.map(convert_result).unwrap_or_default())
 }
 
 fn convert_text_part(mut fields: Fields) -> Result<String, ApiError> {
@@ -231,13 +245,15 @@ pub fn check_argument_size(messages: &[Value], messages_name: &str, model: &Serv
 }
 
 /// Converts a function's definition, whose schema is in the field `schema_name`.
-pub fn convert_function(mut fields: Fields, schema_name: &str) -> Result<Value, ApiError> {
+pub fn convert_function(fields: &mut Fields, schema_name: &str) -> Result<Value, ApiError> {
     let description = fields.take_optional::<String>("description")?;
     let examples =
         fields.take_optional::<Value>("input_examples")?.map(|examples| format!("Example inputs: {examples}"));
+    let output =
+        fields.take_optional::<Value>("output_schema")?.map(|schema| format!("Schema of the result: {schema}"));
     let entries = [
         ("name", Some(fields.take_required::<String>("name")?.into())),
-        ("description", join_paragraphs([description, examples]).map(Value::from)),
+        ("description", join_paragraphs([description, examples, output]).map(Value::from)),
         ("parameters", fields.take_optional(schema_name)?.map(Value::Object)),
         ("strict", fields.take_optional("strict")?.filter(|&is_strict| is_strict).map(Value::Bool)),
     ];
@@ -245,22 +261,45 @@ pub fn convert_function(mut fields: Fields, schema_name: &str) -> Result<Value, 
     Ok(json!({"type": "function", "function": function}))
 }
 
-fn join_paragraphs(texts: [Option<String>; 2]) -> Option<String> {
+/// Other tools are only for programs that a hosted model writes.
+pub fn is_directly_callable(tool: &Fields) -> bool {
+    tool.get_value("allowed_callers").as_array().is_none_or(|callers| callers.iter().any(|caller| caller == "direct"))
+}
+
+pub fn join_paragraphs(texts: impl IntoIterator<Item = Option<String>>) -> Option<String> {
     texts.into_iter().flatten().reduce(|head, tail| format!("{head}\n\n{tail}"))
 }
 
-/// OpenAI's `tool_choice`. A function's name is in the object itself or in its field `function`.
-pub fn take_tool_choice(fields: &mut Fields) -> Result<Option<ToolChoice>, ApiError> {
-    let choice = fields.take_optional("tool_choice")?.unwrap_or(json!("auto"));
-    match (choice.as_str(), choice["function"]["name"].as_str().or(choice["name"].as_str())) {
-        (Some("none"), _) => Ok(None),
-        (Some("auto"), _) => Ok(Some(ToolChoice::Auto)),
-        (Some("required"), _) => Ok(Some(ToolChoice::Required)),
-        (_, Some(name)) if choice["type"] == "function" => Ok(Some(ToolChoice::Function(name.to_owned()))),
-        _ => {
-            Err(fields.build_error("tool_choice", format!("expected none, auto, required or a function, got {choice}")))
-        }
-    }
+/// OpenAI's `tool_choice`. The details of an object are in the object itself, or in the field that its type names.
+pub fn take_tool_selection(fields: &mut Fields) -> Result<ToolSelection, ApiError> {
+    let value = fields.take_optional("tool_choice")?.unwrap_or(json!("auto"));
+    let parse_name = |tool: &Value| {
+        let name = tool["function"]["name"].as_str().or(tool["name"].as_str())?;
+        matches!(tool["type"].as_str()?, "function" | "custom").then(|| qualify_name(tool["namespace"].as_str(), name))
+    };
+    let parse_selection = || {
+        let list = (value["type"] == "allowed_tools").then(|| value.get("allowed_tools").unwrap_or(&value));
+        let allowed_names: Option<HashSet<String>> = match list {
+            Some(list) => Some(list["tools"].as_array()?.iter().map(parse_name).collect::<Option<_>>()?),
+            None => None,
+        };
+        let choice =
+            match (list.map_or(&value, |list| &list["mode"]).as_str(), allowed_names.as_ref().map(HashSet::len)) {
+                (Some("none"), _) | (Some("auto"), Some(0)) => {
+                    return Some(ToolSelection { choice: None, allowed_names: None });
+                }
+                (Some("auto"), _) => ToolChoice::Auto,
+                (Some("required"), None | Some(1..)) => ToolChoice::Required,
+                _ => ToolChoice::Function(parse_name(&value)?),
+            };
+        Some(ToolSelection { choice: Some(choice), allowed_names })
+    };
+    parse_selection().ok_or_else(|| {
+        fields.build_error(
+            "tool_choice",
+            format!("expected none, auto, required, a function or allowed_tools, got {value}"),
+        )
+    })
 }
 
 /// Takes the format `name`. Its schema is in the object itself or in its field `json_schema`.

@@ -33,6 +33,8 @@ const IGNORED_PARAMETERS: &[&str] = &[
     "cache_prompt",
     "cache_control",
     "keep_alive",
+    "diagnostics",
+    "max_tool_calls",
 ];
 
 /// Takes the shared parameters, and refuses any that the protocol has left in `fields`.

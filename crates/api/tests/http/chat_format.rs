@@ -35,6 +35,27 @@ async fn token_limit_creates_no_call() {
 }
 
 #[tokio::test]
+async fn strict_call_with_an_invalid_string_is_an_error_in_every_protocol() {
+    let answer = "<tool_call>f\n<arg_key>a</arg_key>\n<arg_value>long</arg_value>\n</tool_call>";
+    let (mut fixture, _) = start_with_template_suffix("{# <arg_key> #}").await;
+    let schema = json!({"properties": {"a": {"type": "string", "maxLength": 3}}});
+    let function = json!({"name": "f", "parameters": schema, "input_schema": schema, "strict": true});
+    for (path, mut body) in [
+        (CHAT_PATH, build_chat(json!({"tools": [{"function": function}]}))),
+        ("/v1/messages", build_chat(json!({"tools": [function]}))),
+        ("/v1/responses", json!({"input": "Q", "tools": [function]})),
+    ] {
+        for (is_streamed, expected_status) in [(false, 500), (true, 200)] {
+            body["stream"] = is_streamed.into();
+            let response = fixture.request_answer(path, body.clone(), answer).await;
+            assert_eq!(response.status(), expected_status);
+            let text = response.text().await.unwrap();
+            assert!(text.contains("invalid_tool_call") && !text.contains("\"call_"), "{text}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn call_has_the_sampled_digits_in_every_protocol() {
     let answer = format!(r#"<tool_call>{{"name": "f", "arguments": {{"a": {PARCEL_NUMBER}}}}}</tool_call>"#);
     let mut fixture = Fixture::start_server(None).await;

@@ -8,6 +8,7 @@ mod model_changes;
 mod parameters;
 mod protocols;
 mod request_list;
+mod sdk_fields;
 mod streams;
 #[path = "../support/mod.rs"]
 mod support;
@@ -21,6 +22,8 @@ use support::{Job, ScriptedBackend};
 use tokio::sync::mpsc;
 
 const CHAT_PATH: &str = "/v1/chat/completions";
+const RESPONSES_PATH: &str = "/v1/responses";
+const MESSAGES_PATH: &str = "/v1/messages";
 const TEXT_PATH: &str = "/v1/completions";
 
 struct Fixture {

@@ -1,13 +1,10 @@
 //! What the three chat protocols have in common. `tests/clients` checks their formats with the real SDKs.
 
 use crate::support::CONTEXT_TOKENS;
-use crate::{CHAT_PATH, Fixture, build_chat, read_json};
+use crate::{CHAT_PATH, Fixture, MESSAGES_PATH, RESPONSES_PATH, build_chat, read_json};
 use layerpool_types::{GenerationEvent, PrefillProgress, SampledToken, WaitReason};
 use reqwest::Method;
 use serde_json::{Value, json};
-
-const RESPONSES_PATH: &str = "/v1/responses";
-const MESSAGES_PATH: &str = "/v1/messages";
 
 /// Each path, a streamed request for it, and the text with which its stream ends cleanly.
 fn list_streams() -> [(&'static str, Value, &'static str); 3] {

@@ -106,6 +106,33 @@ async fn queued_stream_gets_only_comments_and_disconnecting_cancels_it() {
 }
 
 #[tokio::test]
+async fn responses_stream_has_events_during_a_long_wait_and_a_long_call() {
+    let mut fixture = Fixture::start_server(None).await;
+    let body = json!({"input": "Q", "tools": [{"type": "function", "name": "f"}], "stream": true});
+    let (job, response) = fixture.start_job(crate::RESPONSES_PATH, body).await;
+    job.send_events([GenerationEvent::Queued { position: 1 }]).await;
+    let (mut response, mut text) = (response.await, String::new());
+    let mut read_until = async |marker: &str, count: usize| {
+        while text.matches(marker).count() < count {
+            let chunk = tokio::time::timeout(Duration::from_secs(30), response.chunk()).await.unwrap();
+            text += str::from_utf8(&chunk.unwrap().unwrap()).unwrap();
+            assert!(text.matches("keep-alive").count() < 4, "{marker} is missing in {text}");
+        }
+    };
+    read_until("queue-position", 1).await;
+    advance_clock(Duration::from_secs(240)).await;
+    read_until("event: response.in_progress", 1).await;
+    let mut events = job.build_answer(r#"<tool_call>{"name": "f", "arguments": {}}</tool_call>"#).into_iter();
+    job.send_events(events.by_ref().take(30)).await;
+    read_until("event: response.in_progress", 2).await;
+    advance_clock(Duration::from_secs(10)).await;
+    read_until("event: response.in_progress", 3).await;
+    job.send_events(events).await;
+    read_until("event: response.completed", 1).await;
+    assert_eq!(text.matches("event: response.created").count(), 1, "{text}");
+}
+
+#[tokio::test]
 async fn disconnecting_cancels_a_whole_response() {
     let mut fixture = Fixture::start_server(None).await;
     let request = tokio::spawn(fixture.build_request(Method::POST, CHAT_PATH).json(&build_chat(json!({}))).send());

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 fn build_strict_input(tool_choice: ToolChoice) -> ChatInput {
     let (string, mut parameters) = (json!({"type": "string"}), build_schema());
     parameters["properties"]["path"] = string.clone();
-    parameters["properties"]["any"] = json!({});
+    parameters["properties"]["any"] = json!({"type": ["string", "array"], "items": {"enum": [1, "a"]}});
     parameters["required"] = json!(["unit", "path"]);
     let other_parameters =
         json!({"properties": {"note": string, "area": {"type": "object", "additionalProperties": string}}});

@@ -78,14 +78,15 @@ fn take_chat_input(fields: &mut Fields) -> Result<Input, ApiError> {
     // The template prints the definitions as the client wrote them, so a copy is validated.
     fields.convert_objects("tools", tools.clone(), |mut tool| {
         tool.require_neutral("type", &json!("function"))?;
-        chat_input::convert_function(tool.take_required_object("function")?, "parameters")
+        chat_input::convert_function(&mut tool.take_required_object("function")?, "parameters")
     })?;
     let conversation = Conversation {
-        messages: fields.take_objects("messages", convert_message)?,
+        messages: label_users(fields.take_objects("messages", convert_message)?),
         tools,
-        tool_choice: chat_input::take_tool_choice(fields)?,
+        tool_selection: chat_input::take_tool_selection(fields)?,
         allows_parallel_tool_calls: fields.take_optional("parallel_tool_calls")?.unwrap_or(true),
         response_schema: chat_input::take_response_schema(fields, "response_format")?,
+        enable_thinking: None,
         default_thinking: None,
         reasoning_effort: fields.take_optional("reasoning_effort")?,
         verbosity: fields.take_optional("verbosity")?,
@@ -93,12 +94,28 @@ fn take_chat_input(fields: &mut Fields) -> Result<Input, ApiError> {
     conversation.build_input(fields, "messages")
 }
 
+/// Templates omit a user's `name`, so it joins the text where it distinguishes several users.
+fn label_users(mut messages: Vec<Value>) -> Vec<Value> {
+    let is_named_user = |message: &Value| message["role"] == "user" && message["name"].is_string();
+    let mut names = messages.iter().filter(|message| is_named_user(message)).map(|message| &message["name"]);
+    if names.next().is_some_and(|first_name| names.any(|name| name != first_name)) {
+        for message in messages.iter_mut().filter(|message| is_named_user(message)) {
+            message["content"] =
+                ["name", "content"].map(|key| message[key].as_str().unwrap_or_default()).join(": ").into();
+        }
+    }
+    messages
+}
+
 /// Fields that are not read here are left out: clients send responses back whole, with `annotations` and the like.
 fn convert_message(mut fields: Fields) -> Result<Value, ApiError> {
     let role = chat_input::take_role(&mut fields, &["system", "developer", "user", "assistant", "tool"])?;
     let content = match role {
         "tool" => chat_input::take_result_text(&mut fields, "content")?,
-        "assistant" => chat_input::take_text(&mut fields, "content")?.unwrap_or_default(),
+        "assistant" => {
+            let content = chat_input::take_text(&mut fields, "content")?.filter(|text| !text.is_empty());
+            content.or(fields.take_optional("refusal")?).unwrap_or_default()
+        }
         _ => chat_input::take_text(&mut fields, "content")?
             .ok_or_else(|| fields.build_error("content", "this field is required"))?,
     };

@@ -119,7 +119,7 @@ impl CompletionEncoder {
         let finish_reason = reason.map(|reason| match reason {
             StopReason::StopToken | StopReason::StopString(_) => "stop",
             StopReason::ToolCalls => "tool_calls",
-            StopReason::Length => "length",
+            StopReason::MaxTokens | StopReason::ContextFull | StopReason::NoOutputRequested => "length",
         });
         let mut choice = json!({"index": 0, "logprobs": null, "finish_reason": finish_reason});
         if self.endpoint == Endpoint::Text {

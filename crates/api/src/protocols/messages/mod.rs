@@ -2,7 +2,7 @@
 
 mod response;
 
-use super::chat_input::{self, Conversation, merge_assistant_messages};
+use super::chat_input::{self, Conversation, ToolSelection, merge_assistant_messages};
 use super::fields::Fields;
 use super::{Protocol, parameters};
 use crate::ServedModel;
@@ -16,6 +16,8 @@ use std::collections::HashSet;
 
 const PARAMETER_NAMES: ParameterNames =
     ParameterNames { input: "messages", stop: "stop_sequences", response_schema: "output_config.format" };
+/// Starts a line that Claude Code puts before the system prompt for Anthropic's servers. It differs in every request.
+const ATTRIBUTION_PREFIX: &str = "x-anthropic-billing-header:";
 
 #[derive(Clone)]
 pub struct Messages;
@@ -29,34 +31,39 @@ impl Protocol for Messages {
         model: &ServedModel,
         _: &Caller,
     ) -> Result<(Request, MessageEncoder), ApiError> {
-        let system =
-            chat_input::take_text(&mut fields, "system")?.map(|text| json!({"role": "system", "content": text}));
-        let turns = fields.take_objects("messages", convert_message)?;
+        let system = take_system_message(&mut fields)?;
+        let mut history = History::default();
+        fields.take_objects("messages", |message| history.append_message(message))?;
         let (tool_choice, allows_parallel_tool_calls) = take_tool_choice(&mut fields)?;
+        if let Some(ToolChoice::Function(name)) = &tool_choice {
+            history.loaded_tool_names.insert(name.clone());
+        }
+        let tools = fields.take_objects("tools", |tool| convert_tool(tool, &history.loaded_tool_names))?;
         let mut output_config = fields.take_object_or_empty("output_config")?;
         let beta_schema = chat_input::take_response_schema(&mut fields, "output_format")?;
         let conversation = Conversation {
             messages: system
                 .into_iter()
-                .chain(merge_assistant_messages(turns.into_iter().flatten(), &HashSet::new()))
+                .chain(merge_assistant_messages(history.turns.into_iter().flatten(), &HashSet::new()))
                 .collect(),
-            tools: fields.take_objects("tools", |mut tool| {
-                tool.require_neutral("type", &json!("custom"))?;
-                chat_input::convert_function(tool, "input_schema")
-            })?,
-            tool_choice,
+            tools: tools.into_iter().flatten().collect(),
+            tool_selection: ToolSelection { choice: tool_choice, allowed_names: None },
             allows_parallel_tool_calls,
             response_schema: chat_input::take_response_schema(&mut output_config, "format")?.or(beta_schema),
+            enable_thinking: None,
             // Clients that did not ask for thinking take the first block for the answer.
             default_thinking: Some(false),
-            reasoning_effort: output_config.take_optional("effort")?,
+            reasoning_effort: history.effort.or(output_config.take_optional("effort")?),
             verbosity: None,
         };
         let input = conversation.build_input(&mut fields, PARAMETER_NAMES.input)?;
         let user_id: Option<String> = fields.take_object_or_empty("metadata")?.take_optional("user_id")?;
         // This permits the server to shorten the history, which it never does.
         fields.take_optional::<Value>("context_management")?;
-        let max_tokens = parameters::take_max_tokens(&mut fields, &["max_tokens"])?;
+        let max_tokens = match fields.get_value("max_tokens") == 0 {
+            true => fields.take_optional("max_tokens")?,
+            false => parameters::take_max_tokens(&mut fields, &["max_tokens"])?,
+        };
         let request = parameters::build_request(fields, input, PARAMETER_NAMES, max_tokens, model)?;
         // A relay may set `user` for a client that sends one `user_id` for everybody.
         let user = match (&request.user, user_id) {
@@ -68,6 +75,57 @@ impl Protocol for Messages {
 
     fn build_error_body(error: &ApiError) -> Value {
         response::build_error_body(error)
+    }
+}
+
+fn take_system_message(fields: &mut Fields) -> Result<Option<Value>, ApiError> {
+    let remove_attribution = |text: String| match text.starts_with(ATTRIBUTION_PREFIX) {
+        true => text.split_once('\n').map(|(_, instructions)| instructions.to_owned()),
+        false => Some(text),
+    };
+    let text = chat_input::take_text(fields, "system")?.and_then(remove_attribution);
+    Ok(text.map(|text| json!({"role": "system", "content": text})))
+}
+
+/// `None` for a tool that the model does not see.
+fn convert_tool(mut tool: Fields, loaded_names: &HashSet<String>) -> Result<Option<Value>, ApiError> {
+    tool.require_neutral("type", &json!("custom"))?;
+    let is_loaded = tool.get_value("defer_loading") != true
+        || tool.get_value("name").as_str().is_some_and(|name| loaded_names.contains(name));
+    let is_visible = is_loaded && chat_input::is_directly_callable(&tool);
+    Ok(Some(chat_input::convert_function(&mut tool, "input_schema")?).filter(|_| is_visible))
+}
+
+#[derive(Default)]
+struct History {
+    /// What each message has become.
+    turns: Vec<Vec<Value>>,
+    /// The indexes of the turns that the next user message clears.
+    transient_indexes: Vec<usize>,
+    /// The deferred tools to which a result refers.
+    loaded_tool_names: HashSet<String>,
+    /// From the last system message that has one.
+    effort: Option<String>,
+}
+
+impl History {
+    fn append_message(&mut self, mut fields: Fields) -> Result<(), ApiError> {
+        if fields.get_value("role") == "user" {
+            self.transient_indexes.drain(..).for_each(|index| self.turns[index].clear());
+        } else if fields.get_value("role") == "system" {
+            self.effort = fields.take_object_or_empty("output_config")?.take_optional("effort")?.or(self.effort.take());
+            if [Value::Null, json!([])].contains(fields.get_value("content")) {
+                return Ok(());
+            }
+            self.transient_indexes
+                .extend((fields.get_value("clear_at") == "next_user_message").then_some(self.turns.len()));
+        }
+        let blocks = fields.get_value("content").as_array().into_iter().flatten();
+        let parts = blocks.filter_map(|block| block["content"].as_array()).flatten();
+        let names = parts.filter(|part| part["type"] == "tool_reference").filter_map(|part| part["tool_name"].as_str());
+        self.loaded_tool_names.extend(names.map(str::to_owned));
+        self.turns.push(convert_message(fields)?);
+        Ok(())
     }
 }
 
@@ -90,8 +148,7 @@ fn convert_message(mut fields: Fields) -> Result<Vec<Value>, ApiError> {
                 calls.push(chat_input::take_tool_call(&mut block, id, "input")?);
             }
             "tool_result" => {
-                let prefix = if block.take_optional("is_error")? == Some(true) { "Error: " } else { "" };
-                let content = prefix.to_owned() + &chat_input::take_result_text(&mut block, "content")?;
+                let content = chat_input::take_result_text(&mut block, "content")?;
                 let id: String = block.take_required("tool_use_id")?;
                 messages.push(json!({"role": "tool", "content": content, "tool_call_id": id}));
             }

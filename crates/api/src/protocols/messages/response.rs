@@ -70,6 +70,10 @@ impl Encoder for MessageEncoder {
         events
     }
 
+    fn encode_heartbeat(&mut self, _: &Completion) -> String {
+        encode_named_event("ping", json!({}))
+    }
+
     fn encode_error(&mut self, _: &Completion, error: &ApiError) -> String {
         encode_named_event("error", build_error_body(error))
     }
@@ -121,7 +125,8 @@ fn convert_stop_reason(reason: &StopReason) -> (&'static str, Option<&str>) {
         StopReason::StopToken => ("end_turn", None),
         StopReason::StopString(text) => ("stop_sequence", Some(text)),
         StopReason::ToolCalls => ("tool_use", None),
-        StopReason::Length => ("max_tokens", None),
+        StopReason::MaxTokens | StopReason::NoOutputRequested => ("max_tokens", None),
+        StopReason::ContextFull => ("model_context_window_exceeded", None),
     }
 }
 

@@ -1,6 +1,9 @@
 //! OpenAI's `/v1/responses`, without stored responses or conversations.
 
 mod response;
+mod tools;
+
+pub use tools::qualify_name;
 
 use super::chat_input::{self, Conversation};
 use super::fields::Fields;
@@ -14,8 +17,11 @@ use layerpool_types::CacheScope;
 use response::{REASONING_ID_PREFIX, ResponseEncoder};
 use serde_json::{Value, json};
 use std::collections::HashSet;
+use tools::ToolList;
 
 const PARAMETER_NAMES: ParameterNames = ParameterNames { input: "input", stop: "stop", response_schema: "text.format" };
+const ITEM_TYPES: [&str; 6] =
+    ["message", "reasoning", "function_call", "custom_tool_call", "function_call_output", "custom_tool_call_output"];
 
 #[derive(Clone)]
 pub struct Responses {
@@ -35,30 +41,41 @@ impl Protocol for Responses {
         let labels = ["user", "safety_identifier", "cache_salt"];
         let scope = caller.derive_cache_scope(&labels.map(|name| fields.get_value(name).as_str().map(str::to_owned)));
         let keeps_items = fields.take_optional("store")?.unwrap_or(true);
-        let encoder = ResponseEncoder::new(&fields, keeps_items.then(|| (self.item_cache.clone(), scope)));
+        let mut encoder = ResponseEncoder::new(&fields, keeps_items.then(|| (self.item_cache.clone(), scope)));
         let mut text = fields.take_object_or_empty("text")?;
         let mut reasoning = fields.take_object_or_empty("reasoning")?;
+        let mut tools = ToolList::default();
+        tools.take_tools(&mut fields)?;
+        let mut messages = self.take_messages(&mut fields, scope, &mut tools)?;
+        if reasoning.get_value("context") == "current_turn" {
+            remove_earlier_reasoning(&mut messages);
+        }
+        encoder.tool_identities = tools.identities;
         let conversation = Conversation {
-            messages: self.take_messages(&mut fields, scope)?,
-            tools: fields.take_objects("tools", |mut tool| {
-                tool.require_neutral("type", &json!("function"))?;
-                chat_input::convert_function(tool, "parameters")
-            })?,
-            tool_choice: chat_input::take_tool_choice(&mut fields)?,
+            messages,
+            tools: tools.functions,
+            tool_selection: chat_input::take_tool_selection(&mut fields)?,
             allows_parallel_tool_calls: fields.take_optional("parallel_tool_calls")?.unwrap_or(true),
             response_schema: chat_input::take_response_schema(&mut text, "format")?,
-            default_thinking: reasoning.take_optional("enabled")?,
+            enable_thinking: reasoning.take_optional("enabled")?,
+            default_thinking: None,
             reasoning_effort: reasoning.take_optional("effort")?,
             verbosity: text.take_optional("verbosity")?,
         };
         let input = conversation.build_input(&mut fields, PARAMETER_NAMES.input)?;
         let max_tokens = parameters::take_max_tokens(&mut fields, &["max_output_tokens"])?;
+        let max_tokens = if fields.get_value("prompt_cache_options")["prewarm"] == true { Some(0) } else { max_tokens };
         Ok((parameters::build_request(fields, input, PARAMETER_NAMES, max_tokens, model)?, encoder))
     }
 }
 
 impl Responses {
-    fn take_messages(&self, fields: &mut Fields, scope: CacheScope) -> Result<Vec<Value>, ApiError> {
+    fn take_messages(
+        &self,
+        fields: &mut Fields,
+        scope: CacheScope,
+        tools: &mut ToolList,
+    ) -> Result<Vec<Value>, ApiError> {
         let instructions = fields.take_optional::<String>("instructions")?;
         let mut messages = Vec::from_iter(instructions.map(|text| json!({"role": "system", "content": text})));
         let items = match fields.take_required("input")? {
@@ -67,8 +84,16 @@ impl Responses {
             _ => return Err(fields.build_error("input", "expected a string or an array of items")),
         };
         let mut turn_start_indexes = HashSet::new();
-        let mut add_item = |item: Fields| {
-            let is_completed = item.get_value("status") == "completed";
+        let mut previous_phase = Value::Null;
+        let mut add_item = |mut item: Fields| {
+            if item.get_value("type") == "additional_tools" {
+                return tools.take_tools(&mut item);
+            }
+            let (status, phase) = (item.get_value("status"), item.get_value("phase"));
+            let is_completed = status == "completed" || (status.is_null() && !phase.is_null());
+            if std::mem::replace(&mut previous_phase, phase.clone()) != *phase && !phase.is_null() {
+                turn_start_indexes.insert(messages.len());
+            }
             append_item(&mut messages, item)?;
             if is_completed {
                 turn_start_indexes.insert(messages.len());
@@ -79,7 +104,8 @@ impl Responses {
         };
         let mut referenced_ids = HashSet::new();
         fields.convert_objects("input", items, |mut item| {
-            if item.get_value("type") != "item_reference" {
+            let has_only_id = ["type", "role"].iter().all(|name| item.get_value(name).is_null()) && item.get_value("id").is_string();
+            if item.get_value("type") != "item_reference" && !has_only_id {
                 return add_item(item);
             }
             let id: String = item.take_required("id")?;
@@ -97,6 +123,13 @@ impl Responses {
             }
         })?;
         Ok(chat_input::merge_assistant_messages(messages.into_iter(), &turn_start_indexes))
+    }
+}
+
+/// Keeps the reasoning after the last user message.
+fn remove_earlier_reasoning(messages: &mut [Value]) {
+    for message in messages.iter_mut().rev().skip_while(|message| message["role"] != "user") {
+        message.as_object_mut().and_then(|fields| fields.shift_remove("reasoning_content"));
     }
 }
 
@@ -120,7 +153,7 @@ fn refuse_unimplemented_parameters(fields: &mut Fields) -> Result<(), ApiError> 
 fn append_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiError> {
     let item_type = match item.get_value("type") {
         Value::Null => "message",
-        _ => item.take_choice("type", &["message", "reasoning", "function_call", "function_call_output"])?,
+        _ => item.take_choice("type", &ITEM_TYPES)?,
     };
     let previous_answer = messages.last_mut().filter(|message| message["role"] == "assistant");
     match item_type {
@@ -131,7 +164,11 @@ fn append_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiErr
             let is_same_turn = |message: &&mut Value| message["content"] == "" || message["tool_calls"].is_array();
             match previous_answer.filter(|message| role == "assistant" && is_same_turn(message)) {
                 Some(message) => {
-                    message["content"] = [message["content"].as_str().unwrap_or_default(), &content].concat().into();
+                    let earlier_content = message["content"].as_str().unwrap_or_default();
+                    let has_separator =
+                        earlier_content.is_empty() || content.chars().next().is_none_or(char::is_whitespace);
+                    message["content"] =
+                        [earlier_content, &content].join(if has_separator { "" } else { "\n\n" }).into();
                 }
                 None => messages.push(json!({"role": role, "content": content})),
             }
@@ -142,9 +179,8 @@ fn append_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiErr
                 messages.push(json!({"role": "assistant", "content": "", "reasoning_content": text}));
             }
         }
-        "function_call" => {
-            let id = item.take_optional("call_id")?;
-            let call = chat_input::take_tool_call(&mut item, id, "arguments")?;
+        "function_call" | "custom_tool_call" => {
+            let call = tools::convert_call(item, item_type == "custom_tool_call")?;
             match previous_answer.map(|message| &mut message["tool_calls"]) {
                 Some(Value::Array(calls)) => calls.push(call),
                 Some(calls) => *calls = vec![call].into(),
@@ -157,7 +193,7 @@ fn append_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiErr
         }
         _ => {
             let content = chat_input::take_result_text(&mut item, "output")?;
-            let id: String = item.take_required("call_id")?;
+            let id: String = item.take_optional("call_id")?.unwrap_or_default();
             messages.push(json!({"role": "tool", "content": content, "tool_call_id": id}));
         }
     }

@@ -2,6 +2,7 @@
 //!
 //! The whole reasoning text is sent as its summary, which is the only form that all clients show.
 
+use super::tools::{ToolIdentities, ToolIdentity, extract_custom_input};
 use crate::error::ApiError;
 use crate::generation::{Completion, Encoder, Fragment, Output, StopReason};
 use crate::item_cache::ItemCache;
@@ -21,6 +22,7 @@ pub struct ResponseEncoder {
     /// Their values as JSON text, which takes a fraction of the memory of a tree.
     echoed_values: Vec<Fragment>,
     item_cache: Option<(ItemCache, CacheScope)>,
+    pub tool_identities: ToolIdentities,
     blocks: Vec<Block>,
     status: &'static str,
     sequence_number: u64,
@@ -30,8 +32,16 @@ impl Encoder for ResponseEncoder {
     type WholeResponse = Value;
 
     fn encode_start(&mut self, completion: &Completion) -> String {
-        let data = json!({"response": self.build_response(completion)});
-        self.encode_event("response.created", data.clone()) + &self.encode_event("response.in_progress", data)
+        self.encode_heartbeat(completion)
+    }
+
+    fn encode_heartbeat(&mut self, completion: &Completion) -> String {
+        let mut data = json!({"response": self.build_response(completion)});
+        if let Some(open_item) = data["response"]["output"].as_array_mut().and_then(|items| items.last_mut()) {
+            open_item["status"] = self.status.into();
+        }
+        let first_event = (self.sequence_number == 0).then(|| self.encode_event("response.created", data.clone()));
+        first_event.unwrap_or_default() + &self.encode_event("response.in_progress", data)
     }
 
     fn encode_output(&mut self, completion: &Completion, output: &Output) -> String {
@@ -62,6 +72,13 @@ impl Encoder for ResponseEncoder {
     fn get_fragments(&self) -> &[Fragment] {
         &self.echoed_values
     }
+
+    fn count_retained_bytes(&self) -> usize {
+        let value_sizes =
+            self.echoed_values.iter().map(|value| if let Fragment::Text(text) = value { text.len() } else { 0 });
+        let name_sizes = self.tool_identities.keys().map(|name| size_of::<(String, ToolIdentity)>() + 2 * name.len());
+        value_sizes.chain(name_sizes).sum()
+    }
 }
 
 impl ResponseEncoder {
@@ -76,7 +93,15 @@ impl ResponseEncoder {
             (name.clone(), Fragment::Text(value.to_string().into_bytes().into_boxed_slice().into()))
         });
         let (echoed_names, echoed_values) = parameters.unzip();
-        Self { echoed_names, echoed_values, item_cache, blocks: Vec::new(), status: "in_progress", sequence_number: 0 }
+        Self {
+            echoed_names,
+            echoed_values,
+            item_cache,
+            tool_identities: ToolIdentities::new(),
+            blocks: Vec::new(),
+            status: "in_progress",
+            sequence_number: 0,
+        }
     }
 
     fn encode_event(&mut self, name: &str, mut data: Value) -> String {
@@ -87,16 +112,23 @@ impl ResponseEncoder {
 
     fn apply_output(&mut self, completion: &Completion, output: &Output) -> Vec<Event> {
         if let Some(reason) = &output.stop_reason {
-            self.status = if *reason == StopReason::Length { "incomplete" } else { "completed" };
+            self.status = if matches!(reason, StopReason::MaxTokens | StopReason::ContextFull) {
+                "incomplete"
+            } else {
+                "completed"
+            };
         }
         let mut events = Vec::new();
         for (index, block_event) in append_output(&mut self.blocks, output) {
             let (block, first_event_index) = (&self.blocks[index], events.len());
             let id = build_item_id(completion, index, &block.kind);
             if let BlockEvent::Start = block_event {
-                events.push(("output_item.added", json!({"item": build_item(&id, &block.kind, None, "in_progress")})));
+                events.push((
+                    "output_item.added",
+                    json!({"item": self.build_item(&id, &block.kind, None, "in_progress")}),
+                ));
             }
-            for (name, mut data) in list_content_events(block, &block_event) {
+            for (name, mut data) in list_content_events(block, &block_event, &self.identify_tool(&block.kind)) {
                 data["item_id"] = id.as_str().into();
                 events.push((name, data));
             }
@@ -117,12 +149,42 @@ impl ResponseEncoder {
         let is_truncated = matches!(self.status, "incomplete" | "failed")
             && index + 1 == self.blocks.len()
             && !matches!(kind, BlockKind::ToolCall { .. });
-        build_item(
+        self.build_item(
             &build_item_id(completion, index, kind),
             kind,
             Some(text),
             if is_truncated { "incomplete" } else { "completed" },
         )
+    }
+
+    /// `text` is `None` for an item that has just started.
+    fn build_item(&self, id: &str, kind: &BlockKind, text: Option<&str>, status: &str) -> Value {
+        let parts: Value = text.iter().map(|text| build_part(kind, text)).collect();
+        let (ToolIdentity { namespace, name, is_custom }, text) = (self.identify_tool(kind), text.unwrap_or_default());
+        let mut item = match kind {
+            BlockKind::Reasoning => json!({"type": "reasoning", "summary": parts}),
+            BlockKind::Text => json!({"type": "message", "role": "assistant", "content": parts}),
+            BlockKind::ToolCall { id, .. } if is_custom => {
+                json!({"type": "custom_tool_call", "call_id": id, "name": name, "input": extract_custom_input(text)})
+            }
+            BlockKind::ToolCall { id, .. } => {
+                json!({"type": "function_call", "call_id": id, "name": name, "arguments": text})
+            }
+        };
+        if let Some(namespace) = namespace {
+            item["namespace"] = namespace.into();
+        }
+        (item["id"], item["status"]) = (id.into(), status.into());
+        item
+    }
+
+    /// The default for a block that is no call. The model can also call a function that the request does not have.
+    fn identify_tool(&self, kind: &BlockKind) -> ToolIdentity {
+        let BlockKind::ToolCall { name, .. } = kind else { return ToolIdentity::default() };
+        self.tool_identities
+            .get(name)
+            .cloned()
+            .unwrap_or_else(|| ToolIdentity { name: name.clone(), ..Default::default() })
     }
 
     fn build_response(&self, completion: &Completion) -> Value {
@@ -164,20 +226,6 @@ fn build_item_id(completion: &Completion, index: usize, kind: &BlockKind) -> Str
     format!("{prefix}_{}_{index}", completion.id)
 }
 
-/// `text` is `None` for an item that has just started.
-fn build_item(id: &str, kind: &BlockKind, text: Option<&str>, status: &str) -> Value {
-    let parts: Value = text.iter().map(|text| build_part(kind, text)).collect();
-    let mut item = match kind {
-        BlockKind::Reasoning => json!({"type": "reasoning", "summary": parts}),
-        BlockKind::Text => json!({"type": "message", "role": "assistant", "content": parts}),
-        BlockKind::ToolCall { id, name } => {
-            json!({"type": "function_call", "call_id": id, "name": name, "arguments": text.unwrap_or_default()})
-        }
-    };
-    (item["id"], item["status"]) = (id.into(), status.into());
-    item
-}
-
 fn build_part(kind: &BlockKind, text: &str) -> Value {
     match kind {
         BlockKind::Reasoning => json!({"type": "summary_text", "text": text}),
@@ -186,7 +234,7 @@ fn build_part(kind: &BlockKind, text: &str) -> Value {
 }
 
 /// The events between an item's `output_item.added` and `output_item.done`.
-fn list_content_events(block: &Block, event: &BlockEvent) -> Vec<Event> {
+fn list_content_events(block: &Block, event: &BlockEvent, tool: &ToolIdentity) -> Vec<Event> {
     let Block { kind, text } = block;
     match (kind, event) {
         (BlockKind::Reasoning, BlockEvent::Start) => {
@@ -210,11 +258,17 @@ fn list_content_events(block: &Block, event: &BlockEvent) -> Vec<Event> {
             ("content_part.done", json!({"content_index": 0, "part": build_part(kind, text)})),
         ],
         (BlockKind::ToolCall { .. }, BlockEvent::Start) => Vec::new(),
+        (BlockKind::ToolCall { .. }, BlockEvent::Delta(arguments)) if tool.is_custom => {
+            vec![("custom_tool_call_input.delta", json!({"delta": extract_custom_input(arguments)}))]
+        }
+        (BlockKind::ToolCall { .. }, BlockEvent::End) if tool.is_custom => {
+            vec![("custom_tool_call_input.done", json!({"input": extract_custom_input(text)}))]
+        }
         (BlockKind::ToolCall { .. }, BlockEvent::Delta(delta)) => {
             vec![("function_call_arguments.delta", json!({"delta": delta}))]
         }
-        (BlockKind::ToolCall { name, .. }, BlockEvent::End) => {
-            vec![("function_call_arguments.done", json!({"name": name, "arguments": text}))]
+        (BlockKind::ToolCall { .. }, BlockEvent::End) => {
+            vec![("function_call_arguments.done", json!({"name": tool.name, "arguments": text}))]
         }
     }
 }
