@@ -8,13 +8,14 @@
 //! - `[gap MILLISECONDS]` is the time before each token.
 //! - `[fail]` breaks the chain after the last token, and `[fail once]` halfway through the first attempt.
 //!
-//! The only line of output is the server's URL.
+//! An argument replaces the model's context length. The only line of output is the server's URL.
 
 #[path = "../tests/support/mod.rs"]
 mod support;
 
 use layerpool_types::{GenerationError, GenerationEvent, PrefillProgress};
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 use support::{Job, ScriptedBackend};
 use tokio::time::sleep;
@@ -24,6 +25,12 @@ const QUEUE_POSITION: u32 = 3;
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> std::io::Result<()> {
     let (backend, mut jobs) = ScriptedBackend::create_with_job_queue();
+    if let Some(argument) = std::env::args().nth(1) {
+        let context_tokens = argument.parse().map_err(std::io::Error::other)?;
+        backend.model.send_modify(|model| {
+            model.as_mut().and_then(Arc::get_mut).expect("nothing uses the model yet").context_tokens = context_tokens;
+        });
+    }
     let server = layerpool_api::start_api(([127, 0, 0, 1], 0).into(), None, backend).await?;
     println!("http://{}", server.get_address());
     let mut attempt_counts = HashMap::new();
