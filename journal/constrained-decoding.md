@@ -30,8 +30,8 @@ must be accepted by the grammar. The walks found that trying only the first eigh
 whose argument quotes more of them. The parser now skips markers inside values.
 
 Qwen3-Coder, GLM and MiniMax write strings without quotes, and llguidance applies patterns and lengths to JSON strings
-only. Translating those keywords again would have duplicated its schema compiler. Such a string is generated with
-quotes instead, and the parser removes them. How much that costs in quality is unknown: no such weights were run.
+only. Translating those keywords again would have duplicated its schema compiler. Such a string was generated with
+quotes instead, until [one syntax tree](call-syntax.md) replaced that design.
 
 ## Cost
 

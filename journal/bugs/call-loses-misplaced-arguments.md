@@ -1,6 +1,6 @@
 # A call whose arguments had another key was returned without them
 
-Id: s4-clients 6. Status: partly fixed.
+Id: s4-clients 6. Status: fixed. Every key is now compared with the [normalized schema](../call-syntax.md) (`call_with_any_misplaced_parameter_is_text`). Only `"type": "function"`, which Llama writes, is no argument unless the function requires a `type`. "What remains" describes the earlier state.
 
 **Found by** a model-run test of the clients, with a scripted model.
 

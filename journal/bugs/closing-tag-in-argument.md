@@ -1,6 +1,6 @@
 # A closing tag inside an argument cut its value
 
-Id: F30. Status: partly fixed.
+Id: F30. Status: fixed by [one syntax tree](../call-syntax.md), except for a documented limit. Nothing is masked within a value any more, so a tag can follow an unmatched delimiter. A value that contains a delimiter and a valid successor is still cut there, and the request fails where the output shows it. The sections below describe the earlier design.
 
 Found by a model-run check of failures that users of other servers have reported. A strict Qwen3-Coder call that wrote
 an XML file with `</parameter>` inside a line delivered the file up to that tag.

@@ -1,6 +1,6 @@
 # A call that is cut and then continued stays text
 
-Id: none. Status: open.
+Id: none. Status: fixed. The parser and the grammar both [read the final message](../call-syntax.md#continuations) (`output_that_is_cut_anywhere_and_continued_has_the_calls_of_the_whole_one`). The sections below describe the earlier state.
 
 **Found by** a model-run comparison of truncated and continued answers with whole ones, in all three chat protocols.
 

@@ -1,6 +1,6 @@
 # The first template of Qwen3-Instruct-2507 counted as a reasoning template
 
-Id: s3-clients, first minor find. Status: fixed, except for a thinking model whose name does not say so.
+Id: s3-clients, first minor find. Status: fixed. The name is no longer read. With this template, a request that itself turns thinking off gets the closed block, and any other request, also the default of `/v1/messages`, gets the prompt of Transformers. So an Instruct model gets an empty block if a client sends that switch, and `/v1/models` reports no thinking for either kind of model (`request_decides_whether_a_model_with_the_instruct_template_thinks`). The sections below describe the earlier design.
 
 Found by a model-run test of clients, which compared prompts with Transformers' for published templates.
 

@@ -1,6 +1,6 @@
 # A schema masks some spellings of valid JSON values
 
-Id: s4-clients 1 and 5 (the remainder). Status: open.
+Id: s4-clients 1 and 5 (the remainder). Status: a limit of masks that docs/api.md states ([why](../call-syntax.md#two-tests-that-had-become-weaker)). `value_with_a_masked_spelling_has_a_plain_one` replaces the expected failures.
 
 **Found by** the model that fixed [escapes](json-escape-corrupted.md) and [exponents](bounded-number-changed.md). The output is valid, and each
 value has an allowed spelling. A model that insists on a masked one can end with another value.

@@ -1,6 +1,6 @@
 # An optional property is lost if the model writes a later one first
 
-Id: s4-clients 8. Status: open.
+Id: s4-clients 8. Status: a limit of llguidance that docs/api.md states. `constrained_properties_have_the_order_of_the_schema` replaces the expected failure, and also tests the workaround.
 
 **Found by** a model-run test of the clients, with SmolLM2-135M.
 

@@ -1,6 +1,6 @@
 # A restricted string of a tagged call is changed under a grammar
 
-Id: s4-clients 7. Status: partly fixed.
+Id: s4-clients 7. Status: fixed by [one syntax tree](../call-syntax.md). No string needs quotes. The mask applies formats and patterns that exclude `<`, and the rest is validated afterwards. The tests are in crates/chat/tests/chat/tagged_strings.rs; the sections below describe the earlier design.
 
 **Found by** a model-run test of the clients, with SmolLM2-135M's weights and a template in Qwen3-Coder's format.
 

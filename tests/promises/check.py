@@ -16,7 +16,7 @@ OBSERVATION_DELAY_SECONDS = 3
 # A started process refuses connections for up to this long.
 LISTEN_DELAY_SECONDS = 3
 INTERRUPTION_REASONS = ("stage-unavailable", "preempted", "resuming")
-LENGTH_REASONS = ("length", "incomplete", "max_tokens")
+LENGTH_REASONS = ("length", "incomplete", "max_tokens", "model_context_window_exceeded")
 
 
 def describe_request(record):

@@ -3,7 +3,7 @@
 use super::argument_type::{ValueForm, select_value_form};
 use super::schema::{self, FunctionSchema, Parameter};
 use super::schema_limits::{check_byte_count, write_enforced_schema};
-use super::syntax::{Field, Lexeme, Literal, Node, NodeId, TreeBuilder};
+use super::syntax::{Field, Lexeme, Node, NodeId, TreeBuilder};
 use super::tagged_arguments::ArgumentTags;
 use super::tool_parser::CallSyntax;
 use super::{ChatError, ChatInput};
@@ -11,8 +11,8 @@ use layerpool_grammar::tool_format::{ToolFormat, UnmarkedCall, is_name_character
 use layerpool_grammar::{MAX_GRAMMAR_BYTES, THINK_END};
 use serde_json::{Value, json};
 
-/// Before a tag that can end a value. Without a bound, a model could loop.
-const MAX_BLANK_COUNT: u8 = 16;
+/// They may follow the closing tag of an unquoted string, where no mask can keep the model from writing them.
+const BLANK_CHARACTERS: [char; 3] = [' ', '\t', '\n'];
 const MAX_CALL_INDEX_DIGITS: usize = 5;
 
 /// The nodes to which the grammar of the whole reply refers. They omit the start marker.
@@ -58,6 +58,8 @@ struct TaggedNodes {
     tags: ArgumentTags,
     /// Includes the block's end marker if a block has only one call.
     call_end: NodeId,
+    /// `call_end`, and the whitespace that precedes an argument.
+    early_end: NodeId,
     /// The start of an argument's head.
     name_start: NodeId,
     /// Any text, with its closing tag.
@@ -71,15 +73,18 @@ impl TaggedNodes {
     /// until a lazy literal follows one: the end of the call, or the head of an argument that the schema allows next.
     /// After a segment that has opened no element for its tag to close, the start of any head ends the value.
     fn new(tree: &mut TreeBuilder, tags: ArgumentTags) -> Self {
-        let name_start = Literal::new([tags.name_start], MAX_BLANK_COUNT);
+        let characters = BLANK_CHARACTERS.map(|character| tree.add_lazy_text(character.into()));
+        let blank = tree.add_choice(characters);
+        let blanks = tree.add_node(Node::Repetition(blank));
         let (element_start, end) = (tags.closing_tag.replace(['/', '>'], ""), tags.value_end.trim_start());
         let [[element, later_element], [plain, later_plain], [abandoned, later_abandoned]] =
             [&[element_start.as_str(), end][..], &[end], &[THINK_END]].map(|parts| {
-                [None, Some(Box::new(name_start.clone()))].map(|excluded_start| {
-                    tree.add_lexeme(Lexeme::Text {
+                [None, Some(tags.name_start)].map(|excluded_start| {
+                    let text = tree.add_lexeme(Lexeme::Text {
                         parts: parts.iter().map(|&part| part.into()).collect(),
                         excluded_start,
-                    })
+                    });
+                    if parts == [THINK_END] { text } else { tree.add_sequence([text, blanks]) }
                 })
             });
         let later_plains = tree.add_node(Node::Repetition(later_plain));
@@ -91,11 +96,15 @@ impl TaggedNodes {
             });
         let elements = tree.add_node(Node::Repetition(until_element));
         let abandonment = tree.add_node(Node::Label(Field::Abandonment, String::new()));
+        // Some templates of a family omit the line feed before the end marker.
+        let end_tags: Vec<&str> = tags.list_end_tags().collect();
+        let call_ends = ["\n", ""].map(|separator| tree.add_lazy_text(end_tags.join(separator)));
+        let (call_end, separator) = (tree.add_choice(call_ends), tree.add_exact_text(&end[tags.closing_tag.len()..]));
         Self {
             tags,
-            call_end: tree
-                .add_literal(Literal { is_lazy: true, ..Literal::new(tags.list_end_tags(), MAX_BLANK_COUNT) }),
-            name_start: tree.add_literal(name_start),
+            call_end,
+            early_end: tree.add_sequence([call_end, separator]),
+            name_start: tree.add_exact_text(tags.name_start),
             raw_text: tree.add_sequence([elements, plains]),
             abandoned_text: tree.add_sequence([elements, until_abandonment, abandonment]),
         }
@@ -199,14 +208,13 @@ impl SyntaxBuilder {
             // A mask within a tag that the schema refuses here would make the model's second choice part of the value.
             // So the model may write that tag, which is discarded, and is steered after it.
             let refused_tag = match (is_later_required, parts.len()) {
-                (true, _) => Some(tagged.call_end),
+                (true, _) => Some(tagged.early_end),
                 (false, 1) => Some(tagged.name_start),
                 (false, _) => None,
             };
             let tree = &mut self.tree;
             let refused_tag = refused_tag.filter(|_| is_raw).map(|tag| tree.add_node(Node::Optional(tag)));
-            let head = Literal::new([tagged.tags.build_argument_head(name).as_str()], MAX_BLANK_COUNT);
-            let head = tree.add_literal(Literal { is_lazy: true, ..head });
+            let head = tree.add_lazy_text(tagged.tags.build_argument_head(name));
             let label = tree.add_node(Node::Label(Field::ArgumentName, (*name).to_owned()));
             let argument = tree.add_sequence([head, label, value].into_iter().chain(refused_tag));
             let argument = if parameter.is_required { argument } else { tree.add_node(Node::Optional(argument)) };
@@ -237,10 +245,9 @@ impl SyntaxBuilder {
                 texts.push(self.add_value_lexeme(Lexeme::RestrictedText { expression, end })?);
             }
             ValueForm::Json { unquoted_constants } => {
-                for constant in unquoted_constants {
-                    let literal = Literal { is_lazy: true, ..Literal::new([[constant, end].concat().as_str()], 0) };
-                    texts.push(self.tree.add_literal(literal));
-                }
+                texts.extend(
+                    unquoted_constants.iter().map(|constant| self.tree.add_lazy_text([constant, end].concat())),
+                );
                 let json = self.add_json(Field::JsonValue, &function.build_standalone_schema(parameter), is_strict)?;
                 let end = self.tree.add_exact_text(end);
                 values.push(self.tree.add_sequence([padding, json, end]));

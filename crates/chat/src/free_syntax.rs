@@ -1,7 +1,6 @@
 //! The syntax of a block that no grammar constrains. Names, the order of arguments and whitespace are the model's.
 
-use super::scanner::{MAX_FREE_BLANK_COUNT, split_words};
-use super::syntax::{Field, FreeLexeme, Lexeme, Literal, Node, NodeId, TreeBuilder};
+use super::syntax::{Field, FreeLexeme, Lexeme, Node, NodeId, TreeBuilder};
 use super::tagged_arguments::ArgumentTags;
 use super::tool_parser::CallSyntax;
 use layerpool_grammar::tool_format::{TOOL_FORMATS, ToolFormat, UnmarkedCall};
@@ -69,6 +68,9 @@ fn add_field(tree: &mut TreeBuilder, field: Field, lexeme: FreeLexeme) -> NodeId
     tree.add_node(Node::Capture(field, lexeme))
 }
 
-fn add_delimiter(tree: &mut TreeBuilder, delimiter: &str) -> NodeId {
-    tree.add_literal(Literal::new(split_words(delimiter), MAX_FREE_BLANK_COUNT))
+fn add_delimiter(tree: &mut TreeBuilder, delimiter: &'static str) -> NodeId {
+    match delimiter.trim() {
+        "" => tree.add_sequence([]),
+        _ => tree.add_lexeme(Lexeme::Free(FreeLexeme::Delimiter(delimiter))),
+    }
 }

@@ -2,9 +2,6 @@
 
 use serde::de::IgnoredAny;
 
-pub const BLANK_CHARACTERS: [char; 4] = [' ', '\t', '\r', '\n'];
-/// Before each word of a delimiter, in output that no grammar constrains.
-pub const MAX_FREE_BLANK_COUNT: u8 = u8::MAX;
 /// Unfinished JSON is checked again when it has grown by this part of its length, which keeps the total time linear.
 const JSON_GROWTH_DIVISOR: usize = 8;
 
@@ -33,31 +30,20 @@ pub fn convert_to_option<T>(result: ScanResult<T>) -> ScanResult<Option<T>> {
     }
 }
 
-/// The parts of `delimiter` between which a model may write other whitespace than its template.
-pub fn split_words(delimiter: &str) -> impl Iterator<Item = &str> {
-    delimiter.split_whitespace().flat_map(|word| word.split_inclusive('>'))
+pub fn strip_literal<'a>(text: &'a str, literal: &str) -> ScanResult<&'a str> {
+    match text.strip_prefix(literal) {
+        Some(rest) => Ok(rest),
+        None if literal.starts_with(text) => Err(Mismatch::Unfinished),
+        None => Err(Mismatch::from_remaining_text(text)),
+    }
 }
 
-/// Skips up to `max_blank_count` blanks before each of `words`, and none after them.
-pub fn strip_words<'a, 'b>(
-    text: &'a str,
-    mut words: impl Iterator<Item = &'b str>,
-    max_blank_count: u8,
-) -> ScanResult<&'a str> {
-    words.try_fold(text, |text, word| {
-        let blanks =
-            text.chars().take(max_blank_count.into()).take_while(|character| BLANK_CHARACTERS.contains(character));
-        let visible = &text[blanks.count()..];
-        match visible.strip_prefix(word) {
-            Some(rest) => Ok(rest),
-            None if word.starts_with(visible) => Err(Mismatch::Unfinished),
-            None => Err(Mismatch::from_remaining_text(text)),
-        }
-    })
-}
-
+/// Skips whitespace before each word of `delimiter`, and none after it.
 pub fn strip_delimiter<'a>(text: &'a str, delimiter: &str) -> ScanResult<&'a str> {
-    strip_words(text, split_words(delimiter), MAX_FREE_BLANK_COUNT)
+    let mut words = delimiter.split_whitespace().flat_map(|word| word.split_inclusive('>'));
+    words.try_fold(text, |text, word| {
+        convert_to_option(strip_literal(text.trim_start(), word))?.ok_or(Mismatch::from_remaining_text(text))
+    })
 }
 
 pub fn strip_optional_delimiter<'a>(text: &'a str, delimiter: &str) -> ScanResult<Option<&'a str>> {

@@ -1,18 +1,22 @@
 //! The leaves of a syntax tree, and how far each extends in a text that may still grow.
 
 use crate::scanner::{
-    JsonScanner, Mismatch, ScanResult, convert_to_option, split_before, strip_optional_delimiter, strip_words,
+    JsonScanner, Mismatch, ScanResult, convert_to_option, split_before, strip_delimiter, strip_literal,
+    strip_optional_delimiter,
 };
 use crate::tagged_arguments::{ArgumentTags, OpenTag};
 use layerpool_grammar::tool_format::{ToolFormat, is_name_character};
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Lexeme {
-    Literal(Literal),
+    Literal {
+        text: String,
+        is_lazy: bool,
+    },
     /// Lazy. Any text that has `parts` in this order, and ends with the last one.
     Text {
         parts: Vec<String>,
-        excluded_start: Option<Box<Literal>>,
+        excluded_start: Option<&'static str>,
     },
     /// Lazy. A text up to the first `end`. The mask restricts it to the Lark `expression`, which matches no `end`.
     RestrictedText {
@@ -29,6 +33,8 @@ pub enum Lexeme {
 /// Occurs only in the syntax of output that no grammar constrains, and so may look ahead.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum FreeLexeme {
+    /// This text, with any whitespace before its words and tags.
+    Delimiter(&'static str),
     /// Whitespace, and an object or an array.
     JsonContainer,
     /// Whitespace, and a name.
@@ -38,26 +44,6 @@ pub enum FreeLexeme {
     BalancedValue(Box<ArgumentTags>),
     /// Lazy. Matches no text, where another block or the end of the output follows.
     BlockBoundary(&'static ToolFormat),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Literal {
-    pub words: Vec<String>,
-    /// Before each word.
-    pub max_blank_count: u8,
-    pub is_lazy: bool,
-}
-
-impl Literal {
-    pub fn new<'a>(words: impl IntoIterator<Item = &'a str>, max_blank_count: u8) -> Self {
-        let mut words: Vec<String> = words.into_iter().filter(|word| !word.is_empty()).map(str::to_owned).collect();
-        words.shrink_to_fit();
-        Self { words, max_blank_count, is_lazy: false }
-    }
-
-    fn strip_from<'a>(&self, text: &'a str) -> ScanResult<&'a str> {
-        strip_words(text, self.words.iter().map(String::as_str), self.max_blank_count)
-    }
 }
 
 /// What earlier scans of a lexeme have found, so that a long one is read only once.
@@ -73,7 +59,7 @@ pub struct ScanState {
 impl Lexeme {
     pub fn is_lazy(&self) -> bool {
         match self {
-            Self::Literal(literal) => literal.is_lazy,
+            Self::Literal { is_lazy, .. } => *is_lazy,
             Self::Text { .. } | Self::RestrictedText { .. } | Self::Free(FreeLexeme::BlockBoundary(_)) => true,
             Self::Json { .. } | Self::Free(_) => false,
         }
@@ -81,10 +67,10 @@ impl Lexeme {
 
     pub fn count_heap_bytes(&self) -> usize {
         match self {
-            Self::Literal(Literal { words: texts, .. }) | Self::Text { parts: texts, .. } => {
-                texts.iter().map(|text| size_of::<String>() + text.len()).sum()
-            }
-            Self::RestrictedText { expression: text, .. } | Self::Json { schema: text } => text.len(),
+            Self::Text { parts, .. } => parts.iter().map(|text| size_of::<String>() + text.len()).sum(),
+            Self::Literal { text, .. }
+            | Self::RestrictedText { expression: text, .. }
+            | Self::Json { schema: text } => text.len(),
             Self::Free(_) => size_of::<ArgumentTags>(),
         }
     }
@@ -92,8 +78,10 @@ impl Lexeme {
     /// The rest of `text` after this lexeme. `text` extends that of all earlier calls with `state`.
     pub fn strip_from<'a>(&self, text: &'a str, state: &mut ScanState, is_final: bool) -> ScanResult<&'a str> {
         match self {
-            Self::Literal(literal) => literal.strip_from(text),
-            Self::Text { excluded_start: Some(start), .. } if convert_to_option(start.strip_from(text))?.is_some() => {
+            Self::Literal { text: literal, .. } => strip_literal(text, literal),
+            Self::Text { excluded_start: Some(start), .. }
+                if convert_to_option(strip_literal(text, start))?.is_some() =>
+            {
                 Err(Mismatch::from_remaining_text(text))
             }
             Self::Text { parts, .. } => state.skip_parts(text, parts),
@@ -108,6 +96,7 @@ impl FreeLexeme {
     fn strip_from<'a>(&self, text: &'a str, state: &mut ScanState, is_final: bool) -> ScanResult<&'a str> {
         let mismatch = Mismatch::from_remaining_text(text);
         match self {
+            Self::Delimiter(delimiter) => strip_delimiter(text, delimiter),
             Self::JsonContainer if text.trim_start().starts_with(|first| !matches!(first, '[' | '{')) => Err(mismatch),
             Self::JsonContainer => state.json.strip_value(text.trim_start(), is_final),
             Self::FunctionName => match split_before(text.trim_start(), |character| !is_name_character(character))? {

@@ -9,7 +9,7 @@ mod lexeme;
 mod matcher;
 
 pub use lark::{quote_alternatives, quote_text, write_rules};
-pub use lexeme::{FreeLexeme, Lexeme, Literal};
+pub use lexeme::{FreeLexeme, Lexeme};
 pub use matcher::Matcher;
 
 use indexmap::IndexSet;
@@ -74,12 +74,16 @@ impl TreeBuilder {
         self.add_node(Node::Lexeme(lexeme))
     }
 
-    pub fn add_literal(&mut self, literal: Literal) -> NodeId {
-        if literal.words.is_empty() { self.add_sequence([]) } else { self.add_lexeme(Lexeme::Literal(literal)) }
+    pub fn add_exact_text(&mut self, text: &str) -> NodeId {
+        match text {
+            "" => self.add_sequence([]),
+            _ => self.add_lexeme(Lexeme::Literal { text: text.to_owned(), is_lazy: false }),
+        }
     }
 
-    pub fn add_exact_text(&mut self, text: &str) -> NodeId {
-        self.add_literal(Literal::new([text], 0))
+    /// A literal that takes precedence over any text which contains it.
+    pub fn add_lazy_text(&mut self, text: String) -> NodeId {
+        self.add_lexeme(Lexeme::Literal { text, is_lazy: true })
     }
 
     pub fn add_sequence(&mut self, children: impl IntoIterator<Item = NodeId>) -> NodeId {
