@@ -1,7 +1,7 @@
 //! Runs one stage's work, at most one layer at a time, so that decode rows never wait for a whole prompt chunk.
 
-mod cancellation;
 pub mod compute;
+mod flush;
 mod queue;
 mod sampling;
 mod selection;
@@ -12,10 +12,11 @@ mod thread_share;
 mod utilization;
 
 pub use queue::{Job, JobQueue};
+#[cfg(test)]
+pub use sampling::SAMPLES_REJECTED_WORKS;
 pub use selection::{Batch, BatchLimits, RowCapacity, Step};
 
-use crate::ring::frame::{Audit, Fence, Frame, SessionSetup, Work};
-use cancellation::Cancellation;
+use crate::ring::frame::{Audit, Fence, Frame, SessionSetup, Verdict, Work};
 use layerpool_engine::{ComputePool, EngineError, OwnedSegment, Segment, StageModel};
 use layerpool_types::Chain;
 use sampling::SessionSampler;
@@ -52,10 +53,9 @@ pub enum ExecutorCommand {
     Reset(Option<Fence>),
     Submit(Submission),
     Audit(Fence, Audit),
-    /// `Frame::Cancel` for a slot.
-    CancelChunks(u32),
-    /// `Frame::Cancelled` for a slot.
-    ConfirmCancellation(u32),
+    ApplyVerdict(Verdict),
+    /// `Frame::Flush` for a slot.
+    Flush(u32),
 }
 
 /// An executor's clock and outputs, which a simulation replaces. Frames bypass the stage's protocol to save a wake-up.
@@ -88,7 +88,7 @@ struct Slot {
     /// Where the next work may start: after any number of accepted draft rows. `None` until a session has opened.
     next_positions: Option<RangeInclusive<u32>>,
     sampler: Option<SessionSampler>,
-    cancellation: Option<Cancellation>,
+    is_flushing: bool,
 }
 
 pub struct Executor {
@@ -151,8 +151,8 @@ impl Executor {
                 self.enqueue_job(submission, wake_time).unwrap_or_else(|error| self.report_violation(pool, &error));
             }
             ExecutorCommand::Audit(fence, audit) => self.forward_audit(fence, audit),
-            ExecutorCommand::CancelChunks(slot) => self.cancel_chunks(slot, Cancellation::DroppingChunks),
-            ExecutorCommand::ConfirmCancellation(slot) => self.cancel_chunks(slot, Cancellation::HoldingFrame),
+            ExecutorCommand::ApplyVerdict(verdict) => self.queue.apply_verdict(verdict, self.context.get_time()),
+            ExecutorCommand::Flush(slot) => self.start_flush(slot),
         }
     }
 
@@ -178,9 +178,8 @@ impl Executor {
     fn forward_audit(&self, fence: Fence, mut audit: Audit) {
         let jobs = self.queue.slots.get(audit.slot as usize).into_iter().flatten();
         audit.is_found |= jobs.map(|job| job.work.get_end_position()).any(|position| position == audit.end_position);
-        audit.is_found |= self.slots.get(audit.slot as usize).is_some_and(|slot| {
-            slot.cancellation.is_some() || slot.sampler.as_ref().is_some_and(SessionSampler::has_unfinished_work)
-        });
+        let sampler = self.slots.get(audit.slot as usize).and_then(|slot| slot.sampler.as_ref());
+        audit.is_found |= sampler.is_some_and(SessionSampler::has_unfinished_work);
         self.context.send_frame(Frame::Audit(fence, audit));
     }
 
@@ -198,9 +197,6 @@ impl Executor {
         }
         let out_of_order = || Violation::OutOfOrder { slot: work.slot, start_position: work.start_position };
         let slot = self.slots.get_mut(work.slot as usize).ok_or_else(out_of_order)?;
-        if slot.cancellation.is_some() {
-            return Ok(());
-        }
         match &work.session_setup {
             Some(session_setup) if self.queue.slots[work.slot as usize].is_empty() => {
                 let (context, fence) = (self.context.clone(), self.fence.expect("jobs exist only under a fence"));
@@ -217,8 +213,13 @@ impl Executor {
             None if slot.next_positions.as_ref().is_some_and(|positions| positions.contains(&work.start_position)) => {}
             _ => return Err(out_of_order()),
         }
-        slot.page_table.extend(&work.new_pages);
-        slot.next_positions = Some(work.get_certain_end_position()..=work.get_end_position());
+        let known_end = match &slot.next_positions {
+            _ if slot.page_table.len() < work.kept_page_count as usize => return Err(out_of_order()),
+            Some(positions) if work.is_speculative() => *positions.start(),
+            _ => work.get_certain_end_position(),
+        };
+        slot.next_positions = Some(known_end..=work.get_end_position());
+        slot.page_table.splice(work.kept_page_count as usize.., work.new_pages.iter().copied());
         let activations = match input {
             WorkInput::Activations(activations) => activations,
             WorkInput::Tokens(tokens) => {
@@ -239,7 +240,7 @@ impl Executor {
         {
             return Err(Violation::WrongSize { row_count: work.row_count, value_count: activations.len() });
         }
-        self.queue.slots[work.slot as usize].push_back(Job::new(work, activations, received_at, wake_time));
+        self.queue.push_job(Job::new(work, activations, received_at, wake_time));
         Ok(())
     }
 
@@ -256,7 +257,7 @@ impl Executor {
                 self.queue.slots[slot][0].activations = segment.activations;
             }
             self.finish_layer(pool, &batch)?;
-            self.drop_cancelled_jobs();
+            self.finish_flushes();
             return Ok(());
         }
         let capacity = RowCapacity {
@@ -316,15 +317,18 @@ impl Executor {
     fn complete_jobs(&mut self, pool: &mut ComputePool, jobs: Vec<Job>) -> Result<(), Violation> {
         let started_at = self.context.get_time();
         let hidden_size = self.resources.model.get_hidden_size();
-        let (mut job_indexes, mut rows) = (Vec::new(), Vec::new());
-        for (job_index, Job { work, activations, .. }) in jobs.iter().enumerate() {
+        let (mut row_origins, mut rows) = (Vec::new(), Vec::new());
+        for Job { work, activations, .. } in &jobs {
             rows.extend(activations.chunks(hidden_size).skip(work.row_count as usize - work.count_sampled_rows()));
-            job_indexes.resize(rows.len(), job_index);
+            row_origins.extend((0..work.count_sampled_rows()).map(|row_index| (work, row_index)));
         }
         pool.reserve_threads(self.queue.get_foreground_thread_count());
-        self.resources.model.compute_logits(pool, &rows, |row_index, logits| {
-            let work = &jobs[job_indexes[row_index]].work;
-            self.slots[work.slot as usize].sampler.iter_mut().for_each(|sampler| sampler.sample_row(work, logits));
+        self.resources.model.compute_logits(pool, &rows, |index, logits| {
+            let (work, row_index) = row_origins[index];
+            self.slots[work.slot as usize]
+                .sampler
+                .iter_mut()
+                .for_each(|sampler| sampler.sample_row(work, row_index, logits));
         })?;
         for mut job in jobs {
             self.queue.record_timing(&mut job, self.measure_time_since(started_at), self.context.get_time());

@@ -5,7 +5,7 @@ use crate::{
         erasure::{Assembly, Piece, split_message},
         frame::{
             Completion, Fence, Frame, PageAllocation, PageMessage, RestoreRequest, SessionSetup, StoreRequest, Timing,
-            Work, WorkKind,
+            Work, WorkId, WorkKind,
         },
         link::{LinkMessage, read_frames, write_frame},
     },
@@ -41,6 +41,7 @@ fn list_streams() -> Vec<Vec<u8>> {
     });
     let work = Work {
         slot: 1,
+        id: WorkId { branch: 9, sequence: 1 },
         start_position: 32,
         row_count: 2,
         kind: WorkKind::Prompt { remaining_rows: 5 },
@@ -50,6 +51,7 @@ fn list_streams() -> Vec<Vec<u8>> {
             generated_tokens: vec![6],
             page_copy: None,
         })),
+        kept_page_count: 0,
         new_pages: vec![4, 5],
         allocations: vec![allocation],
         store_request: Some(Box::new(StoreRequest {
@@ -60,7 +62,7 @@ fn list_streams() -> Vec<Vec<u8>> {
         timing: Timing::default(),
     };
     let tokens = vec![SampledToken { id: 7, logprob: Some(-1.0), top_logprobs: vec![(7, -1.0)], ..Default::default() }];
-    let completion = Completion { slot: 1, end_position: 34, decode_serial: Some(9), tokens, timing: work.timing };
+    let completion = Completion { slot: 1, end_position: 34, id: work.id, tokens, timing: work.timing };
     let leases =
         Leases::from([(StreamId { router: NodeId([2; 32]), number: 3 }, Lease { plan_epoch: 1, is_early: true })]);
     let mut stream = Vec::new();
@@ -72,8 +74,8 @@ fn list_streams() -> Vec<Vec<u8>> {
         Frame::Begin(fence, Default::default(), leases.clone()),
         Frame::Leases { fence, leases, may_grant: true },
         Frame::Pages(fence, restore),
-        Frame::Cancel(fence, 0),
-        Frame::Cancelled(fence, 0),
+        Frame::Verdict(fence, Default::default()),
+        Frame::Flush(fence, 0),
     ] {
         RUNTIME.block_on(write_frame(&mut stream, &frame)).unwrap();
     }

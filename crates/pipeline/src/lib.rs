@@ -23,6 +23,6 @@ pub use stage::protocol::StageStatus;
 /// A chain's decisions, which perform no I/O and read no clock, for callers that run them in virtual time.
 pub mod scheduling {
     pub use crate::executor::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step};
-    pub use crate::ring::frame::{Completion, Work};
-    pub use crate::scheduler::{Output, RequestId, Scheduler, SchedulerConfig};
+    pub use crate::ring::frame::{Completion, Verdict, Work};
+    pub use crate::scheduler::{Draft, Drafter, Output, RequestId, Scheduler, SchedulerConfig};
 }

@@ -7,3 +7,4 @@ pub mod heartbeat;
 pub mod hop_health;
 pub mod link;
 mod loss_detector;
+pub mod resequencer;

@@ -4,7 +4,6 @@
 
 mod admission;
 pub mod batch_sizing;
-mod cancellation;
 mod chunking;
 mod drafting;
 pub mod fair_queue;
@@ -18,12 +17,14 @@ mod ranking;
 mod reuse;
 mod session;
 mod storage;
+mod verdicts;
 
+pub use drafting::{Draft, Drafter};
 pub use progress::PromptCost;
 pub use session::{EarlierOutput, find_finish_reason};
 
 use crate::{
-    ring::frame::{Audit, Completion, PageMessage, Work},
+    ring::frame::{Audit, PageMessage, Verdict, Work},
     scheduler::{
         batch_sizing::{DecodeCost, RingTimes},
         fair_queue::FairQueue,
@@ -32,15 +33,13 @@ use crate::{
     stage::statistics::DecodeStep,
 };
 use chunking::ChunkCost;
-use drafting::Calibration;
+use drafting::{Calibration, DrafterFactory, NgramDrafter};
 use layerpool_page_store::{PageFormat, PageKey};
-use layerpool_types::{
-    CacheHits, CacheScope, Chain, GenerationEvent, GenerationRequest, ModelProfile, WINDOW_BATCH_COUNT, count_pages,
-};
+use layerpool_types::{CacheHits, CacheScope, Chain, GenerationEvent, ModelProfile, WINDOW_BATCH_COUNT, count_pages};
 use progress::PrefillRate;
 use reuse::RecentConversations;
 use serde::{Deserialize, Serialize};
-use session::{Session, WaitingRequest, WorkInFlight};
+use session::{Session, WaitingRequest};
 use std::{collections::VecDeque, time::Instant};
 
 /// Requests that may wait for a slot of one chain.
@@ -64,7 +63,7 @@ pub struct SchedulerConfig {
     pub chunk_cost: ChunkCost,
     /// The most prompt and draft rows in flight. With one decode row for each session, they fill a stage's buffers.
     pub window_rows: u32,
-    /// The most chunks of one session in flight: one more than the stages.
+    /// The most works of one session in flight: one more than the stages.
     pub session_chunk_count: usize,
     pub decode_cost: DecodeCost,
     pub prompt_cost: PromptCost,
@@ -128,8 +127,10 @@ pub enum Output {
     /// Enters layer 0 with these tokens.
     Work(Work, Vec<u32>),
     Event(RequestId, GenerationEvent),
-    /// Asks every stage to drop the prompt chunks of `slot`.
-    CancelChunks {
+    /// For every stage.
+    Verdict(Verdict),
+    /// Asks when no stage runs a dropped work of `slot` any more.
+    Flush {
         slot: u32,
     },
     /// Asks how many of `tokens`, which follow the page of `parent`, are stored.
@@ -159,14 +160,6 @@ pub struct ChainEstimate {
     pub prompt_token_seconds: f32,
 }
 
-/// The ring delivered a completion that matches no work in flight. The incarnation must end.
-#[derive(Debug, thiserror::Error)]
-#[error("unexpected completion of slot {slot} at position {end_position}")]
-pub struct UnexpectedCompletion {
-    slot: u32,
-    end_position: u32,
-}
-
 pub struct Scheduler {
     config: SchedulerConfig,
     cache: PrefixCache,
@@ -181,15 +174,16 @@ pub struct Scheduler {
     slots: Vec<Option<Session>>,
     /// Prompt and draft rows in flight.
     window_row_count: u32,
-    decode_step_count: u64,
+    branch_count: u64,
     ring_times: RingTimes,
+    drafter_factories: Vec<DrafterFactory>,
     calibration: Calibration,
     outputs: VecDeque<Output>,
 }
 
 impl Scheduler {
     pub fn new(config: SchedulerConfig) -> Self {
-        Self {
+        let mut scheduler = Self {
             config,
             cache: PrefixCache::new(config.count_pages(), config.first_page_version),
             is_linked: false,
@@ -201,11 +195,21 @@ impl Scheduler {
             turn_count: 0,
             slots: (0..config.max_session_count).map(|_| None).collect(),
             window_row_count: 0,
-            decode_step_count: 0,
+            branch_count: 0,
             ring_times: RingTimes::default(),
+            drafter_factories: Vec::new(),
             calibration: Calibration::default(),
             outputs: VecDeque::new(),
+        };
+        if config.is_speculation_enabled {
+            scheduler.add_drafter(Box::new(|_| Box::<NgramDrafter>::default()));
         }
+        scheduler
+    }
+
+    /// Each later request gets a drafter from `create_drafter`.
+    pub fn add_drafter(&mut self, create_drafter: DrafterFactory) {
+        self.drafter_factories.push(create_drafter);
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -251,40 +255,6 @@ impl Scheduler {
             prompt_token_seconds: self.prefill_rate.estimate_duration(0..prompt.len()).as_secs_f32()
                 / prompt.len() as f32,
         }
-    }
-
-    pub fn handle_completion(&mut self, completion: Completion, now: Instant) -> Result<(), UnexpectedCompletion> {
-        let Completion { slot, end_position, tokens, timing, .. } = completion;
-        let error = || UnexpectedCompletion { slot, end_position };
-        let session = self.slots.get_mut(slot as usize).and_then(Option::as_mut).ok_or_else(error)?;
-        let work = session.in_flight.pop_front().ok_or_else(error)?;
-        let WorkInFlight { draft_row_count, .. } = work;
-        let is_sampled = work.end_position >= session.prompt_length;
-        let token_counts = if is_sampled { 1..=1 + draft_row_count as usize } else { 0..=0 };
-        if work.end_position != end_position as usize || !token_counts.contains(&tokens.len()) {
-            return Err(error());
-        }
-        self.window_row_count -= work.window_row_count;
-        if work.is_decode {
-            let round_trip_nanoseconds = (now - work.issued_at).as_nanos() as u64;
-            let step = DecodeStep { round_trip_nanoseconds, timing, draft_row_count, token_count: tokens.len() as u32 };
-            self.ring_times.record_step(&step);
-            self.outputs.push_back(Output::DecodeStep(step));
-        }
-        for token in tokens {
-            if !session.accepts_tokens() {
-                break;
-            }
-            session.deliver_token(token, self.config.epoch, &mut self.calibration, &mut self.outputs);
-        }
-        let GenerationRequest { prompt, conversation_key, .. } = &session.request;
-        let confirmed_tokens = &prompt[..work.end_position.min(session.count_valid_rows())];
-        self.cache.confirm_tokens(&mut session.table, confirmed_tokens, *conversation_key);
-        if work.end_position <= session.prompt_length {
-            self.report_progress(slot as usize, now);
-        }
-        self.advance_sessions(now);
-        Ok(())
     }
 
     /// With their slots.

@@ -34,6 +34,9 @@ pub struct LayoutOptions {
     /// The rate at which one thread reads memory
     #[arg(long, value_name = "RATE", default_value_t = 27.0)]
     thread_gb_per_second: f64,
+    /// Add a drafter that costs nothing, and predicts this share of the tokens
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..100))]
+    draft_acceptance: Option<u8>,
 }
 
 fn parse_stage(text: &str) -> Result<ForcedStage> {
@@ -54,6 +57,7 @@ pub struct Layout {
     pub chain: Chain,
     /// One for each of `chain.stages`.
     pub hosts: Vec<StageHost>,
+    pub draft_acceptance: Option<f32>,
     workload: Workload,
     pool: Pool,
 }
@@ -107,6 +111,7 @@ impl LayoutOptions {
                 .collect(),
             chain: Chain { epoch: 1, model, slot_count: layout.slot_count, context_tokens, stages: layout.stages },
             hosts: indexes.iter().zip(indexes.iter().cycle().skip(1)).map(create_host).collect(),
+            draft_acceptance: self.draft_acceptance.map(|percent| f32::from(percent) / 100.0),
             workload,
             pool,
         })

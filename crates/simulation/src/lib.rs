@@ -3,6 +3,7 @@
 #![cfg(target_os = "linux")]
 
 mod cost;
+mod drafter;
 mod layout;
 mod ring;
 mod stage;

@@ -1,11 +1,12 @@
 //! The product's `Scheduler`, and the ring of stages and links that its work travels around.
 
+use crate::drafter::{SimulatedDrafter, sample_token};
 use crate::layout::{Layout, StageHost};
-use crate::stage::{SimulatedStage, draw_noise_factor};
+use crate::stage::{Frame, SimulatedStage, draw_noise_factor};
 use anyhow::{Context, Result};
 use layerpool_pipeline::scheduling::{Completion, Output, RequestId, Scheduler, SchedulerConfig, Work};
 use layerpool_types::{GenerationEvent, GenerationRequest, SampledToken, TrafficTotals};
-use rand::{Rng, SeedableRng, rngs::SmallRng};
+use rand::{SeedableRng, rngs::SmallRng};
 use std::{
     collections::BTreeMap,
     time::{Duration, Instant},
@@ -22,11 +23,15 @@ pub struct Ring<'a> {
     /// When each link has sent the prompt chunks that it was given, and when the last of them arrives.
     bulk_times: Vec<(Instant, Instant)>,
     /// By arrival time and serial number, with the index of the receiver. The index after the last is the scheduler.
-    frames: BTreeMap<(Instant, u64), (usize, Work)>,
+    frames: BTreeMap<(Instant, u64), (usize, Frame)>,
     frame_count: u64,
+    /// By sender and slot, the latest.
+    arrival_times: BTreeMap<(usize, u32), Instant>,
     start_time: Instant,
     now: Instant,
     random: SmallRng,
+    /// By slot, its request's seed and the position of its latest sample.
+    samplers: BTreeMap<u32, (u64, usize)>,
     pub traffic: TrafficTotals,
 }
 
@@ -38,6 +43,11 @@ impl<'a> Ring<'a> {
         let mut random = SmallRng::seed_from_u64(seed);
         let mut scheduler = Scheduler::new(SchedulerConfig::new(chain, profile, VOCABULARY_SIZE));
         scheduler.handle_linked(0, now);
+        if let Some(acceptance) = layout.draft_acceptance {
+            scheduler.add_drafter(Box::new(move |request| {
+                Box::new(SimulatedDrafter { seed: request.sampling.seed, acceptance })
+            }));
+        }
         let create_stage = |(index, host): (usize, &StageHost)| {
             let random = SmallRng::from_rng(&mut random);
             SimulatedStage::new((profile, workspace_rows), (chain, index), host.machine, random, now)
@@ -50,9 +60,11 @@ impl<'a> Ring<'a> {
             bulk_times: vec![(now, now); hosts.len()],
             frames: BTreeMap::new(),
             frame_count: 0,
+            arrival_times: BTreeMap::new(),
             start_time: now,
             now,
             random,
+            samplers: BTreeMap::new(),
             traffic: TrafficTotals::default(),
         }
     }
@@ -77,8 +89,19 @@ impl<'a> Ring<'a> {
                 Some(Output::Event(id, event)) => return Ok((id, event)),
                 Some(Output::Work(work, _)) => {
                     work.add_to_traffic(&mut self.traffic);
-                    self.schedule_frame(self.now, 0, work);
+                    self.schedule_frame(self.now, 0, Frame::Work(Box::new(work)));
                 }
+                Some(Output::Verdict(verdict)) => {
+                    for index in 0..self.stages.len() {
+                        self.schedule_frame(
+                            self.now
+                                + self.sum_delays(if std::env::var("DIRECT").is_ok() { index.min(1) } else { index }),
+                            index,
+                            Frame::Verdict(verdict),
+                        );
+                    }
+                }
+                Some(Output::Flush { slot }) => self.schedule_frame(self.now, 0, Frame::Flush(slot)),
                 // Only pages in memory are reused.
                 Some(Output::FindPages { slot, .. }) => self.scheduler.handle_found_pages(slot, 0, self.now),
                 Some(_) => {}
@@ -92,10 +115,17 @@ impl<'a> Ring<'a> {
         let frame = self.frames.first_entry().filter(|entry| wake.is_none_or(|(time, _)| entry.key().0 < time));
         let index;
         if let Some(entry) = frame {
-            let work;
-            ((self.now, _), (index, work)) = entry.remove_entry();
-            let Some(stage) = self.stages.get_mut(index) else { return self.complete_work(&work) };
-            stage.receive_work(work, self.now);
+            let frame;
+            ((self.now, _), (index, frame)) = entry.remove_entry();
+            match (self.stages.get_mut(index), frame) {
+                (Some(stage), frame) => stage.receive_frame(frame, self.now),
+                (None, Frame::Work(work)) => return self.complete_work(&work),
+                (None, Frame::Flush(slot)) => {
+                    self.scheduler.handle_flushed_slot(slot, self.now);
+                    return Ok(());
+                }
+                (None, Frame::Verdict(_)) => unreachable!("a verdict ends at the last stage"),
+            }
         } else {
             (self.now, index) = wake.context("the chain is idle although a request is unfinished")?;
         }
@@ -104,9 +134,28 @@ impl<'a> Ring<'a> {
         let delay_factor = draw_noise_factor(&mut self.random);
         for work in std::mem::take(&mut self.stages[index].finished_works) {
             let arrival_time = self.transmit_work(index, &work, delay_factor);
-            self.schedule_frame(arrival_time, index + 1, work);
+            let arrival_time = self.order_arrival(index, work.slot, arrival_time);
+            self.schedule_frame(arrival_time, index + 1, Frame::Work(Box::new(work)));
+        }
+        for slot in std::mem::take(&mut self.stages[index].flushed_slots) {
+            let arrival_time =
+                self.order_arrival(index, slot, self.now + self.sum_delays(index + 1) - self.sum_delays(index));
+            self.schedule_frame(arrival_time, index + 1, Frame::Flush(slot));
         }
         Ok(())
+    }
+
+    /// Of the first `link_count` links.
+    fn sum_delays(&self, link_count: usize) -> Duration {
+        let links = self.layout.hosts[..link_count].iter().filter_map(|host| host.link);
+        links.map(|link| Duration::from_micros(link.round_trip_microseconds.into()) / 2).sum()
+    }
+
+    /// A stage takes no frame of `slot` before the previous one.
+    fn order_arrival(&mut self, sender_index: usize, slot: u32, arrival_time: Instant) -> Instant {
+        let latest_time = self.arrival_times.entry((sender_index, slot)).or_insert(arrival_time);
+        *latest_time = arrival_time.max(*latest_time);
+        *latest_time
     }
 
     /// Returns the arrival time. Decode rows overtake prompt chunks, which stay in order.
@@ -126,18 +175,30 @@ impl<'a> Ring<'a> {
         *arrival_time
     }
 
-    fn schedule_frame(&mut self, arrival_time: Instant, receiver_index: usize, work: Work) {
+    fn schedule_frame(&mut self, arrival_time: Instant, receiver_index: usize, frame: Frame) {
         self.frame_count += 1;
-        self.frames.insert((arrival_time, self.frame_count), (receiver_index, work));
+        self.frames.insert((arrival_time, self.frame_count), (receiver_index, frame));
     }
 
     fn complete_work(&mut self, work: &Work) -> Result<()> {
-        let sample_token = |_| SampledToken { id: self.random.random_range(0..VOCABULARY_SIZE), ..Default::default() };
+        self.samplers.extend(work.session_setup.as_ref().map(|setup| (work.slot, (setup.sampling.seed, 0))));
+        let (seed, position) = self.samplers.get_mut(&work.slot).expect("a session begins with its setup");
+        let (mut tokens, draft_position) = (Vec::new(), work.get_certain_end_position() as usize);
+        if work.count_sampled_rows() > work.draft_tokens.len() {
+            *position = draft_position;
+            tokens.push(sample_token(*seed, *position));
+        }
+        for (&token, draft_position) in work.draft_tokens.iter().zip(draft_position..) {
+            if (draft_position, token) == (*position, sample_token(*seed, *position)) {
+                *position += 1;
+                tokens.push(sample_token(*seed, *position));
+            }
+        }
         let completion = Completion {
             slot: work.slot,
+            id: work.id,
             end_position: work.get_end_position(),
-            decode_serial: work.get_decode_serial(),
-            tokens: (0..work.count_sampled_rows()).map(sample_token).collect(),
+            tokens: tokens.into_iter().map(|id| SampledToken { id, ..Default::default() }).collect(),
             timing: work.timing,
         };
         Ok(self.scheduler.handle_completion(completion, self.now)?)

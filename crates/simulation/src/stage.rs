@@ -1,7 +1,7 @@
 //! A stage's executor: the product's `JobQueue`, on threads whose passes take a calculated time.
 
 use crate::cost::{MachineCosts, PassCost};
-use layerpool_pipeline::scheduling::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step, Work};
+use layerpool_pipeline::scheduling::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step, Verdict, Work};
 use layerpool_types::{Chain, ModelProfile};
 use rand::{Rng, rngs::SmallRng};
 use std::time::{Duration, Instant};
@@ -17,6 +17,12 @@ const NOISE_AMPLITUDE: f64 = 0.17;
 
 pub fn draw_noise_factor(random: &mut SmallRng) -> f64 {
     1.0 + random.random_range(-NOISE_AMPLITUDE..NOISE_AMPLITUDE)
+}
+
+pub enum Frame {
+    Work(Box<Work>),
+    Verdict(Verdict),
+    Flush(u32),
 }
 
 struct Pass {
@@ -49,11 +55,13 @@ pub struct SimulatedStage<'a> {
     background_passes: Vec<(Pass, u32)>,
     /// The foreground workspace, and then the free background ones.
     workspace_rows: Vec<u32>,
-    /// Received during the current activity.
-    received_jobs: Vec<Job>,
+    /// Received during the current activity, each with its arrival time and the wake time after it.
+    received_frames: Vec<(Frame, Instant, Duration)>,
+    flushing_slots: Vec<u32>,
     updated_at: Instant,
     random: SmallRng,
     pub finished_works: Vec<Work>,
+    pub flushed_slots: Vec<u32>,
     pub busy_time: Duration,
 }
 
@@ -74,15 +82,17 @@ impl<'a> SimulatedStage<'a> {
             activity_start: now,
             background_passes: Vec::new(),
             workspace_rows: workspace_rows.to_vec(),
-            received_jobs: Vec::new(),
+            received_frames: Vec::new(),
+            flushing_slots: Vec::new(),
             updated_at: now,
             random,
             finished_works: Vec::new(),
+            flushed_slots: Vec::new(),
             busy_time: Duration::ZERO,
         }
     }
 
-    pub fn receive_work(&mut self, work: Work, now: Instant) {
+    pub fn receive_frame(&mut self, frame: Frame, now: Instant) {
         match self.activity {
             Activity::Idle => self.activity = Activity::Waking(now + MAX_WAKE_TIME.mul_f64(self.random.random())),
             Activity::Background { poll_time: None } => {
@@ -92,10 +102,10 @@ impl<'a> SimulatedStage<'a> {
             _ => {}
         }
         let start_time = if let Activity::Waking(wake_time) = self.activity { wake_time } else { now };
-        self.received_jobs.push(Job::new(work, Vec::new(), now, start_time - now));
+        self.received_frames.push((frame, now, start_time - now));
     }
 
-    /// Call after `receive_work`, and at the returned time.
+    /// Call after `receive_frame`, and at the returned time.
     pub fn advance_to(&mut self, now: Instant) -> Option<Instant> {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         if !matches!(self.activity, Activity::Idle | Activity::Waking(_)) {
@@ -165,9 +175,15 @@ impl<'a> SimulatedStage<'a> {
     /// The counterpart of the product's `Executor::advance_jobs`. Returns whether there was a step.
     fn start_step(&mut self, now: Instant) -> bool {
         self.activity_start = now;
-        for job in self.received_jobs.drain(..) {
-            self.queue.slots[job.work.slot as usize].push_back(job);
+        for (frame, arrival_time, wake_time) in self.received_frames.drain(..) {
+            match frame {
+                Frame::Work(work) => self.queue.push_job(Job::new(*work, Vec::new(), arrival_time, wake_time)),
+                Frame::Verdict(verdict) => self.queue.apply_verdict(verdict, now),
+                Frame::Flush(slot) => self.flushing_slots.push(slot),
+            }
         }
+        self.flushed_slots
+            .extend(self.flushing_slots.extract_if(.., |slot| self.queue.slots[*slot as usize].is_empty()));
         if self.has_background_ended() {
             self.workspace_rows.extend(self.background_passes.pop().map(|(_, row_count)| row_count));
             let batch = self.queue.background_batches.pop().expect("each background pass has a batch");
@@ -189,7 +205,7 @@ impl<'a> SimulatedStage<'a> {
             }
             Some(Step::ContinueBackground) => {
                 // Without a waiting decode row, only new work or the end of the pass changes the selection.
-                let has_decode_work = self.queue.slots.iter().flatten().any(|job| job.work.is_decode());
+                let has_decode_work = self.queue.has_decode_work();
                 self.activity = Activity::Background { poll_time: has_decode_work.then(|| now + self.get_task_time()) };
             }
             None => return false,

@@ -38,6 +38,7 @@ impl<'a> Clients<'a> {
         let new_count = turn.count_new_tokens() + TEMPLATE_TOKENS;
         tokens.extend((0..new_count).map(|_| self.random.random_range(0..VOCABULARY_SIZE)));
         let mut request = GenerationRequest::new(tokens.clone(), turn.answer_tokens as u32);
+        request.sampling.seed = self.random.random();
         [request.user_key, request.conversation_key] = [turn.conversation_index as u64; 2];
         let record =
             RequestRecord { kind: turn.kind, start_time: self.ring.get_elapsed_seconds(), ..Default::default() };

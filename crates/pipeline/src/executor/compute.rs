@@ -16,6 +16,7 @@ const BUSY_SPIN_DURATION: Duration = Duration::from_millis(30);
 
 pub type ExecutorId = u64;
 
+#[expect(clippy::large_enum_variant, reason = "nearly all commands carry work")]
 pub enum Command {
     Add(ExecutorId, Box<Executor>),
     Remove(ExecutorId),
@@ -126,8 +127,10 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
 fn wait_for_command(pool: &mut ComputePool, commands: &mpsc::Receiver<Command>) -> Option<Command> {
     let started_at = Instant::now();
     let command = pool.spin_for_value(|| commands.try_recv().ok()).or_else(|| commands.recv().ok())?;
-    let expects_work = matches!(command, Command::Execute(_, ExecutorCommand::Submit(_)) | Command::AccessPages(..))
-        && started_at.elapsed() < BUSY_SPIN_DURATION;
+    let expects_work = matches!(
+        command,
+        Command::Execute(_, ExecutorCommand::Submit(_) | ExecutorCommand::ApplyVerdict(_)) | Command::AccessPages(..)
+    ) && started_at.elapsed() < BUSY_SPIN_DURATION;
     pool.set_spin_duration(if expects_work { BUSY_SPIN_DURATION } else { DEFAULT_SPIN_DURATION });
     pool.wake_workers();
     Some(command)

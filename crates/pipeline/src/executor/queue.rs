@@ -5,7 +5,7 @@ use super::{
     thread_share::ThreadShare,
     utilization::Utilization,
 };
-use crate::ring::frame::{Work, WorkKind};
+use crate::ring::frame::{Verdict, Work, WorkId, WorkKind};
 use std::{
     collections::VecDeque,
     ops::Range,
@@ -19,7 +19,9 @@ pub struct Job {
     pub work: Work,
     /// Empty while the job runs in the background.
     pub activations: Vec<f32>,
-    pub(super) received_at: Instant,
+    received_at: Instant,
+    /// Since when it is known to be needed. `None` for a speculative decode job, until a verdict accepts it.
+    pub(super) needed_since: Option<Instant>,
     /// Of this stage alone.
     compute_time: Duration,
     wake_time: Duration,
@@ -29,7 +31,16 @@ pub struct Job {
 
 impl Job {
     pub fn new(work: Work, activations: Vec<f32>, received_at: Instant, wake_time: Duration) -> Self {
-        Self { work, activations, received_at, compute_time: Duration::ZERO, wake_time, overtaking_batch_count: 0 }
+        let needed_since = (!work.is_decode() || !work.is_speculative()).then_some(received_at);
+        Self {
+            work,
+            activations,
+            received_at,
+            needed_since,
+            compute_time: Duration::ZERO,
+            wake_time,
+            overtaking_batch_count: 0,
+        }
     }
 }
 
@@ -39,6 +50,8 @@ pub struct JobQueue {
     pub(super) limits: BatchLimits,
     /// By slot. Only the front job runs, because each job reads the KV of those before it.
     pub slots: Vec<VecDeque<Job>>,
+    /// By slot, the latest.
+    verdicts: Vec<Verdict>,
     /// Oldest first. Only the last advances.
     pub background_batches: Vec<Batch>,
     /// The time that prompt rows may still take from waiting decode rows.
@@ -57,6 +70,7 @@ impl JobQueue {
             layers,
             limits,
             slots: (0..slot_count).map(|_| VecDeque::new()).collect(),
+            verdicts: vec![Verdict::default(); slot_count as usize],
             background_batches: Vec::new(),
             prompt_credit_seconds: 0.0,
             largest_prompt_seconds: 0.0,
@@ -68,7 +82,34 @@ impl JobQueue {
 
     pub fn clear_jobs(&mut self) {
         self.slots.iter_mut().for_each(VecDeque::clear);
+        self.verdicts.fill(Verdict::default());
         self.background_batches.clear();
+    }
+
+    /// The jobs of one slot must come in the order of their ids.
+    pub fn push_job(&mut self, job: Job) {
+        let (slot, branch, now) = (job.work.slot, job.work.id.branch, job.received_at);
+        self.slots[slot as usize].push_back(job);
+        // A datagram can overtake the verdict that has ended the previous branch.
+        self.apply_verdict(Verdict { slot, next_id: WorkId { branch, sequence: 0 }, surprisal: 0.0 }, now);
+    }
+
+    /// Call this between two steps. A dropped job that runs in the background stays until its `finish_layer`.
+    pub fn apply_verdict(&mut self, verdict: Verdict, now: Instant) {
+        let slot = verdict.slot as usize;
+        let Some(latest) = self.verdicts.get_mut(slot) else { return };
+        *latest = std::cmp::max_by_key(*latest, verdict, |verdict| verdict.next_id);
+        let mut is_running = self.background_batches.iter().any(|batch| batch.slots.contains(&slot));
+        self.slots[slot].retain_mut(|job| {
+            job.needed_since = job.needed_since.or((job.work.id == latest.next_id).then_some(now));
+            std::mem::take(&mut is_running) || job.work.id >= latest.next_id
+        });
+    }
+
+    /// The probability that the first row of `job` is accepted, given the verdicts so far.
+    pub(super) fn get_probability(&self, Job { work, .. }: &Job) -> f32 {
+        let WorkKind::Decode { surprisal, .. } = work.kind else { return 1.0 };
+        (self.verdicts[work.slot as usize].surprisal - surprisal).exp()
     }
 
     pub fn has_jobs(&self) -> bool {
@@ -127,16 +168,21 @@ impl JobQueue {
 
     /// Advances the jobs of `batch` by one layer. Returns them if it was the stage's last.
     pub fn finish_layer(&mut self, batch: &Batch) -> Vec<Job> {
-        let has_prompt_rows = self.has_prompt_rows(batch);
+        let (has_prompt_rows, mut finished_jobs) = (self.has_prompt_rows(batch), Vec::new());
         for (slot, jobs) in self.slots.iter_mut().enumerate() {
             match jobs.front_mut() {
-                Some(job) if batch.slots.contains(&slot) => job.work.next_layer += 1,
+                Some(job) if batch.slots.contains(&slot) => {
+                    job.work.next_layer += 1;
+                    let is_dropped = job.work.id < self.verdicts[slot].next_id;
+                    let job = jobs.pop_front_if(|job| is_dropped || job.work.next_layer == self.layers.end);
+                    finished_jobs.extend(job.filter(|_| !is_dropped));
+                }
                 Some(job) => job.overtaking_batch_count += u32::from(has_prompt_rows),
                 None => {}
             }
         }
-        let finished_slots = batch.slots.iter().filter(|_| batch.layer + 1 == self.layers.end);
-        finished_slots.filter_map(|&slot| self.slots[slot].pop_front()).collect()
+        finished_jobs.sort_by_key(|job| batch.slots.iter().position(|&slot| slot == job.work.slot as usize));
+        finished_jobs
     }
 
     /// Adds this stage's times to a job that leaves it at `now`, after `head_time` in the output head.
@@ -150,9 +196,11 @@ impl JobQueue {
         timing.queue_nanoseconds += queue_time.as_nanos() as u64;
         timing.solo_nanoseconds += solo_time.as_nanos() as u64;
         timing.slowest_solo_nanoseconds = timing.slowest_solo_nanoseconds.max(solo_time.as_nanos() as u64);
-        // The queue cannot have become empty since the previous job left.
-        let get_start_time = |job: &Job| job.received_at + job.wake_time;
-        let busy_since = self.slots.iter().flatten().map(get_start_time).fold(get_start_time(job), Instant::min);
-        self.utilization.record_busy_interval(busy_since..now, solo_time);
+        // A needed job has been queued ever since the previous one left. Other jobs take only idle time.
+        let get_start_time = |job: &Job| Some(job.needed_since?.max(job.received_at + job.wake_time));
+        if let Some(start_time) = get_start_time(job) {
+            let busy_since = self.slots.iter().flatten().filter_map(get_start_time).fold(start_time, Instant::min);
+            self.utilization.record_busy_interval(busy_since..now, solo_time);
+        }
     }
 }

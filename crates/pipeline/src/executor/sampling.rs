@@ -23,8 +23,15 @@ enum Location {
 type Task = Box<dyn FnOnce(&mut SamplingState) + Send>;
 type CompletionSink = Box<dyn Fn(Completion) + Send>;
 
+struct Row {
+    position: u32,
+    draft_token: Option<u32>,
+}
+
 struct SamplingState {
     sampler: Sampler,
+    /// Its position and its token.
+    latest_sample: Option<(u32, u32)>,
     /// Of the current job.
     tokens: Vec<SampledToken>,
     send_completion: CompletionSink,
@@ -40,7 +47,7 @@ impl SessionSampler {
         let create_state = move || {
             let mut sampler = Sampler::new(setup.sampling, compiler.as_deref());
             setup.generated_tokens.iter().for_each(|&token| sampler.accept_token(token));
-            SamplingState { sampler, tokens: Vec::new(), send_completion }
+            SamplingState { sampler, latest_sample: None, tokens: Vec::new(), send_completion }
         };
         if !has_grammar {
             return Ok(Self(Location::Inline(Box::new(create_state()))));
@@ -54,26 +61,26 @@ impl SessionSampler {
         Ok(Self(Location::Thread { tasks, task_token: Arc::default() }))
     }
 
-    pub fn sample_row(&mut self, work: &Work, logits: &[f32]) {
-        let first_position = work.get_certain_end_position();
+    /// `row_index` counts the sampled rows of `work`.
+    pub fn sample_row(&mut self, work: &Work, row_index: usize, logits: &[f32]) {
+        let draft_index = row_index.checked_sub(usize::from(!work.is_speculative()));
+        let row = Row {
+            position: work.get_end_position() - (work.count_sampled_rows() - row_index) as u32,
+            draft_token: draft_index.map(|index| work.draft_tokens[index]),
+        };
         if let Location::Inline(state) = &mut self.0 {
-            return state.sample_row(first_position, &work.draft_tokens, logits);
+            return state.sample_row(row, logits);
         }
-        let (draft_tokens, logits) = (work.draft_tokens.clone(), logits.to_vec());
-        self.run_task(move |state| state.sample_row(first_position, &draft_tokens, &logits));
+        let logits = logits.to_vec();
+        self.run_task(move |state| state.sample_row(row, &logits));
     }
 
     pub fn complete_work(&mut self, work: &Work) {
-        let (slot, timing) = (work.slot, work.timing);
-        let (end_position, decode_serial) = (work.get_end_position(), work.get_decode_serial());
+        let (&Work { slot, id, timing, .. }, end_position) = (work, work.get_end_position());
         self.run_task(move |state| {
             let tokens = std::mem::take(&mut state.tokens);
-            (state.send_completion)(Completion { slot, end_position, decode_serial, tokens, timing });
+            (state.send_completion)(Completion { slot, id, end_position, tokens, timing });
         });
-    }
-
-    pub fn run_after_completions(&mut self, task: impl FnOnce() + Send + 'static) {
-        self.run_task(|_| task());
     }
 
     pub fn has_unfinished_work(&self) -> bool {
@@ -89,10 +96,21 @@ impl SessionSampler {
 }
 
 impl SamplingState {
-    fn sample_row(&mut self, first_position: u32, draft_tokens: &[u32], logits: &[f32]) {
-        // The sampler never sees a row after a rejected one, so its penalties count delivered tokens only.
-        if self.tokens.iter().zip(draft_tokens).all(|(token, &draft)| token.id == draft) {
-            self.tokens.push(self.sampler.sample_token(logits, first_position + self.tokens.len() as u32));
+    /// A draft row counts only if it continues the latest sample, so penalties and grammars see delivered tokens alone.
+    fn sample_row(&mut self, Row { position, draft_token }: Row, logits: &[f32]) {
+        let is_accepted = draft_token.is_none_or(|token| self.latest_sample == Some((position, token)));
+        #[cfg(test)]
+        let is_accepted = is_accepted || (SAMPLES_REJECTED_WORKS.get() && self.tokens.is_empty());
+        if is_accepted {
+            let token = self.sampler.sample_token(logits, position + 1);
+            self.latest_sample = Some((position + 1, token.id));
+            self.tokens.push(token);
         }
     }
+}
+
+#[cfg(test)]
+thread_local! {
+    /// A planted defect: the first row of a work is sampled even if its draft was rejected.
+    pub static SAMPLES_REJECTED_WORKS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
 }

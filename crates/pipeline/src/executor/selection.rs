@@ -1,4 +1,5 @@
 //! Which of a stage's jobs run next. Decode rows go first, and prompt rows get a share of the time beside them.
+//! Speculative jobs run only while no other job waits, the most probable first.
 //!
 //! A prompt chunk of a dense model joins decode rows at its layer, and shares their reads of the weights. A chunk of a
 //! mixture of experts shares almost none and takes as long as twenty decode rows, so it runs in the background.
@@ -10,7 +11,7 @@ use crate::{
     scheduler::prompt_priority::PromptPriority,
 };
 use layerpool_types::{Chain, ModelProfile, TYPICAL_PROMPT_TIME_SHARE};
-use std::ops::Range;
+use std::{cmp::Reverse, ops::Range};
 
 /// The time that a background chunk takes from waiting decode rows, as a multiple of those rows' own. More than the
 /// minimum helps a long prompt only at the stage where its chunks queue, and a short one at every stage.
@@ -18,14 +19,15 @@ const MIN_PROMPT_TIME_SHARE: f32 = 0.1;
 const SHORT_PROMPT_TIME_SHARE: f32 = 0.5;
 const SHORT_PROMPT_ROWS: u32 = 256;
 const BACKLOG_TIME_SHARE: f32 = 2.0;
-const BACKLOG_CHUNK_COUNT: usize = 3;
+/// Speculative jobs count too. They pile up behind a prompt, whose larger share then offsets the decode rows that drafts add.
+const BACKLOG_JOB_COUNT: usize = 3;
 
 /// A chunk delays the background batch that it joins, so its prompt may be at most this many times as long as the
 /// batch's first. Prompts below `MIN_JOINED_ROWS` count as that long.
 const MAX_JOINED_LENGTH_RATIO: u32 = 2;
 const MIN_JOINED_ROWS: u32 = 32;
 
-/// The most rows of each kind in one batch. Draft rows count only toward the engine's limit.
+/// The most rows of each kind in one batch. Draft rows after a work's first row count only toward the engine's limit.
 #[derive(Clone, Copy)]
 pub struct BatchLimits {
     pub prompt_rows: u32,
@@ -72,14 +74,18 @@ impl JobQueue {
         self.slots.iter().enumerate().filter_map(|(slot, jobs)| Some((slot, jobs.front()?)))
     }
 
-    pub(super) fn has_decode_work(&self) -> bool {
-        self.list_front_jobs().any(|(_, job)| job.work.is_decode())
+    /// Without speculative jobs.
+    pub fn has_decode_work(&self) -> bool {
+        self.list_front_jobs().any(|(_, job)| job.work.is_decode() && job.needed_since.is_some())
     }
 
     pub fn select_step(&mut self, capacity: RowCapacity) -> Option<Step> {
+        if self.list_front_jobs().all(|(_, job)| job.needed_since.is_none()) {
+            return self.gather_batch(capacity.foreground_rows, |_| true).map(Step::RunBatch);
+        }
         let admits_prompts = self.prompt_credit_seconds > 0.0 || !self.has_decode_work();
         if !self.limits.runs_prompts_in_background {
-            let is_eligible = |job: &Job| admits_prompts || job.work.is_decode();
+            let is_eligible = |job: &Job| job.needed_since.is_some() && (admits_prompts || job.work.is_decode());
             return self.gather_batch(capacity.foreground_rows, is_eligible).map(Step::RunBatch);
         }
         if let Some(batch) = self.gather_background_batch(capacity.background_rows) {
@@ -89,7 +95,8 @@ impl JobQueue {
         if admits_prompts && !self.background_batches.is_empty() {
             return Some(Step::ContinueBackground);
         }
-        self.gather_batch(capacity.foreground_rows, |job| job.work.is_decode()).map(Step::RunBatch)
+        self.gather_batch(capacity.foreground_rows, |job| job.work.is_decode() && job.needed_since.is_some())
+            .map(Step::RunBatch)
     }
 
     /// A running batch is suspended only for prompts that precede all of its own.
@@ -102,7 +109,7 @@ impl JobQueue {
                 && running_priority.is_none_or(|priority| self.get_priority(job) < priority)
         };
         let jobs = self.list_front_jobs().map(|(_, job)| job).filter(|job| is_eligible(job));
-        let first_job = jobs.min_by_key(|job| (self.get_priority(job), job.received_at))?;
+        let first_job = jobs.min_by_key(|job| (self.get_priority(job), job.needed_since))?;
         let max_length = count_unfinished_rows(first_job).max(MIN_JOINED_ROWS).saturating_mul(MAX_JOINED_LENGTH_RATIO);
         self.gather_batch(max_rows, |job| is_eligible(job) && count_unfinished_rows(job) <= max_length)
     }
@@ -115,7 +122,11 @@ impl JobQueue {
     /// waits at that layer joins it.
     fn gather_batch(&self, max_rows: u32, is_eligible: impl Fn(&Job) -> bool) -> Option<Batch> {
         let mut candidates: Vec<(usize, &Job)> = self.list_front_jobs().filter(|(_, job)| is_eligible(job)).collect();
-        candidates.sort_by_key(|(_, job)| ((!job.work.is_decode()).then(|| self.get_priority(job)), job.received_at));
+        candidates.sort_by_key(|(_, job)| {
+            // The bits of non-negative floats order like the floats.
+            let probability = job.needed_since.is_none().then(|| self.get_probability(job).to_bits());
+            ((!job.work.is_decode()).then(|| self.get_priority(job)), job.needed_since, Reverse(probability))
+        });
         let leader = &candidates.first()?.1.work;
         let mut layer = leader.next_layer;
         let (mut free_rows, mut free_total_rows) = (self.limits, max_rows);
@@ -127,7 +138,7 @@ impl JobQueue {
         }
         candidates.retain(|(_, Job { work, .. })| {
             let free_rows = if work.is_decode() { &mut free_rows.decode_rows } else { &mut free_rows.prompt_rows };
-            let certain_row_count = work.row_count - work.draft_tokens.len() as u32;
+            let certain_row_count = (work.row_count - work.draft_tokens.len() as u32).max(1);
             let fits = certain_row_count <= *free_rows && work.row_count <= free_total_rows;
             let is_selected = fits && work.next_layer == layer;
             if is_selected {
@@ -149,7 +160,7 @@ impl JobQueue {
         let is_short_prompt = |job: &Job| !job.work.is_decode() && count_unfinished_rows(job) <= SHORT_PROMPT_ROWS;
         if !self.limits.runs_prompts_in_background {
             TYPICAL_PROMPT_TIME_SHARE
-        } else if self.slots.iter().any(|jobs| jobs.len() >= BACKLOG_CHUNK_COUNT) {
+        } else if self.slots.iter().any(|jobs| jobs.len() >= BACKLOG_JOB_COUNT) {
             BACKLOG_TIME_SHARE
         } else if self.list_front_jobs().any(|(_, job)| is_short_prompt(job)) {
             SHORT_PROMPT_TIME_SHARE

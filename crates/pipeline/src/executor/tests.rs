@@ -1,7 +1,7 @@
 //! The rules by which a `JobQueue` selects its steps.
 
 use super::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step};
-use crate::ring::frame::{BatchPolicy, Timing, Work, WorkKind};
+use crate::ring::frame::{BatchPolicy, Timing, Verdict, Work, WorkId, WorkKind};
 use std::time::{Duration, Instant};
 
 const EXPERTS: BatchLimits =
@@ -24,13 +24,19 @@ impl TestStage {
     }
 
     fn push_job(&mut self, slot: usize, row_count: u32, kind: WorkKind) {
+        self.push_modified_job(slot, row_count, kind, |work| work);
+    }
+
+    fn push_modified_job(&mut self, slot: usize, row_count: u32, kind: WorkKind, modify: impl FnOnce(Work) -> Work) {
         let work = Work {
             slot: slot as u32,
+            id: WorkId::default(),
             start_position: 0,
             row_count,
             kind,
             draft_tokens: Vec::new(),
             session_setup: None,
+            kept_page_count: 0,
             new_pages: Vec::new(),
             allocations: Vec::new(),
             store_request: None,
@@ -38,11 +44,21 @@ impl TestStage {
             timing: Timing::default(),
         };
         self.now += Duration::from_nanos(1);
-        self.queue.slots[slot].push_back(Job::new(work, Vec::new(), self.now, Duration::ZERO));
+        self.queue.push_job(Job::new(modify(work), Vec::new(), self.now, Duration::ZERO));
+    }
+
+    /// The works of branch 0 from sequence number 1 on, each with one draft of `confidences`.
+    fn push_drafts(&mut self, slot: usize, confidences: &[f32]) {
+        let (policy, mut surprisal) = (BatchPolicy { row_limit: 1, marginal_cost: 0.6 }, 0.0);
+        for (confidence, sequence) in confidences.iter().zip(1..) {
+            surprisal -= confidence.ln();
+            let (id, kind) = (WorkId { branch: 0, sequence }, WorkKind::Decode { policy, surprisal });
+            self.push_modified_job(slot, 1, kind, |work| Work { id, draft_tokens: vec![0], ..work });
+        }
     }
 
     fn push_decode_rows(&mut self, slots: &[usize], row_limit: u32) {
-        let kind = WorkKind::Decode { serial: 0, policy: BatchPolicy { row_limit, marginal_cost: 0.1 } };
+        let kind = WorkKind::Decode { surprisal: 0.0, policy: BatchPolicy { row_limit, marginal_cost: 0.1 } };
         slots.iter().for_each(|&slot| self.push_job(slot, 1, kind));
     }
 
@@ -284,4 +300,40 @@ fn a_freeze_during_a_prompt_step_is_not_charged_to_the_prompts() {
         stage.push_decode_rows(&[1], 1);
     }
     assert!(stage.now - freeze_end < Duration::from_secs(3), "{:?}", stage.now - freeze_end);
+}
+
+#[test]
+fn drafts_yield_to_decode_rows_and_prompts_and_run_by_their_probability_after_the_verdicts() {
+    // Slot 0 has the probabilities 0.5 and 0.45, and slot 1 has 0.8 and 0.48.
+    for (next_id, expected_slots) in [
+        (None, &[2, 3, 1, 0, 1, 0][..]),
+        (Some(WorkId { branch: 0, sequence: 1 }), &[2, 0, 3, 0, 1, 1]),
+        (Some(WorkId { branch: 1, sequence: 0 }), &[2, 3, 1, 1]),
+    ] {
+        let mut stage = TestStage::new(1, DENSE);
+        stage.records_timing = false;
+        stage.push_drafts(0, &[0.5, 0.9]);
+        stage.push_drafts(1, &[0.8, 0.6]);
+        stage.push_decode_rows(&[2], 1);
+        stage.push_chunk(3, 10, 0);
+        if let Some(next_id) = next_id {
+            stage.queue.apply_verdict(Verdict { slot: 0, next_id, surprisal: 2f32.ln() }, stage.now);
+        }
+        assert_eq!(
+            Vec::from_iter(stage.run_foreground_batches().into_iter().flat_map(|(_, slots)| slots)),
+            expected_slots
+        );
+    }
+}
+
+#[test]
+fn dropped_background_job_stays_until_its_layer_ends_and_is_not_passed_on() {
+    let mut stage = TestStage::new(1, EXPERTS);
+    (0..2).for_each(|_| stage.push_chunk(0, 10, 10));
+    stage.push_drafts(1, &[0.9]);
+    assert_eq!([stage.select_step(), stage.select_step()], [create_start_step(&[0]), Step::ContinueBackground]);
+    stage.queue.apply_verdict(Verdict { next_id: WorkId { branch: 1, sequence: 0 }, ..Verdict::default() }, stage.now);
+    assert_eq!(stage.queue.slots[0].len(), 1);
+    let batch = stage.queue.background_batches.pop().unwrap();
+    assert!(stage.queue.finish_layer(&batch).is_empty() && stage.queue.slots[0].is_empty());
 }

@@ -1,8 +1,8 @@
 //! Carries decode frames over lossy hops as redundant datagrams.
 //!
 //! TCP repairs the loss of a short message's last packet only after a timeout of 200 ms or more, and stalls every other
-//! session meanwhile. A decode frame has no predecessor in flight, so it may arrive by any path and stages drop
-//! duplicates. A frame that is not acknowledged in time follows on the hop's connection. See `journal/lossy-hops.md`.
+//! session meanwhile. Stages restore the order of these frames and drop duplicates, so they may arrive by any
+//! path. A frame that is not acknowledged in time follows on the hop's connection. See `journal/lossy-hops.md`.
 
 use crate::ring::{
     erasure::{Assembly, Piece, split_message},
@@ -199,7 +199,9 @@ impl DatagramRelay {
             RelayMessage::Piece { frame_id, piece } => {
                 let message = self.obtain_assembly((datagram.sender, frame_id)).add_piece(piece)?;
                 let (address, mut frame, bytes): (StageAddress, Frame, &Bytes) = postcard::from_bytes(&message).ok()?;
-                frame.get_decode_serial()?;
+                if !frame.may_use_datagrams() {
+                    return None;
+                }
                 if let Frame::Work(_, _, activations) = &mut frame {
                     decode_activations(activations, bytes, bytes.len()).ok()?;
                 }
@@ -251,7 +253,7 @@ mod tests {
         let completion = Completion {
             slot: 0,
             end_position: 1,
-            decode_serial: Some(1),
+            id: Default::default(),
             tokens: Vec::new(),
             timing: Timing::default(),
         };

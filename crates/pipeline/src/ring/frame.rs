@@ -27,10 +27,10 @@ pub enum Frame {
     Completion(Fence, Completion),
     Audit(Fence, Audit),
     Pages(Fence, PageMessage),
-    /// Makes a stage drop the prompt chunks of this slot until `Cancelled`. Each passes it on at once, ahead of them.
-    Cancel(Fence, u32),
-    /// Follows the slot's last chunk. Each stage holds it until none of them runs, so its return frees the slot's pages.
-    Cancelled(Fence, u32),
+    /// Each stage passes this on at once, ahead of the works that it concerns.
+    Verdict(Fence, Verdict),
+    /// Follows the last verdict of a slot. Each stage holds it until no dropped work runs, so its return frees the pages.
+    Flush(Fence, u32),
     /// All leases of the first stage, and whether it may grant further ones.
     Leases {
         fence: Fence,
@@ -42,10 +42,9 @@ pub enum Frame {
 }
 
 impl Frame {
-    /// Whether other frames may overtake this one. A slot never has both kinds in flight, so its order holds.
+    /// Whether other frames may overtake this one.
     pub fn is_bulk(&self) -> bool {
-        matches!(self, Self::Work(_, work, _) if !work.is_decode())
-            || matches!(self, Self::Audit(..) | Self::Cancelled(..))
+        matches!(self, Self::Work(_, work, _) if !work.is_decode()) || matches!(self, Self::Audit(..) | Self::Flush(..))
     }
 
     pub fn get_fence(&self) -> Option<Fence> {
@@ -54,22 +53,26 @@ impl Frame {
             | Self::Pages(fence, _)
             | Self::Work(fence, ..)
             | Self::Completion(fence, _)
-            | Self::Cancel(fence, _)
-            | Self::Cancelled(fence, _)
+            | Self::Verdict(fence, _)
+            | Self::Flush(fence, _)
             | Self::Leases { fence, .. }
             | Self::Audit(fence, _) => Some(fence),
             Self::Broken { .. } | Self::SuspendAdmission => None,
         }
     }
 
-    /// The slot and serial number of a decode step. Such a frame may arrive twice.
-    pub fn get_decode_serial(&self) -> Option<(u32, u64)> {
+    /// The slot and the id by which a stage orders this frame.
+    pub fn get_work_id(&self) -> Option<(u32, WorkId)> {
         match self {
-            Self::Work(_, work, _) => Some((work.slot, work.get_decode_serial()?)),
-            Self::Completion(_, completion) => Some((completion.slot, completion.decode_serial?)),
-            Self::Cancel(..) | Self::Cancelled(..) | Self::Leases { .. } | Self::SuspendAdmission => None,
-            Self::Begin(..) | Self::Pages(..) | Self::Broken { .. } | Self::Audit(..) => None,
+            Self::Work(_, work, _) => Some((work.slot, work.id)),
+            Self::Completion(_, completion) => Some((completion.slot, completion.id)),
+            _ => None,
         }
+    }
+
+    /// Such a frame may arrive twice, and before or after any other.
+    pub fn may_use_datagrams(&self) -> bool {
+        self.get_work_id().is_some() && !self.is_bulk()
     }
 
     pub fn get_activations(&self) -> &[f32] {
@@ -80,19 +83,39 @@ impl Frame {
     }
 }
 
+/// Orders the works of one slot. Each work of a branch continues the previous one, which was in flight at its issue.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct WorkId {
+    /// Increases within an incarnation. The works of earlier branches are complete or dropped.
+    pub branch: u64,
+    /// From zero in each branch.
+    pub sequence: u32,
+}
+
+/// The first stage's decision on the works of `slot`: `next_id` starts with a known token, and none before it is needed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub slot: u32,
+    pub next_id: WorkId,
+    /// That of the work `next_id`, which no longer counts for the later ones.
+    pub surprisal: f32,
+}
+
 /// Consecutive rows of one session.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Work {
     pub slot: u32,
+    pub id: WorkId,
     pub start_position: u32,
     pub row_count: u32,
     pub kind: WorkKind,
     /// The tokens of the last rows, if those are predictions, which the last stage verifies. A retry's earlier output
-    /// travels as prompt chunks with no remaining rows, in which every row after the first is such a draft.
+    /// travels as prompt chunks with no remaining rows.
     pub draft_tokens: Vec<u32>,
     /// Present on the first work of a session, which replaces the slot's previous session.
     pub session_setup: Option<Box<SessionSetup>>,
-    /// Appended to the slot's page table.
+    /// The entries of the slot's page table that stay. `new_pages` follow them.
+    pub kept_page_count: u32,
     pub new_pages: Vec<u32>,
     /// Those of `new_pages` that no longer hold what they held before.
     pub allocations: Vec<PageAllocation>,
@@ -105,14 +128,12 @@ pub struct Work {
 
 impl Work {
     pub fn is_decode(&self) -> bool {
-        self.get_decode_serial().is_some()
+        matches!(self.kind, WorkKind::Decode { .. })
     }
 
-    pub fn get_decode_serial(&self) -> Option<u64> {
-        match self.kind {
-            WorkKind::Prompt { .. } => None,
-            WorkKind::Decode { serial, .. } => Some(serial),
-        }
+    /// Whether its first row is a draft too, so that the completion of an earlier work decides on all of it.
+    pub fn is_speculative(&self) -> bool {
+        self.draft_tokens.len() == self.row_count as usize
     }
 
     /// Prompt rows that follow this work. The last stage samples when there are none.
@@ -134,7 +155,7 @@ impl Work {
 
     /// The last stage needs the logits of this many rows, which are the last ones.
     pub fn count_sampled_rows(&self) -> usize {
-        if self.count_remaining_rows() == 0 { 1 + self.draft_tokens.len() } else { 0 }
+        if self.count_remaining_rows() == 0 { usize::from(!self.is_speculative()) + self.draft_tokens.len() } else { 0 }
     }
 }
 
@@ -143,10 +164,10 @@ pub enum WorkKind {
     Prompt {
         remaining_rows: u32,
     },
-    /// `serial` increases with every work of the incarnation.
     Decode {
-        serial: u64,
         policy: BatchPolicy,
+        /// The negative logarithm of the probability that all drafts of its branch up to its first row are accepted.
+        surprisal: f32,
     },
 }
 
@@ -262,9 +283,9 @@ impl RestoreResult {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Completion {
     pub slot: u32,
+    pub id: WorkId,
     pub end_position: u32,
-    pub decode_serial: Option<u64>,
-    /// Empty while prompt rows remain. Otherwise one token, and one more for each accepted draft row.
+    /// Empty while prompt rows remain. Otherwise one token for the last known row, and one for each accepted draft row.
     pub tokens: Vec<SampledToken>,
     pub timing: Timing,
 }

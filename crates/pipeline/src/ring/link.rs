@@ -91,7 +91,7 @@ impl FrameSender {
 
     /// A frame sent while the link is down is lost. The next stage reports `Broken` when the link returns.
     pub fn send_frame(&self, frame: Frame) {
-        if frame.get_decode_serial().is_some() {
+        if frame.may_use_datagrams() {
             return self.relay.send_frame(self.node, self.address, frame, &self.interactive);
         }
         let queue = if frame.is_bulk() { &self.bulk } else { &self.interactive };

@@ -5,7 +5,6 @@
 
 use super::{
     Output, QUEUE_CAPACITY, RequestId, Scheduler, SchedulerConfig,
-    drafting::NgramDrafter,
     ranking::{Rank, Turn},
     session::{EarlierOutput, ExitReason, RESERVED_TOKENS, Session, WaitingRequest, get_owner},
 };
@@ -34,8 +33,8 @@ impl Scheduler {
         if let Err(error) = self.check_request(&waiting) {
             return self.emit_event(id, GenerationEvent::Failed(error));
         }
-        if self.config.is_speculation_enabled {
-            waiting.stream.drafts.add_drafter(Box::<NgramDrafter>::default(), &self.calibration);
+        for create_drafter in &self.drafter_factories {
+            waiting.stream.drafts.add_drafter(create_drafter(&waiting.request), &self.calibration);
         }
         if waiting.has_output() {
             waiting.stream.turn = Turn::Taken(waiting.stream.start_time, 0);
@@ -67,7 +66,8 @@ impl Scheduler {
     pub fn handle_cancellation(&mut self, id: RequestId, now: Instant) {
         self.queue.retain_items(|waiting| waiting.stream.id != id);
         self.suspended_requests.retain(|waiting| waiting.stream.id != id);
-        self.cancel_session(id);
+        let slot = self.list_sessions().find_map(|(slot, session)| (session.stream.id == id).then_some(slot));
+        slot.into_iter().for_each(|slot| self.stop_session(slot, ExitReason::Ended));
         self.release_sessions(now);
         self.admit_requests(now);
         self.advance_sessions(now);
@@ -81,6 +81,7 @@ impl Scheduler {
 
     /// Returns whether a slot was freed.
     pub(super) fn release_sessions(&mut self, now: Instant) -> bool {
+        self.flush_slots();
         let mut has_released = false;
         for slot in 0..self.slots.len() {
             let Some(mut session) = self.slots[slot].take_if(|session| session.can_release()) else { continue };
@@ -88,10 +89,8 @@ impl Scheduler {
             self.outputs.extend(store_request.map(PageMessage::Store).map(Output::Pages));
             self.recent_conversations.record_session(&session);
             self.cache.release_table(&mut session.table);
-            match session.exit_reason {
-                Some(ExitReason::Preempted) => self.suspend_stream(session.into_waiting(), WaitReason::Preempted),
-                Some(ExitReason::Diverged) => self.suspend_stream(session.into_waiting(), WaitReason::Resuming),
-                Some(ExitReason::Ended) | None => {}
+            if session.exit_reason == Some(ExitReason::Preempted) {
+                self.suspend_stream(session.into_waiting(), WaitReason::Preempted);
             }
             has_released = true;
         }
@@ -155,7 +154,7 @@ impl Scheduler {
         for id in Vec::from_iter(passed_ids.chain([id])) {
             self.take_turn(id, now);
         }
-        preempted_slots.into_iter().for_each(|slot| self.preempt_session(slot));
+        preempted_slots.into_iter().for_each(|slot| self.stop_session(slot, ExitReason::Preempted));
         let index = self.suspended_requests.iter().position(|waiting| waiting.stream.id == id)?;
         let fits = self.fits_request(&self.suspended_requests[index], self.slots.iter().flatten(), RESERVED_TOKENS);
         fits.then(|| self.suspended_requests.remove(index))

@@ -5,6 +5,7 @@
 //! minimizes the time in which every session gets one token. A saturated stage exceeds it by one row.
 //! See `journal/batching.md` and `journal/chain-simulation.md`.
 
+use super::drafting::DraftCosts;
 use crate::{ring::frame::BatchPolicy, stage::statistics::DecodeStep};
 use layerpool_types::{ModelProfile, OPERATIONS_PER_BYTE};
 
@@ -77,19 +78,27 @@ impl RingTimes {
         policies.min_by(|a, b| estimate_cycle(a).total_cmp(&estimate_cycle(b))).expect("the range is not empty")
     }
 
-    /// The fraction by which a cycle grows if every session drafts one more row. It is 1 before the first step.
-    pub fn estimate_draft_row_cost(&self, policy: BatchPolicy, session_count: u32) -> f32 {
+    /// Before the first step, no draft is profitable.
+    pub fn estimate_draft_costs(&self, policy: BatchPolicy, session_count: u32) -> DraftCosts {
         let [plain, drafted] = [0, 1].map(|draft_rows| self.estimate_cycle(policy, session_count, draft_rows));
-        if plain > 0.0 { drafted / plain - 1.0 } else { 1.0 }
+        let (trip, bottleneck) = self.estimate_bounds(policy, session_count, 0);
+        match plain > 0.0 {
+            true => DraftCosts { per_row: drafted / plain - 1.0, per_work: (bottleneck / trip).min(1.0) },
+            false => DraftCosts { per_row: 1.0, per_work: 1.0 },
+        }
+    }
+
+    fn estimate_cycle(&self, policy: BatchPolicy, session_count: u32, draft_rows: u32) -> f32 {
+        let (trip, bottleneck) = self.estimate_bounds(policy, session_count, draft_rows);
+        // A smooth maximum, since groups queue where the two bounds are close.
+        trip.hypot(bottleneck)
     }
 
     /// A cycle takes at least one group's trip around the ring, and at least all groups' passes of the slowest stage.
-    fn estimate_cycle(&self, policy: BatchPolicy, session_count: u32, draft_rows: u32) -> f32 {
+    fn estimate_bounds(&self, policy: BatchPolicy, session_count: u32, draft_rows: u32) -> (f32, f32) {
         let factor = policy.get_time_factor(policy.row_limit * (1 + draft_rows));
-        let trip = self.solo_compute * factor + self.estimate_transit(draft_rows);
         let bottleneck = self.slowest_solo_compute * factor * session_count as f32 / policy.row_limit as f32;
-        // A smooth maximum, since groups queue where the two bounds are close.
-        trip.hypot(bottleneck)
+        (self.solo_compute * factor + self.estimate_transit(draft_rows), bottleneck)
     }
 
     fn estimate_transit(&self, draft_rows: u32) -> f32 {
@@ -115,9 +124,15 @@ mod tests {
             for draft_row_count in (0..8).cycle().take(200) {
                 let milliseconds = delay_milliseconds + row_milliseconds * u64::from(1 + draft_row_count);
                 let round_trip_nanoseconds = milliseconds * 1_000_000;
-                times.record_step(&DecodeStep { round_trip_nanoseconds, timing, draft_row_count, token_count: 1 });
+                times.record_step(&DecodeStep {
+                    round_trip_nanoseconds,
+                    timing,
+                    draft_row_count,
+                    token_count: 1,
+                    is_speculative: false,
+                });
             }
-            (100.0 * times.estimate_draft_row_cost(BatchPolicy { row_limit: 1, marginal_cost: 0.2 }, 1)).round()
+            (100.0 * times.estimate_draft_costs(BatchPolicy { row_limit: 1, marginal_cost: 0.2 }, 1).per_row).round()
         };
         assert_eq!([estimate_cost(0, 0), estimate_cost(10, 0), estimate_cost(28, 2)], [20.0, 10.0, 10.0]);
         assert!(estimate_cost(0, 10) > 55.0);

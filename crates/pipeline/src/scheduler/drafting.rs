@@ -3,12 +3,15 @@
 //! Every generated token is compared with each drafter's prediction, whether or not that was issued. Acceptance rates
 //! are therefore known without spending rows on them, and a drafter that is mostly wrong gets none.
 
+mod costs;
 mod ngram;
 mod retry;
 
+pub use costs::DraftCosts;
 pub use ngram::NgramDrafter;
 pub use retry::RetryDrafter;
 
+use layerpool_types::GenerationRequest;
 use std::collections::{BTreeMap, VecDeque};
 
 /// Confidences are calibrated in steps of one tenth, from 0 to 1.
@@ -39,6 +42,8 @@ pub trait Drafter: Send {
     /// Called after each token that is appended to `tokens`.
     fn record_token(&mut self, tokens: &[u32]);
 }
+
+pub type DrafterFactory = Box<dyn Fn(&GenerationRequest) -> Box<dyn Drafter> + Send>;
 
 /// By class of confidence, the share of a drafter's predictions that equalled the sampled token.
 #[derive(Clone, Copy)]
@@ -105,6 +110,11 @@ impl StreamDrafts {
         })
     }
 
+    /// The probability that all issued drafts are accepted.
+    pub fn compute_issued_probability(&self) -> f32 {
+        self.issued_drafts.iter().map(|draft| draft.confidence).product()
+    }
+
     pub fn record_issued_drafts(&mut self, drafts: &[Draft]) {
         self.issued_drafts.extend(drafts);
     }
@@ -125,19 +135,6 @@ impl StreamDrafts {
         }
         self.issued_drafts.pop_front().is_some_and(|draft| draft.token == token)
     }
-}
-
-/// The first of `drafts` that together maximize the expected tokens per time of a step, if each adds the fraction
-/// `row_cost` to its time.
-pub fn select_profitable_drafts(drafts: impl Iterator<Item = Draft>, row_cost: f32) -> Vec<Draft> {
-    let (mut probability, mut expected_token_count, mut step_time) = (1.0, 1.0, 1.0);
-    let is_profitable = |draft: &Draft| {
-        probability *= draft.confidence;
-        expected_token_count += probability;
-        step_time += row_cost;
-        probability * step_time > row_cost * expected_token_count
-    };
-    drafts.take_while(is_profitable).collect()
 }
 
 #[cfg(test)]

@@ -7,12 +7,12 @@
 use super::{
     Output, Scheduler,
     chunking::{choose_chunk_limit, choose_chunk_rows},
-    drafting::{Draft, select_profitable_drafts},
+    drafting::{Draft, DraftCosts},
     prefix_cache::PAGE_LENGTH,
     prompt_priority::PromptPriority,
     session::{Session, WorkInFlight},
 };
-use crate::ring::frame::{BatchPolicy, SessionSetup, Timing, Work, WorkKind};
+use crate::ring::frame::{BatchPolicy, SessionSetup, Timing, Work, WorkId, WorkKind};
 use layerpool_types::ChainLoad;
 use std::time::Instant;
 
@@ -106,19 +106,24 @@ impl Scheduler {
         Some(WorkPlan { kind: WorkKind::Prompt { remaining_rows: 0 }, known_row_count, drafts })
     }
 
+    /// A step without a known row is speculative: it follows the session's other works, in the stages' idle time.
     fn plan_decode_step(&self, session: &Session) -> Option<WorkPlan> {
-        if !session.in_flight.is_empty() {
-            return None;
-        }
-        let (policy, draft_row_cost) = self.select_batch_policy();
+        let known_row_count = session.count_unissued_rows();
         // Drafts leave room for a chunk, so that they cannot starve prompts.
         let free_rows = self.config.window_rows.saturating_sub(self.window_row_count + self.config.chunk_rows);
-        let drafts = self.list_drafts(session).take(MAX_DRAFT_ROWS.min(free_rows) as usize);
-        Some(WorkPlan {
-            kind: WorkKind::Decode { serial: self.decode_step_count + 1, policy },
-            known_row_count: session.count_unissued_rows(),
-            drafts: select_profitable_drafts(drafts, draft_row_cost),
-        })
+        let mut later_drafts = self.list_drafts(session).take(free_rows as usize);
+        let first_draft = if known_row_count == 0 { Some(later_drafts.next()?) } else { None };
+        let (policy, costs) = self.select_batch_policy();
+        let mut surprisal = 0.0;
+        if let Some(Draft { confidence, .. }) = first_draft {
+            if !costs.is_work_profitable(session.stream.drafts.compute_issued_probability() * confidence) {
+                return None;
+            }
+            surprisal = session.surprisal - confidence.ln();
+        }
+        let drafts =
+            first_draft.into_iter().chain(costs.select_drafts(later_drafts, MAX_DRAFT_ROWS as usize)).collect();
+        Some(WorkPlan { kind: WorkKind::Decode { policy, surprisal }, known_row_count, drafts })
     }
 
     /// The drafts that the session may issue after its known tokens.
@@ -140,7 +145,12 @@ impl Scheduler {
             (session.issued_count, Vec::from_iter(drafts.iter().map(|draft| draft.token)));
         let known_tokens = session.request.prompt.iter().skip(start_position).take(known_row_count as usize);
         let tokens = Vec::from_iter(known_tokens.chain(&draft_tokens).copied());
+        if session.in_flight.is_empty() {
+            self.branch_count += 1;
+            (session.next_work_id, session.surprisal) = (WorkId { branch: self.branch_count, sequence: 0 }, 0.0);
+        }
         session.issued_count += tokens.len();
+        session.surprisal -= drafts.iter().map(|draft| draft.confidence.ln()).sum::<f32>();
         session.stream.drafts.record_issued_drafts(&drafts);
         self.cache.extend_table(&mut session.table, session.issued_count);
         session.reserved_page_count = session.reserved_page_count.max(session.table.pages.len() as u32);
@@ -151,17 +161,20 @@ impl Scheduler {
                 page_copy: session.table.page_copy,
             })
         });
+        let store_request = (known_row_count > 0)
+            .then(|| session.build_store_request(session.count_valid_rows(), &self.cache, &self.prefill_rate, now));
         let work = Work {
             slot: slot as u32,
+            id: session.next_work_id,
             start_position: start_position as u32,
             row_count: tokens.len() as u32,
             kind,
-            // This scheduler compares the first row with the previous work's last sample.
-            draft_tokens: draft_tokens[usize::from(known_row_count == 0)..].to_vec(),
+            draft_tokens,
             session_setup,
+            kept_page_count: session.announced_page_count as u32,
             new_pages: session.table.pages[session.announced_page_count..].to_vec(),
             allocations: std::mem::take(&mut session.table.allocations),
-            store_request: session.build_work_store_request(&self.cache, &self.prefill_rate, now).map(Box::new),
+            store_request: store_request.flatten().map(Box::new),
             next_layer: 0,
             timing: Timing::default(),
         };
@@ -169,7 +182,7 @@ impl Scheduler {
         session.overtaking_row_count = 0;
         let in_flight = WorkInFlight::new(&work, now);
         self.window_row_count += in_flight.window_row_count;
-        self.decode_step_count += u64::from(work.is_decode());
+        session.next_work_id.sequence += 1;
         session.in_flight.push_back(in_flight);
         self.outputs.push_back(Output::Work(work, tokens));
     }
@@ -188,12 +201,12 @@ impl Scheduler {
         ChainLoad { session_count: others.count(), prompt_count: prompts.count() }
     }
 
-    /// Returns the batch policy, and the fraction that one draft row adds to a step's time under it.
-    fn select_batch_policy(&self) -> (BatchPolicy, f32) {
+    /// Returns the batch policy, and the costs of drafts under it.
+    fn select_batch_policy(&self) -> (BatchPolicy, DraftCosts) {
         let decoding = self.slots.iter().flatten().filter(|session| session.is_generating());
         let (count, position_sum) =
             decoding.fold((0, 0), |(count, sum), session| (count + 1, sum + session.issued_count));
         let policy = self.ring_times.select_policy(self.config.decode_cost, count, position_sum as f32 / count as f32);
-        (policy, self.ring_times.estimate_draft_row_cost(policy, count))
+        (policy, self.ring_times.estimate_draft_costs(policy, count))
     }
 }

@@ -1,6 +1,6 @@
 //! Keeps the sessions within the chain's pages, by suspending those of the lowest rank.
 //!
-//! A preempted session delivers the tokens of its work in flight. Its pages then stay cached like any conversation's,
+//! A preempted session delivers the tokens of its decode steps in flight. Its pages then stay cached like any conversation's,
 //! and a later session continues its stream from them.
 
 use super::{
@@ -42,7 +42,7 @@ impl Scheduler {
             && self.slots.iter().flatten().all(|session| session.exit_reason.is_none())
             && let Some(&(_, slot, _)) = self.sort_sessions(&self.rank_streams()).last()
         {
-            self.preempt_session(slot);
+            self.stop_session(slot, ExitReason::Preempted);
         }
     }
 
@@ -85,11 +85,7 @@ impl Scheduler {
     pub(super) fn preempt_surplus_sessions(&mut self) {
         let sessions = self.sort_sessions(&self.rank_streams()).into_iter();
         let slots = Vec::from_iter(sessions.filter(|&(rank, ..)| self.is_surplus(rank)).map(|(_, slot, _)| slot));
-        slots.into_iter().for_each(|slot| self.preempt_session(slot));
-    }
-
-    pub(super) fn preempt_session(&mut self, slot: usize) {
-        self.slots[slot].as_mut().expect("the slot is occupied").exit_reason = Some(ExitReason::Preempted);
+        slots.into_iter().for_each(|slot| self.stop_session(slot, ExitReason::Preempted));
     }
 
     /// The rank and slot of each session that is not about to free its slot, best first.

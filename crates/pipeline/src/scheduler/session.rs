@@ -6,7 +6,10 @@ use super::{
     ranking::Turn,
     storage::StoredPrefix,
 };
-use crate::{ring::frame::Work, scheduler::prefix_cache::PageTable};
+use crate::{
+    ring::frame::{Work, WorkId, WorkKind},
+    scheduler::prefix_cache::PageTable,
+};
 use layerpool_page_store::PageKey;
 use layerpool_types::{
     CacheScope, FinishReason, GenerationEvent, GenerationRequest, SampledToken, SamplingParameters, WaitReason,
@@ -124,11 +127,14 @@ fn count_session_pages(length: usize, config: &SchedulerConfig) -> u32 {
 }
 
 pub(super) struct WorkInFlight {
+    pub id: WorkId,
     pub end_position: usize,
     /// Each slot has room for one decode row outside the window.
     pub window_row_count: u32,
     pub draft_row_count: u32,
     pub is_decode: bool,
+    pub is_speculative: bool,
+    pub surprisal: f32,
     pub issued_at: Instant,
 }
 
@@ -136,7 +142,17 @@ impl WorkInFlight {
     pub fn new(work: &Work, issued_at: Instant) -> Self {
         let (draft_row_count, is_decode) = (work.draft_tokens.len() as u32, work.is_decode());
         let window_row_count = if is_decode { draft_row_count } else { work.row_count };
-        Self { end_position: work.get_end_position() as usize, window_row_count, draft_row_count, is_decode, issued_at }
+        let surprisal = if let WorkKind::Decode { surprisal, .. } = work.kind { surprisal } else { 0.0 };
+        Self {
+            id: work.id,
+            end_position: work.get_end_position() as usize,
+            window_row_count,
+            draft_row_count,
+            is_decode,
+            is_speculative: work.is_speculative(),
+            surprisal,
+            issued_at,
+        }
     }
 }
 
@@ -159,8 +175,6 @@ pub(super) enum SessionState {
 pub(super) enum ExitReason {
     Ended,
     Preempted,
-    /// Rows after a rejected draft were in flight, and have reached the sampler. A new session continues the stream.
-    Diverged,
 }
 
 pub(super) struct Session {
@@ -173,8 +187,12 @@ pub(super) struct Session {
     pub reserved_page_count: u32,
     pub state: SessionState,
     pub exit_reason: Option<ExitReason>,
-    /// `Output::CancelChunks` is unanswered.
-    pub is_cancelling_chunks: bool,
+    /// The window rows of dropped works. `None` once no stage can have one.
+    pub dropped_row_count: Option<u32>,
+    pub is_flushing: bool,
+    pub next_work_id: WorkId,
+    /// Of all drafts of that branch together.
+    pub surprisal: f32,
     pub cached_tokens: usize,
     /// Of `cached_tokens`, those read from the stages' own disks and those read from other nodes.
     pub restored_tokens: (usize, usize),
@@ -204,7 +222,10 @@ impl Session {
             request: waiting.request,
             state: SessionState::Running,
             exit_reason: None,
-            is_cancelling_chunks: false,
+            dropped_row_count: None,
+            is_flushing: false,
+            next_work_id: WorkId::default(),
+            surprisal: 0.0,
             cached_tokens: 0,
             restored_tokens: (0, 0),
             issued_count: 0,
@@ -261,7 +282,7 @@ impl Session {
 
     pub fn can_release(&self) -> bool {
         let awaits_pages = matches!(self.state, SessionState::FindingPages | SessionState::ReadingPages { .. });
-        self.exit_reason.is_some() && self.in_flight.is_empty() && !awaits_pages && !self.is_cancelling_chunks
+        self.exit_reason.is_some() && self.in_flight.is_empty() && !awaits_pages && self.dropped_row_count.is_none()
     }
 
     pub fn accepts_tokens(&self) -> bool {
@@ -297,9 +318,6 @@ impl Session {
         if !self.stream.drafts.record_token(&self.request.prompt, calibration) || !self.accepts_tokens() {
             self.issued_count = self.request.prompt.len() - 1;
             self.stream.drafts.clear_issued_drafts();
-            if !self.in_flight.is_empty() && self.accepts_tokens() {
-                self.exit_reason = Some(ExitReason::Diverged);
-            }
         }
     }
 

@@ -56,15 +56,15 @@ impl Scheduler {
 }
 
 impl Session {
-    /// For the work that has just been issued. A session's first work lists the cached pages too, which renews them on
+    /// For the rows before `end`, whose tokens are known. A session's first request lists the cached pages too, which renews them on
     /// disk and restores any that a stage has lost.
-    pub(super) fn build_work_store_request(
+    pub(super) fn build_store_request(
         &mut self,
+        end: usize,
         cache: &PrefixCache,
         rate: &PrefillRate,
         now: Instant,
     ) -> Option<StoreRequest> {
-        let end = self.count_valid_rows();
         let page_start = end - end % PAGE_LENGTH;
         let mut request = self.list_new_pages(cache, page_start, now);
         // A repeated prompt, or a follow-up with another answer, lacks the tokens that name the page at the release.

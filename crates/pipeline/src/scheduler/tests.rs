@@ -9,10 +9,10 @@ mod reuse;
 
 use super::*;
 use crate::{
-    ring::frame::{RestoreRequest, RestoreResult, StoreRequest, Timing, WorkKind},
+    ring::frame::{Completion, RestoreRequest, RestoreResult, StoreRequest, Timing, WorkKind},
     scheduler::prefix_cache::PAGE_LENGTH,
 };
-use layerpool_types::{ContentHash, FinishReason, GenerationError, PAGE_TOKENS, SampledToken};
+use layerpool_types::{ContentHash, FinishReason, GenerationError, GenerationRequest, PAGE_TOKENS, SampledToken};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::{
@@ -96,17 +96,19 @@ struct MockChain {
     /// The time of requests and completions, ahead of the real clock. Each completion adds `step_duration`.
     clock: Instant,
     step_duration: Duration,
+    /// The equal stages that completions report. With one, no work is speculative but a retry's.
+    stage_count: u64,
     pending_writes: VecDeque<StoreRequest>,
     pending_reads: VecDeque<Output>,
     /// A planted defect: a late write does not check that its page is still the same.
     accepts_stale_pages: bool,
-    /// By slot, the tokens that the sampler has seen.
-    sampled_counts: BTreeMap<u32, usize>,
+    /// By slot, the tokens that the sampler has seen, and the position of the last.
+    samples: BTreeMap<u32, (Vec<u32>, usize)>,
     row_count: u32,
     tables: BTreeMap<u32, Vec<u32>>,
     pending: BTreeMap<u32, VecDeque<(Work, Vec<u32>)>>,
-    /// Their pending work runs only on the first stage, which stores its pages.
-    cancelled_slots: BTreeSet<u32>,
+    /// Their flush returns after their pending work, which the first stage still runs and stores.
+    flushed_slots: BTreeSet<u32>,
     events: BTreeMap<RequestId, Vec<GenerationEvent>>,
     submission_times: BTreeMap<RequestId, Instant>,
     steps: Vec<DecodeStep>,
@@ -124,15 +126,16 @@ impl MockChain {
             segments: HashMap::new(),
             clock: Instant::now() + Duration::from_secs(3600),
             step_duration: storage::SEGMENT_INTERVAL / 8,
+            stage_count: 1,
             pending_writes: VecDeque::new(),
             pending_reads: VecDeque::new(),
             accepts_stale_pages: false,
-            sampled_counts: BTreeMap::new(),
+            samples: BTreeMap::new(),
             row_count: 0,
             pages: vec![[(0, 0); PAGE_LENGTH]; config.count_pages() as usize],
             tables: BTreeMap::new(),
             pending: BTreeMap::new(),
-            cancelled_slots: BTreeSet::new(),
+            flushed_slots: BTreeSet::new(),
             events: BTreeMap::new(),
             submission_times: BTreeMap::new(),
             steps: Vec::new(),
@@ -155,7 +158,7 @@ impl MockChain {
         self.collect_outputs();
         self.write_pages();
         self.pending.clear();
-        self.cancelled_slots.clear();
+        self.flushed_slots.clear();
         self.pending_reads.clear();
         self.scheduler.handle_broken("an outage");
         self.collect_outputs();
@@ -232,7 +235,13 @@ impl MockChain {
             match output {
                 Output::Work(work, tokens) => self.pending.entry(work.slot).or_default().push_back((work, tokens)),
                 Output::Event(id, event) => self.events.entry(id).or_default().push(event),
-                Output::CancelChunks { slot } => assert!(self.cancelled_slots.insert(slot)),
+                // Speculative works are dropped either before their first layer, or after their last.
+                Output::Verdict(Verdict { slot, next_id, .. }) => {
+                    let is_dropped =
+                        |work: &Work| work.id < next_id && work.is_speculative() && work.id.branch.is_multiple_of(2);
+                    self.pending.entry(slot).or_default().retain(|(work, _)| !is_dropped(work));
+                }
+                Output::Flush { slot } => assert!(self.flushed_slots.insert(slot)),
                 Output::DecodeStep(step) => self.steps.push(step),
                 Output::Pages(PageMessage::Store(request)) => self.pending_writes.push_back(request),
                 Output::Pages(_) | Output::FindPages { .. } => self.pending_reads.push_back(output),
@@ -246,6 +255,11 @@ impl MockChain {
     /// Runs the oldest work of a random slot, and returns whether there was any.
     fn run_step(&mut self, random: &mut ChaCha8Rng) -> bool {
         self.collect_outputs();
+        if let Some(slot) = self.flushed_slots.iter().copied().find(|slot| self.pending[slot].is_empty()) {
+            self.flushed_slots.remove(&slot);
+            self.scheduler.handle_flushed_slot(slot, self.clock);
+            return true;
+        }
         let is_idle = self.pending.values().all(VecDeque::is_empty);
         if (is_idle && self.pending_reads.is_empty()) || random.random_bool(0.005) {
             self.write_pages();
@@ -266,16 +280,17 @@ impl MockChain {
         let table = self.tables.entry(work.slot).or_default();
         if let Some(session_setup) = &work.session_setup {
             table.clear();
-            self.sampled_counts.insert(work.slot, session_setup.generated_tokens.len());
+            self.samples.insert(work.slot, (session_setup.generated_tokens.clone(), 0));
             if let Some(copy) = session_setup.page_copy {
                 self.pages[copy.destination as usize] = self.pages[copy.source as usize];
             }
         }
-        table.extend(&work.new_pages);
+        table.splice(work.kept_page_count as usize.., work.new_pages.iter().copied());
         assert!(
             work.get_end_position() <= self.scheduler.config.context_tokens && tokens.ends_with(&work.draft_tokens)
         );
         let (mut hash, mut samples) = (0, Vec::<SampledToken>::new());
+        let (sampled_tokens, sampled_position) = self.samples.get_mut(&work.slot).unwrap();
         for position in 0..work.get_end_position() as usize {
             let cell = &mut self.pages[table[position / PAGE_LENGTH] as usize][position % PAGE_LENGTH];
             if let Some(row) = position.checked_sub(work.start_position as usize) {
@@ -284,36 +299,31 @@ impl MockChain {
             hash = extend_hash(hash, cell.0);
             assert_eq!(cell.1, hash, "position {position} of slot {} holds KV of another prefix", work.slot);
             let is_sampled = position + work.count_sampled_rows() >= work.get_end_position() as usize;
-            if is_sampled
-                && samples
-                    .iter()
-                    .zip(&tokens[tokens.len() + 1 - work.count_sampled_rows()..])
-                    .all(|(sample, &draft)| sample.id == draft)
-            {
+            let is_known = position < work.get_certain_end_position() as usize;
+            if is_sampled && (is_known || (*sampled_position, sampled_tokens.last()) == (position, Some(&cell.0))) {
                 samples.push(SampledToken { id: select_token(hash, cell.0), ..SampledToken::default() });
+                sampled_tokens.push(select_token(hash, cell.0));
+                *sampled_position = position + 1;
             }
         }
         let session = self.scheduler.slots[work.slot as usize].as_ref().unwrap();
-        let sampled_count = self.sampled_counts.get_mut(&work.slot).unwrap();
-        assert!(
-            !session.accepts_tokens() || *sampled_count == session.request.prompt.len() - session.stream.output_start
-        );
-        *sampled_count += samples.len();
+        let earlier_tokens = &sampled_tokens[..sampled_tokens.len() - samples.len()];
+        assert!(!session.accepts_tokens() || earlier_tokens == &session.request.prompt[session.stream.output_start..]);
         let completion = Completion {
             slot: work.slot,
             end_position: work.get_end_position(),
-            decode_serial: None,
+            id: work.id,
             tokens: samples,
-            timing: Timing { compute_nanoseconds: 1 << 40, solo_nanoseconds: 1 << 30, ..work.timing },
+            timing: Timing {
+                compute_nanoseconds: 1 << 40,
+                solo_nanoseconds: 1 << 30,
+                slowest_solo_nanoseconds: (1 << 30) / self.stage_count,
+                ..work.timing
+            },
         };
         self.pending_writes.extend(work.store_request.map(|request| *request));
         self.clock += self.step_duration;
-        if !self.cancelled_slots.contains(&work.slot) {
-            self.scheduler.handle_completion(completion, self.clock).unwrap();
-        } else if self.pending[&work.slot].is_empty() {
-            self.cancelled_slots.remove(&work.slot);
-            self.scheduler.handle_cancelled_chunks(work.slot, self.clock);
-        }
+        self.scheduler.handle_completion(completion, self.clock).unwrap();
         true
     }
 
@@ -334,10 +344,11 @@ impl MockChain {
 #[test]
 fn random_traffic_with_shared_prefixes_drafts_and_cancellations_is_exact() {
     let mut draft_outcomes = BTreeSet::new();
-    for seed in 0..100 {
+    for (seed, stage_count) in (0..100).flat_map(|seed| [(seed, 1), (seed, 20)]) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let is_speculation_enabled = seed % 4 > 0;
         let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled, ..CONFIG });
+        chain.stage_count = stage_count;
         let mut requests: Vec<GenerationRequest> = Vec::new();
         let mut cancelled = Vec::new();
         for id in 0..60 {
@@ -372,6 +383,8 @@ fn random_traffic_with_shared_prefixes_drafts_and_cancellations_is_exact() {
         }
         assert_eq!(chain.scheduler.window_row_count, 0, "seed {seed}");
         assert_eq!(chain.steps.iter().any(|step| step.draft_row_count > 0), is_speculation_enabled, "seed {seed}");
+        let has_speculative_step = chain.steps.iter().any(|step| step.is_speculative);
+        assert_eq!(has_speculative_step, is_speculation_enabled && stage_count > 1, "seed {seed}");
         draft_outcomes.extend(chain.steps.iter().map(|step| (step.draft_row_count, step.token_count - 1)));
     }
     assert!((0..=5).all(|accepted_count| draft_outcomes.contains(&(5, accepted_count))), "{draft_outcomes:?}");

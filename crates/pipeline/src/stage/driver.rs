@@ -197,7 +197,9 @@ impl StageDriver {
             Output::Pages(PageMessage::Restored(result)) => self.pages.finish_restore(result),
             Output::DecodeStep(step) => self.host.statistics.record_decode(step),
             Output::CacheHits(hits) => self.host.page_service.record_hits(hits),
-            Output::Work(..) | Output::CancelChunks { .. } => unreachable!("the protocol turns these into commands"),
+            Output::Work(..) | Output::Verdict(_) | Output::Flush { .. } => {
+                unreachable!("the protocol turns these into commands")
+            }
         }
     }
 

@@ -22,8 +22,9 @@ use super::{
 use crate::{
     executor::{ExecutorCommand, Submission, WorkInput},
     ring::{
-        frame::{Audit, CacheIdentity, Fence, Frame, PageMessage, RestoreRequest, RestoreResult, Work},
+        frame::{Audit, CacheIdentity, Fence, Frame, PageMessage, RestoreRequest, RestoreResult, Verdict, Work},
         link::StageAddress,
+        resequencer::Resequencer,
     },
     scheduler::{Output, Scheduler, SchedulerConfig},
 };
@@ -106,8 +107,8 @@ pub struct StageProtocol {
     fence: Option<Fence>,
     /// The scheduler whose pages this stage holds, and this stage's term of the digest.
     cache_identity: CacheIdentity,
-    /// By slot, the newest decode step of this incarnation that has arrived.
-    decode_serials: Vec<u64>,
+    /// By slot, for this incarnation.
+    resequencers: BTreeMap<u32, Resequencer>,
     /// The work that the latest audit did not find.
     missing_work: Option<(Instant, Audit)>,
     timers: BTreeMap<Timer, Instant>,
@@ -131,7 +132,7 @@ impl StageProtocol {
             has_received_leases: false,
             fence: None,
             cache_identity: CacheIdentity { scheduler_id: random.random(), digest: random.random() },
-            decode_serials: vec![0; config.scheduler.max_session_count as usize],
+            resequencers: BTreeMap::new(),
             missing_work: None,
             timers: timers.into_iter().filter(|_| is_first).collect(),
             random,
@@ -198,9 +199,17 @@ impl StageProtocol {
         let is_new_incarnation = matches!(frame, Frame::Begin(..)) && self.requests.is_none();
         // Frames of an earlier incarnation are still on their way after every reset.
         let is_stale = frame.get_fence().is_some_and(|fence| self.fence != Some(fence)) && !is_new_incarnation;
-        if is_stale || !self.record_decode_serial(&frame) {
+        if is_stale {
             return;
         }
+        let Some((slot, id)) = frame.get_work_id() else { return self.handle_ordered_frame(frame, now) };
+        self.resequencers.entry(slot).or_default().insert_frame(id, frame);
+        while let Some(frame) = self.resequencers.get_mut(&slot).and_then(Resequencer::pop_frame) {
+            self.handle_ordered_frame(frame, now);
+        }
+    }
+
+    fn handle_ordered_frame(&mut self, frame: Frame, now: Instant) {
         match (frame, self.get_scheduler_mut()) {
             (Frame::Broken { reason }, _) => self.handle_break(reason, now),
             (Frame::Begin(fence, identity, leases), None) => {
@@ -223,9 +232,9 @@ impl StageProtocol {
                 }
             }
             (Frame::Pages(_, message), _) => self.handle_page_message(message),
-            (Frame::Cancel(_, slot), None) => self.cancel_chunks(slot),
-            (Frame::Cancelled(_, slot), None) => self.execute_command(ExecutorCommand::ConfirmCancellation(slot)),
-            (Frame::Cancelled(_, slot), Some(scheduler)) => scheduler.handle_cancelled_chunks(slot, now),
+            (Frame::Verdict(_, verdict), None) => self.apply_verdict(verdict),
+            (Frame::Flush(_, slot), None) => self.execute_command(ExecutorCommand::Flush(slot)),
+            (Frame::Flush(_, slot), Some(scheduler)) => scheduler.handle_flushed_slot(slot, now),
             (Frame::Audit(fence, audit), None) => self.execute_command(ExecutorCommand::Audit(fence, audit)),
             (Frame::Audit(_, audit), Some(_)) => self.finish_audit(audit, now),
             (Frame::Leases { leases, may_grant, .. }, None) => {
@@ -233,7 +242,7 @@ impl StageProtocol {
                 self.forward_leases(may_grant);
             }
             (Frame::SuspendAdmission, _) => self.handle_suspension(now),
-            (Frame::Work(..) | Frame::Cancel(..) | Frame::Leases { .. }, Some(_)) | (Frame::Completion(..), None) => {}
+            (Frame::Work(..) | Frame::Verdict(..) | Frame::Leases { .. }, Some(_)) | (Frame::Completion(..), None) => {}
         }
     }
 
@@ -286,10 +295,8 @@ impl StageProtocol {
         }
         match output {
             Output::Work(work, tokens) => self.submit_work(work, WorkInput::Tokens(tokens), now),
-            Output::CancelChunks { slot } => {
-                self.cancel_chunks(slot);
-                self.execute_command(ExecutorCommand::ConfirmCancellation(slot));
-            }
+            Output::Verdict(verdict) => self.apply_verdict(verdict),
+            Output::Flush { slot } => self.execute_command(ExecutorCommand::Flush(slot)),
             Output::Pages(message @ PageMessage::Restore(RestoreRequest { slot, .. })) => {
                 self.handle_page_message(message);
                 self.send_restore_result(RestoreResult { slot, page_count: u32::MAX, ..RestoreResult::default() });
@@ -312,10 +319,11 @@ impl StageProtocol {
         self.execute_command(ExecutorCommand::Submit(Submission { work, input, received_at }));
     }
 
-    fn cancel_chunks(&mut self, slot: u32) {
-        // The frame is queued first, so that it precedes the executor's `Cancelled`.
-        self.forward_frame(|fence| Frame::Cancel(fence, slot));
-        self.execute_command(ExecutorCommand::CancelChunks(slot));
+    fn apply_verdict(&mut self, verdict: Verdict) {
+        // The frame is queued first, so that it precedes the executor's `Flush`.
+        self.forward_frame(|fence| Frame::Verdict(fence, verdict));
+        self.resequencers.entry(verdict.slot).or_default().skip_to_branch(verdict.next_id.branch);
+        self.execute_command(ExecutorCommand::ApplyVerdict(verdict));
     }
 
     fn handle_page_message(&mut self, message: PageMessage) {
@@ -343,13 +351,6 @@ impl StageProtocol {
         }
     }
 
-    /// Returns `false` for a duplicate.
-    fn record_decode_serial(&mut self, frame: &Frame) -> bool {
-        let Some((slot, serial)) = frame.get_decode_serial() else { return true };
-        let newest = self.decode_serials.get_mut(slot as usize).filter(|newest| **newest < serial);
-        newest.map(|newest| *newest = serial).is_some()
-    }
-
     /// `previous` has the digest of the stages before this one, and `leases` has theirs.
     fn begin_incarnation(&mut self, fence: Fence, previous: CacheIdentity, mut leases: Leases, now: Instant) {
         if self.cache_identity.scheduler_id != previous.scheduler_id {
@@ -369,7 +370,7 @@ impl StageProtocol {
 
     fn set_fence(&mut self, fence: Option<Fence>, now: Instant) {
         (self.fence, self.may_grant) = (fence, None);
-        self.decode_serials.fill(0);
+        self.resequencers.clear();
         self.execute_command(ExecutorCommand::Reset(fence));
         if self.requests.is_none() {
             self.leases.detach_all_leases(now);

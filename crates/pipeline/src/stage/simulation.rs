@@ -9,7 +9,11 @@ mod hop;
 mod machine;
 
 use super::protocol::Action;
-use crate::scheduler::{Output, RequestId, SchedulerConfig};
+use crate::{
+    executor::SAMPLES_REJECTED_WORKS,
+    ring::frame::Frame,
+    scheduler::{Output, RequestId, SchedulerConfig},
+};
 use client::Client;
 use hop::{Hop, HopEvent};
 use layerpool_engine::{ComputePool, Isa, LoadedShard, Reference, build_profile, load_all_shards};
@@ -42,7 +46,11 @@ struct Fixture {
 
 impl Fixture {
     fn load_model() -> Self {
-        let model = SyntheticSpec::build_small("llama").open_model().unwrap();
+        Self::from_spec(SyntheticSpec::build_small("llama"))
+    }
+
+    fn from_spec(spec: SyntheticSpec) -> Self {
+        let model = spec.open_model().unwrap();
         let mut pool = ComputePool::new(1, Isa::detect_best()).unwrap();
         Self {
             profile: build_profile(model.get_header()).unwrap(),
@@ -62,6 +70,9 @@ struct Coverage {
     restored_token_count: u64,
     accepted_draft_count: u32,
     rejected_draft_count: u32,
+    accepted_work_count: u32,
+    /// Verdicts that have dropped works.
+    rejection_count: u32,
     lease_query_count: u64,
     duration: Duration,
 }
@@ -193,7 +204,11 @@ impl<'a> World<'a> {
         for (machine, hop) in self.machines.iter_mut().zip(&mut self.hops) {
             loop {
                 match machine.protocol.poll_action(self.now) {
-                    Some(Action::SendFrame(frame)) => hop.send_frame(frame),
+                    Some(Action::SendFrame(frame)) => {
+                        self.coverage.rejection_count +=
+                            u32::from(matches!(frame, Frame::Verdict(_, verdict) if verdict.next_id.sequence == 0));
+                        hop.send_frame(frame)
+                    }
                     Some(Action::StoreLeases(streams)) => machine.stored_leases = streams,
                     Some(Action::QueryRouter(query)) => {
                         self.coverage.lease_query_count += 1;
@@ -209,8 +224,10 @@ impl<'a> World<'a> {
                         self.coverage.restored_token_count += hits.disk_tokens
                     }
                     Some(Action::Output(Output::DecodeStep(step))) => {
-                        self.coverage.accepted_draft_count += step.token_count - 1;
-                        self.coverage.rejected_draft_count += step.draft_row_count + 1 - step.token_count;
+                        let accepted_count = step.token_count - u32::from(!step.is_speculative);
+                        self.coverage.accepted_draft_count += accepted_count;
+                        self.coverage.rejected_draft_count += step.draft_row_count - accepted_count;
+                        self.coverage.accepted_work_count += u32::from(step.is_speculative);
                     }
                     Some(action) => machine.enqueue_action(action),
                     None if machine.protocol.poll_timeout().is_some_and(|deadline| self.now >= deadline) => {
@@ -239,12 +256,11 @@ impl<'a> World<'a> {
 }
 
 /// Runs the seeds of `LAYERPOOL_SEEDS`, or else `default_seeds`.
-fn run_seeds(default_seeds: Range<u64>, has_outages: bool) -> impl Iterator<Item = Coverage> {
+fn run_seeds(mut fixture: Fixture, default_seeds: Range<u64>, has_outages: bool) -> impl Iterator<Item = Coverage> {
     let parse_range = |text: String| {
         let (start, end) = text.split_once("..").expect("LAYERPOOL_SEEDS is START..END");
         start.parse().unwrap()..end.parse().unwrap()
     };
-    let mut fixture = Fixture::load_model();
     std::env::var("LAYERPOOL_SEEDS").map_or(default_seeds, parse_range).map(move |seed| {
         println!("seed {seed}");
         World::new(&mut fixture, seed).run_to_completion(has_outages)
@@ -253,16 +269,39 @@ fn run_seeds(default_seeds: Range<u64>, has_outages: bool) -> impl Iterator<Item
 
 #[test]
 fn lost_repeated_and_reordered_datagrams_change_no_output_and_break_no_chain() {
-    let runs = Vec::from_iter(run_seeds(0..20, false).inspect(|run| assert_eq!(run.link_count, 1)));
+    let runs =
+        Vec::from_iter(run_seeds(Fixture::load_model(), 0..20, false).inspect(|run| assert_eq!(run.link_count, 1)));
     assert!(runs.iter().any(|run| run.accepted_draft_count > 0 && run.rejected_draft_count > 0), "{runs:?}");
 }
 
 #[test]
 fn resets_restarts_and_lost_work_change_no_output_and_lose_no_lease() {
-    let runs = Vec::from_iter(run_seeds(0..40, true));
+    let runs = Vec::from_iter(run_seeds(Fixture::load_model(), 0..40, true));
     let has_all_recoveries =
         |run: &Coverage| run.link_count > 1 && run.restored_token_count > 0 && run.lease_query_count > 0;
     assert!(runs.iter().any(has_all_recoveries), "{runs:?}");
+}
+
+/// Most of its chains have five stages or more, which leaves idle time for speculative works.
+fn load_deep_model() -> Fixture {
+    Fixture::from_spec(SyntheticSpec { layer_count: 8, ..SyntheticSpec::build_small("llama") })
+}
+
+#[test]
+fn speculative_works_change_no_output_under_loss_reordering_and_restarts() {
+    for has_outages in [false, true] {
+        let runs = Vec::from_iter(run_seeds(load_deep_model(), 0..15, has_outages));
+        assert_eq!(runs.iter().any(|run| run.link_count > 1), has_outages);
+        let count = runs.iter().filter(|run| run.accepted_work_count > 5 && run.rejection_count > 5).count();
+        assert!(count > runs.len() / 2, "{runs:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "failed: token")]
+fn planted_defect_that_samples_a_rejected_work_is_caught() {
+    SAMPLES_REJECTED_WORKS.set(true);
+    run_seeds(load_deep_model(), 0..100, false).for_each(drop);
 }
 
 #[test]

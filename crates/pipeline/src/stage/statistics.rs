@@ -11,16 +11,20 @@ pub struct DecodeStep {
     pub round_trip_nanoseconds: u64,
     pub timing: Timing,
     pub draft_row_count: u32,
-    /// One more than the accepted draft rows.
+    /// The accepted draft rows, and one more unless `is_speculative`.
     pub token_count: u32,
+    pub is_speculative: bool,
 }
 
 impl Work {
-    /// Counts work that the scheduler has issued.
+    /// Counts work that the scheduler has issued, without the drafts of decode steps.
     pub fn add_to_traffic(&self, totals: &mut TrafficTotals) {
         let (row_count, position) = (u64::from(self.row_count), u64::from(self.start_position));
         totals.request_count += u64::from(self.session_setup.is_some());
         if self.is_decode() {
+            if self.is_speculative() {
+                return;
+            }
             totals.output_tokens += 1;
             totals.output_position_sum += position;
         } else {
@@ -45,16 +49,19 @@ impl Statistics {
     }
 
     pub fn record_issued_work(&self, work: &Work) {
-        work.add_to_traffic(&mut self.counters.lock().traffic);
+        let mut counters = self.counters.lock();
+        work.add_to_traffic(&mut counters.traffic);
+        if work.is_decode() {
+            counters.draft_token_count += work.draft_tokens.len() as u64;
+        }
     }
 
     pub fn record_decode(&self, step: DecodeStep) {
-        let DecodeStep { round_trip_nanoseconds, timing, draft_row_count, token_count } = step;
+        let DecodeStep { round_trip_nanoseconds, timing, token_count, is_speculative, .. } = step;
         let stage_nanoseconds = timing.compute_nanoseconds + timing.queue_nanoseconds + timing.wake_nanoseconds;
         let mut counters = self.counters.lock();
         counters.decode_token_count += u64::from(token_count);
-        counters.draft_token_count += u64::from(draft_row_count);
-        counters.accepted_draft_token_count += u64::from(token_count - 1);
+        counters.accepted_draft_token_count += u64::from(token_count - u32::from(!is_speculative));
         counters.decode_compute_nanoseconds += timing.compute_nanoseconds;
         counters.decode_queue_nanoseconds += timing.queue_nanoseconds;
         counters.decode_wake_nanoseconds += timing.wake_nanoseconds;

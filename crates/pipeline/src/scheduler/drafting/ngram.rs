@@ -63,7 +63,7 @@ fn find_suffix_match(tokens: &[u32]) -> Option<SuffixMatch> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::scheduler::drafting::{Calibration, StreamDrafts, select_profitable_drafts};
+    use crate::scheduler::drafting::{Calibration, DraftCosts, StreamDrafts};
     use rand::{Rng, SeedableRng};
 
     fn select_draft(tokens: &[u32], prompt_length: usize, row_limit: usize, row_cost: f32) -> Vec<u32> {
@@ -71,7 +71,8 @@ mod tests {
         drafts.add_drafter(Box::<NgramDrafter>::default(), &calibration);
         (prompt_length + 1..=tokens.len())
             .for_each(|length| _ = drafts.record_token(&tokens[..length], &mut calibration));
-        select_profitable_drafts(drafts.list_drafts(tokens).take(row_limit), row_cost)
+        DraftCosts { per_row: row_cost, per_work: 1.0 }
+            .select_drafts(drafts.list_drafts(tokens), row_limit)
             .iter()
             .map(|draft| draft.token)
             .collect()

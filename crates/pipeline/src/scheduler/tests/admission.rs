@@ -214,3 +214,12 @@ fn request_behind_another_of_its_scope_hides_no_entitled_request() {
     clients.run_steps(20);
     assert!(!clients.chain.list_tokens(7).is_empty() && clients.chain.list_tokens(4).is_empty());
 }
+
+#[test]
+fn preemption_drops_the_prompt_chunks_in_flight() {
+    let mut clients = Clients::new(WIDE_CONFIG, 0);
+    clients.submit_modified(60, 5, |request| request.is_flex = true);
+    clients.submit_request(1, 20, 5);
+    assert_eq!(clients.chain.flushed_slots, [0].into());
+    clients.check_outputs();
+}

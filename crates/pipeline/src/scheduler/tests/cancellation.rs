@@ -9,13 +9,13 @@ fn slot_is_free_only_once_the_cancellation_has_returned() {
         (0..2).for_each(|id| chain.submit_request(id, GenerationRequest::new(vec![id as u32; 60], 1)));
         (0..2).for_each(|_| chain.scheduler.handle_cancellation(0, chain.clock));
         chain.collect_outputs();
-        assert_eq!(std::mem::take(&mut chain.cancelled_slots), BTreeSet::from([0]));
+        assert_eq!(std::mem::take(&mut chain.flushed_slots), BTreeSet::from([0]));
         if completes_chunks {
             chain.run_until_idle();
         }
         chain.pending.clear();
         assert_eq!(chain.scheduler.count_queued(), 1);
-        chain.scheduler.handle_cancelled_chunks(0, chain.clock);
+        chain.scheduler.handle_flushed_slot(0, chain.clock);
         chain.run_until_idle();
         assert_eq!(chain.list_tokens(1), generate_expected(&GenerationRequest::new(vec![1; 60], 1)));
         assert_eq!((chain.list_tokens(0).len(), chain.scheduler.window_row_count), (0, 0));

@@ -57,10 +57,10 @@ impl MockChain {
 }
 
 /// Returns the chain, all of whose outputs were checked.
-fn run_random_faults(seed: u64, accepts_stale_pages: bool) -> MockChain {
+fn run_random_faults(seed: u64, stage_count: u64, accepts_stale_pages: bool) -> MockChain {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
     let mut chain = MockChain::new(SLOW_CONFIG);
-    chain.accepts_stale_pages = accepts_stale_pages;
+    (chain.stage_count, chain.accepts_stale_pages) = (stage_count, accepts_stale_pages);
     let (mut requests, mut cancelled) = (Vec::<GenerationRequest>::new(), BTreeSet::new());
     for id in 0..60 {
         let earlier = requests.iter().choose(&mut random);
@@ -115,7 +115,7 @@ fn run_random_faults(seed: u64, accepts_stale_pages: bool) -> MockChain {
 
 #[test]
 fn random_outages_evictions_preemptions_and_retries_are_exact() {
-    let chains: Vec<_> = (0..100).map(|seed| run_random_faults(seed, false)).collect();
+    let chains: Vec<_> = (0..100).map(|seed| run_random_faults(seed, 1, false)).collect();
     for reason in [WaitReason::StageUnavailable, WaitReason::ReadingPages, WaitReason::Preempted] {
         assert!(
             chains.iter().filter(|chain| (0..60).any(|id| chain.has_waited(id, reason))).count() > 50,
@@ -125,9 +125,14 @@ fn random_outages_evictions_preemptions_and_retries_are_exact() {
 }
 
 #[test]
+fn the_same_faults_between_speculative_works_and_their_verdicts_are_exact() {
+    assert!((0..100).all(|seed| run_random_faults(seed, 20, false).steps.iter().any(|step| step.is_speculative)));
+}
+
+#[test]
 #[should_panic(expected = "holds KV of another prefix")]
 fn planted_defect_that_accepts_a_stale_page_is_caught() {
-    run_random_faults(0, true);
+    run_random_faults(0, 1, true);
 }
 
 #[test]
@@ -174,8 +179,9 @@ fn interrupted_stream_computes_at_most_one_segment_interval_again() {
 
 #[test]
 fn page_that_accepted_drafts_have_filled_is_restored_from_its_segments() {
-    for token_count in 1..200 {
+    for (token_count, stage_count) in (1..200).flat_map(|count| [(count, 1), (count, 20)]) {
         let mut chain = MockChain::new(SLOW_CONFIG);
+        chain.stage_count = stage_count;
         chain.step_duration = storage::SEGMENT_INTERVAL;
         let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 20, 220);
         chain.interrupt_request(&request, token_count, Outage::LaterStage);

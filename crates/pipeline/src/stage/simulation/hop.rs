@@ -49,10 +49,10 @@ impl Hop {
     }
 
     pub fn send_frame(&mut self, frame: Frame) {
-        if frame.get_decode_serial().is_some() && std::mem::take(&mut self.loses_next_work) {
+        if frame.may_use_datagrams() && std::mem::take(&mut self.loses_next_work) {
             return;
         }
-        if self.uses_datagrams && frame.get_decode_serial().is_some() {
+        if self.uses_datagrams && frame.may_use_datagrams() {
             self.next_datagram_id += 1;
             self.datagrams.push((self.next_datagram_id, frame.clone()));
             self.unacknowledged.insert(self.next_datagram_id, frame);

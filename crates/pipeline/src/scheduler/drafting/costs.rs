@@ -1,0 +1,63 @@
+//! Which drafts repay their time, as further rows of a work or as works of their own. See `journal/pipelined-drafts.md`.
+
+use super::Draft;
+
+/// A speculative work must be expected to save this fraction of a trip. It costs energy and memory bandwidth, and a needed
+/// row may have to wait for one of its layers.
+const MIN_EXPECTED_SAVING: f32 = 0.05;
+/// No work can overtake a slower one of its session, so a further row also delays the later works. Fitted in `simulate-chain`.
+const BLOCKING_WEIGHT: f32 = 3.0;
+
+/// As fractions of the time of a step without drafts, if every session drafts alike.
+#[derive(Clone, Copy, Debug)]
+pub struct DraftCosts {
+    /// What a further row adds to its work's trip.
+    pub per_row: f32,
+    /// How much later a further work completes than the one before it. This is 1 if the chain has no idle time.
+    pub per_work: f32,
+}
+
+impl DraftCosts {
+    /// Whether to issue a speculative work whose first row is accepted with `probability`.
+    pub fn is_work_profitable(&self, probability: f32) -> bool {
+        probability * (1.0 - self.per_work) >= MIN_EXPECTED_SAVING
+    }
+
+    /// Those of the first `row_limit` `drafts` after a work's first row that maximize its expected tokens per time.
+    pub fn select_drafts(&self, mut drafts: impl Iterator<Item = Draft>, row_limit: usize) -> Vec<Draft> {
+        let (mut selected, mut probability, mut token_count, mut best_rate) = (Vec::new(), 1.0, 1.0, 0.0);
+        let exponent = 1.0 + BLOCKING_WEIGHT * (1.0 - self.per_work) * self.per_row;
+        loop {
+            let next_draft = drafts.next();
+            probability *= next_draft.map_or(0.0, |draft| draft.confidence);
+            // If a further work begins with that draft and is accepted, this one takes only `per_work` of its trip.
+            let saving = if self.is_work_profitable(probability) { probability * (1.0 - self.per_work) } else { 0.0 };
+            let rate = token_count / ((1.0 + self.per_row * selected.len() as f32).powf(exponent) * (1.0 - saving));
+            if rate <= best_rate {
+                selected.pop();
+                return selected;
+            }
+            (best_rate, token_count) = (rate, token_count + probability);
+            match next_draft.filter(|_| selected.len() < row_limit) {
+                Some(draft) => selected.push(draft),
+                None => return selected,
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drafts_share_a_work_where_rows_are_cheap_or_no_stage_is_idle() {
+        let plan_drafts = |per_row, per_work| {
+            let (costs, drafts) =
+                (DraftCosts { per_row, per_work }, std::iter::repeat(Draft { token: 0, confidence: 0.8 }));
+            (costs.select_drafts(drafts, 11).len(), costs.is_work_profitable(0.8))
+        };
+        assert_eq!([plan_drafts(0.6, 0.1), plan_drafts(0.6, 1.0)], [(0, true), (1, false)]);
+        assert_eq!([plan_drafts(0.1, 0.1), plan_drafts(0.1, 1.0)], [(1, true), (6, false)]);
+    }
+}
