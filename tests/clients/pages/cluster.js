@@ -11,6 +11,8 @@ const { LAYERPOOL, WORK_DIRECTORY } = process.env;
 const TIMEOUT_MILLISECONDS = 60_000;
 
 const MODEL_ARGUMENTS = ["--model", "synthetic:micro", "--context", "8192", "--sessions", "1"];
+/** A second request waits for the only slot. */
+const QUEUE_ARGUMENT = "--extra-sessions=0";
 
 /** @type {import("node:child_process").ChildProcess[]} */
 const processes = [];
@@ -64,7 +66,7 @@ export class ClusterNode {
   async startProcess(...upArguments) {
     const options = [`--name=${this.name}`, "--no-discovery", `--listen=${this.address}:0`, "--api-listen=127.0.0.1:0", "--threads=1"];
     const env = { ...process.env, LAYERPOOL_CACHE_DIR: `${this.directory}/cache` };
-    this.process = spawn(...this.#buildCommand(["up", ...options, ...upArguments]), { env, stdio: "ignore" });
+    this.process = spawn(...this.#buildCommand(["up", ...options, QUEUE_ARGUMENT, ...upArguments]), { env, stdio: "ignore" });
     processes.push(this.process);
     this.dashboardLink = await waitUntil(() => this.runCli("dashboard"));
   }
