@@ -20,3 +20,5 @@ pages, and for chunks that are already queued on a link.
 **Tests.** `cancelled_prefill_frees_its_slot_while_a_later_stage_is_busy`, `prefills_cancelled_at_random_times_change_no_output_and_break_no_chain`,
 `slot_is_free_only_once_the_cancellation_has_returned`, and for the seal `late_export_of_a_dropped_chunk_stores_no_rows_of_the_next_session`.
 The order of the two queues has no test, since it needs a preemption between two polls.
+
+**Later.** `Verdict` and `Flush` [replaced those two frames](../pipelined-drafts.md).

@@ -1,0 +1,44 @@
+# Admission by the pages in use
+
+## Problem
+
+A request reserved pages for its `max_tokens`, whose default is the whole context, and ordinary admission ended at `--sessions`. Forty short chats therefore queued for six
+slots while they needed 7% of the cache, and a short chat waited behind six pastes until one of them ended. Fairness had its own mechanism on top: three queues, output
+that was deferred to a later session, and a reservation that each router had to store for a restart of the first stage.
+
+## Design
+
+A session reserves its known tokens and 64 more, and extends that as it generates. All streams have one rank: each user's first stream, then each user's second, and
+the oldest among equals. That order answers every question that had its own rule.
+
+| Question | Answer |
+| --- | --- |
+| Who yields when the pages run out | The lowest rank. Any `--sessions` contexts fit, so that many always continue |
+| A user with two sessions fewer | The request outranks that user's last session, and may preempt it |
+| A restart of the first stage | Routers send each stream's age, from which the same order follows. Reservations are gone |
+| A long prompt that short ones pass | It takes its turn before them, and preempts them once the older sessions leave enough |
+
+| Choice | Instead of | Why |
+| --- | --- | --- |
+| A further session needs room for 512 tokens of every session | Only its prompt | A pause within an answer is worse than a place in the queue |
+| Each session counts its own pages, also shared ones | Counting each page once | The sessions' token lists then take no more memory than before |
+| The limit is a function of the slot count | A stored field of the chain | No format changes. The further decode rows come out of the existing window, so no buffer grows |
+| One scope exceeds the slots only while it is alone | A fixed limit for each scope, or none | A front end may send 40 people as one scope, but a script's 48 sessions must not slow another person's chat. `flex` is the same rule with a limit of zero |
+| At most 1.5 constrained sessions for each slot | No limit | Each needs a worker process, and workers that take turns replay their text |
+
+These alternatives were judged on paper.
+
+## Results
+
+`synthetic:moe,layers=18` on three one-core hosts at 1 Gbit/s, in a virtual machine whose other cores were busy. Forty keys sent two chats each, of 100 to 360 tokens.
+A third of the answers were compared with the reference, and equalled it. The last two rows alternated.
+
+| | First token p50; p95 | Whole answer p50; p95 | Tokens/s |
+| --- | --- | --- | --- |
+| 574afca, one run | 33.0 s; 42.8 s | 39 s; 50 s | 163 |
+| Defaults | 1.7, 1.6, 1.8 s; 4.0 to 4.7 s | 32 to 37 s; 56 to 67 s | 176, 161, 181 |
+| `--sessions 40 --context 4864` | 1.9, 1.8, 1.5 s; 4.3 to 4.7 s | 29 to 37 s; 56 to 66 s | 158, 169, 194 |
+
+Rows of this model share few weights, so the throughput hardly rises. The wait moves from before the answer into its speed, and the slowest answers end later than from a queue.
+
+With six chats, `simulate-chain` gives 0.974 tokens/s on the studio against 0.978 before this change and the single rule for issuing rows, and 1.282 for both on twenty machines.
