@@ -3,7 +3,7 @@
 //! Usage: `evaluate MODEL_PATH`. Each answer has the result, or `error`, and the `seconds` that it took.
 
 use layerpool_chat::{ChatInput, ChatTemplate, OutputEvent, ToolChoice};
-use layerpool_engine::{Isa, Reference};
+use layerpool_engine::{ComputePool, Isa, Reference, Segment, StageModel, load_all_shards};
 use layerpool_grammar::GrammarCompiler;
 use layerpool_model::ModelFile;
 use layerpool_tokenizer::Tokenizer;
@@ -85,7 +85,7 @@ fn answer_request(model: &ModelFile, tokenizer: &Arc<Tokenizer>, request: Reques
             let mut rows = vec![Vec::new(); tokens.len()];
             let mut reference = Reference::load_model(model, tokens.len() as u32, 1, Isa::detect_best())?;
             reference.evaluate_tokens(&tokens, |position, logits| rows[position] = logits.to_vec())?;
-            json!({"logits": rows})
+            json!({"logits": rows, "selections": list_selections(model, &tokens)?})
         }
         Request::Perplexity { scored_text, token_count } => {
             let tokens = tokenizer.encode_prompt(&scored_text);
@@ -99,6 +99,30 @@ fn answer_request(model: &ModelFile, tokenizer: &Arc<Tokenizer>, request: Reques
             json!({"perplexity": (losses.iter().sum::<f64>() / token_count as f64).exp()})
         }
     })
+}
+
+/// For each layer with an indexer and each token that cannot attend to all earlier ones, the selected positions.
+fn list_selections(model: &ModelFile, tokens: &[u32]) -> anyhow::Result<Vec<Vec<Vec<u32>>>> {
+    let (header, pool) = (model.get_header(), &mut ComputePool::new(1, Isa::detect_best())?);
+    let Some(indexer) = &header.config.indexer else { return Ok(Vec::new()) };
+    let page_count = (tokens.len() as u32).div_ceil(layerpool_types::PAGE_TOKENS);
+    let mut stage =
+        StageModel::new(header, 0..header.config.layer_count as u32, load_all_shards(model, pool)?, page_count)?;
+    let (page_table, mut selections) = (&Vec::from_iter(0..page_count), vec![Vec::new(); indexer.layers.len()]);
+    let activations = &mut vec![0.0; stage.get_row_width()];
+    for (start_position, &token) in (0..).zip(tokens) {
+        stage.embed_tokens(&[token], activations)?;
+        for layer in stage.get_layer_range() {
+            stage.run_layers(pool, layer..layer + 1, &mut [Segment { activations, start_position, page_table }])?;
+            if let Ok(index) = indexer.layers.binary_search(&(layer as usize))
+                && start_position as usize >= indexer.selected_count
+            {
+                selections[index]
+                    .push(activations[header.config.hidden_size..].iter().map(|value| value.to_bits()).collect());
+            }
+        }
+    }
+    Ok(selections)
 }
 
 fn main() -> anyhow::Result<()> {

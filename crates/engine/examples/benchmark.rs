@@ -66,8 +66,8 @@ impl Case {
     }
 
     fn count_cache_bytes(&self, profile: &ModelProfile) -> f64 {
-        profile.layers.iter().map(|layer| layer.kv_bytes_per_token as f64).sum::<f64>()
-            * (self.session_count * self.depth) as f64
+        profile.layers.iter().map(|layer| layer.count_attention_bytes(self.depth as f64)).sum::<f64>()
+            * self.session_count as f64
     }
 
     fn count_matrix_operations(&self, profile: &ModelProfile) -> f64 {
@@ -76,8 +76,9 @@ impl Case {
     }
 
     fn count_attention_operations(&self, profile: &ModelProfile) -> f64 {
-        let position_count = self.session_count * self.row_count * (self.depth + self.row_count.div_ceil(2));
-        profile.layers.iter().map(|layer| layer.attention_operations as f64).sum::<f64>() * position_count as f64
+        let position_count = (self.depth + self.row_count.div_ceil(2)) as f64;
+        profile.layers.iter().map(|layer| layer.count_attention_operations(position_count)).sum::<f64>()
+            * (self.session_count * self.row_count) as f64
     }
 
     fn predict_seconds(&self, profile: &ModelProfile, speed: &ComputeSpeed) -> f64 {
@@ -91,14 +92,14 @@ impl Case {
 
     /// Runs one layer per call, as a node does, on new random tokens each time. Returns the seconds taken.
     fn run_batch(&self, stage: &mut StageModel, pool: &mut ComputePool, random: &mut ChaCha8Rng) -> Result<f64> {
-        let (hidden_size, token_limit) = (stage.get_hidden_size(), stage.get_vocabulary_size() as u32);
+        let (row_width, token_limit) = (stage.get_row_width(), stage.get_vocabulary_size() as u32);
         let tokens: Vec<u32> =
             (0..self.session_count * self.row_count).map(|_| random.random_range(0..token_limit)).collect();
         let pages: Vec<u32> = (0..(self.session_count * self.count_session_pages()) as u32).collect();
-        let mut activations = vec![0.0; tokens.len() * hidden_size];
+        let mut activations = vec![0.0; tokens.len() * row_width];
         let start_time = Instant::now();
         stage.embed_tokens(&tokens, &mut activations)?;
-        let mut segments: Vec<Segment> = (activations.chunks_mut(self.row_count * hidden_size))
+        let mut segments: Vec<Segment> = (activations.chunks_mut(self.row_count * row_width))
             .zip(pages.chunks(self.count_session_pages()))
             .map(|(activations, page_table)| Segment { activations, start_position: self.depth as u32, page_table })
             .collect();
@@ -106,7 +107,7 @@ impl Case {
             stage.run_layers(pool, layer..layer + 1, &mut segments)?;
         }
         let rows: Vec<&[f32]> =
-            segments.iter().map(|segment| &segment.activations[(self.row_count - 1) * hidden_size..]).collect();
+            segments.iter().map(|segment| &segment.activations[(self.row_count - 1) * row_width..]).collect();
         stage.compute_logits(pool, &rows, |_, logits| _ = black_box(logits))?;
         Ok(start_time.elapsed().as_secs_f64())
     }

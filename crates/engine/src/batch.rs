@@ -5,10 +5,12 @@ use crate::error::ensure_argument;
 use crate::rows::RowSet;
 use layerpool_kernels::PAGE_POSITIONS;
 use std::marker::PhantomData;
+use std::ops::Range;
 
 /// Consecutive positions of one sequence. A batch may hold several segments of the same sequence.
 pub struct Segment<'a> {
-    /// One row of `hidden_size` values for each position, updated in place.
+    /// One row of `ModelConfig::get_row_width` values for each position, updated in place. Not all are numbers, so
+    /// their bits must reach the next layer unchanged.
     pub activations: &'a mut [f32],
     pub start_position: u32,
     /// The page of every `PAGE_TOKENS` positions, from position 0 through the last row. All earlier positions have
@@ -25,7 +27,7 @@ pub(crate) struct BatchRow {
     pub page: u32,
 }
 
-// SAFETY: the pointer is dereferenced only through `Residuals`, while the segments are borrowed exclusively.
+// SAFETY: the pointer is dereferenced only through `Batch`, while the segments are borrowed exclusively.
 unsafe impl Send for BatchRow {}
 // SAFETY: as for `Send`.
 unsafe impl Sync for BatchRow {}
@@ -41,6 +43,7 @@ pub(crate) struct Span<'a> {
 
 pub(crate) struct BatchLimits {
     pub hidden_size: usize,
+    pub row_width: usize,
     pub max_row_count: usize,
     pub page_count: u32,
 }
@@ -49,6 +52,7 @@ pub(crate) struct Batch<'a> {
     segments: &'a [Segment<'a>],
     rows: &'a [BatchRow],
     hidden_size: usize,
+    row_width: usize,
 }
 
 impl<'a> Batch<'a> {
@@ -58,15 +62,15 @@ impl<'a> Batch<'a> {
         limits: &BatchLimits,
         rows: &'a mut Vec<BatchRow>,
     ) -> Result<Self, EngineError> {
-        let &BatchLimits { hidden_size, max_row_count, page_count } = limits;
+        let &BatchLimits { hidden_size, row_width, max_row_count, page_count } = limits;
         rows.clear();
         for (segment_index, segment) in segments.iter_mut().enumerate() {
             let length = segment.activations.len();
             ensure_argument!(
-                length.is_multiple_of(hidden_size),
-                "a segment has {length} activations; expected a multiple of hidden_size {hidden_size}"
+                length.is_multiple_of(row_width),
+                "a segment has {length} activations; expected a multiple of row_width {row_width}"
             );
-            let row_count = length / hidden_size;
+            let row_count = length / row_width;
             ensure_argument!(rows.len() + row_count <= max_row_count, "a batch exceeds max_batch_rows {max_row_count}");
             let start_position = segment.start_position as usize;
             let positions = start_position..start_position + row_count;
@@ -78,12 +82,12 @@ impl<'a> Batch<'a> {
             );
             let last_page = segment.page_table[..used_page_count].iter().fold(0, |last, &page| page.max(last));
             ensure_argument!(last_page < page_count, "page {last_page} is not below page_count {page_count}");
-            rows.extend(segment.activations.chunks_exact_mut(hidden_size).zip(positions).map(|(row, position)| {
+            rows.extend(segment.activations.chunks_exact_mut(row_width).zip(positions).map(|(row, position)| {
                 let page = segment.page_table[position / PAGE_POSITIONS];
                 BatchRow { activations: row.as_mut_ptr(), segment_index, position: position as u32, page }
             }));
         }
-        Ok(Self { segments, rows, hidden_size })
+        Ok(Self { segments, rows, hidden_size, row_width })
     }
 
     pub fn get_rows(&self) -> &'a [BatchRow] {
@@ -100,24 +104,56 @@ impl<'a> Batch<'a> {
         })
     }
 
+    pub fn get_page_table(&self, row: usize) -> &'a [u32] {
+        self.segments[self.rows[row].segment_index].page_table
+    }
+
     /// The residual stream.
-    pub fn get_residuals(&mut self) -> Residuals<'_> {
-        Residuals { rows: self.rows, hidden_size: self.hidden_size, borrow: PhantomData }
+    pub fn get_residuals(&mut self) -> RowParts<'_> {
+        RowParts { rows: self.rows, columns: 0..self.hidden_size, borrow: PhantomData }
+    }
+
+    /// The bits of `get_selection`.
+    pub fn get_selections_mut(&mut self) -> RowParts<'_> {
+        RowParts { rows: self.rows, columns: self.hidden_size..self.row_width, borrow: PhantomData }
+    }
+
+    /// The positions that sparse attention reads for `row`. Undefined if the row sees no more positions than these.
+    pub fn get_selection(&self, row: usize) -> &[u32] {
+        // SAFETY: as in `RowParts::take_row`. No `RowParts` exists while the batch is shared.
+        let values = unsafe { std::slice::from_raw_parts(self.rows[row].activations, self.row_width) };
+        bytemuck::cast_slice(&values[self.hidden_size..])
+    }
+
+    /// Requires that an earlier layer has written each defined selection.
+    pub fn check_selections(&self) -> Result<(), EngineError> {
+        for (row, &BatchRow { position, .. }) in self.rows.iter().enumerate() {
+            let selection = self.get_selection(row);
+            let is_valid = || selection.is_sorted_by(|left, right| left < right) && selection.last() <= Some(&position);
+            ensure_argument!(
+                (position as usize) < selection.len() || is_valid(),
+                "the selection of position {position} does not ascend to at most that position"
+            );
+        }
+        Ok(())
     }
 }
 
-pub(crate) struct Residuals<'a> {
+/// The same columns of every row of a batch.
+pub(crate) struct RowParts<'a> {
     rows: &'a [BatchRow],
-    hidden_size: usize,
+    columns: Range<usize>,
     borrow: PhantomData<&'a mut [f32]>,
 }
 
-impl<'a> RowSet for Residuals<'a> {
+impl<'a> RowSet for RowParts<'a> {
     type Row = &'a mut [f32];
 
     unsafe fn take_row(&self, row: usize) -> Self::Row {
         // SAFETY: the pointer is a row of a segment that the batch borrows exclusively. The batch never touches the
         // activations through `segments`, `self` borrows the batch exclusively, and the caller takes each row once.
-        unsafe { std::slice::from_raw_parts_mut(self.rows[row].activations, self.hidden_size) }
+        unsafe {
+            std::slice::from_raw_parts_mut(self.rows[row].activations.add(self.columns.start), self.columns.len())
+        }
     }
 }

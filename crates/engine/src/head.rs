@@ -42,7 +42,12 @@ impl Head {
         for (pass_index, rows) in rows.chunks(MAX_LOGIT_ROWS).enumerate() {
             let (mut input, mut logits) = self.take_buffers(&mut arena.open_scope(), rows.len());
             pool.map_rows(rows.len(), &mut input, |row_index, mut row| {
-                row.store_normalized(isa, rows[row_index], self.norm.get_values(weights), config.norm_epsilon);
+                row.store_normalized(
+                    isa,
+                    &rows[row_index][..config.hidden_size],
+                    self.norm.get_values(weights),
+                    config.norm_epsilon,
+                );
             });
             multiply_matrices(pool, weights, &input, [(&self.output, &mut logits)]);
             if config.logit_scale != 1.0 {

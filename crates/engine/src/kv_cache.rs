@@ -6,7 +6,7 @@ use crate::error::ensure_argument;
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
 use layerpool_kernels::{KvMemory, KvPages, KvShape, PAGE_POSITIONS, store_position};
-use layerpool_model::ModelConfig;
+use layerpool_model::{CacheKind, ModelConfig};
 use layerpool_platform::HugePageBuffer;
 use std::io::{Read, Write};
 use std::marker::PhantomData;
@@ -16,7 +16,7 @@ const _: () = assert!(PAGE_POSITIONS == layerpool_types::PAGE_TOKENS as usize);
 /// Up to this many pairs of a row and a KV head are stored by the caller alone.
 const MAX_SERIAL_STORES: usize = 8;
 
-/// What one layer caches for each position, and how many query heads read it.
+/// What the layers of a model cache for each position, and how many query heads read it.
 #[derive(Clone, Copy)]
 pub(crate) struct KvGeometry {
     pub shape: KvShape,
@@ -24,6 +24,9 @@ pub(crate) struct KvGeometry {
     pub value_width: usize,
     pub kv_head_count: usize,
     pub heads_per_kv_head: usize,
+    pub index_shape: Option<KvShape>,
+    /// The most positions that a row attends to.
+    pub max_attended_count: usize,
 }
 
 impl KvGeometry {
@@ -38,6 +41,12 @@ impl KvGeometry {
             value_width: shape.get_value_width(),
             kv_head_count: config.kv_head_count,
             heads_per_kv_head: config.head_count / config.kv_head_count,
+            index_shape: config
+                .indexer
+                .as_ref()
+                .map(|indexer| KvShape::without_values(indexer.key_size))
+                .transpose()?,
+            max_attended_count: config.indexer.as_ref().map_or(usize::MAX, |indexer| indexer.selected_count),
         })
     }
 
@@ -50,9 +59,20 @@ impl KvGeometry {
         self.shape.get_partial_length(self.heads_per_kv_head)
     }
 
+    /// The shape and the number of the heads of attention, and of the indexer.
+    pub fn list_head_groups(&self, kind: CacheKind) -> [(KvShape, usize); 2] {
+        let index_shape = self.index_shape.filter(|_| kind == CacheKind::Indexed);
+        [(self.shape, self.kv_head_count), index_shape.map_or((self.shape, 0), |shape| (shape, 1))]
+    }
+
     /// Bytes of one page in one layer.
-    pub fn count_page_bytes(&self) -> usize {
-        self.kv_head_count * self.shape.get_page_bytes()
+    pub fn count_page_bytes(&self, kind: CacheKind) -> usize {
+        self.list_head_groups(kind).iter().map(|(shape, head_count)| head_count * shape.get_page_bytes()).sum()
+    }
+
+    /// Stored pages have one size for all layers, so an export pads each layer to the largest kind.
+    pub fn count_exported_bytes(&self) -> usize {
+        self.count_page_bytes(CacheKind::Indexed)
     }
 }
 
@@ -64,17 +84,18 @@ pub enum PageAccess<'a> {
     Import(&'a [u8]),
 }
 
-/// Consecutive KV heads, each with all pages. A background layer reads its pages on other threads while a batch writes
-/// other pages, so no reference may cover more than one page.
-#[derive(Clone, Copy)]
-struct Heads {
+/// Consecutive heads of one shape, each with all pages. A background layer reads its pages on other threads while a
+/// batch writes other pages, so no reference may cover more than one page.
+///
+/// Outside this module, a value exists only inside a [`LayerCache`], which keeps its memory allocated.
+pub(crate) struct Heads {
     start: *mut u8,
     head_count: usize,
     page_count: usize,
     shape: KvShape,
 }
 
-// SAFETY: this is only an address. Each access is unsafe, and requires that its page has no conflicting access.
+// SAFETY: each access to the memory requires that its page has no conflicting access.
 unsafe impl Send for Heads {}
 // SAFETY: as for `Send`.
 unsafe impl Sync for Heads {}
@@ -90,73 +111,128 @@ impl Heads {
     }
 
     /// # Safety
-    /// The cache is allocated, and nothing else accesses this page of this head while the result is in use.
-    unsafe fn get_page<'a>(&self, head: usize, page: usize) -> &'a mut [u8] {
+    /// Nothing else accesses this page of this head while the result is in use.
+    unsafe fn get_page_mut<'a>(&self, head: usize, page: usize) -> &'a mut [u8] {
         assert!(page < self.page_count, "page {page} is not below page_count {}", self.page_count);
         let page_bytes = self.shape.get_page_bytes();
         // SAFETY: the page is inside the head, and the caller guarantees exclusive access.
         unsafe { std::slice::from_raw_parts_mut(self.locate_head(head).add(page * page_bytes), page_bytes) }
     }
+
+    fn get_memory(&self, head: usize) -> KvMemory<'_> {
+        // SAFETY: the head is inside the cache. A batch writes only through `&mut self`, and no other batch writes a
+        // page that this one reads.
+        unsafe { KvMemory::from_raw_parts(self.locate_head(head), self.get_head_bytes()) }
+    }
+
+    pub fn get_page(&self, head: usize, page: usize) -> &[u8] {
+        self.get_memory(head).get_page(self.shape, page)
+    }
+
+    pub fn get_pages<'a>(&'a self, head: usize, page_table: &'a [u32]) -> KvPages<'a> {
+        KvPages::new(self.shape, self.get_memory(head), page_table)
+    }
+
+    /// Stores every row's keys and values. A row of `values` may be wider than its heads.
+    pub fn store_rows(&mut self, pool: &mut ComputePool, rows: &[BatchRow], keys: &Rows<f32>, values: &Rows<f32>) {
+        let (isa, key_width, value_width) = (pool.get_isa(), self.shape.get_key_width(), self.shape.get_value_width());
+        let store_head = |head: usize| {
+            for (row_index, row) in rows.iter().enumerate() {
+                let key = &keys.get_row(row_index)[head * key_width..][..key_width];
+                let value = &values.get_row(row_index)[head * value_width..][..value_width];
+                // SAFETY: this closure is called once for each head, and no other batch reads a page of `rows`.
+                let page = unsafe { self.get_page_mut(head, row.page as usize) };
+                store_position(isa, self.shape, page, row.position as usize % PAGE_POSITIONS, key, value);
+            }
+        };
+        if rows.len() * self.head_count <= MAX_SERIAL_STORES {
+            (0..self.head_count).for_each(store_head);
+        } else {
+            pool.run_exclusive_tasks(self.head_count, &store_head);
+        }
+    }
 }
 
-/// Ordered by layer and KV head, so that attention over consecutive pages reads consecutive addresses.
+pub(crate) struct LayerCache<'a> {
+    pub geometry: KvGeometry,
+    pub attention: Heads,
+    /// No heads in a layer without an indexer.
+    pub indexer: Heads,
+    borrow: PhantomData<&'a mut KvCache>,
+}
+
+impl LayerCache<'_> {
+    /// In the order of an exported page.
+    fn list_heads(&self) -> impl Iterator<Item = (&Heads, usize)> {
+        [&self.attention, &self.indexer]
+            .into_iter()
+            .flat_map(|heads| (0..heads.head_count).map(move |head| (heads, head)))
+    }
+
+    fn list_page_parts(&mut self, page: usize) -> impl Iterator<Item = &mut [u8]> {
+        // SAFETY: the cache is borrowed exclusively, and the caller writes no page that a background layer reads.
+        self.list_heads().map(move |(heads, head)| unsafe { heads.get_page_mut(head, page) })
+    }
+}
+
+/// Ordered by layer and head, so that attention over consecutive pages reads consecutive addresses.
 pub(crate) struct KvCache {
-    /// Accessed only through `heads`.
+    /// Accessed only through `layers`.
     _memory: HugePageBuffer,
-    heads: Heads,
+    /// The fields of each [`LayerCache`].
+    layers: Vec<[Heads; 2]>,
+    page_count: usize,
     pub geometry: KvGeometry,
 }
 
 impl KvCache {
-    pub fn new(geometry: KvGeometry, layer_count: usize, page_count: usize) -> Result<Self, EngineError> {
-        let mut memory =
-            reserve_buffer(geometry.count_page_bytes().saturating_mul(layer_count).saturating_mul(page_count))?;
-        let head_count = layer_count * geometry.kv_head_count;
-        let heads = Heads { start: memory.as_mut_ptr(), head_count, page_count, shape: geometry.shape };
-        Ok(Self { _memory: memory, heads, geometry })
+    pub fn new(geometry: KvGeometry, layer_kinds: &[CacheKind], page_count: usize) -> Result<Self, EngineError> {
+        let page_bytes: usize = layer_kinds.iter().map(|&kind| geometry.count_page_bytes(kind)).sum();
+        let mut memory = reserve_buffer(page_bytes.saturating_mul(page_count))?;
+        let mut start = memory.as_mut_ptr();
+        let mut take_heads = |(shape, head_count)| {
+            let heads = Heads { start, head_count, page_count, shape };
+            start = start.wrapping_add(head_count * heads.get_head_bytes());
+            heads
+        };
+        let layers = layer_kinds.iter().map(|&kind| geometry.list_head_groups(kind).map(&mut take_heads)).collect();
+        Ok(Self { _memory: memory, layers, page_count, geometry })
     }
 
     /// `layer_index` counts from the stage's first layer.
     pub fn get_layer(&mut self, layer_index: usize) -> LayerCache<'_> {
-        let head_count = self.geometry.kv_head_count;
-        let heads = Heads { start: self.heads.locate_head(layer_index * head_count), head_count, ..self.heads };
-        LayerCache { heads, geometry: self.geometry, borrow: PhantomData }
+        let [attention, indexer] = self.layers[layer_index].each_ref().map(|heads| Heads { ..*heads });
+        LayerCache { geometry: self.geometry, attention, indexer, borrow: PhantomData }
     }
 
-    /// The parts of `page`, ordered by layer and KV head.
-    fn list_page_parts(&mut self, page: usize) -> impl Iterator<Item = &mut [u8]> {
-        let heads = self.heads;
-        // SAFETY: the cache is borrowed exclusively, and the caller writes no page that a background layer reads.
-        (0..heads.head_count).map(move |head| unsafe { heads.get_page(head, page) })
-    }
-
-    /// The parts of `page` for reading, which a background layer may read at the same time.
-    fn list_shared_parts(&self, page: usize) -> impl Iterator<Item = &[u8]> {
-        let heads = self.heads;
-        (0..heads.head_count).map(move |head| {
-            // SAFETY: the cache is borrowed, and a background layer writes only pages that its own rows are filling.
-            let memory = unsafe { KvMemory::from_raw_parts(heads.locate_head(head), heads.get_head_bytes()) };
-            memory.get_page(heads.shape, page)
-        })
-    }
-
-    pub fn access_page(&mut self, page: usize, access: PageAccess) -> Result<(), EngineError> {
-        let page_count = self.heads.page_count;
+    pub fn access_page(&mut self, page: usize, mut access: PageAccess) -> Result<(), EngineError> {
+        let (page_count, layer_bytes) = (self.page_count, self.geometry.count_exported_bytes());
         ensure_argument!(page < page_count, "page {page} is not below page_count {page_count}");
-        let page_bytes = self.heads.head_count * self.geometry.shape.get_page_bytes();
-        let check_length = |length: usize| {
-            ensure_argument!(length == page_bytes, "a page buffer has {length} bytes; expected {page_bytes}");
-            Ok(())
+        let page_bytes = self.layers.len() * layer_bytes;
+        let length = match &access {
+            PageAccess::Clear => page_bytes,
+            PageAccess::Export(bytes) => bytes.len(),
+            PageAccess::Import(bytes) => bytes.len(),
         };
-        match access {
-            PageAccess::Clear => self.list_page_parts(page).for_each(|part| part.fill(0)),
-            PageAccess::Export(mut bytes) => {
-                check_length(bytes.len())?;
-                self.list_shared_parts(page).for_each(|part| bytes.write_all(part).expect("the length was checked"));
-            }
-            PageAccess::Import(mut bytes) => {
-                check_length(bytes.len())?;
-                self.list_page_parts(page).for_each(|part| bytes.read_exact(part).expect("the length was checked"));
+        ensure_argument!(length == page_bytes, "a page buffer has {length} bytes; expected {page_bytes}");
+        for index in 0..self.layers.len() {
+            let (mut layer, range) = (self.get_layer(index), index * layer_bytes..(index + 1) * layer_bytes);
+            match &mut access {
+                PageAccess::Clear => layer.list_page_parts(page).for_each(|part| part.fill(0)),
+                // A background layer may read this page at the same time.
+                PageAccess::Export(bytes) => {
+                    let mut bytes = &mut bytes[range];
+                    for (heads, head) in layer.list_heads() {
+                        bytes.write_all(heads.get_page(head, page)).expect("the length was checked");
+                    }
+                    bytes.fill(0);
+                }
+                PageAccess::Import(bytes) => {
+                    let mut bytes = &bytes[range];
+                    layer
+                        .list_page_parts(page)
+                        .for_each(|part| bytes.read_exact(part).expect("the length was checked"));
+                }
             }
         }
         Ok(())
@@ -166,53 +242,12 @@ impl KvCache {
         if source_page == destination_page {
             return;
         }
-        let heads = self.heads;
-        // SAFETY: as in `list_page_parts`, and the two pages differ.
-        let destinations = (0..heads.head_count).map(|head| unsafe { heads.get_page(head, destination_page) });
-        for (source, destination) in self.list_shared_parts(source_page).zip(destinations) {
-            destination.copy_from_slice(source);
-        }
-    }
-}
-
-pub(crate) struct LayerCache<'a> {
-    heads: Heads,
-    pub geometry: KvGeometry,
-    borrow: PhantomData<&'a mut KvCache>,
-}
-
-impl LayerCache<'_> {
-    /// Stores every row's keys and values. A row of `values` may be wider than its heads.
-    pub fn store_rows(&mut self, pool: &mut ComputePool, rows: &[BatchRow], keys: &Rows<f32>, values: &Rows<f32>) {
-        let (isa, heads) = (pool.get_isa(), &self.heads);
-        let KvGeometry { shape, key_width, value_width, kv_head_count, .. } = self.geometry;
-        let store_head = |kv_head: usize| {
-            for (row_index, row) in rows.iter().enumerate() {
-                let key = &keys.get_row(row_index)[kv_head * key_width..][..key_width];
-                let value = &values.get_row(row_index)[kv_head * value_width..][..value_width];
-                // SAFETY: this closure is called once for each KV head, and no other batch reads a page of `rows`.
-                let page = unsafe { heads.get_page(kv_head, row.page as usize) };
-                store_position(isa, shape, page, row.position as usize % PAGE_POSITIONS, key, value);
+        for index in 0..self.layers.len() {
+            for (heads, head) in self.get_layer(index).list_heads() {
+                // SAFETY: as in `list_page_parts`, and the two pages differ.
+                unsafe { heads.get_page_mut(head, destination_page) }
+                    .copy_from_slice(heads.get_page(head, source_page));
             }
-        };
-        if rows.len() * kv_head_count <= MAX_SERIAL_STORES {
-            (0..kv_head_count).for_each(store_head);
-        } else {
-            pool.run_exclusive_tasks(kv_head_count, &store_head);
         }
-    }
-
-    pub fn get_page(&self, kv_head: usize, page: u32) -> &[u8] {
-        self.get_memory(kv_head).get_page(self.geometry.shape, page as usize)
-    }
-
-    pub fn get_pages<'b>(&'b self, kv_head: usize, page_table: &'b [u32]) -> KvPages<'b> {
-        KvPages { shape: self.geometry.shape, memory: self.get_memory(kv_head), page_table }
-    }
-
-    fn get_memory(&self, kv_head: usize) -> KvMemory<'_> {
-        // SAFETY: the head is inside the cache. This batch writes only through `&mut self`, and no other batch writes a
-        // page that this one reads.
-        unsafe { KvMemory::from_raw_parts(self.heads.locate_head(kv_head), self.heads.get_head_bytes()) }
     }
 }

@@ -7,12 +7,15 @@ use layerpool_model::{ModelHeader, TensorInfo};
 use layerpool_types::ShardKey;
 
 /// A layer's matrices in the order of their use, so that a pass reads ascending addresses. Vectors precede them.
-const MATRIX_ORDER: [&str; 20] = [
+const MATRIX_ORDER: [&str; 23] = [
     "attn_q",
     "attn_q_a",
     "attn_k",
     "attn_v",
     "attn_kv_a_mqa",
+    "indexer.attn_k",
+    "indexer.proj",
+    "indexer.attn_q_b",
     "attn_q_b",
     "attn_k_b",
     "attn_v_b",

@@ -8,8 +8,8 @@ use crate::layout::{ShardLayout, Storage};
 use crate::workspace::WorkspaceSize;
 use crate::{EngineError, sampler};
 use layerpool_grammar::count_grammar_worker_bytes;
-use layerpool_model::{ModelConfig, ModelHeader};
-use layerpool_types::{INTERLEAVED_ROWS, ModelProfile, PAGE_TOKENS, ShardKey, ShardProfile};
+use layerpool_model::{CacheKind, ModelConfig, ModelHeader};
+use layerpool_types::{INTERLEAVED_ROWS, ModelProfile, PAGE_TOKENS, SelectionProfile, ShardKey, ShardProfile};
 
 /// `ModelProfile::scratch_bytes` covers this many calls of `load_shard` at a time.
 pub const MAX_CONCURRENT_LOAD_COUNT: usize = 4;
@@ -78,13 +78,10 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
     let mut layers = Vec::new();
     for layer_index in 0..config.layer_count as u32 {
         let layout = ShardLayout::new(header, ShardKey::Layer(layer_index))?;
-        sizes.include_layer(&Layer::new(config, &layout)?, config, &geometry);
+        let layer = Layer::new(config, &layout)?;
+        sizes.include_layer(&layer, config, &geometry);
         read_buffer_bytes = read_buffer_bytes.max(layout.count_read_buffer_bytes());
-        layers.push(ShardProfile {
-            attention_operations: (2 * geometry.count_heads() * (geometry.key_width + geometry.value_width)) as u64,
-            kv_bytes_per_token: geometry.count_page_bytes() as u64 / u64::from(PAGE_TOKENS),
-            ..profile_weights(header, &layout)
-        });
+        layers.push(add_attention_costs(profile_weights(header, &layout), config, &geometry, layer.cache_kind));
     }
     let row_table_bytes = sizes.0.iter().map(|size| size.count_row_table_bytes(config)).sum();
     let buffer_bytes = [row_table_bytes, MAX_CONCURRENT_LOAD_COUNT * read_buffer_bytes];
@@ -101,7 +98,7 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
         metadata_bytes: header.metadata_bytes,
         expert_count: config.experts.as_ref().map_or(0, |experts| experts.count as u32),
         active_expert_count: config.experts.as_ref().map_or(0, |experts| experts.active_count as u32),
-        activation_bytes_per_token: (config.hidden_size * size_of::<f32>()) as u64,
+        activation_bytes_per_token: (config.get_row_width() * size_of::<f32>()) as u64,
         max_batch_rows: sizes.0.iter().fold(0, |rows, size| rows.max(size.max_row_count as u32)),
         scratch_bytes,
         head_scratch_bytes: count_resident_bytes(
@@ -116,6 +113,27 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
 /// The process's fixed overhead holds what a byte-level vocabulary needs.
 fn count_budgeted_bytes(vocabulary_bytes: u64) -> u64 {
     if vocabulary_bytes < 1 << 20 { 0 } else { vocabulary_bytes }
+}
+
+fn add_attention_costs(
+    mut profile: ShardProfile,
+    config: &ModelConfig,
+    geometry: &KvGeometry,
+    kind: CacheKind,
+) -> ShardProfile {
+    let count_token_bytes = |kind| geometry.count_page_bytes(kind) as u64 / u64::from(PAGE_TOKENS);
+    profile.kv_bytes_per_token = count_token_bytes(kind);
+    profile.attention_operations = (2 * geometry.count_heads() * (geometry.key_width + geometry.value_width)) as u64;
+    if let Some(indexer) = &config.indexer {
+        profile.selection = SelectionProfile {
+            max_position_count: indexer.selected_count as u32,
+            operations_per_position: profile.attention_operations,
+            bytes_per_position: count_token_bytes(CacheKind::Selected),
+        };
+        let index_width = if kind == CacheKind::Indexed { indexer.head_count * indexer.key_size } else { 0 };
+        profile.attention_operations = 2 * index_width as u64;
+    }
+    profile
 }
 
 fn profile_weights(header: &ModelHeader, layout: &ShardLayout) -> ShardProfile {

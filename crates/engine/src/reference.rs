@@ -61,7 +61,7 @@ impl Reference {
         let chunk_rows = self.stage.get_max_batch_rows();
         for (chunk, start_position) in tokens.chunks(chunk_rows).zip((0..).step_by(chunk_rows)) {
             self.run_chunk(chunk, start_position)?;
-            let rows: Vec<&[f32]> = self.activations.chunks_exact(self.stage.get_hidden_size()).collect();
+            let rows: Vec<&[f32]> = self.activations.chunks_exact(self.stage.get_row_width()).collect();
             self.stage
                 .compute_logits(&mut self.pool, &rows, |row, logits| receive_logits(start_position + row, logits))?;
         }
@@ -87,7 +87,7 @@ impl Reference {
         let mut is_open = emit(GenerationEvent::Started { epoch: 0, cached_tokens: 0 });
         let mut position = prompt_length;
         while is_open {
-            let last_row = &self.activations[self.activations.len() - self.stage.get_hidden_size()..];
+            let last_row = &self.activations[self.activations.len() - self.stage.get_row_width()..];
             let mut id = 0;
             self.stage.compute_logits(&mut self.pool, &[last_row], |_, logits| {
                 let token = sampler.sample_token(logits, position as u32);
@@ -111,7 +111,7 @@ impl Reference {
 
     /// Leaves the last layer's output in `self.activations`.
     fn run_chunk(&mut self, tokens: &[u32], start_position: usize) -> Result<(), EngineError> {
-        self.activations.resize(tokens.len() * self.stage.get_hidden_size(), 0.0);
+        self.activations.resize(tokens.len() * self.stage.get_row_width(), 0.0);
         self.stage.embed_tokens(tokens, &mut self.activations)?;
         let segment = Segment {
             activations: &mut self.activations,

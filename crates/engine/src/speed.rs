@@ -11,6 +11,7 @@ use crate::rows::Rows;
 use crate::{ComputePool, EngineError, LoadedShard};
 use layerpool_kernels::samples::{SampleGenerator, pack_matrix};
 use layerpool_kernels::{GROUP_ROWS, KvShape, MatrixShape, PAGE_POSITIONS, TensorType};
+use layerpool_model::CacheKind;
 use layerpool_platform::HugePageBuffer;
 use layerpool_types::ComputeSpeed;
 use std::sync::Arc;
@@ -212,10 +213,13 @@ impl Prompt {
             value_width: HEAD_WIDTH,
             kv_head_count: 1,
             heads_per_kv_head: HEAD_COUNT,
+            index_shape: None,
+            max_attended_count: usize::MAX,
         };
         let page_count = position_count.div_ceil(PAGE_POSITIONS);
         let queries = SampleGenerator::new(0).generate_values(row_count * HEAD_COUNT * HEAD_WIDTH, 1.0);
-        let (cache, page_table) = (KvCache::new(geometry, 1, page_count)?, (0..page_count as u32).collect());
+        let (cache, page_table) =
+            (KvCache::new(geometry, &[CacheKind::Full], page_count)?, (0..page_count as u32).collect());
         Ok(Self { row_count, position_count, cache, page_table, output: queries.clone(), queries })
     }
 
@@ -227,6 +231,7 @@ impl Prompt {
         let attention = Attention {
             plan: &plan,
             cache: &self.cache.get_layer(0),
+            get_selection: &|_| &[],
             scale: 1.0,
             queries: &Rows::new(&mut self.queries, row_count, HEAD_COUNT * HEAD_WIDTH),
             output: &mut Rows::new(&mut self.output, row_count, HEAD_COUNT * HEAD_WIDTH),

@@ -64,9 +64,10 @@ impl StageModel {
         let (geometry, mut sizes) = (KvGeometry::from_config(&config)?, WorkspaceSizes::new(header));
         layers.iter().for_each(|(layer, _)| sizes.include_layer(layer, &config, &geometry));
         head.iter().for_each(|(head, _)| sizes.include_head(head));
+        let cache_kinds = Vec::from_iter(layers.iter().map(|(layer, _)| layer.cache_kind));
         Ok(Self {
             embedding: find_shard(ShardKey::Embedding),
-            cache: Arc::new(Mutex::new(KvCache::new(geometry, layers.len(), page_count as usize)?)),
+            cache: Arc::new(Mutex::new(KvCache::new(geometry, &cache_kinds, page_count as usize)?)),
             workspaces: sizes.0.into_iter().map(|size| Workspace::new(&config, size)).collect::<Result<_, _>>()?,
             background_layers: Vec::new(),
             layers: Arc::new(StageLayers { config, layers, page_count }),
@@ -93,8 +94,8 @@ impl StageModel {
     }
 
     /// The values in one row of activations.
-    pub fn get_hidden_size(&self) -> usize {
-        self.layers.config.hidden_size
+    pub fn get_row_width(&self) -> usize {
+        self.layers.config.get_row_width()
     }
 
     pub fn get_vocabulary_size(&self) -> usize {
@@ -114,9 +115,9 @@ impl StageModel {
         self.layer_range.clone()
     }
 
-    /// Bytes of one KV page in one layer.
+    /// Bytes of one layer in an exported KV page.
     pub fn get_layer_page_bytes(&self) -> usize {
-        self.cache.lock().geometry.count_page_bytes()
+        self.cache.lock().geometry.count_exported_bytes()
     }
 
     pub fn build_row_layout(&self) -> crate::KvRowLayout {
@@ -131,10 +132,10 @@ impl StageModel {
     pub fn embed_tokens(&self, tokens: &[u32], activations: &mut [f32]) -> Result<(), EngineError> {
         let shard = self.embedding.as_ref().ok_or(EngineError::MissingShard(ShardKey::Embedding))?;
         let ModelConfig { hidden_size, vocabulary_size, embedding_scale, .. } = self.layers.config;
-        let (length, token_count) = (activations.len(), tokens.len());
+        let (length, token_count, row_width) = (activations.len(), tokens.len(), self.get_row_width());
         ensure_argument!(
-            length == token_count * hidden_size,
-            "activations has {length} values; expected {token_count} rows of hidden_size {hidden_size}"
+            length == token_count * row_width,
+            "activations has {length} values; expected {token_count} rows of row_width {row_width}"
         );
         let last_token = tokens.iter().max().map_or(0, |&token| token as usize);
         ensure_argument!(
@@ -143,7 +144,8 @@ impl StageModel {
         );
         let (table, _) = &shard.layout.tensors[0];
         let row_bytes = table.byte_count as usize / vocabulary_size;
-        for (&token, row) in tokens.iter().zip(activations.chunks_exact_mut(hidden_size)) {
+        for (&token, row) in tokens.iter().zip(activations.chunks_exact_mut(row_width)) {
+            let row = &mut row[..hidden_size];
             table.tensor_type.dequantize_row(&shard.weights[token as usize * row_bytes..][..row_bytes], row);
             row.iter_mut().for_each(|value| *value *= embedding_scale);
         }
@@ -184,13 +186,9 @@ impl StageModel {
         receive_logits: impl FnMut(usize, &[f32]),
     ) -> Result<(), EngineError> {
         let (head, shard) = self.head.as_ref().ok_or(EngineError::MissingShard(ShardKey::Head))?;
-        let hidden_size = self.layers.config.hidden_size;
+        let row_width = self.get_row_width();
         for row in rows {
-            ensure_argument!(
-                row.len() == hidden_size,
-                "a row has {} values; expected hidden_size {hidden_size}",
-                row.len()
-            );
+            ensure_argument!(row.len() == row_width, "a row has {} values; expected row_width {row_width}", row.len());
         }
         let arena = self.workspaces[0].open_arena();
         head.compute_logits(pool, &self.layers.config, &shard.weights, arena, rows, receive_logits);

@@ -61,8 +61,10 @@ fn list_sequences(answers: &[&RecordedAnswer]) -> Vec<Sequence> {
 pub fn divide_answers(answers: &[&RecordedAnswer], profile: &ModelProfile, part_count: usize) -> Vec<Vec<usize>> {
     let count_operations = |sequence: &Sequence| -> u64 {
         let mean_position = (sequence.start_position + sequence.tokens.len()) as u64 / 2;
-        let layers =
-            profile.layers.iter().map(|layer| layer.matrix_operations + layer.attention_operations * mean_position);
+        let layers = profile
+            .layers
+            .iter()
+            .map(|layer| layer.count_fixed_operations() + layer.attention_operations * mean_position);
         layers.sum::<u64>() * sequence.get_new_tokens().len() as u64
     };
     let sequences = list_sequences(answers);
@@ -105,8 +107,10 @@ impl StreamingReference<'_> {
     ) -> Result<Vec<Vec<SampledToken>>, EngineError> {
         ensure_argument!(answers.iter().all(|answer| !answer.request.prompt.is_empty()), "a prompt has no token");
         let config = &self.model.get_header().config;
-        let passes =
-            split_passes(list_sequences(answers), self.max_activation_bytes / size_of::<f32>() / config.hidden_size);
+        let passes = split_passes(
+            list_sequences(answers),
+            self.max_activation_bytes / size_of::<f32>() / config.get_row_width(),
+        );
         let mut samples = vec![Vec::new(); answers.len()];
         for (pass_index, sequences) in passes.iter().enumerate() {
             let mut activations = self.embed_sequences(sequences)?;
@@ -119,7 +123,7 @@ impl StreamingReference<'_> {
             let mut head =
                 self.load_stage(ShardKey::Head, 1)?.with_vocabulary(&self.model.get_metadata().vocabulary)?;
             for (sequence, rows) in sequences.iter().zip(&activations) {
-                let rows = &rows[(sequence.prompt_length - 1 - sequence.start_position) * config.hidden_size..];
+                let rows = &rows[(sequence.prompt_length - 1 - sequence.start_position) * config.get_row_width()..];
                 samples[sequence.answer_index] = self.sample_rows(&mut head, answers[sequence.answer_index], rows)?;
             }
         }
@@ -129,7 +133,7 @@ impl StreamingReference<'_> {
     fn embed_sequences(&self, sequences: &[Sequence]) -> Result<Vec<Vec<f32>>, EngineError> {
         let stage = self.load_stage(ShardKey::Embedding, 1)?;
         let embed_sequence = |sequence: &Sequence| {
-            let mut rows = vec![0.0; sequence.get_new_tokens().len() * stage.get_hidden_size()];
+            let mut rows = vec![0.0; sequence.get_new_tokens().len() * stage.get_row_width()];
             stage.embed_tokens(sequence.get_new_tokens(), &mut rows).map(|()| rows)
         };
         sequences.iter().map(embed_sequence).collect()
@@ -145,10 +149,10 @@ impl StreamingReference<'_> {
         let max_length = sequences.iter().map(|sequence| sequence.tokens.len() as u32).max().unwrap_or(1);
         let page_table = Vec::from_iter(0..max_length.div_ceil(PAGE_TOKENS));
         let mut stage = self.load_stage(ShardKey::Layer(layer), page_table.len() as u32)?;
-        let (chunk_rows, hidden_size) = (stage.get_max_batch_rows(), stage.get_hidden_size());
+        let (chunk_rows, row_width) = (stage.get_max_batch_rows(), stage.get_row_width());
         for (sequence, rows) in sequences.iter().zip(activations) {
             let start_positions = (sequence.start_position as u32..).step_by(chunk_rows);
-            for (activations, start_position) in rows.chunks_mut(chunk_rows * hidden_size).zip(start_positions) {
+            for (activations, start_position) in rows.chunks_mut(chunk_rows * row_width).zip(start_positions) {
                 let segment = Segment { activations, start_position, page_table: &page_table };
                 stage.run_layers(&mut self.pool, layer..layer + 1, &mut [segment])?;
             }
@@ -163,7 +167,7 @@ impl StreamingReference<'_> {
         answer: &RecordedAnswer,
         rows: &[f32],
     ) -> Result<Vec<SampledToken>, EngineError> {
-        let rows: Vec<&[f32]> = rows.chunks_exact(head.get_hidden_size()).collect();
+        let rows: Vec<&[f32]> = rows.chunks_exact(head.get_row_width()).collect();
         let mut sampler = head.create_sampler(answer.request.sampling.clone());
         let mut samples = Vec::new();
         head.compute_logits(&mut self.pool, &rows, |index, logits| {
@@ -234,7 +238,7 @@ mod tests {
     #[test]
     fn samples_equal_the_reference_and_end_at_a_changed_token() {
         for (architecture, max_activation_bytes) in
-            [("qwen3moe", usize::MAX), ("deepseek2", usize::MAX), ("llama", 200_000)]
+            [("qwen3moe", usize::MAX), ("deepseek2", usize::MAX), ("glm-dsa", usize::MAX), ("llama", 200_000)]
         {
             let model = SyntheticSpec::build_small(architecture).open_model().unwrap();
             let (mut answers, mut expected) = record_answers(&model);

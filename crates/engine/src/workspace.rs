@@ -7,7 +7,7 @@ use crate::layer::attention_plan::{AttentionPlan, count_partial_values};
 use crate::layer::rope::RopeTables;
 use crate::layer::{Layer, LayerContext};
 use crate::{ComputePool, EngineError, LoadedShard};
-use layerpool_model::ModelConfig;
+use layerpool_model::{CacheKind, ModelConfig};
 use layerpool_platform::HugePageBuffer;
 use std::sync::Arc;
 
@@ -61,10 +61,18 @@ impl Workspace {
         segments: &mut [Segment],
     ) -> Result<(), EngineError> {
         let &StageLayers { ref config, ref layers, page_count } = stage;
-        let limits = BatchLimits { hidden_size: config.hidden_size, max_row_count: self.max_row_count, page_count };
+        let limits = BatchLimits {
+            hidden_size: config.hidden_size,
+            row_width: config.get_row_width(),
+            max_row_count: self.max_row_count,
+            page_count,
+        };
         let mut batch = Batch::new(segments, &limits, &mut self.batch_rows)?;
         if batch.get_rows().is_empty() {
             return Ok(());
+        }
+        if layers[layer_index].0.cache_kind == CacheKind::Selected {
+            batch.check_selections()?;
         }
         self.rope.update_rows(pool.get_isa(), batch.get_rows());
         let mut attention_plan = AttentionPlan::new(cache.geometry);

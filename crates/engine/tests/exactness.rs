@@ -1,11 +1,11 @@
 //! The same bits for any thread count, instruction set, batch, chunking, page assignment and split into stages.
 
 use layerpool_engine::{
-    ComputePool, EngineError, Isa, LoadedShard, OwnedSegment, Reference, Segment, StageModel, load_all_shards,
-    load_shard,
+    ComputePool, EngineError, Isa, LoadedShard, OwnedSegment, PageAccess, Reference, Segment, StageModel,
+    build_profile, load_all_shards, load_shard,
 };
 use layerpool_kernels::TensorType;
-use layerpool_model::{ModelFile, Preset, SyntheticSpec};
+use layerpool_model::{LatentShape, ModelFile, Preset, SyntheticSpec};
 use layerpool_types::{FinishReason, GenerationEvent, GenerationRequest, INTERLEAVED_ROWS, PAGE_TOKENS, ShardKey};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
@@ -56,13 +56,13 @@ fn draw_tokens(random: &mut ChaCha8Rng, count: usize) -> Vec<u32> {
 }
 
 fn embed_tokens(stage: &StageModel, tokens: &[u32]) -> Vec<f32> {
-    let mut activations = vec![0.0; tokens.len() * stage.get_hidden_size()];
+    let mut activations = vec![0.0; tokens.len() * stage.get_row_width()];
     stage.embed_tokens(tokens, &mut activations).unwrap();
     activations
 }
 
 fn compute_logits(stage: &mut StageModel, pool: &mut ComputePool, activations: &[f32]) -> Vec<Vec<u32>> {
-    let rows: Vec<&[f32]> = activations.chunks(stage.get_hidden_size()).collect();
+    let rows: Vec<&[f32]> = activations.chunks(stage.get_row_width()).collect();
     let mut logits = Vec::new();
     stage.compute_logits(pool, &rows, |_, row| logits.push(convert_to_bits(row))).unwrap();
     logits
@@ -141,6 +141,7 @@ fn every_architecture_is_exact_under_random_schedules() {
         "glm4moe",
         "minimax-m2",
         "smollm3",
+        "glm-dsa",
     ]) {
         assert_random_schedule_is_exact(&SyntheticSpec::build_small(architecture), &[330, 150, 65, 1], seed);
     }
@@ -166,8 +167,67 @@ fn long_contexts_are_exact_when_threads_split_them() {
 }
 
 #[test]
+fn sparse_attention_is_exact_when_threads_split_contexts_and_selections() {
+    let spec = SyntheticSpec { head_count: 24, ..SyntheticSpec::build_small("glm-dsa") };
+    let shape = LatentShape { selected_position_count: 600, index_head_count: 14, ..spec.get_latent_shape() };
+    assert_random_schedule_is_exact(&SyntheticSpec { latent_shape: Some(shape), ..spec }, &[1400, 700], 12);
+}
+
+#[test]
+fn sparse_attention_continues_exactly_from_pages_that_other_stages_exported() {
+    let fixture = Fixture::new(&SyntheticSpec::build_small("glm-dsa"));
+    let (tokens, mut pool) = (draw_tokens(&mut ChaCha8Rng::seed_from_u64(4), 130), create_pool());
+    let (mut pages, mut activations) = ([Vec::new(), Vec::new()], Vec::new());
+    for layers in [0..1, 1..3, 3..4] {
+        let mut stage = fixture.create_stage(layers.clone(), 2);
+        if layers.start == 0 {
+            activations = embed_tokens(&stage, &tokens[..100]);
+        }
+        let segment = Segment { activations: &mut activations, start_position: 0, page_table: &[0, 1] };
+        stage.run_layers(&mut pool, layers.clone(), &mut [segment]).unwrap();
+        for (page, bytes) in (0..).zip(&mut pages) {
+            let mut stage_bytes = vec![1; layers.len() * stage.get_layer_page_bytes()];
+            stage.access_page(page, PageAccess::Export(&mut stage_bytes)).unwrap();
+            bytes.extend(stage_bytes);
+        }
+    }
+    let mut stage = fixture.create_stage(0..4, 4);
+    let (layout, mut partial_page) = (stage.build_row_layout(), vec![0; pages[1].len()]);
+    layout.unpack_rows(&layout.pack_rows(&pages[1], 0..36), 0..36, &mut partial_page);
+    assert!(partial_page == pages[1], "an export has bytes that belong to no stored position");
+    stage.access_page(3, PageAccess::Import(&pages[0])).unwrap();
+    stage.access_page(0, PageAccess::Import(&partial_page)).unwrap();
+    stage.copy_page(0, 2).unwrap();
+    let activations = &mut embed_tokens(&stage, &tokens[100..]);
+    stage
+        .run_layers(&mut pool, 0..4, &mut [Segment { activations, start_position: 100, page_table: &[3, 2, 1] }])
+        .unwrap();
+    assert!(compute_logits(&mut stage, &mut pool, activations) == fixture.compute_reference_logits(&tokens)[100..]);
+}
+
+#[test]
+fn a_row_without_its_selection_is_an_error() {
+    let mut stage = Fixture::new(&SyntheticSpec::build_small("glm-dsa")).create_stage(1..2, 1);
+    let segment = Segment { activations: &mut embed_tokens(&stage, &[1]), start_position: 50, page_table: &[0] };
+    let message = stage.run_layers(&mut create_pool(), 1..2, &mut [segment]).unwrap_err().to_string();
+    assert!(message.contains("the selection of position 50"), "{message}");
+}
+
+#[test]
+fn the_profile_of_glm_counts_its_index_keys_and_selections() {
+    let profile = build_profile(Preset::Glm.get_spec().open_model().unwrap().get_header()).unwrap();
+    let kv_bytes: u64 = profile.layers.iter().map(|layer| layer.kv_bytes_per_token).sum();
+    assert_eq!((kv_bytes, profile.activation_bytes_per_token), (78 * 1156 + 21 * 260, 4 * (6144 + 2048)));
+    for (layer, index_count) in [(5, 0.0), (6, 30_000.0)] {
+        let shard = &profile.layers[layer];
+        assert_eq!(shard.count_attention_bytes(30_000.0), 2048.0 * 1156.0 + index_count * 260.0);
+        assert_eq!(shard.count_attention_operations(30_000.0), 2.0 * (2048.0 * 64.0 * 1088.0 + index_count * 4096.0));
+    }
+}
+
+#[test]
 fn a_background_layer_is_exact_with_other_batches_beside_it() {
-    for (seed, architecture) in (0..).zip(["qwen3moe", "deepseek2"]) {
+    for (seed, architecture) in (0..).zip(["qwen3moe", "deepseek2", "glm-dsa"]) {
         let fixture = Fixture::new(&SyntheticSpec { hidden_size: 256, ..SyntheticSpec::build_small(architecture) });
         let (layers, random) = (0..fixture.get_layer_count(), &mut ChaCha8Rng::seed_from_u64(seed));
         let mut stage = fixture.create_stage(layers.clone(), 6);
@@ -273,10 +333,10 @@ fn the_reference_ends_at_the_length_or_a_stop_token() {
 fn invalid_arguments_are_errors() {
     let fixture = Fixture::new(&SyntheticSpec::build_small("llama"));
     let (mut stage, mut pool) = (fixture.create_stage(1..3, 8), create_pool());
-    let (width, max_rows) = (stage.get_hidden_size(), stage.get_max_batch_rows());
+    let (width, max_rows) = (stage.get_row_width(), stage.get_max_batch_rows());
     for (layers, length, start_position, page_table, expected) in [
         (0..2, width, 0, &[0][..], "layers 0..2"),
-        (1..2, width + 1, 0, &[0], "hidden_size"),
+        (1..2, width + 1, 0, &[0], "row_width"),
         (1..2, width * (max_rows + 1), 0, &[0; 8], "max_batch_rows"),
         (1..2, width, 64, &[0], "page_table"),
         (1..2, width, 64, &[8, 0], "page 8"),

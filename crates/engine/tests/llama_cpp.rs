@@ -127,13 +127,7 @@ fn compare_with_file(file: &[u8], model_path: &Path, chunk_count: usize) -> Comp
 }
 
 fn activate_all_experts(spec: &SyntheticSpec) -> SyntheticSpec {
-    let latent_shape = LatentShape {
-        query_rank: spec.head_size,
-        kv_rank: 2 * spec.head_size,
-        dense_layer_count: 1,
-        dense_feed_forward_size: spec.feed_forward_size,
-        expert_group_count: 1,
-    };
+    let latent_shape = LatentShape { expert_group_count: 1, ..spec.get_latent_shape() };
     SyntheticSpec { active_expert_count: spec.expert_count, latent_shape: Some(latent_shape), ..spec.clone() }
 }
 
@@ -143,19 +137,38 @@ fn synthetic_models_agree_with_llama_cpp() {
     let directory = tempfile::tempdir().unwrap();
     let (model_path, text_path) = (directory.path().join("model.gguf"), directory.path().join("text.txt"));
     write_random_text(&text_path);
-    let architectures =
-        ["llama", "qwen2", "qwen3", "qwen3moe", "granitemoe", "deepseek2", "glm4moe", "minimax-m2", "smollm3"];
+    let architectures = [
+        "llama",
+        "qwen2",
+        "qwen3",
+        "qwen3moe",
+        "granitemoe",
+        "deepseek2",
+        "glm4moe",
+        "minimax-m2",
+        "smollm3",
+        "glm-dsa",
+    ];
     let mut failures = Vec::new();
     for mut spec in architectures.map(SyntheticSpec::build_small).into_iter().chain([Preset::Micro.get_spec()]) {
         if spec.architecture == "qwen2" {
             // llama.cpp loads no other head size for this architecture.
             spec.head_size = spec.hidden_size / spec.head_count;
         }
+        if spec.architecture == "glm-dsa" {
+            // This build of llama.cpp requires an indexer in every layer, attends to all positions, and ignores
+            // `yarn_log_multiplier`. No published model of this architecture has YaRN.
+            spec.has_rope_scaling = false;
+            spec.latent_shape =
+                Some(LatentShape { selected_position_count: 2048, indexer_interval: 1, ..spec.get_latent_shape() });
+        }
         // F32 checks the architecture, and Q8_0 the rounding of activations to 8 bits. That rounding also selects other
         // experts, so a mixture of experts has the limits of a dense model only while it uses all of them.
         let mut cases = vec![(TensorType::F32, spec.clone(), 3e-6, 1e-3)];
         cases.push((TensorType::Q8_0, activate_all_experts(&spec), 5e-3, 2e-2));
-        if spec.architecture.ends_with("moe") || ["deepseek2", "minimax-m2"].contains(&spec.architecture.as_str()) {
+        if spec.architecture.ends_with("moe")
+            || ["deepseek2", "glm-dsa", "minimax-m2"].contains(&spec.architecture.as_str())
+        {
             cases.push((TensorType::Q8_0, spec, 2e-2, 5e-2));
         }
         for (tensor_type, spec, median_limit, mean_limit) in cases {

@@ -36,7 +36,7 @@ fn read_anonymous_bytes() -> u64 {
 fn a_stage_stays_within_its_profile_and_runs_without_allocating() {
     const PAGE_COUNT: u32 = 40;
     let mut pool = ComputePool::new(1, Isa::detect_best()).unwrap();
-    for architecture in ["llama", "qwen3moe", "deepseek2"] {
+    for architecture in ["llama", "qwen3moe", "deepseek2", "glm-dsa"] {
         let base = SyntheticSpec::build_small(architecture);
         let spec = SyntheticSpec { hidden_size: 512, feed_forward_size: 768, vocabulary_size: 20_000, ..base };
         let model = spec.open_model().unwrap();
@@ -47,7 +47,7 @@ fn a_stage_stays_within_its_profile_and_runs_without_allocating() {
             .map(|shard| shard.resident_bytes + shard.kv_bytes_per_token * u64::from(PAGE_COUNT * PAGE_TOKENS))
             .sum();
         let expected_bytes = shard_bytes + profile.scratch_bytes + profile.head_scratch_bytes;
-        let mut activations = vec![1.0; profile.max_batch_rows as usize * spec.hidden_size];
+        let mut activations = vec![1.0; profile.max_batch_rows as usize * header.config.get_row_width()];
         let tokens: Vec<u32> = (0..profile.max_batch_rows).collect();
         let page_table: Vec<u32> = (0..PAGE_COUNT).collect();
         let mut sampler = Sampler::new(SamplingParameters { top_p: 0.999, ..Default::default() }, None);
@@ -60,7 +60,7 @@ fn a_stage_stays_within_its_profile_and_runs_without_allocating() {
         let segment = Segment { activations: &mut activations, start_position: 0, page_table: &page_table };
         stage.run_layers(&mut pool, layers, &mut [segment]).unwrap();
         assert_eq!(ALLOCATOR.0.load(Ordering::Relaxed), allocation_count);
-        let rows = [&activations[..spec.hidden_size]; 20];
+        let rows = [&activations[..header.config.get_row_width()]; 20];
         stage.compute_logits(&mut pool, &rows, |_, logits| drop(sampler.sample_token(logits, 0))).unwrap();
 
         let actual_bytes = read_anonymous_bytes() - initial_bytes;

@@ -55,6 +55,15 @@ pub fn normalize_heads(isa: Isa, heads: &mut [f32], weights: &[f32], epsilon: f3
     })
 }
 
+/// Subtracts the mean of `values`, applies `normalize_heads` to them as one head, and adds `biases`.
+pub fn apply_layer_norm(isa: Isa, values: &mut [f32], weights: &[f32], biases: &[f32], epsilon: f32) {
+    assert_eq!(values.len(), weights.len(), "values and weights differ in length");
+    let mean = dispatch!(isa, |simd| Sum::reduce_slice(simd, values, identity)) / values.len() as f32;
+    values.iter_mut().for_each(|value| *value -= mean);
+    normalize_heads(isa, values, weights, epsilon);
+    add_scaled(isa, values, biases, 1.0);
+}
+
 #[inline(always)]
 fn compute_norm_factor(square_sum: f32, count: usize, epsilon: f32) -> f32 {
     1.0 / (square_sum / count as f32 + epsilon).sqrt()

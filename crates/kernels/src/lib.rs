@@ -29,11 +29,13 @@ mod tensor_type;
 mod tiling;
 
 pub use attention::{
-    AttentionQueries, CHUNK_POSITIONS, KvMemory, KvPages, KvShape, PAGE_POSITIONS, accumulate_attention_chunks,
-    compute_attention, compute_attention_chunks, merge_attention_chunks, store_position,
+    AttentionQueries, CHUNK_POSITIONS, KvMemory, KvPages, KvShape, MAX_INDEX_HEADS, PAGE_POSITIONS,
+    accumulate_attention_chunks, compute_attention, compute_attention_chunks, compute_index_scores,
+    merge_attention_chunks, store_position,
 };
 pub use elementwise::{
-    add_scaled, apply_rms_norm, apply_silu_gate, apply_softmax, compute_exp, find_maximum, normalize_heads,
+    add_scaled, apply_layer_norm, apply_rms_norm, apply_silu_gate, apply_softmax, compute_exp, find_maximum,
+    normalize_heads,
 };
 pub use gumbel::GumbelNoise;
 pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, choose_block_stride, quantize_input};

@@ -38,8 +38,8 @@ const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
     0xc27186e401db8064,
     0x0748e3071d296532,
 ];
-const ATTENTION_HASH: u64 = 0x65091a7210e1be1c;
-const ELEMENTWISE_HASH: u64 = 0x151f0363da634aa1;
+const ATTENTION_HASH: u64 = 0xba7e1d543b69c54e;
+const ELEMENTWISE_HASH: u64 = 0xea8d162a2fe6bdba;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the {isa} kernel for {kernel} gave hash {actual:#018x}; expected {expected:#018x}")]
@@ -127,7 +127,7 @@ impl MatrixSample {
 }
 
 fn run_attention_kernels(isa: Isa) -> Vec<f32> {
-    let shapes = [KvShape::new(48, 80), KvShape::with_latent_keys(64, 16)];
+    let shapes = [KvShape::new(48, 80), KvShape::with_latent_keys(64, 16), KvShape::without_values(32)];
     shapes.map(|shape| attend_sample(isa, shape.expect("all widths are multiples of 16"))).concat()
 }
 
@@ -138,13 +138,19 @@ fn attend_sample(isa: Isa, shape: KvShape) -> Vec<f32> {
     let mut generator = SampleGenerator::new(100);
     let memory = generator.generate_pages(isa, shape, first_position + row_count);
     let page_table: Vec<u32> = (0..(memory.len() / shape.get_page_bytes()) as u32).collect();
-    let pages = KvPages { shape, memory: crate::KvMemory::new(&memory), page_table: &page_table };
+    let pages = KvPages::new(shape, KvMemory::new(&memory), &page_table);
     let row_stride = head_count * key_width;
     let mut values = generator.generate_values(row_count * row_stride - key_width, 4.0);
     values.extend(generator.generate_values(key_width, 40.0));
     let queries = AttentionQueries { values: &values, row_stride, row_count, head_count, first_position, scale: 0.25 };
     let mut results = vec![0.0; row_count * head_count * value_width];
-    compute_attention(isa, &pages, &queries, OutputRows::new(&mut results, head_count * value_width));
+    if value_width > 0 {
+        compute_attention(isa, &pages, &queries, OutputRows::new(&mut results, head_count * value_width));
+    } else {
+        let queries = AttentionQueries { row_count: 1, head_count: row_count * head_count, ..queries };
+        let weights = generator.generate_values(queries.head_count, 1.0);
+        compute_index_scores(isa, &pages, &queries, &weights, 0..2, &mut |_, scores| results.extend(scores));
+    }
     results
 }
 
@@ -160,6 +166,7 @@ fn run_elementwise_kernels(isa: Isa) -> Vec<f32> {
     apply_rope(isa, RopeStyle::Halves, &table, head_width, &mut values);
     apply_silu_gate(isa, &mut values, &weights);
     add_scaled(isa, &mut values, &input, 0.3);
+    apply_layer_norm(isa, &mut values[..48], &weights[..48], &input[..48], 1e-6);
     let mut probabilities = values.clone();
     apply_softmax(isa, &mut probabilities);
     let select_token = |position| GumbelNoise::new(102, position).select_from_all(isa, &[0.25; 300]) as f32;

@@ -3,6 +3,7 @@
 //! An architecture that is built from the steps in [`crate::config`] needs only a row in [`ARCHITECTURES`].
 
 use crate::error::require;
+use crate::indexer::read_indexer;
 use crate::properties::Properties;
 use crate::rope::compute_rope;
 use crate::{ExpertConfig, ExpertGating, LatentAttentionConfig, ModelConfig, ModelError, Result, RopeLayout};
@@ -26,6 +27,7 @@ pub struct Architecture {
     pub feed_forward_norm_name: &'static str,
     pub has_experts: bool,
     pub has_latent_attention: bool,
+    pub has_indexer: bool,
     /// Whether the embedding, the attention scores, the residual updates and the logits have scale factors.
     pub has_scale_factors: bool,
     /// The default of `expert_weights_norm`.
@@ -58,6 +60,7 @@ const LLAMA: Architecture = Architecture {
     feed_forward_norm_name: "ffn_norm",
     has_experts: false,
     has_latent_attention: false,
+    has_indexer: false,
     has_scale_factors: false,
     normalizes_expert_weights: true,
     expert_gating: ExpertGating::Softmax,
@@ -73,7 +76,7 @@ const QWEN3: Architecture = Architecture {
     ..LLAMA
 };
 
-pub const ARCHITECTURES: [Architecture; 9] = [
+pub const ARCHITECTURES: [Architecture; 10] = [
     LLAMA,
     Architecture {
         name: "qwen2",
@@ -110,6 +113,18 @@ pub const ARCHITECTURES: [Architecture; 9] = [
         ..QWEN3
     },
     Architecture {
+        name: "glm-dsa",
+        model_types: &["glm_moe_dsa"],
+        safetensors_rope_layout: RopeLayout::Interleaved,
+        has_experts: true,
+        has_latent_attention: true,
+        has_indexer: true,
+        expert_gating: ExpertGating::Sigmoid,
+        // The converter writes `expert_weights_norm` only if it is true.
+        normalizes_expert_weights: false,
+        ..LLAMA
+    },
+    Architecture {
         name: "minimax-m2",
         model_types: &["minimax_m2"],
         query_key_norm: QueryKeyNorm::AllHeads,
@@ -128,8 +143,13 @@ pub const ARCHITECTURES: [Architecture; 9] = [
 ];
 
 /// Keys that change the forward pass in ways that are not implemented.
-const UNSUPPORTED_KEYS: [&str; 4] =
-    ["attention.temperature_scale", "attention.clamp_kqv", "attn_logit_softcapping", "final_logit_softcapping"];
+const UNSUPPORTED_KEYS: [&str; 5] = [
+    "attention.temperature_scale",
+    "attention.clamp_kqv",
+    "attention.indexer.kpool",
+    "attn_logit_softcapping",
+    "final_logit_softcapping",
+];
 
 pub fn find_architecture(name: &str) -> Result<&'static Architecture> {
     let architecture = ARCHITECTURES.iter().find(|architecture| architecture.name == name);
@@ -212,6 +232,7 @@ impl Architecture {
             logit_scale: (1.0 / read_scale("logit_scale")?.unwrap_or(1.0)) as f32,
             experts: self.has_experts.then(|| self.read_experts(properties)).transpose()?,
             latent_attention,
+            indexer: self.has_indexer.then(|| read_indexer(properties, layer_count, rotary_size)).transpose()?,
         })
     }
 

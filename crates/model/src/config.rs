@@ -21,6 +21,7 @@
 //! | `exp_probs_b.bias` | added to the router's scores for selection only |
 //! | `ffn_{gate,up,down}_shexp` | a dense feed-forward network added to the routed experts |
 //! | `attn_kv_a_mqa` and others | latent attention, see [`LatentAttentionConfig`] |
+//! | `indexer.*` | sparse attention, see [`IndexerConfig`] |
 
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +57,34 @@ pub struct ModelConfig {
     pub logit_scale: f32,
     pub experts: Option<ExpertConfig>,
     pub latent_attention: Option<LatentAttentionConfig>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub indexer: Option<IndexerConfig>,
+}
+
+/// What a layer keeps for a sequence, and which part of that a row reads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CacheKind {
+    /// A key and a value for each position, all of which a row reads.
+    Full,
+    /// Also an index key for each position. A row reads all of those, and then the positions that it selects.
+    Indexed,
+    /// A key and a value for each position. A row reads those that it selected in the last `Indexed` layer.
+    Selected,
+}
+
+impl ModelConfig {
+    pub fn get_cache_kind(&self, layer: usize) -> CacheKind {
+        match &self.indexer {
+            None => CacheKind::Full,
+            Some(indexer) if indexer.layers.contains(&layer) => CacheKind::Indexed,
+            Some(_) => CacheKind::Selected,
+        }
+    }
+
+    /// The 32-bit values that a position passes from one layer to the next: its residual stream, then its selection.
+    pub fn get_row_width(&self) -> usize {
+        self.hidden_size + self.indexer.as_ref().map_or(0, |indexer| indexer.selected_count)
+    }
 }
 
 /// Rotary position embedding: pair `i` of a head is rotated by `position * frequencies[i]` radians.
@@ -118,4 +147,21 @@ pub struct LatentAttentionConfig {
     /// Zero if the query is not compressed.
     pub query_rank: usize,
     pub kv_rank: usize,
+}
+
+/// Sparse latent attention: a row attends to the `selected_count` positions with the highest scores, of which the
+/// earlier wins a tie. A score is the sum over the indexer's heads of `weight * max(0, dot(query, key))`:
+///
+/// - The queries are `indexer.attn_q_b` of the normalized compressed query, and their weights are `indexer.proj(x)`.
+/// - The cached key of all heads is the layer norm `indexer.k_norm` of `indexer.attn_k(x)`.
+/// - The start of each query and key is rotated.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct IndexerConfig {
+    pub head_count: usize,
+    pub key_size: usize,
+    pub norm_epsilon: f32,
+    pub selected_count: usize,
+    /// The layers that have an indexer, starting with layer 0.
+    pub layers: Vec<usize>,
 }

@@ -16,7 +16,7 @@ pub fn infer_expert_groups(config: &ModelConfig, vocabulary: &Vocabulary) -> Opt
     let experts = config.experts.as_ref().filter(|experts| experts.group_count == 1)?;
     let has_v3_tokenizer = vocabulary.get_split_patterns() == DEEPSEEK_V3_PATTERNS;
     let active_group_count = match experts.gating {
-        _ if config.latent_attention.is_none() => return None,
+        _ if config.architecture != "deepseek2" => return None,
         ExpertGating::Sigmoid if experts.count == V3_EXPERT_COUNT || has_v3_tokenizer => 4,
         ExpertGating::Softmax if experts.count == V2_EXPERT_COUNT => 3,
         _ => return None,

@@ -14,6 +14,7 @@ pub mod file_set;
 mod fused_tensors;
 pub mod gguf;
 mod header;
+mod indexer;
 pub mod manifest;
 mod metadata;
 mod model_file;

@@ -1,7 +1,7 @@
 //! The tensors that a configuration implies. Validation and synthesis both use this list.
 
 use crate::architecture::{Architecture, QueryKeyNorm};
-use crate::{ExpertGating, ModelConfig};
+use crate::{CacheKind, ExpertGating, ModelConfig};
 use layerpool_types::ShardKey;
 
 pub struct ExpectedTensor {
@@ -32,6 +32,7 @@ pub fn list_tensors(architecture: &Architecture, config: &ModelConfig, key: Shar
         }
         ShardKey::Layer(layer) => {
             list.add_attention(architecture, config);
+            list.add_indexer(config, layer as usize);
             list.add_feed_forward(config, layer as usize);
         }
     }
@@ -83,6 +84,18 @@ impl TensorList {
         }
         self.add_weight("attn_output", &[head_count * value_size, hidden_size]);
         self.add_bias("attn_output", hidden_size, false);
+    }
+
+    fn add_indexer(&mut self, config: &ModelConfig, layer: usize) {
+        if let (CacheKind::Indexed, Some(indexer), Some(latent)) =
+            (config.get_cache_kind(layer), &config.indexer, &config.latent_attention)
+        {
+            self.add_weight("indexer.attn_q_b", &[latent.query_rank, indexer.head_count * indexer.key_size]);
+            self.add_weight("indexer.attn_k", &[config.hidden_size, indexer.key_size]);
+            self.add_weight("indexer.k_norm", &[indexer.key_size]);
+            self.add_bias("indexer.k_norm", indexer.key_size, true);
+            self.add_weight("indexer.proj", &[config.hidden_size, indexer.head_count]);
+        }
     }
 
     fn add_feed_forward(&mut self, config: &ModelConfig, layer: usize) {

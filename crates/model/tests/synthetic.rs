@@ -27,9 +27,19 @@ fn generate_tokens(reference: &mut Reference, prompt: &str, max_tokens: usize, t
 
 #[test]
 fn output_is_printable_varied_and_depends_on_distant_context() {
-    let small_specs =
-        ["llama", "qwen2", "qwen3", "qwen3moe", "granitemoe", "deepseek2", "glm4moe", "minimax-m2", "smollm3"]
-            .map(SyntheticSpec::build_small);
+    let small_specs = [
+        "llama",
+        "qwen2",
+        "qwen3",
+        "qwen3moe",
+        "granitemoe",
+        "deepseek2",
+        "glm4moe",
+        "minimax-m2",
+        "smollm3",
+        "glm-dsa",
+    ]
+    .map(SyntheticSpec::build_small);
     let q4_k_m_spec = SyntheticSpec {
         tensor_type: layerpool_kernels::TensorType::Q4_K,
         hidden_size: 256,

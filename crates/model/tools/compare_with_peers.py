@@ -12,8 +12,10 @@ import sys
 import tempfile
 import time
 from collections.abc import Iterator
+from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import transformers
 
@@ -50,6 +52,15 @@ DEEPSEEK = {
     "v_head_dim": 64,
     **EXPERTS,
 }
+GLM_DSA = {
+    **DEEPSEEK,
+    "rope_parameters": {"rope_type": "default"},
+    "q_lora_rank": 64,
+    "v_head_dim": 96,
+    "index_n_heads": 32,
+    "index_head_dim": 64,
+    "index_topk": 100,
+}
 # The first word of a name is the model type.
 MODELS: dict[str, Json] = {
     "llama": {"rope_parameters": LLAMA3_ROPE, "attention_bias": True},
@@ -63,6 +74,14 @@ MODELS: dict[str, Json] = {
     "glm4_moe": {**EXPERTS, "attention_bias": True, "use_qk_norm": True, "routed_scaling_factor": 2.5},
     "minimax_m2": {"num_local_experts": 8, "num_experts_per_tok": 2, "rotary_dim": 64},
     "smollm3": {"no_rope_layers": [1, 0, 0, 1], "tie_word_embeddings": False},
+    "glm_moe_dsa": {**GLM_DSA, "indexer_types": ["full", "shared", "full", "shared"]},
+    # All experts are active, so that rounding selects no other.
+    "glm_moe_dsa with YaRN": {
+        **GLM_DSA,
+        "num_experts_per_tok": 16,
+        "rope_parameters": DEEPSEEK["rope_parameters"],
+        "index_topk": 400,
+    },
     "deepseek_v2 groups": {**DEEPSEEK, "topk_method": "group_limited_greedy", "n_group": 4, "topk_group": 2},
     "deepseek_v3 like Kimi K2": {
         **DEEPSEEK,
@@ -83,6 +102,8 @@ MINIMAL_MODELS: dict[str, Json] = {
     "deepseek_v3": MINIMAL_DEEPSEEK,
     "deepseek_v2": {**MINIMAL_DEEPSEEK, "moe_intermediate_size": 64},
     "qwen3_moe": {"num_experts": 8},
+    "glm_moe_dsa": {**MINIMAL_DEEPSEEK, "index_topk": 300, "index_topk_freq": 2},
+    "glm_moe_dsa pattern": {**MINIMAL_DEEPSEEK, "index_topk": 300, "index_topk_pattern": "FSSF"},
 }
 SIZES = {
     "vocab_size": 272,
@@ -97,6 +118,8 @@ SIZES = {
 }
 # The median over positions of the largest logit error, relative to the logits' deviation. The KV cache has 16 bits.
 LOGIT_TOLERANCE = 0.02
+# Index scores that differ by less than this, relative to their deviation, count as equal.
+INDEX_SCORE_TOLERANCE = 0.02
 SHORT_POSITIONS = slice(0, 300)
 # From position 512, a query attends to three or more chunks.
 LONG_POSITIONS = slice(512, 1000)
@@ -159,6 +182,26 @@ def convert_to_gguf(converter_path: Path, directory: Path) -> Path:
     return output_path
 
 
+def prefer_selections(selections: list[list[list[int]]]) -> AbstractContextManager[object]:
+    """Makes Transformers' indexers break ties as in `selections`, which has the last rows of each indexer.
+
+    Rounding decides among nearly equal scores, and with random weights one other position changes a row's logits by
+    several percent. A selection that is wrong beyond `INDEX_SCORE_TOLERANCE` still changes them.
+    """
+    import torch
+    from transformers.models.glm_moe_dsa import modeling_glm_moe_dsa as modeling
+
+    select_indices, layers = modeling.select_topk_indices, iter(selections)
+
+    def select_preferred_indices(scores: Any, budget: int) -> Any:
+        positions, bonuses = torch.tensor(next(layers)), torch.zeros_like(scores)
+        bonus = INDEX_SCORE_TOLERANCE * float(scores[scores.isfinite()].std())
+        bonuses[0, -len(positions) :].scatter_(1, positions, bonus)
+        return select_indices(scores + bonuses, budget)
+
+    return mock.patch.object(modeling, "select_topk_indices", select_preferred_indices)
+
+
 def compare_logits(options: argparse.Namespace) -> Outcomes:
     """Saves a seeded random model of each type as sharded safetensors, and runs it in both implementations."""
     import tokenizers
@@ -195,8 +238,9 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
                 Path(directory, "config.json").write_text(json.dumps(names | SIZES | settings))
             model_path = convert_to_gguf(options.converter, Path(directory)) if options.converter else Path(directory)
             [answer] = evaluate_requests(model_path, [{"tokens": tokens[0].tolist()}])
-            expected = model(tokens).logits[0]
-        if "error" in answer:
+            with prefer_selections(answer.get("selections", [])):
+                expected = None if "error" in answer else model(tokens).logits[0]
+        if expected is None:
             yield case_name, answer["error"]
             continue
         errors = (torch.tensor(answer["logits"]) - expected).abs().amax(1)

@@ -223,7 +223,7 @@ impl Executor {
         let activations = match input {
             WorkInput::Activations(activations) => activations,
             WorkInput::Tokens(tokens) => {
-                let mut activations = vec![0.0; tokens.len() * self.resources.model.get_hidden_size()];
+                let mut activations = vec![0.0; tokens.len() * self.resources.model.get_row_width()];
                 self.resources.model.embed_tokens(&tokens, &mut activations)?;
                 activations
             }
@@ -233,7 +233,7 @@ impl Executor {
         } else {
             work.draft_tokens.is_empty() || work.row_count as usize == work.count_sampled_rows()
         };
-        let value_count = work.row_count as usize * self.resources.model.get_hidden_size();
+        let value_count = work.row_count as usize * self.resources.model.get_row_width();
         if !is_consistent
             || !(1..=self.batch_limits.prompt_rows).contains(&work.row_count)
             || activations.len() != value_count
@@ -316,10 +316,10 @@ impl Executor {
 
     fn complete_jobs(&mut self, pool: &mut ComputePool, jobs: Vec<Job>) -> Result<(), Violation> {
         let started_at = self.context.get_time();
-        let hidden_size = self.resources.model.get_hidden_size();
+        let row_width = self.resources.model.get_row_width();
         let (mut row_origins, mut rows) = (Vec::new(), Vec::new());
         for Job { work, activations, .. } in &jobs {
-            rows.extend(activations.chunks(hidden_size).skip(work.row_count as usize - work.count_sampled_rows()));
+            rows.extend(activations.chunks(row_width).skip(work.row_count as usize - work.count_sampled_rows()));
             row_origins.extend((0..work.count_sampled_rows()).map(|row_index| (work, row_index)));
         }
         pool.reserve_threads(self.queue.get_foreground_thread_count());

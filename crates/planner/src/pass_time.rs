@@ -35,8 +35,8 @@ impl Batch {
 
     /// For rows of one session whose mean position is `position`.
     pub fn compute_attention_seconds(self, speed: &ComputeSpeed, shard: &ShardProfile, position: f64) -> f64 {
-        let operation_count = self.row_count * position * shard.attention_operations as f64;
-        let byte_count = position * shard.kv_bytes_per_token as f64;
+        let operation_count = self.row_count * shard.count_attention_operations(position);
+        let byte_count = shard.count_attention_bytes(position);
         overlap_reads(speed, byte_count, operation_count / speed.attention_operations_per_second.max(1) as f64)
     }
 }

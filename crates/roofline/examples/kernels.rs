@@ -140,8 +140,7 @@ impl Benchmark<'_> {
                 let operation_count = 4 * row_stride * (first_position + 1..=context).sum::<usize>();
                 let work = Work { byte_count: pages.len(), operation_count, operand_type: OperandType::Integer16 };
                 self.print_cell(work, |memory| {
-                    let pages =
-                        KvPages { shape, memory: layerpool_kernels::KvMemory::new(memory), page_table: &page_table };
+                    let pages = KvPages::new(shape, KvMemory::new(memory), &page_table);
                     compute_attention(isa, &pages, &queries, OutputRows::new(&mut results, row_stride));
                 });
             }

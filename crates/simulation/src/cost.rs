@@ -58,9 +58,9 @@ impl MachineCosts {
         let (mut row_count, mut attention) = (0.0, Phase::default());
         for work in works {
             let (rows, end) = (f64::from(work.row_count), f64::from(work.get_end_position()));
-            let operations = rows * (end - rows / 2.0) * shard.attention_operations as f64;
+            let operations = rows * shard.count_attention_operations(end - rows / 2.0);
             attention.arithmetic_seconds += operations / self.speed.attention_operations_per_second as f64;
-            attention.bytes += end * shard.kv_bytes_per_token as f64;
+            attention.bytes += shard.count_attention_bytes(end);
             row_count += rows;
         }
         let (shared_bytes, expert_bytes) = (shard.shared_read_bytes as f64, shard.expert_bytes as f64);

@@ -45,13 +45,14 @@ impl ChunkCost {
     pub fn from_profile(profile: &ModelProfile) -> Self {
         // Only the first layers of a mixture of experts can be dense.
         let layer = profile.layers.last().expect("a model has a layer");
+        let attention_operations: u64 = profile.layers.iter().map(|layer| layer.attention_operations).sum();
         Self {
             shared_bytes: layer.shared_read_bytes as f32,
             expert_bytes: layer.expert_bytes as f32,
             active_fraction: profile.active_expert_count as f32 / profile.expert_count.max(1) as f32,
-            per_row: layer.matrix_operations as f32 / OPERATIONS_PER_BYTE,
+            per_row: layer.count_fixed_operations() as f32 / OPERATIONS_PER_BYTE,
             window_rows: crate::WINDOW_BATCH_COUNT * profile.max_batch_rows,
-            per_row_and_position: layer.attention_operations as f32 / OPERATIONS_PER_BYTE,
+            per_row_and_position: attention_operations as f32 / profile.layers.len() as f32 / OPERATIONS_PER_BYTE,
         }
     }
 

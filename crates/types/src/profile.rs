@@ -26,9 +26,40 @@ pub struct ShardProfile {
     pub expert_bytes: u64,
     /// Multiplications plus additions in the matrix products of one token. Those on float weights count twice.
     pub matrix_operations: u64,
-    /// Multiplications plus additions in attention, for one token and one cached position.
+    /// Multiplications plus additions in attention, for one token and one cached position, apart from `selection`.
     pub attention_operations: u64,
     pub kv_bytes_per_token: u64,
+    #[serde(default)]
+    pub selection: SelectionProfile,
+}
+
+/// The part of sparse attention that covers only the positions which a token selects. Zero for other layers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SelectionProfile {
+    pub max_position_count: u32,
+    pub operations_per_position: u64,
+    /// Part of `kv_bytes_per_token`.
+    pub bytes_per_position: u64,
+}
+
+impl ShardProfile {
+    /// For one token in a context of `position_count` positions.
+    pub fn count_attention_operations(&self, position_count: f64) -> f64 {
+        let selected_count = position_count.min(self.selection.max_position_count.into());
+        position_count * self.attention_operations as f64
+            + selected_count * self.selection.operations_per_position as f64
+    }
+
+    /// The cache bytes that one token reads in a context of `position_count` positions.
+    pub fn count_attention_bytes(&self, position_count: f64) -> f64 {
+        let skipped_count = (position_count - f64::from(self.selection.max_position_count)).max(0.0);
+        position_count * self.kv_bytes_per_token as f64 - skipped_count * self.selection.bytes_per_position as f64
+    }
+
+    /// The operations of one token that do not grow with a long context: matrices, and a complete selection.
+    pub fn count_fixed_operations(&self) -> u64 {
+        self.matrix_operations + u64::from(self.selection.max_position_count) * self.selection.operations_per_position
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,7 +19,8 @@ const CHUNK_PAGES: usize = CHUNK_POSITIONS / PAGE_POSITIONS;
 pub(super) fn attend_rows(context: &mut LayerContext, mut arena: Arena, queries: &Rows<f32>, output: &mut Rows<f32>) {
     let (plan, scale) = (context.attention_plan, context.config.attention_scale);
     let partials = arena.take_rows(1, plan.partial_length);
-    Attention { plan, cache: &context.cache, scale, queries, output, partials }.run_tasks(context.pool);
+    let get_selection = &|row| context.batch.get_selection(row);
+    Attention { plan, cache: &context.cache, get_selection, scale, queries, output, partials }.run_tasks(context.pool);
 }
 
 /// The first chunk that a thread reads. The kernels prefetch the following ones.
@@ -29,7 +30,7 @@ pub(super) fn locate_pages<'a>(plan: &AttentionPlan, cache: &'a LayerCache, shar
         let Task { job, kv_head, chunks, .. } = plan.get_task(task_index);
         let page_count = (job.span.start_position + job.span.row_count).div_ceil(PAGE_POSITIONS);
         for (range, &page) in ranges.iter_mut().zip(&job.span.page_table[chunks.start * CHUNK_PAGES..page_count]) {
-            *range = cache.get_page(kv_head, page);
+            *range = cache.attention.get_page(kv_head, page as usize);
         }
     }
     ranges
@@ -39,6 +40,8 @@ pub(super) fn locate_pages<'a>(plan: &AttentionPlan, cache: &'a LayerCache, shar
 pub(crate) struct Attention<'a, 'b> {
     pub plan: &'a AttentionPlan<'a>,
     pub cache: &'a LayerCache<'a>,
+    /// Takes the row of a job that `is_selected`.
+    pub get_selection: &'a (dyn Fn(usize) -> &'a [u32] + Sync),
     pub scale: f32,
     pub queries: &'a Rows<'a, f32>,
     pub output: &'a mut Rows<'b, f32>,
@@ -49,14 +52,15 @@ pub(crate) struct Attention<'a, 'b> {
 impl Attention<'_, '_> {
     pub fn run_tasks(&self, pool: &mut ComputePool) {
         let (isa, plan) = (pool.get_isa(), self.plan);
-        let KvGeometry { shape, key_width, value_width, kv_head_count, heads_per_kv_head } = plan.geometry;
+        let KvGeometry { shape, key_width, value_width, kv_head_count, heads_per_kv_head, .. } = plan.geometry;
         // For each divided head, the leading chunks that are merged in its first partial result. A thread takes adjacent
         // tasks in order, so most tasks extend that result instead of writing one for each chunk.
         let merged_counts = &[const { AtomicUsize::new(0) }; MAX_DIVIDED_HEADS];
         pool.run_tasks(plan.task_count, &move |task_index| {
             let Task { job, kv_head, rows, heads, chunks } = plan.get_task(task_index);
             let (first_row, row_stride) = (job.span.first_row + rows.start, self.queries.get_width());
-            let pages = self.cache.get_pages(kv_head, job.span.page_table);
+            let pages = self.cache.attention.get_pages(kv_head, job.span.page_table);
+            let pages = if job.is_selected { pages.select_positions((self.get_selection)(first_row)) } else { pages };
             let queries = AttentionQueries {
                 values: &self.queries.as_slice()[first_row * row_stride + heads.start * key_width..],
                 row_stride,

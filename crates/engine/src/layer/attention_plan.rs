@@ -33,7 +33,9 @@ pub(super) const MAX_DIVIDED_HEADS: usize = 128;
 
 /// Room for the partial results of four rows at `context_limit`. Further rows are divided by heads.
 pub(crate) fn count_partial_values(geometry: &KvGeometry, context_limit: u32) -> usize {
-    let chunk_count = 4 * geometry.kv_head_count * (context_limit as usize).div_ceil(CHUNK_POSITIONS);
+    let chunk_count = 4
+        * geometry.kv_head_count
+        * (context_limit as usize).min(geometry.max_attended_count).div_ceil(CHUNK_POSITIONS);
     (chunk_count * geometry.get_partial_length()).min(MAX_PARTIAL_BYTES / size_of::<f32>())
 }
 
@@ -49,6 +51,8 @@ pub(crate) struct AttentionPlan<'a> {
 /// The tasks of one span: `tasks_per_kv_head` for each KV head.
 pub(crate) struct Job<'a> {
     pub span: Span<'a>,
+    /// Whether the span is one row, whose positions are indexes in its selection.
+    pub is_selected: bool,
     pub division: Division,
     tasks_per_kv_head: usize,
     first_task: usize,
@@ -72,6 +76,15 @@ pub(crate) struct Task<'a> {
 }
 
 impl Span<'_> {
+    /// The rows that attend to all earlier positions, then each other row as the last of its selection. Gives
+    /// `Job::is_selected` with each.
+    fn split_selected_rows(self, selected_count: usize) -> impl Iterator<Item = (Self, bool)> + Clone {
+        let row_count = selected_count.saturating_sub(self.start_position).min(self.row_count);
+        let selected_rows = (self.first_row + row_count..self.first_row + self.row_count)
+            .map(move |first_row| (Span { first_row, row_count: 1, start_position: selected_count - 1, ..self }, true));
+        (row_count > 0).then_some((Span { row_count, ..self }, false)).into_iter().chain(selected_rows)
+    }
+
     pub fn count_chunks(&self) -> usize {
         (self.start_position + self.row_count).div_ceil(CHUNK_POSITIONS)
     }
@@ -94,11 +107,13 @@ impl<'a> AttentionPlan<'a> {
         thread_count: usize,
         max_partial_length: usize,
     ) {
-        let KvGeometry { kv_head_count, heads_per_kv_head, .. } = self.geometry;
-        let thread_pairs = spans.clone().map(|span| span.count_pairs()).sum::<usize>() * kv_head_count / thread_count;
+        let KvGeometry { kv_head_count, heads_per_kv_head, max_attended_count, .. } = self.geometry;
+        let spans = spans.flat_map(|span| span.split_selected_rows(max_attended_count));
+        let thread_pairs =
+            spans.clone().map(|(span, _)| span.count_pairs()).sum::<usize>() * kv_head_count / thread_count;
         let min_pairs = MIN_TASK_PAIRS.div_ceil(heads_per_kv_head);
         let mut divided_head_count = 0;
-        for span in spans {
+        for (span, is_selected) in spans {
             // The fewest tasks per KV head with which no thread gets more than its share, and a better number.
             let required_count = span.count_pairs().div_ceil((thread_pairs + 1).max(min_pairs));
             let preferred_count = span.count_pairs().div_ceil((thread_pairs / TASKS_PER_THREAD + 1).max(min_pairs));
@@ -107,10 +122,13 @@ impl<'a> AttentionPlan<'a> {
             let fill_rounds = |task_count: usize| (task_count / required_count).max(1) * required_count;
             let chunk_task_count =
                 fill_rounds(preferred_count.min(span.count_chunks() / MIN_TASK_CHUNKS)).min(span.count_chunks());
+            // Each task converts all latent keys that it reads, which makes a division by heads the slower one.
+            let has_even_chunks =
+                is_selected && span.count_chunks().next_multiple_of(required_count) <= span.count_chunks() * 3 / 2;
             let divides_chunks = span.row_count == 1
                 && thread_count > 1
                 && chunk_task_count > 1
-                && (heads_per_kv_head < MIN_TASK_QUERIES || span.count_chunks() >= preferred_count)
+                && (heads_per_kv_head < MIN_TASK_QUERIES || span.count_chunks() >= preferred_count || has_even_chunks)
                 && divided_head_count + kv_head_count <= MAX_DIVIDED_HEADS
                 && self.partial_length + partial_length <= max_partial_length;
             let (division, tasks_per_kv_head) = if divides_chunks {
@@ -127,7 +145,7 @@ impl<'a> AttentionPlan<'a> {
                 let head_part_count = required_count.div_ceil(row_part_count).min(heads_per_kv_head);
                 (Division::Queries { row_part_count, head_part_count }, row_part_count * head_part_count)
             };
-            self.jobs.push(Job { span, division, tasks_per_kv_head, first_task: self.task_count });
+            self.jobs.push(Job { span, is_selected, division, tasks_per_kv_head, first_task: self.task_count });
             self.task_count += kv_head_count * tasks_per_kv_head;
         }
     }

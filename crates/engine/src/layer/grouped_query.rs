@@ -91,7 +91,7 @@ impl GroupedQueryAttention {
                 rope.rotate_heads(isa, row, head_width, key);
             }
         });
-        context.cache.store_rows(context.pool, rows, &keys, &values);
+        context.cache.attention.store_rows(context.pool, rows, &keys, &values);
         context.pool.set_lookahead(locate_next);
         attention::attend_rows(context, arena, &queries, output);
     }

@@ -1,6 +1,7 @@
 //! Multi-head latent attention. The cache holds one compressed vector per position, which all heads read as key and
 //! as value: the key expansion is applied to the queries, and the value expansion to the results.
 
+use super::indexer::Indexer;
 use super::{LayerContext, attention};
 use crate::arena::Arena;
 use crate::kv_cache::KvGeometry;
@@ -10,6 +11,7 @@ use crate::product::{InputRows, StackProduct, locate_share, multiply_matrices, m
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
 use layerpool_kernels::{MatrixInput, apply_rms_norm};
+use layerpool_model::IndexerConfig;
 
 pub(super) struct LatentAttention {
     /// Gives the queries, or their compressed form if there is a `query_expansion`.
@@ -19,6 +21,7 @@ pub(super) struct LatentAttention {
     compression_norm: Vector,
     key_expansion: Matrix,
     value_expansion: Matrix,
+    indexer: Option<Indexer>,
 }
 
 pub(super) struct LatentBuffers<'a> {
@@ -35,7 +38,7 @@ pub(super) struct LatentBuffers<'a> {
 }
 
 impl LatentAttention {
-    pub fn new(layout: &ShardLayout) -> Result<Self, EngineError> {
+    pub fn new(indexer: Option<&IndexerConfig>, layout: &ShardLayout) -> Result<Self, EngineError> {
         let (query, query_expansion) = match layout.find_matrix("attn_q_a.weight") {
             Some(query) => (
                 query,
@@ -50,6 +53,7 @@ impl LatentAttention {
             compression_norm: layout.require_vector("attn_kv_a_norm.weight")?,
             key_expansion: layout.require_matrix("attn_k_b.weight")?,
             value_expansion: layout.require_matrix("attn_v_b.weight")?,
+            indexer: indexer.map(|config| Indexer::new(config, layout)).transpose()?,
         })
     }
 
@@ -79,6 +83,11 @@ impl LatentAttention {
         }
     }
 
+    /// Released before attention runs.
+    pub fn count_indexer_bytes(&self, row_count: usize) -> usize {
+        Arena::measure_bytes(|arena| self.indexer.as_ref().map(|indexer| indexer.take_buffers(arena, row_count)))
+    }
+
     pub fn locate_start<'a>(&self, weights: &'a [u8], share: Share) -> &'a [u8] {
         locate_share(weights, [&self.query, &self.compression], share)
     }
@@ -106,7 +115,10 @@ impl LatentAttention {
                 query.store_normalized(isa, buffers.projected_queries.get_row(row), norm.get_values(weights), epsilon);
             }
         });
-        context.cache.store_rows(context.pool, rows, &buffers.keys, &buffers.keys);
+        context.cache.attention.store_rows(context.pool, rows, &buffers.keys, &buffers.keys);
+        if let Some(indexer) = &self.indexer {
+            indexer.update_selections(context, arena.open_scope(), input, &buffers.normalized_queries);
+        }
 
         let queries = match &self.query_expansion {
             Some((_, expansion)) => {

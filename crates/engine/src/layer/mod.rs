@@ -8,9 +8,11 @@ pub(crate) mod attention_plan;
 mod experts;
 mod feed_forward;
 mod grouped_query;
+mod indexer;
 mod latent;
 pub(crate) mod rope;
 mod routing;
+mod top_positions;
 
 use crate::arena::Arena;
 use crate::batch::Batch;
@@ -26,7 +28,8 @@ use feed_forward::FeedForward;
 use grouped_query::GroupedQueryAttention;
 use latent::LatentAttention;
 use layerpool_kernels::add_scaled;
-use layerpool_model::ModelConfig;
+use layerpool_model::{CacheKind, ModelConfig};
+use layerpool_types::ShardKey;
 use rope::RopeTables;
 
 /// What every step of a layer uses.
@@ -47,6 +50,7 @@ type LocateNext<'a> = &'a dyn Fn(Share) -> [&'a [u8]; 2];
 
 /// The locations of a layer's tensors in its shard.
 pub(crate) struct Layer {
+    pub cache_kind: CacheKind,
     vector_bytes: usize,
     attention_norm: Vector,
     attention: Attention,
@@ -59,15 +63,18 @@ pub(crate) struct Layer {
 }
 
 enum Attention {
-    GroupedQuery(GroupedQueryAttention),
-    Latent(LatentAttention),
+    GroupedQuery(Box<GroupedQueryAttention>),
+    Latent(Box<LatentAttention>),
 }
 
 impl Layer {
     pub fn new(config: &ModelConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
+        let ShardKey::Layer(layer) = layout.key else { unreachable!("shard {:?} is not a layer", layout.key) };
+        let cache_kind = config.get_cache_kind(layer as usize);
+        let indexer = config.indexer.as_ref().filter(|_| cache_kind == CacheKind::Indexed);
         let attention = match config.latent_attention {
-            Some(_) => Attention::Latent(LatentAttention::new(layout)?),
-            None => Attention::GroupedQuery(GroupedQueryAttention::new(config, layout)?),
+            Some(_) => Attention::Latent(Box::new(LatentAttention::new(indexer, layout)?)),
+            None => Attention::GroupedQuery(Box::new(GroupedQueryAttention::new(config, layout)?)),
         };
         let experts = match (&config.experts, layout.find_matrix("ffn_gate_inp.weight")) {
             (Some(expert_config), Some(router)) => Some(RoutedExperts::new(expert_config, layout, router)?),
@@ -78,6 +85,7 @@ impl Layer {
             None => Some(FeedForward::new(layout, "")?),
         };
         Ok(Self {
+            cache_kind,
             vector_bytes: layout.count_vector_bytes(),
             attention_norm: layout.require_vector("attn_norm.weight")?,
             attention,
@@ -104,14 +112,19 @@ impl Layer {
 
     /// The arena that `run_rows` needs for up to `row_count` rows.
     pub fn count_scratch_bytes(&self, config: &ModelConfig, geometry: &KvGeometry, row_count: usize) -> usize {
-        let attention_bytes = Arena::measure_bytes(|arena| {
-            self.take_attended(arena, row_count);
-            match &self.attention {
-                Attention::GroupedQuery(block) => drop(block.take_buffers(arena, row_count)),
-                Attention::Latent(block) => drop(block.take_buffers(arena, geometry, row_count)),
-            }
+        let partial_bytes = Arena::measure_bytes(|arena| {
             arena.take_rows::<f32>(1, count_partial_values(geometry, config.context_limit))
         });
+        let block_bytes = match &self.attention {
+            Attention::GroupedQuery(block) => {
+                Arena::measure_bytes(|arena| block.take_buffers(arena, row_count)) + partial_bytes
+            }
+            Attention::Latent(block) => {
+                Arena::measure_bytes(|arena| block.take_buffers(arena, geometry, row_count))
+                    + partial_bytes.max(block.count_indexer_bytes(row_count))
+            }
+        };
+        let attention_bytes = Arena::measure_bytes(|arena| self.take_attended(arena, row_count)) + block_bytes;
         let dense_bytes =
             Arena::measure_bytes(|arena| self.dense.as_ref().map(|dense| dense.take_hidden(arena, row_count)));
         let expert_bytes =

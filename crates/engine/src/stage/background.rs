@@ -37,8 +37,7 @@ impl StageModel {
         mut segments: Vec<OwnedSegment>,
     ) -> Result<(), EngineError> {
         self.check_layers(&(layer..layer.saturating_add(1)))?;
-        let row_count =
-            segments.iter().map(|segment| segment.activations.len()).sum::<usize>() / self.get_hidden_size();
+        let row_count = segments.iter().map(|segment| segment.activations.len()).sum::<usize>() / self.get_row_width();
         let index = (1..self.workspaces.len())
             .filter(|&index| self.workspaces[index].max_row_count >= row_count)
             .min_by_key(|&index| self.workspaces[index].max_row_count)

@@ -47,7 +47,13 @@ fn presets_have_their_documented_sizes() {
         assert_eq!((header.config.layer_count, header.count_weight_bytes() / 1_000_000), (96, megabytes));
     }
     // The published files of DeepSeek V3 have 713 and 404 GB.
-    for (variant, gigabytes) in [("studio,layers=12", 54), ("deepseek", 713), ("deepseek,quant=Q4_K_M", 404)] {
+    for (variant, gigabytes) in [
+        ("studio,layers=12", 54),
+        ("deepseek", 713),
+        ("deepseek,quant=Q4_K_M", 404),
+        ("glm", 448),
+        ("glm,quant=Q8_0", 790),
+    ] {
         let model = open_model(&ModelSource::Synthetic(variant.parse().unwrap()), &cache, &|_| {}).unwrap();
         assert_eq!(model.get_header().count_weight_bytes() / 1_000_000_000, gigabytes, "{variant}");
     }

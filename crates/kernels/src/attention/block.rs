@@ -12,9 +12,7 @@ use super::queries::QueryBlock;
 use super::results::SumWriter;
 use super::scratch::{MAX_SCRATCH_BYTES, Scratch, call_with_scratch};
 use super::softmax::Softmaxes;
-use super::{
-    AttentionQueries, BLOCK_QUERIES, CHUNK_PAGES, CHUNK_POSITIONS, KvPages, KvShape, PAGE_POSITIONS, TILE_QUERIES,
-};
+use super::{AttentionQueries, BLOCK_QUERIES, CHUNK_PAGES, CHUNK_POSITIONS, KvPages, PAGE_POSITIONS, TILE_QUERIES};
 use crate::simd::{Simd, dispatch};
 use crate::tiling::split_evenly;
 use crate::{Isa, OutputRows};
@@ -40,26 +38,27 @@ pub fn attend_queries(
 ) {
     // Scores are in units of `ln 2`.
     let queries = &AttentionQueries { scale: queries.scale * LOG2_E, ..*queries };
-    for block in split_queries(pages.shape, queries) {
-        call_with_scratch(count_scratch_bytes(pages.shape, block.len().div_ceil(TILE_QUERIES)), &mut |scratch| {
+    for block in split_queries(pages, queries) {
+        call_with_scratch(count_scratch_bytes(pages, block.len().div_ceil(TILE_QUERIES)), &mut |scratch| {
             dispatch!(isa, |simd| attend_block(simd, pages, queries, block.clone(), &destination, &mut output, scratch))
         });
     }
 }
 
 /// Linear in `tile_count`.
-fn count_scratch_bytes(shape: KvShape, tile_count: usize) -> usize {
-    let query_count = tile_count * TILE_QUERIES;
+fn count_scratch_bytes(pages: &KvPages, tile_count: usize) -> usize {
+    let (shape, query_count) = (pages.shape, tile_count * TILE_QUERIES);
     query_count * size_of::<usize>()
+        + Lookahead::count_scratch_bytes(pages)
         + QueryBlock::count_scratch_bytes(shape, query_count)
         + count_chunk_scratch_bytes(shape, query_count)
 }
 
 /// Splits the queries into blocks, in each of which all queries see the same chunks.
-fn split_queries(shape: KvShape, queries: &AttentionQueries) -> impl Iterator<Item = Range<usize>> {
-    let fixed_bytes = count_scratch_bytes(shape, 0);
+fn split_queries(pages: &KvPages, queries: &AttentionQueries) -> impl Iterator<Item = Range<usize>> {
+    let fixed_bytes = count_scratch_bytes(pages, 0);
     let limit = BLOCK_QUERIES
-        .min((MAX_SCRATCH_BYTES - fixed_bytes) / (count_scratch_bytes(shape, 1) - fixed_bytes) * TILE_QUERIES);
+        .min((MAX_SCRATCH_BYTES - fixed_bytes) / (count_scratch_bytes(pages, 1) - fixed_bytes) * TILE_QUERIES);
     let &AttentionQueries { first_position, row_count, head_count, .. } = queries;
     let get_first_query =
         move |chunk: usize| (chunk * CHUNK_POSITIONS).saturating_sub(first_position).min(row_count) * head_count;
@@ -88,7 +87,7 @@ fn attend_block<S: Simd>(
     let end_page = (last_position / PAGE_POSITIONS + 1).min(end_chunk * CHUNK_PAGES);
     let stream = PageStream { kv: pages, pages: chunks.start * CHUNK_PAGES..end_page };
     let is_continued = matches!(destination, Destination::MergedPartial(_)) && chunks.start > 0;
-    let mut lookahead = Lookahead::start_stream(&stream, is_continued && end_chunk > chunks.end);
+    let mut lookahead = Lookahead::start_stream(&stream, is_continued && end_chunk > chunks.end, &mut scratch);
     let starts = scratch.take_slice::<usize>(block.len());
     for (start, (row, head)) in starts.iter_mut().zip(queries.list_heads(block.clone())) {
         *start = output.get_offset(row, head * shape.value_width);
@@ -105,7 +104,7 @@ fn attend_block<S: Simd>(
         #[inline(always)]
         || QueryBlock::quantize_queries(simd, shape, queries, block.clone(), &mut scratch, &mut lookahead),
     );
-    let mut chunk = Chunk::new(simd, &stream, &mut lookahead, quantized, scratch);
+    let mut chunk = Chunk::new(simd, &stream, lookahead, quantized, scratch);
     for (row, chunk_index) in chunks.enumerate() {
         chunk.compute_weights(chunk_index, &mut softmaxes);
         let (origin, totals) = if let Destination::Partials(_) = destination {

@@ -24,7 +24,7 @@ use crate::simd::{MAX_LANES, Simd};
 pub struct Chunk<'a, S: Simd> {
     simd: S,
     stream: &'a PageStream<'a>,
-    lookahead: &'a mut Lookahead,
+    lookahead: Lookahead<'a>,
     block: QueryBlock<'a>,
     first_position: usize,
     /// The block sees the first `page_count`.
@@ -57,7 +57,7 @@ impl<'a, S: Simd> Chunk<'a, S> {
     pub fn new(
         simd: S,
         stream: &'a PageStream,
-        lookahead: &'a mut Lookahead,
+        lookahead: Lookahead<'a>,
         block: QueryBlock<'a>,
         mut scratch: Scratch<'a>,
     ) -> Self {
@@ -125,7 +125,7 @@ impl<'a, S: Simd> Chunk<'a, S> {
         let (key_scales, maximums) = (&self.scales[KEY_SCALES], &mut *self.maximums);
         maximums.fill(self.simd.splat_floats(f32::NEG_INFINITY));
         let mut writer = ScoreWriter::<S> { key_scales, rotary_factors: None, scores: self.scores, maximums };
-        compute_products(self.simd, query_count, &operands, &mut writer, self.lookahead);
+        compute_products(self.simd, query_count, &operands, &mut writer, &mut self.lookahead);
     }
 
     /// The scores of the whole block, if the keys are latent.
@@ -136,7 +136,7 @@ impl<'a, S: Simd> Chunk<'a, S> {
         self.maximums.fill(simd.splat_floats(f32::NEG_INFINITY));
         let (rotary_maximums, mut rotary_factors) = (&mut [simd.splat_floats(0.0); TILE_QUERIES], [0.0; TILE_QUERIES]);
         for first_slot in 0..self.page_count {
-            let keys = latent.transpose_keys(simd, first_slot, self.lookahead);
+            let keys = latent.transpose_keys(simd, first_slot, &mut self.lookahead);
             let (latent_keys, rotary_keys) = keys.split_at(CODE_BYTES * PAGE_POSITIONS * latent_width);
             for (tile, steps) in self.block.list_tiles() {
                 let (latent_steps, rotary_steps) = steps.split_at(latent_width / STEP_CODES);
@@ -156,7 +156,7 @@ impl<'a, S: Simd> Chunk<'a, S> {
                     let (key_scales, scores) = (&self.scales[section], &mut self.scores[tile.clone()]);
                     let mut writer = ScoreWriter::<S> { key_scales, rotary_factors, scores, maximums };
                     let operands = KeyOperands { steps, first_slot, panels: &[keys] };
-                    compute_products(simd, tile.len(), &operands, &mut writer, self.lookahead);
+                    compute_products(simd, tile.len(), &operands, &mut writer, &mut self.lookahead);
                 }
             }
         }
@@ -179,7 +179,7 @@ impl<'a, S: Simd> Chunk<'a, S> {
         let (results, codes) = ((softmaxes, tile.start / TILE_QUERIES), cast_slice_mut(&mut self.weights[tile]));
         simd.call_compiled(
             #[inline(always)]
-            || scores.compute_weights(simd, codes, results, self.lookahead),
+            || scores.compute_weights(simd, codes, results, &mut self.lookahead),
         );
     }
 
@@ -196,7 +196,7 @@ impl<'a, S: Simd> Chunk<'a, S> {
                 None => panels.iter_mut().for_each(|page| *page = &page[shape.get_value_offset(first_column)..]),
             }
             let operands = ValueOperands { weights: self.weights, panels, column_count };
-            compute_products(self.simd, self.block.queries.len(), &operands, &mut writer, self.lookahead);
+            compute_products(self.simd, self.block.queries.len(), &operands, &mut writer, &mut self.lookahead);
             writer.origin += PANEL_WIDTH;
         }
     }

@@ -32,9 +32,7 @@ impl<'a> LatentRecords<'a> {
     /// Moves to chunk `index`, and reads its `scales` by section.
     #[inline(always)]
     pub fn load_chunk(&mut self, stream: &PageStream<'a>, index: usize, scales: &mut [ChunkValues]) {
-        let record_bytes = stream.kv.shape.get_position_bytes();
-        let records = stream.list_pages(index).flat_map(|page| page.chunks_exact(record_bytes));
-        for (position, record) in records.enumerate() {
+        for (position, record) in stream.list_records(index).enumerate() {
             self.records[position] = record;
             let record_scales: [u16; SCALE_SECTION_COUNT] = read_prefix(&record[CODE_BYTES * self.key_width..]);
             for (scales, bits) in scales.iter_mut().zip(record_scales) {

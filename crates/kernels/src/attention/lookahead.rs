@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use super::page::SCALE_BYTES;
-use super::{CHUNK_PAGES, KvPages};
+use super::scratch::Scratch;
+use super::{CHUNK_PAGES, CHUNK_POSITIONS, KvPages, PAGE_POSITIONS};
 use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher, prefetch_lines};
 
 /// Prefetched at once at the start. A longer burst is slower.
@@ -12,8 +13,8 @@ const START_BYTES: usize = 4096;
 /// About what memory delivers during one step of quantizing a query.
 const QUERY_BYTES: usize = 256;
 
-/// Two for each page of the first chunk, and one for each page of the next.
-const MAX_REGION_COUNT: usize = 3 * CHUNK_PAGES;
+/// A product prefetches from one region, so it first prefetches regions of up to this size at once.
+const MAX_SHORT_REGION_BYTES: usize = 2304;
 
 /// The pages that one block of queries reads.
 pub struct PageStream<'a> {
@@ -27,36 +28,58 @@ impl<'a> PageStream<'a> {
         let indexes = (chunk * CHUNK_PAGES..self.pages.end).take(CHUNK_PAGES);
         indexes.map(|index| self.kv.memory.get_page(self.kv.shape, self.kv.page_table[index] as usize))
     }
+
+    /// The latent record of each position of `list_pages`. The last selected position fills the rest of its page.
+    #[inline(always)]
+    pub fn list_records(&self, chunk: usize) -> impl Iterator<Item = &'a [u8]> {
+        let KvPages { shape, memory, page_table, selection } = *self.kv;
+        (chunk * CHUNK_POSITIONS..self.pages.end * PAGE_POSITIONS).take(CHUNK_POSITIONS).map(move |index| {
+            let position = selection.map_or(index, |positions| positions[index.min(positions.len() - 1)] as usize);
+            let page = memory.get_page(shape, page_table[position / PAGE_POSITIONS] as usize);
+            &page[position % PAGE_POSITIONS * shape.get_position_bytes()..][..shape.get_position_bytes()]
+        })
+    }
 }
 
 /// Runs up to one chunk ahead of the kernel. Its addresses are never dereferenced.
-pub struct Lookahead {
+pub struct Lookahead<'a> {
     region: Range<usize>,
     step_bytes: usize,
     /// What the steps so far should have prefetched, minus what they have.
     due_bytes: usize,
     /// The indexes in `regions` that follow `region`.
     queued: Range<usize>,
-    regions: [Range<usize>; MAX_REGION_COUNT],
+    /// The start and the end of each.
+    regions: &'a mut [[usize; 2]],
 }
 
-impl Lookahead {
+impl<'a> Lookahead<'a> {
+    /// The queue holds two chunks. Each has one region for each selected position, or up to two for each page.
+    fn count_regions(pages: &KvPages) -> usize {
+        2 * if pages.selection.is_some() { CHUNK_POSITIONS } else { 2 * CHUNK_PAGES }
+    }
+
+    pub fn count_scratch_bytes(pages: &KvPages) -> usize {
+        Self::count_regions(pages) * size_of::<[usize; 2]>()
+    }
+
     /// Queues the first chunk, unless it `is_prefetched`. It is needed at once, and so is prefetched in reading order.
     #[inline(always)]
-    pub fn start_stream(stream: &PageStream, is_prefetched: bool) -> Self {
+    pub fn start_stream(stream: &PageStream, is_prefetched: bool, scratch: &mut Scratch<'a>) -> Self {
         let (shape, chunk) = (stream.kv.shape, stream.pages.start / CHUNK_PAGES);
         let mut lookahead = Lookahead {
             region: 0..0,
             step_bytes: QUERY_BYTES,
             due_bytes: 0,
             queued: 0..0,
-            regions: Default::default(),
+            regions: scratch.take_slice(Self::count_regions(stream.kv)),
         };
         if is_prefetched {
             return lookahead;
         }
         if shape.is_latent {
-            lookahead.queue_chunk(stream, chunk);
+            // The first page is transposed before any product could prefetch it.
+            lookahead.queue_chunk(stream, chunk, 1);
         } else {
             for page in stream.list_pages(chunk) {
                 prefetch_lines(page.as_ptr(), 0..SCALE_BYTES / CACHE_LINE_BYTES);
@@ -64,26 +87,30 @@ impl Lookahead {
             }
             stream.list_pages(chunk).for_each(|page| lookahead.queue_region(&page[shape.get_value_offset(0)..]));
         }
-        lookahead.prefetch_bytes(START_BYTES);
+        prefetch_addresses(lookahead.take_addresses(START_BYTES));
         lookahead
     }
 
     #[inline(always)]
-    fn queue_chunk(&mut self, stream: &PageStream, chunk: usize) {
-        stream.list_pages(chunk).for_each(|page| self.queue_region(page));
+    fn queue_chunk(&mut self, stream: &PageStream, chunk: usize, first_slot: usize) {
+        if stream.kv.selection.is_some() {
+            stream.list_records(chunk).skip(first_slot * PAGE_POSITIONS).for_each(|record| self.queue_region(record));
+        } else {
+            stream.list_pages(chunk).skip(first_slot).for_each(|page| self.queue_region(page));
+        }
     }
 
     #[inline(always)]
     fn queue_region(&mut self, bytes: &[u8]) {
         if !bytes.is_empty() {
-            self.regions[self.queued.end] = bytes.as_ptr().addr()..bytes.as_ptr().addr() + bytes.len();
+            self.regions[self.queued.end] = [bytes.as_ptr().addr(), bytes.as_ptr().addr() + bytes.len()];
             self.queued.end += 1;
         }
     }
 
     #[inline(always)]
     fn count_queued_bytes(&self) -> usize {
-        self.regions[self.queued.clone()].iter().fold(self.region.len(), |sum, region| sum + region.len())
+        self.regions[self.queued.clone()].iter().fold(self.region.len(), |sum, [start, end]| sum + (end - start))
     }
 
     /// Spreads everything up to the end of the next chunk over the `step_count` steps of chunk `index`. The next chunk
@@ -96,7 +123,7 @@ impl Lookahead {
         // The first rows read all values of a panel, so the rest of this chunk is due after two thirds of its steps.
         // Latent keys are read sooner, since they are not followed by values.
         let min_byte_count = self.count_queued_bytes() * 3 / if stream.kv.shape.is_latent { 1 } else { 2 };
-        self.queue_chunk(stream, index + 1);
+        self.queue_chunk(stream, index + 1, 0);
         let byte_count = self.count_queued_bytes().max(min_byte_count);
         (self.step_bytes, self.due_bytes) = (byte_count.div_ceil(step_count), 0);
     }
@@ -107,22 +134,17 @@ impl Lookahead {
         if self.region.is_empty()
             && let Some(index) = self.queued.next()
         {
-            self.region = self.regions[index].clone();
+            let [start, end] = self.regions[index];
+            self.region = start..end;
         }
         let end = self.region.end.min(self.region.start + byte_count);
         std::mem::replace(&mut self.region.start, end)..end
     }
 
-    #[inline(always)]
-    fn prefetch_bytes(&mut self, byte_count: usize) {
-        let addresses = self.take_addresses(byte_count);
-        prefetch_lines(std::ptr::without_provenance(addresses.start), 0..addresses.len().div_ceil(CACHE_LINE_BYTES));
-    }
-
     /// For a step outside the products.
     #[inline(always)]
     pub fn prefetch_step(&mut self) {
-        self.prefetch_bytes(self.step_bytes);
+        prefetch_addresses(self.take_addresses(self.step_bytes));
     }
 
     /// For `step_count` steps of a product, which prefetch once beside each of their `lines_per_step` loads.
@@ -130,8 +152,19 @@ impl Lookahead {
     pub fn take_steps(&mut self, step_count: usize, lines_per_step: usize) -> Prefetcher {
         let line_count = step_count * lines_per_step;
         self.due_bytes += step_count * self.step_bytes;
-        let addresses = self.take_addresses(self.due_bytes.min(line_count * CACHE_LINE_BYTES));
-        self.due_bytes -= addresses.len();
+        let addresses = loop {
+            let addresses = self.take_addresses(self.due_bytes.min(line_count * CACHE_LINE_BYTES));
+            self.due_bytes -= addresses.len();
+            if !(1..=MAX_SHORT_REGION_BYTES.min(self.due_bytes)).contains(&addresses.len()) {
+                break addresses;
+            }
+            prefetch_addresses(addresses);
+        };
         Prefetcher::with_stride(std::ptr::without_provenance(addresses.start), addresses.len().div_ceil(line_count))
     }
+}
+
+#[inline(always)]
+fn prefetch_addresses(addresses: Range<usize>) {
+    prefetch_lines(std::ptr::without_provenance(addresses.start), 0..addresses.len().div_ceil(CACHE_LINE_BYTES));
 }

@@ -4,6 +4,7 @@
 
 mod block;
 mod chunk;
+mod index_scores;
 mod latent;
 mod lookahead;
 mod memory;
@@ -20,6 +21,7 @@ mod softmax;
 use std::ops::Range;
 
 use self::block::{Destination, attend_queries};
+pub use self::index_scores::{MAX_INDEX_HEADS, compute_index_scores};
 pub use self::memory::KvMemory;
 use self::merge::{PARTIAL_FIELD_COUNT, Totals};
 pub use self::page::store_position;
@@ -67,6 +69,11 @@ impl KvShape {
         Ok(KvShape { is_latent: true, ..Self::new(latent_width + rotary_width, latent_width)? })
     }
 
+    /// For `compute_index_scores`.
+    pub fn without_values(key_width: usize) -> Result<KvShape, ShapeError> {
+        Ok(KvShape { value_width: 0, ..Self::new(key_width, key_width)? })
+    }
+
     /// The dimensions of each part of a key that has its own scale.
     #[inline(always)]
     fn list_key_parts(&self) -> impl Iterator<Item = Range<usize>> {
@@ -96,6 +103,19 @@ pub struct KvPages<'a> {
     pub memory: KvMemory<'a>,
     /// Position `t` is in page `page_table[t / PAGE_POSITIONS]`.
     pub page_table: &'a [u32],
+    selection: Option<&'a [u32]>,
+}
+
+impl<'a> KvPages<'a> {
+    pub fn new(shape: KvShape, memory: KvMemory<'a>, page_table: &'a [u32]) -> Self {
+        KvPages { shape, memory, page_table, selection: None }
+    }
+
+    /// The sequence whose position `t` is position `positions[t]` of this one. No other position is read.
+    pub fn select_positions(self, positions: &'a [u32]) -> Self {
+        assert!(self.shape.is_latent, "only latent keys are stored by position");
+        KvPages { selection: Some(positions), ..self }
+    }
 }
 
 /// Queries at consecutive positions, for any subset of the heads that share one KV head.

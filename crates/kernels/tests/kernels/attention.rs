@@ -25,7 +25,7 @@ struct Cache {
 impl Cache {
     fn get_pages(&self) -> KvPages<'_> {
         let Cache { shape, memory, page_table } = self;
-        KvPages { shape: *shape, memory: layerpool_kernels::KvMemory::new(memory), page_table }
+        KvPages::new(*shape, KvMemory::new(memory), page_table)
     }
 }
 
@@ -186,6 +186,64 @@ fn equal_weights_do_not_overflow_a_sum_of_latent_outliers() {
     sequence.keys.iter_mut().chain(&mut sequence.values).for_each(|row| row[7] = -100.0);
     sequence.queries.fill(0.0);
     assert!(sequence.assert_accurate(0.1) < 1e-3);
+}
+
+#[test]
+fn selected_positions_give_the_bits_of_a_sequence_of_only_those() {
+    let sequence = Sequence::generate_random((576, 512), 1500, 1, 64);
+    let positions: Vec<u32> = (0..1500).filter(|position| position % 7 < 3 && position / 64 != 5).collect();
+    let select_rows = |rows: &[Vec<f32>]| positions.iter().map(|&position| rows[position as usize].clone()).collect();
+    let (keys, values) = (select_rows(&sequence.keys), select_rows(&sequence.values));
+    let selected = Sequence { keys, values, queries: sequence.queries.clone(), ..sequence };
+    let expected = get_bits(&selected.attend_all(Isa::Scalar));
+    for isa in Isa::list_supported() {
+        let mut cache = sequence.store_positions(isa, 1500, 0xFF);
+        // Reading this page would panic.
+        cache.page_table[5] = u32::MAX;
+        let (pages, mut results) = (cache.get_pages().select_positions(&positions), vec![f32::NAN; expected.len()]);
+        compute_attention(isa, &pages, &selected.select_queries(0..1, 0..64), OutputRows::new(&mut results, 0));
+        assert!(get_bits(&results) == expected, "{isa}");
+    }
+}
+
+#[test]
+fn index_scores_match_double_precision_for_any_instruction_set_and_split() {
+    for (width, head_count, position_count) in
+        [(128, 32, 1100), (16, 1, 300), (80, 13, 512), (1024, MAX_INDEX_HEADS, 260)]
+    {
+        let mut sequence = Sequence::generate_random((width, width), position_count, 1, head_count);
+        sequence.shape = KvShape::without_values(width).unwrap();
+        sequence.values.iter_mut().for_each(Vec::clear);
+        let weights = SampleGenerator::new(1).generate_values(head_count, 1.0);
+        let compute_scores = |isa, first_chunk_count: usize| {
+            let (cache, mut scores) = (sequence.store_positions(isa, position_count, 0xFF), Vec::new());
+            for chunks in [0..first_chunk_count, first_chunk_count..position_count.div_ceil(CHUNK_POSITIONS)] {
+                let queries = sequence.select_queries(0..1, 0..head_count);
+                compute_index_scores(
+                    isa,
+                    &cache.get_pages(),
+                    &queries,
+                    &weights,
+                    chunks,
+                    &mut |start, chunk_scores| {
+                        assert_eq!(start, scores.len());
+                        scores.extend(chunk_scores);
+                    },
+                );
+            }
+            scores
+        };
+        let scores = compute_scores(Isa::Scalar, 0);
+        assert_eq!(scores.len(), position_count);
+        for (&score, key) in scores.iter().zip(&sequence.keys) {
+            let terms = sequence.queries.chunks(width).zip(&weights);
+            let sum: f64 = terms.map(|(query, &weight)| f64::from(weight) * compute_dot(query, key).max(0.0)).sum();
+            assert_close(score, sum * f64::from(sequence.get_scale()), 2e-3 * (head_count as f64).sqrt());
+        }
+        for isa in Isa::list_supported() {
+            assert!(get_bits(&compute_scores(isa, 1)) == get_bits(&scores), "{isa}");
+        }
+    }
 }
 
 #[test]

@@ -39,7 +39,7 @@ pub struct SetOptions {
 
 #[derive(clap::Args)]
 pub struct SynthOptions {
-    /// micro, sparse, tiny, dense, moe, studio or deepseek, optionally followed by ,experts=N and ,quant=Q4_K_M
+    /// micro, sparse, indexed, tiny, dense, moe, studio, deepseek or glm, optionally followed by ,experts=N and ,quant=Q4_K_M
     preset: PresetVariant,
     /// The number of layers [default: the preset's]
     #[arg(long = "layers", value_name = "N")]

@@ -103,7 +103,9 @@ impl PageCache {
         let own_stages = chains.clone().flat_map(|chain| self.context.list_own_stages(&chain.chain));
         let own_layers: BTreeSet<u32> = own_stages.flat_map(|(_, stage)| stage.get_layers()).collect();
         let (mut sources, mut token_bytes) = (PageSources::new(), 0);
-        for (profile, layer) in workload.profile.layers.iter().zip(0..) {
+        // A stored page pads each layer to the largest.
+        let layer_token_bytes = workload.profile.layers.iter().map(|layer| layer.kv_bytes_per_token).max().unwrap_or(0);
+        for layer in 0..workload.profile.layers.len() as u32 {
             let (purpose, nodes) = if own_layers.contains(&layer) {
                 (CopyPurpose::Serving, self.list_earlier_holders(view, &members, model, layer))
             } else if view.backup_shards.contains(&ShardKey::Layer(layer)) {
@@ -111,7 +113,7 @@ impl PageCache {
             } else {
                 continue;
             };
-            token_bytes += profile.kv_bytes_per_token;
+            token_bytes += layer_token_bytes;
             nodes.into_iter().for_each(|node| _ = sources.entry((node, purpose)).or_default().insert(layer));
         }
         let has_pending_chain = chains.clone().any(|chain| chain.phase == ChainPhase::Pending);

@@ -4,6 +4,7 @@ use anyhow::Result;
 use layerpool_model::SyntheticSpec;
 use layerpool_testbed::{
     Cluster, ClusterOptions, Isolation, Reference, Testbed,
+    durability::{Conversation, wait_until_copied},
     load::{ChatClient, create_single_turn_request},
     status::ClusterStatus,
 };
@@ -45,7 +46,8 @@ async fn large_model_architectures_equal_the_reference() -> Result<()> {
         let model_path = directory.path().join(format!("{architecture}.gguf"));
         compare_with_reference(&start_cluster(&build_spec(architecture), &model_path).await?).await
     };
-    futures::future::try_join_all(["deepseek2", "glm4moe", "minimax-m2", "smollm3"].map(serve_model)).await?;
+    futures::future::try_join_all(["deepseek2", "glm-dsa", "glm4moe", "minimax-m2", "smollm3"].map(serve_model))
+        .await?;
     Ok(())
 }
 
@@ -62,4 +64,27 @@ async fn cluster_adopts_the_changed_metadata_of_its_source() -> Result<()> {
     let is_changed = |status: &ClusterStatus| status.state == "serving" && status.chains[0].epoch > first_epoch;
     cluster.wait_for_status("the changed model is served", TIMEOUT, is_changed).await?;
     compare_with_reference(&cluster).await
+}
+
+/// Layers 0 and 3 have an indexer, so a selection crosses both hops.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sparse_attention_continues_from_stored_pages_after_a_restart() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let mut cluster = start_cluster(&build_spec("glm-dsa"), &directory.path().join("model.gguf")).await?;
+    let mut conversation = Conversation::new(1);
+    conversation.send_message(&ChatClient::new(&cluster.nodes[1].endpoint, TIMEOUT), 250, 20).await?;
+    wait_until_copied(&Vec::from_iter(cluster.nodes.iter().map(|node| node.endpoint.clone()))).await?;
+    for node in &mut cluster.nodes {
+        node.kill_process();
+        node.role_arguments.clear();
+    }
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    conversation.send_message(&ChatClient::new(&cluster.nodes[1].endpoint, TIMEOUT), 40, 20).await?;
+    assert!(
+        conversation.list_hits().any(|(cached_tokens, _)| cached_tokens >= 256),
+        "{:?}",
+        conversation.describe_last_turn()
+    );
+    Reference::start_processes(&cluster.testbed, &cluster.options, 1).await?.verify_records(&conversation.turns).await
 }

@@ -3,9 +3,13 @@
 use crate::Result;
 use crate::architecture::{Architecture, read_head_size};
 use crate::assembly::StoredTensors;
+use crate::indexer::{LAYER_FLAGS_KEY, build_layer_flags};
 use crate::properties::Properties;
 
 pub const KIMI_K2_EXPERT_COUNT: usize = 384;
+
+/// GLM-5.2 introduced both this context and shared selections. llama.cpp recognizes it in the same way.
+const GLM_5_2_CONTEXT_LENGTH: usize = 1 << 20;
 
 /// DeepSeek's expert groups are restored later, from the whole configuration.
 pub fn add_defaults(architecture: &Architecture, tensors: &StoredTensors, properties: &mut Properties) -> Result<()> {
@@ -19,6 +23,11 @@ pub fn add_defaults(architecture: &Architecture, tensors: &StoredTensors, proper
         }
         "glm4moe" => {
             properties.set_default("rope.dimension_count", read_head_size(properties, "attention.key_length")? / 2);
+        }
+        "glm-dsa" => {
+            let interval = if properties.get_size("context_length")? < GLM_5_2_CONTEXT_LENGTH { 1 } else { 4 };
+            properties
+                .set_default(LAYER_FLAGS_KEY, build_layer_flags(properties.get_size("block_count")?, 3, interval));
         }
         _ => {}
     }

@@ -70,6 +70,7 @@ pub fn read_model(file_name: &str, opener: FileOpener) -> Result<StoredModel> {
     }
     tensors::remove_prediction_layers(&mut hyperparameters, &mut tensors)?;
     defaults::add_defaults(architecture, &tensors, &mut hyperparameters)?;
+    tensors::remove_repeated_indexers(&hyperparameters, &mut tensors)?;
     let file_stem = || first_name.trim_end_matches(".gguf").to_owned();
     let vocabulary = vocabulary::read_vocabulary(&properties)?;
     Ok(StoredModel {

@@ -3,20 +3,33 @@
 use crate::Result;
 use crate::architecture::Architecture;
 use crate::assembly::StoredTensors;
+use crate::indexer::LAYER_FLAGS_KEY;
 use crate::properties::Properties;
 
 /// Removes the multi-token prediction layers, which `block_count` includes. They draft tokens and change no output.
 pub fn remove_prediction_layers(hyperparameters: &mut Properties, tensors: &mut StoredTensors) -> Result<()> {
-    let parse_layer = |name: &String| name.strip_prefix("blk.")?.split_once('.')?.0.parse::<usize>().ok();
     let block_count = hyperparameters.get_size("block_count")?;
     let declared_count = hyperparameters.get_optional("nextn_predict_layers")?.unwrap_or(0);
-    let stored_count = tensors.keys().filter_map(parse_layer).max().map_or(0, |layer| layer.saturating_add(1));
+    let stored_count =
+        tensors.keys().filter_map(|name| parse_layer(name)).max().map_or(0, |layer| layer.saturating_add(1));
     // Some files declare prediction layers and omit their tensors.
-    let first_layer = tensors.keys().filter(|name| name.contains(".nextn.")).filter_map(parse_layer).min();
+    let first_layer = tensors.keys().filter(|name| name.contains(".nextn.")).filter_map(|name| parse_layer(name)).min();
     let first_layer = first_layer.unwrap_or(stored_count).max(block_count.saturating_sub(declared_count));
     tensors.retain(|name, _| parse_layer(name).is_none_or(|layer| layer < first_layer));
     hyperparameters.set_value("block_count", block_count.min(first_layer));
     Ok(())
+}
+
+/// Some files repeat an indexer in the layers that share its selection, because llama.cpp once required those tensors.
+pub fn remove_repeated_indexers(hyperparameters: &Properties, tensors: &mut StoredTensors) -> Result<()> {
+    let flags: Vec<i64> = hyperparameters.get_optional(LAYER_FLAGS_KEY)?.unwrap_or_default();
+    let shares_selection = |layer: usize| flags.get(layer) == Some(&0);
+    tensors.retain(|name, _| !(name.contains(".indexer.") && parse_layer(name).is_some_and(shares_selection)));
+    Ok(())
+}
+
+fn parse_layer(name: &str) -> Option<usize> {
+    name.strip_prefix("blk.")?.split_once('.')?.0.parse().ok()
 }
 
 pub fn rename_tensors(architecture: &Architecture, tensors: StoredTensors) -> StoredTensors {

@@ -2,12 +2,13 @@
 
 use crate::architecture::{Architecture, read_head_size};
 use crate::assembly::StoredTensors;
+use crate::indexer::{LAYER_FLAGS_KEY, build_layer_flags};
 use crate::properties::{Properties, Property};
 use crate::rope::compute_yarn_gain;
 use crate::{ModelError, Result};
 use serde_json::{Value, json};
 
-const CONFIG_KEYS: [(&str, &str); 31] = [
+const CONFIG_KEYS: [(&str, &str); 36] = [
     ("num_hidden_layers", "block_count"),
     ("hidden_size", "embedding_length"),
     ("intermediate_size", "feed_forward_length"),
@@ -35,6 +36,11 @@ const CONFIG_KEYS: [(&str, &str); 31] = [
     ("kv_lora_rank", "attention.kv_lora_rank"),
     ("qk_rope_head_dim", "rope.dimension_count"),
     ("v_head_dim", "attention.value_length_mla"),
+    ("index_n_heads", "attention.indexer.head_count"),
+    ("index_head_dim", "attention.indexer.key_length"),
+    ("index_topk", "attention.indexer.top_k"),
+    ("index_topk_freq", "attention.indexer.layer_interval"),
+    ("index_skip_topk_offset", "attention.indexer.leading_layer_count"),
     ("attention_multiplier", "attention.scale"),
     ("embedding_multiplier", "embedding_scale"),
     ("residual_multiplier", "residual_scale"),
@@ -45,14 +51,14 @@ const CONFIG_KEYS: [(&str, &str); 31] = [
 const FACTOR_KEYS: [&str; 5] =
     ["routed_scaling_factor", "attention_multiplier", "embedding_multiplier", "residual_multiplier", "logits_scaling"];
 
-const DEEPSEEK_TYPES: &[&str] = &["deepseek_v2", "deepseek_v3", "kimi_k2"];
+const LATENT_ATTENTION_TYPES: &[&str] = &["deepseek_v2", "deepseek_v3", "kimi_k2", "glm_moe_dsa"];
 
 /// Whether the Transformers class of `model_type` reads `key` of `CONFIG_KEYS`. It ignores those of other classes.
 fn is_key_used(model_type: &str, key: &str) -> bool {
-    let is_deepseek = DEEPSEEK_TYPES.contains(&model_type);
-    let has_shared_experts = is_deepseek || model_type == "glm4_moe";
+    let has_latent_attention = LATENT_ATTENTION_TYPES.contains(&model_type);
+    let has_shared_experts = has_latent_attention || model_type == "glm4_moe";
     match key {
-        "q_lora_rank" | "kv_lora_rank" | "qk_rope_head_dim" | "v_head_dim" => is_deepseek,
+        "q_lora_rank" | "kv_lora_rank" | "qk_rope_head_dim" | "v_head_dim" => has_latent_attention,
         "n_routed_experts" | "n_shared_experts" | "first_k_dense_replace" => has_shared_experts,
         "routed_scaling_factor" | "n_group" | "topk_group" => has_shared_experts,
         "moe_intermediate_size" | "norm_topk_prob" => has_shared_experts || model_type == "qwen3_moe",
@@ -94,6 +100,12 @@ pub fn add_defaults(config: &mut Value, model_type: &str) {
             "num_key_value_heads": 8, "partial_rotary_factor": 0.5, "rms_norm_eps": 1e-5, "n_shared_experts": 1,
             "first_k_dense_replace": 1, "moe_intermediate_size": 1408,
         }),
+        "glm_moe_dsa" => json!({
+            "q_lora_rank": 2048, "kv_lora_rank": 512, "qk_nope_head_dim": 192, "v_head_dim": 256, "rms_norm_eps": 1e-5,
+            "n_shared_experts": 1, "first_k_dense_replace": 3, "moe_intermediate_size": 2048, "norm_topk_prob": true,
+            "routed_scaling_factor": 2.5, "topk_group": 1, "index_n_heads": 32, "index_head_dim": 128,
+            "index_topk": 2048, "index_topk_freq": 1, "index_skip_topk_offset": 2,
+        }),
         "minimax_m2" => json!({"num_key_value_heads": 8, "head_dim": 128}),
         "smollm3" => json!({"num_key_value_heads": 4, "tie_word_embeddings": true}),
         _ => json!({}),
@@ -112,9 +124,13 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
     require_supported(config, "is_causal", &[json!(true)])?;
     require_supported(config, "per_layer_config", &[json!({})])?;
     let model_type = config["model_type"].as_str().unwrap_or_default();
-    // Mistral's context is limited to its window.
-    let is_supported =
-        |kind: &&Value| *kind == "full_attention" || *kind == "sliding_attention" && model_type == "mistral";
+    let layer_types: &[&str] = match model_type {
+        // Mistral's context is limited to its window.
+        "mistral" => &["full_attention", "sliding_attention"],
+        "glm_moe_dsa" => &["indexed_attention", "deepseek_sparse_attention"],
+        _ => &["full_attention"],
+    };
+    let is_supported = |kind: &&Value| layer_types.iter().any(|name| *kind == name);
     if let Some(kind) = config["layer_types"].as_array().into_iter().flatten().find(|kind| !is_supported(kind)) {
         require_supported(&json!({"layer_types": kind}), "layer_types", &[])?;
     }
@@ -132,6 +148,10 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
         let key_size = plain_size.saturating_add(properties.get_size("rope.dimension_count")?);
         properties.set_value("attention.key_length_mla", key_size);
     }
+    if architecture.has_indexer {
+        translate_indexer_layers(config, &mut properties)?;
+        translate_dense_layers(config, &mut properties)?;
+    }
     match config["model_type"].as_str() {
         Some("mistral") => {
             // Within its window, sliding-window attention equals full attention.
@@ -147,7 +167,7 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
                 properties.set_value("expert_group_count", 1);
             }
         }
-        Some("deepseek_v3" | "kimi_k2" | "glm4_moe" | "minimax_m2") => {
+        Some("deepseek_v3" | "kimi_k2" | "glm4_moe" | "glm_moe_dsa" | "minimax_m2") => {
             require_supported(config, "topk_method", &[json!("greedy"), json!("noaux_tc")])?;
             require_supported(config, "scoring_func", &[json!("sigmoid")])?;
             properties.set_value("expert_gating_func", 2);
@@ -155,6 +175,41 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
         _ => {}
     }
     Ok(properties)
+}
+
+/// As in Transformers, a list has precedence over a pattern, and a pattern over an interval.
+fn translate_indexer_layers(config: &Value, properties: &mut Properties) -> Result<()> {
+    require_supported(config, "indexer_rope_interleave", &[json!(true)])?;
+    let key = if config["indexer_types"].is_null() { "index_topk_pattern" } else { "indexer_types" };
+    let parse_kinds = |kinds: Vec<Value>, names: [Value; 2]| -> Result<Vec<i64>> {
+        kinds.iter().try_for_each(|kind| require_supported(&json!({key: kind}), key, &names))?;
+        Ok(kinds.iter().map(|kind| (*kind != names[1]).into()).collect())
+    };
+    let flags = match &config[key] {
+        Value::Array(kinds) => parse_kinds(kinds.clone(), [json!("full"), json!("shared")])?,
+        Value::String(pattern) => {
+            parse_kinds(pattern.chars().map(|kind| json!(kind)).collect(), [json!("F"), json!("S")])?
+        }
+        _ => {
+            require_supported(config, key, &[])?;
+            let leading_count = properties.get_required("attention.indexer.leading_layer_count")?;
+            let interval = properties.get_required::<usize>("attention.indexer.layer_interval")?.max(1);
+            build_layer_flags(properties.get_size("block_count")?, leading_count, interval)
+        }
+    };
+    properties.set_value(LAYER_FLAGS_KEY, flags);
+    Ok(())
+}
+
+/// `mlp_layer_types` has precedence over `first_k_dense_replace`.
+fn translate_dense_layers(config: &Value, properties: &mut Properties) -> Result<()> {
+    let Some(kinds) = config["mlp_layer_types"].as_array() else { return Ok(()) };
+    let dense_count = kinds.iter().take_while(|kind| *kind == "dense").count();
+    if kinds[dense_count..].iter().any(|kind| kind != "sparse") {
+        require_supported(config, "mlp_layer_types", &[])?;
+    }
+    properties.set_value("leading_dense_block_count", dense_count);
+    Ok(())
 }
 
 /// Refuses optional tensors that contradict `config`. Transformers decides by the setting, and the engine by the tensor.

@@ -13,7 +13,7 @@ const GLOBAL_NAMES: [(&str, &str); 3] = [
 ];
 
 /// Without `model.layers.N.`, and without `.weight` or `.bias`.
-const LAYER_STEMS: [(&str, &str); 25] = [
+const LAYER_STEMS: [(&str, &str); 29] = [
     ("input_layernorm", "attn_norm"),
     ("self_attn.q_proj", "attn_q"),
     ("self_attn.k_proj", "attn_k"),
@@ -27,6 +27,10 @@ const LAYER_STEMS: [(&str, &str); 25] = [
     ("self_attn.kv_a_proj_with_mqa", "attn_kv_a_mqa"),
     ("self_attn.kv_a_layernorm", "attn_kv_a_norm"),
     ("self_attn.kv_b_proj", "attn_kv_b"),
+    ("self_attn.indexer.wq_b", "indexer.attn_q_b"),
+    ("self_attn.indexer.wk", "indexer.attn_k"),
+    ("self_attn.indexer.k_norm", "indexer.k_norm"),
+    ("self_attn.indexer.weights_proj", "indexer.proj"),
     ("post_attention_layernorm", "ffn_norm"),
     ("mlp.gate_proj", "ffn_gate"),
     ("mlp.up_proj", "ffn_up"),

@@ -15,6 +15,7 @@ use crate::architecture::{Architecture, find_architecture};
 use crate::assembly::{StoredTensor, assemble_model};
 use crate::bytes::Extent;
 use crate::cache_file::{create_parent_directory, get_partial_path};
+use crate::indexer::{LAYER_FLAGS_KEY, build_layer_flags};
 use crate::progress::{ProgressCounter, map_in_parallel};
 use crate::properties::{Properties, Property};
 use crate::tensor_list::{ExpectedTensor, list_tensors, list_weight_shards, qualify_name};
@@ -59,7 +60,7 @@ pub struct SyntheticSpec {
     pub vocabulary_size: usize,
     /// Llama 3 scaling for `llama`, YaRN for the other architectures.
     pub has_rope_scaling: bool,
-    /// For `deepseek2`. `None` derives a small shape from the other fields.
+    /// For latent attention. `None` derives a small shape from the other fields.
     pub latent_shape: Option<LatentShape>,
 }
 
@@ -68,10 +69,18 @@ pub struct SyntheticSpec {
 pub struct LatentShape {
     pub query_rank: usize,
     pub kv_rank: usize,
+    /// A key has this many elements beyond `head_size`, and an index key twice this many.
+    pub rotary_size: usize,
+    pub value_size: usize,
     pub dense_layer_count: usize,
     pub dense_feed_forward_size: usize,
     /// A token selects its experts from half of the groups.
     pub expert_group_count: usize,
+    /// The remaining fields apply to sparse attention.
+    pub index_head_count: usize,
+    pub selected_position_count: usize,
+    /// The dense layers have an indexer, and then the last of every so many.
+    pub indexer_interval: usize,
 }
 
 impl SyntheticSpec {
@@ -102,6 +111,21 @@ impl SyntheticSpec {
     /// The same model without a file: bytes are generated when they are read.
     pub fn open_model(&self) -> Result<ModelFile> {
         assemble_model(gguf::read_model(&self.name, &mut |_| self.build_file())?)
+    }
+
+    pub fn get_latent_shape(&self) -> LatentShape {
+        self.latent_shape.unwrap_or(LatentShape {
+            query_rank: self.head_size,
+            kv_rank: 2 * self.head_size,
+            rotary_size: self.head_size / 2,
+            value_size: self.head_size,
+            dense_layer_count: 1,
+            dense_feed_forward_size: self.feed_forward_size,
+            expert_group_count: 4,
+            index_head_count: 4,
+            selected_position_count: 50,
+            indexer_interval: 3,
+        })
     }
 
     /// Changes whenever the model's bytes do.
@@ -189,20 +213,14 @@ impl SyntheticSpec {
         }
         if architecture.has_latent_attention {
             // The routing is that of DeepSeek V3.
-            let shape = self.latent_shape.unwrap_or(LatentShape {
-                query_rank: self.head_size,
-                kv_rank: 2 * self.head_size,
-                dense_layer_count: 1,
-                dense_feed_forward_size: self.feed_forward_size,
-                expert_group_count: 4,
-            });
-            let (kv_rank, rotary_size) = (shape.kv_rank, self.head_size / 2);
+            let shape = self.get_latent_shape();
+            let (kv_rank, rotary_size) = (shape.kv_rank, shape.rotary_size);
             sizes.extend([
                 ("attention.head_count_kv", 1),
                 ("attention.key_length", kv_rank + rotary_size),
                 ("attention.value_length", kv_rank),
                 ("attention.key_length_mla", self.head_size + rotary_size),
-                ("attention.value_length_mla", self.head_size),
+                ("attention.value_length_mla", shape.value_size),
                 ("attention.q_lora_rank", shape.query_rank),
                 ("attention.kv_lora_rank", kv_rank),
                 ("rope.dimension_count", rotary_size),
@@ -215,6 +233,16 @@ impl SyntheticSpec {
             ]);
             factors.extend([("expert_weights_scale", 2.5), ("rope.scaling.yarn_log_multiplier", 0.1)]);
             properties.set_value("expert_weights_norm", true);
+        }
+        if architecture.has_indexer {
+            let shape = self.get_latent_shape();
+            sizes.extend([
+                ("attention.indexer.head_count", shape.index_head_count),
+                ("attention.indexer.key_length", 2 * shape.rotary_size),
+                ("attention.indexer.top_k", shape.selected_position_count),
+            ]);
+            let flags = build_layer_flags(self.layer_count, shape.dense_layer_count.max(1), shape.indexer_interval);
+            properties.set_value(LAYER_FLAGS_KEY, flags);
         }
         sizes.into_iter().for_each(|(key, size)| properties.set_value(key, size));
         factors.into_iter().for_each(|(key, factor)| properties.set_value(key, factor));

@@ -1,4 +1,4 @@
-//! The named synthetic models. All but `deepseek` have 96 layers.
+//! The named synthetic models. All but `deepseek` and `glm` have 96 layers.
 
 use super::{LatentShape, MIN_VOCABULARY_SIZE, SyntheticSpec};
 use crate::error::invalid;
@@ -22,11 +22,24 @@ pub enum Preset {
     Studio,
     /// 713 GB in 61 layers, the shape of DeepSeek V3.
     DeepSeek,
+    /// 448 GB of Q4_K_M in 78 layers, the shape of GLM-5.3.
+    Glm,
+    /// `Sparse` with the attention of GLM-5.3.
+    Indexed,
 }
 
 impl Preset {
-    const ALL: [Self; 7] =
-        [Self::Micro, Self::Sparse, Self::Tiny, Self::Dense, Self::Moe, Self::Studio, Self::DeepSeek];
+    const ALL: [Self; 9] = [
+        Self::Micro,
+        Self::Sparse,
+        Self::Tiny,
+        Self::Dense,
+        Self::Moe,
+        Self::Studio,
+        Self::DeepSeek,
+        Self::Glm,
+        Self::Indexed,
+    ];
 
     pub fn get_name(self) -> &'static str {
         match self {
@@ -37,6 +50,8 @@ impl Preset {
             Self::Moe => "moe",
             Self::Studio => "studio",
             Self::DeepSeek => "deepseek",
+            Self::Glm => "glm",
+            Self::Indexed => "indexed",
         }
     }
 
@@ -44,29 +59,58 @@ impl Preset {
         let (architecture, hidden_size, head_count, feed_forward_size, active_expert_count, expert_count) = match self {
             Self::Micro => ("llama", 64, 1, 128, 0, 0),
             Self::Sparse => ("qwen3moe", 128, 2, 64, 2, 48),
+            Self::Indexed => ("glm-dsa", 128, 2, 64, 2, 44),
             Self::Tiny => ("llama", 512, 8, 2304, 0, 0),
             Self::Dense => ("llama", 2048, 16, 5888, 0, 0),
             Self::Moe => ("qwen3moe", 768, 12, 256, 4, 68),
             Self::Studio => ("qwen3moe", 6144, 96, 1536, 8, 139),
             Self::DeepSeek => ("deepseek2", 7168, 128, 2048, 8, 256),
+            Self::Glm => ("glm-dsa", 6144, 64, 2048, 8, 256),
         };
         let (layer_count, kv_head_count, head_size, vocabulary_size) = match self {
             Self::Studio => (96, 8, 128, 151_936),
             Self::DeepSeek => (61, 1, 128, 129_280),
+            Self::Glm => (78, 1, 192, 154_880),
             _ => (96, 1, 64, MIN_VOCABULARY_SIZE),
         };
-        let latent_shape = (self == Self::DeepSeek).then_some(LatentShape {
-            query_rank: 1536,
+        let glm_shape = LatentShape {
+            query_rank: 2048,
             kv_rank: 512,
+            rotary_size: 64,
+            value_size: 256,
             dense_layer_count: 3,
-            dense_feed_forward_size: 18_432,
-            expert_group_count: 8,
-        });
+            dense_feed_forward_size: 12_288,
+            expert_group_count: 1,
+            index_head_count: 32,
+            selected_position_count: 2048,
+            indexer_interval: 4,
+        };
+        let latent_shape = match self {
+            Self::DeepSeek => Some(LatentShape {
+                query_rank: 1536,
+                value_size: 128,
+                dense_feed_forward_size: 18_432,
+                expert_group_count: 8,
+                ..glm_shape
+            }),
+            Self::Glm => Some(glm_shape),
+            Self::Indexed => Some(LatentShape {
+                query_rank: 64,
+                kv_rank: 96,
+                rotary_size: 32,
+                value_size: 64,
+                dense_feed_forward_size: 2880,
+                index_head_count: 4,
+                selected_position_count: 64,
+                ..glm_shape
+            }),
+            _ => None,
+        };
         SyntheticSpec {
             name: format!("synthetic-{}", self.get_name()),
             architecture: architecture.to_owned(),
             seed: 0,
-            tensor_type: TensorType::Q8_0,
+            tensor_type: if self == Self::Glm { TensorType::Q4_K } else { TensorType::Q8_0 },
             layer_count,
             hidden_size,
             head_count,

@@ -47,14 +47,19 @@ impl PresetVariant {
             // Dense layers keep their share of the model, rounded to the nearest count.
             shape.dense_layer_count = (shape.dense_layer_count * layer_count + spec.layer_count / 2) / spec.layer_count;
         }
-        let tensor_type = if self.is_q4_k_m { TensorType::Q4_K } else { spec.tensor_type };
+        let tensor_type = if self.is_q4_k_m { TensorType::Q4_K } else { TensorType::Q8_0 };
         SyntheticSpec { layer_count, expert_count: self.expert_count.unwrap_or(spec.expert_count), tensor_type, ..spec }
     }
 }
 
 impl From<Preset> for PresetVariant {
     fn from(preset: Preset) -> Self {
-        Self { preset, layer_count: None, expert_count: None, is_q4_k_m: false }
+        Self {
+            preset,
+            layer_count: None,
+            expert_count: None,
+            is_q4_k_m: preset.get_spec().tensor_type == TensorType::Q4_K,
+        }
     }
 }
 
@@ -77,7 +82,10 @@ impl fmt::Display for PresetVariant {
         formatter.write_str(self.preset.get_name())?;
         self.layer_count.iter().try_for_each(|count| write!(formatter, ",layers={count}"))?;
         self.expert_count.iter().try_for_each(|count| write!(formatter, ",experts={count}"))?;
-        formatter.write_str(if self.is_q4_k_m { ",quant=Q4_K_M" } else { "" })
+        if self.is_q4_k_m != Self::from(self.preset).is_q4_k_m {
+            formatter.write_str(if self.is_q4_k_m { ",quant=Q4_K_M" } else { ",quant=Q8_0" })?;
+        }
+        Ok(())
     }
 }
 

@@ -118,3 +118,39 @@ fn latent_epsilon_changes_the_metadata_only_if_the_configured_one_differs() {
         assert_eq!(ModelMetadata::decode_bytes(&metadata.encode_bytes()).unwrap(), metadata);
     }
 }
+
+#[test]
+fn omitted_keys_of_glm_5_have_the_published_values() {
+    for (context_limit, expected) in [(202_752, Vec::from_iter(0..11)), (1 << 20, vec![0, 1, 2, 6, 10])] {
+        let spec = SyntheticSpec {
+            layer_count: 11,
+            expert_count: 256,
+            context_limit,
+            ..SyntheticSpec::build_small("glm-dsa")
+        };
+        // Like the first published files, this one has indexer tensors in every layer.
+        let latent_shape = Some(crate::LatentShape { indexer_interval: 1, ..spec.get_latent_shape() });
+        let (mut properties, tensors) = SyntheticSpec { latent_shape, ..spec }.build_content().unwrap();
+        properties.0.retain(|key, _| !key.contains("indexer.types") && !key.contains("expert_group"));
+        let model = open_files(&[("m.gguf".to_owned(), write_gguf(&properties, &tensors))].into()).unwrap();
+        let metadata = ModelMetadata::decode_bytes(&model.get_metadata().encode_bytes()).unwrap();
+        assert_eq!(get_groups(&metadata), (1, 1));
+        assert_eq!(metadata.header.config.indexer.unwrap().layers, expected);
+    }
+}
+
+#[test]
+fn invalid_indexers_are_named() {
+    for (key, value, expected_text) in [
+        ("types", Property::Integers(vec![1, 0]), "has 2 entries for 4 layers"),
+        ("types", Property::Integers(vec![0, 0, 0, 1]), "gives layer 0 no indexer"),
+        ("types", Property::Integers(vec![1, 1, 0, 1]), "blk.1.indexer.attn_q_b.weight"),
+        ("head_count", Property::Integer(129), "the limit is 128"),
+        ("key_length", Property::Integer(16), "is below rope.dimension_count 32"),
+        ("top_k", Property::Integer(0), "top_k is 0"),
+        ("kpool", Property::Integer(4), "attention.indexer.kpool"),
+    ] {
+        let key = format!("glm-dsa.attention.indexer.{key}");
+        assert_error(open_edited("glm-dsa", |keys, _| drop(keys.0.insert(key, value))), expected_text);
+    }
+}

@@ -116,6 +116,23 @@ fn unsupported_and_damaged_directories_are_named() {
 }
 
 #[test]
+fn unsupported_settings_of_sparse_attention_are_named() {
+    for (key, value) in [
+        ("indexer_rope_interleave", json!(false)),
+        ("indexer_types", json!(["full", "pooled"])),
+        ("index_topk_pattern", json!("FX")),
+        ("index_topk_pattern", json!(4)),
+        ("mlp_layer_types", json!(["sparse", "dense"])),
+        ("layer_types", json!(["indexed_attention", "linear_attention"])),
+    ] {
+        let (mut files, config) =
+            (build_directory(), json!({"model_type": "glm_moe_dsa", "num_hidden_layers": 2, key: value}));
+        files.insert("config.json".to_owned(), config.to_string().into_bytes());
+        assert_error(open_files(&files), &format!("setting \"{key} = "));
+    }
+}
+
+#[test]
 fn settings_of_other_model_types_are_ignored() {
     let expected = open_files(&build_directory()).unwrap();
     for key in ["attention_multiplier", "routed_scaling_factor", "n_group", "qk_rope_head_dim", "n_shared_experts"] {

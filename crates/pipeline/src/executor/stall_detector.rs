@@ -63,7 +63,7 @@ mod tests {
             StageModel::new(file.get_header(), 0..2, load_all_shards(&file, &mut pool).unwrap(), 1).unwrap();
         let (detector, start_time) = (StallDetector::new(pool.get_task_counter()), Instant::now());
         let mut complete_tasks = || {
-            let activations = &mut vec![0.0; model.get_hidden_size()];
+            let activations = &mut vec![0.0; model.get_row_width()];
             model
                 .run_layers(&mut pool, 0..1, &mut [Segment { activations, start_position: 0, page_table: &[0] }])
                 .unwrap();

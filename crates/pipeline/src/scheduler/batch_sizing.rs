@@ -30,8 +30,9 @@ impl DecodeCost {
             let attention = shard.attention_operations as f32 / OPERATIONS_PER_BYTE;
             cost.per_batch += shard.shared_read_bytes as f32;
             cost.per_row += shard.expert_bytes as f32 * active_fraction;
-            cost.per_row += shard.matrix_operations as f32 / OPERATIONS_PER_BYTE;
-            cost.per_row_and_position += attention.max(shard.kv_bytes_per_token as f32);
+            cost.per_row += shard.count_fixed_operations() as f32 / OPERATIONS_PER_BYTE;
+            cost.per_row_and_position +=
+                attention.max((shard.kv_bytes_per_token - shard.selection.bytes_per_position) as f32);
         }
         cost
     }

@@ -23,7 +23,7 @@ pub struct PromptCost {
 impl PromptCost {
     pub fn from_profile(profile: &ModelProfile) -> Self {
         Self {
-            per_token: profile.layers.iter().map(|layer| layer.matrix_operations as f64).sum(),
+            per_token: profile.layers.iter().map(|layer| layer.count_fixed_operations() as f64).sum(),
             per_token_and_position: profile.layers.iter().map(|layer| layer.attention_operations as f64).sum(),
         }
     }

@@ -289,7 +289,7 @@ async fn cancelled_prefill_frees_its_slot_while_a_later_stage_is_busy() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn prefills_cancelled_at_random_times_change_no_output_and_break_no_chain() {
-    for (architecture, seed) in [("llama", 8), ("qwen3moe", 9)] {
+    for (architecture, seed) in [("llama", 8), ("qwen3moe", 9), ("glm-dsa", 10)] {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let mut cluster = Cluster::start_nodes(architecture, &mut random).await;
         let chain = Arc::new(Chain { slot_count: 2, ..Chain::clone(&cluster.build_chain(1, &PLACEMENT)) });

@@ -235,7 +235,7 @@ fn random_placements_equal_the_reference() {
     let thread_count = std::thread::available_parallelism().unwrap().get().div_ceil(4);
     let check_seeds = |first_seed: usize| {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap();
-        runtime.block_on(check_random_placements((first_seed as u64..24).step_by(thread_count)));
+        runtime.block_on(check_random_placements((first_seed as u64..30).step_by(thread_count)));
     };
     std::thread::scope(|scope| (0..thread_count).for_each(|index| _ = scope.spawn(move || check_seeds(index))));
 }
@@ -243,7 +243,8 @@ fn random_placements_equal_the_reference() {
 async fn check_random_placements(seeds: impl Iterator<Item = u64>) {
     for seed in seeds {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut cluster = Cluster::start_nodes(["llama", "qwen3moe"][seed as usize % 2], &mut random).await;
+        let architecture = if seed < 24 { ["llama", "qwen3moe"][seed as usize % 2] } else { "glm-dsa" };
+        let mut cluster = Cluster::start_nodes(architecture, &mut random).await;
         let placement = Cluster::create_random_placement(&mut random);
         let _stages = cluster.start_chain(&cluster.build_chain(seed + 1, &placement));
 

@@ -57,17 +57,20 @@ fn count_work(profile: &ModelProfile, usage: Usage) -> [f64; 3] {
         [usage.cached_tokens, usage.prompt_tokens, usage.completion_tokens].map(|count| count as f64);
     // The last output token is never a row. The row at position `p` attends to `p + 1` positions.
     let end = prompt_tokens + output_tokens - 1.0;
-    let count_attended_positions = |start: f64| (end - start) * (start + end + 1.0) / 2.0;
+    let sum_attention = |start: f64, count: fn(&ShardProfile, f64) -> f64| -> f64 {
+        let position_counts = start as u64 + 1..=end as u64;
+        position_counts.flat_map(|length| profile.layers.iter().map(move |layer| count(layer, length as f64))).sum()
+    };
     let selected_share = f64::from(profile.active_expert_count) / f64::from(profile.expert_count.max(1));
     let row_bytes =
         sum_layers(|layer| layer.shared_read_bytes) + selected_share * sum_layers(|layer| layer.expert_bytes);
     [
         (end - prompt_tokens) * row_bytes
-            + count_attended_positions(prompt_tokens) * sum_layers(|layer| layer.kv_bytes_per_token)
+            + sum_attention(prompt_tokens, ShardProfile::count_attention_bytes)
             + output_tokens * profile.head.shared_read_bytes as f64,
         (end - cached_tokens) * sum_layers(|layer| layer.matrix_operations)
             + output_tokens * profile.head.matrix_operations as f64,
-        count_attended_positions(cached_tokens) * sum_layers(|layer| layer.attention_operations),
+        sum_attention(cached_tokens, ShardProfile::count_attention_operations),
     ]
 }
 

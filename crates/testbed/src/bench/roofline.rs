@@ -69,7 +69,7 @@ impl<'a> Roofline<'a> {
             let mut layer = self.compute_layer_work(row_count, depth_tokens);
             layer.operations *= 1.0 + prefill_ratio;
             layer.read_bytes +=
-                row_count * depth_tokens * average_layers(&self.profile, |each| each.kv_bytes_per_token as f64);
+                row_count * average_layers(&self.profile, |each| each.count_attention_bytes(depth_tokens));
             let head = &self.profile.head;
             let head = Work {
                 read_bytes: head.shared_read_bytes as f64,
@@ -105,7 +105,7 @@ impl<'a> Roofline<'a> {
         let selected_share = f64::from(self.profile.active_expert_count) / f64::from(self.profile.expert_count.max(1));
         let read_share = 1.0 - (1.0 - selected_share).powf(row_count);
         let count_operations = |layer: &ShardProfile| {
-            layer.matrix_operations as f64 + ATTENTION_OPERATION_COST * layer.attention_operations as f64 * depth_tokens
+            layer.matrix_operations as f64 + ATTENTION_OPERATION_COST * layer.count_attention_operations(depth_tokens)
         };
         Work {
             read_bytes: average_layers(&self.profile, |layer| {

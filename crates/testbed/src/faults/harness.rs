@@ -29,7 +29,6 @@ pub const CONTEXT_TOKENS: u32 = 1024;
 pub const RECOVERY_TIMEOUT: Duration = Duration::from_secs(90);
 /// A request without any event for this long has hung.
 pub const HANG_TIMEOUT: Duration = Duration::from_secs(120);
-const MODEL_PRESET: &str = "sparse";
 const DISK_BYTES: u64 = 400_000_000;
 const DISK_BUDGET_BYTES: u64 = 300_000_000;
 const MAX_LOAD_SECONDS: u64 = 4 * 3600;
@@ -42,6 +41,9 @@ pub struct HarnessOptions {
     /// The layerpool executable [default: the one beside this program]
     #[arg(long, value_name = "FILE", default_value_os_t = find_sibling_binary(), hide_default_value = true)]
     pub binary: PathBuf,
+    /// The synthetic model that the clusters serve
+    #[arg(long, default_value = "sparse", value_parser = ["sparse", "indexed"])]
+    pub preset: String,
     #[command(flatten)]
     pub testbed: TestbedOptions,
 }
@@ -66,7 +68,7 @@ impl Harness {
     pub fn prepare_hosts(options: &HarnessOptions, topology: Topology) -> Result<Self> {
         std::fs::create_dir_all(&options.testbed.work_directory)?;
         let staging_directory = tempfile::tempdir_in(&options.testbed.work_directory)?;
-        let staged_model = synthesize_model(&options.binary, MODEL_PRESET, staging_directory.path())?;
+        let staged_model = synthesize_model(&options.binary, &options.preset, staging_directory.path())?;
         let session_count = topology.get_session_count();
         let mut cluster_options = ClusterOptions::new(&options.binary, &staged_model, session_count, CONTEXT_TOKENS);
         let testbed = Testbed::create_for_fleet(topology.build_fleet(&cluster_options)?, &options.testbed)?;
