@@ -154,7 +154,9 @@ pub struct ChainEstimate {
     pub slot_count: u32,
     /// Running plus queued.
     pub request_count: u32,
-    /// Zero if unknown.
+    /// The request would start at once.
+    pub has_room: bool,
+    /// The observed time of a decode step. Zero if unknown.
     pub token_seconds: f32,
     /// The mean time of one of this prompt's tokens.
     pub prompt_token_seconds: f32,
@@ -250,8 +252,8 @@ impl Scheduler {
             holds_conversation: cached_conversation == Some(conversation_key) || stored_tokens.is_some(),
             slot_count: self.config.slot_count,
             request_count: (self.count_running() + self.count_queued()) as u32,
-            // An idle chain's average may be stale, and only being chosen would refresh it.
-            token_seconds: if self.count_running() == 0 { 0.0 } else { self.ring_times.round_trip },
+            has_room: self.has_room_for(prompt.len()),
+            token_seconds: self.ring_times.round_trip,
             prompt_token_seconds: self.prefill_rate.estimate_duration(0..prompt.len()).as_secs_f32()
                 / prompt.len() as f32,
         }

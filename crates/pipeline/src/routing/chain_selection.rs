@@ -7,10 +7,13 @@ use layerpool_types::{CacheScope, ContentHash};
 pub const ROUND_SIZE: usize = 4;
 /// Further rounds are asked until [`ChainEstimate::ends_search`].
 pub const MAX_ROUND_COUNT: usize = 3;
-/// The time of one prompt token, as a fraction of an output token's.
+/// The least time of one prompt token, as a fraction of an output token's.
 const PROMPT_TOKEN_COST: f32 = 0.05;
 /// Assumed for other requests, and for one whose `max_tokens` is larger.
 const TYPICAL_OUTPUT_TOKENS: u32 = 200;
+/// A conversation leaves its chain only for one that finishes this many times sooner. Speeds are noisy, and a move
+/// takes prefill time from the other chain's users.
+const MIN_MOVE_GAIN: f32 = 3.0;
 
 /// Orders `routes` by rendezvous hash, so that every router asks the same chains about one conversation. The first
 /// stage's node is hashed, because it tends to outlast a repair of its chain.
@@ -21,11 +24,11 @@ pub fn rank_routes(routes: &mut [Route], scope: CacheScope, conversation_key: u6
 impl ChainEstimate {
     /// Whether further chains need not be asked.
     pub fn ends_search(&self, is_follow_up: bool) -> bool {
-        if is_follow_up { self.holds_conversation && !self.is_overloaded() } else { self.has_free_slot() }
-    }
-
-    pub fn has_free_slot(&self) -> bool {
-        self.request_count < self.slot_count
+        if is_follow_up {
+            self.holds_conversation && !self.is_overloaded()
+        } else {
+            self.request_count < self.slot_count
+        }
     }
 
     pub fn get_prefill_seconds(&self) -> f32 {
@@ -34,30 +37,35 @@ impl ChainEstimate {
 
     /// A request would wait for a whole round of others.
     fn is_overloaded(&self) -> bool {
-        self.request_count >= 2 * self.slot_count
+        !self.has_room && self.request_count >= 2 * self.slot_count
+    }
+
+    /// Sessions that share a chain slow each other down, though less than waiting for them would.
+    fn estimate_slowdown(&self, other_session_count: u32) -> f32 {
+        1.0 + 0.5 * other_session_count as f32 / self.slot_count as f32
     }
 
     fn estimate_finish_seconds(&self, output_tokens: u32, default_token_seconds: f32) -> f32 {
         let token_seconds = if self.token_seconds > 0.0 { self.token_seconds } else { default_token_seconds };
-        let waiting_count = (self.request_count + 1).saturating_sub(self.slot_count) as f32;
-        // Sessions that share a chain slow each other down, though less than waiting for them would.
-        let slowdown = 1.0 + 0.5 * self.request_count as f32 / self.slot_count as f32;
-        let own_tokens = PROMPT_TOKEN_COST * self.uncached_tokens as f32 + output_tokens as f32;
-        token_seconds * (own_tokens * slowdown + waiting_count * TYPICAL_OUTPUT_TOKENS as f32 / self.slot_count as f32)
+        let waiting_count = if self.has_room { 0 } else { (self.request_count + 1).saturating_sub(self.slot_count) };
+        let queue_seconds = token_seconds * (waiting_count * TYPICAL_OUTPUT_TOKENS) as f32 / self.slot_count as f32;
+        // Only long prompts are timed, so the prefill rate may predate a slowdown.
+        let prefill_seconds =
+            self.get_prefill_seconds().max(token_seconds * PROMPT_TOKEN_COST * self.uncached_tokens as f32);
+        queue_seconds
+            + (prefill_seconds + token_seconds * output_tokens as f32) * self.estimate_slowdown(self.request_count)
     }
 }
 
-/// The index of the chain that will finish soonest, among those that hold the conversation if any of them is not
-/// overloaded. A conversation that moves leaves its cache behind, which costs later requests too.
+/// The index of the chain that will finish soonest. One of unknown speed counts as the fastest, so that it is measured.
 pub fn select_estimate(estimates: &[ChainEstimate], max_tokens: u32) -> Option<usize> {
     let measured = estimates.iter().map(|estimate| estimate.token_seconds).filter(|&seconds| seconds > 0.0);
     let default_token_seconds = measured.reduce(f32::min).unwrap_or(1.0);
-    let rank_estimate = |estimate: &ChainEstimate| {
+    let compute_cost = |estimate: &ChainEstimate| {
         let seconds = estimate.estimate_finish_seconds(max_tokens.min(TYPICAL_OUTPUT_TOKENS), default_token_seconds);
-        // The bits of non-negative floats order like the floats.
-        (!estimate.holds_conversation || estimate.is_overloaded(), seconds.to_bits())
+        if estimate.holds_conversation && !estimate.is_overloaded() { seconds / MIN_MOVE_GAIN } else { seconds }
     };
-    (0..estimates.len()).min_by_key(|&index| rank_estimate(&estimates[index]))
+    estimates.iter().map(compute_cost).enumerate().min_by(|a, b| a.1.total_cmp(&b.1)).map(|(index, _)| index)
 }
 
 #[cfg(test)]
@@ -70,17 +78,29 @@ mod tests {
             holds_conversation: false,
             slot_count: 6,
             request_count,
+            has_room: request_count < 6,
             token_seconds,
             prompt_token_seconds: 0.0,
         }
     }
 
+    fn build_holder(request_count: u32, token_seconds: f32) -> ChainEstimate {
+        ChainEstimate { holds_conversation: true, ..build_estimate(20, request_count, token_seconds) }
+    }
+
     #[test]
-    fn conversation_stays_on_its_chain_until_that_is_overloaded() {
-        let make_holder =
-            |request_count| ChainEstimate { holds_conversation: true, ..build_estimate(20, request_count, 0.02) };
-        assert_eq!(select_estimate(&[build_estimate(400, 0, 0.01), make_holder(11)], 100), Some(1));
-        assert_eq!(select_estimate(&[build_estimate(400, 0, 0.01), make_holder(12)], 100), Some(0));
+    fn conversation_stays_on_its_chain_unless_another_finishes_much_sooner() {
+        for (holder, other_uncached_tokens, expected_index) in [
+            (build_holder(5, 0.02), 400, 1),
+            (ChainEstimate { has_room: true, ..build_holder(14, 0.01) }, 400, 1),
+            (build_holder(11, 0.02), 400, 0),
+            (build_holder(11, 0.02), 30_000, 1),
+            (build_holder(0, 0.05), 400, 0),
+            (build_holder(0, 0.05), 30_000, 1),
+        ] {
+            let estimates = [build_estimate(other_uncached_tokens, 0, 0.01), holder];
+            assert_eq!(select_estimate(&estimates, 100), Some(expected_index), "{estimates:?}");
+        }
     }
 
     #[test]

@@ -6,7 +6,7 @@
 use super::{
     Output, QUEUE_CAPACITY, RequestId, Scheduler, SchedulerConfig,
     ranking::{Rank, Turn},
-    session::{EarlierOutput, ExitReason, RESERVED_TOKENS, Session, WaitingRequest, get_owner},
+    session::{EarlierOutput, ExitReason, RESERVED_TOKENS, Session, WaitingRequest, count_session_pages, get_owner},
 };
 use crate::ring::frame::PageMessage;
 use layerpool_types::{CacheScope, GenerationError, GenerationEvent, GenerationRequest, WaitReason};
@@ -48,6 +48,16 @@ impl Scheduler {
         }
         self.admit_requests(now);
         self.advance_sessions(now);
+    }
+
+    /// Whether a request with `prompt_length` tokens would start without waiting or preempting.
+    pub(super) fn has_room_for(&self, prompt_length: usize) -> bool {
+        let page_counts =
+            self.slots.iter().flatten().map(|session| session.count_needed_pages(HEADROOM_TOKENS, &self.config));
+        self.count_queued() == 0
+            && self.count_running() < self.slots.len()
+            && page_counts.sum::<u32>() + count_session_pages(prompt_length + HEADROOM_TOKENS, &self.config)
+                <= self.config.count_pages()
     }
 
     /// Removes a request of the user who has the most of what the queue has too much of.

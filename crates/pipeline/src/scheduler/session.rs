@@ -122,7 +122,7 @@ pub(super) fn get_owner(request: &GenerationRequest) -> (u64, CacheScope) {
 }
 
 /// The most pages that a session of `length` tokens references: those and the source of a page copy, within one context.
-fn count_session_pages(length: usize, config: &SchedulerConfig) -> u32 {
+pub(super) fn count_session_pages(length: usize, config: &SchedulerConfig) -> u32 {
     (count_pages(1, length as u32) + 1).min(count_pages(1, config.context_tokens))
 }
 

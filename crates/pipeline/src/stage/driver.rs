@@ -130,10 +130,7 @@ impl StageDriver {
             StageCommand::SetPhase(phase) => self.protocol.handle_phase(phase),
             StageCommand::SetPlanEpoch(epoch) => self.protocol.handle_plan_epoch(epoch),
             StageCommand::EstimateRequest { scope, prompt, conversation_key, reply } => {
-                if self.protocol.is_admitting()
-                    && let Some(scheduler) = self.protocol.get_scheduler_mut()
-                {
-                    let estimate = scheduler.build_estimate(scope, &prompt, conversation_key);
+                if let Some(estimate) = self.protocol.build_estimate(scope, &prompt, conversation_key, now) {
                     _ = reply.send((estimate, self.page_format.derive_root_key(scope)));
                 }
             }

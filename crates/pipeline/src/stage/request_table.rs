@@ -1,12 +1,16 @@
 //! The first stage's requests: which it accepts, and which stream each one serves. Performs no I/O.
 
 use super::leases::{Lease, LeaseTable, StreamId};
-use crate::scheduler::{EarlierOutput, Output, RequestId, Scheduler, SchedulerConfig};
-use layerpool_types::{ChainId, ChainPhase, GenerationError, GenerationEvent, GenerationRequest};
+use crate::scheduler::{ChainEstimate, EarlierOutput, Output, RequestId, Scheduler, SchedulerConfig};
+use layerpool_types::{CacheScope, ChainId, ChainPhase, GenerationError, GenerationEvent, GenerationRequest};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Instant,
 };
+
+/// An idle chain's speed counts as unknown after this many of its decode steps' time, since only a request can show
+/// that it has recovered. A slow chain then computes at most a fifth of the time, with answers of 200 tokens.
+const SPEED_LIFETIME_STEPS: f32 = 1000.0;
 
 /// A request, or the rest of one, as one connection of its router delivers it.
 pub struct SubmittedRequest {
@@ -31,6 +35,8 @@ pub struct RequestTable {
     phase: Option<ChainPhase>,
     connections: BTreeMap<RequestId, Connection>,
     refusals: VecDeque<Output>,
+    /// When the latest request ended.
+    disconnection_time: Option<Instant>,
 }
 
 impl RequestTable {
@@ -41,6 +47,7 @@ impl RequestTable {
             phase: None,
             connections: BTreeMap::new(),
             refusals: VecDeque::new(),
+            disconnection_time: None,
         }
     }
 
@@ -57,6 +64,21 @@ impl RequestTable {
 
     pub fn is_serving(&self) -> bool {
         self.phase == Some(ChainPhase::Active) && self.scheduler.is_linked()
+    }
+
+    pub fn build_estimate(
+        &self,
+        scope: CacheScope,
+        prompt: &[u32],
+        conversation_key: u64,
+        now: Instant,
+    ) -> ChainEstimate {
+        let estimate = self.scheduler.build_estimate(scope, prompt, conversation_key);
+        let is_stale = estimate.request_count == 0
+            && self
+                .disconnection_time
+                .is_some_and(|time| (now - time).as_secs_f32() > SPEED_LIFETIME_STEPS * estimate.token_seconds);
+        ChainEstimate { token_seconds: if is_stale { 0.0 } else { estimate.token_seconds }, ..estimate }
     }
 
     /// `admission_epoch` is the plan of new requests. Without one, only a stream that already has output is accepted.
@@ -87,6 +109,7 @@ impl RequestTable {
     /// The request's connection has ended. Unless its lease `is_released`, the router may resume the stream.
     pub fn handle_disconnection(&mut self, id: RequestId, is_released: bool, leases: &mut LeaseTable, now: Instant) {
         let Some(Connection { stream, is_finished }) = self.connections.remove(&id) else { return };
+        self.disconnection_time = Some(now);
         match is_released {
             true => leases.release_lease(stream),
             false => leases.detach_lease(stream, now),

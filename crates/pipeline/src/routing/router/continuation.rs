@@ -107,8 +107,7 @@ impl Router {
                 let mut offers = self.collect_offers(routes, &request).await;
                 let waited = start_time.elapsed();
                 offers.retain(|Offer { estimate, .. }| {
-                    !awaits_own_chain
-                        || estimate.has_free_slot() && estimate.get_prefill_seconds() <= waited.as_secs_f32()
+                    !awaits_own_chain || estimate.has_room && estimate.get_prefill_seconds() <= waited.as_secs_f32()
                 });
                 if let Some(offer) = Offer::select_best(offers, request.max_tokens) {
                     return offer;

@@ -3,19 +3,31 @@
 use super::{Action, SUSPENSION_PERIOD, StageProtocol, Timer};
 use crate::{
     ring::frame::Frame,
-    scheduler::RequestId,
+    scheduler::{ChainEstimate, RequestId},
     stage::{
         leases::LeaseQuery,
         request_table::{RequestTable, SubmittedRequest},
     },
 };
-use layerpool_types::{ChainPhase, StreamSummary};
+use layerpool_types::{CacheScope, ChainPhase, StreamSummary};
 use std::time::Instant;
 
 impl StageProtocol {
     /// Whether this is a first stage that takes new requests.
-    pub fn is_admitting(&self) -> bool {
+    pub(super) fn is_admitting(&self) -> bool {
         self.requests.as_ref().is_some_and(RequestTable::is_serving) && !self.timers.contains_key(&Timer::Suspension)
+    }
+
+    /// `None` unless the stage takes new requests.
+    pub fn build_estimate(
+        &self,
+        scope: CacheScope,
+        prompt: &[u32],
+        conversation_key: u64,
+        now: Instant,
+    ) -> Option<ChainEstimate> {
+        let requests = self.requests.as_ref().filter(|_| self.is_admitting())?;
+        Some(requests.build_estimate(scope, prompt, conversation_key, now))
     }
 
     pub fn handle_phase(&mut self, phase: ChainPhase) {
