@@ -42,3 +42,17 @@ A third of the answers were compared with the reference, and equalled it. The la
 Rows of this model share few weights, so the throughput hardly rises. The wait moves from before the answer into its speed, and the slowest answers end later than from a queue.
 
 With six chats, `simulate-chain` gives 0.974 tokens/s on the studio against 0.978 before this change and the single rule for issuing rows, and 1.282 for both on twenty machines.
+
+Short chats beside heavy requests, one run each. The table has the first token's p50 and maximum; alone they were 0.4 to 0.6 s and 0.6 to 0.9 s.
+
+| | Beside 150 requests of one key | Beside six pastes of 10,000 tokens |
+| --- | --- | --- |
+| 574afca | 1.0 s; 1.6 s | None until the pastes were cancelled, after 50 s |
+| Admission by pages alone | 2.2 s; 4.1 s | 3.4 s; 6.2 s |
+| With the two changes below (the pastes' first 50 s) | 1.2 s; 2.0 s | 0.8 s; 2.2 s |
+
+- The 42 preempted sessions of that key still had their prompts in the window. A preemption now drops chunks, as a cancellation does.
+- A prompt becomes overdue after four chunks of others, so six long ones kept each other overdue, and all preceded a short one. That count now grows with the number of waiting long
+  prompts. In a unit test the median wait fell from seven chunks to two, and `simulate-chain` changed by under 2%.
+
+Sessions that all grow to the context were tested with twelve on the mock chain and three on real processes, at 2,048 tokens, but not with forty at 32,768.

@@ -60,9 +60,13 @@ impl Scheduler {
         let prompts = self
             .list_sessions()
             .filter(|(_, session)| self.can_issue(session) && session.issued_count < session.prompt_length);
+        // The waiting long prompts share one part of the time. They would otherwise keep each other overdue.
+        let long_count =
+            prompts.clone().filter(|(_, session)| session.count_unissued_rows() > self.config.chunk_rows).count();
+        let chunk_work = self.config.chunk_rows * (long_count.max(2) as u32 - 1);
         let (slot, _) = prompts.min_by_key(|(_, session)| {
             let row_count = session.count_unissued_rows();
-            (PromptPriority::new(row_count, session.overtaking_row_count, self.config.chunk_rows), row_count)
+            (PromptPriority::new(row_count, session.overtaking_row_count, chunk_work), row_count)
         })?;
         Some(slot)
     }

@@ -223,3 +223,22 @@ fn preemption_drops_the_prompt_chunks_in_flight() {
     assert_eq!(clients.chain.flushed_slots, [0].into());
     clients.check_outputs();
 }
+
+#[test]
+fn short_prompts_mostly_take_the_next_chunk_beside_six_long_ones() {
+    let mut clients = Clients::new(SchedulerConfig { slot_count: 7, window_rows: CONFIG.chunk_rows, ..WIDE_CONFIG }, 0);
+    (0..6).for_each(|user_key| _ = clients.submit_request(user_key, 2000, 1));
+    let mut step_counts = Vec::new();
+    for _ in 0..21 {
+        clients.run_steps(7);
+        let id = clients.submit_request(6, 10, 1);
+        step_counts.extend((1..).find(|_| {
+            clients.run_steps(1);
+            clients.has_finished(id)
+        }));
+    }
+    step_counts.sort();
+    // One step is for the chunk that was in flight.
+    assert_eq!(step_counts[step_counts.len() / 2], 2, "{step_counts:?}");
+    clients.check_outputs();
+}
