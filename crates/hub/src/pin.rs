@@ -17,6 +17,8 @@ use std::time::Duration;
 /// Most listed files are not used. A download asks again for a checksum that the list lacks.
 const CHECKSUM_OUTAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
+const COMMIT_DIGIT_COUNT: usize = 40;
+
 pub struct RevisionPin<'a> {
     pub client: &'a Arc<HubClient>,
     /// `OWNER/REPO`.
@@ -59,8 +61,10 @@ impl RevisionPin<'_> {
         }
         let result = self.fetch_listing(revision, snapshot.as_ref().map_or(&[], |snapshot| &snapshot.files));
         self.client.set_outage_timeout(outage_timeout);
+        // A mirror may list its newest commit for every revision.
+        let is_commit = commit.is_some() || revision.len() == COMMIT_DIGIT_COUNT && hex::decode(revision).is_ok();
         match (result, snapshot) {
-            (Ok(listing), _) if commit.as_ref().is_none_or(|commit| *commit == listing.commit) => {
+            (Ok(listing), _) if !is_commit || listing.commit.eq_ignore_ascii_case(revision) => {
                 write_listing(&listing_path, &listing).map(|()| listing.into())
             }
             (result, snapshot) => {

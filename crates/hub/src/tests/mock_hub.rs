@@ -26,6 +26,8 @@ pub struct HubState {
     pub omits_listed_checksums: bool,
     pub omits_listed_sizes: bool,
     pub omits_entity_tags: bool,
+    /// The hub lists its newest commit for every revision.
+    pub ignores_revision: bool,
     /// A client without the token then gets the file list, in which the checksums of large files are masked.
     pub is_gated: bool,
     /// The hub redirects this many more requests for files to a maintenance page, which always has the status 200.
@@ -159,8 +161,10 @@ fn answer_hub_request(state: &mut HubState, request: &Request, storage_endpoint:
         .url()
         .strip_prefix("/api/models/owner/model/revision/")
         .and_then(|rest| rest.strip_suffix("?blobs=true"));
-    let Some((commit, files)) =
-        state.commits.iter().rfind(|(commit, _)| revision == Some("main") || revision == Some(commit))
+    let Some((commit, files)) = state
+        .commits
+        .iter()
+        .rfind(|(commit, _)| state.ignores_revision || revision == Some("main") || revision == Some(commit))
     else {
         return build_empty_reply(404);
     };

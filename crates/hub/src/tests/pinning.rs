@@ -33,6 +33,17 @@ fn exact_source_of_a_download_needs_no_hub() {
 }
 
 #[test]
+fn listing_of_another_commit_is_refused() {
+    let (fixture, commit) = (Fixture::start_with_splits(), "c".repeat(40));
+    fixture.hub.lock_state().commits.push(("bb".to_owned(), write_splits(&build_spec(1), "m", 2)));
+    fixture.hub.lock_state().ignores_revision = true;
+    let source = format!("hf:owner/model@{commit}");
+    assert_error(fixture.open_model(&source), "has no commit");
+    write_snapshot(&fixture, &commit, &fixture.files);
+    assert_weights(fixture.open_model(&source), 0);
+}
+
+#[test]
 fn offline_mode_sends_no_request() {
     let mut fixture = Fixture::start_with_splits();
     fixture.hub.lock_state().commits.push(("bb".to_owned(), write_splits(&build_spec(1), "m", 2)));
