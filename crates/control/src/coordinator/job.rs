@@ -183,7 +183,10 @@ impl PlanJob {
             .collect();
         let mut backup_key = ContentHash::hash_value(&(&self.preconditions.chains, declarations));
         // A node that has lost its model file needs disk space for its copies.
-        for (id, _) in self.members.iter().filter(|(_, member)| member.facts.storage.source_problem.is_some()) {
+        let lacks_weights = |storage: &StorageFacts| {
+            storage.source_problem.is_some() && !storage.source_models.contains(&workload.model)
+        };
+        for (id, _) in self.members.iter().filter(|(_, member)| lacks_weights(&member.facts.storage)) {
             backup_key = ContentHash::hash_value(&(backup_key, id));
         }
         let old_key = self.state.summary.get_row(&()).and_then(|summary| summary.backup_key);

@@ -52,7 +52,7 @@ async fn large_model_architectures_equal_the_reference() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn cluster_adopts_the_changed_metadata_of_its_source() -> Result<()> {
+async fn model_set_serves_the_changed_metadata_of_the_source() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let (spec, model_path) = (build_spec("qwen3"), directory.path().join("model.gguf"));
     let mut cluster = start_cluster(&spec, &model_path).await?;
@@ -61,6 +61,10 @@ async fn cluster_adopts_the_changed_metadata_of_its_source() -> Result<()> {
     // This changes the output and no weight.
     SyntheticSpec { has_rope_scaling: false, ..spec }.write_file(&model_path, &|_| {})?;
     cluster.nodes[0].start_process()?;
+    let names_command = |status: &ClusterStatus| status.warnings.iter().any(|warning| warning.contains("model set"));
+    cluster.wait_for_status("status names the command", TIMEOUT, names_command).await?;
+    assert_eq!(cluster.wait_until_serving(TIMEOUT).await?.chains[0].epoch, first_epoch);
+    cluster.nodes[0].run_cli(&["model", "set", &model_path.display().to_string()])?;
     let is_changed = |status: &ClusterStatus| status.state == "serving" && status.chains[0].epoch > first_epoch;
     cluster.wait_for_status("the changed model is served", TIMEOUT, is_changed).await?;
     compare_with_reference(&cluster).await

@@ -154,3 +154,26 @@ async fn source_that_cannot_load_the_former_model_takes_the_new_one() -> Result<
     assert!(output.starts_with("Serving"), "{output}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn failing_backup_copies_are_named_in_status_and_logged_once() -> Result<()> {
+    let mut cluster = start_cluster_with_two_copies().await?;
+    let directory = cluster.nodes[1].data_directory.join("shards/shards");
+    let paths = fs::read_dir(directory)?.flatten().map(|entry| entry.path());
+    let path = paths.min_by_key(|path| path.metadata().map_or(0, |metadata| metadata.len())).expect("there are shards");
+    // No download can write a directory.
+    fs::create_dir(path.with_extension("part"))?;
+    fs::remove_file(&path)?;
+    let has_warning =
+        |status: &ClusterStatus| status.warnings.iter().any(|warning| warning.contains("on node-1, backup copies"));
+    cluster.wait_for_status("status names the copies", TIMEOUT, has_warning).await?;
+    // Exceeds the delay before the next attempt.
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    fs::remove_dir(path.with_extension("part"))?;
+    cluster.wait_for_status("the warning ends", TIMEOUT, |status| !has_warning(status)).await?;
+    assert_eq!(
+        cluster.nodes[1].read_log()?.lines().filter(|line| line.contains("WARN") && line.contains("backup")).count(),
+        1
+    );
+    wait_for_all_shards(&cluster.nodes[1]).await
+}

@@ -365,3 +365,21 @@ async fn options_of_a_first_model_that_waits_for_memory_can_be_lowered() -> Resu
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn relay_without_its_hub_names_the_hub_and_accepts_another_model() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(1)?;
+    start_hub(&mut cluster, &path).await?;
+    cluster.nodes[0].role_arguments[1] = format!("--model={SOURCE}");
+    cluster.nodes[0].extra_arguments.push("--disk=10MB".into());
+    start_serving(&mut cluster).await?;
+    cluster.nodes[0].kill_process();
+    let closed_address = std::net::TcpListener::bind("127.0.0.1:0")?.local_addr()?.to_string();
+    cluster.nodes[0].environment.push(("HF_ENDPOINT".into(), format!("http://{closed_address}")));
+    cluster.nodes[0].start_process()?;
+    cluster
+        .wait_for_status("status names the hub", TIMEOUT / 3, |status| status.explanation.contains(&closed_address))
+        .await?;
+    assert!(cluster.nodes[0].run_cli(&["model", "set", "synthetic:micro"])?.starts_with("Serving"));
+    Ok(())
+}
