@@ -26,3 +26,23 @@ Pages get what shards leave. The store shrinks them before it writes, so the pla
 
 Backoff is by the node at fault. By layout, noise would evade it; by all nodes of the chain, it would delay a repair that
 leaves the faulty node out. A node that refuses for 600 simulated seconds now costs at most 12 plans.
+
+## A former model's shards crowded out conversations
+
+Pages get what shards leave of `--disk`, and a former model's shards left only for a download. With `--disk 700MB` and a change from
+`synthetic:tiny` to SmolLM2-135M, a model-run test got 256 to 320 cached tokens of 2,277 after a restart.
+
+| Option | Verdict |
+| --- | --- |
+| Delete them when the old chains end | A return to the former model would transfer all of it, even on an empty disk |
+| Give pages that space, and evict once the sum exceeds `--disk` | The budget is exceeded between two checks |
+| Let the page store request an eviction | Its writer would wait for the deletion of a 4 GB file |
+| Evict while they take more than is free | Chosen |
+
+The free space then halves at most, and reaches zero only when they are gone. The check runs each second, so pages are lost only if they
+fill that space faster. `shards_of_a_former_model_yield_to_a_growing_cache` checks the rule.
+
+## Failing backup copies
+
+A copy that could not be stored was logged every 10 s and absent from status. It is now one of the node's storage facts, so every
+member's status shows it, and it is logged when it appears.

@@ -34,6 +34,26 @@ chain was still loading eight minutes after the cut. The downloads chose among h
 dropped node held exactly the layers that had to move. A download now leaves a peer that delivers under 1/32 of its estimate
 for two seconds, if another holder exists, and tries that peer last from then on.
 
+## A half-dead holder
+
+A machine whose link drops packets above 1,400 bytes stays alive in gossip, accepts connections, answers a request and then
+sends nothing. It holds exactly the layers that its repair needs. Each attempt cost the I/O timeout of 20 s, and only that
+shard's download remembered the failure.
+
+A download now leaves a peer that sends no byte for 3 s, if the shard has another holder, and all of the node's downloads try
+that peer last for 30 s. For that timeout to cover the response too, an uploader answers `Busy` after 1 s instead of 5 s.
+Background downloads are no longer targets of redirects, since a stalled one kept its followers waiting for a minute.
+
+Six nodes of 75 MB served `synthetic:sparse`, and a stage other than the source failed 3 s later. Old and new ran at the same
+time, on one core each. Seconds from the repair's commit to service, in six runs:
+
+| Before | After |
+| --- | --- |
+| 0.6, 0.6, 0.7, 0.9, 40.6, over 50 | 0.3, 0.3, 0.9, 0.9, 1.5, 3.2 |
+
+The three changes were not measured apart. The committed failed paths could save the first 3 s, but would add a second mechanism
+and a dependency on the leader. If the half-dead machine has the only copy, nothing helps, and status names the path.
+
 ## 10 Gbit/s
 
 A transfer of `moe` over a shaped 10 Gbit/s link reached 56% of it. `vmstat` showed the disk writing in steps of four shards:

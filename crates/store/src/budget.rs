@@ -68,13 +68,18 @@ impl Store {
         // Not every reserved byte has been written.
         let files = crate::store::list_files(&self.get_shard_directory()).into_iter().flatten();
         let shard_bytes: u64 = files.map(|(_, _, byte_count)| byte_count).sum();
-        let cache_bytes = self.0.cache.lock().as_ref().map_or(0, |cache| cache.get_used_bytes());
+        let cache_bytes = self.get_cache_bytes();
         let Ok(free_bytes) = fs4::available_space(self.get_directory()) else { return };
         let mut index = self.lock_index();
         index.budget.capacity_bytes =
             Some(shard_bytes + cache_bytes + free_bytes).filter(|&bytes| bytes < index.budget.configured_bytes);
         drop(index);
         self.update_cache_budget();
+    }
+
+    /// Blocks while the cache shrinks.
+    pub(crate) fn get_cache_bytes(&self) -> u64 {
+        self.0.cache.lock().as_ref().map_or(0, |cache| cache.get_used_bytes())
     }
 
     /// Lowers the budget if `error` shows a full disk, and returns whether it fell. Blocks.

@@ -8,7 +8,7 @@ use crate::{
     store::Shard,
 };
 use layerpool_transport::Connection;
-use layerpool_types::{MAX_DOWNLOAD_COUNT, NodeId};
+use layerpool_types::{ContentHash, MAX_DOWNLOAD_COUNT, NodeId, ShardKey};
 use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use std::{
@@ -36,6 +36,8 @@ const SLOW_TRANSFER_RATIO: f64 = 8.0 * MAX_DOWNLOAD_COUNT as f64;
 const RATE_WINDOW: Duration = Duration::from_secs(2);
 /// Too little is left for a change of peer to pay.
 const MIN_SWITCH_BYTES: u64 = 1 << 20;
+/// A peer that sends nothing for this long is left for another holder. It exceeds the uploader's `QUEUE_TIMEOUT`.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// How often a download checks that its peer is still a live member.
 const LIVENESS_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -47,7 +49,7 @@ pub(crate) struct Downloader {
     /// The bytes of `requested` that have arrived.
     pub done_bytes: Arc<AtomicU64>,
     pub connections: ConnectionCache,
-    /// Peers that were too slow or unreachable for an earlier shard. They are tried last.
+    /// Peers that were too slow for an earlier shard. They are tried last.
     pub slow_peers: Vec<NodeId>,
 }
 
@@ -91,7 +93,7 @@ impl Downloader {
     /// Returns the complete but unsynced file, or `None` if the store got the shard otherwise.
     async fn fetch_shard(&mut self, shard: &Shard) -> Result<Option<PartialShard>, StoreError> {
         let (exchange, mut route, mut received) = (&self.exchange.clone(), Route::default(), None);
-        self.slow_peers.iter().for_each(|&peer| route.reject_peer(peer));
+        self.reset_rejections(&mut route);
         while received.is_none() && !exchange.store.lock_index().is_fetched(shard, self.priority) {
             if self.priority == Priority::Background
                 && exchange.download_permits.available_permits() < MAX_DOWNLOAD_COUNT
@@ -154,7 +156,7 @@ impl Downloader {
             let (offset, rejected) = (partial.get_offset(), route.rejected.clone());
             let request = Request::Shard { model, key, offset, priority: self.priority, rejected };
             let answer = self.connections.ask_peer(&self.exchange, peer, &request, IO_TIMEOUT);
-            match run_while_alive(&self.exchange, peer, answer).await {
+            match run_unless_stalled(&self.exchange, peer, (model, key), answer).await {
                 Ok((Response::Bytes, connection)) => {
                     let result;
                     (partial, result) = self.receive_bytes(shard, connection, partial, route).await?;
@@ -168,21 +170,30 @@ impl Downloader {
                 }
                 Ok((Response::Busy, connection)) => {
                     self.connections.keep_connection(connection);
+                    self.exchange.history.lock().busy_time = Some(Instant::now());
                     match target {
                         Some((_, deadline)) if Instant::now() > deadline => route.reject_peer(peer),
-                        _ => route.target = target,
+                        Some(_) => route.target = target,
+                        // A holder without a free upload sends no second copy, so its first recipient is tried again.
+                        None => self.reset_rejections(route),
                     }
                     sleep(RETRY_INTERVAL).await;
                 }
                 Ok(_) => route.reject_peer(peer),
                 // Behind a firewall a peer stays alive in gossip, and would cost every shard a connection timeout.
                 Err(_) => {
-                    self.record_slow_peer(peer);
+                    self.exchange.history.lock().record_failure(peer);
                     route.reject_peer(peer);
                 }
             }
         }
         Ok(Some(partial))
+    }
+
+    fn reset_rejections(&self, route: &mut Route) {
+        route.rejected.clear();
+        let failed_peers = self.exchange.history.lock().list_failed_peers();
+        self.slow_peers.iter().chain(&failed_peers).for_each(|&peer| route.reject_peer(peer));
     }
 
     fn record_slow_peer(&mut self, peer: NodeId) {
@@ -233,8 +244,17 @@ impl Downloader {
                 return Ok((partial, Ok(())));
             }
             let byte_count = partial.get_missing_bytes().min(partial.buffer.len() as u64) as usize;
-            let read = async { timeout(IO_TIMEOUT, connection.read_exact(&mut partial.buffer[..byte_count])).await? };
-            if let Err(error) = run_while_alive(exchange, peer, read).await {
+            let mut unfilled = &mut partial.buffer[..byte_count];
+            let fill_buffer = async {
+                while !unfilled.is_empty() {
+                    let read = connection.read_buf(&mut unfilled);
+                    if run_unless_stalled(exchange, peer, (shard.model.hash, shard.get_key()), read).await? == 0 {
+                        return Err(io::ErrorKind::UnexpectedEof.into());
+                    }
+                }
+                Ok(())
+            };
+            if let Err(error) = async { timeout(IO_TIMEOUT, fill_buffer).await? }.await {
                 return Ok((partial, Err(error)));
             }
             exchange.store.count_received_bytes(byte_count as u64);
@@ -266,6 +286,7 @@ impl Downloader {
                 window = (Instant::now(), partial.get_offset());
             }
         }
+        exchange.history.lock().record_success(peer);
         self.connections.keep_connection(connection);
         Ok((partial, Ok(())))
     }
@@ -292,6 +313,29 @@ impl Downloader {
 
 async fn wait_for_sync(sync_tasks: &mut JoinSet<Result<(), StoreError>>) -> Result<(), StoreError> {
     sync_tasks.join_next().await.map_or(Ok(()), |result| result.map_err(io::Error::from)?)
+}
+
+/// Like `run_while_alive`, and also ends `operation` after `STALL_TIMEOUT` if the shard has a holder that has not failed.
+pub(crate) async fn run_unless_stalled<T>(
+    exchange: &ShardExchange,
+    peer: NodeId,
+    (model, key): (ContentHash, ShardKey),
+    operation: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let mut operation = std::pin::pin!(run_while_alive(exchange, peer, operation));
+    loop {
+        if let Ok(result) = timeout(STALL_TIMEOUT, &mut operation).await {
+            return result;
+        }
+        exchange.history.lock().record_failure(peer);
+        let failed_peers = exchange.history.lock().list_failed_peers();
+        if exchange.select_holder(model, key, &failed_peers).is_some() {
+            return Err(io::Error::new(
+                io::ErrorKind::TimedOut,
+                format!("the peer has sent nothing for {STALL_TIMEOUT:?}"),
+            ));
+        }
+    }
 }
 
 /// Ends `operation` early when membership has declared `peer` dead.

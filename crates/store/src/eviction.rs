@@ -8,7 +8,7 @@ use crate::{
     exchange::ConnectionCache,
     store::{FileState, Index, Shard},
 };
-use layerpool_types::{ContentHash, NodeId};
+use layerpool_types::{ContentHash, NodeId, ShardKey};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 /// The holders that are asked for a confirmation of one shard.
@@ -25,7 +25,9 @@ impl ShardExchange {
             match self.enforce_budget().await {
                 Ok(true) => {
                     while self.store.get_used_bytes() <= self.store.get_disk_budget().configured_bytes {
-                        tokio::time::sleep(BUDGET_POLL_INTERVAL).await;
+                        if !matches!(self.evict_former_shard().await, Ok(true)) {
+                            tokio::time::sleep(BUDGET_POLL_INTERVAL).await;
+                        }
                     }
                 }
                 Ok(false) => tokio::time::sleep(BUDGET_POLL_INTERVAL).await,
@@ -41,9 +43,7 @@ impl ShardExchange {
         loop {
             let (excess_bytes, knows_models) = {
                 let index = self.store.lock_index();
-                let knows_models =
-                    !index.pins.is_empty() && index.pins.keys().all(|hash| index.models.contains_key(hash));
-                (index.sum_used_bytes().saturating_sub(index.budget.configured_bytes), knows_models)
+                (index.sum_used_bytes().saturating_sub(index.budget.configured_bytes), knows_current_models(&index))
             };
             if excess_bytes == 0 || !knows_models {
                 let store = self.store.clone();
@@ -54,6 +54,30 @@ impl ShardExchange {
         }
     }
 
+    /// Removes one file that no current model needs, if such files take more of the budget than is free. They make a
+    /// return to the former model cheap, and yield before the cache reaches its limit. Returns whether it removed one.
+    async fn evict_former_shard(&self) -> std::io::Result<bool> {
+        let store = self.store.clone();
+        crate::protocol::run_blocking(move || {
+            let cache_bytes = store.get_cache_bytes();
+            let select_file = |index: &Index| {
+                let used_bytes = index.sum_used_bytes();
+                let free_bytes = index.budget.get_effective_bytes().saturating_sub(used_bytes + cache_bytes);
+                let hashes = (used_bytes > free_bytes && knows_current_models(index))
+                    .then(|| list_unneeded_files(index, &[]))?;
+                let unneeded_bytes: u64 = hashes.iter().map(|hash| index.files[hash].byte_count).sum();
+                hashes.first().copied().filter(|_| unneeded_bytes > free_bytes)
+            };
+            if select_file(&store.lock_index()).is_none() {
+                return false;
+            }
+            store.finish_removal(store.update_index(|index| store.remove_file(index, select_file(index)?)));
+            store.update_cache_budget();
+            true
+        })
+        .await
+    }
+
     /// Removes one file: of a former model if there is one, else an unverified one or a backup. An intact file stays if
     /// it is pinned or `requested`.
     pub(crate) async fn evict_shard(
@@ -62,7 +86,9 @@ impl ShardExchange {
         connections: &mut ConnectionCache,
         missing_bytes: u64,
     ) -> Result<(), StoreError> {
-        if self.remove_selected_file(requested, find_unneeded_file).await?
+        if self
+            .remove_selected_file(requested, |index, requested| list_unneeded_files(index, requested).first().copied())
+            .await?
             || self.evict_unverified_file(requested, connections, false).await?
         {
             return Ok(());
@@ -182,16 +208,23 @@ fn has_idle_unverified_file(index: &Index, hash: ContentHash) -> bool {
         && index.files.get(&hash).is_none_or(|file| file.state == FileState::Partial)
 }
 
-/// An abandoned download, or a shard of no current model.
-fn find_unneeded_file(index: &Index, requested: &[Shard]) -> Option<ContentHash> {
-    let current: BTreeSet<ContentHash> = list_current_shards(index, requested).map(|shard| shard.get_hash()).collect();
+fn knows_current_models(index: &Index) -> bool {
+    !index.pins.is_empty() && index.pins.keys().all(|hash| index.models.contains_key(hash))
+}
+
+/// Abandoned downloads, and the shards of no current model.
+fn list_unneeded_files(index: &Index, requested: &[Shard]) -> Vec<ContentHash> {
+    let mut current = BTreeSet::from_iter(list_current_shards(index, requested).map(|shard| shard.get_hash()));
+    // A command stores the metadata before its model is selected.
+    let source_keys = index.sources.values().flat_map(|source| &source.keys);
+    current.extend(source_keys.filter(|(_, key)| **key == ShardKey::Metadata).map(|(hash, _)| hash));
     let protected = list_protected(index, requested);
-    let mut unneeded = index.files.iter().filter(|(hash, file)| match file.state {
+    let unneeded = index.files.iter().filter(|(hash, file)| match file.state {
         FileState::Partial => !protected.contains(hash),
         FileState::Writing => false,
         FileState::Complete => !current.contains(hash),
     });
-    unneeded.next().map(|(&hash, _)| hash)
+    unneeded.map(|(&hash, _)| hash).collect()
 }
 
 fn list_backups(index: &Index, requested: &[Shard]) -> Vec<Shard> {

@@ -2,7 +2,8 @@
 
 use crate::{
     Store, StoreError,
-    download::Downloader,
+    download::{Downloader, run_unless_stalled},
+    peer_history::PeerHistory,
     protocol::{IO_TIMEOUT, Request, Response, run_blocking, send_request},
     store::{Model, Shard},
     upload::Uploader,
@@ -51,6 +52,7 @@ pub struct ShardExchange {
     pub(crate) store: Store,
     pub(crate) peers: Arc<dyn PeerDirectory>,
     pub(crate) download_permits: Arc<Semaphore>,
+    pub(crate) history: Arc<Mutex<PeerHistory>>,
     pub(crate) transport: Transport,
     _server: Arc<JoinSet<()>>,
 }
@@ -63,7 +65,7 @@ impl ShardExchange {
         server.spawn(Uploader::new(store.clone()).serve_connections(transport.listen_for_service(Service::Shards)));
         let monitor = store.clone().monitor_copies(transport.get_clock());
         server.spawn(async { _ = monitor.await });
-        Self { store, peers, download_permits, transport, _server: Arc::new(server) }
+        Self { store, peers, download_permits, history: Arc::default(), transport, _server: Arc::new(server) }
     }
 
     /// Fetches the manifest and those of `keys` that the store lacks, calling `progress(done_bytes, total_bytes)`.
@@ -144,7 +146,7 @@ impl ShardExchange {
         hash: ContentHash,
         connections: &mut ConnectionCache,
     ) -> Result<Arc<Model>, StoreError> {
-        let mut rejected = Vec::new();
+        let (mut rejected, mut is_first_attempt) = (self.history.lock().list_failed_peers(), true);
         loop {
             if let Some(model) = self.store.find_model(hash) {
                 return Ok(model);
@@ -154,7 +156,14 @@ impl ShardExchange {
                 tokio::time::sleep(RETRY_INTERVAL).await;
                 continue;
             };
-            match connections.ask_peer(self, peer, &Request::Manifest(hash), IO_TIMEOUT).await {
+            let request = Request::Manifest(hash);
+            let answer = connections.ask_peer(self, peer, &request, IO_TIMEOUT);
+            // A large manifest looks like a stall on a slow link, so only the first attempt is cut short.
+            let result = match std::mem::take(&mut is_first_attempt) {
+                true => run_unless_stalled(self, peer, (hash, ShardKey::Metadata), answer).await,
+                false => answer.await,
+            };
+            match result {
                 Ok((Response::Manifest(manifest), connection)) if manifest.compute_hash() == hash => {
                     connections.keep_connection(connection);
                     let store = self.store.clone();
@@ -163,6 +172,14 @@ impl ShardExchange {
                 _ => rejected.push(peer),
             }
         }
+    }
+
+    /// Whether a download has had to wait for other nodes' downloads within `period`, and one of `holders` has not failed.
+    pub fn is_queued(&self, holders: &[NodeId], period: Duration) -> bool {
+        let mut history = self.history.lock();
+        let failed_peers = history.list_failed_peers();
+        history.busy_time.is_some_and(|time| time.elapsed() < period)
+            && holders.iter().any(|holder| !failed_peers.contains(holder))
     }
 
     /// A random one of the fast holders.

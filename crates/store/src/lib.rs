@@ -12,6 +12,7 @@ mod error;
 mod eviction;
 mod exchange;
 mod partial;
+mod peer_history;
 mod protocol;
 mod removal;
 mod sources;

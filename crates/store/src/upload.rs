@@ -1,7 +1,8 @@
 //! Serves manifests and shards.
 //!
 //! A node sends a shard to a few requesters and redirects the others to those. The holders of a shard thus form a
-//! tree without any gossip, and the model file's node sends each shard twice however many nodes need it.
+//! tree without any gossip, and the model file's node sends each shard twice however many nodes need it. While all of
+//! its uploads are in use, it sends only shards that it has not sent yet, since no chain loads without those.
 
 use crate::{
     Priority, Store,
@@ -23,7 +24,7 @@ use tokio::{
 const SOURCE_FANOUT: usize = 2;
 const CACHE_FANOUT: usize = 4;
 /// How long a request waits for a free upload or for the shard's own download.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Counts from the last byte sent. By then gossip has announced the recipient's copy, and requesters choose among all
 /// holders by themselves.
 const RECIPIENT_LIFETIME: Duration = Duration::from_secs(300);
@@ -108,8 +109,8 @@ impl Uploader {
         if priority == Priority::Background && self.permits.available_permits() <= RESERVED_UPLOAD_COUNT {
             return Ok(Some(Response::Busy));
         }
-        if let Some(targets) = self.admit_recipient(shard, peer, rejected) {
-            return Ok(Some(Response::Redirect(targets)));
+        if let Err(response) = self.admit_recipient(shard, peer, priority, rejected) {
+            return Ok(Some(response));
         }
         let wait_for_upload = async {
             let mut holdings = self.store.watch_holdings();
@@ -120,9 +121,20 @@ impl Uploader {
         self.send_bytes(connection, shard, offset).await.map(|()| None)
     }
 
-    /// Records `peer` as a recipient, or returns the recipients to redirect it to.
-    fn admit_recipient(&self, shard: &Shard, peer: NodeId, rejected: &[NodeId]) -> Option<Vec<NodeId>> {
-        let fanout = if self.store.lock_index().find_source(shard).is_some() { SOURCE_FANOUT } else { CACHE_FANOUT };
+    /// Admits `peer` to the queue of uploads, or returns the response that refuses it.
+    fn admit_recipient(
+        &self,
+        shard: &Shard,
+        peer: NodeId,
+        priority: Priority,
+        rejected: &[NodeId],
+    ) -> Result<(), Response> {
+        let is_saturated = self.permits.available_permits() == 0;
+        let fanout = match self.store.lock_index().find_source(shard) {
+            _ if is_saturated => 1,
+            Some(_) => SOURCE_FANOUT,
+            None => CACHE_FANOUT,
+        };
         let mut recipients = self.recipients.lock();
         let recipients = recipients.entry(shard.get_hash()).or_default();
         recipients.retain(|(node, admitted_at)| *node != peer && admitted_at.elapsed() < RECIPIENT_LIFETIME);
@@ -130,12 +142,15 @@ impl Uploader {
             let nodes = recipients.iter().map(|&(node, _)| node);
             let targets: Vec<NodeId> = nodes.filter(|node| !rejected.contains(node)).collect();
             if !targets.is_empty() {
-                return Some(targets);
+                return Err(Response::Redirect(targets));
+            } else if is_saturated {
+                return Err(Response::Busy);
             }
             recipients.remove(0);
         }
-        recipients.push((peer, Instant::now()));
-        None
+        // A background download is paced and yields to others, so nobody should wait for it.
+        recipients.extend((priority == Priority::Foreground).then(|| (peer, Instant::now())));
+        Ok(())
     }
 
     fn renew_recipient(&self, shard: &Shard, peer: NodeId) {

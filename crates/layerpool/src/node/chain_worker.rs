@@ -1,7 +1,7 @@
 //! This node's part of one chain: fetch, reserve, load, run, and report each step to the leader.
 
 use super::{
-    fetch_check::find_fetch_problem,
+    fetch_check::{FETCH_CHECK_INTERVAL, find_fetch_problem},
     ledger::{Reservation, ResidentShard, StageBytes},
     owner::Limits,
     stall::wait_for_stall_state,
@@ -33,8 +33,6 @@ use tokio::sync::{oneshot, watch};
 
 /// How long a local failure, such as a full disk, is reported before the next attempt.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
-/// A fetch that averages less than `MIN_PATH_BITS_PER_SECOND` for this long has its paths checked.
-const FETCH_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
 pub struct ChainWorker {
     worker: Arc<Worker>,
@@ -188,7 +186,15 @@ impl ChainWorker {
                     + MIN_PATH_BITS_PER_SECOND / 8 * FETCH_CHECK_INTERVAL.as_secs();
                 tokio::time::sleep(FETCH_CHECK_INTERVAL).await;
                 let problem = match fetched_bytes.load(Ordering::Relaxed) < expected_bytes {
-                    true => find_fetch_problem(&self.worker.context, self.chain.model, &self.keys).await,
+                    true => {
+                        find_fetch_problem(
+                            &self.worker.context,
+                            &self.worker.shards.exchange,
+                            self.chain.model,
+                            &self.keys,
+                        )
+                        .await
+                    }
                     false => None,
                 };
                 // By the second check, gossip has shown whether the holder itself has failed.

@@ -13,7 +13,10 @@ use std::{
     fs,
     io::{self, Read},
     path::PathBuf,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 use tempfile::TempDir;
@@ -28,6 +31,8 @@ struct TestModel {
     /// Reads beyond this offset fail.
     readable_bytes: Mutex<u64>,
     read_delay: Mutex<Duration>,
+    read_lock: tokio::sync::RwLock<()>,
+    read_count: AtomicU64,
     is_deleted: Mutex<bool>,
 }
 
@@ -48,6 +53,8 @@ impl TestModel {
             shards,
             readable_bytes: Mutex::new(u64::MAX),
             read_delay: Mutex::default(),
+            read_lock: Default::default(),
+            read_count: 0.into(),
             is_deleted: false.into(),
         })
     }
@@ -72,7 +79,10 @@ impl ShardSource for TestModel {
         if offset >= *self.readable_bytes.lock() {
             return Err(io::ErrorKind::TimedOut.into());
         }
-        std::thread::sleep(*self.read_delay.lock());
+        self.read_count.fetch_add(1, Ordering::Relaxed);
+        drop(futures::executor::block_on(self.read_lock.read()));
+        let read_delay = *self.read_delay.lock();
+        std::thread::sleep(read_delay);
         buffer.copy_from_slice(&self.shards[&key][offset as usize..][..buffer.len()]);
         Ok(())
     }
@@ -235,14 +245,16 @@ async fn a_partial_file_is_hashed_once_however_long_no_holder_is_present() {
 }
 
 /// Records each budget together with the bytes of the shard files at that moment.
+#[derive(Default)]
 struct RecordingCache {
+    used_bytes: Mutex<u64>,
     shard_directory: PathBuf,
     records: Mutex<Vec<(u64, u64)>>,
 }
 
 impl DiskCache for RecordingCache {
     fn get_used_bytes(&self) -> u64 {
-        0
+        *self.used_bytes.lock()
     }
 
     fn set_budget(&self, budget_bytes: u64) {
@@ -256,7 +268,7 @@ async fn the_cache_shrinks_before_a_shard_is_written() {
     let model = TestModel::generate_random(2, 2);
     let nodes = start_nodes(2, &model).await;
     let shard_directory = nodes[1].directory.path().join("shards");
-    let cache = Arc::new(RecordingCache { shard_directory, records: Mutex::default() });
+    let cache = Arc::new(RecordingCache { shard_directory, ..RecordingCache::default() });
     nodes[1].store.set_disk_budget(2 * LAYER_BYTES);
     nodes[1].store.attach_cache(cache.clone());
     for layer in 0..2 {
@@ -349,6 +361,68 @@ async fn a_download_leaves_a_peer_that_is_far_slower_than_estimated() {
     };
     tokio::join!(nodes[2].fetch_layers(&slow, &[0]), announce_during_download).0.unwrap();
     assert_eq!(nodes[2].store.get_received_bytes(), 4_000_000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_holder_that_stops_sending_is_left_and_not_asked_for_further_shards() {
+    let [stalled, intact] = [(); 2].map(|()| TestModel::generate_random(11, 12));
+    let nodes = start_nodes(3, &stalled).await;
+    nodes[1].add_source(&intact);
+    // Every read of the source blocks until the guard is dropped.
+    let guard = stalled.read_lock.write().await;
+    let request_count = stalled.read_count.load(Ordering::Relaxed) + 1;
+    let announce_during_stall = async {
+        while stalled.read_count.load(Ordering::Relaxed) < request_count {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        nodes[1].announce_shards();
+    };
+    let layers = Vec::from_iter(0..12);
+    let fetch = timeout(Duration::from_secs(15), nodes[2].fetch_layers(&stalled, &layers));
+    tokio::join!(fetch, announce_during_stall).0.expect("the fetch does not wait for the I/O timeout").unwrap();
+    assert_eq!(stalled.read_count.load(Ordering::Relaxed), request_count);
+    drop(guard);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_saturated_source_sends_most_shards_once() {
+    let (model, layers) = (TestModel::generate_sized(12, 96, 20_000), Vec::from_iter(0..96));
+    let nodes = start_nodes(73, &model).await;
+    *model.read_delay.lock() = Duration::from_millis(50);
+    // Three chains of 24 stages.
+    let fetches =
+        nodes[1..].iter().zip(layers.chunks(4).cycle()).map(|(node, layers)| node.fetch_layers(&model, layers));
+    join_all(fetches).await.into_iter().for_each(Result::unwrap);
+    let copy_count = nodes[0].transport.get_traffic(Service::Shards).sent_bytes as f64 / (96.0 * 20_000.0);
+    assert!(copy_count < 2.0, "the source sent {copy_count} times the model, including manifests and redirects");
+}
+
+#[tokio::test]
+async fn shards_of_a_former_model_yield_to_a_growing_cache() {
+    let (former, model) = (TestModel::generate_random(13, 4), TestModel::generate_random(14, 1));
+    let nodes = start_nodes(2, &model).await;
+    nodes[0].add_source(&former);
+    let (store, shard_directory) = (&nodes[1].store, nodes[1].directory.path().join("shards"));
+    let cache = Arc::new(RecordingCache { shard_directory, ..RecordingCache::default() });
+    store.set_disk_budget(9 * LAYER_BYTES);
+    store.attach_cache(cache.clone());
+    nodes[1].fetch_layers(&former, &[0, 1, 2, 3]).await.unwrap();
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+    store.set_pins(vec![(model.get_hash(), ShardSet::new())]);
+    tokio::spawn(nodes[1].exchange.clone().maintain_budget());
+    // Sizes are in layers.
+    for (cache_size, expected_size) in [(0, 5), (2, 4), (7, 1)] {
+        *cache.used_bytes.lock() = cache_size * LAYER_BYTES;
+        let wait_for_eviction = async {
+            tokio::time::sleep(Duration::from_millis(1500)).await;
+            while cache.records.lock().last().unwrap().0 < (9 - expected_size) * LAYER_BYTES {
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        timeout(TEST_TIMEOUT, wait_for_eviction).await.expect("the cache's budget grows");
+        assert_eq!(store.get_used_bytes(), expected_size * LAYER_BYTES);
+    }
+    assert_eq!(list_keys(store, model.get_hash()), to_keys(&[0]));
 }
 
 #[tokio::test]
