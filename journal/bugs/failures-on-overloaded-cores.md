@@ -1,6 +1,6 @@
 # Four checks failed on overloaded cores
 
-Id: KB13 and KB14 again, and two new ones. Status: open, and not traced.
+Id: KB13 and KB14 again, and two new ones. Status: the comment and the gap are documented limits. The fetch has a likely cause, and the warning is open.
 
 **Found by** `testbed cases` and a model-run recorded history at 1229260, beside other long runs and compilers, with load averages of 40 to 136 on 32 cores. The load is a likely cause, not a shown one.
 
@@ -13,4 +13,27 @@ Id: KB13 and KB14 again, and two new ones. Status: open, and not traced.
 
 No answer was wrong or lost. No limit was changed.
 
-**No test.** Each was seen once, and a test that is expected to fail must fail in every run.
+## Traces
+
+These runs used 574afca, with busy loops on the cluster's own cores.
+
+**The late comment needs no load.** A stream learns of a stopped stage from a closed connection, and that news must pass the later stages, the first stage and the
+client's node. Where a machine on the way is cut off, only the 4.5 s timeout remains. The recording's checker required 1 s regardless, and the manual now states the condition.
+The original record was not kept, so it is not known which two nodes were cut off.
+
+| Cut off at the SIGTERM of the third of four stages | Comment after |
+| --- | --- |
+| Nothing | 0.31 s |
+| The client's node | 4.50 s |
+| The second and the fourth stage | 4.46 s |
+
+**The gap is [starved computation](busy-session-starves-compute.md).** With eight busy threads a core for 4 s of every 10 s, the longest of 3,026 gaps was 0.98 s. The 14 longest
+all fell in those bursts, and none outside them exceeded 0.51 s. That run failed the case's other limit, with the slot free after 32.5 s. With three threads a core throughout, the script passed.
+No share is promised beyond five threads, so the case needs cores that are not overloaded.
+
+**The needless fetch did not recur** in four runs with three threads a core. But in two of the three whose files were watched, two stages with full disks exchanged one backup when the spare joined:
+each deleted a valid copy and fetched the other's, one layer like the failure's 1,331,712 bytes. The assignment ranked a layer's likely successor above its present holder, and was repeated
+whenever a node's link became measured. A restarted stage that reloads before that measurement can cause an exchange and its reversal, which leaves no new file. That last step is inferred.
+
+**The late warning did not recur** in 21 runs: five with three to six threads a core, twelve at once on two cores, and four with the slow node at nice 19 beside four threads a core. The path was named after 11.2 to 17.0 s.
+Gossip declared the slow node dead six times in one such run, and a path is neither checked nor first published while an end is dead. So a node that stays dead until the deadline would explain it, but none did.
