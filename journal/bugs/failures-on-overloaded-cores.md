@@ -36,4 +36,4 @@ each deleted a valid copy and fetched the other's, one layer like the failure's 
 whenever a node's link became measured. A restarted stage that reloads before that measurement can cause an exchange and its reversal, which leaves no new file. That last step is inferred.
 
 **The late warning did not recur** in 21 runs: five with three to six threads a core, twelve at once on two cores, and four with the slow node at nice 19 beside four threads a core. The path was named after 11.2 to 17.0 s.
-Gossip declared the slow node dead six times in one such run, and a path is neither checked nor first published while an end is dead. So a node that stays dead until the deadline would explain it, but none did.
+Gossip declared the slow node dead seven times in one such run, and a path is neither checked nor first published while an end is dead. So a node that stays dead until the deadline would explain it, but none did.
