@@ -42,7 +42,7 @@ probabilities. Figures are ratios to no drafts, over four to eight seeds, with s
 | Shipped, with three times that share | 1.64 | 1.28 | 1.05; 0.99 |
 
 Verdicts travel on the ring's own links. Direct ones gained 1%, and would need paths that no plan has checked, and a repair for a lost acceptance.
-The row with 1.75 was rejected for its first tokens. The variants were temporary switches, and are not in the history.
+The row with 1.75 was rejected for its first tokens. The variants were temporary switches; only that for direct verdicts is in the history (337f462).
 
 | Shipped policy, by fleet and chats | Acceptance 0.75 | Decode alone | p99 gap | First token p50; p95 | Acceptance 0.6 | 0.05 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -53,6 +53,12 @@ The row with 1.75 was rejected for its first tokens. The variants were temporary
 | The studio's six wired machines, 1 | 1.99 | 2.57 | 1.00 | 1.01; 1.00 | 1.66 | 1.03 |
 | The same, 3 | 1.26 | 1.57 | 1.10 | 1.08; 0.94 | 1.21 | 1.03 |
 | The same, 6 | 1.01 | 0.99 | 1.71 | 0.92; 0.92 | 1.00 | 1.00 |
+
+## On real processes
+
+`testbed speculation` with n-grams, Granite 1B and four one-core stages gave the table in [docs/workloads.md](../docs/workloads.md#speculative-decoding), and all 90 answers equalled the reference.
+The stages shared one memory bus with other programs, so idle time was not free. One session's free chat accepted 196 of 1,573 drafts and ran at 0.98, where the
+simulation expects a small gain. A higher `MIN_EXPECTED_SAVING` should help there, and was not tried. No dense model was measured.
 
 ## Wrong guesses
 

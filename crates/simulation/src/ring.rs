@@ -93,12 +93,7 @@ impl<'a> Ring<'a> {
                 }
                 Some(Output::Verdict(verdict)) => {
                     for index in 0..self.stages.len() {
-                        self.schedule_frame(
-                            self.now
-                                + self.sum_delays(if std::env::var("DIRECT").is_ok() { index.min(1) } else { index }),
-                            index,
-                            Frame::Verdict(verdict),
-                        );
+                        self.schedule_frame(self.now + self.sum_delays(index), index, Frame::Verdict(verdict));
                     }
                 }
                 Some(Output::Flush { slot }) => self.schedule_frame(self.now, 0, Frame::Flush(slot)),
