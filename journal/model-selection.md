@@ -52,3 +52,9 @@ One external script, `hub_update_ignored.py`, expects a restart to adopt a hub's
 - `model set --context` for a first model that has not been downloaded works on the machine that will download it. Other members name that machine.
 - A sole member that has lost `control.redb` has no selection. It needs `up --model` or `model set`.
 - An upgrade drops an `up --model` that was changing the model and had not committed, and logs the command that repeats it.
+
+## A stalled load blocked `model set`
+
+A relay that restarted without its hub waited for shards that no member had. After 120 s the leader excluded it for making no progress,
+so it could not take another model either. Its header request also waited silently for up to 24 hours. Such a wait is no stall now, and
+status names the hub's error after 2 s. A hub that fails while its relay runs still counts as that node's stall.

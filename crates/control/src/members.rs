@@ -1,7 +1,7 @@
 //! Questions about the member list that gossip maintains.
 
 use layerpool_membership::{Member, MemberState};
-use layerpool_types::NodeId;
+use layerpool_types::{Chain, NodeId, ShardKey};
 
 pub use layerpool_membership::MemberMap as Members;
 
@@ -22,4 +22,13 @@ pub fn list_live_peers(members: &Members, own_id: NodeId) -> impl Iterator<Item 
 pub fn has_same_live_members(first: &Members, second: &Members) -> bool {
     let select_live = |(id, member): (&NodeId, &Member)| (member.state != MemberState::Dead).then_some(*id);
     first.iter().filter_map(select_live).eq(second.iter().filter_map(select_live))
+}
+
+/// Whether no live member can send one of the shards that `node` needs for `chain`.
+pub fn lacks_shard_source(members: &Members, chain: &Chain, node: NodeId) -> bool {
+    let stages = chain.stages.iter().filter(|stage| stage.node == node);
+    let mut keys = stages.flat_map(|stage| stage.list_shards(chain.get_layer_count())).chain([ShardKey::Metadata]);
+    keys.any(|key| {
+        !members.iter().any(|(id, member)| member.facts.can_send_shard(chain.model, key) && is_alive(members, id))
+    })
 }

@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     answers::{MAX_SAMPLE_AGE, RunningAnswers},
+    members::lacks_shard_source,
     outages::Outages,
     state::State,
 };
@@ -347,6 +348,9 @@ impl Diagnosis {
         } else if step.now >= self.progress_time + self.select_stall_timeout(chain) && !self.is_faulty() {
             let mut stalled: Vec<_> =
                 nodes.iter().filter(|node| !self.is_loaded(node) && !self.is_waiting(node)).collect();
+            if stalled.iter().any(|node| lacks_shard_source(step.members, chain, **node)) {
+                return self.progress_time = step.now;
+            }
             stalled.extend(chain.stages.first().map(|stage| &stage.node).filter(|_| stalled.is_empty()));
             for node in stalled {
                 health.exclude_node(step, *node, REFUSAL_EXCLUSION, Some(id), STALL_REASON.into());
