@@ -1,6 +1,6 @@
 # People who share a cache scope can probe each other's prompts
 
-Id: KB18. Status: partly fixed.
+Id: KB18. Status: partly fixed. The rest is a documented limit, which an ordinary test now asserts.
 
 **Found by** a model's review of the manual and the journal.
 

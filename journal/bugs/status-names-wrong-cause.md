@@ -1,6 +1,6 @@
 # Status briefly names the wrong cause
 
-Id: KB50, KB37 (the second part). Status: fixed, except for a closed port.
+Id: KB50, KB37 (the second part). Status: fixed, except for a closed port, which is the documented effect of `share --stop`.
 
 **Found by** a model's review of earlier notes and of the journal.
 

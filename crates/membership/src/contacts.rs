@@ -17,6 +17,7 @@ const FILE_NAME: &str = "peers";
 const MAX_REMEMBERED_COUNT: usize = 64;
 const REMEMBERED_ATTEMPTS_PER_ROUND: usize = 3;
 const MAX_PENDING_ATTEMPTS: usize = 32;
+const MAX_REPORTED_ERROR_COUNT: usize = 8;
 const ALONE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -97,7 +98,7 @@ pub(crate) async fn remember_peers(driver: Arc<Driver>, data_directory: PathBuf,
 }
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-enum Contact {
+pub(crate) enum Contact {
     Address(SocketAddr),
     /// Resolved again for each attempt.
     HostAndPort(String),
@@ -130,7 +131,10 @@ pub(crate) async fn contact_peers(
                     Ok(_) => {}
                     Err(error) => {
                         tracing::debug!(%error, "first contact failed");
-                        *driver.contact_error.lock() = Some(io::Error::to_string(&error));
+                        let mut errors = driver.contact_errors.lock();
+                        errors.retain(|(other, _)| *other != contact);
+                        errors.truncate(MAX_REPORTED_ERROR_COUNT - 1);
+                        errors.insert(0, (contact, io::Error::to_string(&error)));
                     }
                 }
             }
@@ -168,7 +172,7 @@ async fn attempt_contact(driver: &Driver, contact: &Contact) -> io::Result<NodeI
     };
     let mut result = Err(io::ErrorKind::AddrNotAvailable.into());
     for address in addresses {
-        result = driver.transport.connect_path(address.into(), None, Service::Gossip).await.map_err(io::Error::from);
+        result = driver.transport.connect_to_address(address, Service::Gossip).await.map_err(io::Error::from);
         if result.is_ok() {
             break;
         }

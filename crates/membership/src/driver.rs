@@ -26,8 +26,8 @@ pub(crate) struct Driver {
     pub members: watch::Sender<Arc<MemberMap>>,
     pub beacon: watch::Sender<Beacon>,
     pub is_duplicate: watch::Sender<bool>,
-    /// Why the latest attempt at a first contact failed.
-    pub contact_error: Mutex<Option<String>>,
+    /// Why the latest attempts at first contacts failed, newest first.
+    pub contact_errors: Mutex<Vec<(crate::contacts::Contact, String)>>,
     swim: Mutex<Swim>,
     earliest_sync_time: Mutex<Instant>,
     deadline_changed: Notify,
@@ -59,7 +59,7 @@ impl Driver {
             members: watch::Sender::new(swim.build_member_map().into()),
             beacon: watch::Sender::default(),
             is_duplicate: watch::Sender::default(),
-            contact_error: Mutex::default(),
+            contact_errors: Mutex::default(),
             swim: Mutex::new(swim),
             earliest_sync_time: Mutex::new(Instant::now()),
             deadline_changed: Notify::new(),

@@ -132,9 +132,10 @@ impl Membership {
         self.prober.test_reachability(peer).await
     }
 
-    /// While this node has never met another member, why its latest attempt failed.
-    pub fn get_contact_error(&self) -> Option<String> {
-        self.driver.contact_error.lock().clone().filter(|_| self.driver.members.borrow().len() == 1)
+    /// While this node has never met another member, why its latest attempt at each contact failed.
+    pub fn list_contact_errors(&self) -> std::collections::BTreeSet<String> {
+        let is_alone = self.driver.members.borrow().len() == 1;
+        self.driver.contact_errors.lock().iter().filter(|_| is_alone).map(|(_, error)| error.clone()).collect()
     }
 
     /// The names, sorted and unauthenticated, of the machines on the LAN that wait for approval.

@@ -6,6 +6,7 @@ use std::{io, path::Path};
 /// What a node's process may use beyond its memory budget: code, stacks, connections, the tokenizer and cluster state.
 pub const FIXED_OVERHEAD_BYTES: u64 = 64 << 20;
 
+const ZFS_STATISTICS_PATH: &str = "/proc/spl/kstat/zfs/arcstats";
 const MIN_OWNER_BYTES: u64 = 4 << 30;
 const MAX_DISK_RESERVE_BYTES: u64 = 20_000_000_000;
 
@@ -31,10 +32,23 @@ pub(crate) fn read_memory_domains(system: &mut sysinfo::System) -> Vec<MemoryDom
         // `available_memory` includes the active pages of running programs there. `used_memory` is Activity Monitor's
         // figure: anonymous, wired and compressed pages.
         true => system.total_memory().saturating_sub(system.used_memory()),
-        false => system.available_memory(),
+        false => {
+            let statistics = std::fs::read_to_string(ZFS_STATISTICS_PATH).unwrap_or_default();
+            let reclaimable_bytes = parse_reclaimable_arc_bytes(&statistics).unwrap_or(0);
+            (system.available_memory() + reclaimable_bytes).min(system.total_memory())
+        }
     };
     let host = MemoryDomain { total_bytes: system.total_memory(), available_bytes };
     [host].into_iter().chain(read_cgroup_domains(Path::new("/"), host.total_bytes)).collect()
+}
+
+/// ZFS shrinks its cache, the ARC, to `c_min` on demand, but Linux does not count it as available.
+fn parse_reclaimable_arc_bytes(statistics: &str) -> Option<u64> {
+    let parse_value = |name| {
+        let line = statistics.lines().find(|line| line.split_whitespace().next() == Some(name))?;
+        line.split_whitespace().last()?.parse::<u64>().ok()
+    };
+    Some(parse_value("size")?.saturating_sub(parse_value("c_min")?))
 }
 
 /// The machine's RAM in bytes, or the limit of a control group around the process if that is lower.
@@ -85,6 +99,12 @@ mod tests {
         assert_eq!(compute_gibibytes(&[(64, 20)]), 15.9);
         assert_eq!(compute_gibibytes(&[(64, 60), (10, 10)]), 8.9);
         assert_eq!(compute_gibibytes(&[(64, 60), (10, 0)]), 0.0);
+    }
+
+    #[test]
+    fn zfs_cache_is_reclaimable_down_to_its_minimum() {
+        let statistics = "name type data\nc_min 4 200\nl2_size 4 7\nsize    4    5600\n";
+        assert_eq!([statistics, ""].map(parse_reclaimable_arc_bytes), [Some(5400), None]);
     }
 
     #[test]

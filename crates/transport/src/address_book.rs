@@ -1,9 +1,12 @@
 //! The addresses of members, and the order in which paths to one are tried.
 
-use crate::Interface;
+use crate::{Interface, link_local::is_link_local};
 use layerpool_types::NodeId;
 use std::time::{Duration, Instant};
-use std::{collections::HashMap, net::SocketAddr};
+use std::{
+    collections::HashMap,
+    net::{IpAddr, SocketAddr},
+};
 
 /// Above the interval of an idle leader's heartbeats.
 const PATH_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -30,6 +33,8 @@ pub(crate) struct AddressBook {
     pub addresses: HashMap<NodeId, Vec<SocketAddr>>,
     /// When a datagram last came from each of a node's addresses.
     pub reception_times: HashMap<NodeId, HashMap<SocketAddr, Instant>>,
+    /// The local and the remote address of the link-local link on which each node was last heard.
+    pub links: HashMap<NodeId, (IpAddr, IpAddr)>,
 }
 
 impl AddressBook {
@@ -49,7 +54,26 @@ impl AddressBook {
     /// Best first: destinations on a local subnet by the rank of the local interface, then routed ones, then those
     /// that this host has too. The last are container bridges, unless both nodes run on one host.
     pub fn list_paths(&self, node: NodeId) -> Vec<Path> {
-        let addresses = self.addresses.get(&node).map_or(&[][..], Vec::as_slice);
+        let mut paths = self.list_paths_to(self.addresses.get(&node).map_or(&[], Vec::as_slice));
+        // A link-local address does not say on which link it is.
+        if let Some(&(local, remote)) = self.links.get(&node)
+            && let Some(first_index) = paths.iter().position(|path| is_link_local(path.destination.ip()))
+        {
+            let is_heard = |path: &Path| {
+                path.destination.ip() == remote && path.interface.as_ref().is_some_and(|each| each.address == local)
+            };
+            paths[first_index..].sort_by_key(|path| !is_heard(path));
+        }
+        paths
+    }
+
+    pub fn record_link(&mut self, node: NodeId, interface: &Interface, remote: IpAddr) {
+        if is_link_local(interface.address) && is_link_local(remote) {
+            self.links.insert(node, (interface.address, remote));
+        }
+    }
+
+    pub fn list_paths_to(&self, addresses: &[SocketAddr]) -> Vec<Path> {
         let is_local =
             |address: &&SocketAddr| self.interfaces.iter().any(|interface| interface.address == address.ip());
         let (local, remote): (Vec<&SocketAddr>, Vec<_>) = addresses.iter().partition(is_local);

@@ -4,14 +4,16 @@ use crate::address_book::AddressBook;
 use crate::admission::AccessControl;
 use crate::datagram::{DatagramCipher, has_unknown_token};
 use crate::handshake::{Handshaker, Purpose};
+use crate::interfaces::unmap_address;
+use crate::link_local::{self, is_link_local};
 use crate::pending_handshakes::PendingHandshakes;
 use crate::service::{Inbox, SERVICE_COUNT};
 use crate::*;
 use futures::stream::{FuturesUnordered, StreamExt};
 use layerpool_types::{ClusterId, NodeId};
 use parking_lot::{Mutex, RwLock};
-use socket2::SockRef;
-use std::collections::VecDeque;
+use socket2::{Domain, SockRef, Socket, Type};
+use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -35,7 +37,15 @@ const INCOMPATIBLE_PEER_LIFETIME: Duration = Duration::from_secs(120);
 #[derive(Clone)]
 pub struct Transport {
     state: Arc<State>,
+    link_sockets: Arc<Mutex<Vec<LinkSockets>>>,
     _tasks: Arc<JoinSet<()>>,
+}
+
+/// See `link_local.rs`.
+struct LinkSockets {
+    interface: Interface,
+    udp_socket: Arc<UdpSocket>,
+    _tasks: JoinSet<()>,
 }
 
 struct State {
@@ -43,7 +53,7 @@ struct State {
     clock: Clock,
     local_address: SocketAddr,
     handshaker: Handshaker,
-    udp_socket: UdpSocket,
+    udp_socket: Arc<UdpSocket>,
     /// Opened at first use, and never read.
     interface_sockets: Mutex<Vec<(Interface, std::net::UdpSocket)>>,
     cipher: Mutex<DatagramCipher>,
@@ -64,19 +74,17 @@ impl Transport {
         listen_address: SocketAddr,
     ) -> io::Result<Self> {
         let (listener, udp_socket) = bind_sockets(listen_address)
-            .await
             .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {listen_address}: {error}")))?;
         udp_socket.writable().await?;
-        let book = AddressBook { interfaces: list_interfaces(listen_address.ip())?, ..Default::default() };
         let state = Arc::new(State {
             node_id: identity.get_node_id(),
             clock: Clock::start_now(),
             local_address: listener.local_addr()?,
             handshaker: Handshaker::new(&identity, AccessControl::new(cluster_id, admission))?,
-            udp_socket,
+            udp_socket: udp_socket.into(),
             interface_sockets: Mutex::default(),
             cipher: Mutex::new(DatagramCipher::new(identity)),
-            book: RwLock::new(book),
+            book: RwLock::default(),
             connections: Default::default(),
             datagrams: Default::default(),
             has_accepted_connection: AtomicBool::new(false),
@@ -84,9 +92,11 @@ impl Transport {
             unknown_sender_address: Mutex::default(),
         });
         let mut tasks = JoinSet::new();
-        tasks.spawn(accept_connections(state.clone(), listener));
-        tasks.spawn(receive_datagrams(state.clone()));
-        Ok(Self { state, _tasks: Arc::new(tasks) })
+        tasks.spawn(accept_connections(state.clone(), listener, None));
+        tasks.spawn(receive_datagrams(state.clone(), state.udp_socket.clone(), None));
+        let transport = Self { state, link_sockets: Arc::default(), _tasks: Arc::new(tasks) };
+        transport.set_interfaces(list_interfaces(listen_address.ip())?);
+        Ok(transport)
     }
 
     pub fn get_node_id(&self) -> NodeId {
@@ -150,7 +160,25 @@ impl Transport {
     /// Replaces the local interfaces, fastest first.
     pub fn set_interfaces(&self, interfaces: Vec<Interface>) {
         self.state.interface_sockets.lock().retain(|(interface, _)| interfaces.contains(interface));
+        self.update_link_sockets(link_local::select_interfaces(&interfaces));
         self.state.book.write().interfaces = interfaces;
+    }
+
+    fn update_link_sockets(&self, mut interfaces: Vec<&Interface>) {
+        let mut sockets = self.link_sockets.lock();
+        sockets.retain(|link| interfaces.contains(&&link.interface));
+        interfaces.retain(|interface| sockets.iter().all(|link| link.interface != **interface));
+        for interface in interfaces.into_iter().cloned() {
+            match link_local::bind_link_sockets(&interface, self.state.local_address.port()) {
+                Ok((listener, udp_socket)) => {
+                    let (udp_socket, mut tasks) = (Arc::new(udp_socket), JoinSet::new());
+                    tasks.spawn(accept_connections(self.state.clone(), listener, Some(interface.clone())));
+                    tasks.spawn(receive_datagrams(self.state.clone(), udp_socket.clone(), Some(interface.clone())));
+                    sockets.push(LinkSockets { interface, udp_socket, _tasks: tasks });
+                }
+                Err(error) => tracing::debug!(interface = interface.name, %error, "cannot listen on a link-local link"),
+            }
+        }
     }
 
     pub fn list_interfaces(&self) -> Vec<Interface> {
@@ -171,16 +199,37 @@ impl Transport {
 
     /// Connects to `node`, which may be this one, over the best path that answers. Each path has a timeout of 5 s.
     pub async fn connect_to_node(&self, node: NodeId, service: Service) -> Result<Connection, ConnectError> {
-        let mut paths = self.list_paths(node).into_iter().peekable();
+        self.connect_first_path(self.list_paths(node), Some(node), service)
+            .await
+            .unwrap_or(Err(ConnectError::NoAddress(node)))
+    }
+
+    /// Connects to whichever member answers at `address`, as in a first contact.
+    pub async fn connect_to_address(&self, address: SocketAddr, service: Service) -> Result<Connection, ConnectError> {
+        let paths = match is_link_local(address.ip()) {
+            true => self.state.book.read().list_paths_to(&[address]),
+            false => vec![address.into()],
+        };
+        self.connect_first_path(paths, None, service).await.expect("every address has a path")
+    }
+
+    /// Returns `None` if `paths` is empty.
+    async fn connect_first_path(
+        &self,
+        paths: Vec<Path>,
+        expected: Option<NodeId>,
+        service: Service,
+    ) -> Option<Result<Connection, ConnectError>> {
+        let mut paths = paths.into_iter().peekable();
         let mut attempts = FuturesUnordered::new();
         let mut first_error = None;
         loop {
-            attempts.extend(paths.next().map(|path| self.connect_path(path, Some(node), service)));
+            attempts.extend(paths.next().map(|path| self.connect_path(path, expected, service)));
             tokio::select! {
                 result = attempts.next() => match result {
-                    Some(Ok(connection)) => return Ok(connection),
+                    Some(Ok(connection)) => return Some(Ok(connection)),
                     Some(Err(error)) => first_error = first_error.or(Some(error)),
-                    None => return Err(first_error.unwrap_or(ConnectError::NoAddress(node))),
+                    None => return first_error.map(Err),
                 },
                 () = sleep(NEXT_PATH_DELAY), if paths.peek().is_some() => {}
             }
@@ -242,7 +291,7 @@ impl Transport {
         let result =
             result.unwrap_or_else(|_| Err(ConnectError::Io { address, error: io::ErrorKind::TimedOut.into() }));
         match &result {
-            Ok(connection) => self.state.clear_version_warning(connection),
+            Ok(connection) => self.state.record_connection(connection, path.interface.as_ref()),
             Err(ConnectError::Incompatible { reason, .. }) => self.record_incompatible_peer(address.ip(), *reason),
             Err(_) => {}
         }
@@ -253,7 +302,7 @@ impl Transport {
         let socket = create_tcp_socket(path.destination)?;
         let listen_ip = self.state.local_address.ip();
         if let Some(interface) = &path.interface {
-            bind_to_interface(SockRef::from(&socket), interface);
+            interface.bind_socket(SockRef::from(&socket));
             socket.bind(SocketAddr::new(interface.address, 0))?;
         } else if !(listen_ip.is_unspecified() || listen_ip.is_loopback() && path.destination.ip().is_loopback()) {
             // A node with a specific listen address uses no other interface.
@@ -310,13 +359,38 @@ impl Transport {
             let address = path.destination;
             let result = match &path.interface {
                 Some(interface) => state.send_through_interface(interface, &packet, address),
-                None => state.udp_socket.try_send_to(&packet, address),
+                None => self.send_from_own_port(node, &packet, address),
             };
             match result {
                 Ok(byte_count) => state.handshaker.counters[service as usize].add_sent(byte_count),
                 Err(error) => tracing::trace!(%address, %error, "datagram dropped"),
             }
         }
+    }
+
+    fn send_from_own_port(&self, node: NodeId, packet: &[u8], mut address: SocketAddr) -> io::Result<usize> {
+        if is_link_local(address.ip()) {
+            // Unless the node was heard at this address, any link may lead to it.
+            let heard_link = self.state.book.read().links.get(&node).copied().filter(|link| link.1 == address.ip());
+            let sockets = self.link_sockets.lock();
+            let links =
+                sockets.iter().filter(|link| heard_link.is_none_or(|(local, _)| local == link.interface.address));
+            let results = links.map(|link| SockRef::from(&*link.udp_socket).send_to(packet, &address.into()));
+            if let Some(result) = results.reduce(Result::or) {
+                return result;
+            }
+        }
+        if let (IpAddr::V4(ip), true) = (address.ip(), self.state.local_address.is_ipv6()) {
+            address.set_ip(ip.to_ipv6_mapped().into());
+        }
+        self.state.udp_socket.try_send_to(packet, address)
+    }
+
+    /// The wire version of each member that has shown another one in a handshake of the last two minutes.
+    pub fn list_other_versions(&self) -> BTreeMap<NodeId, u8> {
+        let mut versions = self.state.handshaker.other_versions.lock();
+        versions.retain(|_, (_, time)| time.elapsed() < INCOMPATIBLE_PEER_LIFETIME);
+        versions.iter().map(|(node, (version, _))| (*node, *version)).collect()
     }
 
     /// Whether another member has connected to this node since it started.
@@ -354,7 +428,7 @@ impl State {
         if index == sockets.len() {
             let socket = std::net::UdpSocket::bind((interface.address, 0))?;
             socket.set_nonblocking(true)?;
-            bind_to_interface(SockRef::from(&socket), interface);
+            interface.bind_socket(SockRef::from(&socket));
             sockets.push((interface.clone(), socket));
         }
         sockets[index].1.send_to(packet, address)
@@ -372,8 +446,11 @@ impl State {
         peers.push_front((address, reason, Instant::now()));
     }
 
-    /// The peer of `connection` has this node's wire version, whichever it had before.
-    fn clear_version_warning(&self, connection: &Connection) {
+    /// The peer of `connection` is behind `interface`, and has this node's wire version, whichever it had before.
+    fn record_connection(&self, connection: &Connection, interface: Option<&Interface>) {
+        if let Some(interface) = interface {
+            self.book.write().record_link(connection.peer, interface, connection.peer_address.ip());
+        }
         let is_peer = |address: &IpAddr| connection.peer != self.node_id && *address == connection.peer_address.ip();
         let mut peers = self.incompatible_peers.lock();
         peers.retain(|(address, reason, _)| !(is_peer(address) && matches!(reason, Incompatibility::WireVersion(_))));
@@ -384,37 +461,47 @@ fn create_tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }
 }
 
-/// Makes `socket` send through `interface` even if another one on the same subnet has the better route.
-#[cfg_attr(windows, expect(unused_variables))]
-fn bind_to_interface(socket: SockRef<'_>, interface: &Interface) {
-    // Windows already sends through the interface that owns the source address.
-    #[cfg(any(target_os = "linux", target_os = "macos"))]
-    if let Err(error) = socket.bind_device_by_index_v4(interface.index) {
-        tracing::debug!(interface = interface.name, %error, "the routing table chooses the interface");
-    }
-}
-
-async fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
+fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
     let mut remaining_attempts = if address.port() == 0 { 20 } else { 1 };
     loop {
         let socket = create_tcp_socket(address)?;
         socket.set_reuseaddr(cfg!(unix))?;
+        enable_ipv4(SockRef::from(&socket), address)?;
         socket.bind(address)?;
         let listener = socket.listen(LISTEN_BACKLOG)?;
         remaining_attempts -= 1;
-        match UdpSocket::bind(listener.local_addr()?).await {
+        match bind_udp_socket(listener.local_addr()?) {
             Err(_) if remaining_attempts > 0 => {}
-            result => return Ok((listener, result?)),
+            result => {
+                return link_local::share_port(SockRef::from(&listener)).and(result.map(|socket| (listener, socket)));
+            }
         }
     }
 }
 
-async fn accept_connections(state: Arc<State>, listener: TcpListener) {
+fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.set_nonblocking(true)?;
+    enable_ipv4(SockRef::from(&socket), address)?;
+    socket.bind(&address.into())?;
+    link_local::share_port(SockRef::from(&socket))?;
+    UdpSocket::from_std(socket.into())
+}
+
+/// Systems differ in whether a socket on `::` also takes IPv4.
+fn enable_ipv4(socket: SockRef<'_>, address: SocketAddr) -> io::Result<()> {
+    if address.is_ipv6() { socket.set_only_v6(false) } else { Ok(()) }
+}
+
+/// `link` is the interface to which `listener` is bound, if any.
+async fn accept_connections(state: Arc<State>, listener: TcpListener, link: Option<Interface>) {
     let mut handshakes = PendingHandshakes::default();
     loop {
         match listener.accept().await {
             Ok((socket, address)) => {
-                handshakes.start_handshake(address.ip(), accept_connection(state.clone(), socket, address)).await;
+                let address = unmap_address(address);
+                let handshake = accept_connection(state.clone(), socket, address, link.clone());
+                handshakes.start_handshake(address.ip(), handshake).await;
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -424,20 +511,22 @@ async fn accept_connections(state: Arc<State>, listener: TcpListener) {
     }
 }
 
-async fn accept_connection(state: Arc<State>, socket: TcpStream, address: SocketAddr) {
+async fn accept_connection(state: Arc<State>, socket: TcpStream, address: SocketAddr, link: Option<Interface>) {
     if let (Ok(local_address), interfaces @ [_, _, ..]) = (socket.local_addr(), &state.book.read().interfaces[..])
-        && let Some(interface) = interfaces.iter().find(|interface| interface.address == local_address.ip())
+        && link.is_none()
+        && let Some(interface) =
+            interfaces.iter().find(|interface| interface.address == local_address.ip().to_canonical())
         && interface.is_in_subnet(address.ip())
         && interfaces.iter().all(|interface| interface.address != address.ip())
     {
-        bind_to_interface(SockRef::from(&socket), interface);
+        interface.bind_socket(SockRef::from(&socket));
     }
     match timeout(CONNECT_TIMEOUT, state.handshaker.accept_handshake(socket))
         .await
         .unwrap_or_else(|error| Err(error.into()))
     {
         Ok(Ok(connection)) => {
-            state.clear_version_warning(&connection);
+            state.record_connection(&connection, link.as_ref());
             state.has_accepted_connection.fetch_or(connection.peer != state.node_id, Ordering::Relaxed);
             state.connections[connection.purpose.service as usize].push_item(connection);
         }
@@ -446,15 +535,19 @@ async fn accept_connection(state: Arc<State>, socket: TcpStream, address: Socket
     }
 }
 
-async fn receive_datagrams(state: Arc<State>) {
+async fn receive_datagrams(state: Arc<State>, socket: Arc<UdpSocket>, link: Option<Interface>) {
     let mut buffer = [0; 1500];
     loop {
         // An error concerns one packet: some systems report an earlier send's ICMP reply here.
-        let Ok((length, source_address)) = state.udp_socket.recv_from(&mut buffer).await else { continue };
+        let Ok((length, source_address)) = socket.recv_from(&mut buffer).await else { continue };
+        let source_address = unmap_address(source_address);
         let opened = state.cipher.lock().open_datagram(&state.handshaker.access, &buffer[..length]);
         if let Some((sender, service, payload)) = opened {
             state.handshaker.counters[service as usize].add_received(length);
             state.book.write().record_reception(sender, source_address, Instant::now());
+            if let Some(interface) = &link {
+                state.book.write().record_link(sender, interface, source_address.ip());
+            }
             state.datagrams[service as usize].push_item(Datagram { sender, source_address, payload });
         } else if has_unknown_token(&state.handshaker.access, &buffer[..length]) {
             *state.unknown_sender_address.lock() = Some(source_address);

@@ -4,13 +4,16 @@ use crate::admission::AccessControl;
 use crate::buffered_socket::BufferedSocket;
 use crate::connection::TlsStream;
 use crate::credentials::Token;
+use crate::interfaces::unmap_address;
 use crate::service::{SERVICE_COUNT, TrafficCounter};
 use crate::tls::{build_tls, get_peer_id};
 use crate::{ConnectError, Connection, Identity, Incompatibility, Service, WIRE_VERSION, read_message, write_message};
 use layerpool_types::{ClusterId, NodeId};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::time::{Duration, Instant};
+use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc};
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
@@ -46,6 +49,8 @@ pub(crate) struct Handshaker {
     acceptor: TlsAcceptor,
     pub access: Arc<AccessControl>,
     pub counters: [Arc<TrafficCounter>; SERVICE_COUNT],
+    /// The members whose latest `Hello` had another wire version, with its time. TLS has authenticated them.
+    pub other_versions: Mutex<BTreeMap<NodeId, (u8, Instant)>>,
 }
 
 impl Handshaker {
@@ -58,6 +63,7 @@ impl Handshaker {
             acceptor,
             access: access.into(),
             counters: Default::default(),
+            other_versions: Mutex::default(),
         })
     }
 
@@ -120,8 +126,12 @@ impl Handshaker {
         if hello.cluster_id != self.access.get_credentials().cluster_id {
             Err(Incompatibility::Cluster(hello.cluster_id))
         } else if hello.wire_version != WIRE_VERSION {
+            if self.access.check_member(peer, &hello.token).is_ok() {
+                self.other_versions.lock().insert(peer, (hello.wire_version, Instant::now()));
+            }
             Err(Incompatibility::WireVersion(hello.wire_version))
         } else {
+            self.other_versions.lock().remove(&peer);
             self.access.record_token(peer, &hello.token);
             self.access.check_member(peer, &hello.token)
         }
@@ -136,8 +146,8 @@ impl Handshaker {
     ) -> io::Result<Connection> {
         let socket = &stream.get_ref().0.socket;
         Ok(Connection {
-            local_address: socket.local_addr()?,
-            peer_address: socket.peer_addr()?,
+            local_address: unmap_address(socket.local_addr()?),
+            peer_address: unmap_address(socket.peer_addr()?),
             stream: Box::new(stream),
             peer,
             peer_token: hello.token,
@@ -177,5 +187,9 @@ mod tests {
             body: vec![],
         };
         assert_eq!(handshaker.check_hello(peer, &hello), Err(Incompatibility::WireVersion(WIRE_VERSION + 1)));
+        handshaker.check_hello(Identity::generate_random().get_node_id(), &hello).expect_err("it is no member");
+        assert!(handshaker.other_versions.lock().keys().eq([&peer]));
+        handshaker.check_hello(peer, &Hello { wire_version: WIRE_VERSION, ..hello }).unwrap();
+        assert!(handshaker.other_versions.lock().is_empty());
     }
 }

@@ -19,6 +19,7 @@ mod handshake;
 mod identity;
 mod interfaces;
 mod join_code;
+mod link_local;
 mod message;
 mod pairing;
 mod pending_handshakes;

@@ -3,7 +3,7 @@
 use super::{context::NodeContext, names::DisplayNames};
 use layerpool_control::ControlView;
 use layerpool_membership::{Member, MemberMap, MemberState, Reachability};
-use layerpool_transport::Incompatibility;
+use layerpool_transport::{Incompatibility, WIRE_VERSION};
 use layerpool_types::{LinkEstimate, MIN_PATH_BITS_PER_SECOND, NodeId, StorageFacts, format_bit_rate, format_size};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -152,11 +152,51 @@ pub fn list_network_warnings(context: &NodeContext, members: &MemberMap, names: 
         ));
     }
     warnings.extend(describe_failed_paths(context.get_view().failed_paths.clone(), names));
-    // The addresses of former members are still contacted.
-    let is_last_member = context.is_only_member() && context.get_view().nodes.len() > 1;
-    let contact_error = context.membership.get_contact_error().filter(|_| !is_last_member);
-    warnings.extend(contact_error.map(|error| format!("no other member has been reached: {error}")));
+    if context.transport.list_interfaces().is_empty() {
+        let listen = context.transport.get_local_address();
+        warnings.push(match listen.is_ipv4() {
+            true => {
+                format!("this machine has no IPv4 address; on an IPv6 network, pass --listen [::]:{}", listen.port())
+            }
+            false => "this machine has no IPv4 or IPv6 address".into(),
+        });
+    }
+    warnings.extend(describe_isolation(context, members));
+    let mut other_releases = BTreeMap::<_, Vec<_>>::new();
+    for (node, version) in context.transport.list_other_versions() {
+        other_releases.entry(version).or_default().push(names.get_name(&node));
+    }
+    warnings.extend(other_releases.into_iter().map(|(version, mut names)| {
+        names.sort();
+        format!("{} runs on {}; install the same one on all machines", describe_release(version), format_names(&names))
+    }));
     warnings
+}
+
+pub fn describe_release(wire_version: u8) -> String {
+    let age = if wire_version < WIRE_VERSION { "an earlier" } else { "a later" };
+    format!("{age} release (wire version {wire_version})")
+}
+
+/// Says why this node has met no other member, unless it needs none.
+fn describe_isolation(context: &NodeContext, members: &MemberMap) -> Option<String> {
+    let (view, listen) = (context.get_view(), context.transport.get_local_address());
+    // The addresses of former members are still contacted.
+    if members.len() > 1 || context.is_only_member() && view.nodes.len() > 1 {
+        return None;
+    }
+    let mut causes = Vec::from_iter(context.membership.list_contact_errors());
+    let settings = context.data_directory.get_settings();
+    let expects_members = !settings.is_creator || view.nodes.len() > 1;
+    if expects_members {
+        let cause = match () {
+            () if listen.ip().is_loopback() => "--listen is a loopback address, which other machines cannot reach",
+            () if !settings.uses_discovery() => "discovery is off",
+            () => "no reachable member has answered by mDNS, which needs IPv4 multicast on one subnet",
+        };
+        causes.push(format!("{cause}; check that a member runs, and name it with --peer HOST:PORT"));
+    }
+    (!causes.is_empty()).then(|| format!("no other member has been reached: {}", causes.join("; ")))
 }
 
 pub async fn run_doctor(context: &NodeContext) -> String {
@@ -180,6 +220,10 @@ pub async fn run_doctor(context: &NodeContext) -> String {
     problems.extend(
         list_network_warnings(context, &members, &names).into_iter().map(|warning| format!("Network: {warning}")),
     );
+    let view = context.get_view();
+    if view.leader.is_none() {
+        problems.push(format!("No leader, so no machine can be admitted: {}", view.explanation));
+    }
     problems.extend(describe_cpu_shortages(&context.get_view(), &members, &names).map(|text| format!("CPU: {text}")));
     problems.extend(describe_full_disks(&members, &names).into_iter().map(|text| format!("Disk: {text}")));
     problems.extend(context.get_view().placement_problem.as_ref().map(|text| format!("Placement: {text}")));

@@ -48,7 +48,13 @@ impl StatusBuilder {
         let (state, explanation) = describe_state(&view, &chains, model_preparation.as_ref());
         let (state, explanation) =
             describe_exit(&view, &members).map_or((state, explanation), |text| (api::ClusterState::Waiting, text));
-        let member_statuses = describe_members(&view, &members, &names);
+        let mut member_statuses = describe_members(&view, &members, &names);
+        for (node, version) in self.context.transport.list_other_versions() {
+            let id = node.to_string();
+            if let Some(member) = member_statuses.iter_mut().find(|member| member.id == id) {
+                member.reason = format!("not used: it runs {}", super::doctor::describe_release(version));
+            }
+        }
         api::ClusterStatus {
             cluster_id: self.context.transport.get_cluster_id().to_string(),
             state,

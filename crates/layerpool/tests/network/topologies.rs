@@ -71,6 +71,22 @@ fn add_input_rules(testbed: &Testbed, host_index: usize, rules: &str) -> Result<
     testbed.get_network()?.get_namespace(host_index).run_nft(&script)
 }
 
+/// Disconnects the hosts of `cables` from the switch. Each end of a cable is a host index and its address.
+fn replace_links(testbed: &Testbed, cables: &[[(usize, &str); 2]]) -> Result<()> {
+    let network = testbed.get_network()?;
+    for (index, ends) in cables.iter().enumerate() {
+        let peer_path = network.get_namespace(ends[1].0).get_path();
+        let command = format!("link add cable{index} type veth peer name cable{index} netns {peer_path}");
+        network.get_namespace(ends[0].0).run_ip(&command)?;
+        for (host_index, address) in ends {
+            let commands =
+                format!("link set eth0 down\naddress add {address} dev cable{index}\nlink set cable{index} up");
+            network.get_namespace(*host_index).run_ip(&commands)?;
+        }
+    }
+    Ok(())
+}
+
 fn assert_contains(text: &str, expected: &str) {
     assert!(text.contains(expected), "expected {expected:?} in:\n{text}");
 }
@@ -96,6 +112,79 @@ async fn cluster_forms_despite_a_shared_bridge_address_and_a_vpn_default_route()
     network.change_address(0, Network::get_spare_address(0))?;
     cluster.start_remaining_nodes()?;
     assert_eq!(wait_for_answer(&mut cluster).await?.warnings, [""; 0]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn cluster_forms_behind_22_container_networks() -> Result<()> {
+    if skip_unless_root("cluster_forms_behind_22_container_networks") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 2])?;
+    let network = testbed.get_network()?;
+    for namespace in [0, 1].map(|index| network.get_namespace(index)) {
+        for index in 0..22 {
+            namespace.run_ip(&format!(
+                "link add br{index} up type veth peer name container{index}\nlink set container{index} up
+                 address add 172.17.{index}.1/24 dev br{index}"
+            ))?;
+        }
+    }
+    // The first host's address ranks with its container networks, so only mDNS can find it.
+    replace_links(&testbed, &[[(0, "192.168.77.1/24"), (1, "192.168.77.2/24")]])?;
+    start_cluster(&testbed, 0..2).await.map(drop)
+}
+
+#[tokio::test]
+async fn three_machines_with_a_link_local_cable_for_each_pair_reach_each_other() -> Result<()> {
+    if skip_unless_root("three_machines_with_a_link_local_cable_for_each_pair_reach_each_other") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 3])?;
+    let cables = [
+        [(0, "169.254.1.2/16"), (1, "169.254.2.1/16")],
+        [(1, "169.254.2.3/16"), (2, "169.254.3.2/16")],
+        [(0, "169.254.1.3/16"), (2, "169.254.3.1/16")],
+    ];
+    replace_links(&testbed, &cables)?;
+    for node in &start_cluster(&testbed, 0..3).await?.nodes {
+        let report = node.run_cli(&["doctor"])?;
+        assert!(report.contains("with 2 of 2") && !report.contains("Blocked port"), "{report}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn ipv6_network_is_named_by_doctor_and_works_with_a_wildcard_address() -> Result<()> {
+    if skip_unless_root("ipv6_network_is_named_by_doctor_and_works_with_a_wildcard_address") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 2])?;
+    replace_links(&testbed, &[[(0, "fd77::1/64 nodad"), (1, "fd77::2/64 nodad")]])?;
+    let mut cluster = prepare_cluster(&testbed, 0..2)?;
+    cluster.nodes[0].extra_arguments.push("--listen=[::]:7181".into());
+    cluster.start_creator().await?;
+    let node = &mut cluster.nodes[1];
+    node.start_process()?;
+    let report = wait_until("the node runs", TIMEOUT, async || node.run_cli(&["doctor"])).await?;
+    assert_contains(&report, "on an IPv6 network, pass --listen [::]:7181");
+    node.kill_process();
+    node.extra_arguments.push("--listen=[::]:7181".into());
+    node.start_process()?;
+    wait_for_answer(&mut cluster).await.map(drop)
+}
+
+#[tokio::test]
+async fn ipv6_wildcard_address_also_serves_ipv4_members() -> Result<()> {
+    if skip_unless_root("ipv6_wildcard_address_also_serves_ipv4_members") {
+        return Ok(());
+    }
+    let mut cluster = prepare_cluster(&create_testbed(&[CABLE; 2])?, 0..2)?;
+    cluster.nodes[0].extra_arguments.push("--listen=[::]:7181".into());
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    wait_for_answer(&mut cluster).await?;
+    assert!(!cluster.nodes[0].run_cli(&["doctor"])?.contains("Blocked port"));
     Ok(())
 }
 

@@ -69,15 +69,16 @@ impl DiscoveryPacket {
         if !packet.has_flags(PacketFlag::RESPONSE) {
             return packet.questions.iter().any(|question| question.qname == service).then_some(Self::Query);
         }
-        let (mut port, mut attributes) = (None, None);
-        for record in packet.additional_records.iter().filter(|record| record.name.is_subdomain_of(&service)) {
-            match &record.rdata {
-                RData::SRV(location) => port = Some(location.port),
-                RData::TXT(text) => attributes = Some(text.attributes()),
-                _ => {}
-            }
-        }
-        let attributes = attributes?;
+        // A reflector may move records to the answer section, and combine those of several nodes.
+        let records = packet.answers.iter().chain(&packet.additional_records);
+        let records = records.filter(|record| record.name.is_subdomain_of(&service));
+        let (port, attributes) = records.clone().find_map(|record| {
+            let RData::SRV(location) = &record.rdata else { return None };
+            records.clone().filter(|other| other.name == record.name).find_map(|other| match &other.rdata {
+                RData::TXT(text) => Some((location.port, text.attributes())),
+                _ => None,
+            })
+        })?;
         let get_attribute = |key: &str| attributes.get(key)?.as_deref();
         let announcement = match get_attribute("pairing") {
             Some(slot) => Announcement::Candidate { slot: slot.parse().ok()?, name: get_attribute("name")?.to_owned() },
@@ -87,7 +88,7 @@ impl DiscoveryPacket {
                 member_count: get_attribute("members")?.parse().ok()?,
             },
         };
-        Some(Self::Response { announcement, port: port? })
+        Some(Self::Response { announcement, port })
     }
 }
 
@@ -106,6 +107,20 @@ mod tests {
             Some((announcement, port)) => DiscoveryPacket::Response { announcement, port },
             None => DiscoveryPacket::Query,
         })
+    }
+
+    #[test]
+    fn records_of_two_nodes_in_the_answer_section_are_not_mixed() {
+        let build_response = |slot| DiscoveryPacket::Response {
+            announcement: Announcement::Candidate { slot, name: "a".into() },
+            port: slot.into(),
+        };
+        let encoded = [1, 2].map(|slot| build_response(slot).encode_packet(Ipv4Addr::LOCALHOST).unwrap());
+        let mut packet = Packet::new_reply(0);
+        packet.answers.extend(encoded.iter().flat_map(|bytes| Packet::parse(bytes).unwrap().additional_records));
+        // These are the two TXT records.
+        packet.answers.swap(1, 4);
+        assert_eq!(DiscoveryPacket::decode_packet(&packet.build_bytes_vec().unwrap()), Some(build_response(1)));
     }
 
     proptest! {

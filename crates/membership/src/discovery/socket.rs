@@ -16,6 +16,8 @@ pub(crate) struct DiscoverySocket {
     socket: UdpSocket,
     /// With the index of each interface, since one that is created again with its address is no longer in the group.
     addresses: Vec<(Ipv4Addr, Option<NonZeroU32>)>,
+    /// Linux lets a socket join 20 groups, and delivers to it the packets of groups that other sockets have joined.
+    group_sockets: Vec<(Ipv4Addr, Socket)>,
 }
 
 impl DiscoverySocket {
@@ -28,7 +30,7 @@ impl DiscoverySocket {
         socket.set_multicast_ttl_v4(255)?;
         socket.set_nonblocking(true)?;
         socket.bind(&SocketAddr::from((Ipv4Addr::UNSPECIFIED, PORT)).into())?;
-        Ok(Self { socket: UdpSocket::from_std(socket.into())?, addresses: Vec::new() })
+        Ok(Self { socket: UdpSocket::from_std(socket.into())?, addresses: Vec::new(), group_sockets: Vec::new() })
     }
 
     /// Listens and sends on the IPv4 `interfaces`, loopback excluded, from now on. Returns whether one of them is new.
@@ -38,14 +40,27 @@ impl DiscoverySocket {
             let IpAddr::V4(address) = interface.address else { continue };
             // An interface that changed its address is still in the group.
             if !previous.contains(&(address, interface.index))
-                && let Err(error) = self.socket.join_multicast_v4(GROUP, address)
+                && let Err(error) = self.join_group(address)
                 && error.kind() != io::ErrorKind::AddrInUse
             {
                 tracing::warn!(interface = interface.name, %error, "cannot join the mDNS group");
             }
             self.addresses.push((address, interface.index));
         }
+        self.group_sockets.retain(|(address, _)| self.addresses.iter().any(|(other, _)| other == address));
         self.addresses.iter().any(|address| !previous.contains(address))
+    }
+
+    fn join_group(&mut self, address: Ipv4Addr) -> io::Result<()> {
+        match self.socket.join_multicast_v4(GROUP, address) {
+            Err(error) if cfg!(target_os = "linux") && error.kind() != io::ErrorKind::AddrInUse => {
+                let socket = Socket::new(Domain::IPV4, Type::DGRAM, None)?;
+                socket.join_multicast_v4(&GROUP, &address)?;
+                self.group_sockets.push((address, socket));
+                Ok(())
+            }
+            result => result,
+        }
     }
 
     pub async fn send_packet(&self, packet: &DiscoveryPacket) {
@@ -99,7 +114,7 @@ mod tests {
     #[tokio::test]
     async fn interface_that_is_created_again_with_its_address_is_new() {
         let socket = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
-        let mut socket = DiscoverySocket { socket, addresses: Vec::new() };
+        let mut socket = DiscoverySocket { socket, addresses: Vec::new(), group_sockets: Vec::new() };
         // No machine has an address of TEST-NET-2, so no group is joined.
         let (address, netmask) = ([198, 51, 100, 1].into(), Ipv4Addr::BROADCAST);
         let build_interface =

@@ -140,7 +140,9 @@ impl AccessProber {
         loop {
             self.record_pings();
             let traffic = self.measure_tick_traffic();
-            let interfaces = self.prober.driver.transport.list_interfaces();
+            let mut interfaces = self.prober.driver.transport.list_interfaces();
+            // A probe through a container network fails only after a timeout.
+            interfaces.sort_by_cached_key(|interface| !self.has_member_in_subnet(interface));
             self.states.retain(|address, _| interfaces.iter().any(|interface| interface.address == *address));
             for interface in &interfaces {
                 let mut state = self.states.remove(&interface.address).unwrap_or_else(InterfaceState::new);
@@ -155,6 +157,12 @@ impl AccessProber {
             let interval = if is_starting { TICK_INTERVAL / 8 } else { TICK_INTERVAL };
             sleep(interval.mul_f64(rand::random_range(0.5..1.5))).await;
         }
+    }
+
+    fn has_member_in_subnet(&self, interface: &Interface) -> bool {
+        let members = self.prober.driver.members.borrow();
+        let mut addresses = members.values().flat_map(|member| member.addresses.iter()).map(|address| address.ip());
+        addresses.any(|address| address != interface.address && interface.is_in_subnet(address))
     }
 
     /// Waits for a peer, then for a random part of a window that is proportional to the number of unmeasured members.

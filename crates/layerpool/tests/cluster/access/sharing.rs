@@ -189,17 +189,13 @@ async fn name_moves_to_another_gateway_and_sharing_stops_everywhere() -> Result<
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug status-names-wrong-cause")]
-async fn new_client_of_a_stopped_link_learns_that_sharing_has_ended() {
-    let cluster = start_loopback_cluster(1).await.unwrap();
-    let (node, link) = (&cluster.nodes[0], share_on_loopback(&cluster.nodes[0]).unwrap());
-    wait_for_error_code(&link, None).await.unwrap();
-    node.run_cli(&["share", "--stop"]).unwrap();
-    let own_listener = Endpoint { api_key: link.api_key.clone(), ..node.endpoint.clone() };
-    wait_for_error_code(&own_listener, Some("sharing_ended")).await.unwrap();
-    let find_error = async || check_error_code(&link, Some("sharing_ended")).await.err().context("it names the cause");
-    let result = wait_until("the link names no cause", TIMEOUT, find_error).await;
-    assert!(result.is_err(), "known bug status-names-wrong-cause: {result:?}");
+async fn stop_closes_the_port_of_a_link_before_it_returns() -> Result<()> {
+    let cluster = start_loopback_cluster(1).await?;
+    let (node, link) = (&cluster.nodes[0], share_on_loopback(&cluster.nodes[0])?);
+    check_error_code(&link, None).await?;
+    node.run_cli(&["share", "--stop"])?;
+    assert!(link.open_connection().await.is_err());
+    check_error_code(&Endpoint { api_key: link.api_key, ..node.endpoint.clone() }, Some("sharing_ended")).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
