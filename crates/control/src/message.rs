@@ -62,7 +62,9 @@ pub enum Message {
         version: Version,
     },
     /// The recipient's removal is committed. A removed node is not sent the committed state.
-    RemovalNotice,
+    RemovalNotice {
+        has_left: bool,
+    },
     /// The sender is the only voter, and does not lead because it cannot write.
     VoterCannotWrite,
     /// Tells a voter that `leader` has not answered the sender for `silence`.
@@ -86,6 +88,10 @@ pub enum Command {
     ChangeSelection(SelectionChange),
     /// With a count, applies only while exactly that many nodes have been removed.
     RemoveNode(NodeId, Option<usize>),
+    /// Removes the sender, which has received a `RemovalNotice` from a history that a recovery has discarded since.
+    RepeatRemoval {
+        has_left: bool,
+    },
     ChangeAccess(AccessChange),
     MergeChanges(Box<UnmergedChanges>),
 }

@@ -11,7 +11,7 @@ use crate::{
     coordinator::{Coordinator, PlanJob, PlanOutcome},
     distribution::{Fetcher, list_tree_children},
     members::{Members, has_same_live_members, list_live_peers},
-    message::Message,
+    message::{Command, Message},
     outages::Outages,
     reporter::{Reporter, STARTUP_PERIOD},
     state::{Entry, State, Version},
@@ -65,6 +65,8 @@ pub struct ControlNode {
     exclusion: Option<Exclusion>,
     /// Has sent `VoterCannotWrite` since a leader last answered this node.
     blocked_voter: Option<NodeId>,
+    /// Sent to a leader that still answers this node, since the only disk with the removal may have been lost.
+    own_removal: Option<Command>,
     /// The secret in the data directory, which a rotation may have replaced.
     join_secret: Option<ClusterSecret>,
     /// While this is the committed version, `join_secret` is newer than that state's secret.
@@ -94,6 +96,7 @@ impl ControlNode {
             is_cold_start: !is_new_cluster,
             exclusion: None,
             blocked_voter: None,
+            own_removal: None,
             join_secret: None,
             outdated_version: None,
             merge_due: Duration::ZERO,
@@ -194,7 +197,7 @@ impl ControlNode {
     pub fn handle_message(&mut self, now: Duration, from: NodeId, message: Message) {
         let committed = self.consensus.get_committed().clone();
         let reply = match message {
-            Message::Command(_) if committed.is_removed(&from) => Message::RemovalNotice,
+            Message::Command(_) if committed.is_removed(&from) => build_removal_notice(&committed, &from),
             _ if committed.is_removed(&from) => return,
             Message::Consensus(message) => return self.consensus.handle_message(now, from, message),
             Message::Announce { version } => {
@@ -221,6 +224,9 @@ impl ControlNode {
                     self.reporter.handle_reply(now, sequence, version);
                     self.is_cold_start &= from == self.id;
                     self.blocked_voter = None;
+                    if let Some(command) = self.own_removal.clone() {
+                        self.consensus.outbox.send_message(from, Message::Command(command));
+                    }
                 }
                 return self.fetcher.handle_rumor(now, version, &committed);
             }
@@ -232,7 +238,10 @@ impl ControlNode {
             }
             Message::AnswerAges(ages) => return self.answers.handle_ages(now, from, ages),
             Message::VoterCannotWrite => return self.blocked_voter = Some(from),
-            Message::RemovalNotice => return self.exclusion = Some(Exclusion::Removed),
+            Message::RemovalNotice { has_left } => {
+                self.own_removal = Some(Command::RepeatRemoval { has_left });
+                return self.exclusion = Some(Exclusion::Removed);
+            }
             Message::BarrierReply { id, version } => {
                 self.commands.handle_barrier_reply(id, version);
                 return self.fetcher.handle_announcement(now, from, version, committed.version);
@@ -326,7 +335,7 @@ impl ControlNode {
             if let Some(previous) = previous.filter(|_| leader_term.is_some()) {
                 let nodes = committed.nodes.iter_rows();
                 for (node, _) in nodes.filter(|(node, record)| record.is_removed && previous.is_admitted(node)) {
-                    outbox.send_message(node, Message::RemovalNotice);
+                    outbox.send_message(node, build_removal_notice(&committed, &node));
                 }
             }
             for child in list_tree_children(self.id, &committed, &self.members) {
@@ -383,4 +392,8 @@ impl ControlNode {
             Ok(facts.budget_bytes)
         }
     }
+}
+
+fn build_removal_notice(state: &State, node: &NodeId) -> Message {
+    Message::RemovalNotice { has_left: state.nodes.get_row(node).is_some_and(|record| record.has_left()) }
 }

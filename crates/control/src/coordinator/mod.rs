@@ -97,8 +97,8 @@ pub struct Coordinator {
     step_due: Duration,
     admission_due: Duration,
     selection_changes: Vec<SelectionChange>,
-    /// Nodes to remove, with the time, the sender and the condition of the latest request.
-    removals: BTreeMap<NodeId, (Duration, NodeId, Option<usize>)>,
+    /// Nodes to remove, with the time of the latest request, whether the node leaves by itself, and the condition.
+    removals: BTreeMap<NodeId, (Duration, bool, Option<usize>)>,
     access_changes: Vec<AccessChange>,
     barriers: Barriers,
     health: Health,
@@ -152,7 +152,12 @@ impl Coordinator {
             Message::Command(Command::ChangeSelection(change)) if !self.selection_changes.contains(&change) => {
                 self.selection_changes.push(change);
             }
-            Message::Command(Command::RemoveNode(node, count)) => _ = self.removals.insert(node, (now, from, count)),
+            Message::Command(Command::RemoveNode(node, count)) => {
+                _ = self.removals.insert(node, (now, from == node, count))
+            }
+            Message::Command(Command::RepeatRemoval { has_left }) => {
+                _ = self.removals.insert(from, (now, has_left, None))
+            }
             Message::Command(Command::ChangeAccess(change)) if !self.access_changes.contains(&change) => {
                 self.access_changes.push(change);
             }
@@ -241,13 +246,13 @@ impl Coordinator {
         self.selection_changes.drain(..).for_each(|change| change.apply_to_state(&mut step.draft, step.unix_seconds));
         self.removals.retain(|node, (time, ..)| step.draft.is_admitted(node) && step.now < *time + REMOVAL_TIMEOUT);
         // A voter is replaced first, since revoking it could cost the quorum.
-        for (&node, &(_, sender, removed_count)) in &self.removals {
+        for (&node, &(_, has_left, removed_count)) in &self.removals {
             let is_current = removed_count.is_none_or(|count| count == count_removed_nodes(&step.draft));
             if is_current && !step.draft.header.voters.contains_node(&node) {
-                let reason = if sender == node { LEFT_REASON } else { "removed from the cluster" };
+                let reason = if has_left { LEFT_REASON } else { "removed from the cluster" };
                 step.draft.nodes.update_row(node, |record| (record.is_removed, record.reason) = (true, reason.into()));
                 step.draft.backups.remove_row(&node);
-                if sender != node {
+                if !has_left {
                     step.draft.rotate_secret(ClusterSecret(self.random.random()));
                 }
             }

@@ -1,6 +1,9 @@
 //! The steps of which scenarios consist: starting a cluster, commands, faults and waits. A violated invariant panics.
 
-use super::{WIRED_LINK, World, build_workload, machine::compute_budget_bytes};
+use super::{
+    WIRED_LINK, World, build_workload,
+    machine::{compute_budget_bytes, generate_node_id},
+};
 use crate::{ControlError, Workload, commands::Request};
 use layerpool_types::{Availability, ChainPhase, LinkEstimate, ShardKey};
 use std::{collections::BTreeSet, time::Duration};
@@ -71,6 +74,14 @@ impl World {
         self.publish_facts(index);
         self.run_for(Duration::from_millis(300)).unwrap();
         self.kill_processes([index]);
+    }
+
+    /// Starts the machine as a new node.
+    pub fn erase_disk(&mut self, index: usize) {
+        let machine = &mut self.machines[index];
+        (machine.id, machine.disks, machine.shards) =
+            (generate_node_id(index, &mut self.random), Vec::new(), [].into());
+        self.start_process(index);
     }
 
     pub fn set_availability(&mut self, index: usize, availability: Availability) {

@@ -236,3 +236,16 @@ fn spare_replaces_a_node_that_cannot_connect_to_itself() {
     world.set_availability(1, Availability::Available);
     world.wait_until(80, World::is_fully_serving);
 }
+
+#[test]
+fn full_disk_of_a_sole_voter_leaves_no_commit_to_the_other_members_disk() {
+    let mut world = World::start_serving(1, &[(12, WIRED_LINK); 2], true);
+    world.machines[0].is_disk_full = true;
+    world.start_process(0);
+    world.run_seconds(40);
+    world.kill_processes(0..2);
+    world.erase_disk(1);
+    world.machines[0].is_disk_full = false;
+    world.start_process(0);
+    world.wait_until(150, World::has_all_slots);
+}

@@ -2,7 +2,7 @@
 
 use crate::commands::Request;
 use crate::simulation::{
-    machine::{LAYER_COUNT, WIRED_LINK, WIRELESS_LINK, generate_node_id},
+    machine::{LAYER_COUNT, WIRED_LINK, WIRELESS_LINK},
     seeds::{assert_defect_caught, assert_seeds_pass},
     world::{Defect, World},
 };
@@ -225,10 +225,7 @@ impl Run {
     }
 
     fn erase_disk(&mut self, index: usize) {
-        let machine = &mut self.world.machines[index];
-        (machine.id, machine.disks, machine.shards) =
-            (generate_node_id(index, &mut self.world.random), Vec::new(), [].into());
-        self.world.start_process(index);
+        self.world.erase_disk(index);
         self.has_lost_identity = true;
     }
 
@@ -275,17 +272,6 @@ impl Run {
 #[test]
 fn invariants_hold_and_service_returns() {
     assert_seeds_pass(200, |seed| run_seed(seed, None));
-}
-
-#[test]
-#[should_panic(expected = "known bug simulated-cluster-does-not-settle")]
-fn cluster_settles_after_a_removal_an_old_disk_and_an_empty_disk() {
-    for seed in [643_061, 638_606] {
-        if let Err(failure) = run_seed(seed, None) {
-            assert!(failure.starts_with("no recovery"), "{failure}");
-            panic!("known bug simulated-cluster-does-not-settle: {failure}");
-        }
-    }
 }
 
 #[test]

@@ -39,6 +39,27 @@ fn removed_node_stops_serving() {
 }
 
 #[test]
+fn removal_outlasts_the_loss_of_the_only_disk_that_stored_it() {
+    let mut world = World::start_serving(1, &[(12, WIRED_LINK); 3], true);
+    (0..3).for_each(|index| world.install_model_files(index));
+    let leader = world.get_leader_index();
+    let (survivor, removed) = ((leader + 1) % 3, (leader + 2) % 3);
+    let id = world.machines[removed].id;
+    world.blocked_pairs.extend([leader, removed].into_iter().flat_map(|other| [(survivor, other), (other, survivor)]));
+    world.run_request(leader, Request::RemoveNode(id)).unwrap();
+    world.wait_until(1, |world| !is_confirmed(world, removed));
+    world.kill_processes([leader]);
+    world.blocked_pairs.clear();
+    world.run_seconds(10);
+    world.run_request(survivor, Request::Recover).unwrap();
+    world.wait_until(10, |world| world.checker.newest.is_removed(&id));
+    let state = &world.checker.newest;
+    assert!(state.version.generation > 0 && state.header.rotated_secret.is_some());
+    world.kill_processes([removed]);
+    world.wait_until(60, World::has_all_slots);
+}
+
+#[test]
 fn removed_node_cannot_recover() {
     let (mut world, stage) = start_with_sole_stage();
     world.run_request(0, Request::RemoveNode(world.machines[stage].id)).unwrap();
