@@ -1,5 +1,7 @@
 # Waiting for a stage or replacing it
 
+[Standby chains](standby-chains.md) have since replaced the rules below that depend on the age of an answer.
+
 ## Problem
 
 A spare with the layers on disk took over half a second after a stage fell silent. On the 420 GB model an answer takes

@@ -1,6 +1,6 @@
 # One long answer blocked new requests during a change
 
-Id: KB12. Status: fixed for answers that precede the change. The remainder is necessary.
+Id: KB12. Status: fixed, except for a change of the model or the context, where the remainder is necessary.
 
 **Found by** a model's review of the journal, after a stream of 32,000 tokens had failed in a drain.
 
@@ -24,3 +24,5 @@ it is admitted. Repeating the reactivation would keep a busy cluster from ever c
 **Test.** `new_requests_are_served_within_two_minutes_of_the_start_of_a_drain` and
 `answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_again` in the simulator. For the remainder,
 `answer_that_starts_during_a_reactivation_blocks_no_request_for_two_minutes` is expected to fail.
+
+**With [standby chains](../standby-chains.md).** The claim above that the remainder is necessary was wrong for other changes. Answers that start while the old chain awaits its earlier ones belong to the new plan, which lists both chains, so they move. `planned_change_blocks_requests_only_for_a_reload_while_long_answers_keep_starting` covers that. The limit for another model or context is documented, and `answer_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_at_most` asserts it.

@@ -1,6 +1,6 @@
 # A leader that had just become a voter, or restarted, failed running answers
 
-Id: s4-core 1. Status: fixed, except for the case under Limits.
+Id: s4-core 1. Status: fixed; the last section replaces the earlier ones.
 
 Found by a model-run test of the core.
 
@@ -27,3 +27,5 @@ The assumed age gives 35 s also to answers that would have had up to 60 s.
 **Tests.** `voter_added_during_an_outage_awaits_the_first_stage`, and its neighbours for a restarted leader and follower.
 `leader_restarted_during_an_outage_awaits_the_only_stage` is expected to fail.
 `restarted_voter_replaces_the_first_stage_of_an_idle_chain_at_once` covers the empty sample.
+
+**With [standby chains](../standby-chains.md).** Voters get no samples. Every stage reports the chain's leases, so a new leader learns them from any survivor. If there is none, it assumes streams of the committed `min_stream_epoch`, and a standby of that plan takes over at once. Both expected failures are now ordinary tests.

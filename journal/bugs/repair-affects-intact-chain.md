@@ -1,6 +1,6 @@
 # The repair of one chain ended the answers of another
 
-Id: s4-core 4. Status: fixed.
+Id: s4-core 4. Status: fixed, including the case under Cost.
 
 **Found by** a model-run test of the core under faults. Only its cause was recorded, so these effects are from the simulator.
 
@@ -21,3 +21,5 @@ recovering. A chain that replaces a pending repair of the same model and context
 If one repair replaces two broken chains, and one recovers and breaks again before it activates, that chain's streams still fail at once.
 
 **Tests.** The three in crates/control/src/simulation/overlapping_repairs.rs.
+
+**With [standby chains](../standby-chains.md).** `ChainState::Replaced` took the second meaning of `is_repair`. A chain leaves that state when it links, so its next outage gets the usual wait. That case has no test of its own.

@@ -1,6 +1,6 @@
 # A short return between two outages was taken for a failed hop
 
-Id: s3-history 2. Status: fixed.
+Id: s3-history 2. Status: fixed for answers whose plan lists a standby. Open for the others, as described under Cost.
 
 **Found by** a model-run test of recorded histories.
 
@@ -24,3 +24,5 @@ a node behind a saturated link is silent and back in the same rhythm, its repair
 
 **Test.** `answers_outlast_two_freezes_with_a_short_return_between_them` in the simulator. The expected failure
 `answers_outlast_three_freezes_with_short_returns_between_them` shows the remainder.
+
+**With [standby chains](../standby-chains.md).** A wrongly blamed hop now costs a penalty and a takeover, but no answer, wherever a standby can continue it. The expected failure runs without one.

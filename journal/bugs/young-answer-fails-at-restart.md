@@ -1,6 +1,6 @@
 # A young answer failed at a quick restart if a spare was ready
 
-Id: F69. Status: fixed for SIGTERM, which is the documented restart. Open, and necessary, for SIGKILL and crashes.
+Id: F69. Status: fixed; the last section replaces the earlier ones.
 
 **Found by** a model-run test of short outages.
 
@@ -22,3 +22,5 @@ If the announcement is lost, the answers fail as before.
 
 **Test.** `young_stream_outlasts_a_restart_by_sigterm_beside_a_spare`, and `young_answer_keeps_its_plan_through_a_restart_by_sigterm_beside_a_spare`
 in the simulator. `young_answer_keeps_its_plan_through_a_quick_restart_beside_a_spare` shows the remainder, and is expected to fail.
+
+**With [standby chains](../standby-chains.md).** A takeover ends no answer, so its age no longer matters, nor how the process ended. An answer whose plan lists no standby waits 35 s. The expected failure is now an ordinary test.

@@ -35,6 +35,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Committed plans, oldest first.
     fn list_plans(&self) -> Vec<PlanRecord>;
 
+    /// The plan `epoch` with every chain that it lists, while all of them are known.
+    fn find_plan(&self, _epoch: u64) -> Option<PlanRecord> {
+        None
+    }
+
     /// The `PlanRecord::hash` of the plan `epoch`, while `list_plans` has it.
     fn find_plan_hash(&self, _epoch: u64) -> Option<String> {
         None

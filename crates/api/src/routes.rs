@@ -10,10 +10,11 @@ use crate::exposure::Exposure;
 use crate::intake::{admit_chat_body, receive_admin_body};
 use crate::state::ApiState;
 use crate::{
-    AdminCommand, AdminReply, ClusterStatus, KeyType, SharingStatus, dashboard, keys, metrics, protocols, request_list,
+    AdminCommand, AdminReply, ClusterStatus, KeyType, PlanRecord, SharingStatus, dashboard, keys, metrics, protocols,
+    request_list,
 };
-use axum::extract::State;
 use axum::extract::rejection::JsonRejection;
+use axum::extract::{Path, State};
 use axum::http::{Method, StatusCode, Uri};
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::IntoResponse;
@@ -30,6 +31,7 @@ pub fn build_router(state: &Arc<ApiState>, exposure: Exposure, share_router: Opt
     let mut router = protocols::build_model_router()
         .route("/cluster/status", get(get_status))
         .route("/cluster/plans", get(async |State(state): SharedState| Json(state.backend.list_plans())))
+        .route("/cluster/plans/{epoch}", get(get_plan))
         .route("/cluster/activity", get(async |State(state): SharedState| Json(state.activity.list_samples())))
         .route(
             "/chat/markdown",
@@ -73,6 +75,12 @@ async fn get_health(State(state): SharedState) -> Result<impl IntoResponse, ApiE
         true => Ok(Json(json!({"status": "ok"}))),
         false => Err(GenerationError::Unavailable("see /cluster/status".to_owned()).into()),
     }
+}
+
+async fn get_plan(State(state): SharedState, Path(epoch): Path<String>) -> Result<Json<PlanRecord>, ApiError> {
+    let plan = epoch.parse().ok().and_then(|epoch| state.backend.find_plan(epoch));
+    let reason = "no plan has this epoch, or its chains have left the history";
+    plan.map(Json).ok_or_else(|| ApiError::new(StatusCode::NOT_FOUND, "not_found", reason))
 }
 
 async fn get_status(State(state): SharedState, Extension(permission): Extension<Permission>) -> Json<ClusterStatus> {

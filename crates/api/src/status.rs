@@ -30,6 +30,9 @@ pub struct ClusterStatus {
     pub pending_chains: Vec<ChainStatus>,
     /// Chain members without which the remaining machines could not hold the model.
     pub indispensable_nodes: Vec<String>,
+    /// One element for each member of a serving chain.
+    #[serde(default)]
+    pub coverage: Vec<LossCoverage>,
     /// Other clusters heard on the LAN.
     pub foreign_clusters: Vec<String>,
     /// Names of machines that are waiting for `approve`.
@@ -115,6 +118,8 @@ pub enum ChainState {
     Serving,
     Draining,
     Broken,
+    /// Only in a plan's full list: not in service, and available to take over.
+    Standby,
     /// Only in the plan history.
     Retired,
 }
@@ -156,6 +161,16 @@ pub struct PreparationStatus {
     pub progress: Option<Progress>,
 }
 
+/// What would continue the running answers if one machine were lost now.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LossCoverage {
+    pub node: String,
+    /// Of the best standby chain without `node`; zero if there is none.
+    pub slot_count: u32,
+    /// The shards that this chain's machines have not copied yet.
+    pub missing_bytes: u64,
+}
+
 /// The node that answered.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LocalStatus {
@@ -185,6 +200,6 @@ pub struct PlanRecord {
     pub unix_seconds: u64,
     /// Why this plan was made.
     pub reason: String,
-    /// The chains that this plan created, as far as they are still known.
+    /// Up to eight chains that this plan put into service or gave standbys. `/cluster/plans/EPOCH` has all that it lists.
     pub chains: Vec<ChainStatus>,
 }

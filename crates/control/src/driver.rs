@@ -12,11 +12,11 @@ use crate::{
 use layerpool_membership::{HopError, Membership};
 use layerpool_planner::Hop;
 use layerpool_transport::{Clock, Transport};
-use layerpool_types::{ChainId, LinkEstimate, WorkerReport};
+use layerpool_types::{LinkEstimate, WorkerReport};
 use std::{
     collections::BTreeMap,
     sync::Arc,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, SystemTime},
 };
 use tokio::{
     sync::{mpsc, oneshot, watch},
@@ -82,7 +82,6 @@ impl Driver {
     pub async fn run_node(
         mut self,
         mut reports: watch::Receiver<WorkerReport>,
-        mut answer_start_times: watch::Receiver<BTreeMap<ChainId, Instant>>,
         mut requests: mpsc::Receiver<(Request, ReplySender)>,
     ) {
         let (mut members, mut beacon) = (self.membership.watch_members(), self.membership.watch_beacon());
@@ -102,11 +101,6 @@ impl Driver {
                 }
                 Ok(()) = reports.changed() => {
                     self.node.set_report(self.clock.get_time(), reports.borrow_and_update().clone());
-                }
-                Ok(()) = answer_start_times.changed() => {
-                    let start_times = answer_start_times.borrow_and_update();
-                    let ages = start_times.iter().map(|(id, time)| (*id, time.elapsed())).collect();
-                    self.node.set_answer_ages(self.clock.get_time(), ages);
                 }
                 Some(completion) = self.tasks.join_next() => {
                     self.handle_completion(completion.expect("a control task has panicked"));

@@ -3,8 +3,8 @@
 //! `node` is the state machine without I/O, and `driver` runs it. This crate knows nothing about tokens.
 
 mod access;
-mod answers;
 mod chain_status;
+mod cluster_clock;
 mod commands;
 mod consensus;
 mod coordinator;
@@ -12,12 +12,12 @@ mod distribution;
 mod driver;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
+mod listing;
 mod members;
 mod merge;
 mod message;
 mod network;
 mod node;
-mod outages;
 mod reporter;
 mod selection;
 #[cfg(any(test, fuzzing))]
@@ -30,6 +30,7 @@ mod view;
 
 pub use access::{AccessView, Link};
 pub use layerpool_planner::Workload;
+pub use listing::ListingView;
 pub use selection::{ModelSelection, ModelState, Revision, SelectedSource, SelectionChange};
 pub use storage::{ReleasedAccess, StorageError, migrate_state};
 pub use view::*;
@@ -39,13 +40,11 @@ use consensus::DurableState;
 use driver::{Driver, ReplySender};
 use layerpool_membership::Membership;
 use layerpool_transport::{Admission, ClusterSecret, Identity, Transport};
-use layerpool_types::{ChainId, ClusterId, NodeId, WorkerReport};
+use layerpool_types::{ClusterId, NodeId, WorkerReport};
 use node::ControlNode;
 use std::{
-    collections::BTreeMap,
     path::{Path, PathBuf},
     sync::Arc,
-    time::Instant,
 };
 use storage::Storage;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -121,7 +120,6 @@ pub enum ControlError {
 #[derive(Clone)]
 pub struct Control {
     view: watch::Receiver<Arc<ControlView>>,
-    answer_start_times: watch::Sender<BTreeMap<ChainId, Instant>>,
     requests: mpsc::Sender<(Request, ReplySender)>,
 }
 
@@ -141,17 +139,8 @@ impl Control {
         driver.advance_node();
         let (requests, receiver) = mpsc::channel(REQUEST_QUEUE_LENGTH);
         let view = driver.watch_view();
-        let answer_start_times = watch::Sender::default();
-        tokio::spawn(driver.run_node(reports, answer_start_times.subscribe(), receiver));
-        Self { view, answer_start_times, requests }
-    }
-
-    /// Declares when the oldest running answer of `chain`, whose first stage is on this node, started.
-    pub fn set_answer_start_time(&self, chain: ChainId, start_time: Option<Instant>) {
-        self.answer_start_times.send_if_modified(|times| match start_time {
-            Some(time) => times.insert(chain, time) != start_time,
-            None => times.remove(&chain).is_some(),
-        });
+        tokio::spawn(driver.run_node(reports, receiver));
+        Self { view, requests }
     }
 
     pub fn watch_view(&self) -> watch::Receiver<Arc<ControlView>> {

@@ -3,7 +3,6 @@
 use crate::{
     SelectionChange,
     access::AccessChange,
-    answers::AnswerAges,
     consensus::ConsensusMessage,
     merge::UnmergedChanges,
     state::{Delta, Version},
@@ -72,8 +71,6 @@ pub enum Message {
         leader: NodeId,
         silence: Duration,
     },
-    /// Tells a voter about the chains whose first stage is on the sender.
-    AnswerAges(AnswerAges),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -5,14 +5,13 @@
 
 use crate::{
     ControlView,
-    answers::{AnswerAges, RunningAnswers},
+    cluster_clock::ClusterClock,
     commands::{Commands, Request, RequestResult},
     consensus::{Consensus, DurableState},
     coordinator::{Coordinator, PlanJob, PlanOutcome},
     distribution::{Fetcher, list_tree_children},
     members::{Members, has_same_live_members, list_live_peers},
     message::{Command, Message},
-    outages::Outages,
     reporter::{Reporter, STARTUP_PERIOD},
     state::{Entry, State, Version},
     view::{Exclusion, LocalStatus, build_view},
@@ -56,8 +55,7 @@ pub struct ControlNode {
     consensus: Consensus,
     fetcher: Fetcher,
     reporter: Reporter,
-    answers: RunningAnswers,
-    outages: Outages,
+    clock: ClusterClock,
     commands: Commands,
     coordinator: Option<Coordinator>,
     /// The process started from a stored state, and has not met a running leader since.
@@ -89,8 +87,7 @@ impl ControlNode {
             consensus: Consensus::new(id, durable, is_new_cluster, ChaCha8Rng::from_rng(&mut random)),
             fetcher: Fetcher::new(id, start_id, ChaCha8Rng::from_rng(&mut random)),
             reporter: Reporter::new(id, start_id),
-            answers: RunningAnswers::default(),
-            outages: Outages::default(),
+            clock: ClusterClock::default(),
             commands: Commands::new(id, start_id),
             coordinator: None,
             is_cold_start: !is_new_cluster,
@@ -147,10 +144,6 @@ impl ControlNode {
 
     pub fn set_report(&mut self, now: Duration, report: WorkerReport) {
         self.reporter.set_report(now, report);
-    }
-
-    pub fn set_answer_ages(&mut self, now: Duration, ages: AnswerAges) {
-        self.answers.set_local_ages(now, ages);
     }
 
     /// The result appears in [`Effects::results`] under `request_id`.
@@ -236,7 +229,6 @@ impl ControlNode {
             Message::LeaderSilent { leader, silence } => {
                 return self.consensus.suspect_leader(now, leader, now.saturating_sub(silence));
             }
-            Message::AnswerAges(ages) => return self.answers.handle_ages(now, from, ages),
             Message::VoterCannotWrite => return self.blocked_voter = Some(from),
             Message::RemovalNotice { has_left } => {
                 self.own_removal = Some(Command::RepeatRemoval { has_left });
@@ -297,7 +289,6 @@ impl ControlNode {
             self.consensus.get_deadline(),
             self.fetcher.get_deadline(committed.version),
             self.commands.get_deadline(),
-            self.answers.get_deadline(),
             (!self.consensus.get_unmerged().is_empty()).then_some(self.merge_due),
             self.coordinator.as_ref().map(Coordinator::get_deadline),
         ];
@@ -315,18 +306,18 @@ impl ControlNode {
         let leader_term = self.consensus.get_leader_term();
         self.coordinator.take_if(|coordinator| Some(coordinator.get_term()) != leader_term);
         let (committed, base) = (self.consensus.get_committed().clone(), self.consensus.get_delta_base());
+        self.clock.record_state(now, &committed);
         if leader_term.is_some() {
             let coordinator = self.coordinator.get_or_insert_with(|| {
-                Coordinator::new(now, &committed, self.is_cold_start, ChaCha8Rng::from_rng(&mut self.random))
+                Coordinator::new(
+                    now,
+                    self.clock,
+                    &committed,
+                    self.is_cold_start,
+                    ChaCha8Rng::from_rng(&mut self.random),
+                )
             });
-            coordinator.advance_coordination(
-                now,
-                unix_seconds,
-                &self.members,
-                (&self.answers, &self.outages),
-                &mut self.consensus,
-                effects,
-            );
+            coordinator.advance_coordination(now, unix_seconds, &self.members, &mut self.consensus, effects);
         }
         self.send_unmerged_changes(now);
         let outbox = &mut self.consensus.outbox;
@@ -341,13 +332,10 @@ impl ControlNode {
             for child in list_tree_children(self.id, &committed, &self.members) {
                 outbox.send_message(child, Message::Announce { version: committed.version });
             }
-            self.outages.record_state(now, &committed);
             effects.committed = Some(committed.clone());
             self.published_view = None;
         }
         self.fetcher.send_fetch(now, &committed, base, &self.members, outbox);
-        self.answers.update_voters(now, self.id, self.reporter.is_confirmed(), &committed, &self.members, outbox);
-        self.answers.send_ages(now, &committed, outbox);
         self.reporter.advance_reporting(now, &committed, &self.members, outbox);
     }
 

@@ -7,7 +7,7 @@ use crate::{
     view::has_only_pending_chains,
 };
 use layerpool_transport::compute_next_tick;
-use layerpool_types::{ChainPhase, ChainReport, NodeId, WorkerReport};
+use layerpool_types::{ChainReport, NodeId, WorkerReport};
 use std::{collections::BTreeSet, mem::discriminant, time::Duration};
 
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(3);
@@ -156,7 +156,7 @@ impl Reporter {
         // Pending chains serve only where there is no other.
         let has_only_pending_chains = has_only_pending_chains(state);
         let loaded_chains =
-            state.list_chains().filter(|(_, _, status)| status.phase != ChainPhase::Pending || has_only_pending_chains);
+            state.list_chains().filter(|(_, _, status)| !status.is_pending() || has_only_pending_chains);
         let stage_sets = loaded_chains.map(|(_, chain, _)| chain.stages.iter().map(|stage| stage.node).collect());
         let live_sets = stage_sets.filter(|nodes: &BTreeSet<NodeId>| nodes.iter().all(|node| is_alive(members, node)));
         let Some(mut nodes) = live_sets.max_by_key(|nodes| nodes.contains(&self.id)) else { return };

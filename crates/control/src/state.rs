@@ -1,9 +1,9 @@
 //! The replicated state. Each Raft entry is a whole state, so there is no log; it travels as a delta.
 
-pub use crate::chain_status::ChainStatus;
-
 use crate::{
     DiscardedHistory, ModelState, NodeRecord, PlanRecord, Revision,
+    chain_status::ChainStatus,
+    listing::{Listing, ListingId},
     table::{Table, TableDelta},
 };
 use layerpool_membership::Beacon;
@@ -86,7 +86,10 @@ pub struct Header {
     pub epoch: u64,
     /// Exceeds the epochs of any plans that an old disk or a recovery has lost.
     pub min_next_epoch: u64,
+    /// The plan to which new requests belong.
     pub active_epoch: u64,
+    /// The state has every chain that the plans from this one on have listed.
+    pub complete_epoch: u64,
     /// Replaces the cluster's original secret once a node has been removed.
     pub rotated_secret: Option<ClusterSecret>,
     /// Monotonic cluster time, which each leader continues from its predecessor's last entry.
@@ -108,7 +111,7 @@ pub struct Summary {
     pub awaited_nodes: Vec<NodeId>,
     pub shortfall_bytes: u64,
     pub indispensable_nodes: Vec<NodeId>,
-    /// A hash of the chains and the declarations for which backups were last assigned.
+    /// A hash of the listings and the declarations for which backups were last assigned.
     pub backup_key: Option<ContentHash>,
 }
 
@@ -182,6 +185,8 @@ define_state! {
     chains: ChainId => Chain,
     /// Has the keys of `chains`. It is separate so that a change of phase does not resend the chain.
     statuses: ChainId => ChainStatus,
+    /// Every chain in `chains` has at least one.
+    listings: ListingId => Listing,
     backups: NodeId => ShardSet,
     plans: u64 => PlanRecord,
     policy: () => PolicyState,
@@ -236,11 +241,6 @@ impl State {
 
     pub fn list_failed_paths(&self) -> impl Iterator<Item = (NodeId, NodeId)> {
         self.failed_paths.get_row(&()).into_iter().flat_map(|paths| paths.iter().copied())
-    }
-
-    pub fn remove_chain(&mut self, id: &ChainId) {
-        self.chains.remove_row(id);
-        self.statuses.remove_row(id);
     }
 
     pub fn update_summary(&mut self, change: impl FnOnce(&mut Summary)) {

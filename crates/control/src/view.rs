@@ -1,7 +1,8 @@
 //! What the rest of a node may know about the cluster's committed state.
 
 use crate::{
-    AccessView, ModelState, Revision,
+    AccessView, ListingView, ModelState, Revision,
+    chain_status::ChainState,
     members::{Members, is_alive},
     state::State,
 };
@@ -30,8 +31,12 @@ pub struct ControlView {
     pub requested_workload: Option<Arc<Workload>>,
     /// `None` until a command has selected a model.
     pub model: Option<Arc<ModelState>>,
-    /// Ordered by epoch.
+    /// The chains in service, ordered by `ChainView::epoch`.
     pub chains: Vec<ChainView>,
+    /// The standbys of those chains, and what earlier plans have listed.
+    pub listings: Vec<ListingView>,
+    /// `listings` is complete for the plans from this one on.
+    pub complete_epoch: u64,
     pub condition: ClusterCondition,
     /// One sentence on what the cluster is doing or waiting for.
     pub explanation: String,
@@ -71,6 +76,17 @@ impl ControlView {
         self.plans.iter().rfind(|plan| plan.epoch == epoch).map(|plan| plan.compute_hash())
     }
 
+    /// Every chain on which a request of `plan` may run, unless some have left the history.
+    pub fn list_plan_chains(&self, plan: &PlanRecord) -> Option<BTreeMap<ChainId, Chain>> {
+        (plan.epoch >= self.complete_epoch).then(|| plan.select_chains(&self.listings))
+    }
+
+    /// The standbys that are meant for the chain `id`.
+    pub fn list_standbys(&self, id: ChainId) -> impl Iterator<Item = Chain> {
+        let listings = self.listings.iter().filter(move |listing| listing.chain_id == id && listing.is_current());
+        listings.flat_map(ListingView::list_standbys)
+    }
+
     pub fn count_serving_slots(&self) -> u32 {
         let chains = self.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
         chains.map(|chain| chain.chain.slot_count).sum()
@@ -86,6 +102,12 @@ impl ControlView {
 pub struct ChainView {
     pub id: ChainId,
     pub chain: Arc<Chain>,
+    /// The plan that put the chain into service. `id` has the first one that listed it.
+    pub epoch: u64,
+    /// The plan of a request that starts on this chain now.
+    pub request_epoch: u64,
+    /// The chain whose place this one took, and whose pages it has.
+    pub predecessor: Option<ChainId>,
     /// The committed phase, except that a draining or pending chain is active while there is no leader and no other can serve.
     pub phase: ChainPhase,
     /// The leader has seen a stage or a hop fail. The stages keep running, since the chain may relink.
@@ -127,7 +149,7 @@ pub struct PlanRecord {
     pub unix_seconds: u64,
     /// Why the plan was made.
     pub reason: String,
-    /// The chains that the plan created; only the first eight of a larger plan.
+    /// The chains that the plan put into service or gave new standbys; only the first eight of a larger plan.
     pub chains: Vec<Arc<Chain>>,
 }
 
@@ -135,6 +157,16 @@ impl PlanRecord {
     /// Distinguishes two plans of one epoch, which a clock that was set back together with a disk can produce.
     pub fn compute_hash(&self) -> String {
         format!("{:.16}", ContentHash::hash_value(self))
+    }
+
+    pub(crate) fn select_chains(&self, listings: &[ListingView]) -> BTreeMap<ChainId, Chain> {
+        let own =
+            listings.iter().filter(|listing| listing.is_in_plan(self.epoch) && self.has_same_model(&listing.chain));
+        own.flat_map(ListingView::list_chains).map(|chain| (chain.compute_id(), chain)).collect()
+    }
+
+    pub(crate) fn has_same_model(&self, chain: &Chain) -> bool {
+        self.chains.first().is_some_and(|own| own.can_exchange_streams(chain))
     }
 }
 
@@ -172,7 +204,7 @@ pub(crate) fn is_chain_for(chain: &Chain, workload: &Workload) -> bool {
 
 /// Whether a plan has served, and its chains are gone although no successor has activated.
 pub(crate) fn has_only_pending_chains(state: &State) -> bool {
-    state.header.active_epoch > 0 && state.statuses.iter_rows().all(|(_, status)| status.phase == ChainPhase::Pending)
+    state.header.active_epoch > 0 && state.statuses.iter_rows().all(|(_, status)| status.is_pending())
 }
 
 pub(crate) fn build_view(
@@ -188,7 +220,9 @@ pub(crate) fn build_view(
     let has_absent_stage = |chain: &Chain| !list_absent(&mut chain.stages.iter().map(|stage| stage.node)).is_empty();
     // Without a leader no pending chain can activate, so draining chains serve unless an active one can.
     let suspends_drains = leader.is_none()
-        && state.list_chains().all(|(_, chain, status)| status.phase != ChainPhase::Active || has_absent_stage(chain));
+        && state
+            .list_chains()
+            .all(|(_, chain, status)| status.get_phase() != ChainPhase::Active || has_absent_stage(chain));
     let resumed_workload = state.get_served_workload().filter(|_| suspends_drains);
     // Once the last draining chain is gone, only the pending ones can serve. Their first stages admit when linked.
     let is_complete = |chain: &Chain, workload: &Workload| is_chain_for(chain, workload) && !has_absent_stage(chain);
@@ -198,14 +232,27 @@ pub(crate) fn build_view(
         .find(|workload| state.chains.iter_rows().any(|(_, chain)| is_complete(chain, workload)));
     // Without a leader the committed flags are stale, and gossip is the only evidence.
     let chains = state.list_chains().filter(|_| !is_removed).map(|(id, chain, status)| {
-        let is_resumed =
-            status.phase == ChainPhase::Draining && resumed_workload.is_some_and(|served| is_chain_for(chain, served));
+        let is_resumed = status.get_phase() == ChainPhase::Draining
+            && resumed_workload.is_some_and(|served| is_chain_for(chain, served));
         let is_activated = pending_workload.is_some_and(|workload| is_complete(chain, workload));
-        let phase = if is_resumed || is_activated { ChainPhase::Active } else { status.phase };
-        let is_broken = if leader.is_some() { status.is_broken } else { has_absent_stage(chain) };
-        let is_replaced = status.is_replaced_by_repair(state);
-        ChainView { id, chain: chain.clone(), phase, is_broken, is_replaced, hops: status.hops.clone() }
+        let phase = if is_resumed || is_activated { ChainPhase::Active } else { status.get_phase() };
+        let is_broken = if leader.is_some() { status.is_broken() } else { has_absent_stage(chain) };
+        let mut active_plans = state.plans.iter_rows().rev().filter(|(epoch, _)| *epoch <= state.header.active_epoch);
+        let newest_plan = active_plans.find(|(_, plan)| plan.has_same_model(chain));
+        ChainView {
+            id,
+            chain: chain.clone(),
+            epoch: status.epoch,
+            request_epoch: newest_plan.map_or(0, |(epoch, _)| epoch).max(status.epoch),
+            predecessor: status.predecessor,
+            phase,
+            is_broken,
+            is_replaced: status.state == ChainState::Replaced,
+            hops: status.hops.clone(),
+        }
     });
+    let mut chains = Vec::from_iter(chains);
+    chains.sort_by_key(|chain| chain.epoch);
     let requested_workload = state.get_requested_workload().cloned();
     let summary = state.summary.get_row(&()).cloned().unwrap_or_default();
     let mut view = ControlView {
@@ -217,7 +264,9 @@ pub(crate) fn build_view(
         workload: pending_workload.or(state.get_served_workload()).cloned().or(requested_workload.clone()),
         requested_workload,
         model: state.get_model().cloned(),
-        chains: chains.collect(),
+        chains,
+        listings: state.iter_listings().collect(),
+        complete_epoch: state.header.complete_epoch,
         placement_problem: Some(summary.problem.clone()).filter(|problem| !problem.is_empty()),
         shortfall_bytes: summary.shortfall_bytes,
         is_awaiting_stage: leader.is_some() && !summary.awaited_nodes.is_empty(),
@@ -274,9 +323,9 @@ pub(crate) fn build_view(
 fn describe_activity(view: &ControlView, state: &State, members: &Members) -> (ClusterCondition, String) {
     let slot_count = view.count_serving_slots();
     let pending_chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Pending);
-    let pending_epoch = pending_chains.map(|chain| chain.id.epoch).max();
+    let pending_epoch = pending_chains.map(|chain| chain.epoch).max();
     let has_served = view.active_epoch > 0;
-    let is_repair = state.list_chains().any(|(_, _, status)| status.phase == ChainPhase::Pending && status.is_repair);
+    let is_repair = state.list_chains().any(|(_, _, status)| status.is_pending_repair());
     let is_blocked = view.placement_problem.is_some()
         || state.summary.get_row(&()).is_some_and(|summary| !summary.awaited_nodes.is_empty());
     let can_load = |node: &NodeId| is_alive(members, node) && !members[node].facts.availability.has_freed_memory();

@@ -226,10 +226,6 @@ impl Scheduler {
         self.slots.iter().flatten().count()
     }
 
-    pub fn find_oldest_start_time(&self) -> Option<Instant> {
-        self.slots.iter().flatten().map(|session| session.stream.start_time).min()
-    }
-
     pub fn count_queued(&self) -> usize {
         self.suspended_requests.len() + self.queue.count_items()
     }

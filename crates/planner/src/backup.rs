@@ -1,128 +1,98 @@
-//! Which node keeps the second disk copy of each shard.
+//! Which shards each node keeps on disk beyond those of its own stages.
 
 use crate::{
-    ChainLayout, Inputs, PolicyState,
-    context::{Context, list_nodes},
+    ChainLayout, CurrentChain, Inputs, PolicyState,
+    context::Context,
     get_shard_disk_bytes,
-    repair::{RepairGoal, repair_chain},
+    standby::{list_losses, list_usable_standbys, list_wireless_spares},
+    sum_shard_disk_bytes,
 };
-use layerpool_types::{Availability, NodeId, ShardKey, ShardSet, Stage};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    slice::from_ref,
-};
+use layerpool_types::{Availability, Chain, NodeId, ShardKey, ShardSet, Stage};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A node is well connected if its link has at least this fraction of the slowest rate among the members that stay.
 const WELL_CONNECTED_FRACTION: f64 = 0.5;
-/// Over all rounds. Six members with small disks took six rounds to reach a stable assignment.
-const MAX_REPAIR_COUNT: usize = 48;
 
-/// The shards that each node should fetch in the background, so that every shard is on two machines.
-///
-/// A copy goes to the node that would take the layer over. Only well connected nodes count,
-/// since the others are usually laptops that leave at night. Those get a second copy if no other disk has room, and a
-/// third one for a loss that would cost slots without them. Replica chains are each other's copies.
+/// The shards that each node should fetch in the background: first a second copy of every shard, which replica chains
+/// are for each other, and then the shards of the best standby for each loss.
 pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
-    // The repair for one member can reuse the copies for another, so the choice is repeated as if they had arrived.
-    let mut backups = choose_backups(inputs);
-    if Context::new(&PolicyState::default(), 0, inputs).has_many_members() {
-        return backups;
+    if inputs.chains.iter().any(|current| current.chain.model != inputs.workload.model) {
+        return BTreeMap::new();
     }
-    let members: BTreeSet<NodeId> =
-        inputs.chains.iter().flat_map(|current| &current.chain.stages).map(|stage| stage.node).collect();
-    for _ in 1..MAX_REPAIR_COUNT / members.len().max(1) {
-        let mut pool = inputs.pool.clone();
-        for (&id, keys) in &backups {
-            pool.nodes.entry(id).and_modify(|node| node.shards.extend(keys));
-        }
-        let earlier = std::mem::replace(&mut backups, choose_backups(Inputs { pool: &pool, ..inputs }));
-        if backups == earlier {
-            break;
-        }
+    let state = PolicyState::default();
+    let context = Context::new(&state, 0, inputs);
+    let (members, wireless_spares) = (inputs.list_members(), list_wireless_spares(inputs));
+    let list_best_standbys = |current: &CurrentChain| {
+        let usable = list_usable_standbys(&context, current, |id| !members.contains(&id), &BTreeSet::new());
+        let usable = Vec::from_iter(usable.into_iter().map(ChainLayout::from));
+        let losses = list_losses(inputs.pool, &current.chain, &wireless_spares);
+        Vec::from_iter(losses.iter().filter_map(|loss| loss.find_standby(&usable).cloned()))
+    };
+    let standbys = Vec::from_iter(inputs.chains.iter().flat_map(list_best_standbys));
+    let receivers =
+        inputs.pool.nodes.iter().filter(|(_, node)| node.is_present && node.availability == Availability::Available);
+    let free_bytes = receivers.map(|(&id, _)| (id, context.get_free_disk_bytes(id))).collect();
+    let mut assignment = Assignment { context: &context, free_bytes, backups: BTreeMap::new() };
+    if let [current] = inputs.chains {
+        assignment.add_second_copies(&current.chain, &standbys);
     }
-    backups
+    standbys.iter().for_each(|standby| assignment.add_standby(standby));
+    assignment.backups
 }
 
-fn choose_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
-    let mut backups: BTreeMap<NodeId, ShardSet> = BTreeMap::new();
-    let layout = match inputs.chains {
-        [current] if current.chain.model == inputs.workload.model => ChainLayout::from(&current.chain),
-        _ => return backups,
-    };
-    let (state, nodes) = (PolicyState::default(), &inputs.pool.nodes);
-    let context = Context::new(&state, 0, inputs);
-    let members: BTreeSet<NodeId> = list_nodes(from_ref(&layout)).collect();
-    let get_rate = |id: &NodeId| nodes.get(id).map_or(0.0, |node| node.get_uplink().bits_per_second as f64);
-    let slowest_member = members.iter().min_by_key(|&id| (context.is_expected_to_leave(*id), get_rate(id) as u64));
-    let min_rate = slowest_member.map_or(0.0, get_rate) * WELL_CONNECTED_FRACTION;
-    let is_well_connected = |id: &NodeId| get_rate(id) >= min_rate;
-    let receivers = nodes.iter().filter(|(_, node)| node.is_present && node.availability == Availability::Available);
-    let mut free_bytes: BTreeMap<NodeId, u64> =
-        receivers.map(|(&id, _)| (id, context.get_free_disk_bytes(id))).collect();
+struct Assignment<'a> {
+    context: &'a Context<'a>,
+    /// Of each node that accepts copies.
+    free_bytes: BTreeMap<NodeId, u64>,
+    backups: BTreeMap<NodeId, ShardSet>,
+}
 
-    let list_moved_shards = |successors: BTreeMap<ShardKey, NodeId>| {
-        Vec::from_iter(successors.into_iter().filter(|&(key, id)| !context.is_assigned(id, key)))
-    };
-    let (mut shifted, mut slot_keeping) = (Vec::new(), Vec::new());
-    for &member in &members {
-        let is_spare = |id| !members.contains(&id);
-        let is_fast_spare = |id| is_spare(id) && is_well_connected(&id);
-        let wired_repair = find_successors(inputs, &layout, member, RepairGoal::EndOutage, is_fast_spare);
-        let loses_slots = wired_repair.as_ref().is_some_and(|&(slot_count, _)| slot_count < layout.slot_count);
-        if loses_slots
-            && let Some((_, successors)) = find_successors(inputs, &layout, member, RepairGoal::KeepSlots, is_spare)
-        {
-            slot_keeping.push(list_moved_shards(successors));
-        }
-        let (_, successors) = wired_repair
-            .or_else(|| find_successors(inputs, &layout, member, RepairGoal::PrepareCopies, is_spare))
-            .unwrap_or_default();
-        let stages = layout.stages.iter().filter(|stage| stage.node == member);
-        for key in stages.flat_map(|stage| stage.list_shards(context.layer_count as u32)) {
-            let byte_count = get_shard_disk_bytes(&inputs.workload.profile, key);
+impl Assignment<'_> {
+    fn list_holdings<'a>(&self, stages: &'a [Stage]) -> impl Iterator<Item = (NodeId, ShardKey)> + use<'a> {
+        let layer_count = self.context.layer_count as u32;
+        stages.iter().flat_map(move |stage| stage.list_shards(layer_count).map(|key| (stage.node, key)))
+    }
+
+    /// A copy goes to a node that has the shard in one of `standbys`. Well connected nodes come first, since the others
+    /// are usually laptops that leave at night.
+    fn add_second_copies(&mut self, chain: &Chain, standbys: &[ChainLayout]) {
+        let (context, nodes) = (self.context, &self.context.pool.nodes);
+        let get_rate = |id: &NodeId| nodes.get(id).map_or(0.0, |node| node.get_uplink().bits_per_second as f64);
+        let members = chain.stages.iter().map(|stage| &stage.node);
+        let slowest_member = members.min_by_key(|&id| (context.is_expected_to_leave(*id), get_rate(id) as u64));
+        let min_rate = slowest_member.map_or(0.0, get_rate) * WELL_CONNECTED_FRACTION;
+        let mut successors = BTreeSet::new();
+        standbys.iter().for_each(|standby| successors.extend(self.list_holdings(&standby.stages)));
+        for (member, key) in self.list_holdings(&chain.stages) {
+            let byte_count = get_shard_disk_bytes(&context.workload.profile, key);
             let get_preference = |id: &NodeId| {
-                let backup_count = backups.get(id).map_or(0, ShardSet::len);
+                let backup_count = self.backups.get(id).map_or(0, ShardSet::len);
                 let is_holder = nodes[id].shards.contains(&key);
-                (is_well_connected(id), successors.get(&key) == Some(id), is_holder, std::cmp::Reverse(backup_count))
+                (get_rate(id) >= min_rate, successors.contains(&(*id, key)), is_holder, std::cmp::Reverse(backup_count))
             };
-            let with_room = free_bytes.iter_mut().filter(|(id, free)| **id != member && **free >= byte_count);
+            let with_room = self.free_bytes.iter_mut().filter(|(id, free)| **id != member && **free >= byte_count);
             if let Some((&id, free)) = with_room.max_by_key(|(id, _)| get_preference(id)) {
                 *free -= byte_count;
-                backups.entry(id).or_default().insert(key);
+                self.backups.entry(id).or_default().insert(key);
             }
         }
-        shifted.push(list_moved_shards(successors));
     }
-    // A repair in tight memory also shifts layers between the survivors, or needs slow links. Those copies get the disk
-    // space that is left, if all of one repair fit. A part avoids no transfer, and makes each round choose other repairs.
-    for copies in shifted.into_iter().chain(slot_keeping) {
-        let (mut extended, mut remaining_bytes) = (backups.clone(), free_bytes.clone());
-        let reserve_copy = |(key, id): (ShardKey, NodeId)| {
-            if extended.entry(id).or_default().insert(key) {
-                let free = remaining_bytes.get_mut(&id)?;
-                *free = free.checked_sub(get_shard_disk_bytes(&inputs.workload.profile, key))?;
-            }
-            Some(())
-        };
-        if copies.into_iter().try_for_each(reserve_copy).is_some() {
-            (backups, free_bytes) = (extended, remaining_bytes);
-        }
-    }
-    backups
-}
 
-/// The slot count and the node of each shard after the repair for the loss of `member`, if there is one.
-fn find_successors(
-    inputs: Inputs,
-    layout: &ChainLayout,
-    member: NodeId,
-    goal: RepairGoal,
-    is_spare: impl Fn(NodeId) -> bool,
-) -> Option<(u32, BTreeMap<ShardKey, NodeId>)> {
-    let (state, mut pool) = (PolicyState::default(), inputs.pool.clone());
-    pool.nodes.entry(member).and_modify(|node| node.is_present = false);
-    let context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs }).with_hypothetical_failure();
-    let ChainLayout { slot_count, stages } = repair_chain(&context, layout, &context.list_hosts(is_spare), goal)?;
-    let list_shards = |stage: &Stage| stage.list_shards(context.layer_count as u32).zip(std::iter::repeat(stage.node));
-    Some((slot_count, stages.iter().flat_map(list_shards).collect()))
+    /// Adds the shards of `standby` if all of them fit, since a part avoids no wait for a transfer.
+    fn add_standby(&mut self, standby: &ChainLayout) {
+        let mut missing = BTreeMap::<NodeId, ShardSet>::new();
+        for (id, key) in self.list_holdings(&standby.stages) {
+            if !self.context.is_assigned(id, key) && self.backups.get(&id).is_none_or(|keys| !keys.contains(&key)) {
+                missing.entry(id).or_default().insert(key);
+            }
+        }
+        let compute_remainder = |(id, keys): (&NodeId, &ShardSet)| {
+            let byte_count = sum_shard_disk_bytes(&self.context.workload.profile, keys.iter().copied());
+            Some((*id, self.free_bytes.get(id)?.checked_sub(byte_count)?))
+        };
+        if let Some(remainders) = missing.iter().map(compute_remainder).collect::<Option<Vec<_>>>() {
+            self.free_bytes.extend(remainders);
+            missing.into_iter().for_each(|(id, keys)| self.backups.entry(id).or_default().extend(keys));
+        }
+    }
 }

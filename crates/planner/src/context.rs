@@ -13,7 +13,7 @@ use std::{
 /// Prefers shards that are already on disk where speed is nearly equal.
 const DEFAULT_MOVEMENT_SURCHARGE: f64 = 0.01;
 
-/// Backups and failure reports search one repair for each member, which takes cubic time. In a plan with more members
+/// Standbys and failure reports search one repair for each member, which takes cubic time. In a plan with more members
 /// than this, they try only the seed orders and stop at the first small repair.
 const MAX_FULLY_ASSESSED_MEMBER_COUNT: usize = 12;
 
@@ -25,6 +25,8 @@ pub(crate) struct Context<'a> {
     /// `SearchOptions::movement_surcharge` for whole plans.
     pub movement_surcharge: f64,
     pub is_failure_hypothetical: bool,
+    /// Present nodes that the search must do without.
+    pub lost_nodes: BTreeSet<NodeId>,
     /// For the choice between whole plans.
     pub horizon: Horizon,
     pub traffic: Traffic,
@@ -78,6 +80,7 @@ impl<'a> Context<'a> {
             layer_count,
             movement_surcharge: DEFAULT_MOVEMENT_SURCHARGE,
             is_failure_hypothetical: false,
+            lost_nodes: BTreeSet::new(),
             horizon: Horizon::PLAN,
             traffic: Traffic::from_pool(workload, pool),
             state,
@@ -98,7 +101,7 @@ impl<'a> Context<'a> {
         Self { node_penalty_limit, ..self }
     }
 
-    /// For a repair that only prepares or reports, and is never committed.
+    /// For the repairs of all the failures that could happen.
     pub fn with_hypothetical_failure(self) -> Self {
         Self { is_failure_hypothetical: true, ..self }
     }
@@ -138,7 +141,7 @@ impl<'a> Context<'a> {
     }
 
     pub fn build_host(&self, id: NodeId) -> Option<Host<'a>> {
-        let node = self.pool.nodes.get(&id).filter(|node| node.can_hold_layers())?;
+        let node = self.pool.nodes.get(&id).filter(|node| node.can_hold_layers() && !self.lost_nodes.contains(&id))?;
         let assigned = self.assigned_shards.get(&id);
         let penalty = self.get_node_penalty(id);
         if assigned.is_none() && (penalty >= self.node_penalty_limit || node.availability == Availability::OnBattery) {

@@ -111,6 +111,16 @@ impl Pool {
         pool.average_similar_speeds();
         pool
     }
+
+    /// Gives each node the shards of its stages in `chains`.
+    pub fn add_chain_shards(&mut self, chains: &[CurrentChain]) {
+        for CurrentChain { chain, .. } in chains {
+            for stage in &chain.stages {
+                let keys = stage.list_shards(chain.get_layer_count());
+                self.nodes.entry(stage.node).and_modify(|node| node.shards.extend(keys));
+            }
+        }
+    }
 }
 
 /// A committed chain that is pending or active.
@@ -122,6 +132,24 @@ pub struct CurrentChain {
     pub is_broken: bool,
     /// A chain that this pending one replaces still serves, so its transfers delay nobody.
     pub has_serving_predecessor: bool,
+    /// The listed chains that may take this one's place.
+    pub standbys: Vec<Chain>,
+    /// The oldest plan among the streams that wait for this chain's replacement. It lists the standbys up to its epoch.
+    pub stream_epoch: Option<u64>,
+}
+
+impl CurrentChain {
+    /// An intact chain without standbys.
+    pub fn new(chain: Chain, phase: ChainPhase) -> Self {
+        Self {
+            chain,
+            phase,
+            is_broken: false,
+            has_serving_predecessor: false,
+            standbys: Vec::new(),
+            stream_epoch: None,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -130,4 +158,11 @@ pub struct Inputs<'a> {
     pub pool: &'a Pool,
     /// Leave out draining chains, and chains whose replacement is already pending.
     pub chains: &'a [CurrentChain],
+}
+
+impl Inputs<'_> {
+    /// The nodes of all chains.
+    pub(crate) fn list_members(&self) -> BTreeSet<NodeId> {
+        self.chains.iter().flat_map(|current| &current.chain.stages).map(|stage| stage.node).collect()
+    }
 }

@@ -1,8 +1,8 @@
 //! Memory accounting, the cost model, placement search and the replan policy. Nothing here performs I/O or reads a
 //! clock.
 //!
-//! [`Planner::decide_changes`] is the entry point. `policy` and `improvement` decide when to search; `replicas` and
-//! `repair` choose the hosts of a chain; `search` orders them; `cuts` picks the subset and the layer ranges; `cost`
+//! [`Planner::decide_changes`] is the entry point. `policy` and `improvement` decide when to search; `replicas`,
+//! `repair` and `standby` choose the hosts of a chain; `search` orders them; `cuts` picks the subset and the layer ranges; `cost`
 //! predicts the speed; `objective` compares the results. `docs/placement.md` describes the behavior.
 
 mod backup;
@@ -33,6 +33,7 @@ mod search;
 mod search_trigger;
 mod shortfall;
 mod speeds;
+mod standby;
 mod traffic;
 
 pub use backup::assign_backups;
@@ -49,4 +50,5 @@ pub use objective::compute_wait_seconds;
 pub use penalty::PolicyState;
 pub use policy::{Planner, estimate_transfer_seconds};
 pub use repair::{FailureOutcome, assess_failure};
+pub use standby::plan_standbys;
 pub use traffic::Traffic;

@@ -23,9 +23,7 @@ const LONE_TIME_FRACTION: f64 = 1.0 / 3.0;
 /// How much a plan with fewer slots than sessions loses beyond its lower throughput: requests queue even when the
 /// chain has time for them, and the prefix cache is smaller.
 const MISSING_SLOT_FACTOR: f64 = 0.85;
-/// A lost node is awaited for these fractions of what its replacement costs, since it may not return. A transfer counts
-/// less than lost work, because it can be cancelled.
-const LOST_WORK_WAIT_FRACTION: f64 = 0.5;
+/// A lost node is awaited for this fraction of its replacement's transfer, which can be cancelled if it returns later.
 const TRANSFER_WAIT_FRACTION: f64 = 0.1;
 
 #[derive(Clone, Copy)]
@@ -41,9 +39,9 @@ impl Horizon {
     pub const REPAIR: Self = Self { seconds: REPAIR_HORIZON_SECONDS, interim_rate: 0.0 };
 }
 
-/// How long to await a lost node before a change that discards `lost_work_seconds` and transfers for `transfer_seconds`.
-pub fn compute_wait_seconds(lost_work_seconds: f64, transfer_seconds: f64) -> f64 {
-    LOST_WORK_WAIT_FRACTION * lost_work_seconds + TRANSFER_WAIT_FRACTION * transfer_seconds
+/// How long to await a lost node before a change that transfers for `transfer_seconds`.
+pub fn compute_wait_seconds(transfer_seconds: f64) -> f64 {
+    TRANSFER_WAIT_FRACTION * transfer_seconds
 }
 
 impl Context<'_> {

@@ -7,10 +7,11 @@ use crate::{
     forced::{build_forced_layout, check_budgets},
     improvement::ImprovementSearch,
     is_over_budget, list_hops,
-    repair::{RepairGoal, repair_chain},
+    repair::RepairGoal,
     replicas::{refine_replicas, search_plan},
     restoration::propose_restoration,
     shortfall::{check_sources, find_shortfall},
+    standby::choose_replacement,
 };
 use layerpool_types::{Availability, Chain, ChainId, ContentHash, NodeId, Stage};
 use std::{
@@ -60,8 +61,8 @@ struct Cache {
     error: Option<PlacementError>,
 }
 
-/// The model, sessions and context; and each chain with its health.
-type CacheKey = ((ContentHash, u32, u32), Vec<(ChainId, Health)>);
+/// The model, sessions and context; and each chain with its `stream_epoch`, its number of standbys and its health.
+type CacheKey = ((ContentHash, u32, u32), Vec<((ChainId, Option<u64>, usize), Health)>);
 /// A node's memory and disk budgets, its availability, and the magnitudes of its link's and its memory's rates.
 type NodeFingerprint = (u64, u64, Availability, [Option<u32>; 2]);
 
@@ -96,8 +97,7 @@ impl Planner {
         let (proposals, error) = result.unwrap_or_else(|error| (Vec::new(), Some(error)));
         let waited_seconds = now_ms.saturating_sub(*self.incomplete_since_ms.get_or_insert(now_ms)) as f64 / 1e3;
         let is_due = |change: &Change| {
-            change.kind != ChangeKind::Restoration
-                || waited_seconds >= compute_wait_seconds(0.0, change.transfer_seconds)
+            change.kind != ChangeKind::Restoration || waited_seconds >= compute_wait_seconds(change.transfer_seconds)
         };
         let (changes, delayed): (Vec<_>, Vec<_>) =
             proposals.into_iter().map(|proposal| proposal.into_change(&context)).partition(is_due);
@@ -114,10 +114,13 @@ impl Planner {
         healths: &[Health],
     ) -> (Vec<Proposal>, Option<PlacementError>) {
         let workload = inputs.workload;
-        let chain_ids = inputs.chains.iter().map(|current| current.chain.compute_id());
+        let chain_keys = inputs
+            .chains
+            .iter()
+            .map(|current| (current.chain.compute_id(), current.stream_epoch, current.standbys.len()));
         let key = (
             (workload.model, workload.session_count, workload.context_tokens),
-            chain_ids.zip(healths.iter().copied()).collect(),
+            chain_keys.zip(healths.iter().copied()).collect(),
         );
         let usable = inputs.pool.nodes.iter().filter(|(_, node)| node.can_hold_layers());
         let fingerprints: BTreeMap<NodeId, NodeFingerprint> =
@@ -251,7 +254,7 @@ fn get_health(inputs: Inputs, current: &CurrentChain) -> Health {
 }
 
 /// Whether `stage` needs more memory than `chain` assigns to it, as when an earlier release has planned it.
-fn is_undercounted(workload: &Workload, chain: &Chain, stage: &Stage) -> bool {
+pub(crate) fn is_undercounted(workload: &Workload, chain: &Chain, stage: &Stage) -> bool {
     chain.model == workload.model
         && compute_stage_memory(&workload.profile, stage.get_layers(), chain.slot_count, chain.context_tokens)
             .get_total_bytes()
@@ -336,8 +339,8 @@ fn propose_formation(context: &Context, inputs: Inputs) -> Option<Proposal> {
 
 /// The hosts that are in no current chain and not `taken`.
 fn list_spares<'a>(context: &Context<'a>, inputs: Inputs, taken: impl Iterator<Item = NodeId>) -> Vec<Host<'a>> {
-    let members = inputs.chains.iter().flat_map(|current| &current.chain.stages).map(|stage| stage.node);
-    let used: BTreeSet<NodeId> = members.chain(taken).collect();
+    let mut used = inputs.list_members();
+    used.extend(taken);
     context.list_hosts(|id| !used.contains(&id))
 }
 
@@ -356,7 +359,7 @@ fn propose_repair<'a>(context: &Context<'a>, inputs: Inputs, index: usize, spare
 
     let is_draining = get_health(inputs, &inputs.chains[index]) == Health::Draining;
     let goal = if is_draining { RepairGoal::KeepSlots } else { RepairGoal::EndOutage };
-    let repaired = repair_chain(context, &layout, spares, goal)?;
+    let repaired = choose_replacement(context, (inputs, index), spares, goal)?;
     let mut reason = describe_repair_cause(context, &inputs.chains[index].chain);
     if repaired.slot_count < layout.slot_count {
         reason += &format!("; continuing with {} of {} slots", repaired.slot_count, layout.slot_count);

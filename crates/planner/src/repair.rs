@@ -1,18 +1,19 @@
 //! The replacement of one broken chain, moving as few bytes as possible.
 
 use crate::{
-    ChainLayout, Inputs, PolicyState,
+    ChainLayout, CurrentChain, Inputs, PolicyState,
     capacity::Capacity,
     compute_stage_overhead_bytes,
-    context::{Context, Host, count_slots, list_nodes, list_slot_counts},
+    context::{Context, Host, count_slots, list_slot_counts},
     objective::Horizon,
     search::{SearchOptions, search_chain, shortlist_hosts},
     shortfall::check_sources,
+    standby::choose_replacement,
     sum_model_disk_bytes,
 };
 use layerpool_types::{NodeId, ShardKey, Stage};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, slice::from_ref};
+use std::{cell::LazyCell, collections::BTreeSet, slice::from_ref};
 
 /// Transferring as many bytes as were lost is worth this fraction of the chain's speed.
 const MOVEMENT_SURCHARGE: f64 = 0.3;
@@ -45,21 +46,25 @@ pub struct FailureOutcome {
     pub transfer_seconds: f64,
 }
 
-/// Plans the repair for the failure of `node`. Takes milliseconds, so call it only after the plan or the pool changed.
+/// Plans the replacement for the failure of `node` while streams run. Takes milliseconds, so call it only after the plan
+/// or the pool changed.
 pub fn assess_failure(inputs: Inputs, node: NodeId) -> FailureOutcome {
     let mut pool = inputs.pool.clone();
     pool.nodes.entry(node).and_modify(|node| node.is_present = false);
     let state = PolicyState::default();
     let context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs }).with_hypothetical_failure();
-    let layouts = inputs.chains.iter().filter(|current| current.chain.model == inputs.workload.model);
-    let layouts: Vec<ChainLayout> = layouts.map(|current| (&current.chain).into()).collect();
-    let used: BTreeSet<NodeId> = list_nodes(&layouts).collect();
-    let (broken, mut remaining): (Vec<_>, Vec<_>) =
-        layouts.into_iter().partition(|layout| layout.stages.iter().any(|stage| stage.node == node));
-    let spares = context.list_hosts(|id| !used.contains(&id));
-    let repairable = broken.first().filter(|_| check_sources(Inputs { pool: &pool, ..inputs }).is_ok());
-    let repaired =
-        Vec::from_iter(repairable.and_then(|layout| repair_chain(&context, layout, &spares, RepairGoal::EndOutage)));
+    let mut chains = inputs.chains.to_vec();
+    chains.retain(|current| current.chain.model == inputs.workload.model);
+    chains.iter_mut().for_each(|current| current.stream_epoch = Some(u64::MAX));
+    let inputs = Inputs { pool: &pool, chains: &chains, ..inputs };
+    let members = inputs.list_members();
+    let spares = context.list_hosts(|id| !members.contains(&id));
+    let has_node = |current: &CurrentChain| current.chain.stages.iter().any(|stage| stage.node == node);
+    let intact = chains.iter().filter(|current| !has_node(current));
+    let mut remaining = Vec::from_iter(intact.map(|current| ChainLayout::from(&current.chain)));
+    let broken_index = chains.iter().position(has_node).filter(|_| check_sources(inputs).is_ok());
+    let replace_chain = |index| choose_replacement(&context, (inputs, index), &spares, RepairGoal::EndOutage);
+    let repaired = Vec::from_iter(broken_index.and_then(replace_chain));
     remaining.extend(repaired.iter().cloned());
     FailureOutcome {
         slot_count: count_slots(&remaining),
@@ -74,8 +79,11 @@ pub(crate) enum RepairGoal {
     EndOutage,
     /// The chain still serves, so transfers delay nobody, and it gets as many slots as fit.
     KeepSlots,
-    /// The shards are copied before the failure, so `MAX_MOVEMENT_RATIO` does not apply.
-    PrepareCopies,
+    /// The same for a standby. Its shards are copied before the failure, so that time counts little, and
+    /// `MAX_MOVEMENT_RATIO` does not apply.
+    PrepareCopies {
+        min_slot_count: u32,
+    },
 }
 
 /// Replaces `broken` with a chain on its surviving nodes and `spares`, with fewer slots where that is better.
@@ -86,27 +94,36 @@ pub(crate) fn repair_chain<'a>(
     goal: RepairGoal,
 ) -> Option<ChainLayout> {
     let broken_chain = BrokenChain::new(context, broken);
-    let former_throughput = context.sum_throughput(from_ref(broken));
+    let former_throughput = LazyCell::new(|| context.sum_throughput(from_ref(broken)));
     let is_approximate = context.is_failure_hypothetical && context.has_many_members();
     let step_budget = if is_approximate { 0 } else { STEP_BUDGET };
     let is_sufficient = |repair: &Repair| {
         repair.is_small
             && repair.layout.slot_count == broken.slot_count
             && repair.transfer_seconds <= SUFFICIENT_TRANSFER_SECONDS
-            && former_throughput > 0.0
-            && context.sum_throughput(from_ref(&repair.layout)) >= former_throughput * SUFFICIENT_SPEED_FRACTION
+            && *former_throughput > 0.0
+            && context.sum_throughput(from_ref(&repair.layout)) >= *former_throughput * SUFFICIENT_SPEED_FRACTION
     };
     let (mut best, mut restorable_rate): (Option<Repair>, f64) = (None, 0.0);
-    for slot_count in list_slot_counts(broken.slot_count) {
+    let is_standby = matches!(goal, RepairGoal::PrepareCopies { .. });
+    let min_slot_count = if let RepairGoal::PrepareCopies { min_slot_count } = goal { min_slot_count } else { 1 };
+    for slot_count in list_slot_counts(broken.slot_count).take_while(|&count| count >= min_slot_count) {
         let capacity = Capacity::new(context, slot_count);
         let filling = build_filling_hosts(&capacity, &broken_chain.kept, &broken_chain.is_lost, spares);
         let shifting = build_shifting_hosts(context, &broken_chain.kept, spares);
-        // Confined to the shards on disk, the search decides exactly whether a repair without a transfer exists.
-        let attempts = [(&filling, true), (&filling, false), (&shifting, true), (&shifting, false)];
+        let mut substituting = filling.clone();
+        substituting
+            .retain(|host| host.current_layers.is_some() || broken.stages.iter().all(|stage| stage.node != host.id));
+        let attempts = match is_standby {
+            // The search favors a survivor that has the model's file, so spares get an attempt of their own.
+            true => vec![(&substituting, false), (&filling, false), (&shifting, false)],
+            // Confined to the shards on disk, the search decides exactly whether a repair without a transfer exists.
+            false => vec![(&filling, true), (&filling, false), (&shifting, true), (&shifting, false)],
+        };
         let mut repairs = Vec::new();
         for (hosts, is_confined) in attempts {
             let hosts = if is_confined { confine_to_disk(context, hosts) } else { hosts.clone() };
-            match broken_chain.search_repair(&capacity, hosts, step_budget) {
+            match broken_chain.search_repair(&capacity, hosts, step_budget, goal) {
                 Some(repair) if is_sufficient(&repair) || is_approximate && repair.is_small => {
                     return Some(repair.layout);
                 }
@@ -118,7 +135,7 @@ pub(crate) fn repair_chain<'a>(
         let Some(repair) = repairs.into_iter().reduce(select_better) else { continue };
         let is_restorable = std::mem::replace(&mut restorable_rate, max_rate) >= repair.token_rate;
         match &best {
-            _ if goal == RepairGoal::KeepSlots => return Some(repair.layout),
+            _ if goal != RepairGoal::EndOutage => return Some(repair.layout),
             Some(best)
                 if repair.score < best.score * MIN_EXPLORED_SCORE_FRACTION
                     && best.transfer_seconds <= SHORT_TRANSFER_SECONDS =>
@@ -147,10 +164,12 @@ struct Repair {
 impl Repair {
     /// Orders repairs with equal slot counts.
     fn compute_rank(&self, goal: RepairGoal) -> (bool, f64) {
-        match goal {
-            RepairGoal::PrepareCopies => (true, self.score),
-            _ if self.is_small => (true, self.score * MIN_REASSIGNMENT_GAIN),
-            _ => (self.movement_ratio <= MAX_MOVEMENT_RATIO, self.score),
+        match self.is_small {
+            true => (true, self.score * MIN_REASSIGNMENT_GAIN),
+            false => (
+                matches!(goal, RepairGoal::PrepareCopies { .. }) || self.movement_ratio <= MAX_MOVEMENT_RATIO,
+                self.score,
+            ),
         }
     }
 
@@ -194,30 +213,39 @@ impl<'a> BrokenChain<'a> {
         capacity: &Capacity<'b, '_>,
         hosts: Vec<Host<'b>>,
         step_budget: usize,
+        goal: RepairGoal,
     ) -> Option<Repair> {
         let context = capacity.context;
         let is_lost =
             |key: &ShardKey| matches!(*key, ShardKey::Layer(layer) if self.is_lost.get(layer as usize) == Some(&true));
         let mut hosts = capacity.rank_hosts(hosts);
         hosts.sort_by_cached_key(|host| !host.node.shards.iter().any(is_lost));
+        let is_standby = matches!(goal, RepairGoal::PrepareCopies { .. });
+        let horizon = if is_standby { Horizon::PLAN } else { Horizon::REPAIR };
         let options = SearchOptions {
             movement_surcharge: MOVEMENT_SURCHARGE * capacity.model_disk_bytes as f64 / self.lost_bytes,
-            download_surcharge: 1.0 / Horizon::REPAIR.seconds,
+            download_surcharge: 1.0 / horizon.seconds,
             step_budget,
         };
         let layout = search_chain(capacity, &shortlist_hosts(capacity, hosts), options)?;
         let movement_ratio = context.sum_missing_bytes(from_ref(&layout)) as f64 / self.lost_bytes;
         let transfer_seconds = context.estimate_transfer_seconds(from_ref(&layout));
-        let surcharge =
-            if movement_ratio > 0.0 { TRANSFER_SURCHARGE + MOVEMENT_SURCHARGE * movement_ratio } else { 0.0 };
-        let score = context.estimate_tokens(from_ref(&layout), self.slot_count, Horizon::REPAIR) / (1.0 + surcharge);
         let token_rate = context.estimate_token_rate(from_ref(&layout), self.slot_count);
         let sum_reassigned_bytes = |stage: &Stage| -> u64 {
             let is_assigned = |key| context.is_assigned(stage.node, key);
             stage.get_layers().map(|layer| context.sum_layer_disk_bytes(layer as usize, is_assigned)).sum()
         };
         let reassigned_bytes: u64 = layout.stages.iter().map(sum_reassigned_bytes).sum();
-        let is_small = movement_ratio == 0.0 || reassigned_bytes as f64 <= MAX_MOVEMENT_RATIO * self.lost_bytes;
+        let reassignment_ratio = reassigned_bytes as f64 / self.lost_bytes;
+        let (is_small, surcharge) = match goal {
+            // What delays a standby is the loading, also on a node that has the shards.
+            RepairGoal::PrepareCopies { .. } => {
+                (reassignment_ratio <= MAX_MOVEMENT_RATIO, MOVEMENT_SURCHARGE * reassignment_ratio)
+            }
+            _ if movement_ratio == 0.0 => (true, 0.0),
+            _ => (reassignment_ratio <= MAX_MOVEMENT_RATIO, TRANSFER_SURCHARGE + MOVEMENT_SURCHARGE * movement_ratio),
+        };
+        let score = context.estimate_tokens(from_ref(&layout), self.slot_count, horizon) / (1.0 + surcharge);
         Some(Repair { layout, is_small, movement_ratio, transfer_seconds, score, token_rate })
     }
 }

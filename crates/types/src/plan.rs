@@ -62,7 +62,7 @@ impl fmt::Display for ChainId {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Chain {
-    /// The epoch of the plan that created this chain.
+    /// The epoch of the first plan that listed this chain.
     pub epoch: u64,
     /// The hash of the model's manifest.
     pub model: ContentHash,
@@ -75,6 +75,11 @@ pub struct Chain {
 impl Chain {
     pub fn compute_id(&self) -> ChainId {
         ChainId { epoch: self.epoch, hash: ContentHash::hash_value(self) }
+    }
+
+    /// Whether both chains have the same model and context.
+    pub fn can_exchange_streams(&self, other: &Self) -> bool {
+        (self.model, self.context_tokens) == (other.model, other.context_tokens)
     }
 
     pub fn get_layer_count(&self) -> u32 {

@@ -41,6 +41,18 @@ export function showMachines(status) {
 /**
  * @param {Member} member
  * @param {Status} status
+ * @returns {string | undefined} What would continue the running answers if `member` were lost.
+ */
+function describeCoverage(member, status) {
+  const loss = status.coverage.find(({ node }) => node === member.name);
+  if (!loss || status.indispensable_nodes.includes(member.name)) return undefined;
+  if (!loss.slot_count) return "no standby";
+  return loss.missing_bytes ? `standby lacks ${formatQuantity(loss.missing_bytes, "B")}` : "standby ready";
+}
+
+/**
+ * @param {Member} member
+ * @param {Status} status
  * @param {number} largestBudget The budget whose bar has the full width.
  * @returns {HTMLElement}
  */
@@ -51,6 +63,7 @@ function createRow(member, status, largestBudget) {
     member.name === status.local.name && "this machine",
     member.name === status.leader ? "leader" : status.voters.includes(member.name) && "voter",
     status.indispensable_nodes.includes(member.name) && "indispensable",
+    describeCoverage(member, status),
     member.version && member.version !== localVersion && `version ${member.version}`,
   ];
   const badges = roles.map((role) => role && createElement("span", "badge role", role));

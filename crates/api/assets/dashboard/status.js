@@ -35,6 +35,7 @@ import { formatQuantity } from "../format.js";
  * @property {Chain[]} chains
  * @property {Chain[]} pending_chains
  * @property {string[]} indispensable_nodes
+ * @property {{node: string, slot_count: number, missing_bytes: number}[]} coverage
  * @property {string[]} foreign_clusters
  * @property {string[]} pairing_requests
  * @property {string[]} warnings

@@ -133,6 +133,8 @@ pub struct Consensus {
     may_lack_plans: bool,
     unix_seconds: u64,
     election_deadline: Duration,
+    /// After leading without delivering its entries, this node starts no election until then, even if others fail.
+    abstention_end: Duration,
     last_heartbeat: Option<Heartbeat>,
     synced: Version,
     /// When the unwritten changes to `durable` are next offered to `poll_write`.
@@ -176,6 +178,7 @@ impl Consensus {
             may_lack_plans: !is_new_cluster,
             unix_seconds: 0,
             election_deadline: Duration::ZERO,
+            abstention_end: Duration::ZERO,
             last_heartbeat: None,
             synced: durable.accepted.version,
             write_due: None,
@@ -429,8 +432,8 @@ impl Consensus {
     /// The election timeout counts from `start_time`.
     fn become_follower(&mut self, start_time: Duration) {
         self.role = Role::Follower;
-        self.election_deadline =
-            start_time + self.random.random_range(ELECTION_TIMEOUT) * self.durable.committed.get_timeout_factor();
+        self.election_deadline = start_time.max(self.abstention_end)
+            + self.random.random_range(ELECTION_TIMEOUT) * self.durable.committed.get_timeout_factor();
     }
 
     fn mark_dirty(&mut self) {

@@ -132,7 +132,8 @@ impl Consensus {
             self.become_follower(now);
         } else if !has_recent_quorum(|follower| follower.delivery_time, DELIVERY_TIMEOUT) {
             // This node's log outranks the others, so it would win an election that it joined.
-            self.become_follower(now + DELIVERY_TIMEOUT * factor);
+            self.abstention_end = now + DELIVERY_TIMEOUT * factor;
+            self.become_follower(now);
         } else if now >= leadership.get_heartbeat_due(&self.durable) {
             self.broadcast_append(now, None);
         }

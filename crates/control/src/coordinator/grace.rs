@@ -1,49 +1,54 @@
-//! Whether to wait for a faulty chain or replace it: the wait lasts about as long as the replacement would cost.
+//! Whether to wait for a faulty chain or replace it: the wait follows what the replacement would cost.
 //! `journal/wait-or-replace.md` compares other rules.
 
-use super::diagnosis::Diagnosis;
+use super::{Step, timer::Timer, verdict::Verdict};
+use crate::chain_status::ChainStatus;
 use layerpool_planner::compute_wait_seconds;
 use std::time::Duration;
-
-/// The least wait before a repair that transfers shards or loses slots.
-const MIN_COSTLY_GRACE: Duration = Duration::from_secs(10);
-/// Running answers wait at least this long, which covers a freeze or a restart of 30 s.
-const MIN_ANSWER_GRACE: Duration = Duration::from_secs(35);
-/// No restarted process answers sooner.
-const MIN_RESTART_DURATION: Duration = Duration::from_secs(5);
-pub(super) const MAX_GRACE: Duration = Duration::from_secs(60);
-/// A hop that fails between two responsive nodes is rarely transient, so no cost justifies a longer wait.
-const MAX_HOP_GRACE: Duration = Duration::from_secs(10);
 
 /// The default is that of a replacement that already serves.
 #[derive(Clone, Copy, Default)]
 pub(super) struct RepairCost {
-    /// Whether the repair transfers shards or loses slots.
-    pub is_costly: bool,
+    /// Some stream's plan lists no chain that would remain.
+    pub ends_streams: bool,
+    pub loses_slots: bool,
     pub transfer_seconds: f64,
     pub reload_seconds: f64,
 }
 
-/// The time until which a faulty chain is awaited, or `None` if it is replaced at once.
-pub(super) fn compute_repair_time(diagnosis: &Diagnosis, cost: RepairCost) -> Option<Duration> {
-    let answer_age = diagnosis.answer_age.filter(|_| diagnosis.refusals.is_empty());
-    let wait_seconds = compute_wait_seconds(answer_age.unwrap_or_default().as_secs_f64(), cost.transfer_seconds);
-    let precedes_restart = diagnosis.has_exited_stage
-        && !diagnosis.has_terminated_stage
-        && !cost.is_costly
-        && wait_seconds.max(cost.reload_seconds) < MIN_RESTART_DURATION.as_secs_f64();
-    let min_grace = match answer_age {
-        Some(_) if !precedes_restart => MIN_ANSWER_GRACE,
-        _ => cost.is_costly.then_some(MIN_COSTLY_GRACE)?,
-    };
-    compute_grace_end(diagnosis, Duration::try_from_secs_f64(wait_seconds).unwrap_or(MAX_GRACE).max(min_grace))
+/// How much longer a chain is awaited. It is zero unless the chain is faulty and may recover.
+pub(super) fn compute_remaining_grace(
+    step: &Step,
+    status: &ChainStatus,
+    verdict: &Verdict,
+    cost: RepairCost,
+) -> Duration {
+    let Some(fault_time) = verdict.fault_time.filter(|_| verdict.refusals.is_empty()) else { return Duration::ZERO };
+    let fault_age = step.now - fault_time;
+    let outage_age = status.outage_start_ms.map_or(fault_age, |start_ms| step.get_age(start_ms));
+    let grace = select_grace(cost, verdict.stream_epoch.is_some(), verdict.observation.has_exited_stage());
+    let mut remainder = grace.saturating_sub(outage_age);
+    // A reload can outlast `grace`, and a node that misses a few pings meanwhile must not cost the plan.
+    if outage_age >= fault_age + Timer::LateFaultGrace {
+        remainder = remainder.max(Timer::LateFaultGrace.get_duration().saturating_sub(fault_age));
+    }
+    let hop_remainders = verdict.failed_hops.values().map(|time| (*time + Timer::MaxHopGrace).saturating_sub(step.now));
+    hop_remainders.fold(remainder, Duration::min)
 }
 
-/// A reload can outlast `grace`, and a node that misses a few pings meanwhile must not cost the plan.
-fn compute_grace_end(diagnosis: &Diagnosis, grace: Duration) -> Option<Duration> {
-    let end_time =
-        (diagnosis.interruption_time? + grace.min(MAX_GRACE)).max(diagnosis.fault_time? + MIN_RESTART_DURATION);
-    Some(diagnosis.hop_fault_time.map_or(end_time, |time| end_time.min(time + MAX_HOP_GRACE)))
+fn select_grace(cost: RepairCost, has_streams: bool, has_exited_stage: bool) -> Duration {
+    let limit_seconds =
+        |seconds: f64, timer: Timer| Duration::from_secs_f64(seconds.min(timer.get_duration().as_secs_f64()));
+    let timer = match cost {
+        RepairCost { ends_streams: true, .. } => Timer::StreamGrace,
+        _ if cost.transfer_seconds > 0.0 || cost.loses_slots && !has_streams => Timer::CostlyGrace,
+        RepairCost { loses_slots: true, .. } if has_exited_stage => Timer::RestartGrace,
+        RepairCost { loses_slots: true, .. } => Timer::SilenceGrace,
+        // A restarted process would load for as long as its replacement.
+        _ if has_exited_stage => return Duration::ZERO,
+        _ => return limit_seconds(cost.reload_seconds, Timer::SilenceGrace),
+    };
+    limit_seconds(compute_wait_seconds(cost.transfer_seconds), Timer::MaxGrace).max(timer.get_duration())
 }
 
 #[cfg(test)]
@@ -51,18 +56,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn young_answers_await_an_exited_stage_unless_a_spare_serves_before_it_could_restart() {
-        let mut diagnosis = Diagnosis::default();
-        (diagnosis.interruption_time, diagnosis.fault_time) = (Some(Duration::ZERO), Some(Duration::ZERO));
-        diagnosis.has_exited_stage = true;
-        let costs = [(false, 0.0, 2.0), (false, 0.0, 9.0), (true, 1.0, 2.0), (true, 500.0, 2.0)];
-        for (answer_seconds, expected_seconds) in [(Some(2), [0, 35, 35, 51]), (None, [0, 0, 10, 50])] {
-            diagnosis.answer_age = answer_seconds.map(Duration::from_secs);
-            let compute_seconds = |(is_costly, transfer_seconds, reload_seconds)| {
-                let cost = RepairCost { is_costly, transfer_seconds, reload_seconds };
-                compute_repair_time(&diagnosis, cost).unwrap_or_default().as_secs()
-            };
-            assert_eq!(costs.map(compute_seconds), expected_seconds);
+    fn only_a_repair_that_ends_streams_or_transfers_shards_delays_streams_for_long() {
+        let standby = RepairCost { reload_seconds: 40.0, ..RepairCost::default() };
+        for (cost, expected_seconds) in [
+            (standby, [2, 0]),
+            (RepairCost { loses_slots: true, ..standby }, [2, 6]),
+            (RepairCost { transfer_seconds: 1.0, ..standby }, [10, 10]),
+            (RepairCost { transfer_seconds: 500.0, ..standby }, [50, 50]),
+            (RepairCost { transfer_seconds: f64::INFINITY, ..standby }, [60, 60]),
+            (RepairCost { ends_streams: true, ..standby }, [35, 35]),
+        ] {
+            assert_eq!(
+                [false, true].map(|has_exited| select_grace(cost, true, has_exited).as_secs()),
+                expected_seconds
+            );
         }
     }
 }

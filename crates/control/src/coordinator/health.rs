@@ -2,20 +2,10 @@
 //!
 //! Gossip takes seconds to declare a death. When a chain is interrupted, the leader pings its nodes itself.
 
-use super::Step;
-use crate::{members::is_alive, message::Message, reporter::REPORT_INTERVAL};
-use layerpool_types::{Availability, ChainId, NodeFacts, NodeId, WorkerReport};
+use super::{Step, timer::Timer};
+use crate::{members::is_alive, message::Message};
+use layerpool_types::{Availability, ChainId, ChainReport, NodeFacts, NodeId, WorkerReport};
 use std::{collections::BTreeMap, time::Duration};
-
-/// A node that leaves pings unanswered for this long is silent.
-const PING_TIMEOUT: Duration = Duration::from_millis(500);
-const PING_INTERVAL: Duration = Duration::from_millis(80);
-const SILENT_PING_INTERVAL: Duration = Duration::from_secs(1);
-/// A node that works reports more often than this.
-pub(super) const MAX_REPORT_AGE: Duration = REPORT_INTERVAL.saturating_mul(2);
-
-/// Bounds the delay of a plan that names a node on which earlier plans have failed.
-const MAX_BACKOFF: Duration = Duration::from_secs(255);
 
 struct Contact {
     start_id: u64,
@@ -31,7 +21,7 @@ struct Ping {
 }
 
 impl Ping {
-    fn has_timed_out(&self, now: Duration, timeout: Duration) -> bool {
+    fn has_timed_out(&self, now: Duration, timeout: Timer) -> bool {
         now >= self.start_time + timeout * self.timeout_factor
     }
 }
@@ -72,20 +62,26 @@ struct NodeHealth {
 #[derive(Default)]
 pub(super) struct Health {
     nodes: BTreeMap<NodeId, NodeHealth>,
-    /// This leader has had a cold start, and no node had a chain at its first report. No answer has then survived.
-    pub is_cluster_restart: bool,
 }
 
 fn get_declaration(facts: &NodeFacts) -> Declaration {
     (facts.availability, facts.budget_bytes, facts.disk_budget_bytes)
 }
 
-impl Health {
-    pub fn new(is_cold_start: bool) -> Self {
-        Self { is_cluster_restart: is_cold_start, ..Self::default() }
-    }
+/// Streams start and end all the time in a large cluster.
+fn differs_only_in_streams(old: &WorkerReport, new: &WorkerReport) -> bool {
+    let omit_streams = |(id, report): (&ChainId, &ChainReport)| {
+        let mut report = report.clone();
+        if let ChainReport::Loaded { streams, .. } = &mut report {
+            *streams = None;
+        }
+        (*id, report)
+    };
+    old.iter().map(omit_streams).eq(new.iter().map(omit_streams))
+}
 
-    /// Returns whether the report tells anything new.
+impl Health {
+    /// Returns whether the next step is urgent.
     pub fn handle_report(
         &mut self,
         now: Duration,
@@ -95,16 +91,18 @@ impl Health {
         report: WorkerReport,
     ) -> bool {
         let node = self.nodes.entry(from).or_default();
-        self.is_cluster_restart &= node.contact.is_some() || report.is_empty();
-        let was_silent = node.ping.take().is_some_and(|ping| ping.has_timed_out(now, PING_TIMEOUT));
+        let was_silent = node.ping.take().is_some_and(|ping| ping.has_timed_out(now, Timer::PingTimeout));
         match &mut node.contact {
             Some(contact) if contact.start_id == start_id && sequence <= contact.sequence => {
                 contact.time = now;
                 was_silent
             }
             contact => {
+                let is_urgent = contact
+                    .as_ref()
+                    .is_none_or(|known| known.start_id != start_id || !differs_only_in_streams(&known.report, &report));
                 *contact = Some(Contact { start_id, sequence, report, time: now });
-                true
+                is_urgent || was_silent
             }
         }
     }
@@ -133,11 +131,11 @@ impl Health {
         }
         for (id, node) in &mut self.nodes {
             let Some(ping) = node.ping.as_mut().filter(|ping| step.now >= ping.retry_due) else { continue };
-            let is_silent = ping.has_timed_out(step.now, PING_TIMEOUT);
+            let is_silent = ping.has_timed_out(step.now, Timer::PingTimeout);
             // A node that gossip has given up on reports by itself when it returns.
             if !is_silent || node.live_start_id.is_some() {
                 step.outbox.send_message(*id, Message::Ping);
-                let interval = if is_silent { SILENT_PING_INTERVAL } else { PING_INTERVAL };
+                let interval = if is_silent { Timer::SilentPingInterval } else { Timer::PingInterval };
                 ping.retry_due = step.now + interval * ping.timeout_factor;
             }
         }
@@ -150,7 +148,7 @@ impl Health {
             let timeout_factor = step.draft.get_timeout_factor();
             node.ping = Some(Ping {
                 start_time: step.now,
-                retry_due: step.now + PING_INTERVAL * timeout_factor,
+                retry_due: step.now + Timer::PingInterval * timeout_factor,
                 timeout_factor,
             });
             step.outbox.send_message(id, Message::Ping);
@@ -158,14 +156,7 @@ impl Health {
     }
 
     /// Gives `id` no layers for `duration`, or until it declares other budgets or `chain` links.
-    pub fn exclude_node(
-        &mut self,
-        step: &Step,
-        id: NodeId,
-        duration: Duration,
-        chain: Option<ChainId>,
-        reason: String,
-    ) {
+    pub fn exclude_node(&mut self, step: &Step, id: NodeId, duration: Timer, chain: Option<ChainId>, reason: String) {
         if let Some(member) = step.members.get(&id) {
             let (end_time, declaration) = (step.now + duration, get_declaration(&member.facts));
             self.nodes.entry(id).or_default().exclusion = Some(Exclusion { end_time, declaration, chain, reason });
@@ -185,7 +176,7 @@ impl Health {
     pub fn record_failed_plan(&mut self, now: Duration, id: NodeId, reason: String) {
         let backoff = &mut self.nodes.entry(id).or_default().backoff;
         let (failure_count, delay) = backoff.as_ref().map_or((1, Duration::ZERO), |backoff| {
-            (backoff.failure_count + 1, MAX_BACKOFF.min(2 * backoff.delay + Duration::from_secs(1)))
+            (backoff.failure_count + 1, Timer::MaxBackoff.get_duration().min(2 * backoff.delay + Timer::MinBackoff))
         });
         *backoff = Some(Backoff { failure_count, delay, reason, failure_time: now });
     }
@@ -200,15 +191,17 @@ impl Health {
     }
 
     pub fn is_busy(&self, now: Duration) -> bool {
-        self.nodes.values().any(|node| node.ping.as_ref().is_some_and(|ping| !ping.has_timed_out(now, PING_TIMEOUT)))
+        self.nodes
+            .values()
+            .any(|node| node.ping.as_ref().is_some_and(|ping| !ping.has_timed_out(now, Timer::PingTimeout)))
     }
 
     pub fn is_silent(&self, now: Duration, id: &NodeId) -> bool {
-        self.has_missed_pings(now, id, PING_TIMEOUT)
+        self.has_missed_pings(now, id, Timer::PingTimeout)
     }
 
     /// Whether `id` has left pings unanswered for `timeout`.
-    pub fn has_missed_pings(&self, now: Duration, id: &NodeId, timeout: Duration) -> bool {
+    pub fn has_missed_pings(&self, now: Duration, id: &NodeId, timeout: Timer) -> bool {
         self.nodes.get(id).and_then(|node| node.ping.as_ref()).is_some_and(|ping| ping.has_timed_out(now, timeout))
     }
 

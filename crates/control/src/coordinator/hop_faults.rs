@@ -3,20 +3,11 @@
 //! The hop has failed if the fault outlasts a sign of life from that node. A node behind a saturated link shows such
 //! signs only now and then, so two are enough. A single one may come from a short return between two outages of the node.
 
-use super::{Step, health::Health};
+use super::{Step, health::Health, timer::Timer};
 use layerpool_membership::{MemberState, SMALL_CLUSTER_SIZE, swim::SLOW_MEMBER_FACTOR};
 use layerpool_planner::Hop;
 use layerpool_types::HopFault;
 use std::{collections::BTreeMap, time::Duration};
-
-/// How long a link to a running, loaded node may take to open.
-const HOP_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same while that node fetches or loads, since a shard transfer fills its link.
-const LOADING_HOP_TIMEOUT: Duration = Duration::from_secs(10);
-/// Gossip suspects a stopped node within this time. One that it does not suspect is reached by other members.
-const SUSPICION_DELAY: Duration = Duration::from_secs(6);
-/// A fault that returns within this time is the same fault.
-const RECURRENCE_PERIOD: Duration = Duration::from_secs(5);
 
 struct FaultRecord {
     /// Of the next node's process that had last reported at `start_time`.
@@ -56,7 +47,7 @@ impl HopFaults {
                 || step.members.get(&hop.1).is_some_and(|member| member.facts.is_terminating)
         };
         self.records.retain(|hop, record| {
-            now < record.report_time + RECURRENCE_PERIOD && !has_exited(hop) && !is_restarting(hop, record)
+            now < record.report_time + Timer::FaultRecurrencePeriod && !has_exited(hop) && !is_restarting(hop, record)
         });
         let inherited_paths = self.inherited_paths.get_or_insert_with(|| step.draft.list_failed_paths().collect());
         let gossip_factor = if step.members.len() > SMALL_CLUSTER_SIZE { SLOW_MEMBER_FACTOR } else { 1 };
@@ -72,11 +63,12 @@ impl HopFaults {
             let has_reported_since = |time| health.has_reported_since(&hop.1, time);
             let is_silent_for = |duration| !has_reported_since(now.saturating_sub(duration));
             let is_alive = step.members.get(&hop.1).is_some_and(|member| member.state == MemberState::Alive);
-            let is_absent = fault != HopFault::Degraded && !is_alive && is_silent_for(SUSPICION_DELAY * factor);
+            let is_absent =
+                fault != HopFault::Degraded && !is_alive && is_silent_for(Timer::GossipSuspicionDelay * factor);
             if is_absent && has_reported_since(record.start_time) {
                 (record.start_time, record.alive_time) = (now, None);
             }
-            let suspicion_delay = SUSPICION_DELAY * factor.max(gossip_factor);
+            let suspicion_delay = Timer::GossipSuspicionDelay * factor.max(gossip_factor);
             let is_unsuspected = is_alive && now >= record.start_time + suspicion_delay;
             if fault == HopFault::Degraded || is_unsuspected || has_reported_since(record.start_time) {
                 let is_inherited = inherited_paths.contains(&hop) || inherited_paths.contains(&(hop.1, hop.0));
@@ -86,12 +78,12 @@ impl HopFaults {
                 record.closure_time = Some(now);
             }
             let is_resolved =
-                |time: &mut Duration| has_reported_since(*time) || now >= *time + SUSPICION_DELAY * factor;
+                |time: &mut Duration| has_reported_since(*time) || now >= *time + Timer::GossipSuspicionDelay * factor;
             record.closure_time.take_if(is_resolved);
             let timeout = match fault {
                 HopFault::Degraded => Duration::ZERO,
-                _ if is_loading(hop) => LOADING_HOP_TIMEOUT * factor,
-                _ => HOP_TIMEOUT,
+                _ if is_loading(hop) => Timer::LoadingHopTimeout * factor,
+                _ => Timer::HopTimeout.get_duration(),
             };
             // Without any report, `alive_time` rests on gossip, which has already had its time to suspect the node.
             let is_confirmed = |time: &Duration| {

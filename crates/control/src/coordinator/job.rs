@@ -2,53 +2,55 @@
 
 mod continuity;
 mod disk_budget;
+mod pool_report;
 mod served_repair;
 
+pub(super) use pool_report::PoolReport;
+
+use super::{
+    preconditions::{ChainCondition, Preconditions},
+    succession::Replacement,
+};
 use crate::{
     members::{Members, is_alive},
     state::State,
     view::is_chain_for,
 };
 use layerpool_planner::{
-    CurrentChain, Decision, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool, PoolNode,
-    Workload, assess_failure, assign_backups, explain_nodes, sum_shard_disk_bytes,
+    ChainLayout, CurrentChain, Decision, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool,
+    PoolNode, Workload, plan_standbys, sum_shard_disk_bytes,
 };
-use layerpool_types::{
-    Availability, Chain, ChainId, ChainPhase, ContentHash, NodeFacts, NodeId, ShardKey, ShardSet, StorageFacts,
-};
+use layerpool_types::{Availability, Chain, ChainId, ChainPhase, NodeFacts, NodeId, ShardKey, ShardSet, StorageFacts};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-/// Each chain member costs one repair search, and in a larger pool no single node is indispensable in practice.
-const MAX_ASSESSED_NODE_COUNT: usize = 32;
 const MAX_LISTED_CAUSE_COUNT: usize = 3;
-
-/// The facts on which a decision rests. A decision is discarded if they have changed by the time it would commit.
-#[derive(Clone, Debug, Default, PartialEq)]
-pub(super) struct Preconditions {
-    /// The requested workload, and then the served one if there is one.
-    pub workloads: Vec<Arc<Workload>>,
-    /// The target chains, and whether each is faulty.
-    pub chains: BTreeMap<ChainId, bool>,
-    /// The same without planned changes. It is empty unless one of those chains needs a repair or is one.
-    pub served_chains: BTreeMap<ChainId, bool>,
-}
 
 /// The planners of the requested workload, and of the served one while the requested one does not fit.
 pub(super) type Planners = Box<[Planner; 2]>;
 
+#[derive(Default)]
+pub(super) enum Task {
+    Decision(Planners),
+    /// For the chains that the candidate with this id adds.
+    Standbys(u64, Arc<Workload>, Vec<Replacement>),
+    #[default]
+    PoolReport,
+}
+
 pub struct PlanJob {
     pub(super) term: u64,
-    /// `None` asks for a pool report instead of a decision.
-    pub(super) planners: Option<Planners>,
+    pub(super) task: Task,
     pub(super) preconditions: Preconditions,
     pub(super) state: State,
     pub(super) members: Arc<Members>,
     pub(super) present_nodes: BTreeSet<NodeId>,
     /// Those of `present_nodes` that do not answer or are excluded, and are present only as stages of a working chain.
     pub(super) unusable_nodes: BTreeSet<NodeId>,
+    /// Nodes that have only just become absent, so that their standby chains still count.
+    pub(super) awaited_nodes: BTreeSet<NodeId>,
     /// Why each of these running nodes is not among `present_nodes`.
     pub(super) exclusions: BTreeMap<NodeId, String>,
     pub(super) hops: BTreeMap<Hop, HopMeasurement>,
@@ -64,6 +66,7 @@ pub struct PlanOutcome {
 
 pub(super) enum PlanResult {
     Proposal(Planners, Proposal),
+    Standbys(u64, Vec<(ChainLayout, Vec<ChainLayout>)>),
     PoolReport(PoolReport),
 }
 
@@ -81,40 +84,76 @@ pub(super) struct Proposal {
     pub shortfall_bytes: u64,
 }
 
-/// Results that only status and background copies need.
-pub(super) struct PoolReport {
-    reasons: BTreeMap<NodeId, String>,
-    /// `None` while a chain is loading or faulty, since the copies would compete with its transfers.
-    /// Also `None` if the key is unchanged, so that noise in link estimates moves no copies.
-    backups: Option<(ContentHash, BTreeMap<NodeId, ShardSet>)>,
-    indispensable_nodes: Vec<NodeId>,
+impl Proposal {
+    /// Keeps the changes that `current` still allows. Returns `None` if nothing of the proposal holds.
+    pub fn drop_outdated_changes(mut self, state: &State, current: &Preconditions) -> Option<Self> {
+        if self.preconditions == *current {
+            return Some(self);
+        }
+        self.decision.changes.retain(|change| {
+            let replaced = Vec::from_iter(change.replaced.iter().map(|index| self.chain_ids[*index]));
+            self.preconditions.allows_change(current, state, &replaced, &change.added)
+        });
+        (!self.decision.changes.is_empty() && self.conflicting_chains.is_empty()).then_some(self)
+    }
 }
 
 impl PlanJob {
     pub fn run_planner(mut self) -> PlanOutcome {
         let policy = self.state.policy.get_row(&()).cloned().unwrap_or_default();
         let chains = self.list_current_chains(&self.preconditions.chains);
-        let result = match self.planners.take() {
-            Some(mut planners) => {
+        let result = match std::mem::take(&mut self.task) {
+            Task::Decision(mut planners) => {
                 let proposal = self.build_proposal(&mut planners, &policy, &chains);
                 PlanResult::Proposal(planners, proposal)
             }
-            None => PlanResult::PoolReport(self.build_pool_report(&policy, &chains)),
+            Task::Standbys(id, workload, replacements) => {
+                PlanResult::Standbys(id, self.plan_candidate_standbys(&workload, chains, replacements))
+            }
+            Task::PoolReport => PlanResult::PoolReport(self.build_pool_report(&policy, &chains)),
         };
         PlanOutcome { term: self.term, result }
     }
 
-    /// `faults` says for each chain whether it is faulty.
-    fn list_current_chains(&self, faults: &BTreeMap<ChainId, bool>) -> Vec<CurrentChain> {
-        let serving =
-            self.state.list_chains().filter(|(_, _, status)| status.phase == ChainPhase::Active && !status.is_broken);
+    fn list_current_chains(&self, conditions: &BTreeMap<ChainId, ChainCondition>) -> Vec<CurrentChain> {
+        let serving = self.state.list_chains().filter(|(_, _, status)| status.is_serving());
         let successors: BTreeSet<&ChainId> = serving.flat_map(|(_, _, status)| &status.successors).collect();
+        let listings = Vec::from_iter(self.state.iter_open_listings());
         let chains = self.state.list_chains().filter_map(|(id, chain, status)| {
-            let is_broken = *faults.get(&id)?;
-            let has_serving_predecessor = successors.contains(&id);
-            Some(CurrentChain { chain: Chain::clone(chain), phase: status.phase, is_broken, has_serving_predecessor })
+            let ChainCondition { is_faulty: is_broken, stream_epoch } = *conditions.get(&id)?;
+            // Streams that have moved before may return to a former chain, or use one of its standbys.
+            let listings = listings.iter().filter(|listing| match listing.is_current() {
+                true => listing.chain_id == id,
+                false => stream_epoch.is_some() && listing.chain.can_exchange_streams(chain),
+            });
+            let mut standbys = Vec::from_iter(listings.flat_map(|listing| listing.list_chains()));
+            standbys.retain(|standby| !self.state.is_in_service(standby));
+            let (chain, phase, has_serving_predecessor) =
+                (Chain::clone(chain), status.get_phase(), successors.contains(&id));
+            Some(CurrentChain { chain, phase, is_broken, has_serving_predecessor, standbys, stream_epoch })
         });
         chains.collect()
+    }
+
+    /// Returns each chain that `replacements` add to `chains`, with its standbys.
+    fn plan_candidate_standbys(
+        &self,
+        workload: &Workload,
+        mut chains: Vec<CurrentChain>,
+        replacements: Vec<Replacement>,
+    ) -> Vec<(ChainLayout, Vec<ChainLayout>)> {
+        let replaced = BTreeSet::from_iter(replacements.iter().flat_map(|replacement| &replacement.replaced).copied());
+        chains.retain(|current| !replaced.contains(&current.chain.compute_id()));
+        let added = Vec::from_iter(replacements.into_iter().flat_map(|replacement| replacement.added));
+        let indexes = Vec::from_iter(chains.len()..chains.len() + added.len());
+        chains.extend(
+            added.iter().map(|layout| CurrentChain::new(layout.clone().into_chain(0, workload), ChainPhase::Pending)),
+        );
+        // By the time of a loss, the replaced chains have released their disk space.
+        let mut state = self.state.clone();
+        replaced.iter().for_each(|id| state.remove_chain(id, false));
+        let inputs = Inputs { workload, pool: &self.build_pool_for_state(&state, workload), chains: &chains };
+        added.into_iter().zip(plan_standbys(inputs, &indexes, &self.awaited_nodes)).collect()
     }
 
     /// The served workload while `chains` still belong to it, and otherwise the requested one.
@@ -161,48 +200,6 @@ impl PlanJob {
             conflicting_chains: Vec::new(),
             problem,
             shortfall_bytes,
-        }
-    }
-
-    fn build_pool_report(&self, policy: &PolicyState, chains: &[CurrentChain]) -> PoolReport {
-        let workload = self.get_current_workload(chains);
-        let inputs = Inputs { workload, pool: &self.build_pool(workload), chains };
-        let is_stable = chains.iter().all(|current| current.phase == ChainPhase::Active && !current.is_broken)
-            && self.state.statuses.iter_rows().all(|(_, status)| !status.is_broken);
-        let present_nodes = inputs.pool.nodes.iter().filter(|(_, node)| node.is_present);
-        // Default budgets differ a little between starts, so only their magnitude counts.
-        let declarations: Vec<_> = present_nodes
-            .map(|(id, node)| {
-                (
-                    id,
-                    node.availability,
-                    [node.budget_bytes, node.disk_budget_bytes].map(u64::checked_ilog2),
-                    node.speed.and(node.uplink).is_some(),
-                )
-            })
-            .collect();
-        let mut backup_key = ContentHash::hash_value(&(&self.preconditions.chains, declarations));
-        // A node that has lost its model file needs disk space for its copies.
-        let lacks_weights = |storage: &StorageFacts| {
-            storage.source_problem.is_some() && !storage.source_models.contains(&workload.model)
-        };
-        for (id, _) in self.members.iter().filter(|(_, member)| lacks_weights(&member.facts.storage)) {
-            backup_key = ContentHash::hash_value(&(backup_key, id));
-        }
-        let old_key = self.state.summary.get_row(&()).and_then(|summary| summary.backup_key);
-        let awaits_nodes = self.is_starting
-            && inputs.pool.nodes.values().any(|node| !node.is_present || node.speed.and(node.uplink).is_none());
-        let is_outdated = old_key.is_none_or(|key| key != backup_key && !awaits_nodes);
-        let is_assessed = is_stable && inputs.pool.nodes.len() <= MAX_ASSESSED_NODE_COUNT;
-        let stages = chains.iter().filter(|_| is_assessed).flat_map(|current| &current.chain.stages);
-        let nodes: BTreeSet<NodeId> = stages.map(|stage| stage.node).collect();
-        PoolReport {
-            reasons: explain_nodes(policy, self.clock_ms, inputs),
-            backups: (is_stable && is_outdated).then(|| (backup_key, assign_backups(inputs))),
-            indispensable_nodes: nodes
-                .into_iter()
-                .filter(|node| assess_failure(inputs, *node).slot_count == 0)
-                .collect(),
         }
     }
 
@@ -336,24 +333,5 @@ impl PlanJob {
             _ => error.to_string(),
         };
         (text, if let PlacementError::Memory { missing_bytes, .. } = error { *missing_bytes } else { 0 })
-    }
-}
-
-impl PoolReport {
-    pub fn apply_to_state(self, state: &mut State) {
-        state.update_summary(|summary| summary.indispensable_nodes = self.indispensable_nodes);
-        for (node, reason) in self.reasons {
-            if state.is_admitted(&node) {
-                state.nodes.update_row(node, |record| record.reason = reason);
-            }
-        }
-        let Some((key, backups)) = self.backups else { return };
-        state.update_summary(|summary| summary.backup_key = Some(key));
-        for (node, _) in state.backups.clone().iter_rows().filter(|(node, _)| !backups.contains_key(node)) {
-            state.backups.remove_row(&node);
-        }
-        for (node, shards) in backups {
-            state.backups.insert_row(node, shards);
-        }
     }
 }

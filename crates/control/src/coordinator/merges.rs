@@ -1,6 +1,6 @@
 //! Commits the changes of discarded histories that nodes send. See `merge.rs`.
 
-use super::{REMOVAL_TIMEOUT, Step};
+use super::{Step, timer::Timer};
 use crate::merge::UnmergedChanges;
 use layerpool_transport::ClusterSecret;
 use layerpool_types::NodeId;
@@ -24,7 +24,7 @@ impl Merges {
     pub fn apply_changes(&mut self, step: &mut Step, random: &mut impl Rng) {
         self.0.retain(|_, (time, changes)| {
             changes.apply_to_state(&mut step.draft, step.unix_seconds, |_| ClusterSecret(random.random()));
-            step.now < *time + REMOVAL_TIMEOUT
+            step.now < *time + Timer::RemovalTimeout
                 && step.draft.header.voters.iter_nodes().any(|voter| changes.removes_node(&voter))
         });
     }

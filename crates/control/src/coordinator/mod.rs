@@ -1,40 +1,44 @@
 //! The leader's job: it turns gossip, worker reports and commands into the next state.
 //!
 //! Everything here is rebuilt by each new leader. What must survive a change of leader is in the replicated state.
+//!
+//! In each step, `observation` reads a chain's reports, `verdict` decides what is at fault, and `transition` changes
+//! its state. `planning` then asks the planner, waits as `grace` says, checks the `candidate`, and `succession` adds it.
 
 mod barriers;
-mod budget_check;
-mod diagnosis;
+mod candidate;
 mod grace;
 mod health;
 mod hop_faults;
 mod hops;
 mod job;
-mod lifecycle;
 mod merges;
+mod observation;
 mod paths;
 mod planning;
+mod preconditions;
+mod succession;
+mod timer;
+mod transition;
+mod verdict;
 mod voters;
 
 #[cfg(any(test, fuzzing))]
 pub use hops::list_hops;
 pub use job::{PlanJob, PlanOutcome};
-pub(crate) use lifecycle::compute_early_answer_cutoff;
 
 use crate::{
     NodeRecord, SelectionChange,
     access::AccessChange,
-    answers::RunningAnswers,
+    cluster_clock::ClusterClock,
     commands::count_removed_nodes,
     consensus::Consensus,
     members::{Members, is_alive},
     message::{Command, Message, Outbox},
     node::Effects,
-    outages::Outages,
     state::State,
 };
 use barriers::Barriers;
-use diagnosis::Diagnoses;
 use health::Health;
 use layerpool_membership::HopError;
 use layerpool_planner::{Hop, PolicyState};
@@ -45,19 +49,12 @@ use planning::Planning;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use timer::Timer;
+use verdict::Verdicts;
 use voters::VoterSelector;
 
-/// A step takes time linear in the cluster's size, so events that arrive together share one.
-const MIN_STEP_INTERVAL: Duration = Duration::from_millis(20);
-const BUSY_STEP_INTERVAL: Duration = Duration::from_millis(100);
-const IDLE_STEP_INTERVAL: Duration = Duration::from_millis(500);
-/// Every node receives, checks and stores every entry. So the pause after an entry grows with the cluster, and a crowd
-/// of new members is admitted in batches.
-const ENTRY_INTERVAL_PER_NODE: Duration = Duration::from_micros(500);
-const MAX_ENTRY_INTERVAL: Duration = Duration::from_secs(1);
-const ADMISSION_INTERVAL: Duration = Duration::from_secs(1);
-/// A removal is forgotten this long after its sender stops repeating it.
-const REMOVAL_TIMEOUT: Duration = Duration::from_secs(2);
+/// The pause after an entry reaches `Timer::MaxEntryInterval` at this size.
+const MAX_INTERVAL_NODE_COUNT: u32 = 2000;
 const LEFT_REASON: &str = "left the cluster";
 
 impl NodeRecord {
@@ -80,6 +77,11 @@ struct Step<'a> {
 }
 
 impl Step<'_> {
+    /// The time since `start_ms` on the cluster clock.
+    fn get_age(&self, start_ms: u64) -> Duration {
+        Duration::from_millis(self.clock_ms.saturating_sub(start_ms))
+    }
+
     fn update_policy(&mut self, change: impl FnOnce(&mut PolicyState, u64)) {
         let mut policy = self.draft.policy.get_row(&()).map(|policy| PolicyState::clone(policy)).unwrap_or_default();
         change(&mut policy, self.clock_ms);
@@ -90,9 +92,7 @@ impl Step<'_> {
 pub struct Coordinator {
     term: u64,
     random: ChaCha8Rng,
-    /// The cluster time at `start_time`.
-    start_clock_ms: u64,
-    start_time: Duration,
+    clock: ClusterClock,
     earliest_step_time: Duration,
     step_due: Duration,
     admission_due: Duration,
@@ -103,19 +103,18 @@ pub struct Coordinator {
     barriers: Barriers,
     health: Health,
     merges: Merges,
-    diagnoses: Diagnoses,
+    verdicts: Verdicts,
     voter_selector: VoterSelector,
     planning: Planning,
 }
 
 impl Coordinator {
     /// `committed` is the first entry of this node's term.
-    pub fn new(now: Duration, committed: &State, is_cold_start: bool, random: ChaCha8Rng) -> Self {
+    pub fn new(now: Duration, clock: ClusterClock, committed: &State, is_cold_start: bool, random: ChaCha8Rng) -> Self {
         Self {
             term: committed.version.term,
             random,
-            start_clock_ms: committed.header.clock_milliseconds,
-            start_time: now,
+            clock,
             earliest_step_time: now,
             step_due: now,
             admission_due: now,
@@ -123,9 +122,9 @@ impl Coordinator {
             removals: BTreeMap::new(),
             access_changes: Vec::new(),
             barriers: Barriers::default(),
-            health: Health::new(is_cold_start),
+            health: Health::default(),
             merges: Merges::default(),
-            diagnoses: Diagnoses::default(),
+            verdicts: Verdicts::default(),
             voter_selector: VoterSelector::default(),
             planning: Planning::new(now, committed, is_cold_start),
         }
@@ -175,7 +174,7 @@ impl Coordinator {
     }
 
     pub fn handle_hop_result(&mut self, now: Duration, hop: Hop, result: Result<LinkEstimate, HopError>) {
-        self.planning.handle_hop_result(now, self.get_clock_ms(now), hop, result);
+        self.planning.handle_hop_result(now, self.clock.read_ms(now), hop, result);
         self.request_step();
     }
 
@@ -189,7 +188,6 @@ impl Coordinator {
         now: Duration,
         unix_seconds: u64,
         members: &Arc<Members>,
-        (answers, outages): (&RunningAnswers, &Outages),
         consensus: &mut Consensus,
         effects: &mut Effects,
     ) {
@@ -197,11 +195,11 @@ impl Coordinator {
             return;
         }
         if !consensus.can_propose() {
-            self.step_due = now + MIN_STEP_INTERVAL;
+            self.step_due = now + Timer::MinStepInterval;
             return;
         }
-        self.earliest_step_time = now + MIN_STEP_INTERVAL;
-        let (committed, clock_ms) = (consensus.get_committed().clone(), self.get_clock_ms(now));
+        self.earliest_step_time = now + Timer::MinStepInterval;
+        let (committed, clock_ms) = (consensus.get_committed().clone(), self.clock.read_ms(now));
         let mut outbox = std::mem::take(&mut consensus.outbox);
         let draft = State::clone(&committed);
         let mut step = Step { now, clock_ms, unix_seconds, members, draft, outbox: &mut outbox };
@@ -216,18 +214,24 @@ impl Coordinator {
         let is_leaving = |node: &NodeId| self.removals.contains_key(node) || self.merges.removes_node(node);
         self.voter_selector.update_voters(&mut step, consensus, keeps_leader, is_leaving);
         self.health.update_nodes(&mut step);
-        self.diagnoses.update_chains(&mut step, &mut self.health, &self.planning.paths, answers, outages);
-        lifecycle::advance_chains(&mut step, &self.diagnoses);
-        self.planning.advance_planning(&mut step, &mut self.health, &self.diagnoses, effects);
+        self.verdicts.update_chains(&mut step, &mut self.health, &self.planning.paths);
+        transition::advance_chains(&mut step, &self.verdicts);
+        self.planning.advance_planning(&mut step, &mut self.health, &self.verdicts, effects);
 
         let mut draft = step.draft;
         consensus.outbox = outbox;
         let is_busy = self.health.is_busy(now) || self.planning.is_busy();
-        self.step_due = if is_busy { now + BUSY_STEP_INTERVAL } else { compute_next_tick(now, IDLE_STEP_INTERVAL) };
+        self.step_due = if is_busy {
+            now + Timer::BusyStepInterval
+        } else {
+            compute_next_tick(now, Timer::IdleStepInterval.get_duration())
+        };
         if has_barrier || draft.has_table_changes() || draft.header != committed.header {
             draft.header.clock_milliseconds = clock_ms;
-            let entry_interval = ENTRY_INTERVAL_PER_NODE * draft.nodes.iter_rows().len() as u32;
-            self.earliest_step_time = now + entry_interval.clamp(MIN_STEP_INTERVAL, MAX_ENTRY_INTERVAL);
+            let entry_interval =
+                Timer::MaxEntryInterval * draft.nodes.iter_rows().len() as u32 / MAX_INTERVAL_NODE_COUNT;
+            self.earliest_step_time = now
+                + entry_interval.clamp(Timer::MinStepInterval.get_duration(), Timer::MaxEntryInterval.get_duration());
             self.step_due = self.earliest_step_time;
             consensus.propose_state(now, draft);
         }
@@ -237,14 +241,11 @@ impl Coordinator {
         self.step_due = self.step_due.min(self.earliest_step_time);
     }
 
-    fn get_clock_ms(&self, now: Duration) -> u64 {
-        self.start_clock_ms + (now - self.start_time).as_millis() as u64
-    }
-
     fn apply_commands(&mut self, step: &mut Step) {
         self.access_changes.drain(..).for_each(|change| change.apply_to_state(&mut step.draft));
         self.selection_changes.drain(..).for_each(|change| change.apply_to_state(&mut step.draft, step.unix_seconds));
-        self.removals.retain(|node, (time, ..)| step.draft.is_admitted(node) && step.now < *time + REMOVAL_TIMEOUT);
+        self.removals
+            .retain(|node, (time, ..)| step.draft.is_admitted(node) && step.now < *time + Timer::RemovalTimeout);
         // A voter is replaced first, since revoking it could cost the quorum.
         for (&node, &(_, has_left, removed_count)) in &self.removals {
             let is_current = removed_count.is_none_or(|count| count == count_removed_nodes(&step.draft));
@@ -279,7 +280,7 @@ impl Coordinator {
                     step.draft.nodes.insert_row(*id, NodeRecord { name, budget_bytes, ..NodeRecord::default() });
                 }
             }
-            self.admission_due = step.now + ADMISSION_INTERVAL;
+            self.admission_due = step.now + Timer::AdmissionInterval;
         }
     }
 }

@@ -2,29 +2,21 @@
 //!
 //! One failed path does not show which end is at fault, so the other paths of both ends are checked before a repair.
 
-use super::{Step, diagnosis::Diagnoses, health::Health};
+use super::{Step, health::Health, timer::Timer, verdict::Verdicts};
 use crate::{members::is_alive, state::State};
 use layerpool_membership::{HopError, MemberState, SMALL_CLUSTER_SIZE};
 use layerpool_planner::{Hop, list_hops};
-use layerpool_types::{ChainPhase, NodeId};
+use layerpool_types::NodeId;
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-/// Failed paths, and the hops of a pending chain, are checked at this interval.
-const CHECK_INTERVAL: Duration = Duration::from_secs(8);
 const MAX_RUNNING_CHECK_COUNT: usize = 32;
-/// A suspect node's paths to this many peers are checked, at most once in `SUSPICION_INTERVAL`.
+/// A suspect node's paths to this many peers are checked, at most once in `Timer::SuspectCheckInterval`.
 const CHECKED_PEER_COUNT: usize = 15;
-const SUSPICION_INTERVAL: Duration = Duration::from_secs(60);
-/// How long a plan waits for the checks of a suspect node.
-const SUSPICION_TIMEOUT: Duration = Duration::from_secs(4);
 /// A node with this many failed paths gets no layers, since its unchecked paths are likely to fail too.
 const MAX_FAILED_PATH_COUNT: usize = 12;
-/// A node behind a saturated link is declared dead again and again. For this long after a death or a return, its paths
-/// stay failed.
-const FLAPPING_PERIOD: Duration = Duration::from_secs(30);
 const MAX_PUBLISHED_PATH_COUNT: usize = 32;
 
 struct Path {
@@ -52,7 +44,7 @@ pub(super) struct Paths {
     suspicion_times: BTreeMap<NodeId, Duration>,
     /// The start id of each member that is dead in gossip, and since when.
     dead_processes: BTreeMap<NodeId, (u64, Duration)>,
-    /// When members refuted their death, within `FLAPPING_PERIOD`.
+    /// When members refuted their death, within `Timer::FlappingPeriod`.
     return_times: BTreeMap<NodeId, Duration>,
 }
 
@@ -70,9 +62,11 @@ impl Paths {
 
     /// Records a failure that a chain or a measurement has shown.
     pub fn record_failure(&mut self, now: Duration, hop: Hop) {
-        let path = self.schedule_check(hop, now + CHECK_INTERVAL);
+        let path = self.schedule_check(hop, now + Timer::PathCheckInterval);
         if path.failure_count == 0 {
             (path.hop, path.failure_count) = (hop, 1);
+            // Earlier checks cannot confirm this failure.
+            self.suspicion_times.retain(|node, _| ![hop.0, hop.1].contains(node));
             self.new_suspects.extend([hop.0, hop.1]);
         }
     }
@@ -112,25 +106,19 @@ impl Paths {
 
     /// Whether a plan that names `node` should wait for checks of its paths.
     pub fn is_suspect(&self, now: Duration, node: NodeId) -> bool {
-        self.suspicion_times.get(&node).is_some_and(|time| now < *time + SUSPICION_TIMEOUT)
+        self.suspicion_times.get(&node).is_some_and(|time| now < *time + Timer::SuspectCheckTimeout)
             && self.running.iter().any(|&(first, second)| first == node || second == node)
     }
 
     /// Takes over what the committed chains show, publishes the failed paths, and adds the due checks to `started`.
-    pub fn update_paths(
-        &mut self,
-        step: &mut Step,
-        health: &mut Health,
-        diagnoses: &Diagnoses,
-        started: &mut Vec<Hop>,
-    ) {
-        self.review_chains(step, health, diagnoses);
-        self.review_deaths(step);
+    pub fn update_paths(&mut self, step: &mut Step, health: &mut Health, verdicts: &Verdicts, started: &mut Vec<Hop>) {
+        self.review_chains(step, health, verdicts);
+        self.review_deaths(step, health);
         self.review_restarts(step);
         self.schedule_suspect_checks(step, health);
         for (key, path) in self.paths.iter_mut().filter(|(_, path)| step.now >= path.check_due) {
             if self.running.len() < MAX_RUNNING_CHECK_COUNT && self.running.insert(*key) {
-                path.check_due = step.now + CHECK_INTERVAL;
+                path.check_due = step.now + Timer::PathCheckInterval;
                 started.push(path.hop);
             }
         }
@@ -141,7 +129,7 @@ impl Paths {
                 health.exclude_node(
                     step,
                     node,
-                    CHECK_INTERVAL,
+                    Timer::PathCheckInterval,
                     None,
                     format!("its paths to {count} machines have failed"),
                 );
@@ -161,7 +149,7 @@ impl Paths {
             let (ends, failure_time) = ([path.hop.0, path.hop.1], *path.failure_time.get_or_insert(step.now));
             let is_confirmed =
                 ends.iter().all(|id| path.checked_ends.contains(id) || health.has_reported_since(id, failure_time))
-                    || step.now >= failure_time + CHECK_INTERVAL;
+                    || step.now >= failure_time + Timer::PathCheckInterval;
             let is_published = step.draft.list_failed_paths().any(|hop| hop == path.hop);
             (is_published || is_confirmed && ends.iter().all(is_running)).then_some(path.hop)
         });
@@ -169,26 +157,26 @@ impl Paths {
         step.draft.failed_paths.insert_row((), published);
     }
 
-    fn review_chains(&mut self, step: &Step, health: &Health, diagnoses: &Diagnoses) {
+    fn review_chains(&mut self, step: &Step, health: &Health, verdicts: &Verdicts) {
         for (id, chain, status) in step.draft.list_chains() {
-            let Some(diagnosis) = diagnoses.get_diagnosis(&id) else { continue };
-            diagnosis.failed_hops.iter().for_each(|hop| self.record_failure(step.now, *hop));
-            self.new_suspects.extend(diagnosis.failed_hops.iter().flat_map(|&(from, to)| [from, to]));
-            self.new_suspects.extend(diagnosis.refusals.keys().filter(|node| health.is_excluded(node)));
+            let Some(verdict) = verdicts.get_verdict(&id) else { continue };
+            verdict.failed_hops.keys().for_each(|hop| self.record_failure(step.now, *hop));
+            self.new_suspects.extend(verdict.failed_hops.keys().flat_map(|&(from, to)| [from, to]));
+            self.new_suspects.extend(verdict.refusals.keys().filter(|node| health.is_excluded(node)));
             for hop in list_hops(&chain.stages) {
-                if diagnosis.is_linked {
+                if verdict.observation.is_linked {
                     self.paths.remove(&sort_hop(hop));
-                } else if status.phase == ChainPhase::Pending && step.members.len() <= SMALL_CLUSTER_SIZE {
+                } else if status.is_pending() && step.members.len() <= SMALL_CLUSTER_SIZE {
                     // Stages open their links only after a fetch, which can take an hour.
-                    self.schedule_check(hop, step.now + CHECK_INTERVAL);
+                    self.schedule_check(hop, step.now + Timer::PathCheckInterval);
                 }
             }
         }
     }
 
-    /// A process that was wrongly declared dead may only have been behind a failed path.
-    fn review_deaths(&mut self, step: &Step) {
-        self.return_times.retain(|_, time| step.now < *time + FLAPPING_PERIOD);
+    /// A process that was wrongly declared dead, or a spare that only the leader does not hear, may be behind a failed path.
+    fn review_deaths(&mut self, step: &Step, health: &Health) {
+        self.return_times.retain(|_, time| step.now < *time + Timer::FlappingPeriod);
         for (id, member) in step.members.iter().filter(|_| step.members.len() <= SMALL_CLUSTER_SIZE) {
             if member.state == MemberState::Dead {
                 self.dead_processes.entry(*id).or_insert((member.start_id, step.now)).0 = member.start_id;
@@ -197,10 +185,16 @@ impl Paths {
                 self.suspicion_times.remove(id);
                 self.new_suspects.insert(*id);
                 self.return_times.insert(*id, step.now);
+            } else if member.state == MemberState::Alive
+                && health.has_missed_pings(step.now, id, Timer::GossipSuspicionDelay)
+                && step.draft.chains.iter_rows().flat_map(|(_, chain)| &chain.stages).all(|stage| stage.node != *id)
+            {
+                self.new_suspects.insert(*id);
             }
         }
         let is_present = |id: &NodeId| is_alive(step.members, id) || self.return_times.contains_key(id);
-        let may_return = |id| self.dead_processes.get(&id).is_some_and(|(_, time)| step.now < *time + FLAPPING_PERIOD);
+        let may_return =
+            |id| self.dead_processes.get(&id).is_some_and(|(_, time)| step.now < *time + Timer::FlappingPeriod);
         self.paths.retain(|&(first, second), path| {
             let is_published = || step.draft.list_failed_paths().any(|hop| hop == path.hop);
             [first, second].iter().all(|id| is_present(id) || may_return(*id) && is_published())
@@ -218,7 +212,7 @@ impl Paths {
     }
 
     fn schedule_suspect_checks(&mut self, step: &Step, health: &Health) {
-        self.suspicion_times.retain(|_, time| step.now < *time + SUSPICION_INTERVAL);
+        self.suspicion_times.retain(|_, time| step.now < *time + Timer::SuspectCheckInterval);
         for node in std::mem::take(&mut self.new_suspects) {
             if *self.suspicion_times.entry(node).or_insert(step.now) == step.now {
                 let is_peer =

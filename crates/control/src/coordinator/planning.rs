@@ -2,43 +2,34 @@
 
 use super::{
     Step,
-    budget_check::BudgetCheck,
-    diagnosis::{Diagnoses, Diagnosis},
-    grace::{MAX_GRACE, RepairCost, compute_repair_time},
+    candidate::Candidate,
+    grace::{RepairCost, compute_remaining_grace},
     health::Health,
     hops::Hops,
-    job::{PlanJob, PlanOutcome, PlanResult, Planners, PoolReport, Preconditions, Proposal},
-    lifecycle::{Replacement, abort_planned_changes, list_target_chains, mark_unloadable_chains, remove_pending_chain},
+    job::{PlanJob, PlanOutcome, PlanResult, Planners, PoolReport, Proposal, Task},
     paths::Paths,
+    preconditions::Preconditions,
+    succession::{
+        Replacement, commit_plan, commit_standbys, find_reserve_chain, list_reserve_chains, list_target_chains,
+        remove_pending_chain,
+    },
+    timer::Timer,
+    transition::{ends_streams, mark_blocked_chains},
+    verdict::Verdicts,
 };
 use crate::{members::is_reachable, node::Effects, state::State};
 use layerpool_membership::HopError;
 use layerpool_planner::{Change, ChangeKind, Hop};
 use layerpool_transport::compute_next_tick;
-use layerpool_types::{Availability, ChainId, ChainPhase, LinkEstimate, NodeId};
+use layerpool_types::{Availability, Chain, ChainId, LinkEstimate, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
 };
 
-/// The planner runs at this interval even if nothing but link estimates and holdings has changed.
-const DECISION_INTERVAL: Duration = Duration::from_secs(1);
-/// A pool report can change every node's record. It follows a change of `PlanningInputs` after the shorter interval.
-const MIN_POOL_REPORT_INTERVAL: Duration = Duration::from_secs(2);
-const MAX_POOL_REPORT_INTERVAL: Duration = Duration::from_secs(60);
-/// Any change but a repair waits until no node has arrived for this long, so machines that start together give one plan.
-const SETTLE_PERIOD: Duration = Duration::from_secs(2);
-/// It waits this much longer for a new node's measurements.
-const MEASUREMENT_PERIOD: Duration = Duration::from_secs(6);
 /// One node in this many may arrive late or be unmeasured without delaying a change.
 const NODES_PER_STRAGGLER: usize = 20;
-/// Arrivals delay a change by at most the first of these, and unmeasured hops by at most the second.
-const SETTLE_TIMEOUT: Duration = Duration::from_secs(15);
-const HOP_MEASUREMENT_TIMEOUT: Duration = Duration::from_secs(6);
-/// After a cold start, a costly repair and any other wait this long for a node that has not yet appeared.
-const COLD_GRACE_PERIOD: Duration = Duration::from_secs(120);
-const COLD_TAKEOVER_PERIOD: Duration = Duration::from_secs(20);
 
 /// What the planner's results depend on, apart from link estimates and holdings.
 #[derive(Default, PartialEq)]
@@ -47,6 +38,7 @@ struct PlanningInputs {
     is_loading: bool,
     present_nodes: BTreeMap<NodeId, Declaration>,
     unusable_nodes: BTreeSet<NodeId>,
+    awaited_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Default, PartialEq)]
@@ -66,8 +58,11 @@ pub(super) struct Planning {
     planners: Option<Planners>,
     proposal: Option<Proposal>,
     pool_report: Option<PoolReport>,
-    budget_check: Option<(BudgetCheck, Preconditions)>,
-    budget_check_count: u64,
+    /// Several only if all are independent.
+    candidates: Vec<Candidate>,
+    candidate_count: u64,
+    /// Of the nodes that have been absent for less than `Timer::StandbyAbsenceTimeout`.
+    departure_times: BTreeMap<NodeId, Duration>,
     inputs: PlanningInputs,
     decision_due: Duration,
     /// When the last pool report was recorded; `None` while one runs.
@@ -94,8 +89,9 @@ impl Planning {
             planners: Some(Planners::default()),
             proposal: None,
             pool_report: None,
-            budget_check: None,
-            budget_check_count: 0,
+            candidates: Vec::new(),
+            candidate_count: 0,
+            departure_times: committed.nodes.iter_rows().map(|(id, _)| (id, now)).collect(),
             inputs: PlanningInputs::default(),
             decision_due: now,
             pool_report_time: Some(now),
@@ -115,13 +111,17 @@ impl Planning {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.budget_check.is_some()
+        !self.candidates.is_empty()
     }
 
     pub fn handle_budget_reply(&mut self, from: NodeId, check_id: u64, result: Result<u64, String>) {
-        if let Some((budget_check, _)) = &mut self.budget_check {
-            budget_check.handle_reply(from, check_id, result);
+        if let Some(candidate) = self.find_candidate(check_id) {
+            candidate.handle_reply(from, result);
         }
+    }
+
+    fn find_candidate(&mut self, id: u64) -> Option<&mut Candidate> {
+        self.candidates.iter_mut().find(|candidate| candidate.id == id)
     }
 
     /// Returns whether the next step is urgent.
@@ -131,6 +131,9 @@ impl Planning {
             PlanResult::PoolReport(pool_report) => {
                 self.pool_report = Some(pool_report);
                 true
+            }
+            PlanResult::Standbys(id, standbys) => {
+                self.find_candidate(id).map(|candidate| candidate.handle_standbys(&standbys)).is_some()
             }
             PlanResult::Proposal(planners, proposal) => {
                 let is_urgent = !proposal.decision.changes.is_empty() || self.decision_due == Duration::ZERO;
@@ -159,49 +162,58 @@ impl Planning {
         &mut self,
         step: &mut Step,
         health: &mut Health,
-        diagnoses: &Diagnoses,
+        verdicts: &Verdicts,
         effects: &mut Effects,
     ) {
-        self.paths.update_paths(step, health, diagnoses, &mut effects.path_checks);
-        self.update_inputs(step, health, diagnoses);
-        if let Some(pool_report) = self.pool_report.take() {
-            pool_report.apply_to_state(&mut step.draft);
-            self.pool_report_time = Some(step.now);
-        }
-        if let Some(proposal) =
-            self.proposal.take().filter(|proposal| proposal.preconditions == self.inputs.preconditions)
+        self.paths.update_paths(step, health, verdicts, &mut effects.path_checks);
+        self.update_inputs(step, health, verdicts);
+        self.candidates
+            .iter_mut()
+            .for_each(|candidate| candidate.check_preconditions(&step.draft, &self.inputs.preconditions));
+        self.candidates.retain(|candidate| !candidate.replacements.is_empty());
+        if let Some(proposal) = self
+            .proposal
+            .take()
+            .and_then(|proposal| proposal.drop_outdated_changes(&step.draft, &self.inputs.preconditions))
         {
-            self.review_proposal(step, health, diagnoses, proposal);
+            self.review_proposal(step, health, verdicts, proposal, &mut effects.plan_jobs);
         }
-        if let Some((mut budget_check, preconditions)) =
-            self.budget_check.take().filter(|(_, preconditions)| *preconditions == self.inputs.preconditions)
-        {
-            if budget_check.collect_replies(step) {
-                budget_check.commit_accepted(step, health, &self.hops);
-                self.decision_due = Duration::ZERO;
-            } else {
-                self.budget_check = Some((budget_check, preconditions));
+        for candidate in &mut self.candidates {
+            candidate.request_replies(step);
+            let accepted = candidate.take_accepted(step, health);
+            if !accepted.is_empty() {
+                commit_plan(step, &candidate.workload, accepted, &self.hops, verdicts);
             }
-        } else if !self.inputs.preconditions.workloads.is_empty() {
+        }
+        if self.candidates.extract_if(.., |candidate| candidate.replacements.is_empty()).count() > 0 {
+            self.decision_due = Duration::ZERO;
+        }
+        if step.draft.chains.has_changes() {
+            self.update_inputs(step, health, verdicts);
+        }
+        if let Some(pool_report) = self.pool_report.take() {
+            self.apply_pool_report(step, verdicts, pool_report);
+        }
+        if !self.inputs.preconditions.workloads.is_empty()
+            && self.candidates.iter().all(|candidate| candidate.is_independent)
+        {
             self.start_jobs(step, health, &mut effects.plan_jobs);
         }
         self.hops.publish_links(&mut step.draft);
         self.hops.start_measurements(step.members.len(), &mut effects.hops);
     }
 
-    fn update_inputs(&mut self, step: &Step, health: &Health, diagnoses: &Diagnoses) {
+    fn update_inputs(&mut self, step: &Step, health: &Health, verdicts: &Verdicts) {
         let state = &step.draft;
-        let mut inputs = PlanningInputs::default();
-        inputs.preconditions.workloads.extend(state.iter_current_workloads().cloned());
+        let mut inputs =
+            PlanningInputs { preconditions: Preconditions::from_verdicts(step, verdicts), ..PlanningInputs::default() };
         // The planner takes a chain with an absent node for broken, so the nodes of a working chain are present.
         let mut working_nodes = BTreeSet::new();
         for (id, chain, status) in list_target_chains(state) {
-            let is_faulty = diagnoses.get_diagnosis(&id).is_some_and(Diagnosis::is_faulty);
-            inputs.preconditions.chains.insert(id, is_faulty);
-            inputs.is_loading |= status.phase == ChainPhase::Pending;
+            let is_faulty = inputs.preconditions.chains[&id].is_faulty;
+            inputs.is_loading |= status.is_pending();
             working_nodes.extend(chain.stages.iter().map(|stage| stage.node).filter(|_| !is_faulty));
         }
-        inputs.preconditions.served_chains = list_served_chains(state, diagnoses);
         let is_usable =
             |id: &NodeId| is_reachable(step.members, id) && !health.is_silent(step.now, id) && !health.is_excluded(id);
         if !inputs.preconditions.served_chains.is_empty() {
@@ -223,12 +235,21 @@ impl Planning {
             }
             inputs.present_nodes.insert(id, declaration);
         }
+        // A node that has restarted can hold no layers until it is measured.
+        let is_ready =
+            |nodes: &BTreeMap<NodeId, Declaration>, id: &NodeId| nodes.get(id).is_some_and(|node| node.is_measured);
+        let (previous, current) = (&self.inputs.present_nodes, &inputs.present_nodes);
+        let departed = previous.keys().filter(|id| is_ready(previous, id) && !is_ready(current, id));
+        self.departure_times.extend(departed.map(|id| (*id, step.now)));
+        self.departure_times
+            .retain(|id, time| !is_ready(current, id) && step.now < *time + Timer::StandbyAbsenceTimeout);
+        inputs.awaited_nodes.extend(self.departure_times.keys());
         if self.arrival_count > inputs.present_nodes.len() / NODES_PER_STRAGGLER {
             (self.arrival_time, self.arrival_count) = (step.now, 0);
         }
         if inputs != self.inputs {
             if inputs.preconditions != self.inputs.preconditions
-                || inputs.preconditions.chains.values().any(|is_faulty| *is_faulty)
+                || inputs.preconditions.chains.values().any(|condition| condition.is_faulty)
             {
                 self.decision_due = Duration::ZERO;
             }
@@ -236,74 +257,94 @@ impl Planning {
         }
     }
 
+    /// New standbys wait like any optional change, and for other changes, which bring their own.
+    fn apply_pool_report(&mut self, step: &mut Step, verdicts: &Verdicts, mut pool_report: PoolReport) {
+        let mut standbys = std::mem::take(&mut pool_report.standbys);
+        pool_report.apply_to_state(&mut step.draft);
+        self.pool_report_time = Some(step.now);
+        self.is_pool_report_outdated |= !standbys.is_empty();
+        standbys.retain(|id, _| {
+            step.draft.statuses.get_row(id).is_some_and(|status| status.is_target() && status.is_serving())
+        });
+        if !standbys.is_empty()
+            && self.candidates.is_empty()
+            && !self.is_preparing_change()
+            && self.have_arrivals_ended(step.now)
+        {
+            commit_standbys(step, standbys, verdicts);
+        }
+    }
+
     fn start_jobs(&mut self, step: &Step, health: &Health, jobs: &mut Vec<PlanJob>) {
-        let mut build_job = |planners| PlanJob {
+        if let Some(planners) = self.planners.take_if(|_| step.now >= self.decision_due) {
+            self.decision_due = compute_next_tick(step.now, Timer::DecisionInterval.get_duration());
+            jobs.push(self.build_job(step, health, Task::Decision(planners)));
+        }
+        let interval =
+            if self.is_pool_report_outdated { Timer::MinPoolReportInterval } else { Timer::MaxPoolReportInterval };
+        if self.pool_report_time.take_if(|time| step.now >= *time + interval).is_some() {
+            self.is_pool_report_outdated = false;
+            jobs.push(self.build_job(step, health, Task::PoolReport));
+        }
+    }
+
+    fn build_job(&mut self, step: &Step, health: &Health, task: Task) -> PlanJob {
+        PlanJob {
             term: self.term,
-            planners,
+            task,
             preconditions: self.inputs.preconditions.clone(),
             state: step.draft.clone(),
             members: step.members.clone(),
             present_nodes: self.inputs.present_nodes.keys().copied().collect(),
             unusable_nodes: self.inputs.unusable_nodes.clone(),
+            awaited_nodes: self.inputs.awaited_nodes.clone(),
             exclusions: health.list_exclusions(),
             hops: self.hops.collect_measurements(step, &self.paths),
             clock_ms: step.clock_ms,
             is_starting: self.is_cold_start
-                && step.now < self.start_time + COLD_GRACE_PERIOD
+                && step.now < self.start_time + Timer::ColdGrace
                 && step.draft.header.active_epoch <= self.start_epoch,
-        };
-        if let Some(planners) = self.planners.take_if(|_| step.now >= self.decision_due) {
-            self.decision_due = compute_next_tick(step.now, DECISION_INTERVAL);
-            jobs.push(build_job(Some(planners)));
-        }
-        let pool_report_interval =
-            if self.is_pool_report_outdated { MIN_POOL_REPORT_INTERVAL } else { MAX_POOL_REPORT_INTERVAL };
-        if self.pool_report_time.take_if(|time| step.now >= *time + pool_report_interval).is_some() {
-            self.is_pool_report_outdated = false;
-            jobs.push(build_job(None));
         }
     }
 
-    /// Starts the budget check of the changes that need not wait any longer.
-    fn review_proposal(&mut self, step: &mut Step, health: &Health, diagnoses: &Diagnoses, proposal: Proposal) {
+    /// Makes a candidate of the changes that need not wait any longer.
+    fn review_proposal(
+        &mut self,
+        step: &mut Step,
+        health: &Health,
+        verdicts: &Verdicts,
+        proposal: Proposal,
+        jobs: &mut Vec<PlanJob>,
+    ) {
         let Proposal { preconditions, workload, decision, chain_ids, conflicting_chains, mut problem, shortfall_bytes } =
             proposal;
-        mark_unloadable_chains(&mut step.draft, diagnoses, decision.error.as_ref());
+        mark_blocked_chains(&mut step.draft, verdicts, decision.error.as_ref());
         let is_optional = |change: &Change| change.kind != ChangeKind::Repair;
         let is_settled = self.check_settled(step.now, decision.changes.iter().any(is_optional));
         let needs_hops = |change: &Change| is_settled && is_optional(change) && !change.unmeasured_hops.is_empty();
         self.measurement_time =
             decision.changes.iter().any(needs_hops).then(|| self.measurement_time.unwrap_or(step.now));
-        let may_skip_hops = self.measurement_time.is_some_and(|time| step.now >= time + HOP_MEASUREMENT_TIMEOUT);
+        let may_skip_hops = self.measurement_time.is_some_and(|time| step.now >= time + Timer::HopMeasurementTimeout);
 
         self.hops.queue = decision.stale_hops;
+        let reserve_chains =
+            if decision.changes.is_empty() { Vec::new() } else { list_reserve_chains(&step.draft, &workload) };
         let (mut replacements, mut awaited_nodes) = (Vec::new(), BTreeSet::<&NodeId>::new());
         for change in decision.changes {
             let replaced: Vec<ChainId> = change.replaced.iter().map(|index| chain_ids[*index]).collect();
-            let replaced_diagnoses = replaced.iter().filter_map(|id| diagnoses.get_diagnosis(id));
-            let old_slot_count: u32 =
-                replaced.iter().filter_map(|id| step.draft.chains.get_row(id)).map(|chain| chain.slot_count).sum();
-            let loses_slots = change.added.iter().map(|layout| layout.slot_count).sum::<u32>() < old_slot_count;
-            let get_grace_end = |chain| self.get_grace_end(health, chain, &change, loses_slots);
-            let grace_end = replaced_diagnoses.clone().filter_map(get_grace_end).max();
             // More slots can wait until the repair has brought service back.
             let mut statuses = replaced.iter().filter_map(|id| step.draft.statuses.get_row(id));
-            if change.kind == ChangeKind::Restoration && statuses.any(|status| status.phase == ChainPhase::Pending) {
+            if change.kind == ChangeKind::Restoration && statuses.any(|status| status.is_pending())
+                || is_optional(&change) && replaced.iter().any(|id| is_resuming(step, verdicts, id))
+            {
                 continue;
             }
-            // A commit would end the answers that wait for a returned stage to reload. At first it reports no shards.
-            let is_resuming = |chain: &Diagnosis| {
-                let may_reload =
-                    chain.is_fetched || chain.interruption_time.is_some_and(|time| step.now < time + MAX_GRACE);
-                chain.is_interrupted && may_reload && !chain.is_faulty() && chain.answer_age.is_some()
-            };
-            if is_optional(&change) && replaced_diagnoses.clone().any(is_resuming) {
-                continue;
-            }
+            let grace = self.compute_grace(step, health, verdicts, (&change, &replaced), &reserve_chains);
             let nodes = Vec::from_iter(change.added.iter().flat_map(|layout| &layout.stages).map(|stage| stage.node));
-            if grace_end.is_some_and(|end_time| step.now < end_time) {
-                self.decision_due = grace_end.into_iter().fold(self.decision_due, Duration::min);
-                awaited_nodes.extend(replaced_diagnoses.flat_map(|chain| &chain.silent_nodes));
+            if !grace.is_zero() {
+                self.decision_due = self.decision_due.min(step.now + grace);
+                let replaced_verdicts = replaced.iter().filter_map(|id| verdicts.get_verdict(id));
+                awaited_nodes.extend(replaced_verdicts.flat_map(|verdict| &verdict.observation.silent_nodes));
                 self.hops.queue.extend(change.unmeasured_hops);
             } else if let Some(text) = nodes.iter().find_map(|node| describe_backoff(step, health, node)) {
                 problem = text;
@@ -319,54 +360,82 @@ impl Planning {
             (summary.problem, summary.shortfall_bytes) = (problem, shortfall_bytes);
             summary.awaited_nodes = awaited_nodes.into_iter().copied().collect();
         });
+        // The next decision repeats what has to wait for a candidate.
+        replacements.retain(|replacement| {
+            let is_independent = preconditions.is_independent(&step.draft, &replacement.replaced, &replacement.added);
+            self.candidates
+                .iter()
+                .all(|other| is_independent && other.is_independent && !other.overlaps_replacement(replacement))
+        });
         if !replacements.is_empty() && !conflicting_chains.is_empty() {
             // The next decision proposes the repair again, and a later one the aborted change.
             for id in conflicting_chains {
-                tracing::info!("aborting a chain of plan {}: a broken chain is repaired first", id.epoch);
+                tracing::info!("aborting the chain {id}: a broken chain is repaired first");
                 remove_pending_chain(&mut step.draft, id, &[]);
             }
+            self.candidates.clear();
         } else if !replacements.is_empty() {
-            self.budget_check_count += 1;
-            self.budget_check = Some((
-                BudgetCheck::new(step, self.term << 32 | self.budget_check_count, workload, replacements),
-                preconditions,
-            ));
+            self.candidate_count += 1;
+            let id = self.term << 32 | self.candidate_count;
+            jobs.push(self.build_job(step, health, Task::Standbys(id, workload.clone(), replacements.clone())));
+            self.candidates.push(Candidate::new(step, id, workload, preconditions, replacements));
         }
     }
 
     fn check_settled(&mut self, now: Duration, has_optional_change: bool) -> bool {
         self.settle_time = has_optional_change.then(|| self.settle_time.unwrap_or(now));
-        let nodes = &self.inputs.present_nodes;
-        let is_measured = nodes.values().filter(|node| !node.is_measured).count() <= nodes.len() / NODES_PER_STRAGGLER;
-        now >= self.arrival_time + SETTLE_PERIOD + if is_measured { Duration::ZERO } else { MEASUREMENT_PERIOD }
-            || self.settle_time.is_some_and(|time| now >= time + SETTLE_TIMEOUT)
+        self.have_arrivals_ended(now) || self.settle_time.is_some_and(|time| now >= time + Timer::SettleTimeout)
     }
 
-    /// The time until which `change` must leave the chain that it replaces a chance to recover.
-    fn get_grace_end(
+    fn have_arrivals_ended(&self, now: Duration) -> bool {
+        let nodes = &self.inputs.present_nodes;
+        let is_measured = nodes.values().filter(|node| !node.is_measured).count() <= nodes.len() / NODES_PER_STRAGGLER;
+        now >= self.arrival_time + Timer::SettlePeriod + Timer::MeasurementPeriod * u32::from(!is_measured)
+    }
+
+    /// How much longer `change` must leave the chains `replaced` a chance to recover.
+    fn compute_grace(
         &self,
+        step: &Step,
         health: &Health,
-        diagnosis: &Diagnosis,
-        change: &Change,
-        loses_slots: bool,
-    ) -> Option<Duration> {
-        diagnosis.interruption_time.filter(|_| diagnosis.is_faulty() && diagnosis.refusals.is_empty())?;
-        let is_costly = change.transfer_bytes > 0 || loses_slots;
-        let &Change { transfer_seconds, reload_seconds, .. } = change;
-        let grace_end = compute_repair_time(diagnosis, RepairCost { is_costly, transfer_seconds, reload_seconds });
-        let is_cold = self.is_cold_start && diagnosis.silent_nodes.iter().any(|node| !health.has_reported(node));
-        let cold_period = if is_costly { COLD_GRACE_PERIOD } else { COLD_TAKEOVER_PERIOD };
-        grace_end.max(is_cold.then_some(self.start_time + cold_period))
+        verdicts: &Verdicts,
+        (change, replaced): (&Change, &[ChainId]),
+        reserve_chains: &[Chain],
+    ) -> Duration {
+        let (state, &Change { transfer_seconds, reload_seconds, .. }) = (&step.draft, change);
+        let old_slot_count: u32 =
+            replaced.iter().filter_map(|id| state.chains.get_row(id)).map(|chain| chain.slot_count).sum();
+        let loses_slots = change.added.iter().map(|layout| layout.slot_count).sum::<u32>() < old_slot_count;
+        let listed =
+            Vec::from_iter(change.added.iter().filter_map(|layout| find_reserve_chain(reserve_chains, layout)));
+        let cold_timer =
+            if change.transfer_bytes > 0 || loses_slots { Timer::ColdGrace } else { Timer::ColdTakeoverGrace };
+        let compute_chain_grace = |id: &ChainId| {
+            let verdict = verdicts.get_verdict(id).filter(|verdict| verdict.refusals.is_empty())?;
+            let (chain, status) = state.chains.get_row(id).zip(state.statuses.get_row(id))?;
+            let takes_streams =
+                |other: &&Chain| Some(other.epoch) <= verdict.stream_epoch && other.can_exchange_streams(chain);
+            let ends_streams = !listed.iter().any(takes_streams) && ends_streams(state, *id, verdict, replaced);
+            let cost = RepairCost { ends_streams, loses_slots, transfer_seconds, reload_seconds };
+            let is_cold =
+                self.is_cold_start && verdict.observation.silent_nodes.iter().any(|node| !health.has_reported(node));
+            let cold_grace = (self.start_time + cold_timer * u32::from(is_cold)).saturating_sub(step.now);
+            Some(compute_remaining_grace(step, status, verdict, cost).max(cold_grace))
+        };
+        replaced.iter().filter_map(compute_chain_grace).max().unwrap_or_default()
     }
 }
 
-/// Returns `Preconditions::served_chains`.
-fn list_served_chains(state: &State, diagnoses: &Diagnoses) -> BTreeMap<ChainId, bool> {
-    let is_faulty = |id: &ChainId| diagnoses.get_diagnosis(id).is_some_and(Diagnosis::is_faulty);
-    let (state, _) = abort_planned_changes(state);
-    let has_outage = list_target_chains(&state)
-        .any(|(id, _, status)| status.phase == ChainPhase::Pending || status.is_broken && is_faulty(&id));
-    list_target_chains(&state).filter(|_| has_outage).map(|(id, _, _)| (id, is_faulty(&id))).collect()
+/// Whether streams wait for the chain `id` to load, so that replacing it would end them.
+fn is_resuming(step: &Step, verdicts: &Verdicts, id: &ChainId) -> bool {
+    verdicts.get_verdict(id).zip(step.draft.statuses.get_row(id)).is_some_and(|(verdict, status)| {
+        // At first a returned stage reports no shards.
+        let may_reload =
+            |start_ms| verdict.observation.is_fetched() || step.get_age(start_ms) < Timer::MaxGrace.get_duration();
+        (status.is_pending() || status.outage_start_ms.is_some_and(may_reload))
+            && !verdict.is_faulty()
+            && verdict.stream_epoch.is_some()
+    })
 }
 
 fn describe_backoff(step: &Step, health: &Health, node: &NodeId) -> Option<String> {
@@ -386,6 +455,7 @@ fn split_change(replaced: Vec<ChainId>, Change { added, required_disk_bytes, rea
     let build_replacement = |added| Replacement {
         replaced: replaced.clone(),
         added,
+        standbys: Vec::new(),
         required_disk_bytes: required_disk_bytes.clone(),
         reason: reason.clone(),
     };

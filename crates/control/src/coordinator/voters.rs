@@ -1,6 +1,6 @@
 //! Chooses the voters, and replaces them through learners and joint consensus.
 
-use super::Step;
+use super::{Step, timer::Timer};
 use crate::{consensus::Consensus, members::is_reachable, state::State};
 use layerpool_membership::Member;
 use layerpool_planner::is_over_budget;
@@ -10,17 +10,6 @@ use std::{
     time::Duration,
 };
 
-/// A voter or learner that has not synced the committed state for this long is dead, cut off or out of disk space.
-const LAG_TIMEOUT: Duration = Duration::from_secs(5);
-/// A learner that lagged is no candidate for this long.
-const LAG_PENALTY: Duration = Duration::from_secs(20);
-/// A new voter set is proposed only if all its members answered this recently.
-const PROMOTION_FRESHNESS: Duration = Duration::from_millis(500);
-/// How long a different choice must last before it is made: to add voters or replace a failed one; to replace a
-/// working one; to have fewer.
-const REPAIR_DELAY: Duration = Duration::from_millis(500);
-const UPGRADE_DELAY: Duration = Duration::from_secs(5);
-const SHRINK_DELAY: Duration = Duration::from_secs(30);
 /// Voters are drawn again when the cluster has grown by this factor. Machines that start together often share a switch,
 /// and node ids are random, so the lowest ids among all members are spread over the switches.
 const REDRAW_GROWTH_FACTOR: usize = 8;
@@ -63,7 +52,8 @@ impl VoterSelector {
         let current = step.draft.header.voters.current.clone();
         let lagging = self.list_lagging_nodes(now, consensus);
         self.excluded_until.retain(|_, time| now < *time);
-        self.excluded_until.extend(lagging.difference(&current).map(|learner| (*learner, now + LAG_PENALTY)));
+        self.excluded_until
+            .extend(lagging.difference(&current).map(|learner| (*learner, now + Timer::VoterLagPenalty)));
         // A voter that answers heartbeats stays a candidate whatever gossip says of it.
         let is_candidate = |node: &NodeId| {
             let is_available = is_reachable(step.members, node) && !self.excluded_until.contains_key(node);
@@ -104,14 +94,14 @@ impl VoterSelector {
         let delay = if current.iter().any(is_leaving) {
             Duration::ZERO
         } else if chosen.len() < current.len() {
-            SHRINK_DELAY
+            Timer::VoterShrinkDelay.get_duration()
         } else if chosen.len() > current.len() || !current.is_disjoint(&lagging) {
-            REPAIR_DELAY
+            Timer::VoterRepairDelay.get_duration()
         } else {
-            UPGRADE_DELAY
+            Timer::VoterUpgradeDelay.get_duration()
         };
         let is_fresh =
-            |node| consensus.get_current_time(now, node).is_some_and(|time| now < time + PROMOTION_FRESHNESS);
+            |node| consensus.get_current_time(now, node).is_some_and(|time| now < time + Timer::PromotionFreshness);
         if now >= *self.difference_time.get_or_insert(now) + delay && chosen.iter().all(is_fresh) {
             tracing::info!("changing the voters to {}", step.draft.join_node_names(&chosen));
             (step.draft.header.voters.current, step.draft.header.voters.outgoing) = (chosen, current);
@@ -123,7 +113,7 @@ impl VoterSelector {
     }
 
     fn list_lagging_nodes(&self, now: Duration, consensus: &Consensus) -> BTreeSet<NodeId> {
-        let timeout = LAG_TIMEOUT * consensus.get_committed().get_timeout_factor();
+        let timeout = Timer::VoterLagTimeout * consensus.get_committed().get_timeout_factor();
         let is_lagging = |(node, tracking_time): &(&NodeId, &Duration)| {
             now >= consensus.get_current_time(now, node).unwrap_or(**tracking_time) + timeout
         };

@@ -20,6 +20,9 @@ pub struct Checker {
     checksums: BTreeMap<(u64, u64), ContentHash>,
     /// The record of each epoch.
     plans: BTreeMap<u64, ContentHash>,
+    /// The chains that each plan listed when it was committed.
+    plan_chains: BTreeMap<u64, BTreeMap<ChainId, Chain>>,
+    checked_listings: BTreeSet<ContentHash>,
     known_chains: BTreeSet<ChainId>,
     loaded_stages: BTreeSet<(ChainId, NodeId)>,
     /// The highest committed state on any node.
@@ -52,6 +55,24 @@ impl Checker {
         }
     }
 
+    /// Requires that no plan's list changes, and that it has each chain that routers and stages would use for it.
+    fn check_listings(&mut self, state: &State) -> Result<(), String> {
+        let listings = Vec::from_iter(state.iter_listings());
+        for (epoch, plan) in state.plans.iter_rows().filter(|(epoch, _)| *epoch >= state.header.complete_epoch) {
+            let listed = plan.select_chains(&listings);
+            listed.values().try_for_each(check_layers)?;
+            if *self.plan_chains.entry(epoch).or_insert_with(|| listed.clone()) != listed {
+                return Err(format!("the chains of plan {epoch} have changed since its commit"));
+            }
+            let mut usable =
+                state.chains.iter_rows().filter(|(id, chain)| id.is_listed_by(epoch) && plan.has_same_model(chain));
+            if let Some((id, _)) = usable.find(|(id, _)| !listed.contains_key(id)) {
+                return Err(format!("streams of plan {epoch} could use the chain {id}, which it does not list"));
+            }
+        }
+        Ok(())
+    }
+
     fn check_new_state(&mut self, state: &State) -> Result<(), String> {
         for (epoch, plan) in state.plans.iter_rows().rev().take(2) {
             let hash = ContentHash::hash_value(plan);
@@ -63,6 +84,9 @@ impl Checker {
             && state.version > self.newest.version
             && !self.expects_fork;
         self.selections.check_state(state, is_descendant.then_some(&*self.newest))?;
+        if self.checked_listings.insert(ContentHash::hash_value(&(&state.listings, &state.chains))) {
+            self.check_listings(state)?;
+        }
         let (mut active_models, mut target_chains) = (BTreeSet::new(), BTreeMap::new());
         for (id, chain, status) in state.list_chains() {
             // Nothing would ever free the memory that one of the two waits for.
@@ -75,7 +99,7 @@ impl Checker {
                 check_layers(chain)?;
                 chain.stages.iter().try_for_each(|stage| check_budget(state, stage.node))?;
             }
-            if status.phase == ChainPhase::Active {
+            if status.get_phase() == ChainPhase::Active {
                 active_models.insert(chain.model);
                 if !chain.stages.iter().all(|stage| self.loaded_stages.contains(&(id, stage.node))) {
                     return Err(format!("a chain of epoch {} is active before its stages have loaded", id.epoch));

@@ -14,6 +14,7 @@ pub mod seeds;
 mod selections;
 #[cfg(test)]
 mod steps;
+mod streams;
 mod worker;
 mod world;
 

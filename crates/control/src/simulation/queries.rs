@@ -12,8 +12,32 @@ impl World {
         self.count_serving_slots() == SESSION_COUNT
     }
 
+    /// One line for each plan and each chain in service.
+    pub fn describe_plans(&self) -> String {
+        let state = &self.checker.newest;
+        let plans = state.plans.iter_rows().map(|(epoch, plan)| format!("plan {epoch}: {}\n", plan.reason));
+        let chains = state.list_chains().map(|(id, chain, status)| {
+            let indexes = Vec::from_iter(chain.stages.iter().map(|stage| get_machine_index(stage.node)));
+            format!("chain {id} on {indexes:?}: {:?}\n", status.state)
+        });
+        plans.chain(chains).collect()
+    }
+
     pub fn get_epoch(&self) -> u64 {
         self.checker.newest.header.epoch
+    }
+
+    /// Whether a plan has replaced a chain of the first one, as opposed to listing more standbys.
+    pub fn has_new_chain(&self) -> bool {
+        self.checker.newest.statuses.iter_rows().any(|(_, status)| status.epoch > 1)
+    }
+
+    /// Whether no stream has failed, and each is on a linked chain.
+    pub fn is_answer_running(&self) -> bool {
+        let running = &self.streams.running;
+        self.streams.failure_count == 0
+            && !running.is_empty()
+            && running.iter().all(|stream| self.is_chain_linked(stream.chain_id))
     }
 
     pub fn list_chain_ids(&self) -> Vec<ChainId> {
@@ -40,7 +64,7 @@ impl World {
     }
 
     pub fn list_phase_machines(&self, phase: ChainPhase) -> Vec<usize> {
-        let chains = self.checker.newest.list_chains().filter(|(_, _, status)| status.phase == phase);
+        let chains = self.checker.newest.list_chains().filter(|(_, _, status)| status.get_phase() == phase);
         chains.flat_map(|(_, chain, _)| &chain.stages).map(|stage| get_machine_index(stage.node)).collect()
     }
 

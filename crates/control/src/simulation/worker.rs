@@ -4,7 +4,8 @@ use super::{build_workload, world::World};
 use crate::{ChainView, coordinator::list_hops};
 use layerpool_planner::{compute_node_bytes, get_usable_bytes};
 use layerpool_types::{
-    Availability, Chain, ChainId, ChainPhase, ChainReport, ContentHash, HopFault, NodeId, ShardKey, WorkerReport,
+    Availability, Chain, ChainId, ChainPhase, ChainReport, ContentHash, HopFault, NodeId, ShardKey, StreamSummary,
+    WorkerReport,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -28,6 +29,7 @@ struct Task {
     hop_time: Option<Duration>,
     /// When the last request ends, once the chain drains.
     idle_time: Option<Duration>,
+    streams: Option<StreamSummary>,
 }
 
 #[derive(Default)]
@@ -58,9 +60,15 @@ impl World {
                 compute_node_bytes(&workload.profile, chains, id)
                     <= get_usable_bytes(world.machines[index].budget_bytes)
             };
-            let (linked_time, hop_time, idle_time) = Default::default();
-            let task =
-                Task { chain: chain.chain.clone(), activity: Activity::Fetching, linked_time, hop_time, idle_time };
+            let (linked_time, hop_time, idle_time, streams) = Default::default();
+            let task = Task {
+                chain: chain.chain.clone(),
+                activity: Activity::Fetching,
+                linked_time,
+                hop_time,
+                idle_time,
+                streams,
+            };
             let mut activity = self.get_process(index).worker.tasks.entry(chain.id).or_insert(task).activity;
             let last_report = &self.get_process(index).worker.report;
             let is_preempted =
@@ -147,8 +155,16 @@ impl World {
         });
         let request_time = self.request_time;
         let is_ring_closed = !chain.chain.stages.iter().all(|stage| is_loaded(stage.node));
-        let task =
-            self.get_process(index).worker.tasks.get_mut(&chain.id).filter(|task| task.activity == Activity::Loaded)?;
+        let first_node = chain.chain.stages[0].node;
+        let first_streams =
+            self.find_process(first_node).and_then(|process| process.worker.tasks.get(&chain.id)?.streams);
+        let task = self.machines[index]
+            .process
+            .as_mut()?
+            .worker
+            .tasks
+            .get_mut(&chain.id)
+            .filter(|task| task.activity == Activity::Loaded)?;
         let track_time = |time: Option<Duration>, is_up: bool, is_closed: bool| {
             if is_up { Some(now) } else { time.filter(|time| !is_closed && now < *time + SILENCE_TIMEOUT) }
         };
@@ -158,11 +174,17 @@ impl World {
         if chain.phase == ChainPhase::Draining {
             task.idle_time.get_or_insert(now + request_time);
         }
+        let has_requests = task.idle_time.is_none_or(|time| now < time);
+        if id == first_node {
+            task.streams = Some(self.streams.summarize_chain(chain, !has_requests));
+        } else if down_hops.is_empty() {
+            task.streams = first_streams;
+        }
         Some(ChainReport::Loaded {
             is_linked: task.linked_time.is_some(),
             hop_fault: hop_fault.filter(|_| task.hop_time.is_none()),
-            streams: None,
-            has_requests: task.idle_time.is_none_or(|time| now < time),
+            has_requests,
+            streams: task.streams,
         })
     }
 }

@@ -3,13 +3,14 @@
 use super::{
     checker::Checker,
     machine::{Input, Machine, Process, WIRED_LINK, build_workload, get_machine_index},
+    streams::Streams,
     worker::LOAD_TIME,
 };
-use crate::{ChainView, ControlError, commands::Request, node::Effects};
+use crate::{ControlError, commands::Request, node::Effects};
 use layerpool_membership::{HopError, swim::Output};
 use layerpool_planner::list_weight_shards;
 use layerpool_transport::MAX_DATAGRAM_PAYLOAD_BYTES;
-use layerpool_types::{ChainPhase, LinkEstimate, NodeId, ShardKey, WorkerReport};
+use layerpool_types::{LinkEstimate, NodeId, ShardKey};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::{
@@ -61,10 +62,13 @@ pub struct World {
     pub ticks_per_shard: u32,
     /// How long a stage takes to load from disk.
     pub load_time: Duration,
+    /// Added to each run of the planner.
+    pub planning_time: Duration,
     /// How long the requests of a draining chain continue.
     pub request_time: Duration,
     /// When the oldest answer of every serving chain started; `None` while none runs.
     pub answer_start_time: Option<Duration>,
+    pub streams: Streams,
     /// The wall clock of every machine.
     pub unix_seconds: u64,
     pub defect: Option<Defect>,
@@ -91,8 +95,10 @@ impl World {
             has_backups: true,
             ticks_per_shard: 1,
             load_time: LOAD_TIME,
+            planning_time: Duration::ZERO,
             request_time: Duration::from_secs(1),
             answer_start_time: None,
+            streams: Streams::default(),
             unix_seconds: 0,
             defect,
             checker: Checker::default(),
@@ -211,6 +217,7 @@ impl World {
             }
         }
         self.now = tick_time;
+        self.advance_streams();
         for index in 0..self.machines.len() {
             let Some(process) = self.machines[index].get_running_process() else { continue };
             if self.tick_count.is_multiple_of(DISCOVERY_TICK_COUNT) && process.swim.count_live() < self.machines.len() {
@@ -227,23 +234,11 @@ impl World {
                 };
                 report.values_mut().for_each(|state| *state = loaded.clone());
             }
-            self.publish_answer_ages(index, &report);
             if report != self.get_process(index).worker.report {
                 self.get_process(index).worker.report = report.clone();
                 self.call_process(index, |process, now| process.control.set_report(now, report));
             }
         }
-    }
-
-    /// Takes effect at the process's next input.
-    fn publish_answer_ages(&mut self, index: usize, report: &WorkerReport) {
-        let (id, now, start_time) = (self.machines[index].id, self.now, self.answer_start_time);
-        let process = self.get_process(index);
-        let is_served = |chain: &&ChainView| {
-            chain.phase != ChainPhase::Pending && chain.chain.stages[0].node == id && report.contains_key(&chain.id)
-        };
-        let ages = process.view.chains.iter().filter(is_served).filter_map(|chain| Some((chain.id, now - start_time?)));
-        process.control.set_answer_ages(now - process.start_time, ages.collect());
     }
 
     fn handle_input(&mut self, index: usize, input: Input) {
@@ -322,7 +317,7 @@ impl World {
             self.queue_input(index, delay, Input::Write(state));
         }
         for job in effects.plan_jobs {
-            let delay = self.draw_delay(Duration::from_millis(20));
+            let delay = self.draw_delay(Duration::from_millis(20)) + self.planning_time;
             self.queue_input(index, delay, Input::Plan(job.run_planner()));
         }
         for hop in effects.hops {

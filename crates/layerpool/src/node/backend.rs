@@ -66,6 +66,10 @@ impl Backend for Node {
         self.status.build_status(&self.owner)
     }
 
+    fn find_plan(&self, epoch: u64) -> Option<PlanRecord> {
+        self.status.find_plan(epoch)
+    }
+
     fn list_plans(&self) -> Vec<PlanRecord> {
         self.status.list_plans()
     }

@@ -284,7 +284,9 @@ impl ChainWorker {
                 biased;
                 result = views.changed() => {
                     result?;
-                    stages.iter().for_each(|(_, stage)| stage.set_plan_epoch(views.borrow().active_epoch));
+                    if let Some(chain) = views.borrow().chains.iter().find(|chain| chain.id == self.id) {
+                        stages.iter().for_each(|(_, stage)| stage.set_plan_epoch(chain.request_epoch));
+                    }
                 }
                 result = self.phases.changed() => {
                     result?;
@@ -295,10 +297,6 @@ impl ChainWorker {
             }
             let current: Vec<_> =
                 stages.iter().zip(&statuses).map(|((index, _), status)| (*index, *status.borrow())).collect();
-            // The answers that ran when the ring broke are those that wait for it.
-            if let Some((0, status)) = current.first().filter(|(_, status)| status.is_linked) {
-                self.worker.context.control.set_answer_start_time(self.id, status.oldest_start_time);
-            }
             let get_next_node = |index: usize| self.chain.stages[(index + 1) % self.chain.stages.len()].node;
             self.publish_report(ChainReport::Loaded {
                 is_linked: current.iter().all(|(_, status)| status.is_linked),

@@ -102,6 +102,12 @@ impl PageCache {
         let chains = view.chains.iter().filter(|chain| chain.chain.model == model);
         let own_stages = chains.clone().flat_map(|chain| self.context.list_own_stages(&chain.chain));
         let own_layers: BTreeSet<u32> = own_stages.flat_map(|(_, stage)| stage.get_layers()).collect();
+        let has_replicas = chains.clone().filter(|chain| chain.phase == ChainPhase::Active).count() > 1;
+        let covered_chains = Vec::from_iter(chains.clone().filter(|_| !view.backup_shards.is_empty()).map(|chain| {
+            let stages = view.list_standbys(chain.id).flat_map(|standby| standby.stages);
+            let own_stages = stages.filter(|stage| stage.node == self.context.get_id());
+            (&chain.chain, BTreeSet::from_iter(own_stages.flat_map(|stage| stage.get_layers())))
+        }));
         let (mut sources, mut token_bytes) = (PageSources::new(), 0);
         // A stored page pads each layer to the largest.
         let layer_token_bytes = workload.profile.layers.iter().map(|layer| layer.kv_bytes_per_token).max().unwrap_or(0);
@@ -109,7 +115,8 @@ impl PageCache {
             let (purpose, nodes) = if own_layers.contains(&layer) {
                 (CopyPurpose::Serving, self.list_earlier_holders(view, &members, model, layer))
             } else if view.backup_shards.contains(&ShardKey::Layer(layer)) {
-                (CopyPurpose::Backup, chains.clone().filter_map(|chain| find_layer_node(&chain.chain, layer)).collect())
+                let covered = covered_chains.iter().filter(|(_, layers)| !has_replicas || layers.contains(&layer));
+                (CopyPurpose::Backup, covered.filter_map(|(chain, _)| find_layer_node(chain, layer)).collect())
             } else {
                 continue;
             };

@@ -83,7 +83,17 @@ mod tests {
         let stages = vec![Stage { node, first_layer: 0, layer_count: 1, memory: StageMemory::default() }];
         let chain = Chain { epoch: 1, model: ContentHash([0; 32]), slot_count: 1, context_tokens: 64, stages };
         let (id, chain) = (chain.compute_id(), chain.into());
-        let chains = vec![ChainView { id, chain, phase, is_broken, is_replaced: false, hops: Vec::new() }];
+        let chains = vec![ChainView {
+            id,
+            chain,
+            phase,
+            is_broken,
+            epoch: 1,
+            request_epoch: 1,
+            predecessor: None,
+            is_replaced: false,
+            hops: Vec::new(),
+        }];
         ControlView { chains, ..ControlView::default() }
     }
 

@@ -1,5 +1,7 @@
 //! Builds `/cluster/status` and `/cluster/plans` from gossip and the committed state.
 
+mod plans;
+
 use super::{
     context::NodeContext,
     doctor::{describe_cpu_shortages, describe_full_disks, describe_lost_sources, list_network_warnings},
@@ -77,6 +79,7 @@ impl StatusBuilder {
             chains,
             pending_chains: describe_chains(true),
             indispensable_nodes: view.indispensable_nodes.iter().map(|id| names.get_name(id)).collect(),
+            coverage: plans::describe_coverage(&view, &members, &names),
             foreign_clusters: incompatible_peers
                 .iter()
                 .filter_map(get_cluster)
@@ -106,23 +109,6 @@ impl StatusBuilder {
         }
     }
 
-    pub fn list_plans(&self) -> Vec<api::PlanRecord> {
-        let (view, members) = (self.context.get_view(), self.context.get_members());
-        let names = DisplayNames::new(&view, &members);
-        let describe_created = |chain: &Chain| match view.chains.iter().find(|current| *current.chain == *chain) {
-            Some(current) => self.describe_current_chain(current, &members, &names),
-            None => describe_chain(chain, api::ChainState::Retired, &names),
-        };
-        let plans = view.plans.iter().map(|plan| api::PlanRecord {
-            epoch: plan.epoch,
-            hash: plan.compute_hash(),
-            unix_seconds: plan.unix_seconds,
-            reason: plan.reason.clone(),
-            chains: plan.chains.iter().map(|chain| describe_created(chain)).collect(),
-        });
-        plans.collect()
-    }
-
     fn describe_current_chain(&self, view: &ChainView, members: &MemberMap, names: &DisplayNames) -> api::ChainStatus {
         let state = match view.phase {
             ChainPhase::Pending => api::ChainState::Loading,
@@ -131,7 +117,7 @@ impl StatusBuilder {
             ChainPhase::Active => api::ChainState::Serving,
             ChainPhase::Draining => api::ChainState::Draining,
         };
-        let mut status = describe_chain(&view.chain, state, names);
+        let mut status = api::ChainStatus { epoch: view.epoch, ..describe_chain(&view.chain, state, names) };
         let may_be_loading = matches!(state, api::ChainState::Loading | api::ChainState::Broken);
         for (index, (stage_status, stage)) in status.stages.iter_mut().zip(&view.chain.stages).enumerate() {
             stage_status.link = view.hops.get(index).copied().flatten();

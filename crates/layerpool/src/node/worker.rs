@@ -50,7 +50,6 @@ impl Worker {
                     entry.phase.send_if_modified(|phase| std::mem::replace(phase, chain.phase) != chain.phase);
                     running.insert(chain.id, entry);
                 }
-                previous.keys().for_each(|id| self.context.control.set_answer_start_time(*id, None));
                 self.host.retain_leases(|id| running.contains_key(&id));
                 if !previous.is_empty() {
                     self.reports.send_modify(|reports| reports.retain(|id, _| running.contains_key(id)));

@@ -60,8 +60,6 @@ pub struct StageStatus {
     /// At the first stage: the chain is draining and idle.
     pub is_drained: bool,
     pub running_count: usize,
-    /// At the first stage: the arrival of the oldest request that has been admitted.
-    pub oldest_start_time: Option<Instant>,
 }
 
 pub enum Action {
@@ -159,7 +157,6 @@ impl StageProtocol {
             is_drained: is_idle
                 && self.requests.as_ref().and_then(RequestTable::get_phase) == Some(ChainPhase::Draining),
             running_count: scheduler.map_or(0, Scheduler::count_running),
-            oldest_start_time: scheduler.and_then(Scheduler::find_oldest_start_time),
         }
     }
 

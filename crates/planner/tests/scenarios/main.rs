@@ -5,3 +5,4 @@ mod predictions;
 mod repair;
 mod replans;
 mod simulation;
+mod standbys;

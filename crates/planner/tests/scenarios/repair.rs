@@ -11,6 +11,7 @@ fn sum_held_bytes(simulation: &Simulation, node: NodeId) -> u64 {
 }
 
 pub fn fetch_backups(simulation: &mut Simulation) {
+    simulation.add_standbys();
     for (id, keys) in assign_backups(simulation.get_inputs()) {
         simulation.pool.nodes.get_mut(&id).unwrap().shards.extend(keys);
     }
@@ -28,7 +29,7 @@ fn build_chain(simulation: &Simulation, slot_count: u32, [first, second]: [usize
         Stage { node: build_node_id(index), first_layer, layer_count: 48, memory }
     });
     let chain = ChainLayout { slot_count, stages: stages.into() }.into_chain(1, &simulation.workload);
-    CurrentChain { chain, phase: ChainPhase::Active, is_broken: false, has_serving_predecessor: false }
+    CurrentChain::new(chain, ChainPhase::Active)
 }
 
 #[test]
@@ -90,6 +91,7 @@ fn backups_on_laptops_repair_the_loss_of_a_workstation_without_a_transfer() {
         for name in ["workstation-0", "workstation-1"] {
             let mut simulation = Simulation::with_studio(preset);
             simulation.run_until_active();
+            simulation.add_standbys();
             let backups = assign_backups(simulation.get_inputs());
             fetch_backups(&mut simulation);
             let outcome = assess_failure(simulation.get_inputs(), simulation.find_node(name));
@@ -204,6 +206,7 @@ fn every_shard_gets_a_second_copy_within_the_disk_budgets() {
     let mut simulation = Simulation::with_studio("moe");
     simulation.pool.nodes.values_mut().for_each(|node| node.disk_budget_bytes = node.budget_bytes * 3 / 2);
     simulation.run_until_active();
+    simulation.add_standbys();
     let backups = assign_backups(simulation.get_inputs());
     fetch_backups(&mut simulation);
     assert_eq!(assign_backups(simulation.get_inputs()), backups, "the assignment is stable");

@@ -78,6 +78,16 @@ impl Simulation {
         Inputs { workload: &self.workload, pool: &self.pool, chains: &self.chains }
     }
 
+    /// Adds the missing standbys of all chains, and returns their number.
+    pub fn add_standbys(&mut self) -> usize {
+        let standbys = plan_standbys(self.get_inputs(), &Vec::from_iter(0..self.chains.len()), &BTreeSet::new());
+        let epoch = self.history.len() as u64;
+        for (layouts, current) in standbys.iter().zip(&mut self.chains) {
+            current.standbys.extend(layouts.iter().map(|layout| layout.clone().into_chain(epoch, &self.workload)));
+        }
+        standbys.iter().map(Vec::len).sum()
+    }
+
     pub fn find_node(&self, name: &str) -> NodeId {
         build_node_id(self.fleet.find_machine(name).unwrap())
     }
@@ -182,12 +192,8 @@ impl Simulation {
             for layout in &change.added {
                 let chain = layout.clone().into_chain(self.history.len() as u64 + 1, &self.workload);
                 let has_serving_predecessor = was_serving && change.kind != ChangeKind::Repair;
-                self.chains.push(CurrentChain {
-                    chain,
-                    phase: ChainPhase::Pending,
-                    is_broken: false,
-                    has_serving_predecessor,
-                });
+                self.chains
+                    .push(CurrentChain { has_serving_predecessor, ..CurrentChain::new(chain, ChainPhase::Pending) });
             }
             self.history.push((self.now_seconds, change));
         }

@@ -1,7 +1,6 @@
 //! Plans that keep a cluster serving through a change of workload, where a first plan with all slots would not.
 
 use super::{PlanJob, is_chain_for};
-use crate::state::ChainStatus;
 use layerpool_planner::{Change, CurrentChain, Inputs, Planner, PolicyState, Workload};
 use layerpool_types::{Availability, ChainPhase, NodeId};
 use std::sync::Arc;
@@ -15,7 +14,8 @@ impl PlanJob {
         chains: &[CurrentChain],
     ) -> Option<(&Arc<Workload>, Vec<Change>)> {
         let served = self.state.get_served_workload()?;
-        let has_active_chain = self.state.statuses.iter_rows().any(|(_, status)| status.phase == ChainPhase::Active);
+        let has_active_chain =
+            self.state.statuses.iter_rows().any(|(_, status)| status.get_phase() == ChainPhase::Active);
         if has_active_chain || chains.iter().any(|current| !current.is_broken || is_chain_for(&current.chain, served)) {
             return None;
         }
@@ -50,10 +50,9 @@ impl PlanJob {
         };
         let stages = self.state.chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
         let nodes = Vec::from_iter(stages.map(|stage| stage.node).filter(is_draining));
-        let is_serving = |status: &ChainStatus| status.phase == ChainPhase::Active && !status.is_broken;
         if nodes.is_empty()
             || chains.iter().any(|current| !current.is_broken)
-            || self.state.statuses.iter_rows().any(|(_, status)| is_serving(status))
+            || self.state.statuses.iter_rows().any(|(_, status)| status.is_serving())
         {
             return Vec::new();
         }

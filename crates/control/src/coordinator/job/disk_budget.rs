@@ -4,7 +4,7 @@ use super::PlanJob;
 use layerpool_planner::{
     Change, ChangeKind, CurrentChain, Inputs, Planner, PolicyState, Workload, sum_shard_disk_bytes,
 };
-use layerpool_types::{Availability, ChainPhase, NodeId, ShardKey, ShardSet, Stage};
+use layerpool_types::{Availability, NodeId, ShardKey, ShardSet, Stage};
 
 /// If the nodes cannot be drained together, each is tried alone for this long, which covers the delays before a commit.
 const ATTEMPT_DURATION_MS: u64 = 30_000;
@@ -23,8 +23,7 @@ impl PlanJob {
         let stages = chains.iter().flat_map(|current| &current.chain.stages);
         let nodes = Vec::from_iter(stages.map(|stage| stage.node).filter(exceeds_budget));
         // During a change, a node also pins the shards of the chain that it leaves.
-        let is_stable =
-            self.state.statuses.iter_rows().all(|(_, status)| status.phase == ChainPhase::Active && !status.is_broken);
+        let is_stable = self.state.statuses.iter_rows().all(|(_, status)| status.is_serving());
         if nodes.is_empty() || !is_stable || workload.forced_placement.is_some() {
             return Vec::new();
         }

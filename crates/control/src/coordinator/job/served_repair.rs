@@ -1,7 +1,7 @@
 //! Puts the repair of a broken chain before a planned change, whose transfer may take hours.
 
 use super::{PlanJob, Proposal, is_chain_for};
-use crate::coordinator::lifecycle::abort_planned_changes;
+use crate::coordinator::succession::abort_planned_changes;
 use layerpool_planner::{
     ChainLayout, ChangeKind, Decision, Inputs, PlacementError, Planner, PolicyState, Workload,
     estimate_transfer_seconds,
@@ -14,29 +14,33 @@ use std::{collections::BTreeSet, sync::Arc};
 const SHORT_TRANSFER_SECONDS: f64 = 30.0;
 
 impl PlanJob {
-    /// Returns the repairs of the served workload if they restore service sooner than the planned change, which is
-    /// pending or in `requested_decision`. While they load, the proposal is empty, so that the change waits.
+    /// Returns the repairs of the served workload if they save streams, or restore service sooner than the planned
+    /// change, which is pending or in `requested_decision`. While they load, the proposal is empty, so the change waits.
     pub(super) fn plan_served_repair(
         &self,
         planner: &mut Planner,
         policy: &PolicyState,
         requested_decision: &Decision,
     ) -> Option<Proposal> {
-        let faults = Some(&self.preconditions.served_chains).filter(|faults| !faults.is_empty())?;
+        let conditions = Some(&self.preconditions.served_chains).filter(|conditions| !conditions.is_empty())?;
         let (state, conflicting_chains) = abort_planned_changes(&self.state);
         let formation = requested_decision.changes.iter().find(|change| change.kind == ChangeKind::Formation);
         let requested = &self.preconditions.workloads[0];
         let change_seconds = match formation {
             Some(formation) => formation.transfer_seconds,
             None if conflicting_chains.is_empty() => return None,
-            None if conflicting_chains.iter().any(|id| self.preconditions.chains.get(id) == Some(&true)) => {
+            None if conflicting_chains
+                .iter()
+                .any(|id| self.preconditions.chains.get(id).is_some_and(|chain| chain.is_faulty)) =>
+            {
                 f64::INFINITY
             }
             None => self.estimate_fetch_seconds(policy, &conflicting_chains),
         };
 
-        let (served, chains) = (state.get_served_workload()?, self.list_current_chains(faults));
-        if change_seconds == 0.0 || !chains.iter().all(|current| is_chain_for(&current.chain, served)) {
+        let (served, chains) = (state.get_served_workload()?, self.list_current_chains(conditions));
+        let has_streams = chains.iter().any(|current| current.stream_epoch.is_some());
+        if change_seconds == 0.0 && !has_streams || !chains.iter().all(|current| is_chain_for(&current.chain, served)) {
             return None;
         }
         // A lower session count becomes the served one before its chains are active.
@@ -57,14 +61,21 @@ impl PlanJob {
         let added = changes.iter().flat_map(|change| change.added.clone());
         let layouts = Vec::from_iter(loading.map(|current| ChainLayout::from(&current.chain)).chain(added));
         let repair_seconds = estimate_transfer_seconds(policy, self.clock_ms, inputs, &layouts);
+        let saves_streams = changes.iter().any(|change| {
+            change.replaced.iter().map(|index| &chains[*index]).any(|current| {
+                let mut standbys =
+                    current.standbys.iter().filter(|standby| Some(standby.epoch) <= current.stream_epoch);
+                standbys.any(|standby| change.added.contains(&standby.into()))
+            })
+        });
         let is_sooner = repair_seconds < change_seconds
             || served.model != requested.model && repair_seconds <= SHORT_TRANSFER_SECONDS;
         let is_possible = !layouts.is_empty() && !matches!(error, Some(PlacementError::NoSource { .. }));
-        (is_possible && is_sooner).then(|| Proposal {
+        (is_possible && (is_sooner || saves_streams)).then(|| Proposal {
             preconditions: self.preconditions.clone(),
             workload,
             decision: Decision { changes, ..Decision::default() },
-            chain_ids: faults.keys().copied().collect(),
+            chain_ids: conditions.keys().copied().collect(),
             conflicting_chains,
             problem: String::new(),
             shortfall_bytes: 0,

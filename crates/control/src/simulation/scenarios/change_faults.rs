@@ -5,9 +5,9 @@ use crate::simulation::{
     WIRED_LINK, World, build_workload,
     machine::{SESSION_COUNT, get_machine_index},
     seeds::assert_seeds_pass,
-    steps::build_other_workload,
+    steps::{FAULTS, Fault, build_other_workload},
 };
-use layerpool_types::{Availability, ChainId, ChainPhase};
+use layerpool_types::{Availability, ChainPhase};
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeSet, time::Duration};
@@ -23,14 +23,6 @@ enum Change {
     Restoration,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Fault {
-    Kill,
-    Termination,
-    Freeze,
-    Partition,
-}
-
 impl World {
     fn start_change(&mut self, change: Change, index: usize) {
         let workload = match change {
@@ -41,24 +33,6 @@ impl World {
             Change::Memory => return self.lower_budget(index),
         };
         self.select_workload(0, workload);
-    }
-
-    fn start_fault(&mut self, fault: Fault, target: usize) {
-        let others = (0..self.machines.len()).filter(|index| *index != target);
-        match fault {
-            Fault::Kill => self.kill_processes([target]),
-            Fault::Termination => self.terminate_process(target),
-            Fault::Freeze => self.get_process(target).held_inputs = Some(Vec::new()),
-            Fault::Partition => self.blocked_pairs.extend(others.flat_map(|other| [(target, other), (other, target)])),
-        }
-    }
-
-    fn end_fault(&mut self, target: usize) {
-        self.blocked_pairs.clear();
-        match self.machines[target].process {
-            Some(_) => self.resume_process(target),
-            None => self.start_process(target),
-        }
     }
 }
 
@@ -82,7 +56,7 @@ fn prepare_cluster(seed: u64, change: Change, min_host_count: usize, random: &mu
 /// A cluster at the moment of a fault of `target`.
 struct Scenario {
     world: World,
-    chain_id: ChainId,
+    changed_index: usize,
     target: usize,
     duration: Duration,
     description: String,
@@ -92,10 +66,8 @@ impl Scenario {
     fn start_fault(seed: u64, min_host_count: usize) -> Result<Self, String> {
         let random = &mut ChaCha8Rng::seed_from_u64(!seed);
         let change = CHANGES[seed as usize % CHANGES.len()];
-        let fault =
-            [Fault::Kill, Fault::Termination, Fault::Freeze, Fault::Partition][seed as usize / CHANGES.len() % 4];
+        let fault = FAULTS[seed as usize / CHANGES.len() % 4];
         let (mut world, changed_index) = prepare_cluster(seed, change, min_host_count, random);
-        let chain_id = world.list_chain_ids()[0];
         let mut candidates = world.list_stage_machines();
         (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
         world.ticks_per_shard = *[1, 50, 1000].choose(random).unwrap();
@@ -116,7 +88,7 @@ impl Scenario {
         world.start_fault(fault, target);
         let description =
             format!("{fault:?} of machine {target}, {delay:?} into {change:?} of machine {changed_index}");
-        Ok(Self { world, chain_id, target, duration, description })
+        Ok(Self { world, changed_index, target, duration, description })
     }
 
     fn require_condition(&mut self, name: &str, seconds: u64, condition: fn(&World) -> bool) -> Result<(), String> {
@@ -137,12 +109,12 @@ impl Scenario {
 fn long_answer_and_service_outlast_a_short_fault_during_any_change() {
     assert_seeds_pass(60, |seed| {
         let mut scenario = Scenario::start_fault(seed, 4)?;
-        let Scenario { world, chain_id, target, duration, description } = &mut scenario;
-        let is_lost = |world: &World| world.is_chain_lost(*chain_id);
+        let Scenario { world, target, duration, description, .. } = &mut scenario;
+        let is_lost = |world: &World| world.streams.failure_count > 0;
         let loss_time = world.run_until(*duration, is_lost)?;
         world.end_fault(*target);
         let loss_time = loss_time.or(world.run_until(Duration::from_secs(30), is_lost)?);
-        if loss_time.is_some() || !world.is_chain_linked(*chain_id) {
+        if loss_time.is_some() || !world.is_answer_running() {
             return Err(format!("the answer failed after {duration:?} of {description}"));
         }
         scenario.require_condition("service", 60, |world| world.count_serving_slots() > 0)?;
@@ -158,6 +130,11 @@ fn service_returns_within_ninety_seconds_of_a_lasting_fault_during_any_change() 
         (0..scenario.world.machines.len()).for_each(|index| scenario.world.install_model_files(index));
         // The fault has been detected by then.
         scenario.world.run_seconds(6);
+        // A drain whose streams have moved is complete. If only two machines remain, its owner follows the status.
+        let Scenario { world, changed_index, .. } = &mut scenario;
+        if world.machines.len() == 5 && !world.list_stage_machines().contains(changed_index) {
+            world.set_availability(*changed_index, Availability::Available);
+        }
         scenario.require_condition("service", 84, |world| world.count_serving_slots() > 0)?;
         scenario.world.end_fault(scenario.target);
         scenario.complete_change()

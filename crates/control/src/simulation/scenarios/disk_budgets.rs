@@ -51,7 +51,7 @@ fn layers_do_not_alternate_between_two_machines_that_exceed_their_disk_budgets()
             world.machines[index].storage.source_models.extend(is_source.then(|| build_workload(0).model));
         }
         world.run_with_budget_problems();
-        assert_eq!((world.get_epoch(), world.list_stage_machines().len()), (1, 1), "is_source: {is_source}");
+        assert_eq!((world.has_new_chain(), world.list_stage_machines().len()), (false, 1), "is_source: {is_source}");
         assert!(world.is_fully_serving());
     }
 }

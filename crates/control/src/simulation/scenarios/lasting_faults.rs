@@ -106,8 +106,9 @@ fn stage_that_drops_large_packets_is_replaced_by_one_plan_within_thirty_seconds(
         let target = world.list_stage_machines()[seed as usize % 3];
         world.machines[target].drops_large_packets = true;
         world.wait_until(30, |world| world.get_epoch() == 2);
-        world.wait_until(5, World::is_fully_serving);
-        world.assert_throughout(200, |world| world.get_epoch() == 2);
+        world.wait_until(5, |world| world.is_fully_serving() && world.is_answer_running());
+        let chain_ids = world.list_chain_ids();
+        world.assert_throughout(200, |world| world.list_chain_ids() == chain_ids && world.is_answer_running());
         let list_failed_paths = |world: &World| Vec::from_iter(world.checker.newest.list_failed_paths());
         let (paths, id) = (list_failed_paths(&world), world.machines[target].id);
         assert!(!paths.is_empty() && paths.iter().all(|path| path.0 == id || path.1 == id), "seed {seed}");
@@ -146,9 +147,10 @@ fn failed_paths_stay_published_while_their_node_is_briefly_dead_in_gossip() {
 
 #[test]
 fn cut_between_the_leader_and_an_adjacent_stage_is_a_failed_path() {
-    assert_seeds_pass(10, |seed| {
-        let mut world = World::start_serving(seed, &WIRED_FLEET, true);
-        world.answer_start_time = Some(Duration::ZERO);
+    assert_seeds_pass(20, |seed| {
+        let mut world = World::start_unprotected_answer(seed, &WIRED_FLEET);
+        let has_standby = seed >= 10;
+        world.answer_start_time = has_standby.then_some(world.now).or(world.answer_start_time);
         world.run_seconds(2);
         assert_eq!(world.checker.newest.header.leader, Some(world.machines[0].id));
         let mut stages = world.list_stage_machines();
@@ -156,8 +158,10 @@ fn cut_between_the_leader_and_an_adjacent_stage_is_a_failed_path() {
         stages.rotate_left(leader_position);
         let target = if seed % 2 == 0 { stages[1] } else { stages[stages.len() - 1] };
         world.blocked_pairs.extend([(0, target), (target, 0)]);
-        world.wait_until(30, |world| world.get_epoch() == 2);
-        assert_eq!(world.checker.newest.list_failed_paths().count(), 1);
+        world.wait_until(30, World::has_new_chain);
+        // A standby takes over before the cause is known.
+        world.run_seconds(if has_standby { 20 } else { 0 });
+        assert_eq!(world.checker.newest.list_failed_paths().count(), 1, "seed {seed}");
         Ok(())
     });
 }

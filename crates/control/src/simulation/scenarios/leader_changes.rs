@@ -1,18 +1,18 @@
 //! What a new leader knows of running answers.
 
-use crate::simulation::{WIRED_LINK, World, seeds::assert_seeds_pass};
-use layerpool_types::{Availability, ChainPhase};
+use crate::simulation::{
+    WIRED_LINK, World,
+    seeds::assert_seeds_pass,
+    steps::{build_host_fleet, build_shorter_workload},
+};
+use layerpool_types::ChainPhase;
 use std::time::Duration;
 
 const OUTAGE_DURATION: Duration = Duration::from_secs(30);
 
 impl World {
-    /// As `start_with_copies`, with an answer that is old enough to await a stage that exits.
     fn start_with_answer(seed: u64, host_count: usize) -> Self {
-        let mut world = World::start_with_copies(seed, host_count);
-        world.answer_start_time = Some(world.now);
-        world.run_seconds(12);
-        world
+        World::start_unprotected_answer(seed, &build_host_fleet(host_count))
     }
 
     /// Freezes the leader until another voter leads.
@@ -38,7 +38,7 @@ impl World {
         delay_seconds: u64,
         change_leader: fn(&mut Self),
     ) -> Result<(), String> {
-        let (id, target) = (self.list_chain_ids()[0], self.list_stage_machines()[0]);
+        let target = self.list_stage_machines()[0];
         let end_time = self.now + OUTAGE_DURATION;
         let is_killed = seed.is_multiple_of(3);
         self.get_process(target).held_inputs = Some(Vec::new());
@@ -52,7 +52,7 @@ impl World {
             self.resume_process(target)
         }
         self.run_seconds(10);
-        self.list_chain_ids().contains(&id).then_some(()).ok_or("the chain was removed".into())
+        self.is_answer_running().then_some(()).ok_or("the answer does not run".into())
     }
 }
 
@@ -89,7 +89,7 @@ fn new_leader_awaits_the_first_stage_of_a_draining_chain() {
     assert_seeds_pass(24, |seed| {
         let mut world = World::start_with_answer(seed, [4, 6][seed as usize % 2]);
         world.request_time = Duration::from_secs(1500);
-        world.set_availability(world.list_stage_machines()[1], Availability::Draining);
+        world.start_slow_change(build_shorter_workload(1));
         world.wait_until(30, |world| world.has_phase(ChainPhase::Draining));
         world.check_first_stage_outage(seed, 22, World::replace_leader)
     });
@@ -131,39 +131,31 @@ fn restarted_voter_replaces_the_first_stage_of_an_idle_chain_at_once() {
 
 #[test]
 fn restarted_leader_on_the_first_stage_awaits_another_stage() {
-    let worlds = (0..100).map(|seed| World::start_serving(seed, &[(4, WIRED_LINK); 5], true));
+    let worlds = (0..100).map(|seed| World::start_unprotected_answer(seed, &[(4, WIRED_LINK); 5]));
     let mut checked_count = 0;
     for mut world in worlds.filter(|world| world.get_leader_index() == world.list_stage_machines()[0]).take(8) {
-        (0..5).for_each(|index| world.install_model_files(index));
-        world.answer_start_time = Some(world.now);
-        world.run_seconds(2);
         let (stages, end_time) = (world.list_stage_machines(), world.now + OUTAGE_DURATION);
         world.get_process(stages[1]).held_inputs = Some(Vec::new());
-        // A restarted first stage learns of no answer until its chain links.
-        world.answer_start_time = None;
         world.restart_leader();
         checked_count += usize::from(world.get_leader_index() == stages[0]);
         world.run_for(end_time - world.now).unwrap();
-        assert_eq!(world.get_epoch(), 1);
+        assert!(!world.has_new_chain());
     }
     assert!(checked_count > 0, "no restarted leader was elected again");
 }
 
 #[test]
-#[should_panic(expected = "known bug new-voter-knows-no-answers")]
 fn leader_restarted_during_an_outage_awaits_the_only_stage() {
     assert_seeds_pass(4, |seed| {
         let mut world = World::start_serving(seed, &[(0, WIRED_LINK), (12, WIRED_LINK)], true);
         world.machines[0].budget_bytes = world.machines[1].budget_bytes;
         world.answer_start_time = Some(world.now);
         world.run_seconds(12);
-        let result = world.check_first_stage_outage(seed, 1, World::restart_leader);
-        result.map_err(|_| "known bug new-voter-knows-no-answers".into())
+        world.check_first_stage_outage(seed, 1, World::restart_leader)
     });
 }
 
 #[test]
-#[should_panic(expected = "known bug new-voter-knows-no-answers")]
 fn spare_replaces_an_idle_leader_at_once_after_a_restart_of_all_nodes() {
     for seed in 0..100 {
         let mut world = World::start_serving(seed, &[(4, WIRED_LINK); 5], true);
@@ -174,7 +166,7 @@ fn spare_replaces_an_idle_leader_at_once_after_a_restart_of_all_nodes() {
         if leader == world.list_stage_machines()[0] {
             world.kill_processes([leader]);
             world.run_seconds(25);
-            assert!(world.get_epoch() > epoch, "known bug new-voter-knows-no-answers");
+            assert!(world.get_epoch() > epoch, "seed {seed}");
         }
     }
 }

@@ -12,4 +12,5 @@ mod random_faults;
 mod removals;
 mod running_answers;
 mod single_faults;
+mod standbys;
 mod workload_changes;

@@ -1,5 +1,6 @@
 //! Repairs that also replace an intact chain, or that overlap a planned change.
 
+use crate::chain_status::ChainState;
 use crate::simulation::{WIRED_LINK, World, build_workload, machine::get_machine_index, steps::build_other_workload};
 use layerpool_types::{Availability, ChainId, ChainPhase};
 use std::time::Duration;
@@ -45,7 +46,9 @@ fn answers_outlast_a_restart_while_the_repair_of_another_chain_fetches() {
 fn reactivated_chain_neither_cancels_the_repair_of_another_nor_loses_its_answers() {
     let (mut world, [intact, (_, paused_index)]) = start_two_chains();
     world.set_availability(paused_index, Availability::Paused);
-    world.wait_until(10, |world| world.has_phase(ChainPhase::Draining));
+    world.wait_until(10, |world| {
+        world.checker.newest.statuses.iter_rows().any(|(_, status)| matches!(status.state, ChainState::Outgoing { .. }))
+    });
     let repair_epoch = world.get_epoch();
     world.run_seconds(90);
     assert!(world.count_serving_slots() > 0);
@@ -62,8 +65,11 @@ fn repair_of_a_pending_repair_also_precedes_a_change_of_model() {
     world.start_slow_change(build_other_workload());
     world.load_time = Duration::from_secs(20);
     world.set_availability(target, Availability::Paused);
-    world.wait_until(10, |world| !world.has_phase(ChainPhase::Active));
-    world.set_availability(world.find_target(), Availability::Paused);
+    world.wait_until(10, |world| {
+        world.checker.newest.statuses.iter_rows().any(|(_, status)| status.is_pending_repair())
+    });
+    world.run_seconds(1);
+    world.set_availability(world.list_phase_machines(ChainPhase::Pending)[0], Availability::Paused);
     world.run_seconds(2);
     world.wait_until(88, World::is_fully_serving);
     world.ticks_per_shard = 1;

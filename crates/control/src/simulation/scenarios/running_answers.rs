@@ -1,22 +1,17 @@
-//! Whether a chain with running answers is awaited or replaced, and how long it may drain.
+//! How long a chain is awaited, and how long it may drain, for answers that no standby could continue.
 
-use crate::simulation::{machine::get_machine_index, seeds::assert_seeds_pass, steps::WIRED_FLEET, world::World};
+use crate::simulation::{
+    machine::get_machine_index,
+    seeds::assert_seeds_pass,
+    steps::{WIRED_FLEET, build_host_fleet, build_shorter_workload},
+    world::World,
+};
 use layerpool_types::{Availability, ChainPhase};
 use std::time::Duration;
 
 impl World {
-    /// A cluster whose spares have every layer, and whose oldest answer is `answer_seconds` old.
-    fn start_answering(seed: u64, answer_seconds: u64) -> Self {
-        let mut world = World::start_serving(seed, &WIRED_FLEET, true);
-        (0..WIRED_FLEET.len()).for_each(|index| world.install_model_files(index));
-        world.run_seconds(2);
-        world.answer_start_time = Some(world.now);
-        world.run_seconds(answer_seconds);
-        world
-    }
-
     fn has_draining_chain(&self) -> bool {
-        self.checker.newest.statuses.iter_rows().any(|(_, status)| status.phase == ChainPhase::Draining)
+        self.checker.newest.statuses.iter_rows().any(|(_, status)| status.get_phase() == ChainPhase::Draining)
     }
 }
 
@@ -24,7 +19,7 @@ impl World {
 fn stage_that_is_frozen_cut_off_or_down_for_up_to_thirty_seconds_keeps_its_plan() {
     assert_seeds_pass(72, |seed| {
         let fault_index = seed / 3 % 3;
-        let mut world = World::start_answering(seed, if fault_index == 2 { 12 } else { 2 });
+        let mut world = World::start_unprotected_answer(seed, &WIRED_FLEET);
         let (chain_ids, target) = (world.list_chain_ids(), world.list_stage_machines()[seed as usize % 3]);
         let others = (0..WIRED_FLEET.len()).filter(|index| *index != target);
         match fault_index {
@@ -40,7 +35,7 @@ fn stage_that_is_frozen_cut_off_or_down_for_up_to_thirty_seconds_keeps_its_plan(
             world.resume_process(target)
         }
         world.run_seconds(40);
-        assert_eq!((world.list_chain_ids(), world.get_epoch()), (chain_ids, 1), "seed {seed}");
+        assert_eq!((world.list_chain_ids(), world.has_new_chain()), (chain_ids, false), "seed {seed}");
         assert!(world.has_recovered(), "seed {seed}");
         Ok(())
     });
@@ -51,9 +46,10 @@ fn new_leader_knows_the_answers_of_a_first_stage_that_was_the_leader() {
     let is_leader_first = |world: &World| {
         world.list_stage_machines()[0] == get_machine_index(world.checker.newest.header.leader.unwrap())
     };
-    let mut world = (0..50).map(|seed| World::start_answering(seed, 2)).find(is_leader_first).unwrap();
+    let mut world =
+        (0..50).map(|seed| World::start_unprotected_answer(seed, &WIRED_FLEET)).find(is_leader_first).unwrap();
     world.get_process(world.list_stage_machines()[0]).held_inputs = Some(Vec::new());
-    let seconds = world.wait_until(45, |world| world.get_epoch() == 2).as_secs();
+    let seconds = world.wait_until(45, World::has_new_chain).as_secs();
     assert!((35..42).contains(&seconds), "the repair committed after {seconds} s");
 }
 
@@ -61,7 +57,7 @@ fn new_leader_knows_the_answers_of_a_first_stage_that_was_the_leader() {
 fn new_leader_continues_the_wait_for_a_frozen_stage() {
     let get_leader = |world: &World| get_machine_index(world.checker.newest.header.leader.unwrap());
     assert_seeds_pass(8, |seed| {
-        let mut world = World::start_answering(seed, 2);
+        let mut world = World::start_unprotected_answer(seed, &WIRED_FLEET);
         world.get_process(world.list_stage_machines()[seed as usize % 2]).held_inputs = Some(Vec::new());
         world.run_seconds(15);
         let leader = get_leader(&world);
@@ -69,7 +65,7 @@ fn new_leader_continues_the_wait_for_a_frozen_stage() {
         world.run_seconds(4);
         world.resume_process(leader);
         assert_ne!(get_leader(&world), leader, "seed {seed}");
-        let seconds = 19 + world.wait_until(60, |world| world.get_epoch() == 2).as_secs();
+        let seconds = 19 + world.wait_until(60, World::has_new_chain).as_secs();
         assert!((35..42).contains(&seconds), "seed {seed}: the repair committed after {seconds} s");
         Ok(())
     });
@@ -78,14 +74,14 @@ fn new_leader_continues_the_wait_for_a_frozen_stage() {
 #[test]
 fn leader_on_battery_hands_over_only_after_the_wait_for_a_frozen_stage() {
     assert_seeds_pass(8, |seed| {
-        let mut world = World::start_answering(seed, 2);
+        let mut world = World::start_unprotected_answer(seed, &WIRED_FLEET);
         let leader = world.checker.newest.header.leader;
         let leader_index = get_machine_index(leader.unwrap());
         let target = world.list_stage_machines().into_iter().find(|index| *index != leader_index).unwrap();
         world.get_process(target).held_inputs = Some(Vec::new());
         world.run_seconds(32);
         world.set_availability(leader_index, Availability::OnBattery);
-        let seconds = 32 + world.wait_until(60, |world| world.get_epoch() == 2).as_secs();
+        let seconds = 32 + world.wait_until(60, World::has_new_chain).as_secs();
         assert!((35..42).contains(&seconds), "seed {seed}: the repair committed after {seconds} s");
         world.wait_until(60, |world| world.checker.newest.header.leader != leader);
         Ok(())
@@ -93,53 +89,53 @@ fn leader_on_battery_hands_over_only_after_the_wait_for_a_frozen_stage() {
 }
 
 #[test]
-fn wait_for_an_exited_stage_follows_the_age_of_its_answers() {
-    for (answer_seconds, expected_seconds) in [(8, 0..2), (12, 35..38), (100, 50..53), (600, 60..63)] {
-        let mut world = World::start_answering(1, answer_seconds);
+fn exited_stage_is_awaited_for_35_seconds_whatever_the_age_of_its_answers() {
+    for answer_seconds in [0, 100] {
+        let mut world = World::start_unprotected_answer(1, &WIRED_FLEET);
+        world.run_seconds(answer_seconds);
         world.kill_processes([world.find_target()]);
-        let seconds = world.wait_until(90, |world| world.get_epoch() == 2).as_secs();
-        assert!(expected_seconds.contains(&seconds), "waited {seconds} s, expected {expected_seconds:?}");
+        let seconds = world.wait_until(90, World::has_new_chain).as_secs();
+        assert!((35..38).contains(&seconds), "waited {seconds} s");
     }
 }
 
 #[test]
 fn young_answer_keeps_its_plan_through_a_restart_by_sigterm_beside_a_spare() {
     assert_seeds_pass(27, |seed| {
-        let mut world = World::start_answering(seed, 2);
+        let mut world = World::start_unprotected_answer(seed, &WIRED_FLEET);
         let target = world.list_stage_machines()[seed as usize % 3];
         world.terminate_process(target);
         world.run_seconds([1, 5, 30][seed as usize / 3 % 3]);
         world.start_process(target);
         world.wait_until(30, World::has_recovered);
-        assert_eq!(world.get_epoch(), 1, "seed {seed}");
+        assert!(!world.has_new_chain(), "seed {seed}");
         Ok(())
     });
 }
 
 #[test]
 fn spare_replaces_a_terminated_stage_at_once_if_no_answer_runs() {
-    let mut world = World::start_answering(1, 2);
+    let mut world = World::start_unprotected_answer(1, &WIRED_FLEET);
     world.answer_start_time = None;
     world.run_seconds(1);
     world.terminate_process(world.find_target());
-    world.wait_until(3, |world| world.get_epoch() == 2 && world.is_fully_serving());
+    world.wait_until(3, |world| world.has_new_chain() && world.is_fully_serving());
 }
 
 #[test]
-#[should_panic(expected = "known bug young-answer-fails-at-restart")]
 fn young_answer_keeps_its_plan_through_a_quick_restart_beside_a_spare() {
-    let mut world = World::start_answering(1, 2);
+    let mut world = World::start_unprotected_answer(1, &WIRED_FLEET);
     let target = world.find_target();
     world.kill_processes([target]);
     world.run_seconds(2);
     world.start_process(target);
     world.wait_until(30, World::has_recovered);
-    assert_eq!(world.get_epoch(), 1, "known bug young-answer-fails-at-restart");
+    assert!(!world.has_new_chain());
 }
 
 #[test]
 fn short_silence_during_a_long_reload_keeps_the_plan() {
-    let mut world = World::start_answering(1, 90);
+    let mut world = World::start_unprotected_answer(1, &WIRED_FLEET);
     let stages = Vec::from_iter(world.list_stage_machines().into_iter().filter(|index| *index != 0));
     world.ticks_per_shard = u32::MAX;
     world.machines[stages[0]].shards.clear();
@@ -151,7 +147,7 @@ fn short_silence_during_a_long_reload_keeps_the_plan() {
     world.resume_process(stages[1]);
     world.ticks_per_shard = 1;
     world.wait_until(10, World::is_fully_serving);
-    assert_eq!(world.get_epoch(), 1);
+    assert!(!world.has_new_chain());
 }
 
 #[test]
@@ -168,22 +164,26 @@ fn every_node_learns_within_a_second_that_a_chain_is_replaced() {
     world.ticks_per_shard = 100;
     world.kill_processes([target]);
     world.assert_throughout(9, |world| count_waiting_nodes(world) == 4);
-    world.wait_until(5, |world| world.get_epoch() == 2);
+    world.wait_until(5, World::has_new_chain);
     world.wait_until(1, |world| count_waiting_nodes(world) == 0);
     assert!(world.list_chain_ids().contains(&old_id));
 }
 
 #[test]
 fn drain_lets_a_request_of_25_minutes_complete_and_is_bounded() {
-    // After a drain, five machines hold the old and the new chain together, and four do not.
+    // Five machines hold the old and the new chain of a drain together. Three hold only one chain.
     for (machine_count, request_seconds, expected_seconds) in
-        [(4, 1500, 1500), (4, 2400, 1800), (5, 2400, 2400), (5, 9000, 7200)]
+        [(3, 1500, 1500), (3, 2400, 1800), (5, 2400, 2400), (5, 9000, 7200)]
     {
         let mut world = World::start_serving(13, &WIRED_FLEET[..machine_count], false);
         world.request_time = Duration::from_secs(request_seconds);
         (0..machine_count).for_each(|index| world.set_cpu_share(index, Some(1)));
         world.run_seconds(5);
-        world.set_availability(world.find_target(), Availability::Draining);
+        match machine_count {
+            3 => world.start_slow_change(build_shorter_workload(1)),
+            _ => world.set_availability(world.find_target(), Availability::Draining),
+        }
+        world.ticks_per_shard = 1;
         world.wait_until(30, World::has_draining_chain);
         let seconds = world.wait_until(8000, |world| !world.has_draining_chain()).as_secs();
         assert!(seconds.abs_diff(expected_seconds) < 5, "the drain took {seconds} s, expected {expected_seconds}");
@@ -192,25 +192,23 @@ fn drain_lets_a_request_of_25_minutes_complete_and_is_bounded() {
 
 #[test]
 fn draining_chain_outlasts_a_short_freeze_only() {
-    let mut world = World::start_answering(13, 2);
+    let mut world = World::start_unprotected_answer(13, &WIRED_FLEET);
     let target = world.find_target();
     world.request_time = Duration::from_secs(1500);
-    world.set_availability(target, Availability::Draining);
+    world.start_slow_change(build_shorter_workload(1));
     world.wait_until(30, World::has_draining_chain);
     world.get_process(target).held_inputs = Some(Vec::new());
-    world.assert_throughout(30, World::has_draining_chain);
+    world.assert_throughout(30, |world| world.streams.failure_count == 0);
     world.resume_process(target);
-    world.assert_throughout(30, World::has_draining_chain);
+    world.assert_throughout(30, |world| world.streams.failure_count == 0);
     world.get_process(target).held_inputs = Some(Vec::new());
-    world.wait_until(70, |world| !world.has_draining_chain());
+    world.wait_until(70, |world| world.list_chain_ids().iter().all(|id| id.epoch > 1));
 }
 
 /// Freezes one stage for each of `freeze_seconds`, with a short return after all but the last.
 fn check_freezes(seed: u64, freeze_seconds: &[u64]) -> Result<bool, String> {
-    let mut world = World::start_with_copies(seed, 7);
+    let mut world = World::start_unprotected_answer(seed, &build_host_fleet(7));
     let target = world.list_stage_machines()[seed as usize % 3];
-    world.answer_start_time = Some(world.now);
-    world.run_seconds(12);
     for (index, seconds) in freeze_seconds.iter().enumerate() {
         world.get_process(target).held_inputs = Some(Vec::new());
         world.run_seconds(*seconds);
@@ -218,7 +216,7 @@ fn check_freezes(seed: u64, freeze_seconds: &[u64]) -> Result<bool, String> {
         let is_last = index + 1 == freeze_seconds.len();
         world.run_for(Duration::from_millis(if is_last { 10_000 } else { [50, 200, 400][seed as usize / 3 % 3] }))?;
     }
-    Ok(world.get_epoch() == 1 && world.is_fully_serving())
+    Ok(!world.has_new_chain() && world.is_fully_serving())
 }
 
 #[test]
@@ -235,7 +233,7 @@ fn answers_outlast_three_freezes_with_short_returns_between_them() {
 #[test]
 fn quick_restarts_of_a_stage_fail_no_hop() {
     assert_seeds_pass(6, |seed| {
-        let mut world = World::start_answering(seed, 12);
+        let mut world = World::start_unprotected_answer(seed, &WIRED_FLEET);
         let leader = world.checker.newest.header.leader.map(get_machine_index);
         let target = world.list_stage_machines().into_iter().find(|index| Some(*index) != leader).unwrap();
         for _ in 0..10 {
@@ -251,7 +249,7 @@ fn quick_restarts_of_a_stage_fail_no_hop() {
         let policy = state.policy.get_row(&()).cloned().unwrap_or_default();
         let hops = state.chains.iter_rows().flat_map(|(_, chain)| crate::coordinator::list_hops(chain));
         let penalty: f64 = hops.map(|hop| policy.get_hop_penalty(hop, state.header.clock_milliseconds)).sum();
-        let epoch = world.get_epoch();
-        (epoch == 1 && penalty == 0.0).then_some(()).ok_or(format!("epoch {epoch}, hop penalty {penalty}"))
+        let is_replaced = world.has_new_chain();
+        (!is_replaced && penalty == 0.0).then_some(()).ok_or(format!("replaced: {is_replaced}, hop penalty {penalty}"))
     });
 }

@@ -5,14 +5,16 @@
 use super::types as released;
 use crate::{
     DiscardedHistory, ModelSelection, ModelState, NodeRecord, PlanRecord, Revision,
+    chain_status::{ChainState, ChainStatus},
+    listing::Listing,
     merge::UnmergedChanges,
-    state::{ChainStatus, Header, State, Version, VoterSet},
+    state::{Header, State, Version, VoterSet},
     table::Table,
 };
 use layerpool_planner::{ForcedStage, Workload};
 use layerpool_types::{
-    Chain, ChainId, ChainPhase, KeyKind, KeyRecord, LinkEstimate, LinkListener, ModelProfile, ShardKey, ShardProfile,
-    Stage, StageMemory,
+    Chain, ChainId, KeyKind, KeyRecord, LinkEstimate, LinkListener, ModelProfile, ShardKey, ShardProfile, Stage,
+    StageMemory,
 };
 use std::sync::Arc;
 
@@ -25,7 +27,10 @@ pub fn convert_state(state: &released::State) -> State {
         nodes: state.nodes.convert_values(convert_node),
         chains: state.chains.convert_rows(|id, chain| Some((convert_chain_id(state, &id)?, convert_chain(chain)))),
         statuses: (state.statuses)
-            .convert_rows(|id, status| Some((convert_chain_id(state, &id)?, convert_status(state, status)))),
+            .convert_rows(|id, status| Some((convert_chain_id(state, &id)?, convert_status(state, id.epoch, status)))),
+        listings: state
+            .chains
+            .convert_rows(|id, _| Some(((convert_chain_id(state, &id)?, id.epoch), Listing::default()))),
         backups: state.backups.convert_values(|shards| shards.iter().map(convert_shard_key).collect()),
         plans: state.plans.convert_values(convert_plan),
         // Penalties expire within minutes, and the next leader computes the summary.
@@ -68,6 +73,7 @@ fn convert_header(header: &released::Header) -> Header {
         epoch: header.epoch,
         min_next_epoch: 0,
         active_epoch: header.active_epoch,
+        complete_epoch: header.active_epoch,
         rotated_secret: header.rotated_secret,
         clock_milliseconds: header.clock_milliseconds,
     }
@@ -159,19 +165,27 @@ fn convert_stage(stage: &released::Stage) -> Stage {
     Stage { node, first_layer, layer_count, memory: StageMemory { weight_bytes, cache_bytes, scratch_bytes } }
 }
 
-fn convert_status(state: &released::State, status: &released::ChainStatus) -> ChainStatus {
+fn convert_status(state: &released::State, epoch: u64, status: &released::ChainStatus) -> ChainStatus {
     let convert_hop = |hop: &released::LinkEstimate| {
         let released::LinkEstimate { bits_per_second, round_trip_microseconds, loss_per_million } = *hop;
         LinkEstimate { bits_per_second, round_trip_microseconds, loss_per_million }
     };
+    let (clock_ms, is_active) = (state.header.clock_milliseconds, matches!(status.phase, released::ChainPhase::Active));
     ChainStatus {
-        phase: match status.phase {
-            released::ChainPhase::Pending => ChainPhase::Pending,
-            released::ChainPhase::Active => ChainPhase::Active,
-            released::ChainPhase::Draining => ChainPhase::Draining,
+        state: match status.phase {
+            released::ChainPhase::Pending => {
+                ChainState::Pending { is_repair: status.is_repair, is_blocked: status.is_broken, stream_epoch: None }
+            }
+            released::ChainPhase::Active if status.is_broken && status.is_repair && !status.successors.is_empty() => {
+                ChainState::Replaced
+            }
+            released::ChainPhase::Active => ChainState::Active,
+            released::ChainPhase::Draining => ChainState::Draining { start_ms: clock_ms, is_final: false },
         },
-        is_broken: status.is_broken,
-        is_repair: status.is_repair,
+        epoch,
+        outage_start_ms: (is_active && status.is_broken).then_some(clock_ms),
+        min_stream_epoch: epoch,
+        predecessor: None,
         successors: status.successors.iter().filter_map(|id| convert_chain_id(state, id)).collect(),
         hops: status.hops.iter().map(|hop| hop.as_ref().map(convert_hop)).collect(),
     }

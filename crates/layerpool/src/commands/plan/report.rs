@@ -3,14 +3,18 @@
 use crate::commands::terminal::{format_table, sanitize_line};
 use layerpool_planner::{
     ChainLayout, Change, CurrentChain, FailureOutcome, Inputs, PlacementError, PolicyState, Pool, Traffic, Workload,
-    assess_failure, assign_backups, explain_nodes, get_shard_disk_bytes, predict_first_token_seconds,
+    assess_failure, assign_backups, explain_nodes, get_shard_disk_bytes, plan_standbys, predict_first_token_seconds,
     predict_tokens_per_second, sum_assigned_bytes, sum_model_disk_bytes,
 };
 use layerpool_types::{
-    ChainPhase, LinkEstimate, ModelProfile, NodeId, ShardKey, Stage, StageMemory, format_bit_rate, format_size,
+    ChainPhase, LinkEstimate, ModelProfile, NodeId, Stage, StageMemory, format_bit_rate, format_size,
 };
 use serde::Serialize;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 /// Failures are assessed for the machines of this many chains, at one repair search each.
 const MAX_ASSESSED_CHAIN_COUNT: usize = 4;
@@ -106,11 +110,11 @@ struct NodeReport {
     name: String,
     budget_bytes: u64,
     assigned_bytes: u64,
-    /// For the node's own shards, and for second copies of other nodes' shards.
+    /// For the node's own shards, and for those of standby chains and second copies.
     shard_disk_bytes: u64,
     backup_disk_bytes: u64,
     reason: String,
-    /// What is left once the second copies exist and this node fails. `None` for a spare.
+    /// What is left once those copies exist and this node fails. `None` for a spare.
     after_failure: Option<FailureOutcome>,
 }
 
@@ -119,12 +123,11 @@ impl PlanReport {
         let (change, error) = (result.as_ref().ok(), result.as_ref().err());
         let layouts = change.map_or(&[][..], |change| &change.added);
         let chains = layouts.iter().map(|layout| layout.clone().into_chain(1, workload));
-        let chains = Vec::from_iter(chains.map(|chain| CurrentChain {
-            chain,
-            phase: ChainPhase::Active,
-            is_broken: false,
-            has_serving_predecessor: false,
-        }));
+        let mut chains = Vec::from_iter(chains.map(|chain| CurrentChain::new(chain, ChainPhase::Active)));
+        let (inputs, indexes) = (Inputs { workload, pool, chains: &chains }, Vec::from_iter(0..chains.len()));
+        for (standbys, current) in plan_standbys(inputs, &indexes, &BTreeSet::new()).into_iter().zip(&mut chains) {
+            current.standbys.extend(standbys.into_iter().map(|layout| layout.into_chain(1, workload)));
+        }
         Self {
             problem: error.map(ToString::to_string),
             shortfall_bytes: match error {
@@ -239,17 +242,16 @@ fn describe_nodes(inputs: Inputs) -> Vec<NodeReport> {
     let profile = &inputs.workload.profile;
     let mut stages: BTreeMap<NodeId, (usize, Vec<&Stage>)> = BTreeMap::new();
     let mut loaded_pool = inputs.pool.clone();
-    let add_shards = |pool: &mut Pool, id: NodeId, keys: &mut dyn Iterator<Item = ShardKey>| {
-        pool.nodes.entry(id).and_modify(|node| node.shards.extend(keys));
-    };
+    loaded_pool.add_chain_shards(inputs.chains);
     for (chain_index, current) in inputs.chains.iter().enumerate() {
         for stage in &current.chain.stages {
             stages.entry(stage.node).or_insert((chain_index, Vec::new())).1.push(stage);
-            add_shards(&mut loaded_pool, stage.node, &mut stage.list_shards(profile.layers.len() as u32));
         }
     }
     let backups = assign_backups(Inputs { pool: &loaded_pool, ..inputs });
-    backups.iter().for_each(|(&id, keys)| add_shards(&mut loaded_pool, id, &mut keys.iter().copied()));
+    for (&id, keys) in &backups {
+        loaded_pool.nodes.entry(id).and_modify(|node| node.shards.extend(keys));
+    }
     let describe_node = |(id, reason): (NodeId, String)| {
         let node = &inputs.pool.nodes[&id];
         let own_stages = || stages.get(&id).into_iter().flat_map(|(_, stages)| stages);

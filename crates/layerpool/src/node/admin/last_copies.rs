@@ -172,7 +172,17 @@ mod tests {
         let stages = vec![build_stage(departing, 0), build_stage(other, 1)];
         let chain = Arc::new(Chain { epoch: 1, model, slot_count: 1, context_tokens: 64, stages });
         let (id, phase) = (chain.compute_id(), ChainPhase::Active);
-        let chains = vec![ChainView { id, chain, phase, is_broken: false, is_replaced: false, hops: Vec::new() }];
+        let chains = vec![ChainView {
+            id,
+            chain,
+            phase,
+            is_broken: false,
+            epoch: 1,
+            request_epoch: 1,
+            predecessor: None,
+            is_replaced: false,
+            hops: Vec::new(),
+        }];
         let mut holders = BTreeMap::from([0, 1].map(|layer| (ShardKey::Layer(layer), Vec::new())));
         add_stage_nodes(&mut holders, &ControlView { chains, ..ControlView::default() }, &workload, departing);
         assert_eq!(Vec::from_iter(holders.into_values()), [vec![], vec![other]]);

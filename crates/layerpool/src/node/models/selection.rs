@@ -313,7 +313,17 @@ mod tests {
         let model = ContentHash([2; 32]);
         let chain = Arc::new(Chain { epoch: 1, model, slot_count: 1, context_tokens: 64, stages: Vec::new() });
         let (id, phase) = (chain.compute_id(), ChainPhase::Draining);
-        view.chains.push(ChainView { id, chain, phase, is_broken: false, is_replaced: false, hops: Vec::new() });
+        view.chains.push(ChainView {
+            id,
+            chain,
+            phase,
+            is_broken: false,
+            epoch: 1,
+            request_epoch: 1,
+            predecessor: None,
+            is_replaced: false,
+            hops: Vec::new(),
+        });
         for (replaced, access) in [
             (None, HubAccess::Relay),
             (Some(view.get_latest_revision()), HubAccess::Relay),

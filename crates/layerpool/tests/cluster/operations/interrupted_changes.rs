@@ -79,7 +79,7 @@ impl DrainingCluster {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pending_chain_yields_its_memory_to_the_draining_one() -> Result<()> {
-    let mut draining = DrainingCluster::start_draining(&["--sessions=1"]).await?;
+    let mut draining = DrainingCluster::start_draining(&["--sessions=1", "--context=32704"]).await?;
     // The two chains race for the memory after each restart.
     for _ in 0..5 {
         draining.restart_stage().await?;

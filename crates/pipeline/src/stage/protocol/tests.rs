@@ -190,13 +190,6 @@ fn last_stage_knows_the_streams_during_an_outage_of_the_first() {
 }
 
 #[test]
-fn resumed_stream_keeps_its_start_time() {
-    let (mut ring, age) = (TestRing::new(1, &[Active]), Duration::from_secs(9));
-    ring.submit_request(0, EarlierOutput { age, ..create_earlier_output() });
-    assert_eq!(ring.stages[0].get_status().oldest_start_time, Some(ring.now - age));
-}
-
-#[test]
 fn work_is_lost_once_two_consecutive_audits_miss_it() {
     let mut ring = TestRing::new(1, &[Active]);
     ring.submit_request(0, EarlierOutput::default());

@@ -1,0 +1,100 @@
+//! The planner's periodic look at the whole pool: reasons for status, background copies and missing standbys.
+
+use super::PlanJob;
+use crate::state::State;
+use layerpool_planner::{
+    ChainLayout, CurrentChain, Inputs, PolicyState, assess_failure, assign_backups, explain_nodes, plan_standbys,
+};
+use layerpool_types::{ChainId, ChainPhase, ContentHash, NodeId, ShardSet, StorageFacts};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Each chain member costs one repair search, and in a larger pool no single node is indispensable in practice.
+const MAX_ASSESSED_NODE_COUNT: usize = 32;
+
+/// Results that no request waits for.
+pub(in crate::coordinator) struct PoolReport {
+    reasons: BTreeMap<NodeId, String>,
+    /// `None` while a chain is loading or faulty, since the copies would compete with its transfers.
+    /// Also `None` if the key is unchanged, so that noise in link estimates moves no copies.
+    backups: Option<(ContentHash, BTreeMap<NodeId, ShardSet>)>,
+    /// For the losses that have become coverable since a chain was committed.
+    pub standbys: BTreeMap<ChainId, Vec<ChainLayout>>,
+    indispensable_nodes: Vec<NodeId>,
+}
+
+impl PlanJob {
+    pub(super) fn build_pool_report(&self, policy: &PolicyState, chains: &[CurrentChain]) -> PoolReport {
+        let workload = self.get_current_workload(chains);
+        let inputs = Inputs { workload, pool: &self.build_pool(workload), chains };
+        let is_intact = |index: &usize| chains[*index].phase == ChainPhase::Active && !chains[*index].is_broken;
+        let intact_indexes = Vec::from_iter((0..chains.len()).filter(is_intact));
+        let statuses = || self.state.statuses.iter_rows().map(|(_, status)| status);
+        let is_complete = intact_indexes.len() == chains.len() && statuses().all(|status| !status.is_broken());
+        // Of many chains, one is nearly always being repaired.
+        let is_stable = is_complete
+            || 2 * intact_indexes.len() > chains.len()
+                && statuses().all(|status| !status.is_pending() || status.is_pending_repair());
+        let present_nodes = inputs.pool.nodes.iter().filter(|(_, node)| node.is_present);
+        // Default budgets differ a little between starts, so only their magnitude counts.
+        let declarations: Vec<_> = present_nodes
+            .map(|(id, node)| {
+                (
+                    id,
+                    node.availability,
+                    [node.budget_bytes, node.disk_budget_bytes].map(u64::checked_ilog2),
+                    node.speed.and(node.uplink).is_some(),
+                )
+            })
+            .collect();
+        let listings = Vec::from_iter(
+            self.preconditions.chains.keys().zip(chains.iter().map(|current| (current.phase, current.standbys.len()))),
+        );
+        let mut backup_key = ContentHash::hash_value(&(listings, declarations));
+        // A node that has lost its model file needs disk space for its copies.
+        let lacks_weights = |storage: &StorageFacts| {
+            storage.source_problem.is_some() && !storage.source_models.contains(&workload.model)
+        };
+        for (id, _) in self.members.iter().filter(|(_, member)| lacks_weights(&member.facts.storage)) {
+            backup_key = ContentHash::hash_value(&(backup_key, id));
+        }
+        let old_key = self.state.summary.get_row(&()).and_then(|summary| summary.backup_key);
+        let awaits_nodes = self.is_starting
+            && inputs.pool.nodes.values().any(|node| !node.is_present || node.speed.and(node.uplink).is_none());
+        let is_outdated = old_key.is_none_or(|key| key != backup_key && !awaits_nodes);
+        let is_assessed = is_complete && inputs.pool.nodes.len() <= MAX_ASSESSED_NODE_COUNT;
+        let stages = chains.iter().filter(|_| is_assessed).flat_map(|current| &current.chain.stages);
+        let nodes: BTreeSet<NodeId> = stages.map(|stage| stage.node).collect();
+        let (chain_ids, indexes) =
+            (Vec::from_iter(self.preconditions.chains.keys()), if is_stable { &intact_indexes[..] } else { &[] });
+        let standbys =
+            indexes.iter().map(|index| *chain_ids[*index]).zip(plan_standbys(inputs, indexes, &self.awaited_nodes));
+        PoolReport {
+            standbys: standbys.filter(|(_, layouts)| !layouts.is_empty()).collect(),
+            reasons: explain_nodes(policy, self.clock_ms, inputs),
+            backups: (is_stable && is_outdated).then(|| (backup_key, assign_backups(inputs))),
+            indispensable_nodes: nodes
+                .into_iter()
+                .filter(|node| assess_failure(inputs, *node).slot_count == 0)
+                .collect(),
+        }
+    }
+}
+
+impl PoolReport {
+    pub fn apply_to_state(self, state: &mut State) {
+        state.update_summary(|summary| summary.indispensable_nodes = self.indispensable_nodes);
+        for (node, reason) in self.reasons {
+            if state.is_admitted(&node) {
+                state.nodes.update_row(node, |record| record.reason = reason);
+            }
+        }
+        let Some((key, backups)) = self.backups else { return };
+        state.update_summary(|summary| summary.backup_key = Some(key));
+        for (node, _) in state.backups.clone().iter_rows().filter(|(node, _)| !backups.contains_key(node)) {
+            state.backups.remove_row(&node);
+        }
+        for (node, shards) in backups {
+            state.backups.insert_row(node, shards);
+        }
+    }
+}

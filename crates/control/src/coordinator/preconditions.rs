@@ -1,0 +1,79 @@
+//! The facts on which a decision rests. A change is discarded if they no longer hold by the time it would commit.
+
+use super::{
+    Step,
+    succession::{abort_planned_changes, list_target_chains},
+    verdict::Verdicts,
+};
+use crate::state::State;
+use layerpool_planner::{ChainLayout, Workload};
+use layerpool_types::{ChainId, NodeId};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Preconditions {
+    /// The requested workload, and then the served one if there is one.
+    pub workloads: Vec<Arc<Workload>>,
+    /// The target chains.
+    pub chains: BTreeMap<ChainId, ChainCondition>,
+    /// The same without planned changes. It is empty unless one of those chains needs a repair or is one.
+    pub served_chains: BTreeMap<ChainId, ChainCondition>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct ChainCondition {
+    pub is_faulty: bool,
+    /// See `CurrentChain::stream_epoch`.
+    pub stream_epoch: Option<u64>,
+}
+
+impl Preconditions {
+    pub fn from_verdicts(step: &Step, verdicts: &Verdicts) -> Self {
+        let has_freed_memory =
+            |node| step.members.get(node).is_some_and(|member| member.facts.availability.has_freed_memory());
+        let get_condition = |id: &ChainId| match verdicts.get_verdict(id).filter(|verdict| verdict.is_faulty()) {
+            None => ChainCondition::default(),
+            Some(verdict) => {
+                // After a lowered budget, the streams continue on their chain.
+                let is_down = !verdict.observation.is_linked || verdict.refusals.keys().any(has_freed_memory);
+                ChainCondition { is_faulty: true, stream_epoch: verdict.stream_epoch.filter(|_| is_down) }
+            }
+        };
+        let list_conditions = |state| list_target_chains(state).map(|(id, _, _)| (id, get_condition(&id))).collect();
+        let (served_state, _) = abort_planned_changes(&step.draft);
+        let has_outage = list_target_chains(&served_state)
+            .any(|(id, _, status)| status.is_pending() || status.is_broken() && get_condition(&id).is_faulty);
+        Self {
+            workloads: step.draft.iter_current_workloads().cloned().collect(),
+            chains: list_conditions(&step.draft),
+            served_chains: if has_outage { list_conditions(&served_state) } else { BTreeMap::new() },
+        }
+    }
+
+    /// Whether a change that was decided under `self` may commit in `state`, whose preconditions are `current`.
+    /// An independent one only needs its own chain to be as it was, and its nodes to be free.
+    pub fn allows_change(&self, current: &Self, state: &State, replaced: &[ChainId], added: &[ChainLayout]) -> bool {
+        let has_free_nodes = || {
+            let nodes =
+                BTreeSet::<NodeId>::from_iter(added.iter().flat_map(|layout| &layout.stages).map(|stage| stage.node));
+            let others = list_target_chains(state).filter(|(id, _, _)| !replaced.contains(id));
+            others.flat_map(|(_, chain, _)| &chain.stages).all(|stage| !nodes.contains(&stage.node))
+        };
+        self == current
+            || self.is_independent(state, replaced, added)
+                && self.workloads == current.workloads
+                && replaced.iter().all(|id| self.chains.get(id) == current.chains.get(id))
+                && has_free_nodes()
+    }
+
+    /// Whether a change only repairs one of several chains, within that chain's slots.
+    pub fn is_independent(&self, state: &State, replaced: &[ChainId], added: &[ChainLayout]) -> bool {
+        let ([id], [layout]) = (replaced, added) else { return false };
+        self.chains.len() > 1
+            && self.chains.get(id).is_some_and(|condition| condition.is_faulty)
+            && state.chains.get_row(id).is_some_and(|chain| layout.slot_count <= chain.slot_count)
+    }
+}

@@ -1,0 +1,329 @@
+//! Moves the chains in service through their `ChainState`s.
+//!
+//! | From | To | When |
+//! | --- | --- | --- |
+//! | `Pending` | `Active` | It has linked |
+//! | `Active`, `Outgoing` | `Replaced` | It is broken, and a plan replaces it (`succession.rs`) |
+//! | `Replaced` | `Active` | It has linked again |
+//! | `Active` | `Outgoing` | Its successor needs its memory, and can continue only the streams of newer plans |
+//! | `Active`, `Outgoing` | `Draining` | Its successors serve, or need its memory and can continue no stream |
+//! | `Draining` | `Outgoing` | Its streams keep new requests waiting |
+//! | `Draining` | `Active` | No pending chain is ready for its memory |
+//! | Any | Removed | It is aborted or drained, or its streams move or have failed |
+
+use super::{
+    Step,
+    grace::{RepairCost, compute_remaining_grace},
+    succession::{hand_over_chain, list_overlapping_chains, list_target_chains, remove_pending_chain, supersede_chain},
+    timer::Timer,
+    verdict::{Verdict, Verdicts},
+};
+use crate::{
+    chain_status::{ChainState, ChainStatus},
+    state::State,
+    view::is_chain_for,
+};
+use layerpool_planner::PlacementError;
+use layerpool_types::{Chain, ChainId, ChainPhase, NodeId, StreamSummary};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+/// A chain with its status at the start of one pass.
+struct Subject<'a> {
+    id: ChainId,
+    chain: Arc<Chain>,
+    status: Arc<ChainStatus>,
+    verdict: &'a Verdict,
+}
+
+impl Subject<'_> {
+    /// The streams of a linked chain, whose first stage has them all.
+    fn find_streams(&self) -> Option<StreamSummary> {
+        self.verdict.observation.streams.filter(|_| self.verdict.observation.is_linked)
+    }
+
+    fn holds_any_node(&self, nodes: &BTreeSet<NodeId>) -> bool {
+        self.chain.stages.iter().any(|stage| nodes.contains(&stage.node))
+    }
+}
+
+fn list_subjects<'a>(
+    state: &State,
+    verdicts: &'a Verdicts,
+    is_included: impl Fn(&ChainStatus) -> bool,
+) -> Vec<Subject<'a>> {
+    let chains = state.list_chains().filter(|(_, _, status)| is_included(status));
+    let subjects = chains.filter_map(|(id, chain, status)| {
+        Some(Subject { id, chain: chain.clone(), status: status.clone(), verdict: verdicts.get_verdict(&id)? })
+    });
+    subjects.collect()
+}
+
+pub(super) fn advance_chains(step: &mut Step, verdicts: &Verdicts) {
+    let recovered_ids = record_outages(step, verdicts);
+    record_stream_epochs(&mut step.draft, verdicts);
+    for subject in list_subjects(&step.draft, verdicts, ChainStatus::is_pending) {
+        advance_pending_chain(&mut step.draft, &subject, &recovered_ids);
+    }
+    update_served_workload(step, verdicts);
+    let waiting_nodes = list_waiting_nodes(&step.draft, verdicts);
+    for subject in list_subjects(&step.draft, verdicts, |status| !status.is_target()) {
+        let is_memory_needed = subject.holds_any_node(&waiting_nodes);
+        match subject.status.state {
+            ChainState::Draining { start_ms, is_final } => {
+                advance_drain(step, verdicts, &subject, (start_ms, is_final), is_memory_needed);
+            }
+            _ => advance_superseded_chain(step, verdicts, &subject, is_memory_needed),
+        }
+    }
+}
+
+/// Returns the replaced chains that have linked again.
+fn record_outages(step: &mut Step, verdicts: &Verdicts) -> Vec<ChainId> {
+    let mut recovered_ids = Vec::new();
+    for Subject { id, verdict, .. } in list_subjects(&step.draft, verdicts, |status| !status.is_pending()) {
+        step.draft.statuses.update_row(id, |status| {
+            if verdict.observation.is_interrupted {
+                status.outage_start_ms.get_or_insert(step.clock_ms);
+            } else if verdict.observation.is_linked {
+                status.outage_start_ms = None;
+                if status.state == ChainState::Replaced {
+                    status.state = ChainState::Active;
+                    recovered_ids.push(id);
+                }
+            }
+        });
+    }
+    recovered_ids
+}
+
+/// Rounds down to a plan that has listed standbys for the chain, so that few streams cause a commit.
+fn record_stream_epochs(state: &mut State, verdicts: &Verdicts) {
+    let mut epochs = BTreeMap::new();
+    for ((id, epoch), _) in state.listings.iter_rows() {
+        if let Some(streams) = verdicts.get_verdict(&id).and_then(|verdict| verdict.observation.streams) {
+            let min_epoch = epochs.entry(id).or_insert(id.epoch);
+            *min_epoch = if epoch <= streams.oldest_epoch { epoch } else { *min_epoch };
+        }
+    }
+    for (id, epoch) in epochs {
+        if state.statuses.get_row(&id).is_some_and(|status| !status.is_pending() && status.min_stream_epoch != epoch) {
+            state.statuses.update_row(id, |status| status.min_stream_epoch = epoch);
+        }
+    }
+}
+
+fn advance_pending_chain(state: &mut State, subject: &Subject, recovered_ids: &[ChainId]) {
+    let observation = &subject.verdict.observation;
+    if let Some(reason) = find_abort_reason(state, subject, recovered_ids) {
+        tracing::info!("aborting a chain of plan {}: {reason}", subject.status.epoch);
+        remove_pending_chain(state, subject.id, &[]);
+    } else if observation.is_linked && observation.is_fetched() {
+        state.statuses.update_row(subject.id, |status| status.state = ChainState::Active);
+        activate_plan(state, subject.status.epoch);
+    }
+}
+
+fn activate_plan(state: &mut State, epoch: u64) {
+    if epoch > state.header.active_epoch {
+        tracing::info!("activating plan {epoch}");
+        state.header.active_epoch = epoch;
+    }
+}
+
+fn find_abort_reason(state: &State, subject: &Subject, recovered_ids: &[ChainId]) -> Option<&'static str> {
+    let predecessors =
+        Vec::from_iter(state.statuses.iter_rows().filter(|(_, status)| status.successors.contains(&subject.id)));
+    if !state.iter_current_workloads().any(|workload| is_chain_for(&subject.chain, workload)) {
+        Some("the model changed")
+    } else if predecessors.is_empty() {
+        // With nothing to fall back to, a faulty pending chain stays as the base of its own repair.
+        None
+    } else if subject.verdict.is_faulty() {
+        Some("a node refused, stalled or failed")
+    } else {
+        let has_same_plan =
+            |id: &ChainId| state.statuses.get_row(id).is_some_and(|other| other.epoch == subject.status.epoch);
+        let can_stay = |status: &ChainStatus| status.is_serving() && status.successors.iter().all(has_same_plan);
+        let has_recovered = subject.status.is_pending_repair()
+            && predecessors.iter().any(|(id, _)| recovered_ids.contains(id))
+            && predecessors.iter().all(|(_, status)| can_stay(status));
+        (has_recovered && !subject.verdict.observation.is_linked).then_some("the broken chain recovered")
+    }
+}
+
+/// A pending chain is blocked while it is fetching and a shard has no source, or it is faulty and the planner's `error`
+/// prevents its repair.
+pub(super) fn mark_blocked_chains(state: &mut State, verdicts: &Verdicts, error: Option<&PlacementError>) {
+    let lacks_source = matches!(error, Some(PlacementError::NoSource { .. }));
+    for Subject { id, verdict, .. } in list_subjects(state, verdicts, ChainStatus::is_pending) {
+        state.statuses.update_row(id, |status| {
+            if let ChainState::Pending { is_blocked, .. } = &mut status.state {
+                *is_blocked =
+                    lacks_source && !verdict.observation.is_fetched() || error.is_some() && verdict.is_faulty();
+            }
+        });
+    }
+}
+
+/// Requests are tokenized for one model, so the first active chain of a new one retires all chains of the old one.
+fn update_served_workload(step: &mut Step, verdicts: &Verdicts) {
+    let Some(requested) = step.draft.get_requested_workload().cloned() else { return };
+    let active = list_subjects(&step.draft, verdicts, |status| status.get_phase() == ChainPhase::Active);
+    let (current, outdated): (Vec<_>, Vec<_>) =
+        active.iter().partition(|subject| is_chain_for(&subject.chain, &requested));
+    if !current.is_empty() {
+        step.draft.serve_requested_selection();
+        outdated.into_iter().for_each(|subject| retire_chain(step, subject, false));
+    }
+}
+
+/// The nodes on which a pending chain needs nothing more than an older chain's memory.
+fn list_waiting_nodes(state: &State, verdicts: &Verdicts) -> BTreeSet<NodeId> {
+    let pending = list_subjects(state, verdicts, ChainStatus::is_pending).into_iter();
+    let fetched = pending.map(|subject| &subject.verdict.observation).filter(|observation| observation.is_fetched());
+    fetched
+        .flat_map(|observation| observation.nodes.iter().filter(|node| observation.is_waiting(node)))
+        .copied()
+        .collect()
+}
+
+/// A superseded chain serves until its successors have activated, or until they need nothing more than its memory.
+/// A broken one serves nobody, so it goes as soon as any chain needs nothing more than its memory.
+fn advance_superseded_chain(step: &mut Step, verdicts: &Verdicts, subject: &Subject, is_memory_needed: bool) {
+    let is_pending = |id: &&ChainId| step.draft.statuses.get_row(id).is_some_and(|status| status.is_pending());
+    let pending_ids = Vec::from_iter(subject.status.successors.iter().filter(is_pending));
+    let is_fetched = |id: &&ChainId| verdicts.get_verdict(id).is_some_and(|verdict| verdict.observation.is_fetched());
+    if pending_ids.is_empty() || is_memory_needed && subject.status.state == ChainState::Replaced {
+        return retire_chain(step, subject, false);
+    } else if !is_memory_needed || !subject.status.is_broken() && !pending_ids.iter().all(is_fetched) {
+        return;
+    }
+    let (continuation, streams) = (find_continuation(&step.draft, subject), subject.find_streams());
+    if continuation.is_some_and(|id| can_move_streams(subject, id)) {
+        hand_over_chain(&mut step.draft, subject.id, subject.verdict.stream_epoch, continuation.as_slice());
+    } else if subject.status.is_broken() && subject.verdict.stream_epoch.is_some() {
+        // The planner first gets its chance to abort the change for a standby.
+        let has_no_standby =
+            subject.verdict.fault_time.is_none_or(|time| step.now >= time + Timer::StandbyDecisionTimeout);
+        if has_no_standby && has_lost_streams(step, subject) {
+            hand_over_chain(&mut step.draft, subject.id, subject.verdict.stream_epoch, continuation.as_slice());
+        }
+    } else if !matches!(subject.status.state, ChainState::Outgoing { .. }) {
+        match continuation.filter(|_| streams.is_some_and(|streams| streams.has_streams)) {
+            Some(id) => make_outgoing(&mut step.draft, subject, Some(id)),
+            None => retire_chain(step, subject, false),
+        }
+    } else if continuation.is_some() {
+        // A fault or a later command may have given it another successor.
+        make_outgoing(&mut step.draft, subject, continuation);
+    } else if streams.is_some_and(|streams| !streams.has_early_stream) {
+        retire_chain(step, subject, subject.status.state == ChainState::Outgoing { is_reactivated: true });
+    }
+}
+
+/// Streams that are still open when a drain times out end with an error.
+fn advance_drain(
+    step: &mut Step,
+    verdicts: &Verdicts,
+    subject: &Subject,
+    (start_ms, is_final): (u64, bool),
+    is_memory_needed: bool,
+) {
+    let drain_age = step.get_age(start_ms);
+    let has_lasted = |timer: Timer| drain_age >= timer.get_duration();
+    let has_serving_chain = step.draft.statuses.iter_rows().any(|(_, status)| status.is_serving());
+    let is_overdue = match is_memory_needed && !has_serving_chain {
+        true => has_lasted(Timer::BlockingDrainTimeout),
+        false => has_lasted(Timer::DrainTimeout) && subject.verdict.stream_epoch.is_none(),
+    };
+    let continuation = find_continuation(&step.draft, subject).filter(|_| is_memory_needed);
+    if !subject.verdict.observation.has_requests
+        || is_overdue
+        || has_lost_streams(step, subject)
+        || continuation.is_some_and(|id| can_move_streams(subject, id))
+    {
+        return hand_over_chain(&mut step.draft, subject.id, subject.verdict.stream_epoch, continuation.as_slice());
+    } else if !subject.verdict.observation.is_linked || !can_reactivate(&step.draft, subject) {
+        return;
+    }
+    let blocks_requests = subject.find_streams().is_some_and(|streams| match continuation {
+        Some(_) => streams.has_streams,
+        None => is_memory_needed && streams.has_early_stream && !is_final && has_lasted(Timer::ReactivationDelay),
+    });
+    let pending = list_subjects(&step.draft, verdicts, ChainStatus::is_pending);
+    let lacks_successor = has_lasted(Timer::FetchReactivationDelay)
+        && pending.iter().all(|other| step.now >= other.verdict.fetched_time + Timer::FetchReactivationDelay);
+    if blocks_requests || lacks_successor {
+        let epoch = subject.status.epoch;
+        tracing::info!("a draining chain of plan {epoch} takes requests again, since its successor cannot load yet");
+        step.draft.statuses.update_row(subject.id, |status| status.state = ChainState::Active);
+        supersede_chain(&mut step.draft, subject.id, &Vec::from_iter(pending.iter().map(|other| other.id)));
+    }
+    if blocks_requests {
+        make_outgoing(&mut step.draft, subject, continuation);
+    }
+}
+
+/// The oldest pending chain that needs nodes of `subject` and can continue streams of its model.
+fn find_continuation(state: &State, subject: &Subject) -> Option<ChainId> {
+    let chains = state.list_chains();
+    let pending = chains.filter(|(_, chain, status)| status.is_pending() && chain.can_exchange_streams(&subject.chain));
+    list_overlapping_chains(state, &subject.chain, &Vec::from_iter(pending.map(|(id, _, _)| id))).first().copied()
+}
+
+/// Whether `continuation` is listed by the plan of every stream that `subject` has or may still admit.
+fn can_move_streams(subject: &Subject, continuation: ChainId) -> bool {
+    subject.verdict.observation.streams.is_some_and(|streams| streams.oldest_epoch >= continuation.epoch)
+}
+
+/// With a `continuation`, new requests belong to a plan that lists it, so they do not prolong the change.
+fn make_outgoing(state: &mut State, subject: &Subject, continuation: Option<ChainId>) {
+    let is_reactivated =
+        matches!(subject.status.state, ChainState::Draining { .. } | ChainState::Outgoing { is_reactivated: true });
+    state.statuses.update_row(subject.id, |status| status.state = ChainState::Outgoing { is_reactivated });
+    activate_plan(state, continuation.map_or(0, |id| id.epoch));
+}
+
+/// Whether an interrupted chain that gets no repair has no stream that could still complete on it.
+/// One that cannot start to reload, for lack of shards or memory, is awaited no longer than an absent stage.
+fn has_lost_streams(step: &Step, Subject { id, status, verdict, .. }: &Subject) -> bool {
+    let observation = &verdict.observation;
+    let Some(start_ms) = status.outage_start_ms.filter(|_| observation.is_interrupted) else { return false };
+    if verdict.is_faulty() {
+        let cost = RepairCost { ends_streams: ends_streams(&step.draft, *id, verdict, &[]), ..RepairCost::default() };
+        return compute_remaining_grace(step, status, verdict, cost).is_zero();
+    }
+    let is_reloading = observation.is_fetched() && !observation.has_waiting_node();
+    !is_reloading && step.get_age(start_ms) >= Timer::MaxGrace.get_duration()
+}
+
+/// Whether the chain `id` has a stream whose plan lists no other chain that serves or loads, apart from `excluded_ids`.
+pub(super) fn ends_streams(state: &State, id: ChainId, verdict: &Verdict, excluded_ids: &[ChainId]) -> bool {
+    let Some((chain, epoch)) = state.chains.get_row(&id).zip(verdict.stream_epoch) else { return false };
+    !list_target_chains(state).any(|(other_id, other, status)| {
+        let is_other = other_id != id && !excluded_ids.contains(&other_id);
+        is_other && other.epoch <= epoch && other.can_exchange_streams(chain) && !status.is_broken()
+    })
+}
+
+/// Whether a draining chain has the served workload, no chain of the newest plan is active, and only pending chains
+/// share its nodes.
+fn can_reactivate(state: &State, Subject { id, chain, .. }: &Subject) -> bool {
+    let others = state.list_chains().filter(|(other, _, status)| other != id && !status.is_pending());
+    state.get_served_workload().is_some_and(|served| is_chain_for(chain, served))
+        && list_target_chains(state).all(|(_, _, status)| status.is_pending())
+        && list_overlapping_chains(state, chain, &Vec::from_iter(others.map(|(id, _, _)| id))).is_empty()
+}
+
+/// A broken chain drains only if it has streams that no repair has taken, so that they get the usual wait.
+fn retire_chain(step: &mut Step, Subject { id, status, verdict, .. }: &Subject, is_final: bool) {
+    if status.state == ChainState::Replaced || status.is_broken() && verdict.stream_epoch.is_none() {
+        return hand_over_chain(&mut step.draft, *id, verdict.stream_epoch, &status.successors);
+    }
+    step.draft.statuses.update_row(*id, |status| {
+        (status.state, status.successors) = (ChainState::Draining { start_ms: step.clock_ms, is_final }, Vec::new());
+    });
+}

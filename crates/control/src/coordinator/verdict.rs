@@ -1,0 +1,234 @@
+//! Judges each chain by its observations over time: which nodes and hops are at fault, and which streams it has.
+
+use super::{Step, health::Health, hop_faults::HopFaults, observation::Observation, paths::Paths, timer::Timer};
+use crate::{
+    chain_status::{ChainState, ChainStatus},
+    members::lacks_shard_source,
+    state::State,
+};
+use layerpool_planner::{Hop, is_over_budget};
+use layerpool_types::{
+    Availability, Chain, ChainId, ChainPhase, ChainReport, HopFault, MAX_DOWNLOAD_COUNT, NodeFacts, NodeId,
+    StreamSummary,
+};
+use std::{collections::BTreeMap, time::Duration};
+
+/// A hard disk's rate while it reads several files at once.
+const SLOW_DISK_BYTES_PER_SECOND: u64 = 50_000_000;
+const STALL_REASON: &str = "it made no progress in loading its layers";
+
+#[derive(Default)]
+pub(super) struct Verdict {
+    pub observation: Observation,
+    /// Since when the chain has been faulty.
+    pub fault_time: Option<Duration>,
+    /// The reason for each node that has refused, stalled, lowered its budget or been removed. Waiting does not help.
+    pub refusals: BTreeMap<NodeId, String>,
+    /// Since when each has been at fault.
+    pub failed_hops: BTreeMap<Hop, Duration>,
+    /// The oldest plan among the streams that run on the chain or wait for it; `None` if it has none.
+    pub stream_epoch: Option<u64>,
+    /// When every stage last had its shards, or else when this leader first saw the chain.
+    pub fetched_time: Duration,
+    history: History,
+}
+
+/// What earlier steps have observed.
+#[derive(Default)]
+struct History {
+    phase: Option<ChainPhase>,
+    progress_time: Duration,
+    hop_faults: HopFaults,
+    streams: Option<StreamSummary>,
+}
+
+#[derive(Default)]
+pub(super) struct Verdicts(BTreeMap<ChainId, Verdict>);
+
+impl Verdicts {
+    /// Returns `None` for a chain that the current step has added.
+    pub fn get_verdict(&self, id: &ChainId) -> Option<&Verdict> {
+        self.0.get(id)
+    }
+
+    pub fn find_oldest_stream_epoch(&self) -> Option<u64> {
+        self.0.values().filter_map(|verdict| verdict.stream_epoch).min()
+    }
+
+    pub fn update_chains(&mut self, step: &mut Step, health: &mut Health, paths: &Paths) {
+        let state = step.draft.clone();
+        let is_committed = |id: &ChainId| state.chains.get_row(id).is_some();
+        let ended = self.0.iter().filter(|(id, _)| !is_committed(id)).map(|(_, verdict)| verdict);
+        for verdict in ended.filter(|verdict| verdict.history.phase == Some(ChainPhase::Pending)) {
+            for (node, reason) in verdict.list_faulty_nodes(step) {
+                health.record_failed_plan(step.now, node, reason);
+            }
+        }
+        self.0.retain(|id, _| is_committed(id));
+        for (id, chain, status) in state.list_chains() {
+            let observation = Observation::from_reports(step, health, paths, (id, chain, status));
+            observation.request_reports(step, health, status.get_phase());
+            let verdict = self.0.entry(id).or_insert_with(|| Verdict { fetched_time: step.now, ..Verdict::default() });
+            verdict.record_observation(step, health, status, observation);
+            verdict.update_failed_hops(step, health, status);
+            let find_refusal = |node: &NodeId| Some((*node, verdict.check_refusal(step, health, id, chain, *node)?));
+            verdict.refusals = verdict.observation.nodes.iter().filter_map(find_refusal).collect();
+            verdict.check_progress(step, health, id, chain);
+            verdict.fault_time = verdict.is_faulty().then(|| verdict.fault_time.unwrap_or(step.now));
+        }
+    }
+}
+
+/// A report does not change while a node syncs, verifies or loads whole shards, which takes minutes for a large model.
+fn compute_stall_timeout(chain: &Chain) -> Duration {
+    let layer_bytes = chain.stages.iter().map(|stage| stage.memory.weight_bytes / u64::from(stage.layer_count.max(1)));
+    let shard_seconds = layer_bytes.max().unwrap_or(0) / SLOW_DISK_BYTES_PER_SECOND;
+    Duration::from_secs(shard_seconds * MAX_DOWNLOAD_COUNT as u64) + Timer::MinStallTimeout
+}
+
+impl Verdict {
+    /// Whether the chain needs other nodes or another order, as opposed to time for loading.
+    pub fn is_faulty(&self) -> bool {
+        !self.refusals.is_empty() || !self.observation.silent_nodes.is_empty() || !self.failed_hops.is_empty()
+    }
+
+    /// The nodes that make the chain faulty, each with the reason.
+    fn list_faulty_nodes(&self, step: &Step) -> BTreeMap<NodeId, String> {
+        let silent = self.observation.silent_nodes.iter().map(|node| (*node, "it stopped answering".to_owned()));
+        let ends = self.failed_hops.keys().flat_map(|&(from, to)| [(from, to), (to, from)]);
+        let ends = ends.map(|(node, peer)| (node, format!("its path to {} failed", step.draft.get_node_name(&peer))));
+        silent.chain(ends).chain(self.refusals.clone()).collect()
+    }
+
+    fn record_observation(&mut self, step: &Step, health: &mut Health, status: &ChainStatus, observation: Observation) {
+        let (history, phase) = (&mut self.history, status.get_phase());
+        let is_new_phase = history.phase.replace(phase) != Some(phase);
+        if is_new_phase && phase == ChainPhase::Active {
+            observation.nodes.iter().for_each(|node| health.record_activation(*node));
+        }
+        if is_new_phase || observation.reports != self.observation.reports {
+            history.progress_time = step.now;
+        }
+        if observation.is_fetched() {
+            self.fetched_time = step.now;
+        }
+        history.streams = observation.streams.or(history.streams);
+        self.stream_epoch = match (status.state, history.streams) {
+            (ChainState::Pending { stream_epoch, .. }, _) => stream_epoch,
+            (_, Some(streams)) => streams.has_streams.then_some(streams.oldest_epoch),
+            // No stage has told this leader, so it assumes that the chain is in use.
+            (_, None) => Some(status.min_stream_epoch),
+        };
+        self.observation = observation;
+    }
+
+    fn is_stalled(&self, now: Duration, chain: &Chain) -> bool {
+        let Observation { hop_faults, nodes, .. } = &self.observation;
+        let lacks_only_own_hop =
+            hop_faults.keys().any(|(from, to)| from == to) && nodes.iter().all(|node| self.observation.is_loaded(node));
+        let timeout =
+            if lacks_only_own_hop { Timer::OwnHopTimeout.get_duration() } else { compute_stall_timeout(chain) };
+        now >= self.history.progress_time + timeout
+    }
+
+    /// Returns why `node` has given up its part, if it has. A node whose declarations do not explain why is excluded.
+    fn check_refusal(
+        &self,
+        step: &Step,
+        health: &mut Health,
+        id: ChainId,
+        chain: &Chain,
+        node: NodeId,
+    ) -> Option<String> {
+        let (observation, facts) = (&self.observation, step.members.get(&node).map(|member| &member.facts));
+        // A node that lowers its budget keeps its layers for the running streams, unless its own process exits.
+        let has_streams =
+            self.history.phase == Some(ChainPhase::Draining) || !observation.is_linked && self.stream_epoch.is_some();
+        let has_exited = observation.has_exited_stage() && observation.silent_nodes.contains(&node);
+        let keeps_layers =
+            has_streams && !has_exited && (observation.is_loaded(&node) || !observation.reports.contains_key(&node));
+        let declared_reason = facts.and_then(|facts| match facts.availability {
+            Availability::Paused | Availability::MemoryPressure => Some("it gave up its memory"),
+            _ if keeps_layers => None,
+            _ => is_over_budget(&chain.stages, node, facts.budget_bytes).then_some("it lowered its memory budget"),
+        });
+        if let Some(ChainReport::Refused { reason }) = observation.reports.get(&node) {
+            if facts.is_some_and(|facts| supplies_only_replacement(&step.draft, facts, chain)) {
+                health.readmit_node(node, id);
+            } else if declared_reason.is_none() && facts.is_none_or(|facts| facts.storage.disk_problem.is_none()) {
+                health.exclude_node(step, node, Timer::RefusalExclusion, Some(id), reason.clone());
+            }
+            return Some(reason.clone());
+        }
+        if observation.is_linked {
+            health.readmit_node(node, id);
+        }
+        let is_stalled = observation.is_interrupted && self.is_stalled(step.now, chain) && health.is_excluded(&node);
+        let removal = step.draft.is_removed(&node).then_some("it was removed");
+        declared_reason.or(is_stalled.then_some(STALL_REASON)).or(removal).map(str::to_owned)
+    }
+
+    fn update_failed_hops(&mut self, step: &mut Step, health: &Health, status: &ChainStatus) {
+        let Observation { reports, silent_nodes, hop_faults, .. } = &self.observation;
+        let mut faults = hop_faults.clone();
+        // A stage that cannot reach the leader cannot report the fault of its own hop.
+        if let Some(leader) = step.draft.header.leader.filter(|_| faults.is_empty() && !status.is_pending()) {
+            faults.extend(silent_nodes.iter().map(|node| ((leader, *node), HopFault::Silent)));
+        }
+        // A node drops the link to itself when its computation stalls, and then refuses the chain with that reason.
+        faults.retain(|(from, to), _| from != to);
+        let is_loading = |(_, next)| !matches!(reports.get(&next), None | Some(ChainReport::Loaded { .. }));
+        let failed_hops = self.history.hop_faults.update_faults(step, health, &faults, is_loading);
+        for &(from, to) in failed_hops.keys().filter(|hop| !self.failed_hops.contains_key(hop)) {
+            let [from_name, to_name] = [from, to].map(|node| step.draft.get_node_name(&node));
+            tracing::info!("the hop from {from_name} to {to_name} has failed");
+            step.update_policy(|policy, clock_ms| policy.record_hop_failure((from, to), clock_ms));
+        }
+        self.failed_hops = failed_hops;
+    }
+
+    /// Blames a stall on the nodes that are still fetching or loading, or else on the first stage.
+    fn check_progress(&mut self, step: &mut Step, health: &mut Health, id: ChainId, chain: &Chain) {
+        let observation = &self.observation;
+        let awaits_memory = observation.is_fetched() && observation.has_waiting_node();
+        if observation.is_linked || awaits_memory || !observation.silent_nodes.is_empty() {
+            self.history.progress_time = step.now;
+        } else if self.is_stalled(step.now, chain) && !self.is_faulty() {
+            let is_stalled = |node: &&NodeId| !observation.is_loaded(node) && !observation.is_waiting(node);
+            let mut stalled = Vec::from_iter(observation.nodes.iter().filter(is_stalled));
+            stalled.extend(chain.stages.first().map(|stage| &stage.node).filter(|_| stalled.is_empty()));
+            if stalled.iter().any(|node| lacks_shard_source(step.members, chain, **node)) {
+                return self.history.progress_time = step.now;
+            }
+            for node in stalled {
+                health.exclude_node(step, *node, Timer::RefusalExclusion, Some(id), STALL_REASON.into());
+                step.update_policy(|policy, clock_ms| policy.record_node_failure(*node, clock_ms));
+            }
+        }
+    }
+}
+
+/// Whether a node has a source of the requested model and none of the model of `chain`. Its refusal of `chain` then does
+/// not apply to the requested model, for which it needs no disk space.
+fn supplies_only_replacement(state: &State, facts: &NodeFacts, chain: &Chain) -> bool {
+    let (requested, models) = (state.get_requested_workload(), &facts.storage.source_models);
+    requested.is_some_and(|requested| models.contains(&requested.model)) && !models.contains(&chain.model)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::simulation::build_workload;
+    use layerpool_planner::ChainLayout;
+    use layerpool_types::{Stage, StageMemory};
+
+    #[test]
+    fn stall_timeout_grows_with_the_size_of_a_layer() {
+        let compute_seconds = |layer_bytes: u64| {
+            let memory = StageMemory { weight_bytes: 10 * layer_bytes, ..StageMemory::default() };
+            let stages = vec![Stage { node: NodeId([0; 32]), first_layer: 0, layer_count: 10, memory }];
+            compute_stall_timeout(&ChainLayout { slot_count: 1, stages }.into_chain(1, &build_workload(0))).as_secs()
+        };
+        assert_eq!([44_000_000, 4_400_000_000].map(compute_seconds), [120, 472]);
+    }
+}

@@ -1,0 +1,177 @@
+//! The chains that plans list beside those in service: standbys, and former chains that streams may return to.
+//!
+//! A chain is listed by every plan of its model from `Chain::epoch` until it is dropped for good. So a stream may use any
+//! chain in service whose epoch is at most that of its own plan, and no plan needs a list of its own.
+
+use crate::state::State;
+use layerpool_planner::ChainLayout;
+use layerpool_types::{Chain, ChainId, Stage};
+use serde::{Deserialize, Serialize};
+use std::{ops::Range, sync::Arc};
+
+/// Plans and ended listings that no stream needs are kept up to these numbers.
+const PLAN_HISTORY_LENGTH: usize = 64;
+const ENDED_LISTING_COUNT: usize = 32;
+/// A chain that outlives many spares keeps the standbys of this many plans.
+const MAX_CURRENT_LISTING_COUNT: usize = 8;
+
+/// A chain, and the epoch of a plan that has listed standbys for it.
+pub type ListingId = (ChainId, u64);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    state: ListingState,
+    /// Present once the chain has left service.
+    former_chain: Option<Arc<Chain>>,
+    standbys: Vec<Standby>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+enum ListingState {
+    #[default]
+    Current,
+    /// Plans from this epoch on list it only while streams of earlier ones run.
+    Superseded(u64),
+    /// Plans from this epoch on do not list it.
+    Ended(u64),
+}
+
+/// A chain with this slot count, in which a range of another chain's stages is replaced by these.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Standby(u32, Range<usize>, Vec<Stage>);
+
+impl Standby {
+    fn from_layout(base: &Chain, ChainLayout { slot_count, stages }: &ChainLayout) -> Self {
+        let start = base.stages.iter().zip(stages).take_while(|(old, new)| old == new).count();
+        let from_end = base.stages[start..].iter().rev().zip(stages[start..].iter().rev());
+        let suffix_count = from_end.take_while(|(old, new)| old == new).count();
+        Self(*slot_count, start..base.stages.len() - suffix_count, stages[start..stages.len() - suffix_count].to_vec())
+    }
+
+    fn build_chain(&self, base: &Chain, epoch: u64) -> Chain {
+        let Self(slot_count, replaced, stages) = self;
+        let stages = base.stages.iter().take(replaced.start).chain(stages).chain(base.stages.iter().skip(replaced.end));
+        Chain { epoch, slot_count: *slot_count, stages: stages.cloned().collect(), ..*base }
+    }
+}
+
+/// A chain with the standbys that one plan has added for it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct ListingView {
+    pub chain_id: ChainId,
+    pub chain: Arc<Chain>,
+    epoch: u64,
+    listing: Arc<Listing>,
+}
+
+impl ListingView {
+    pub fn list_standbys(&self) -> Vec<Chain> {
+        self.listing.standbys.iter().map(|standby| standby.build_chain(&self.chain, self.epoch)).collect()
+    }
+
+    /// The chain and its standbys.
+    pub fn list_chains(&self) -> Vec<Chain> {
+        [Chain::clone(&self.chain)].into_iter().chain(self.list_standbys()).collect()
+    }
+
+    /// Whether the standbys are meant for a chain in service, so that their shards are kept on disk.
+    pub fn is_current(&self) -> bool {
+        self.listing.state == ListingState::Current
+    }
+
+    pub fn is_in_plan(&self, epoch: u64) -> bool {
+        self.epoch <= epoch && !matches!(self.listing.state, ListingState::Ended(end_epoch) if end_epoch <= epoch)
+    }
+}
+
+impl State {
+    pub fn iter_listings(&self) -> impl Iterator<Item = ListingView> {
+        self.listings.iter_rows().filter_map(|((chain_id, epoch), listing)| {
+            let chain = listing.former_chain.as_ref().or(self.chains.get_row(&chain_id))?.clone();
+            Some(ListingView { chain_id, chain, epoch, listing: listing.clone() })
+        })
+    }
+
+    /// The listings whose chains a later plan may still put into service.
+    pub fn iter_open_listings(&self) -> impl Iterator<Item = ListingView> {
+        self.iter_listings().filter(|listing| listing.is_in_plan(u64::MAX))
+    }
+
+    pub fn is_in_service(&self, chain: &Chain) -> bool {
+        self.chains.get_row(&chain.compute_id()).is_some()
+    }
+
+    /// Makes the plan that this draft adds list `standbys` for the chain `id`, which is in service.
+    pub fn add_listing(&mut self, id: ChainId, standbys: &[ChainLayout]) {
+        let Some(chain) = self.chains.get_row(&id) else { return };
+        let standbys = standbys.iter().map(|layout| Standby::from_layout(chain, layout)).collect();
+        let epoch = self.header.epoch;
+        self.listings.insert_row((id, epoch), Listing { state: ListingState::Current, former_chain: None, standbys });
+        let current =
+            Vec::from_iter(self.iter_listings().filter(|listing| listing.chain_id == id && listing.is_current()));
+        if let Some(oldest) = current.first().filter(|_| current.len() > MAX_CURRENT_LISTING_COUNT) {
+            self.listings.update_row((id, oldest.epoch), |listing| listing.state = ListingState::Superseded(epoch));
+        }
+    }
+
+    /// Takes the chain `id` out of service. With `has_streams`, it and its standbys stay listed for those.
+    pub fn remove_chain(&mut self, id: &ChainId, has_streams: bool) {
+        let next_epoch = self.header.epoch + 1;
+        let state = if has_streams { ListingState::Superseded(next_epoch) } else { ListingState::Ended(next_epoch) };
+        for view in Vec::from_iter(self.iter_listings().filter(|listing| listing.chain_id == *id)) {
+            self.listings.update_row((*id, view.epoch), |listing| {
+                listing.state = if view.is_current() { state } else { listing.state };
+                listing.former_chain = Some(view.chain);
+            });
+        }
+        self.chains.remove_row(id);
+        self.statuses.remove_row(id);
+    }
+
+    /// Leaves what only streams before `oldest_stream_epoch` could use out of the plan that this draft adds, and
+    /// shortens the history.
+    pub fn prune_plans(&mut self, oldest_stream_epoch: u64) {
+        let mut ended = Vec::new();
+        for (id, listing) in self.listings.clone().iter_rows() {
+            match listing.state {
+                ListingState::Superseded(epoch) if epoch <= oldest_stream_epoch => {
+                    self.listings.update_row(id, |listing| listing.state = ListingState::Ended(self.header.epoch));
+                }
+                ListingState::Ended(epoch) if epoch <= oldest_stream_epoch => ended.push((epoch, id)),
+                _ => {}
+            }
+        }
+        ended.sort();
+        for (epoch, id) in ended.into_iter().rev().skip(ENDED_LISTING_COUNT) {
+            self.listings.remove_row(&id);
+            self.header.complete_epoch = self.header.complete_epoch.max(epoch);
+        }
+        let epochs = self.plans.iter_rows().rev().skip(PLAN_HISTORY_LENGTH).map(|(epoch, _)| epoch);
+        for epoch in Vec::from_iter(epochs.filter(|epoch| *epoch < oldest_stream_epoch)) {
+            self.plans.remove_row(&epoch);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::simulation::build_workload;
+    use layerpool_types::{NodeId, StageMemory};
+    use proptest::{collection::vec, prelude::*};
+
+    fn build_layout(nodes: Vec<u8>) -> ChainLayout {
+        let build_stage =
+            |node| Stage { node: NodeId([node; 32]), first_layer: 0, layer_count: 1, memory: StageMemory::default() };
+        ChainLayout { slot_count: nodes.len() as u32, stages: nodes.into_iter().map(build_stage).collect() }
+    }
+
+    proptest! {
+        #[test]
+        fn standby_restores_its_layout(base in vec(0u8..3, 1..6), standby in vec(0u8..3, 1..6)) {
+            let (base, layout) = (build_layout(base).into_chain(1, &build_workload(0)), build_layout(standby));
+            let restored = Standby::from_layout(&base, &layout).build_chain(&base, 2);
+            prop_assert_eq!(restored, layout.into_chain(2, &build_workload(0)));
+        }
+    }
+}

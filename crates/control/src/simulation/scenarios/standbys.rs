@@ -1,0 +1,181 @@
+//! Answers that continue on other chains of their plan. The checker refuses a chain that the plan did not list.
+
+use crate::{
+    Workload,
+    simulation::{
+        WIRED_LINK, World, build_workload,
+        machine::{SESSION_COUNT, WIRELESS_LINK, get_machine_index},
+        seeds::assert_seeds_pass,
+        steps::{FAULTS, Fault, WIRED_FLEET},
+    },
+};
+use layerpool_types::{Availability, ChainPhase, LinkEstimate};
+use std::time::Duration;
+
+/// Any two hold the model with fewer slots.
+const TIGHT_FLEET: [(u32, LinkEstimate); 3] = [(5, WIRED_LINK); 3];
+const LOAD_SECONDS: u64 = 3;
+const MAX_GAP_SECONDS: u64 = 8 + LOAD_SECONDS;
+
+fn start_answer(seed: u64, fleet: &[(u32, LinkEstimate)]) -> World {
+    let mut world = World::start_serving(seed, fleet, true);
+    (world.request_time, world.answer_start_time) = (Duration::from_secs(10_000), Some(world.now));
+    world.load_time = Duration::from_secs(LOAD_SECONDS);
+    world.run_seconds(1);
+    world
+}
+
+/// Requires that the answer runs on another chain in time, while no transfer is possible.
+#[track_caller]
+fn assert_takeover(world: &mut World) {
+    let move_count = world.streams.move_count;
+    world.ticks_per_shard = u32::MAX;
+    world.wait_until(MAX_GAP_SECONDS, |world| world.streams.move_count > move_count && world.is_answer_running());
+    world.ticks_per_shard = 1;
+}
+
+#[test]
+fn answer_continues_within_eight_seconds_and_a_reload_of_the_loss_of_any_stage() {
+    assert_seeds_pass(48, |seed| {
+        let mut world = start_answer(seed, [&WIRED_FLEET[..], &TIGHT_FLEET][seed as usize / 12 % 2]);
+        let target = world.list_stage_machines()[seed as usize % 3];
+        world.start_fault(FAULTS[seed as usize % 4], target);
+        assert_takeover(&mut world);
+        world.end_fault(target);
+        world.run_seconds(60);
+        assert!(world.is_answer_running(), "seed {seed}");
+        world.answer_start_time = None;
+        world.wait_until(60, World::has_all_slots);
+        Ok(())
+    });
+}
+
+#[test]
+fn answer_continues_after_a_pause() {
+    for index in 0..3 {
+        let mut world = start_answer(1, &TIGHT_FLEET);
+        world.set_availability(index, Availability::Paused);
+        assert_takeover(&mut world);
+    }
+}
+
+#[test]
+fn answer_continues_when_all_laptops_leave() {
+    let mut world = start_answer(
+        1,
+        &[vec![(2, WIRED_LINK), (4, WIRED_LINK), (4, WIRED_LINK)], vec![(1, WIRELESS_LINK); 3]].concat(),
+    );
+    assert!(world.list_stage_machines().into_iter().filter(|index| *index >= 3).count() > 1);
+    (3..6).for_each(|index| world.start_fault(Fault::Freeze, index));
+    assert_takeover(&mut world);
+}
+
+#[test]
+fn answer_outlasts_any_number_of_losses_if_each_machine_returns() {
+    assert_seeds_pass(12, |seed| {
+        let mut world = start_answer(seed, &WIRED_FLEET);
+        for round in 0..5 {
+            let target = world.list_phase_machines(ChainPhase::Active)[(seed as usize + round) % 3];
+            world.start_fault(FAULTS[(seed as usize + round) % 4], target);
+            world.run_seconds(30);
+            world.end_fault(target);
+            world.run_seconds(30);
+            assert!(world.is_answer_running(), "seed {seed}, round {round}");
+        }
+        assert!(world.streams.move_count >= 3, "seed {seed}");
+        Ok(())
+    });
+}
+
+#[test]
+fn answer_fails_once_its_plan_has_no_chain_left_and_the_wait_has_ended() {
+    let mut world = start_answer(1, &WIRED_FLEET);
+    for target in world.list_stage_machines().into_iter().take(2) {
+        world.run_seconds(20);
+        assert!(world.is_answer_running());
+        world.kill_processes([target]);
+    }
+    let seconds = world.wait_until(60, |world| world.streams.failure_count == 1).as_secs();
+    assert!((35..38).contains(&seconds), "it failed after {seconds} s");
+    world.wait_until(LOAD_SECONDS + 2, World::is_fully_serving);
+}
+
+#[test]
+fn spare_that_arrives_later_protects_later_answers_without_moving_layers() {
+    let mut world = World::start_unprotected_answer(1, &WIRED_FLEET[..4]);
+    world.assert_throughout(100, |world| world.get_epoch() == 2 && !world.has_new_chain());
+    world.answer_start_time = Some(world.now);
+    world.run_seconds(1);
+    world.kill_processes([world.find_target()]);
+    assert_takeover(&mut world);
+}
+
+#[test]
+fn spare_that_stays_absent_gets_a_substitute() {
+    let mut world = World::start_unprotected_answer(1, &WIRED_FLEET);
+    let (id, stages) = (world.list_chain_ids()[0], world.list_stage_machines());
+    let standby = world.get_process(0).view.list_standbys(id).next().unwrap();
+    let spare = standby.stages.iter().map(|stage| get_machine_index(stage.node)).find(|index| !stages.contains(index));
+    world.kill_processes(spare);
+    world.assert_throughout(25, |world| world.get_epoch() == 2);
+    world.wait_until(30, |world| world.get_epoch() == 3);
+    assert!(!world.has_new_chain());
+}
+
+#[test]
+fn planned_change_blocks_requests_only_for_a_reload_while_long_answers_keep_starting() {
+    let mut world = start_answer(1, &WIRED_FLEET[..3]);
+    world.start_slow_change(Workload { session_count: SESSION_COUNT - 1, ..build_workload(0) });
+    world.assert_throughout(2400, |world| world.is_fully_serving() && world.is_answer_running());
+    world.answer_start_time = Some(world.now);
+    world.wait_until(LOAD_SECONDS + 2, |world| world.has_all_slots() && world.is_answer_running());
+    assert_eq!(world.streams.move_count, 1);
+}
+
+#[test]
+fn plan_stays_retrievable_for_its_answer_beyond_the_history() {
+    let mut world = start_answer(1, &WIRED_FLEET);
+    world.load_time = Duration::ZERO;
+    let replace_stages = |world: &mut World, count| {
+        for _ in 0..count {
+            let target = world.find_target();
+            world.set_availability(target, Availability::Paused);
+            world.wait_until(10, |world| !world.list_stage_machines().contains(&target) && world.is_fully_serving());
+            world.set_availability(target, Availability::Available);
+            world.run_seconds(2);
+        }
+    };
+    let is_retrievable = |world: &mut World| {
+        let view = &world.get_process(0).view;
+        view.plans[0].epoch == 1 && view.list_plan_chains(&view.plans[0]).is_some()
+    };
+    replace_stages(&mut world, 70);
+    assert!(world.is_answer_running() && is_retrievable(&mut world));
+    world.answer_start_time = None;
+    world.run_seconds(1);
+    replace_stages(&mut world, 3);
+    assert!(!is_retrievable(&mut world) && world.checker.newest.listings.iter_rows().len() < 40);
+}
+
+#[test]
+fn repair_does_not_wait_for_that_of_another_chain() {
+    let mut world = World::start_serving(17, &[(12, WIRED_LINK); 30], true);
+    world.set_model(0, 1);
+    world.wait_until(20, |world| world.count_serving_slots() == build_workload(1).session_count);
+    world.run_seconds(20);
+    let chains = Vec::from_iter(world.checker.newest.chains.iter_rows().map(|(id, chain)| (id, chain.clone())));
+    let voters = world.list_voter_machines();
+    let mut targets = chains.iter().filter_map(|(id, chain)| {
+        let mut indexes = chain.stages.iter().map(|stage| get_machine_index(stage.node));
+        Some((*id, indexes.find(|index| !voters.contains(index))?))
+    });
+    let ((id, target), (_, flapping)) = targets.next().zip(targets.next()).unwrap();
+    // The other chain changes its condition during each run of the planner.
+    world.planning_time = Duration::from_millis(700);
+    world.set_availability(target, Availability::Paused);
+    for availability in [Availability::Paused, Availability::Available].repeat(6) {
+        world.set_availability(flapping, availability);
+        world.run_for(Duration::from_millis(500)).unwrap();
+    }
+    assert!(!world.list_chain_ids().contains(&id));
+}

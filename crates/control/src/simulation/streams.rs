@@ -1,0 +1,67 @@
+//! A model of running answers: the oldest stream of each chain, and a router that sees every commit at once.
+
+use super::world::World;
+use crate::{ChainView, chain_status::ChainState};
+use layerpool_types::{Chain, ChainId, ChainPhase, StreamSummary};
+use std::{sync::Arc, time::Duration};
+
+pub struct Stream {
+    pub chain_id: ChainId,
+    chain: Arc<Chain>,
+    epoch: u64,
+    is_early: bool,
+}
+
+#[derive(Default)]
+pub struct Streams {
+    /// The value of `World::answer_start_time` for which `running` started.
+    start_time: Option<Duration>,
+    pub running: Vec<Stream>,
+    pub move_count: usize,
+    pub failure_count: usize,
+}
+
+impl Streams {
+    /// What the first stage of `chain` knows. With `is_idle`, that chain's streams have ended.
+    pub fn summarize_chain(&mut self, chain: &ChainView, is_idle: bool) -> StreamSummary {
+        self.running.retain(|stream| !is_idle || stream.chain_id != chain.id);
+        let mut summary =
+            StreamSummary { has_streams: false, oldest_epoch: chain.request_epoch, has_early_stream: false };
+        for stream in self.running.iter_mut().filter(|stream| stream.chain_id == chain.id) {
+            stream.is_early |= chain.phase == ChainPhase::Draining;
+            summary.has_streams = true;
+            summary.oldest_epoch = summary.oldest_epoch.min(stream.epoch);
+            summary.has_early_stream |= stream.is_early;
+        }
+        summary
+    }
+}
+
+impl World {
+    /// Follows `answer_start_time`, and moves or fails the streams whose chain is replaced.
+    pub fn advance_streams(&mut self) {
+        let state = self.checker.newest.clone();
+        if std::mem::replace(&mut self.streams.start_time, self.answer_start_time) != self.answer_start_time {
+            let chains = state.chains.iter_rows().filter(|_| self.answer_start_time.is_some());
+            let streams = chains.filter_map(|(chain_id, chain)| {
+                let mut views = self.list_views().flat_map(|view| &view.chains);
+                let view = views.find(|view| view.id == chain_id && view.phase != ChainPhase::Pending)?;
+                Some(Stream { chain_id, chain: chain.clone(), epoch: view.request_epoch, is_early: false })
+            });
+            self.streams.running = streams.collect();
+        }
+        let chains = || state.list_chains().filter(|(_, _, status)| status.state != ChainState::Replaced);
+        self.streams.running.retain_mut(|stream| {
+            let is_listed = |chain: &Chain| chain.epoch <= stream.epoch && chain.can_exchange_streams(&stream.chain);
+            let listed = Vec::from_iter(chains().filter(|(_, chain, _)| is_listed(chain)));
+            if listed.iter().all(|(id, _, _)| *id != stream.chain_id)
+                && let Some((id, _, _)) = listed.iter().find(|(_, _, status)| status.is_serving())
+            {
+                (stream.chain_id, stream.is_early) = (*id, true);
+                self.streams.move_count += 1;
+            }
+            self.streams.failure_count += usize::from(listed.is_empty());
+            !listed.is_empty()
+        });
+    }
+}

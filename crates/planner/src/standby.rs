@@ -1,0 +1,191 @@
+//! Standby chains: which ones a plan lists, and which one replaces a chain. `journal/standby-chains.md` has the options.
+
+use crate::{
+    ChainLayout, CurrentChain, Inputs, PolicyState, Pool,
+    context::{Context, Host, list_nodes, list_slot_counts},
+    forced::check_budgets,
+    list_hops,
+    objective::Horizon,
+    policy::is_undercounted,
+    repair::{RepairGoal, repair_chain},
+};
+use layerpool_types::{Chain, NodeId, Stage};
+use std::{
+    cell::LazyCell,
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    slice::from_ref,
+};
+
+/// A standby of one of several chains is first searched on this many spares, those that the fewest standbys use.
+const SHORTLIST_SPARE_COUNT: usize = 6;
+/// A standby that saves streams may transfer for this much longer than the best repair.
+const MAX_EXTRA_TRANSFER_SECONDS: f64 = 60.0;
+/// One that saves none must have this fraction of the best repair's expected tokens.
+const MIN_TOKEN_FRACTION: f64 = 0.95;
+
+/// The nodes that a standby chain must do without.
+pub(crate) struct Loss<'a> {
+    members: BTreeSet<NodeId>,
+    spares: Option<&'a BTreeSet<NodeId>>,
+}
+
+impl Loss<'_> {
+    fn contains_node(&self, node: &NodeId) -> bool {
+        self.members.contains(node) || self.spares.is_some_and(|spares| spares.contains(node))
+    }
+
+    /// The first of `standbys` with the most slots among those that cover this loss.
+    pub fn find_standby<'a>(&self, standbys: &'a [ChainLayout]) -> Option<&'a ChainLayout> {
+        let covering = standbys.iter().filter(|layout| !list_nodes(from_ref(layout)).any(|id| self.contains_node(&id)));
+        covering.min_by_key(|layout| Reverse(layout.slot_count))
+    }
+}
+
+/// The losses that `chain` needs standbys for: each member together with the wireless spares, which leave at night; all
+/// wireless nodes; and each member alone.
+pub(crate) fn list_losses<'a>(pool: &Pool, chain: &Chain, wireless_spares: &'a BTreeSet<NodeId>) -> Vec<Loss<'a>> {
+    let members = BTreeSet::from_iter(chain.stages.iter().map(|stage| stage.node));
+    let list_single_losses = |spares| members.iter().map(move |&member| Loss { members: [member].into(), spares });
+    let wireless_members = BTreeSet::from_iter(members.iter().copied().filter(|id| is_wireless(pool, id)));
+    let wireless_loss = Some(Loss { members: wireless_members, spares: Some(wireless_spares) });
+    list_single_losses(Some(wireless_spares))
+        .chain(wireless_loss.filter(|loss| !loss.members.is_empty()))
+        .chain(list_single_losses(None).filter(|_| !wireless_spares.is_empty()))
+        .collect()
+}
+
+pub(crate) fn list_wireless_spares(inputs: Inputs) -> BTreeSet<NodeId> {
+    let members = inputs.list_members();
+    inputs.pool.nodes.keys().copied().filter(|id| !members.contains(id) && is_wireless(inputs.pool, id)).collect()
+}
+
+fn is_wireless(pool: &Pool, id: &NodeId) -> bool {
+    pool.nodes.get(id).is_some_and(|node| !node.get_uplink().is_wired())
+}
+
+/// For each of the chains at `indexes`, the standbys that cover a loss with more slots than its own usable ones do.
+/// The absence of `awaited_nodes` makes none of those unusable.
+pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet<NodeId>) -> Vec<Vec<ChainLayout>> {
+    if inputs.workload.forced_placement.is_some() {
+        return vec![Vec::new(); indexes.len()];
+    }
+    // By the time of a loss, pending chains have fetched their shards.
+    let (state, mut pool) = (PolicyState::default(), inputs.pool.clone());
+    pool.add_chain_shards(inputs.chains);
+    let mut context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs }).with_hypothetical_failure();
+    let (members, wireless_spares) = (inputs.list_members(), list_wireless_spares(inputs));
+    let mut spares = context.list_hosts(|id| !members.contains(&id));
+    let mut use_counts = BTreeMap::<NodeId, usize>::new();
+    let listed_stages = inputs.chains.iter().flat_map(|current| &current.standbys).flat_map(|chain| &chain.stages);
+    listed_stages.for_each(|stage| *use_counts.entry(stage.node).or_default() += 1);
+
+    let plan_chain = |&index: &usize| {
+        let (current, layout) = (&inputs.chains[index], ChainLayout::from(&inputs.chains[index].chain));
+        let usable = list_usable_standbys(&context, current, |id| !members.contains(&id), awaited_nodes);
+        let mut standbys = Vec::from_iter(usable.into_iter().map(ChainLayout::from));
+        let listed_count = standbys.len();
+        for loss in list_losses(inputs.pool, &current.chain, &wireless_spares) {
+            let covered_count = loss.find_standby(&standbys).map_or(0, |standby| standby.slot_count);
+            // Where every standby needs wireless spares, the last slots may add the slowest of them. That choice depends
+            // on noisy links, so it is made once.
+            let wired_loss = Loss { members: loss.members.clone(), spares: Some(&wireless_spares) };
+            let needs_wireless_spares = loss.spares.is_none() && wired_loss.find_standby(&standbys).is_none();
+            if covered_count >= if needs_wireless_spares { 1 } else { layout.slot_count } {
+                continue;
+            }
+            context.lost_nodes.clone_from(&loss.members);
+            spares.sort_by_key(|host| use_counts.get(&host.id).copied());
+            let hosts = Vec::from_iter(spares.iter().filter(|host| !loss.contains_node(&host.id)).cloned());
+            let search_hosts =
+                |hosts| search_standby(&context, &layout, hosts, covered_count + 1, needs_wireless_spares);
+            let shortlist = hosts.get(..SHORTLIST_SPARE_COUNT).filter(|_| inputs.chains.len() > 1);
+            let complete = shortlist.and_then(search_hosts).filter(|standby| standby.slot_count == layout.slot_count);
+            let standby = complete.or_else(|| search_hosts(&hosts));
+            list_nodes(standby.as_slice()).for_each(|id| *use_counts.entry(id).or_default() += 1);
+            standbys.extend(standby);
+        }
+        standbys.split_off(listed_count)
+    };
+    indexes.iter().map(plan_chain).collect()
+}
+
+/// The repair of `layout` with the most slots. With `may_drop_slots`, it has fewer for as long as that is faster.
+fn search_standby<'a>(
+    context: &Context<'a>,
+    layout: &ChainLayout,
+    spares: &[Host<'a>],
+    min_slot_count: u32,
+    may_drop_slots: bool,
+) -> Option<ChainLayout> {
+    let search_slots = |slot_count| {
+        repair_chain(
+            context,
+            &ChainLayout { slot_count, stages: layout.stages.clone() },
+            spares,
+            RepairGoal::PrepareCopies { min_slot_count },
+        )
+    };
+    let estimate_rate = |standby: &_| context.estimate_token_rate(from_ref(standby), layout.slot_count);
+    let drop_slot = |standby: &ChainLayout| {
+        let smaller = may_drop_slots.then(|| search_slots(list_slot_counts(standby.slot_count).nth(1)?))?;
+        smaller.filter(|smaller| estimate_rate(smaller) > estimate_rate(standby))
+    };
+    std::iter::successors(search_slots(layout.slot_count), drop_slot).last()
+}
+
+/// The standbys of `current` that fit the budgets and hops of its own nodes and of those that are `is_spare`.
+pub(crate) fn list_usable_standbys<'a>(
+    context: &Context,
+    current: &'a CurrentChain,
+    is_spare: impl Fn(NodeId) -> bool,
+    awaited_nodes: &BTreeSet<NodeId>,
+) -> Vec<&'a Chain> {
+    let is_own = |id| current.chain.stages.iter().any(|stage| stage.node == id) && !context.is_contested(id);
+    let can_run = |stage: &Stage| {
+        let allows_layers = |is_allowed: Vec<bool>| stage.get_layers().all(|layer| is_allowed[layer as usize]);
+        context.build_host(stage.node).is_some_and(|host| host.allowed_layers.is_none_or(allows_layers))
+            || awaited_nodes.contains(&stage.node) && context.pool.nodes.contains_key(&stage.node)
+    };
+    let is_usable = |chain: &&Chain| {
+        chain.stages.iter().all(|stage| (is_own(stage.node) || is_spare(stage.node)) && can_run(stage))
+            && list_hops(&chain.stages).all(|hop| context.get_usable_hop(hop).is_some())
+            && !chain.stages.iter().any(|stage| is_undercounted(context.workload, chain, stage))
+            && check_budgets(context, ChainLayout::from(*chain)).is_ok()
+    };
+    current.standbys.iter().filter(is_usable).collect()
+}
+
+/// The chain that replaces the one at `index`: a standby on which its streams can continue, or else the best repair.
+pub(crate) fn choose_replacement<'a>(
+    context: &Context<'a>,
+    (inputs, index): (Inputs, usize),
+    spares: &[Host<'a>],
+    goal: RepairGoal,
+) -> Option<ChainLayout> {
+    let current = &inputs.chains[index];
+    let max_slot_count =
+        if inputs.chains.len() == 1 { inputs.workload.session_count } else { current.chain.slot_count };
+    let repair = LazyCell::new(|| repair_chain(context, &ChainLayout::from(&current.chain), spares, goal));
+    let estimate_tokens = |layout: &_| context.estimate_tokens(from_ref(layout), max_slot_count, Horizon::REPAIR);
+    let estimate_seconds = |layout: &_| context.estimate_transfer_seconds(from_ref(layout));
+    let is_acceptable = |standby: &ChainLayout| match current.stream_epoch {
+        Some(_) => {
+            let seconds = estimate_seconds(standby) - MAX_EXTRA_TRANSFER_SECONDS;
+            seconds <= 0.0 || repair.as_ref().is_none_or(|repair| seconds <= estimate_seconds(repair))
+        }
+        None => repair.as_ref().is_none_or(|repair| {
+            standby.slot_count >= repair.slot_count
+                && context.sum_missing_bytes(from_ref(standby)) <= context.sum_missing_bytes(from_ref(repair))
+                && estimate_tokens(standby) >= estimate_tokens(repair) * MIN_TOKEN_FRACTION
+        }),
+    };
+    let is_spare = |id| spares.iter().any(|host| host.id == id);
+    let mut standbys = list_usable_standbys(context, current, is_spare, &BTreeSet::new());
+    standbys.retain(|chain| chain.slot_count <= max_slot_count);
+    // An older standby is listed by more streams' plans. The bits of non-negative floats are ordered like their values.
+    standbys.sort_by_cached_key(|&chain| {
+        (chain.epoch.max(current.stream_epoch.unwrap_or(0)), Reverse(estimate_tokens(&chain.into()).to_bits()))
+    });
+    standbys.into_iter().map(ChainLayout::from).find(is_acceptable).or_else(|| repair.clone())
+}

@@ -1,0 +1,133 @@
+//! Which standby chains a plan lists, and which one takes over.
+
+use crate::{placement::*, repair::fetch_backups, simulation::*};
+use layerpool_fleet::Fleet;
+use layerpool_planner::*;
+use layerpool_types::*;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Instant,
+};
+
+fn has_node(chain: &Chain, node: NodeId) -> bool {
+    chain.stages.iter().any(|stage| stage.node == node)
+}
+
+/// Requires a standby without each member, and that every standby is complete and fits the budgets.
+fn check_standbys(simulation: &Simulation) {
+    for CurrentChain { chain, standbys, .. } in &simulation.chains {
+        assert!(chain.stages.iter().all(|stage| standbys.iter().any(|standby| !has_node(standby, stage.node))));
+        for standby in standbys {
+            assert!(standby.stages.iter().flat_map(Stage::get_layers).eq(0..chain.get_layer_count()));
+            for &Stage { node, .. } in &standby.stages {
+                assert!(!is_over_budget(&standby.stages, node, simulation.pool.nodes[&node].budget_bytes));
+            }
+        }
+    }
+}
+
+#[test]
+fn streams_of_the_real_size_studio_get_a_listed_standby_without_a_transfer_after_any_loss() {
+    let mut simulation = Simulation::new(Fleet::load_studio(), build_workload("studio", 6, 32_768));
+    simulation.run_until_active();
+    let start_time = Instant::now();
+    println!("{} standbys in {:?}", simulation.add_standbys(), start_time.elapsed());
+    check_standbys(&simulation);
+    for (id, keys) in assign_backups(simulation.get_inputs()) {
+        let size = format_size(sum_shard_disk_bytes(&simulation.workload.profile, keys));
+        println!("{} keeps {size} of copies", simulation.pool.nodes[&id].name);
+    }
+    fetch_backups(&mut simulation);
+    simulation.chains[0].stream_epoch = Some(1);
+    for stage in &simulation.chains[0].chain.stages {
+        let mut pool = simulation.pool.clone();
+        pool.nodes.get_mut(&stage.node).unwrap().is_present = false;
+        let inputs = Inputs { pool: &pool, ..simulation.get_inputs() };
+        let change = Planner::default().decide_changes(&simulation.state, 0, inputs).changes.remove(0);
+        println!(
+            "{}: {} stages, a reload of {:.0} s",
+            change.reason,
+            change.added[0].stages.len(),
+            change.reload_seconds
+        );
+        assert!(simulation.chains[0].standbys.iter().any(|standby| ChainLayout::from(standby) == change.added[0]));
+        assert_eq!(change.transfer_bytes, 0);
+    }
+}
+
+#[test]
+fn departure_of_the_laptops_needs_no_new_standby() {
+    let mut simulation = Simulation::with_studio("moe");
+    simulation.run_until_active();
+    assert!(simulation.add_standbys() >= 6);
+    assert_eq!(simulation.add_standbys(), 0);
+    ["large-laptop", "small-laptop"].into_iter().for_each(|prefix| simulation.set_presence(prefix, false));
+    assert_eq!(simulation.add_standbys(), 0);
+}
+
+#[test]
+fn one_standby_covers_all_wireless_members() {
+    let mut simulation = build_simulation(&["wired 3 1.52 50 CABLE", "laptop 4 0.3 50 WIFI"]);
+    simulation.run_until_active();
+    simulation.add_standbys();
+    let is_laptop = |stage: &Stage| simulation.pool.nodes[&stage.node].name.starts_with("laptop");
+    assert!(simulation.list_stages().filter(|stage| is_laptop(stage)).count() > 1);
+    assert!(simulation.chains[0].standbys.iter().any(|standby| !standby.stages.iter().any(is_laptop)));
+}
+
+#[test]
+fn standby_on_an_absent_spare_is_replaced_unless_that_spare_is_awaited() {
+    let mut simulation = build_simulation(&["member 2 2.6 90 CABLE", "fast 1 2.6 30 CABLE", "slow 1 2.6 5 CABLE"]);
+    simulation.set_presence("fast", false);
+    simulation.run_until_active();
+    simulation.set_presence("fast", true);
+    assert_eq!(simulation.add_standbys(), 2);
+    simulation.set_presence("fast", false);
+    let awaited_nodes = BTreeSet::from([simulation.find_node("fast-0")]);
+    assert_eq!(plan_standbys(simulation.get_inputs(), &[0], &awaited_nodes), [[]]);
+    assert_eq!(simulation.add_standbys(), 2);
+}
+
+#[test]
+fn standby_of_the_oldest_streams_plan_precedes_a_faster_one() {
+    for (stream_epoch, expected) in [(1, "slow-0"), (2, "fast-0")] {
+        let mut simulation = build_simulation(&["member 2 2.6 90 CABLE", "fast 1 2.6 90 CABLE", "slow 1 2.6 5 CABLE"]);
+        simulation.set_presence("fast", false);
+        simulation.run_until_active();
+        fetch_backups(&mut simulation);
+        simulation.set_presence("fast", true);
+        simulation.set_presence("slow", false);
+        fetch_backups(&mut simulation);
+        simulation.set_presence("slow", true);
+        simulation.chains[0].standbys[2..].iter_mut().for_each(|standby| standby.epoch = 2);
+        simulation.chains[0].stream_epoch = Some(stream_epoch);
+        simulation.fail_node("member-1");
+        simulation.run_until_active();
+        assert_eq!(BTreeSet::from_iter(simulation.list_used_names()), ["member-0", expected].into());
+    }
+}
+
+#[test]
+fn standbys_of_a_thousand_nodes_are_spread_over_the_spares() {
+    let mut simulation = build_campus(1);
+    simulation.run_until_active();
+    let start_time = Instant::now();
+    let standby_count = simulation.add_standbys();
+    println!("{standby_count} standbys in {:?}", start_time.elapsed());
+    let start_time = Instant::now();
+    assert_eq!(simulation.add_standbys(), 0);
+    let backups = assign_backups(simulation.get_inputs());
+    let copy_count: usize = backups.values().map(ShardSet::len).sum();
+    println!("{copy_count} copies for {} chains, checked in {:?}", simulation.chains.len(), start_time.elapsed());
+    check_standbys(&simulation);
+    let mut use_counts = BTreeMap::<NodeId, usize>::new();
+    for current in &simulation.chains {
+        let nodes = current.standbys.iter().flat_map(|standby| &standby.stages).map(|stage| stage.node);
+        nodes
+            .filter(|node| !has_node(&current.chain, *node))
+            .for_each(|node| *use_counts.entry(node).or_default() += 1);
+    }
+    let max_count = use_counts.values().copied().max().unwrap();
+    println!("{} spares have up to {max_count} standbys each", use_counts.len());
+    assert!(max_count * 20 <= standby_count);
+}
