@@ -258,18 +258,23 @@ fn every_constrained_output_with_calls_in_its_reasoning_parses_to_valid_calls() 
         let (tools, tool_choice, source) = (tools.clone(), ToolChoice::Required, format!("{family}<think>"));
         let input = ChatInput { tools, tool_choice, allows_parallel_tool_calls, ..build_history(&[("user", "")]) };
         let prompt = ChatTemplate::new(&source, None).unwrap().encode_chat(&TOKENIZER, &input).unwrap();
+        let mut call_count = 0;
         for _ in 0..8 {
             let output = generate_text(prompt.grammar.as_ref().unwrap(), &fragments, &mut random);
             let mut events = parse_output(&source, &input, &output);
             events.retain(|event| !matches!(event, Reasoning(_)));
             assert!(events.len() == 1 || (allows_parallel_tool_calls && events.len() > 1), "{source}: {output:?}");
-            // The fragments can start a call within a value.
-            events.retain(|event| !matches!(event, InvalidCall(reason) if reason.contains("unclosed tag")));
+            // The fragments can start a call within a value without quotes.
+            if TAGGED_FAMILIES.contains(&family) {
+                events.retain(|event| !matches!(event, InvalidCall(reason) if reason.contains("unclosed tag")));
+            }
+            call_count += events.len();
             for event in events {
                 let ToolCall { arguments, .. } = event else { panic!("{source}: {output:?} gave {event:?}") };
                 check_arguments(&arguments);
             }
         }
+        assert!(call_count > 0, "{source} gave no valid call");
     }
 }
 

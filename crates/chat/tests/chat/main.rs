@@ -440,6 +440,7 @@ fn every_text_that_a_grammar_allows_parses_to_what_was_requested() {
                     Reasoning(_) => {}
                     // Only free text can repeat the end of a call.
                     InvalidCall(reason) => {
+                        assert!(TAGGED_FAMILIES.contains(source), "{output:?}");
                         assert!(!input.has_forced_format() && reason.contains("occurs again"), "{output:?}")
                     }
                 }
