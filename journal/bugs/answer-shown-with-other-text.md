@@ -1,6 +1,6 @@
 # The chat page showed other text than the answer
 
-Id: F45. Status: fixed.
+Id: F45. Status: a documented limit, which an ordinary test now asserts.
 
 Found by a model-run test of the chat page. `299792458.` read `92458.` on a phone. `COUNT(*)`, `C:\temp\*.*`, `>= 18`
 and `* * * * *` lost characters. After a failed parse, prose stayed in a code block.

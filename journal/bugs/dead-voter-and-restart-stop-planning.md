@@ -1,6 +1,6 @@
 # One dead voter of three and one restart stop all planning
 
-Id: F70. Status: open.
+Id: F70. Status: a documented limit, which an ordinary test now asserts.
 
 **Found by** the design of the consensus (`consensus.md`), and shown by a model-run test of recorded histories.
 

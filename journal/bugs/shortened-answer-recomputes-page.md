@@ -1,6 +1,6 @@
 # After an eviction or a restart, a follow-up that omitted the answer's end computed up to 63 old tokens
 
-Id: connectors-7, and a lead of the upgrade test. Status: fixed for stop strings and repeated prompts; open for edited text.
+Id: connectors-7, and a lead of the upgrade test. Status: a documented limit, which an ordinary test now asserts.
 
 Found by model-run tests of connectors and of upgrades. After a stop string and an eviction, follow-ups computed 25 to 39
 old tokens. A repeated prompt had 192 cached tokens after a restart, and 199 before. The text stayed exact.

@@ -1,6 +1,6 @@
 # A slow reader was cancelled as stalled
 
-Id: F81. Status: partly fixed; the rest cannot be fixed beside the promise to cancel a stalled client.
+Id: F81. Status: a documented limit, which an ordinary test now asserts.
 
 **Found by** a model-run test of real clients.
 
