@@ -38,6 +38,12 @@ Two forked histories that both ran a command are ordered by the clocks of the ma
 - Merging two warnings into one fact made an edited template reassign the backup copies, as a lost file does. One run moved 112 MB for a
   model of 128 MB, probably for that reason. Only missing weights count now.
 
+A model-run test of the result found two more ways to undo a `model set`, both older than this design:
+
+- A cut-off machine's `up --model` replaced whichever revision it found on reconnecting. It now replaces a revision that it had missed only if that
+  precedes its own start, by the two machines' clocks. Never replacing one would ignore the command of a machine that was merely off.
+- A restored disk forgot that its `up --model` had already run. The committed state now has the hash of each machine's last such command.
+
 ## Checks
 
 The simulator records each command. Every committed selection must equal one of them, and within a history the confirmed one never

@@ -7,7 +7,11 @@ use crate::{DiscardedHistory, state::State};
 use layerpool_planner::Workload;
 use layerpool_types::{ContentHash, ModelProfile, NodeId};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, sync::Arc, time::UNIX_EPOCH};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
 
 const MAX_KNOWN_REVISION_COUNT: usize = 64;
 
@@ -19,6 +23,10 @@ pub struct Revision {
 }
 
 impl Revision {
+    pub fn get_time(self) -> SystemTime {
+        UNIX_EPOCH + Duration::from_millis(self.unix_milliseconds)
+    }
+
     /// The result exceeds `self` whatever the clock says, so `unix_milliseconds` orders only forked histories.
     pub fn build_successor(self, unix_milliseconds: u64, nonce: u64) -> Self {
         Self { unix_milliseconds: unix_milliseconds.max(self.unix_milliseconds.saturating_add(1)), nonce }
@@ -36,6 +44,11 @@ pub struct ModelSelection {
 }
 
 impl ModelSelection {
+    fn get_start_request(&self) -> Option<(NodeId, (Revision, ContentHash))> {
+        let source = self.source.as_ref()?;
+        Some((source.node, (self.revision, source.start_request?)))
+    }
+
     /// The selection of a command that is issued now, in a state whose latest revision is `replaced`.
     pub fn new(replaced: Revision, workload: Workload, source: Option<SelectedSource>) -> Self {
         let unix_milliseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
@@ -53,6 +66,8 @@ pub struct SelectedSource {
     pub node: NodeId,
     /// An absolute path on `node`, a hub's commit and file, or a synthetic preset.
     pub location: String,
+    /// The hash of the arguments, if the command was an `up`.
+    pub start_request: Option<ContentHash>,
 }
 
 /// The selections of one served model.
@@ -68,17 +83,20 @@ pub struct ModelState {
     pub(crate) latest_revision: Revision,
     /// The most recent revisions that were confirmed here or in a merged history.
     pub(crate) known_revisions: BTreeSet<Revision>,
+    /// Each node's last confirmed `SelectedSource::start_request`. A restored disk forgets which `up` has already run.
+    pub(crate) start_requests: BTreeMap<NodeId, (Revision, ContentHash)>,
 }
 
 impl ModelState {
     pub fn new(confirmed: ModelSelection) -> Self {
-        let revision = confirmed.revision;
+        let (revision, start_requests) = (confirmed.revision, BTreeMap::from_iter(confirmed.get_start_request()));
         Self {
             confirmed,
             provisional: None,
             served: None,
             latest_revision: revision,
             known_revisions: [revision].into(),
+            start_requests,
         }
     }
 
@@ -96,6 +114,17 @@ impl ModelState {
         [self.get_requested()].into_iter().chain(&self.served)
     }
 
+    /// Whether the last `up` that selected a model on `node` had the arguments whose hash is `start_request`.
+    pub fn has_start_request(&self, node: NodeId, start_request: ContentHash) -> bool {
+        self.start_requests.get(&node).is_some_and(|(_, hash)| *hash == start_request)
+    }
+
+    fn add_start_requests(&mut self, requests: impl IntoIterator<Item = (NodeId, (Revision, ContentHash))>) {
+        for (node, request) in requests {
+            self.start_requests.entry(node).and_modify(|known| *known = request.max(*known)).or_insert(request);
+        }
+    }
+
     /// Whether `revision` was confirmed or merged, or is too old to tell.
     pub(crate) fn knows_revision(&self, revision: Revision) -> bool {
         self.known_revisions.contains(&revision) || self.known_revisions.first() > Some(&revision)
@@ -103,6 +132,7 @@ impl ModelState {
 
     fn confirm_selection(&mut self, selection: ModelSelection) {
         self.add_revisions([selection.revision]);
+        self.add_start_requests(selection.get_start_request());
         (self.confirmed, self.provisional) = (selection, None);
     }
 
@@ -121,6 +151,7 @@ impl ModelState {
         let (earlier, later) = if is_other_later { (&*self, other) } else { (other, &*self) };
         let discarded = Some(earlier.confirmed.clone()).filter(|selection| !later.knows_revision(selection.revision));
         self.add_revisions(other.known_revisions.iter().copied());
+        self.add_start_requests(other.start_requests.clone());
         if is_other_later {
             self.confirm_selection(other.confirmed.clone());
         }

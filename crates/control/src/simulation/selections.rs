@@ -46,7 +46,8 @@ impl World {
         let machine = &self.machines[index];
         let replaced = machine.process.as_ref().map(|process| process.view.get_latest_revision()).unwrap_or_default();
         let revision = replaced.build_successor(self.unix_seconds * 1000 + self.now.as_millis() as u64, index as u64);
-        let source = Some(SelectedSource { node: machine.id, location: workload.profile.name.clone() });
+        let source =
+            Some(SelectedSource { node: machine.id, location: workload.profile.name.clone(), start_request: None });
         let selection = ModelSelection { revision, workload: workload.into(), source };
         (selection.clone(), Request::ChangeSelection(SelectionChange::Select { selection, replaced, is_provisional }))
     }

@@ -228,7 +228,7 @@ mod tests {
         let (model, profile) = (ContentHash([1; 32]), Arc::default());
         let workload =
             Arc::new(Workload { model, profile, session_count: 1, context_tokens: 64, forced_placement: None });
-        let source = source_node.map(|node| SelectedSource { node, location: "selected".into() });
+        let source = source_node.map(|node| SelectedSource { node, location: "selected".into(), start_request: None });
         let revision = Revision::default().build_successor(1, 0);
         let model = Some(ModelState::new(ModelSelection { revision, workload: workload.clone(), source }).into());
         ControlView { model, requested_workload: Some(workload), ..ControlView::default() }

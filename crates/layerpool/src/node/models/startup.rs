@@ -3,9 +3,15 @@
 use super::{ModelOptions, ModelRequest, ShardSupply, selection::UnfinishedStart};
 use crate::node::names::DisplayNames;
 use anyhow::{Context, bail};
-use layerpool_control::{ControlError, ControlView, ModelSelection, Revision, SelectionChange, Workload};
+use layerpool_control::{
+    ControlError, ControlView, ModelSelection, Revision, SelectedSource, SelectionChange, Workload,
+};
 use layerpool_membership::MemberState;
-use std::{sync::Arc, time::Duration};
+use layerpool_types::ContentHash;
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -51,22 +57,31 @@ impl ShardSupply {
 
     /// Keeps `start` in the settings until it has an outcome.
     async fn finish_start(self: &Arc<Self>, start: UnfinishedStart) -> anyhow::Result<()> {
-        let store_revision = |view: &ControlView| {
-            let replaced = start.replaced.unwrap_or(view.get_latest_revision());
+        let store_revision = |replaced| {
             self.update_settings(|settings| {
                 settings.unfinished_start.get_or_insert(start.clone()).replaced = Some(replaced)
             });
             replaced
         };
-        store_revision(&self.context.get_view());
-        let replaced = store_revision(&*self.wait_for_confirmed_view().await?);
-        let source = &start.request.source;
-        let result = self.select_source(source, replaced).await.with_context(|| format!("cannot open {source}"));
+        let start_time = SystemTime::now() - self.context.transport.get_clock().get_time();
+        let mut replaced = store_revision(start.replaced.unwrap_or(self.context.get_view().get_latest_revision()));
+        let view = self.wait_for_confirmed_view().await?;
+        // This machine may have missed earlier commands while it was off, and later ones while it was cut off.
+        if start.replaced.is_none() && view.get_latest_revision().get_time() < start_time {
+            replaced = store_revision(view.get_latest_revision());
+        }
+        let (source, hash) = (&start.request.source, ContentHash::hash_value(&start.request));
+        let result = match &view.model {
+            Some(model) if model.has_start_request(self.context.get_id(), hash) => Ok(true),
+            _ => self.select_source(source, hash, replaced).await.with_context(|| format!("cannot open {source}")),
+        };
         *self.download_shortfall.lock() = None;
         match result {
             Ok(is_selected) => {
                 if !is_selected && start.replaced != Some(Revision::default()) {
-                    tracing::warn!("{source} was not requested, since another command has set the model");
+                    tracing::warn!(
+                        "{source} was not requested, since another command has set the model; `layerpool model set {source}` selects it"
+                    );
                 }
                 let request = Some(start.request);
                 self.update_settings(|settings| (settings.start_request, settings.unfinished_start) = (request, None));
@@ -86,7 +101,12 @@ impl ShardSupply {
     }
 
     /// Returns `false` if another command has replaced the revision `replaced`.
-    async fn select_source(self: &Arc<Self>, source: &str, replaced: Revision) -> anyhow::Result<bool> {
+    async fn select_source(
+        self: &Arc<Self>,
+        source: &str,
+        request_hash: ContentHash,
+        replaced: Revision,
+    ) -> anyhow::Result<bool> {
         let inherited = self.context.get_view().requested_workload.clone();
         let is_replaced = || self.context.get_view().get_latest_revision() != replaced;
         let get_options = || self.get_settings().unfinished_start.map(|start| start.options).unwrap_or_default();
@@ -111,7 +131,8 @@ impl ShardSupply {
         }
         let opened = self.open_request(&request, None).await?;
         let _lock = self.start_lock.lock().await;
-        let selection = ModelSelection::new(replaced, apply_options(&opened.workload)?, Some(opened.source.clone()));
+        let source = SelectedSource { start_request: Some(request_hash), ..opened.source.clone() };
+        let selection = ModelSelection::new(replaced, apply_options(&opened.workload)?, Some(source));
         let change = SelectionChange::Select { selection, replaced, is_provisional: false };
         loop {
             match self.context.control.change_selection(change.clone()).await {

@@ -80,7 +80,8 @@ impl ShardSupply {
         });
         let (key, profile, handle) = hash_source.await?;
         let workload = request.options.build_workload(key.model, profile.into(), inherited)?;
-        let source = SelectedSource { node: self.context.get_id(), location: key.location.clone() };
+        let source =
+            SelectedSource { node: self.context.get_id(), location: key.location.clone(), start_request: None };
         let mut guard = Arc::default();
         self.sources.send_modify(|sources| {
             guard = sources.get(&key).map(|source| source.command_guard.clone()).unwrap_or_default();

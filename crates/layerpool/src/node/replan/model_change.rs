@@ -147,7 +147,8 @@ impl PlanCommands {
                 _ => requested,
             };
         let options = ModelOptions { forced_placement: workload.forced_placement.clone(), ..options };
-        Ok((options.build_workload(workload.model, workload.profile.clone(), Some(workload))?, source.clone()))
+        let source = source.clone().map(|source| SelectedSource { start_request: None, ..source });
+        Ok((options.build_workload(workload.model, workload.profile.clone(), Some(workload))?, source))
     }
 
     /// Fails if `workload` cannot fit, before it displaces another request or causes a plan. A cluster that has never

@@ -599,3 +599,57 @@ async fn source_that_a_restart_would_forget_counts_as_no_copy() -> Result<()> {
     cluster.nodes[0].start_process()?;
     wait_for_reference_answer(&cluster).await
 }
+
+/// Waits until the creator's `up --model=synthetic:micro` has an outcome, and checks that the reference's model remains.
+async fn check_start_is_ignored(cluster: &Cluster) -> Result<()> {
+    wait_for_setting(&cluster.nodes[0], "/models/start_request/source", "synthetic:micro".into()).await?;
+    check_requested_model(cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn up_that_a_restored_disk_has_forgotten_undoes_no_later_command() -> Result<()> {
+    let (mut cluster, _) = prepare_file_cluster(1)?;
+    start_serving(&mut cluster).await?;
+    let node = &mut cluster.nodes[0];
+    node.kill_process();
+    let settings_path = node.data_directory.join("settings.json");
+    let backup = fs::read(&settings_path)?;
+    node.role_arguments = vec!["--model=synthetic:micro".into()];
+    node.start_process()?;
+    wait_for_served_source(node, "synthetic:micro").await?;
+    node.run_cli(&["model", "set", &cluster.options.model])?;
+    node.kill_process();
+    fs::write(settings_path, backup)?;
+    node.start_process()?;
+    check_start_is_ignored(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn up_of_a_disconnected_machine_replaces_only_earlier_commands() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(3)?;
+    cluster.nodes[0].budget_bytes = 1_000_000;
+    start_serving(&mut cluster).await?;
+    cluster.wait_for_status("all nodes vote", TIMEOUT, |status| status.voters.len() == 3).await?;
+    let backup = back_up_model(&mut cluster, &path)?;
+    let select_backup = async |node: &Node| {
+        wait_until("the backup is selected", TIMEOUT, async || node.run_cli(&["model", "set", &backup])).await
+    };
+    select_backup(&cluster.nodes[1]).await?;
+    let (creator, members) = cluster.nodes.split_first_mut().context("the cluster has no node")?;
+    creator.kill_process();
+    members.iter_mut().try_for_each(|node| node.pause_process())?;
+    creator.role_arguments = vec!["--model=synthetic:micro".into()];
+    creator.start_process()?;
+    wait_until("the creator runs", TIMEOUT, async || creator.endpoint.fetch_status().await).await?;
+    creator.pause_process()?;
+    members.iter_mut().try_for_each(|node| node.resume_process())?;
+    select_backup(&members[0]).await?;
+    creator.resume_process()?;
+    check_start_is_ignored(&cluster).await?;
+
+    cluster.nodes[0].kill_process();
+    select_backup(&cluster.nodes[1]).await?;
+    cluster.nodes[0].role_arguments = vec!["--model=synthetic:micro,layers=4".into()];
+    cluster.nodes[0].start_process()?;
+    wait_for_served_source(&cluster.nodes[0], "synthetic:micro,layers=4").await
+}
