@@ -8,6 +8,7 @@ use layerpool_planner::{
     ForcedStage, Pool, Workload, build_node_id, get_node_index, plan_formation, predict_first_token_seconds,
     predict_tokens_per_second, scale_fleet,
 };
+use layerpool_testbed::bench::scale_to_model;
 use layerpool_types::{Chain, ContentHash, LinkEstimate, ModelProfile, TrafficTotals};
 use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
 
@@ -22,6 +23,9 @@ pub struct LayoutOptions {
     /// Scale the fleet's budgets from its model_size to the size of this model
     #[arg(long)]
     scale: bool,
+    /// Scale the fleet's budgets, threads and links to this model, as `testbed chat` does
+    #[arg(long = "one-machine", conflicts_with = "scale")]
+    is_on_one_machine: bool,
     /// The chain, in place of the planner's choice
     #[arg(long, value_name = "NAME=LAYERS,...", value_delimiter = ',', value_parser = parse_stage)]
     stages: Option<Vec<ForcedStage>>,
@@ -90,6 +94,9 @@ impl LayoutOptions {
             (ContentHash::hash_value(&profile), self.context_tokens.min(profile.context_limit));
         let (session_count, forced_placement) = (self.session_count, self.stages.clone());
         let workload = Workload { model, profile: profile.clone(), session_count, context_tokens, forced_placement };
+        if self.is_on_one_machine {
+            scale_to_model(&mut fleet, &profile, session_count, context_tokens);
+        }
         let mut pool = Pool::from_fleet(&fleet);
         pool.set_source(build_node_id(0), &workload);
         let estimate_hop = |(from, to)| Some(fleet.estimate_path(get_node_index(from), get_node_index(to)));
