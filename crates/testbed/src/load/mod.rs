@@ -46,6 +46,9 @@ pub struct LoadOptions {
     /// The mean of the exponentially distributed pause between a reply and the next request
     #[arg(long = "think-time", value_name = "SECONDS", default_value_t = 0.0)]
     pub think_seconds: f64,
+    /// Lengthen every answer by this many tokens
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    pub extra_answer_tokens: usize,
     /// Give a request up after this time without an event
     #[arg(long = "event-timeout", value_name = "SECONDS", default_value_t = 600)]
     pub event_timeout_seconds: u64,
@@ -62,6 +65,7 @@ impl LoadOptions {
             duration_seconds,
             token_limit: u64::MAX,
             think_seconds: 0.0,
+            extra_answer_tokens: 0,
             event_timeout_seconds: 120,
             requests_logprobs: true,
         }
@@ -108,7 +112,8 @@ impl RunningLoad {
                 event_timeout: Duration::from_secs(options.event_timeout_seconds),
                 cancellation: cancellation.clone(),
             };
-            let user = ChatUser::new(seed, user_index, options.user_count, context_tokens);
+            let mut user = ChatUser::new(seed, user_index, options.user_count, context_tokens);
+            user.extra_answer_tokens = options.extra_answer_tokens;
             let think_random = ChaCha8Rng::seed_from_u64(seed.wrapping_add((user_index as u64) << 32));
             users.spawn(run_user(user, client, think_random, shared.clone()));
         }

@@ -45,6 +45,7 @@ const WORDS: &str = "the a of to and in for with on we our you please could shou
 
 /// One user, who holds one conversation at a time.
 pub struct ChatUser {
+    pub extra_answer_tokens: usize,
     random: ChaCha8Rng,
     traffic_seed: u64,
     user_index: usize,
@@ -61,6 +62,7 @@ impl ChatUser {
         random.set_stream((SYSTEM_PROMPTS.len() + user_index) as u64);
         let context_tokens = context_tokens as usize;
         Self {
+            extra_answer_tokens: 0,
             random,
             traffic_seed,
             user_index,
@@ -78,7 +80,7 @@ impl ChatUser {
             QUANTILE_STEPS.map(|step| (offsets.random::<f64>() + step * self.sequence_index as f64).fract());
         self.sequence_index += self.user_count;
         let mut kind = TURN_WEIGHTS[select_weighted_index(&TURN_WEIGHTS, kind_quantile)].0;
-        let max_tokens = self.compute_length(OUTPUT_LENGTH, output_quantile);
+        let max_tokens = self.compute_length(OUTPUT_LENGTH, output_quantile) + self.extra_answer_tokens;
         let distribution = if kind == TurnKind::Document { DOCUMENT_LENGTH } else { USER_MESSAGE_LENGTH };
         let length = self.compute_length(distribution, message_quantile);
         let message = create_message("user", &generate_text(&mut self.random, length));

@@ -14,17 +14,18 @@ use std::time::{Duration, Instant};
 
 const CUT_TIME: Duration = Duration::from_secs(30);
 const CHURN_TIME: Duration = Duration::from_secs(60);
+const POWER_LOSS_COUNT: usize = 90;
 /// How long after the recovery a killed node may still be listed as live.
 const DEATH_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long after its return a node may still be listed as dead.
 const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Applies faults to a cluster and watches it through nodes that no fault has touched.
-struct FailureRun<'a> {
-    cluster: &'a mut Cluster,
-    random: ChaCha8Rng,
+pub struct FailureRun<'a> {
+    pub cluster: &'a mut Cluster,
+    pub random: ChaCha8Rng,
     /// The names of the nodes that are dead or cut off now, and of those that ever were.
-    absent: BTreeSet<String>,
+    pub absent: BTreeSet<String>,
     touched: BTreeSet<String>,
     /// Untouched nodes that were reported dead.
     evicted: BTreeSet<String>,
@@ -43,18 +44,24 @@ pub async fn run_failure_phase(
     let (absent, touched, evicted) = Default::default();
     let mut run = FailureRun { cluster, random: ChaCha8Rng::seed_from_u64(seed), absent, touched, evicted };
     let before = run.wait_for_recovery().await?.0;
+    let mut phase_records = Vec::new();
     match phase {
         Phase::OneDeath => run.kill_one_member(&before).await?,
         Phase::MassDeath => run.kill_many_nodes(&before).await?,
         Phase::SwitchCut => run.cut_switch().await?,
+        Phase::PowerLosses => phase_records = run.repeat_power_losses(POWER_LOSS_COUNT).await?,
+        Phase::FewPowerLosses => phase_records = run.repeat_power_losses(POWER_LOSS_COUNT / 10).await?,
         _ => run.churn_nodes().await?,
     }
     if phase != Phase::SwitchCut {
         run.wait_for_deaths().await?;
     }
-    run.restart_nodes()?;
-    let return_time = Instant::now();
-    let seconds = run.wait_for_recovery().await?.1;
+    let stopped = Vec::from_iter((0..node_count).filter(|&index| !run.cluster.nodes[index].is_started()));
+    run.absent.clear();
+    let return_time = run.restart_nodes(&stopped).await?;
+    run.wait_for_recovery().await?;
+    let seconds = return_time.elapsed().as_secs_f64();
+    ensure!(seconds < TIMEOUT.as_secs_f64(), "the recovery took {seconds:.1} s; the limit is {TIMEOUT:?}");
     let records = load.drain_requests().await;
     let poll_seconds = return_time.elapsed().as_secs_f64();
     let stale_count = run.wait_for_agreement(return_time).await?;
@@ -71,11 +78,11 @@ pub async fn run_failure_phase(
         records.len(),
         death_log.evicted.len()
     );
-    Ok(records)
+    Ok(records.into_iter().chain(phase_records).collect())
 }
 
 impl FailureRun<'_> {
-    async fn observe_cluster(&mut self) -> Result<ClusterStatus> {
+    pub async fn observe_cluster(&mut self) -> Result<ClusterStatus> {
         tokio::time::sleep(POLL_INTERVAL).await;
         let untouched = self.cluster.nodes.iter().filter(|node| !self.touched.contains(&node.name));
         let status = untouched.choose(&mut self.random).context("no node is left")?.endpoint.fetch_status().await?;
@@ -84,7 +91,7 @@ impl FailureRun<'_> {
         Ok(status)
     }
 
-    async fn observe_until(&mut self, deadline: Instant) -> Result<()> {
+    pub async fn observe_until(&mut self, deadline: Instant) -> Result<()> {
         while Instant::now() < deadline {
             self.observe_cluster().await?;
         }
@@ -92,7 +99,7 @@ impl FailureRun<'_> {
     }
 
     /// The slots of the serving chains that have no absent node.
-    fn count_intact_slots(&self, status: &ClusterStatus) -> u32 {
+    pub fn count_intact_slots(&self, status: &ClusterStatus) -> u32 {
         let is_intact = |chain: &&ChainStatus| chain.stages.iter().all(|stage| !self.absent.contains(&stage.node));
         status.list_serving_chains().filter(is_intact).map(|chain| chain.slot_count).sum()
     }
@@ -150,14 +157,21 @@ impl FailureRun<'_> {
         self.touched.insert(self.cluster.nodes[node_index].name.clone());
     }
 
-    fn kill_node(&mut self, node_index: usize) {
+    pub fn kill_node(&mut self, node_index: usize) {
         self.cluster.nodes[node_index].kill_process();
         self.mark_absent(node_index);
     }
 
-    fn restart_nodes(&mut self) -> Result<()> {
-        self.absent.clear();
-        self.cluster.start_remaining_nodes()
+    /// Returns when the processes were started. It waits until they answer HTTP, which an observer's status does not
+    /// imply: a node gossips before its API listens, and an observer may never have heard of its death.
+    pub async fn restart_nodes(&mut self, node_indices: &[usize]) -> Result<Instant> {
+        node_indices.iter().try_for_each(|&index| self.cluster.nodes[index].start_process())?;
+        let return_time = Instant::now();
+        for &index in node_indices {
+            self.cluster.nodes[index].wait_for_api(TIMEOUT.saturating_sub(return_time.elapsed())).await?;
+            self.absent.remove(&self.cluster.nodes[index].name);
+        }
+        Ok(return_time)
     }
 
     async fn kill_one_member(&mut self, before: &ClusterStatus) -> Result<()> {

@@ -6,6 +6,7 @@ mod failures;
 mod fleet;
 mod formation;
 mod interfaces;
+mod power_losses;
 mod steady;
 mod traffic;
 
@@ -43,6 +44,10 @@ pub enum Phase {
     Churn,
     /// The response times of status and metrics
     Interfaces,
+    /// Two users for each node, and a power loss every 10 s for 15 minutes
+    PowerLosses,
+    /// The same for 90 s
+    FewPowerLosses,
 }
 
 fn create_options(binary: &Path, node_count: usize) -> ClusterOptions {
@@ -59,13 +64,15 @@ pub async fn run_scale(binary: &Path, options: &TestbedOptions, node_count: usiz
     let mut records = Vec::new();
     for &phase in phases {
         death_log.check_new_lines(&cluster, &BTreeSet::new())?;
-        match phase {
-            Phase::Idle => steady::measure_idle(&mut cluster).await?,
-            Phase::Interfaces => interfaces::time_interfaces(&cluster).await?,
-            Phase::Load => records.extend(steady::measure_load(&cluster).await?),
-            _ => records.extend(failures::run_failure_phase(&mut cluster, phase, &mut death_log).await?),
-        }
+        let result = match phase {
+            Phase::Idle => steady::measure_idle(&mut cluster).await.map(|()| Vec::new()),
+            Phase::Interfaces => interfaces::time_interfaces(&cluster).await.map(|()| Vec::new()),
+            Phase::Load => steady::measure_load(&cluster).await,
+            _ => failures::run_failure_phase(&mut cluster, phase, &mut death_log).await,
+        };
+        // A node's exit and its log explain a failed request to it.
         cluster.check_processes()?;
+        records.extend(result?);
     }
     death_log.check_new_lines(&cluster, &BTreeSet::new())?;
     drop(cluster);
