@@ -10,7 +10,7 @@ use layerpool_testbed::bench::{
 use layerpool_testbed::load::write_json_lines;
 use layerpool_testbed::status::ClusterStatus;
 use layerpool_testbed::{
-    Cluster, ClusterOptions, Testbed, check_recorded_answers, find_sibling_binary, run_to_completion,
+    Cluster, ClusterOptions, Reference, Testbed, check_recorded_answers, find_sibling_binary, run_to_completion,
 };
 use layerpool_types::ModelProfile;
 use std::path::{Path, PathBuf};
@@ -102,7 +102,13 @@ impl ChatOptions {
 
         let record_path = testbed.get_log_path(&format!("{name}-{}", testbed.seed)).with_extension("jsonl");
         write_json_lines(&record_path, &result.records)?;
-        check_recorded_answers(&options.binary, &self.original_path, options.context_tokens, &record_path)?;
+        if result.records.iter().all(|record| record.request["logprobs"] == true) {
+            check_recorded_answers(&options.binary, &self.original_path, options.context_tokens, &record_path)?;
+        } else {
+            // Text alone does not determine a real model's tokens, so these answers are generated again.
+            let original = ClusterOptions { model: self.original_path.display().to_string(), ..options.clone() };
+            Reference::start_processes(&testbed, &original, 1).await?.verify_records(&result.records).await?;
+        }
         eprintln!("    all {} answers equal the reference", result.records.len());
         values.extend(self.measure_acceptance(&record_path)?);
         Ok(values)
