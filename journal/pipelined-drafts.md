@@ -60,6 +60,9 @@ The row with 1.75 was rejected for its first tokens. The variants were temporary
 The stages shared one memory bus with other programs, so idle time was not free. One session's free chat accepted 196 of 1,573 drafts and ran at 0.98, where the
 simulation expects a small gain. A higher `MIN_EXPECTED_SAVING` should help there, and was not tried. No dense model was measured.
 
+The build before this change got 1.54 and 1.75 for one session's quotation in two rounds, and 0.96 and 1.00 for its code edits. With six sessions it got 1.27 and 1.32, and 1.07 and 1.39.
+So one session gains, and six sessions' code edits may have lost. The builds did not alternate, and 142 accepted drafts cannot explain a ratio of 1.39; repeat that on a quiet machine.
+
 ## Wrong guesses
 
 - The first rule for rows in a work assumed that all works of a run are equally long. One confident pair of rows slows every work behind it, since none can overtake.
