@@ -13,14 +13,18 @@ use std::time::Duration;
 /// From the end of an outage until tokens flow.
 const RESUMPTION_SECONDS: f64 = 3.0;
 
-/// Fails each stage in turn for `outage_seconds` while every slot streams, and with a request in the queue.
+/// The `--extra-sessions` of `outlast_outages`.
+pub const EXTRA_SESSION_COUNT: u32 = 2;
+
+/// Fails each stage in turn for `outage_seconds` while every slot and extra session streams, and with a request in the queue.
 pub async fn outlast_outages(harness: &mut Harness, kind: FaultKind, outage_seconds: u64) -> Result<String> {
     let status = harness.form_settled_cluster().await?;
     let (mut longest_seconds, mut stream_count) = (0.0f64, 0);
     for target in harness.list_stage_nodes(&status.chains)? {
         let client_index = harness.list_other_nodes(&[target])[0];
-        let mut streams: Vec<_> =
-            (0..harness.get_session_count()).map(|_| harness.send_request(client_index, 200, 200)).collect();
+        let mut streams: Vec<_> = (0..harness.get_session_count() + EXTRA_SESSION_COUNT)
+            .map(|_| harness.send_request(client_index, 200, 200))
+            .collect();
         try_join_all(streams.iter_mut().map(|progress| progress.changed())).await?;
         harness.send_request(client_index, 200, 4);
         let fault_time = get_unix_time();

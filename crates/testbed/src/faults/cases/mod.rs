@@ -120,7 +120,9 @@ impl Case {
     fn get_extra_session_count(self) -> Option<u32> {
         match self {
             Self::KilledStage | Self::PausedStage | Self::CutOffStage => Some(1),
-            Self::ShortPause | Self::ShortCutOff | Self::ShortRestart | Self::ShortPowerLoss => Some(0),
+            Self::ShortPause | Self::ShortCutOff | Self::ShortRestart | Self::ShortPowerLoss => {
+                Some(durability::EXTRA_SESSION_COUNT)
+            }
             Self::ClientDisconnects | Self::ClientStalls => Some(0),
             _ => None,
         }
