@@ -56,3 +56,8 @@ Short chats beside heavy requests, one run each. The table has the first token's
   prompts. In a unit test the median wait fell from seven chunks to two, and `simulate-chain` changed by under 2%.
 
 Sessions that all grow to the context were tested with twelve on the mock chain and three on real processes, at 2,048 tokens, but not with forty at 32,768.
+
+## What is left
+
+- The session limit is fixed. Nothing measures whether a further session still lowers the users' total wait.
+- A test shows that a `flex` answer pauses during a chat, but its cost to that chat was not timed. Responses do not report the tier.

@@ -77,6 +77,15 @@ So one session gains, and six sessions' code edits may have lost. The builds did
   It is kept because real quotations gain from it. Decide again with a real drafter.
 - Both drafters answer at once. One that computes elsewhere also needs an input that makes the scheduler issue rows when drafts arrive.
 
+## A design for draft models, not built
+
+1. Control: the selection gets an optional second manifest. `model set` refuses it unless its token bytes equal the served model's, and names the first difference.
+2. Planner: the drafter is a one-stage chain of the draft model with the same slots and context, costed by `compute_stage_memory`, on a spare or else the stage with the most free memory. List it beside the chain and outside the chain's hash, so that its loss or move breaks nothing. Its KV is the main cost (49 kB a token for Granite): allow a shorter context, and no drafts beyond it.
+3. Drafter node: reuse `Executor` and `PrefixCache`. Messages: `Open{stream, scope, tokens, sampling}`, `Advance{stream, position, token}`, `Close`; replies `{stream, start_position, previous_token, drafts}`. It samples with the request's seed and position (shared Gumbel noise), without the grammar; confidence is its probability of the token. It runs ahead until the product of confidences is below 0.05, and rewinds on a mismatch. Prefill the prompt at admission, not at submission.
+4. First stage: `Scheduler::add_drafter` takes a factory; the `Drafter` is a deque that `record_token` pops or clears. Add `Scheduler::handle_drafts(stream, …, now)` to fill it and call `issue_rows`, and an `Output` for the three messages. The factory needs the stream id. A reply is dropped unless it continues the deque. Today's calibration scores only drafts that have arrived before their token.
+5. Prediction layers: the last stage returns drafts in `Completion`, into the same deque. They exist only after a trip, so it must draft several positions at once.
+6. Then refit `MIN_EXPECTED_SAVING` and `BLOCKING_WEIGHT` (drafting/costs.rs), charge the drafter in `simulate-chain`, and export acceptance by `Drafter::get_name`.
+
 ## Tests
 
 `stage/simulation.rs` runs the shipped protocol, scheduler and executors on up to eight stages against the reference, with lost, repeated and reordered datagrams, resets and restarts.
