@@ -30,6 +30,9 @@ the day; `docs/` has the current ones.
 - [Verifying and transferring a hub's files](hub-transfers.md)
 - [Synthetic models that behave like real ones](synthetic-models.md)
 - [Tokenizer, chat templates and output parsing](tokenizer-and-chat.md)
+- [The model crate's split, and a metadata format that can grow](metadata-format.md)
+- [Only a command selects the model](model-selection.md)
+- [One syntax tree for the grammar and the parser](call-syntax.md)
 
 ## Pipeline
 
@@ -46,6 +49,11 @@ the day; `docs/` has the current ones.
 - [Decode frames on lossy hops](lossy-hops.md)
 - [Speculative decoding from n-grams](speculation.md)
 - [The width of activations on the wire](activation-width.md)
+- [Admission by the pages in use](admission.md)
+- [Several works of one session in flight](pipelined-drafts.md)
+- [One lease for each stream](stream-leases.md)
+- [Streams that move to another chain](moved-streams.md)
+- [Routing by observed speed](routing-by-speed.md)
 
 ## Placement and shards
 
@@ -71,6 +79,9 @@ the day; `docs/` has the current ones.
 - [One disk accounting, and plans that cannot loop](disk-accounting.md)
 - [Simulating the control plane](simulation.md)
 - [The CPU time of an idle node](idle-cpu.md)
+- [Standby chains](standby-chains.md)
+- [One epoch never names two plans](epochs.md)
+- [One migration](migration.md)
 
 ## Network
 
@@ -94,6 +105,8 @@ the day; `docs/` has the current ones.
 - [Response times at `55df319`](response-times.md)
 - [Input as people type it](input.md)
 - [macOS and Windows without such a machine](other-systems.md)
+- [A command that exits with 0 is durable](durable-commands.md)
+- [The fields of the current SDKs](sdk-fields.md)
 
 ## Testing
 
@@ -109,4 +122,4 @@ the day; `docs/` has the current ones.
 
 ## Bugs
 
-Each file of `bugs/` says who found one bug, how it showed, its cause, the fix and its cost, and the test. Its second paragraph has the status. [Their cost in speed](cost-of-fixes.md) was measured together.
+The bugs are [indexed by cause](bugs/README.md). Each file says who found one bug, how it showed, its cause, the fix and its cost, and the test. Its second paragraph has the status. [Their cost in speed](cost-of-fixes.md) was measured together.
