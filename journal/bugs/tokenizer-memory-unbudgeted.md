@@ -52,5 +52,8 @@ Both were run on a directory of 574afca with SmolLM2-135M, whose assignment grew
 kept serving, schemas included, and status named the shortfall.
 A node without layers is in no plan, so nothing checks that its budget holds the tokenizer.
 
+**The source's encoded shard** stayed in memory beside the decoded one. As the executable grew, the first test below reached 68.5 MB against its limit of 68.1.
+That copy is now in an unnamed file.
+
 **Tests.** In crates/layerpool/tests/cluster/model_sources.rs: `source_of_a_large_vocabulary_stays_within_the_fixed_overhead`, `last_stage_shares_its_tokenizer_with_the_api`
 and the former expected failure `last_stage_of_a_huge_vocabulary_stays_within_the_fixed_overhead_of_a_full_budget`, which now also enforces a schema.

@@ -88,12 +88,12 @@ impl ModelFile {
     }
 
     pub fn get_metadata(&self) -> &ModelMetadata {
-        self.metadata.get_or_init(|| self.decode_metadata())
+        self.metadata.get_or_init(|| self.decode_metadata().expect("this process encoded the shard"))
     }
 
-    fn decode_metadata(&self) -> ModelMetadata {
-        let bytes = self.shards[&ShardKey::Metadata].read_all("the metadata shard", u64::MAX);
-        bytes.and_then(|bytes| ModelMetadata::decode_bytes(&bytes)).expect("the shard was encoded in memory")
+    fn decode_metadata(&self) -> Result<ModelMetadata> {
+        let content = &self.shards[&ShardKey::Metadata];
+        ModelMetadata::decode_stream(content.clone(), content.get_length() as usize)
     }
 
     pub fn get_header(&self) -> &ModelHeader {
@@ -120,7 +120,7 @@ impl ModelFile {
 
     /// This model's metadata in the format that has the content of `shard`.
     pub fn find_metadata_encoding(&self, shard: &ShardManifest) -> Option<MetadataEncoding> {
-        self.decode_metadata().list_encodings().find(|encoding| {
+        self.decode_metadata().ok()?.list_encodings().find(|encoding| {
             let chunks = encoding.bytes.chunks(shard.chunk_bytes.max(1) as usize);
             chunks.map(ContentHash::hash_bytes).eq(shard.chunk_hashes.iter().copied())
         })
@@ -134,6 +134,17 @@ impl ModelFile {
     /// Serves `bytes`, from `find_metadata_encoding`, as the metadata shard.
     pub fn with_metadata_bytes(mut self, bytes: Vec<u8>) -> Self {
         self.shards.insert(ShardKey::Metadata, Extent::from_bytes(bytes));
+        self
+    }
+
+    /// Moves the encoded metadata, which has megabytes, into an unnamed file in `directory`. It stays in memory if that
+    /// cannot be written, since a model must open on a full disk.
+    pub fn with_metadata_on_disk(mut self, directory: &Path) -> Self {
+        let mut content = self.shards[&ShardKey::Metadata].clone();
+        let write_file = |mut file| io::copy(&mut content, &mut file).map(|byte_count| Extent::new(file, byte_count));
+        if let Ok(extent) = tempfile::tempfile_in(directory).and_then(write_file) {
+            self.shards.insert(ShardKey::Metadata, extent);
+        }
         self
     }
 

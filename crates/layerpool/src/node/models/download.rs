@@ -69,13 +69,14 @@ impl ShardSupply {
         // The thread outlives a caller that is cancelled, and its progress must not.
         let weak_slot = Arc::downgrade(&slot);
         self.progress_slots.lock().push(weak_slot.clone());
+        let data_directory = self.context.data_directory.clone();
         let open_and_read = move || {
             let report_progress =
                 |progress| _ = weak_slot.upgrade().map(|slot| slot.lock().replace(convert_progress(progress)));
             let _sleep_block = matches!(source, ModelSource::Hub { .. }).then(|| {
                 IdleSleepBlock::acquire_block().inspect_err(|error| tracing::info!("cannot block idle sleep: {error}"))
             });
-            let file = open_model(&source, &cache, &report_progress)?;
+            let file = open_model(&source, &cache, &report_progress)?.with_metadata_on_disk(data_directory.get_path());
             if file.is_remote() {
                 tracing::info!("{source} does not fit this machine's disk, so its shards are read from the hub");
             }
@@ -100,6 +101,7 @@ impl ShardSupply {
         let mut may_repair = is_hub && comparison == Comparison::HashesWithRepair;
         loop {
             let (store, manifest) = (self.store.clone(), manifest.clone());
+            let data_directory = self.context.data_directory.clone();
             let attach_file = move |file: ModelFile, report_progress: ProgressCallback| {
                 let mut keys = list_matching_weights(&file, &manifest, comparison, report_progress)?;
                 let encoding =
@@ -111,7 +113,7 @@ impl ShardSupply {
                 let Some(MetadataEncoding { bytes, is_incomplete }) = encoding else {
                     return Ok(Some(store.add_source(manifest, &keys, Arc::new(file))?));
                 };
-                let file = Arc::new(file.with_metadata_bytes(bytes));
+                let file = Arc::new(file.with_metadata_bytes(bytes).with_metadata_on_disk(data_directory.get_path()));
                 if is_incomplete {
                     // The store keeps its copy, and status reports that the source has other metadata.
                     drop(store.add_source(manifest.clone(), &[ShardKey::Metadata].into(), file.clone())?);
