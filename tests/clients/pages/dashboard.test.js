@@ -204,8 +204,8 @@ testPage("a pause names whom it interrupts, and is shown as a pause", async (pag
   const node = await findLastStageNode();
   await page.goto(node.dashboardLink);
   const chatPage = await startChatAs(page, "Bo");
-  const retries = recordRequests(chatPage);
   await page.locator("#requests").getByText("writing").waitFor();
+  const retries = recordRequests(chatPage);
   await clickButton(page, "Pause");
   await page.getByText("Pausing now interrupts 1 answer, for Bo.").waitFor();
   await clickButton(page, "Pause now");
@@ -218,13 +218,13 @@ testPage("a pause names whom it interrupts, and is shown as a pause", async (pag
   await page.locator("#facts div", { hasText: "Pooled memory300 MB" }).waitFor();
   await page.locator("#plans li:first-child").filter({ hasText: node.name }).getByText("paused").waitFor();
 
-  await waitUntil(async () => retries.length > 0);
   const countCharacters = async () => (await chatPage.locator(".assistant").textContent()).length;
   const interruptedLength = await countCharacters();
   await waitUntil(async () => (await countCharacters()) > interruptedLength + 50);
   await clickButton(chatPage, "Stop");
   await waitForState(chatPage, "stopped");
   assert.deepEqual(await readMessages(chatPage, ".versions"), []);
+  assert.deepEqual(retries, [], "the stream did not continue on the standby chain");
 
   await clickButton(page, "Resume");
   await page.locator("#facts div", { hasText: "Pooled memory450 MB" }).waitFor();
