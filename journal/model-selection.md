@@ -64,3 +64,6 @@ One external script, `hub_update_ignored.py`, expects a restart to adopt a hub's
 A relay that restarted without its hub waited for shards that no member had. After 120 s the leader excluded it for making no progress,
 so it could not take another model either. Its header request also waited silently for up to 24 hours. Such a wait is no stall now, and
 status names the hub's error after 2 s. A hub that fails while its relay runs still counts as that node's stall.
+
+A restarted leader assumes that an unreported chain has streams, and gives it 60 s to reload. That delayed the same remedy, so the
+assumption does not apply while a shard has no source and no member is opening one.

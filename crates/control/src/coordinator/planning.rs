@@ -17,7 +17,7 @@ use super::{
     transition::{ends_streams, mark_blocked_chains},
     verdict::Verdicts,
 };
-use crate::{members::is_reachable, node::Effects, state::State};
+use crate::{members::is_reachable, members::lacks_shard_source, node::Effects, state::State};
 use layerpool_membership::HopError;
 use layerpool_planner::{Change, ChangeKind, Hop};
 use layerpool_transport::compute_next_tick;
@@ -432,9 +432,16 @@ fn is_resuming(step: &Step, verdicts: &Verdicts, id: &ChainId) -> bool {
         // At first a returned stage reports no shards.
         let may_reload =
             |start_ms| verdict.observation.is_fetched() || step.get_age(start_ms) < Timer::MaxGrace.get_duration();
-        (status.is_pending() || status.outage_start_ms.is_some_and(may_reload))
-            && !verdict.is_faulty()
-            && verdict.stream_epoch.is_some()
+        // A change of model is the remedy for a lost source, so it does not wait for streams that are only assumed.
+        let has_lost_source = |chain: &Chain| {
+            !verdict.has_stream_report()
+                && step.members.values().all(|member| !member.facts.storage.is_opening_source)
+                && chain.stages.iter().any(|stage| lacks_shard_source(step.members, chain, stage.node))
+        };
+        let is_reloading = status.outage_start_ms.is_some_and(may_reload)
+            && (verdict.observation.is_fetched()
+                || !step.draft.chains.get_row(id).is_some_and(|chain| has_lost_source(chain)));
+        (status.is_pending() || is_reloading) && !verdict.is_faulty() && verdict.stream_epoch.is_some()
     })
 }
 

@@ -92,6 +92,11 @@ impl Verdict {
         !self.refusals.is_empty() || !self.observation.silent_nodes.is_empty() || !self.failed_hops.is_empty()
     }
 
+    /// Whether a stage has reported the chain's streams. Otherwise `stream_epoch` is an assumption.
+    pub fn has_stream_report(&self) -> bool {
+        self.history.streams.is_some()
+    }
+
     /// The nodes that make the chain faulty, each with the reason.
     fn list_faulty_nodes(&self, step: &Step) -> BTreeMap<NodeId, String> {
         let silent = self.observation.silent_nodes.iter().map(|node| (*node, "it stopped answering".to_owned()));

@@ -91,11 +91,13 @@ fn old_model_serves_fewer_slots_if_a_machine_fails_after_its_chain_was_retired()
 
 #[test]
 fn node_that_has_waited_for_a_shard_without_a_source_takes_another_model_at_once() {
-    let mut world = World::start_serving(1, &[(12, WIRED_LINK)], true);
-    world.machines[0].shards.remove(&build_workload(0).model);
-    world.start_process(0);
-    world.run_seconds(150);
-    assert!(world.list_views().all(|view| view.explanation.contains("no present node has")));
-    set_workload(&mut world, 0, &build_workload(1));
-    world.wait_until(10, World::has_all_slots);
+    for wait_seconds in [10, 150] {
+        let mut world = World::start_serving(1, &[(12, WIRED_LINK)], true);
+        world.machines[0].shards.remove(&build_workload(0).model);
+        world.start_process(0);
+        world.run_seconds(wait_seconds);
+        assert!(world.list_views().all(|view| view.explanation.contains("no present node has")));
+        set_workload(&mut world, 0, &build_workload(1));
+        world.wait_until(10, World::has_all_slots);
+    }
 }
