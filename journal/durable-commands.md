@@ -22,7 +22,7 @@ The stores existed because the only voter of a small cluster could not commit on
 | --- | --- |
 | `keys revoke` exits with 1 there | Breaks a documented promise, and two fault tests |
 | Replace redb with a reserved file | Three syncs and two copies for each commit, and a new file name in every backup instruction |
-| **A redb backend that allocates blocks when the file grows, and never frees them** | Chosen. 35 lines, and 1 MiB on each node in place of about 70 KiB |
+| **A redb backend that allocates blocks when the file grows, and never frees them** | Chosen. 50 lines, and 1 MiB on each node in place of about 70 KiB |
 
 A node's first write replaces the file, since a restored one may be sparse or lack Btrfs's no-copy-on-write flag. Voters with a full disk now also
 commit plans. File systems that always copy on write (APFS, ZFS) can still refuse, and the command then fails.
@@ -43,6 +43,9 @@ A commit is as durable as the voters' disks. If a sole voter is restored before 
 
 **Cost.** `share` needs a quorum. A revocation without one takes 10 s to report that it is uncommitted, although it is in force at once.
 Replacing the file `api-key` no longer revokes the link; `share --stop` does.
+
+Three earlier reproduction scripts require exit status 0 without a quorum in their set-up, and are obsolete: `revocation_lost_with_its_node`,
+`revocation_dropped_on_full_disk` and `revocations_beyond_gossip_limit`. Copies that expect status 1 found no valid revoked key.
 
 ## TLS
 

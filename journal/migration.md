@@ -21,8 +21,23 @@ positional encoding, so no stored type could change.
 **Rejected.** Migrating in memory when the disk is full. Every later write would need to know whether the old files are still authoritative, which
 is how the previous release got three fallbacks for one revocation. The node now exits and names the full disk; deleting the pages first usually makes the room.
 
+## Machines on different releases
+
+The handshake's `Hello` has had one layout in every release, and TLS has authenticated its sender. It therefore already is a frozen announcement of the
+version, which even the previous release sends, and no new message was needed. Status names each member that has shown another version in the last two
+minutes. While one of them is a voter, the leader changes no voter except for a removal. Otherwise the votes follow the machines that are upgraded last.
+
+The cost is that a failed voter is not replaced either until the upgrade is complete. A vote can still move if its machine is off for over 5 s between the
+two releases, and a chain through such a machine is repaired as if it were dead.
+
+Not built: restarting the machines together. A node would hash its executable's path when that changes, gossip the new wire version as a fact and keep
+serving. Once the voters and one complete chain have it, a committed command would drain the streams and have those nodes execute the new file.
+
 ## Tests
 
 `crates/layerpool/tests/fixtures` has directories that the three releases' own binaries wrote. `data-directory-4` is a cluster of three voters with keys,
 a revocation, a stopped and a valid link, a removal, a `memory` command and shards. `cli/data_directory/upgrade.rs` also interrupts the
 migration after each step and runs it on a full disk.
+
+Four running nodes of 574afca with a GGUF file were also upgraded two at a time. They served 2 s after the last start, under the same plan, with no shard
+transferred, the same link and keys, and the new reference's text.

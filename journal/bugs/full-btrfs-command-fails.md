@@ -15,4 +15,6 @@ so the reservation lasted for one write. Later writes needed a free block for th
 
 **Fix.** The settings are padded with spaces to a multiple of 8 KiB, so they always own their blocks.
 
+With that and [the reserved control state](../durable-commands.md), none of 40 such runs failed.
+
 **Tests.** The failing test is unchanged. `settings_keep_their_reserved_blocks_on_btrfs` checks the cause directly.

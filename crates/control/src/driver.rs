@@ -122,6 +122,7 @@ impl Driver {
             self.node.handle_wake(self.clock.get_time());
         }
         self.node.set_incompatibilities(self.transport.list_incompatible_peers().into_iter().map(|(_, reason)| reason));
+        self.node.set_other_release_nodes(self.transport.list_other_versions().into_keys().collect());
         let Effects { messages, write, plan_jobs, hops, path_checks, committed, view, results, deadline } =
             self.node.advance_time(self.clock.get_time(), self.unix_seconds);
         for (to, message) in messages {

@@ -22,7 +22,7 @@ use layerpool_transport::{ClusterSecret, Incompatibility};
 use layerpool_types::{Availability, LinkEstimate, NodeId, WorkerReport, format_size};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 const MERGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -61,6 +61,7 @@ pub struct ControlNode {
     /// The process started from a stored state, and has not met a running leader since.
     is_cold_start: bool,
     exclusion: Option<Exclusion>,
+    other_release_nodes: BTreeSet<NodeId>,
     /// Has sent `VoterCannotWrite` since a leader last answered this node.
     blocked_voter: Option<NodeId>,
     /// Sent to a leader that still answers this node, since the only disk with the removal may have been lost.
@@ -92,6 +93,7 @@ impl ControlNode {
             coordinator: None,
             is_cold_start: !is_new_cluster,
             exclusion: None,
+            other_release_nodes: BTreeSet::new(),
             blocked_voter: None,
             own_removal: None,
             join_secret: None,
@@ -140,6 +142,11 @@ impl ControlNode {
         // A removal is permanent.
         let removal = self.exclusion.filter(|exclusion| *exclusion == Exclusion::Removed);
         self.exclusion = reasons.filter_map(find_exclusion).max().max(removal);
+    }
+
+    /// `nodes` are members that have recently shown another wire version.
+    pub fn set_other_release_nodes(&mut self, nodes: BTreeSet<NodeId>) {
+        self.other_release_nodes = nodes;
     }
 
     pub fn set_report(&mut self, now: Duration, report: WorkerReport) {
@@ -317,6 +324,7 @@ impl ControlNode {
                     ChaCha8Rng::from_rng(&mut self.random),
                 )
             });
+            coordinator.set_other_release_nodes(&self.other_release_nodes);
             coordinator.advance_coordination(now, unix_seconds, &self.members, &mut self.consensus, effects);
         }
         self.send_unmerged_changes(now);

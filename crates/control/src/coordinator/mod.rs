@@ -130,6 +130,10 @@ impl Coordinator {
         }
     }
 
+    pub fn set_other_release_nodes(&mut self, nodes: &std::collections::BTreeSet<NodeId>) {
+        self.voter_selector.other_release_nodes.clone_from(nodes);
+    }
+
     pub fn get_term(&self) -> u64 {
         self.term
     }

@@ -27,6 +27,8 @@ enum Suitability {
 
 #[derive(Default)]
 pub(super) struct VoterSelector {
+    /// Running members with another wire version.
+    pub other_release_nodes: BTreeSet<NodeId>,
     /// When each voter and learner began to receive this leader's heartbeats.
     tracking_times: BTreeMap<NodeId, Duration>,
     excluded_until: BTreeMap<NodeId, Duration>,
@@ -50,6 +52,12 @@ impl VoterSelector {
             return step.draft.header.voters.outgoing.clear();
         }
         let current = step.draft.header.voters.current.clone();
+        // Otherwise the votes would follow the machines that are upgraded last, and the others would wait for those.
+        if !current.is_disjoint(&self.other_release_nodes) && !current.iter().any(&is_leaving) {
+            self.difference_time = None;
+            self.tracking_times.clear();
+            return consensus.set_chosen_voters(current);
+        }
         let lagging = self.list_lagging_nodes(now, consensus);
         self.excluded_until.retain(|_, time| now < *time);
         self.excluded_until

@@ -139,7 +139,12 @@ fn list_failures(result: &std::io::Result<Reachability>) -> Vec<&'static str> {
 pub fn list_network_warnings(context: &NodeContext, members: &MemberMap, names: &DisplayNames) -> Vec<String> {
     let peers = context.transport.list_incompatible_peers().into_iter();
     let mut warnings: Vec<_> = peers
-        .filter(|(_, reason)| !matches!(reason, Incompatibility::Cluster(_)))
+        .filter(|(_, reason)| match reason {
+            Incompatibility::Cluster(_) => false,
+            // A member is named below. A machine that has no state yet knows no names.
+            Incompatibility::WireVersion(_) => context.get_view().nodes.is_empty(),
+            _ => true,
+        })
         .map(|(address, reason)| format!("cannot use the node at {address}: {reason}"))
         .collect();
     let is_blocked = |member: &Member| member.link.is_inbound_blocked && member.state != MemberState::Dead;

@@ -477,3 +477,26 @@ fn plan_that_a_recovery_behind_a_partition_discards_is_named_on_every_node() {
     };
     assert!(world.list_views().all(|view| !view.plans.contains(&plan) && names_plan(view)));
 }
+
+#[test]
+fn voter_on_another_release_keeps_its_vote_until_it_stops_or_is_removed() {
+    for is_removed in [false, true] {
+        let mut world = start_cluster(1, 4);
+        let (leader, voters) =
+            (get_machine_index(world.checker.newest.header.leader.unwrap()), world.list_voter_machines());
+        let upgraded = *voters.iter().find(|index| **index != leader).unwrap();
+        let id = world.machines[upgraded].id;
+        let set_other_release_nodes = |world: &mut World, nodes| {
+            world.machines[leader].process.as_mut().unwrap().control.set_other_release_nodes(nodes);
+        };
+        world.kill_processes([upgraded]);
+        set_other_release_nodes(&mut world, [id].into());
+        world.assert_throughout(60, |world| world.list_voter_machines() == voters);
+        if is_removed {
+            world.run_request(leader, Request::RemoveNode(id)).unwrap();
+        } else {
+            set_other_release_nodes(&mut world, [].into());
+        }
+        world.wait_until(15, |world| !world.list_voter_machines().contains(&upgraded));
+    }
+}
