@@ -82,7 +82,7 @@ async fn twenty_random_placements_equal_the_reference() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn killed_member_fails_its_streams_explicitly_and_service_returns() -> Result<()> {
+async fn streams_of_a_killed_member_continue_on_a_standby_and_service_returns() -> Result<()> {
     let testbed = Testbed::create_uniform(5, "130 MB", Isolation::Loopback)?;
     let mut cluster = Cluster::start_on_all_hosts(&testbed, &create_options()).await?;
     let before = cluster.wait_until_serving(TIMEOUT).await?;
@@ -102,8 +102,14 @@ async fn killed_member_fails_its_streams_explicitly_and_service_returns() -> Res
         cluster.nodes[target_index].kill_process();
     };
     let (mut records, ()) = tokio::join!(join_all(clients.iter().zip(0..).map(run_stream)), kill_target);
-    assert!(records.iter().any(|record| matches!(record.outcome, Outcome::ErrorEvent(_))));
-    assert!(records.iter().all(|record| matches!(record.outcome, Outcome::ErrorEvent(_) | Outcome::Completed)));
+    for record in &records {
+        assert_eq!(record.outcome, Outcome::Completed);
+        assert!(
+            record.get_epoch().is_some() && record.chains.len() > 1 && record.chains[0].id == chain.id,
+            "{:?}",
+            record.chains
+        );
+    }
 
     let is_repaired =
         |status: &layerpool_testbed::status::ClusterStatus| status.epoch > before.epoch && status.state == "serving";

@@ -300,6 +300,12 @@ async fn stalled_check_sends_keep_alives_and_delays_no_repeated_schema() -> Resu
 
     Command::new("kill").arg("-STOP").args(&worker_ids).status()?;
     let send_requests = async {
+        // The worker's other threads run until its main thread has been scheduled to take the signal.
+        wait_until("the worker has stopped", TIMEOUT, async || {
+            ensure!(read_worker_status(process_id, "State:") == ["T"]);
+            Ok(())
+        })
+        .await?;
         let mut body = create_request(json!({"const": 7}), true, 200);
         body["stream"] = true.into();
         let (stream, path) = (endpoint.open_connection().await?, "/v1/chat/completions");
