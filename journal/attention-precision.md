@@ -1,5 +1,7 @@
 # 8-bit attention for distant positions
 
+This design was [withdrawn](attention-16-bits.md).
+
 ## The problem
 
 On the studio's real layers, attention was two thirds of a 30,000-token prefill, and added 97 ms to each token decoded at that

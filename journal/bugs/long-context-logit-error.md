@@ -1,6 +1,6 @@
 # Logits are less accurate beyond position 512
 
-Id: KB22, KB54. Status: open.
+Id: KB22, KB54. Status: fixed.
 
 **Found by** model-run comparisons with Transformers. The documented check had only 300 tokens.
 
@@ -12,8 +12,7 @@ weights the divergence from Transformers is 0.9 to 1.2 times llama.cpp's. No rea
 **Cause.** Attention has 8 bits in the chunks between the first and the query's own; see [attention-precision.md](../attention-precision.md).
 MiniMax's error at short contexts rose when the matrix inputs became narrower.
 
-**Why it is open.** No fix was built. Wider operands would slow long contexts and change the numerics version, and so every seed's
-output and every stored page.
+**Fix.** [Every chunk has 16-bit operands](../attention-16-bits.md). The errors at positions 512 to 1,000 are now at most 0.8%.
 
-**Tests.** `attention_is_as_accurate_beyond_position_512_as_before_it` in crates/kernels/tests/kernels/attention.rs, which is expected
-to fail: 1.8% against 0.08%. `compare_with_peers.py logits --long-context`, which CI does not run, fails for 26 of the 27 models.
+**Tests.** `attention_is_as_accurate_beyond_position_512_as_before_it` in crates/kernels/tests/kernels/attention.rs: 0.03% against 0.04%, where it was 1.8% against 0.08%.
+`compare_with_peers.py logits --long-context` passes for all models, in CI.

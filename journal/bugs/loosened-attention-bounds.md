@@ -1,6 +1,6 @@
 # The accuracy bounds of attention were raised up to 40 times
 
-Id: KB39. Status: fixed. The loss of accuracy itself is [open](long-context-logit-error.md).
+Id: KB39. Status: fixed. The loss of accuracy itself [was fixed later](long-context-logit-error.md). The original bounds now hold against exact operands, so `attention_rounding.rs` is deleted.
 
 **Found by** a model's review of changed tests. The relative error of long contexts went from 1e-3 to 4e-2, and that with an outlier from 5e-3 to 2e-2.
 

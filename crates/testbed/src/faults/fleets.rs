@@ -46,8 +46,10 @@ impl Topology {
     }
 
     /// The last machine is an extra one that runs no node at first.
-    pub fn build_fleet(self, options: &ClusterOptions) -> Result<Fleet> {
-        let cache_bytes = KV_BYTES_PER_TOKEN_AND_LAYER * u64::from(options.session_count * options.context_tokens);
+    pub fn build_fleet(self, options: &ClusterOptions, preset: &str) -> Result<Fleet> {
+        // The index keys of `indexed`, averaged over its layers.
+        let token_bytes = KV_BYTES_PER_TOKEN_AND_LAYER + if preset == "indexed" { 36 } else { 0 };
+        let cache_bytes = token_bytes * u64::from(options.session_count * options.context_tokens);
         let layer_bytes = std::fs::metadata(&options.model)?.len() / LAYER_COUNT + cache_bytes;
         let build_fleet = |wired_count, wired_link, wireless_count, layer_count: u64| {
             let groups = [("desktop", wired_count, wired_link), ("laptop", wireless_count, WIRELESS_LINK)];

@@ -71,7 +71,8 @@ impl Harness {
         let staged_model = synthesize_model(&options.binary, &options.preset, staging_directory.path())?;
         let session_count = topology.get_session_count();
         let mut cluster_options = ClusterOptions::new(&options.binary, &staged_model, session_count, CONTEXT_TOKENS);
-        let testbed = Testbed::create_for_fleet(topology.build_fleet(&cluster_options)?, &options.testbed)?;
+        let testbed =
+            Testbed::create_for_fleet(topology.build_fleet(&cluster_options, &options.preset)?, &options.testbed)?;
         cluster_options.model = testbed.get_directory().join("model.gguf").display().to_string();
         cluster_options.node_arguments.push(format!("--disk={DISK_BUDGET_BYTES}"));
         std::fs::rename(staged_model, &cluster_options.model)?;
