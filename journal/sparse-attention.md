@@ -39,3 +39,8 @@ Decode read at 40 to 59% of the best plain read with either instruction set, als
 
 By llama.cpp's source, it is layer 78: `eh_proj` of the normalized embedding of the next token joined with the normalized output of `output_norm`, then an ordinary layer, `shared_head_norm` and the output head.
 So the last stage needs the embedding, one more shard and one more layer of cache, filled for every prompt row. Its result feeds the next draft. The configuration has `index_share_for_mtp_iteration`, while llama.cpp attends densely there.
+
+## Faults
+
+With `--preset indexed`, two campaigns of eight faults and `stored-pages` passed. `stored-pages` and `killed-stage` first failed, with fleets whose budgets did not count the index keys.
+`killed-stage` then timed out while filling the slots, as it did with the default preset on the same loaded machine. That was not traced, so the case has not passed on this model.

@@ -28,7 +28,7 @@ type CallPosition = (usize, usize);
 
 /// For each message, the call that it answers. Some clients reuse ids, so that is the first unanswered call with the
 /// id in the latest message that has one.
-fn find_call_positions(messages: &[Value]) -> Vec<Option<CallPosition>> {
+pub fn find_call_positions(messages: &[Value]) -> Vec<Option<CallPosition>> {
     let mut unanswered_calls = HashMap::<&str, VecDeque<CallPosition>>::new();
     let mut call_positions = Vec::new();
     for (message_index, message) in messages.iter().enumerate() {

@@ -43,6 +43,32 @@ pub fn build_constrained_syntax(
     Ok((CallSyntax { nodes: tree.into_nodes(), block, reasoning_block, is_constrained: true }, body))
 }
 
+pub fn get_function_name(function: &Value) -> Result<&str, ChatError> {
+    let name = function["name"].as_str().unwrap_or_default();
+    if name.is_empty() || !name.chars().all(is_name_character) {
+        return Err(ChatError::Schema(format!(
+            "the function name {name:?} is empty or has whitespace, brackets or quotes"
+        )));
+    }
+    Ok(name)
+}
+
+/// The schema of all arguments as one JSON object.
+pub fn write_arguments_schema(parameters: &Value, is_strict: bool) -> Result<String, ChatError> {
+    let mut parameters = match parameters {
+        Value::Object(keywords) if !keywords.is_empty() => parameters.clone(),
+        _ => json!({"properties": {}}),
+    };
+    parameters["type"] = "object".into();
+    // Functions take no arguments besides those that they declare, unless they say so.
+    if parameters["properties"].is_object()
+        && schema::find_other_keyword(&parameters, &["type", "properties", "required"]).is_none()
+    {
+        parameters["additionalProperties"] = false.into();
+    }
+    write_enforced_schema(&parameters, is_strict)
+}
+
 struct SyntaxBuilder {
     tree: TreeBuilder,
     format: &'static ToolFormat,
@@ -147,12 +173,7 @@ impl SyntaxBuilder {
     }
 
     fn add_call(&mut self, function: &Value) -> Result<CallPart, ChatError> {
-        let (name, is_strict) = (function["name"].as_str().unwrap_or_default(), function["strict"] == true);
-        if name.is_empty() || !name.chars().all(is_name_character) {
-            return Err(ChatError::Schema(format!(
-                "the function name {name:?} is empty or has whitespace, brackets or quotes"
-            )));
-        }
+        let (name, is_strict) = (get_function_name(function)?, function["strict"] == true);
         let arguments = match self.tagged {
             Some(tagged) => self.add_tagged_arguments(&function["parameters"], tagged, is_strict)?,
             None => self.add_json_arguments(&function["parameters"], is_strict)?,
@@ -174,18 +195,7 @@ impl SyntaxBuilder {
     }
 
     fn add_json_arguments(&mut self, parameters: &Value, is_strict: bool) -> Result<CallPart, ChatError> {
-        let mut parameters = match parameters {
-            Value::Object(keywords) if !keywords.is_empty() => parameters.clone(),
-            _ => json!({"properties": {}}),
-        };
-        parameters["type"] = "object".into();
-        // Functions take no arguments besides those that they declare, unless they say so.
-        if parameters["properties"].is_object()
-            && schema::find_other_keyword(&parameters, &["type", "properties", "required"]).is_none()
-        {
-            parameters["additionalProperties"] = false.into();
-        }
-        let json = self.add_json(Field::JsonArguments, &parameters, is_strict)?;
+        let json = self.add_json(Field::JsonArguments, write_arguments_schema(parameters, is_strict)?)?;
         let end = self.tree.add_exact_text(self.format.call_delimiters[2]);
         Ok(CallPart { complete: self.tree.add_sequence([json, end]), string_prefix: None })
     }
@@ -248,7 +258,8 @@ impl SyntaxBuilder {
                 texts.extend(
                     unquoted_constants.iter().map(|constant| self.tree.add_lazy_text([constant, end].concat())),
                 );
-                let json = self.add_json(Field::JsonValue, &function.build_standalone_schema(parameter), is_strict)?;
+                let schema = write_enforced_schema(&function.build_standalone_schema(parameter), is_strict)?;
+                let json = self.add_json(Field::JsonValue, schema)?;
                 let end = self.tree.add_exact_text(end);
                 values.push(self.tree.add_sequence([padding, json, end]));
             }
@@ -261,8 +272,8 @@ impl SyntaxBuilder {
         Ok(self.tree.add_choice(values))
     }
 
-    fn add_json(&mut self, field: Field, schema: &Value, is_strict: bool) -> Result<NodeId, ChatError> {
-        let json = self.add_value_lexeme(Lexeme::Json { schema: write_enforced_schema(schema, is_strict)? })?;
+    fn add_json(&mut self, field: Field, schema: String) -> Result<NodeId, ChatError> {
+        let json = self.add_value_lexeme(Lexeme::Json { schema })?;
         Ok(self.tree.add_node(Node::Capture(field, json)))
     }
 

@@ -8,12 +8,14 @@ mod code_tracker;
 mod constrained_syntax;
 mod escape;
 mod free_syntax;
+mod harmony;
 mod history;
 mod jinja;
 mod jinja_filters;
 mod jinja_modulo;
 mod json;
 mod json_text;
+mod marker_parser;
 mod output_grammar;
 mod output_parser;
 mod renderer;
@@ -31,9 +33,10 @@ pub use output_parser::{OutputEvent, OutputParser};
 pub use renderer::THINKING_VARIABLES;
 
 use assembled_tokens::replace_texts;
+use harmony::{HarmonyParser, ReplyStart};
 use layerpool_grammar::{THINK_END, THINK_START, append_continued_text};
 use layerpool_tokenizer::Tokenizer;
-use output_parser::ReasoningMode;
+use marker_parser::{MarkerParser, ReasoningMode};
 use renderer::Renderer;
 use serde_json::{Map, Value};
 use std::collections::HashSet;
@@ -167,13 +170,23 @@ impl ChatTemplate {
     pub fn encode_chat(&self, tokenizer: &Tokenizer, input: &ChatInput) -> Result<ChatPrompt, ChatError> {
         let has_tools = !input.tools.is_empty();
         let renderer = self.tool_renderer.as_ref().filter(|_| has_tools).unwrap_or(&self.default_renderer);
-        let RenderedPrompt { text, reasoning, continued_text } = render_prompt(renderer, tokenizer, input)?;
+        let RenderedPrompt { text, state, continued_text } = render_prompt(renderer, tokenizer, input)?;
+        let encode_prompt = || tokenizer.encode_with_control_tokens(&text, escape::unescape_text);
+        let reasoning = match state {
+            PromptState::Markers(reasoning) => reasoning,
+            PromptState::Harmony(start) => {
+                let build_grammar = || harmony::build_grammar(input, start, &escape::unescape_text(&continued_text));
+                let grammar = input.is_constrained().then(build_grammar).transpose()?;
+                let output_parser = OutputParser::Harmony(HarmonyParser::new(start, has_tools));
+                return Ok(ChatPrompt { tokens: encode_prompt(), output_parser, grammar });
+            }
+        };
         let format = renderer.tool_format;
         let constraint = input.is_constrained().then(|| output_grammar::build_grammar(input, reasoning, format));
         let (mut grammar, syntax) = constraint.transpose()?.unzip();
         let syntax = syntax.unwrap_or_else(|| has_tools.then(|| free_syntax::build_free_syntax(format)));
         let tool_parser = syntax.map(|syntax| ToolParser::new(format, input.list_callable_functions(), syntax));
-        let mut output_parser = OutputParser::new(reasoning, tool_parser);
+        let mut output_parser = MarkerParser::new(reasoning, tool_parser);
         let continues_text = !continued_text.trim().is_empty() || matches!(reasoning, ReasoningMode::Continued);
         output_parser.strips_prefix_space = tokenizer.adds_prefix_space() && !continues_text;
         output_parser.has_response_schema = input.response_schema.is_some();
@@ -181,8 +194,11 @@ impl ChatTemplate {
             let grammar_text = output_parser.continue_message(&escape::unescape_text(&continued_text), &text);
             grammar.iter_mut().for_each(|grammar| append_continued_text(grammar, &grammar_text));
         }
-        let tokens = tokenizer.encode_with_control_tokens(&text, escape::unescape_text);
-        Ok(ChatPrompt { tokens, output_parser, grammar })
+        Ok(ChatPrompt {
+            tokens: encode_prompt(),
+            output_parser: OutputParser::Markers(Box::new(output_parser)),
+            grammar,
+        })
     }
 }
 
@@ -190,9 +206,14 @@ impl ChatTemplate {
 struct RenderedPrompt {
     text: String,
     /// The state at the end of `text`.
-    reasoning: ReasoningMode,
+    state: PromptState,
     /// The answer or the reasoning of the final message, if the output continues it, and otherwise empty.
     continued_text: String,
+}
+
+enum PromptState {
+    Markers(ReasoningMode),
+    Harmony(ReplyStart),
 }
 
 fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) -> Result<RenderedPrompt, ChatError> {
@@ -241,6 +262,17 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
         marked_renderer.render_chat(messages, tools, &variables)
     })?;
 
+    if continues_answer {
+        cut_at_continuation_tag(&mut text)?;
+    }
+    if renderer.uses_harmony {
+        let start = match continues_answer {
+            true => ReplyStart::InAnswer,
+            false => harmony::start_reply(&mut text, reasoning_prefix.as_deref(), enable_thinking),
+        };
+        let continued_text = reasoning_prefix.unwrap_or(answer_prefix);
+        return Ok(RenderedPrompt { text, state: PromptState::Harmony(start), continued_text });
+    }
     let is_open = text.trim_end().ends_with(THINK_START);
     let block_start = if is_open { String::new() } else { format!("{THINK_START}\n") };
     // Models that think and models that do not share the first template of Qwen3-Instruct-2507, so the request decides.
@@ -248,7 +280,6 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
         renderer.has_reasoning && !renderer.capabilities.has_thinking_switch && input.enable_thinking.is_some();
     let lacks_switch = is_open || renderer.capabilities.thinks_without_switch || may_think;
     let reasoning = if continues_answer {
-        cut_at_continuation_tag(&mut text)?;
         ReasoningMode::Absent
     } else if let Some(reasoning) = &reasoning_prefix {
         text += &format!("{block_start}{reasoning}");
@@ -265,7 +296,11 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
     } else {
         ReasoningMode::Absent
     };
-    Ok(RenderedPrompt { text, reasoning, continued_text: reasoning_prefix.unwrap_or(answer_prefix) })
+    Ok(RenderedPrompt {
+        text,
+        state: PromptState::Markers(reasoning),
+        continued_text: reasoning_prefix.unwrap_or(answer_prefix),
+    })
 }
 
 /// The reasoning, perhaps empty, of an assistant message that has begun it and not its answer.

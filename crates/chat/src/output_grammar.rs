@@ -3,7 +3,7 @@
 //! The rules for calls come from the request's syntax tree. This file adds the free text around them.
 
 use super::constrained_syntax::build_constrained_syntax;
-use super::output_parser::ReasoningMode;
+use super::marker_parser::ReasoningMode;
 use super::schema_limits::{check_byte_count, find_oversized_part, write_enforced_schema};
 use super::syntax::{quote_alternatives, quote_text, write_rules};
 use super::tool_parser::CallSyntax;
@@ -11,18 +11,15 @@ use super::{ChatError, ChatInput, ToolChoice};
 use layerpool_grammar::tool_format::{ToolFormat, UnmarkedCall};
 use layerpool_grammar::{MAX_GRAMMAR_BYTES, MAX_SCHEMA_BYTES, THINK_END, THINK_START};
 
+pub const MISSING_TOOL_MESSAGE: &str = "a tool call is required, and there is no tool";
+
 /// Returns the grammar, and the syntax of its calls if there are tools.
 pub fn build_grammar(
     input: &ChatInput,
     reasoning: ReasoningMode,
     format: &'static ToolFormat,
 ) -> Result<(String, Option<CallSyntax>), ChatError> {
-    let tool_schemas = input.tools.iter().map(|tool| &tool["function"]["parameters"]);
-    let mut schemas = tool_schemas.chain(input.response_schema.iter().map(|response| &response.schema));
-    check_byte_count(schemas.clone().map(|schema| schema.to_string().len()).sum(), MAX_SCHEMA_BYTES)?;
-    if let Some(reason) = schemas.find_map(find_oversized_part) {
-        return Err(ChatError::Schema(reason));
-    }
+    check_schema_sizes(input)?;
     let has_reasoning = !matches!(reasoning, ReasoningMode::Absent);
     let calls = (!input.tools.is_empty()).then(|| build_constrained_syntax(input, format, has_reasoning));
     let (syntax, body) = calls.transpose()?.unzip();
@@ -38,6 +35,22 @@ pub fn build_grammar(
     let grammar = format!("start: {}\n", builder.add_reply(&answer, body)) + &builder.rules;
     check_byte_count(grammar.len(), MAX_GRAMMAR_BYTES)?;
     Ok((grammar, syntax))
+}
+
+pub fn check_schema_sizes(input: &ChatInput) -> Result<(), ChatError> {
+    let tool_schemas = input.tools.iter().map(|tool| &tool["function"]["parameters"]);
+    let mut schemas = tool_schemas.chain(input.response_schema.iter().map(|response| &response.schema));
+    check_byte_count(schemas.clone().map(|schema| schema.to_string().len()).sum(), MAX_SCHEMA_BYTES)?;
+    if let Some(reason) = schemas.find_map(find_oversized_part) {
+        return Err(ChatError::Schema(reason));
+    }
+    Ok(())
+}
+
+/// `None` if there is no response schema, or if the reply must be a call.
+pub fn write_response_schema(input: &ChatInput) -> Result<Option<String>, ChatError> {
+    let response_schema = input.response_schema.as_ref().filter(|_| input.tool_choice == ToolChoice::Auto);
+    response_schema.map(|response| write_enforced_schema(&response.schema, response.is_strict)).transpose()
 }
 
 /// Each method returns an expression for use in other rules.
@@ -123,11 +136,9 @@ impl GrammarBuilder<'_> {
     /// `body` is `None` if there are no tools.
     fn add_answer(&mut self, body: Option<&str>) -> Result<String, ChatError> {
         let Self { input, format, .. } = *self;
-        let response_schema = input.response_schema.as_ref().filter(|_| input.tool_choice == ToolChoice::Auto);
-        let schema = response_schema.map(|response| write_enforced_schema(&response.schema, response.is_strict));
-        let json = schema.transpose()?.map(|schema| self.add_rule("", &format!("%json {schema}")));
+        let json = write_response_schema(input)?.map(|schema| self.add_rule("", &format!("%json {schema}")));
         let Some(body) = body else {
-            return json.ok_or_else(|| ChatError::Schema("a tool call is required, and there is no tool".to_owned()));
+            return json.ok_or_else(|| ChatError::Schema(MISSING_TOOL_MESSAGE.to_owned()));
         };
         let block = if format.unmarked_call == UnmarkedCall::WholeAnswer {
             body.to_owned()

@@ -1,22 +1,8 @@
-//! Splits streamed output into text, reasoning and tool calls.
-//!
-//! The result does not depend on how the output is divided into pushes. Whitespace next to a marker belongs to the
-//! format and is dropped, except that it separates texts around calls; all other text is passed on unchanged.
-//!
-//! A block in reasoning or in Markdown code is a draft or an example. It is a call only if the model ends its output
-//! with it, and so has merely left the reasoning or the code open, or if nothing after it closes the code.
+//! Splits streamed output into text, reasoning and tool calls. The result does not depend on how the output is divided
+//! into pushes.
 
-use super::code_tracker::CodeTracker;
-use super::scanner::{Mismatch, ScanResult};
-use super::tagged_arguments::ArgumentTags;
-use super::tool_parser::{BlockEvents, ToolParser};
-use layerpool_grammar::tool_format::UnmarkedCall;
-use layerpool_grammar::{THINK_END, THINK_START};
-
-/// Starts a Llama call without a marker, and also an answer in JSON.
-const UNMARKED_JSON_START: &str = "{";
-/// Stands for the part of a continued message that is known to be free text.
-const FREE_TEXT_PLACEHOLDER: &str = ".";
+use super::harmony::HarmonyParser;
+use super::marker_parser::MarkerParser;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum OutputEvent {
@@ -31,31 +17,8 @@ pub enum OutputEvent {
     InvalidCall(String),
 }
 
-#[derive(Clone, Copy, Debug)]
-pub enum ReasoningMode {
-    Absent,
-    /// The output may open a reasoning block at its start.
-    Optional,
-    /// The prompt has opened one.
-    Started,
-    /// The prompt ends inside the text of one.
-    Continued,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum State {
-    BeforeReasoning,
-    Reasoning,
-    BeforeText,
-    Text,
-    /// The buffer holds the block from its start, which is `marker`.
-    ToolBlock {
-        marker: &'static str,
-    },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Progress {
+pub enum Progress {
     Running,
     /// The model has ended its output.
     Finished,
@@ -63,105 +26,34 @@ enum Progress {
     Truncated,
 }
 
-/// Splits streamed output into text, reasoning and tool calls. A malformed or unfinished call becomes text.
+/// A malformed or unfinished call becomes text.
 #[derive(Clone, Debug)]
-pub struct OutputParser {
-    state: State,
-    /// Output whose meaning is not known yet.
-    buffer: String,
-    /// Of the whole output, including a continued message. The buffer is its end.
-    output_bytes: usize,
-    /// Of the start of the output that the client already has, in a continued message.
-    known_bytes: usize,
-    /// Whether the last consumed text was a marker, whose following whitespace is dropped.
-    follows_marker: bool,
-    tool_parser: Option<ToolParser>,
-    /// Whether a space at the start of the output is SentencePiece's prefix, and not text.
-    pub(super) strips_prefix_space: bool,
-    /// The whitespace at the end of a continued message that the prompt omits, and that the output may still repeat.
-    omitted_whitespace: String,
-    /// Whether the answer is either JSON or calls, so that a marker after its start is part of a string.
-    pub(super) has_response_schema: bool,
-    /// Follows the answer's text. `None` before there is any.
-    code_tracker: Option<CodeTracker>,
-    /// The whitespace around the calls since the last text.
-    separator: String,
-    /// How the arguments of the last tagged call have ended, until the next block. If later text ends in the same way,
-    /// it is the rest of an argument.
-    arguments_end: Option<String>,
-    /// Whether there is text since the last call.
-    has_later_text: bool,
+pub enum OutputParser {
+    Markers(Box<MarkerParser>),
+    Harmony(HarmonyParser),
 }
 
 impl OutputParser {
-    pub(super) fn new(reasoning: ReasoningMode, tool_parser: Option<ToolParser>) -> Self {
-        let state = match reasoning {
-            ReasoningMode::Absent => State::BeforeText,
-            ReasoningMode::Optional => State::BeforeReasoning,
-            ReasoningMode::Started | ReasoningMode::Continued => State::Reasoning,
-        };
-        Self {
-            state,
-            buffer: String::new(),
-            output_bytes: 0,
-            known_bytes: 0,
-            follows_marker: matches!(reasoning, ReasoningMode::Started),
-            tool_parser,
-            strips_prefix_space: false,
-            omitted_whitespace: String::new(),
-            has_response_schema: false,
-            code_tracker: None,
-            separator: String::new(),
-            arguments_end: None,
-            has_later_text: false,
-        }
-    }
-
-    /// Reads `content`, the start of the reasoning or of the answer, which the client has and with which `prompt` ends.
-    /// Returns a text that puts a grammar into the same state.
-    pub(super) fn continue_message(&mut self, content: &str, prompt: &str) -> String {
-        let (mut text, whitespace) = content.split_at(content.trim_end().len());
-        match (text.is_empty() && !self.is_reasoning()) || !prompt.ends_with(whitespace) {
-            true => self.omitted_whitespace = whitespace.to_owned(),
-            false => text = content,
-        }
-        let parts = text.trim_start().strip_prefix(THINK_START).and_then(|rest| rest.split_once(THINK_END));
-        self.buffer = parts.map_or(text, |(_, answer)| answer).to_owned();
-        (self.output_bytes, self.known_bytes) = (self.buffer.len(), self.buffer.len());
-        self.parse_buffer(Progress::Running);
-        self.buffer.shrink_to_fit();
-        self.arguments_end = None;
-        [if self.buffer.len() < self.output_bytes { FREE_TEXT_PLACEHOLDER } else { "" }, &self.buffer].concat()
-    }
-
     /// The size of the tools' syntax and of what is kept of a continued message.
     pub fn count_retained_bytes(&self) -> usize {
-        self.tool_parser.as_ref().map_or(0, ToolParser::count_retained_bytes)
-            + self.omitted_whitespace.len()
-            + self.buffer.len()
+        match self {
+            Self::Markers(parser) => parser.count_retained_bytes(),
+            Self::Harmony(_) => 0,
+        }
     }
 
     pub fn is_reasoning(&self) -> bool {
-        self.state == State::Reasoning
+        match self {
+            Self::Markers(parser) => parser.is_reasoning(),
+            Self::Harmony(parser) => parser.is_reasoning(),
+        }
     }
 
     pub fn push_text(&mut self, text: &str) -> Vec<OutputEvent> {
-        let new_text = text.strip_prefix(' ').filter(|_| self.strips_prefix_space).unwrap_or(text);
-        self.strips_prefix_space &= text.is_empty();
-        self.known_bytes += self.count_repeated_whitespace(new_text);
-        self.output_bytes += new_text.len();
-        self.buffer += new_text;
-        self.parse_buffer(Progress::Running)
-    }
-
-    fn count_repeated_whitespace(&mut self, text: &str) -> usize {
-        let pairs = text.chars().zip(self.omitted_whitespace.chars());
-        let byte_count: usize = pairs.take_while(|(left, right)| left == right).map(|(left, _)| left.len_utf8()).sum();
-        self.omitted_whitespace.drain(..byte_count);
-        if byte_count < text.len() {
-            self.omitted_whitespace = String::new();
+        match self {
+            Self::Markers(parser) => parser.push_text(text),
+            Self::Harmony(parser) => parser.push_text(text),
         }
-        byte_count
     }
 
     /// For an output that the model has ended.
@@ -176,249 +68,17 @@ impl OutputParser {
 
     /// Releases what is held back, at a point where the answer may end. `None` inside reasoning or a call.
     pub fn flush_answer(&mut self) -> Option<Vec<OutputEvent>> {
-        let is_in_call = matches!(self.state, State::ToolBlock { marker } if marker != UNMARKED_JSON_START)
-            && self.clone().parse_all_blocks(true).is_err();
-        (!self.is_reasoning() && !is_in_call).then(|| self.finish_output())
+        let is_in_answer = match self {
+            Self::Markers(parser) => parser.is_in_answer(),
+            Self::Harmony(parser) => parser.is_in_answer(),
+        };
+        is_in_answer.then(|| self.finish_output())
     }
 
     fn parse_buffer(&mut self, progress: Progress) -> Vec<OutputEvent> {
-        let mut events = Vec::new();
-        loop {
-            if self.follows_marker {
-                self.drop_leading_whitespace();
-                self.follows_marker = self.buffer.is_empty();
-            }
-            if let Some(parser) = &mut self.tool_parser {
-                parser.release_blocks(self.output_bytes - self.buffer.len());
-            }
-            match self.advance_state(progress, &mut events) {
-                Some(state) => self.state = state,
-                None => return events,
-            }
+        match self {
+            Self::Markers(parser) => parser.parse_buffer(progress),
+            Self::Harmony(parser) => parser.parse_buffer(progress),
         }
-    }
-
-    /// Returns the next state, or `None` if more output is needed.
-    fn advance_state(&mut self, progress: Progress, events: &mut Vec<OutputEvent>) -> Option<State> {
-        let is_final = progress != Progress::Running;
-        let (visible, format) = (self.buffer.trim_start(), self.tool_parser.as_ref().map(|parser| parser.format));
-        let mut markers: Vec<&str> = self.tool_parser.as_ref().map(ToolParser::list_block_starts).unwrap_or_default();
-        match self.state {
-            State::BeforeReasoning if visible.starts_with(THINK_START) => {
-                self.consume_marker(THINK_START);
-                Some(State::Reasoning)
-            }
-            State::BeforeReasoning => (is_final || !THINK_START.starts_with(visible)).then_some(State::BeforeText),
-            State::Reasoning => {
-                markers.push(THINK_END);
-                let (text, marker) = self.take_until_marker(&markers, is_final);
-                self.emit_reasoning(text, events);
-                if marker? == THINK_END {
-                    self.consume_marker(THINK_END);
-                    return Some(State::BeforeText);
-                }
-                let is_constrained = self.tool_parser.as_ref()?.is_constrained();
-                if (is_constrained || !self.buffer.contains(THINK_END)) && self.take_final_calls(progress, events)? {
-                    return Some(State::Text);
-                }
-                // The grammar does not end the reasoning at a `THINK_END` within the JSON of a block.
-                let parser = self.tool_parser.as_mut().filter(|_| is_constrained);
-                let remaining_bytes =
-                    match parser.map(|parser| parser.parse_block(&self.buffer, self.output_bytes, is_final, true)) {
-                        Some(Ok((_, rest))) => rest.len(),
-                        Some(Err(Mismatch::Unfinished)) => 0,
-                        Some(Err(Mismatch::Malformed { remaining_bytes })) => remaining_bytes,
-                        None => self.buffer.len(),
-                    };
-                let byte_count = (self.buffer.len() - remaining_bytes).max(self.count_marker_bytes(marker?));
-                let text = self.take_prefix(byte_count);
-                self.emit_reasoning(text, events);
-                Some(State::Reasoning)
-            }
-            State::BeforeText if format.is_some_and(|format| format.unmarked_call == UnmarkedCall::WholeAnswer) => {
-                match visible.chars().next() {
-                    Some('{') => Some(State::ToolBlock { marker: UNMARKED_JSON_START }),
-                    first => (first.is_some() || is_final).then_some(State::Text),
-                }
-            }
-            State::BeforeText => Some(State::Text),
-            State::Text if format.is_none() => {
-                let text = self.take_prefix(self.buffer.len())?;
-                events.extend(self.omit_known_text(text).map(OutputEvent::Text));
-                None
-            }
-            State::Text => {
-                let may_start_block = |marker: &&str| visible.starts_with(marker) || marker.starts_with(visible);
-                if self.has_response_schema && !markers.iter().any(may_start_block) {
-                    self.tool_parser = None;
-                    return Some(State::Text);
-                }
-                self.take_text(&markers, is_final, events)
-            }
-            State::ToolBlock { marker } => self.take_block(marker, progress, events).map(|()| State::Text),
-        }
-    }
-
-    /// Takes the text before the next of `markers`. Returns the next state, or `None` if more output is needed.
-    fn take_text(&mut self, markers: &[&'static str], is_final: bool, events: &mut Vec<OutputEvent>) -> Option<State> {
-        let arguments_end = self.arguments_end.take();
-        let ends: Vec<&str> = markers.iter().copied().chain(arguments_end.as_deref()).collect();
-        let (text, end) = self.take_until_marker(&ends, is_final);
-        self.emit_text(text, events);
-        let Some(end) = end else {
-            self.arguments_end = arguments_end;
-            return None;
-        };
-        let marker = markers.iter().find(|&&marker| marker == end);
-        if marker.is_none() && self.has_later_text {
-            let reason = format!("{end:?} occurs again after a call, so the end of its last argument is ambiguous");
-            events.push(OutputEvent::InvalidCall(reason));
-        }
-        Some(marker.map_or(State::Text, |marker| State::ToolBlock { marker }))
-    }
-
-    /// Takes the block at the start of the buffer as calls or as text. `None` if more output is needed.
-    fn take_block(&mut self, marker: &str, progress: Progress, events: &mut Vec<OutputEvent>) -> Option<()> {
-        let is_in_code = self.code_tracker.as_ref().is_some_and(|tracker| tracker.is_in_code(&self.buffer));
-        if is_in_code && self.take_final_calls(progress, events)? {
-            return Some(());
-        }
-        let block = self.tool_parser.as_mut()?.parse_block(
-            &self.buffer,
-            self.output_bytes,
-            progress != Progress::Running,
-            false,
-        );
-        let remaining_bytes = match block.map(|(calls, rest)| (calls, rest.len())) {
-            Ok((calls, remaining_bytes)) if !is_in_code || !self.is_example(remaining_bytes, progress)? => {
-                self.emit_calls(&[calls], remaining_bytes, events);
-                return Some(());
-            }
-            Ok((_, remaining_bytes)) | Err(Mismatch::Malformed { remaining_bytes }) => remaining_bytes,
-            Err(Mismatch::Unfinished) => match progress {
-                Progress::Running => return None,
-                // An example may be a fragment, which a call follows.
-                Progress::Finished if is_in_code => self.buffer.len(),
-                // What resembles a call inside an unfinished one is part of an argument.
-                Progress::Finished | Progress::Truncated => 0,
-            },
-        };
-        let text = self.take_prefix((self.buffer.len() - remaining_bytes).max(self.count_marker_bytes(marker)));
-        self.emit_text(text, events);
-        Some(())
-    }
-
-    /// Whether a block in open code, which the last `remaining_bytes` of the buffer follow, is an example. A delimiter
-    /// that nothing closes has started no code. `None` if more output is needed.
-    fn is_example(&mut self, remaining_bytes: usize, progress: Progress) -> Option<bool> {
-        let (parser, is_final) = (self.tool_parser.as_mut()?, progress != Progress::Running);
-        let mut rest = &self.buffer[self.buffer.len() - remaining_bytes..];
-        // The delimiters in the arguments of later blocks close nothing.
-        let mut text = String::new();
-        while let Some(index) = parser.list_block_starts().into_iter().filter_map(|marker| rest.find(marker)).min() {
-            text += &rest[..index];
-            rest = match parser.parse_block(&rest[index..], self.output_bytes, is_final, false) {
-                Ok((_, later_text)) => later_text,
-                Err(Mismatch::Unfinished) if !is_final => "",
-                Err(_) => &rest[index + 1..],
-            };
-        }
-        let final_result = is_final.then_some(progress == Progress::Truncated);
-        self.code_tracker.as_ref()?.is_code_closed_by(&(text + rest), is_final).or(final_result)
-    }
-
-    /// Takes the buffer if it consists of blocks with which the model has ended its output, and returns whether it
-    /// does. `None` if more output is needed.
-    fn take_final_calls(&mut self, progress: Progress, events: &mut Vec<OutputEvent>) -> Option<bool> {
-        match (self.parse_all_blocks(progress != Progress::Running), progress) {
-            (Ok(_) | Err(Mismatch::Unfinished), Progress::Running) => None,
-            (Ok(calls), Progress::Finished) => {
-                self.emit_calls(&calls, 0, events);
-                Some(true)
-            }
-            _ => Some(false),
-        }
-    }
-
-    fn parse_all_blocks(&mut self, is_final: bool) -> ScanResult<Vec<BlockEvents>> {
-        let (mut blocks, mut text, is_reasoning) = (Vec::new(), self.buffer.as_str(), self.is_reasoning());
-        while let Some(parser) = self.tool_parser.as_mut().filter(|_| !text.trim_start().is_empty()) {
-            let (calls, rest) = parser.parse_block(text, self.output_bytes, is_final, is_reasoning)?;
-            blocks.push(calls);
-            text = rest;
-        }
-        Ok(blocks)
-    }
-
-    /// The calls of `blocks` replace all but the last `remaining_bytes` of the buffer.
-    fn emit_calls(&mut self, blocks: &[BlockEvents], remaining_bytes: usize, events: &mut Vec<OutputEvent>) {
-        self.drop_leading_whitespace();
-        self.buffer.drain(..self.buffer.len() - remaining_bytes);
-        let tags = self.tool_parser.as_ref().and_then(|parser| ArgumentTags::from_format(parser.format));
-        self.arguments_end = tags.as_ref().map(ArgumentTags::build_arguments_end);
-        (self.follows_marker, self.has_later_text) = (true, false);
-        events.extend(blocks.concat());
-    }
-
-    /// The part of `text`, which directly precedes the buffer, that the client does not have. `None` if that is empty.
-    fn omit_known_text(&self, mut text: String) -> Option<String> {
-        let new_bytes = (self.output_bytes - self.buffer.len()).saturating_sub(self.known_bytes);
-        text.drain(..text.floor_char_boundary(text.len().saturating_sub(new_bytes)));
-        (!text.is_empty()).then_some(text)
-    }
-
-    fn emit_reasoning(&self, text: Option<String>, events: &mut Vec<OutputEvent>) {
-        events.extend(text.and_then(|text| self.omit_known_text(text)).map(OutputEvent::Reasoning));
-    }
-
-    fn emit_text(&mut self, text: Option<String>, events: &mut Vec<OutputEvent>) {
-        let Some(text) = text else { return };
-        let whitespace = std::mem::take(&mut self.separator);
-        let separator = match whitespace.matches('\n').count() {
-            0 => &whitespace,
-            1 => "\n",
-            _ => "\n\n",
-        };
-        let text = format!("{separator}{text}");
-        self.code_tracker.get_or_insert_default().push_text(&text);
-        self.has_later_text = true;
-        events.extend(self.omit_known_text(text).map(OutputEvent::Text));
-    }
-
-    fn drop_leading_whitespace(&mut self) {
-        let whitespace = self.buffer.drain(..self.buffer.len() - self.buffer.trim_start().len());
-        if self.code_tracker.is_some() {
-            self.separator += whitespace.as_str();
-        }
-    }
-
-    /// Takes the text that is certainly not part of one of `markers` or of the whitespace before it.
-    /// Also returns the marker that has been found, and so now leads the buffer.
-    fn take_until_marker<'a>(&mut self, markers: &[&'a str], is_final: bool) -> (Option<String>, Option<&'a str>) {
-        let found = markers.iter().filter_map(|&marker| Some((self.buffer.find(marker)?, marker))).min();
-        let end = match found {
-            Some((start, _)) => start,
-            None if is_final => return (self.take_prefix(self.buffer.len()), None),
-            None => {
-                let prefixes =
-                    markers.iter().flat_map(|marker| marker.char_indices().map(|(index, _)| &marker[..index]));
-                prefixes.filter_map(|prefix| self.buffer.strip_suffix(prefix).map(str::len)).min().unwrap_or_default()
-            }
-        };
-        (self.take_prefix(self.buffer[..end].trim_end().len()), found.map(|(_, marker)| marker))
-    }
-
-    fn take_prefix(&mut self, byte_count: usize) -> Option<String> {
-        (byte_count > 0).then(|| self.buffer.drain(..byte_count).collect())
-    }
-
-    /// The length of the leading whitespace and of the `marker` that follows it.
-    fn count_marker_bytes(&self, marker: &str) -> usize {
-        self.buffer.len() - self.buffer.trim_start().len() + marker.len()
-    }
-
-    fn consume_marker(&mut self, marker: &str) {
-        self.buffer.drain(..self.count_marker_bytes(marker));
-        self.follows_marker = true;
     }
 }

@@ -2,7 +2,7 @@
 
 use super::history::{self, CallEncoding};
 use super::jinja_modulo::replace_modulo_operators;
-use super::{ChatError, escape, jinja};
+use super::{ChatError, escape, harmony, jinja};
 use layerpool_grammar::tool_format::{HERMES, ToolFormat};
 use layerpool_grammar::{THINK_END, THINK_START};
 use layerpool_tokenizer::Tokenizer;
@@ -24,6 +24,8 @@ const QWEN3_VARIABLE: &str = "last_query_index";
 pub struct Renderer {
     environment: Environment<'static>,
     pub tool_format: &'static ToolFormat,
+    /// Whether replies are in that format. `tool_format` then serves only for a history that the template refuses.
+    pub uses_harmony: bool,
     /// Whether a reply may start with a reasoning block.
     pub has_reasoning: bool,
     pub capabilities: Capabilities,
@@ -53,13 +55,16 @@ impl Renderer {
         let translated_source = replace_modulo_operators(&environment, TEMPLATE_NAME, jinja::translate_source(source))?;
         environment.add_template_owned(TEMPLATE_NAME, translated_source)?;
         let native_format = ToolFormat::detect_format(source);
+        let uses_harmony = source.contains(harmony::CHANNEL_MARKER);
         let mut renderer = Self {
             environment,
             tool_format: native_format.unwrap_or(&HERMES),
-            has_reasoning: source.contains(THINK_START) || source.contains(THINK_END),
+            uses_harmony,
+            has_reasoning: uses_harmony || source.contains(THINK_START) || source.contains(THINK_END),
             capabilities: Capabilities::default(),
         };
-        renderer.capabilities = renderer.probe_capabilities(native_format.is_some(), source.contains(QWEN3_VARIABLE));
+        renderer.capabilities =
+            renderer.probe_capabilities(uses_harmony || native_format.is_some(), source.contains(QWEN3_VARIABLE));
         Ok(renderer)
     }
 
@@ -138,6 +143,9 @@ impl Renderer {
         variables: &Map<String, Value>,
     ) -> Result<String, ChatError> {
         let (capabilities, format) = (&self.capabilities, self.tool_format);
+        if self.uses_harmony {
+            messages = harmony::separate_calls(messages);
+        }
         history::convert_call_ids(&mut messages, format);
         if !capabilities.renders_tools && !tools.is_null() {
             history::describe_tools(&mut messages, &tools.take(), format);

@@ -6,7 +6,8 @@ use layerpool_kernels::MatrixShape;
 use layerpool_model::{ModelHeader, TensorInfo};
 use layerpool_types::ShardKey;
 
-/// A layer's matrices in the order of their use, so that a pass reads ascending addresses. Vectors precede them.
+/// A layer's matrices in the order of their use, so that a pass reads ascending addresses. Vectors precede them,
+/// except for the experts' biases, of which a row reads few.
 const MATRIX_ORDER: [&str; 23] = [
     "attn_q",
     "attn_q_a",
@@ -97,13 +98,15 @@ impl ShardLayout {
         }
         let mut memory_order: Vec<_> = tensors.iter_mut().collect();
         memory_order.sort_by_key(|(info, _)| {
-            MATRIX_ORDER.iter().position(|&name| info.name.strip_suffix(".weight") == Some(name))
+            let index = MATRIX_ORDER.iter().position(|&name| info.name.strip_suffix(".weight") == Some(name));
+            (info.name.ends_with("_exps.bias"), index)
         });
         let mut offset = 0;
         for (info, storage) in &mut memory_order {
             let byte_count = match *info.shape {
                 [_, _] if key == ShardKey::Embedding => info.byte_count as usize,
-                [length] => {
+                _ if info.shape.len() == 1 || info.name.ends_with(".bias") => {
+                    let length = info.shape.iter().product();
                     *storage = Storage::Vector(Vector { offset, length });
                     length * size_of::<f32>()
                 }

@@ -124,16 +124,19 @@ fn add_attention_costs(
     let count_token_bytes = |kind| geometry.count_page_bytes(kind) as u64 / u64::from(PAGE_TOKENS);
     profile.kv_bytes_per_token = count_token_bytes(kind);
     profile.attention_operations = (2 * geometry.count_heads() * (geometry.key_width + geometry.value_width)) as u64;
-    if let Some(indexer) = &config.indexer {
-        profile.selection = SelectionProfile {
-            max_position_count: indexer.selected_count as u32,
-            operations_per_position: profile.attention_operations,
-            bytes_per_position: count_token_bytes(CacheKind::Selected),
-        };
-        let index_width = if kind == CacheKind::Indexed { indexer.head_count * indexer.key_size } else { 0 };
-        profile.attention_operations = 2 * index_width as u64;
-    }
-    profile
+    let max_position_count = match kind {
+        CacheKind::Full => return profile,
+        CacheKind::Indexed | CacheKind::Selected => geometry.max_attended_count,
+        CacheKind::Windowed { position_count } => position_count,
+    };
+    let selection = SelectionProfile {
+        max_position_count: max_position_count as u32,
+        operations_per_position: profile.attention_operations,
+        bytes_per_position: count_token_bytes(CacheKind::Full),
+    };
+    let indexer = config.indexer.as_ref().filter(|_| kind == CacheKind::Indexed);
+    let attention_operations = indexer.map_or(0, |indexer| 2 * indexer.head_count * indexer.key_size) as u64;
+    ShardProfile { attention_operations, selection, ..profile }
 }
 
 fn profile_weights(header: &ModelHeader, layout: &ShardLayout) -> ShardProfile {

@@ -226,13 +226,14 @@ impl Prompt {
     fn time_attention(&mut self, pool: &mut ComputePool) -> f64 {
         let (row_count, start_position) = (self.row_count, self.position_count - self.row_count);
         let span = Span { first_row: 0, row_count, start_position, page_table: &self.page_table };
-        let mut plan = AttentionPlan::new(self.cache.geometry);
+        let mut plan = AttentionPlan::new(self.cache.geometry, CacheKind::Full);
         plan.add_spans([span].into_iter(), pool.get_thread_count(), 0);
         let attention = Attention {
             plan: &plan,
             cache: &self.cache.get_layer(0),
             get_selection: &|_| &[],
             scale: 1.0,
+            sinks: &[],
             queries: &Rows::new(&mut self.queries, row_count, HEAD_COUNT * HEAD_WIDTH),
             output: &mut Rows::new(&mut self.output, row_count, HEAD_COUNT * HEAD_WIDTH),
             partials: Rows::new(&mut [], 1, 0),

@@ -71,11 +71,12 @@ impl Workspace {
         if batch.get_rows().is_empty() {
             return Ok(());
         }
-        if layers[layer_index].0.cache_kind == CacheKind::Selected {
+        let cache_kind = layers[layer_index].0.cache_kind;
+        if cache_kind == CacheKind::Selected {
             batch.check_selections()?;
         }
         self.rope.update_rows(pool.get_isa(), batch.get_rows());
-        let mut attention_plan = AttentionPlan::new(cache.geometry);
+        let mut attention_plan = AttentionPlan::new(cache.geometry, cache_kind);
         let max_partial_length = count_partial_values(&cache.geometry, config.context_limit);
         attention_plan.add_spans(batch.list_spans(), pool.get_phase_thread_count(), max_partial_length);
         let ((layer, shard), (next_layer, next_shard)) =

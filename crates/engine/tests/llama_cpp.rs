@@ -148,6 +148,7 @@ fn synthetic_models_agree_with_llama_cpp() {
         "minimax-m2",
         "smollm3",
         "glm-dsa",
+        "gpt-oss",
     ];
     let mut failures = Vec::new();
     for mut spec in architectures.map(SyntheticSpec::build_small).into_iter().chain([Preset::Micro.get_spec()]) {
@@ -162,12 +163,16 @@ fn synthetic_models_agree_with_llama_cpp() {
             spec.latent_shape =
                 Some(LatentShape { selected_position_count: 2048, indexer_interval: 1, ..spec.get_latent_shape() });
         }
+        if spec.architecture == "gpt-oss" {
+            // llama.cpp rounds the ends of YaRN's ramp, which this model's own code does not.
+            spec.has_rope_scaling = false;
+        }
         // F32 checks the architecture, and Q8_0 the rounding of activations to 8 bits. That rounding also selects other
         // experts, so a mixture of experts has the limits of a dense model only while it uses all of them.
         let mut cases = vec![(TensorType::F32, spec.clone(), 3e-6, 1e-3)];
         cases.push((TensorType::Q8_0, activate_all_experts(&spec), 5e-3, 2e-2));
         if spec.architecture.ends_with("moe")
-            || ["deepseek2", "glm-dsa", "minimax-m2"].contains(&spec.architecture.as_str())
+            || ["deepseek2", "glm-dsa", "gpt-oss", "minimax-m2"].contains(&spec.architecture.as_str())
         {
             cases.push((TensorType::Q8_0, spec, 2e-2, 5e-2));
         }

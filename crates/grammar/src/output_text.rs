@@ -1,13 +1,16 @@
 //! Streaming conversion of tokens to text.
 
 use crate::tool_format::TOOL_FORMATS;
-use layerpool_tokenizer::Tokenizer;
+use layerpool_tokenizer::{HARMONY_MARKERS, Tokenizer};
 
 pub const THINK_START: &str = "<think>";
 pub const THINK_END: &str = "</think>";
 
 /// Whether a control token with this text marks reasoning or tool calls.
-fn is_output_marker(text: &str) -> bool {
+fn is_output_marker(tokenizer: &Tokenizer, text: &str) -> bool {
+    if HARMONY_MARKERS.contains(&text) {
+        return tokenizer.has_harmony_tokens();
+    }
     let is_bracketed = text.starts_with(['<', '[']) && text.ends_with(['>', ']']);
     is_bracketed
         && ([THINK_START, THINK_END].contains(&text) || TOOL_FORMATS.iter().any(|format| format.contains_text(text)))
@@ -16,7 +19,11 @@ fn is_output_marker(text: &str) -> bool {
 /// What a generated token adds to the text. A control token adds nothing, unless it marks reasoning or tool calls.
 pub fn get_output_bytes(tokenizer: &Tokenizer, id: u32) -> &[u8] {
     let bytes = tokenizer.get_token_bytes(id);
-    if !tokenizer.is_control_token(id) || str::from_utf8(bytes).is_ok_and(is_output_marker) { bytes } else { &[] }
+    if !tokenizer.is_control_token(id) || str::from_utf8(bytes).is_ok_and(|text| is_output_marker(tokenizer, text)) {
+        bytes
+    } else {
+        &[]
+    }
 }
 
 /// The text of a control token that adds nothing to the output.

@@ -82,15 +82,37 @@ pub fn apply_silu_gate(isa: Isa, gate: &mut [f32], up: &[f32]) {
             simd,
             gate,
             #[inline(always)]
-            |x| {
-                let exponential = math::compute_exp(simd, simd.subtract_floats(simd.splat_floats(0.0), x));
-                simd.divide_floats(x, simd.add_floats(simd.splat_floats(1.0), exponential))
-            },
+            |x| multiply_by_sigmoid(simd, x, x),
         );
         for index in 0..gate.len() {
             gate[index] *= up[index];
         }
     })
+}
+
+/// `gate = g * sigmoid(gain * g) * (clamp(up, -limit, limit) + 1)`, where `g = min(gate, limit)`.
+pub fn apply_clamped_gate(isa: Isa, gate: &mut [f32], up: &[f32], gain: f32, limit: f32) {
+    assert_eq!(gate.len(), up.len(), "gate and up differ in length");
+    dispatch!(isa, |simd| {
+        update_vectors(
+            simd,
+            gate,
+            #[inline(always)]
+            |x| {
+                let x = simd.select_minimum(simd.splat_floats(limit), x);
+                multiply_by_sigmoid(simd, x, simd.multiply_floats(x, simd.splat_floats(gain)))
+            },
+        );
+        for index in 0..gate.len() {
+            gate[index] *= up[index].clamp(-limit, limit) + 1.0;
+        }
+    })
+}
+
+#[inline(always)]
+fn multiply_by_sigmoid<S: Simd>(simd: S, values: S::Floats, arguments: S::Floats) -> S::Floats {
+    let exponential = math::compute_exp(simd, simd.subtract_floats(simd.splat_floats(0.0), arguments));
+    simd.divide_floats(values, simd.add_floats(simd.splat_floats(1.0), exponential))
 }
 
 /// The largest of `values` that is not NaN, or negative infinity if there is none.

@@ -38,8 +38,8 @@ const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
     0xc27186e401db8064,
     0x0748e3071d296532,
 ];
-const ATTENTION_HASH: u64 = 0xba7e1d543b69c54e;
-const ELEMENTWISE_HASH: u64 = 0xea8d162a2fe6bdba;
+const ATTENTION_HASH: u64 = 0x7dd095724a0c826f;
+const ELEMENTWISE_HASH: u64 = 0xba26a434db53b611;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the {isa} kernel for {kernel} gave hash {actual:#018x}; expected {expected:#018x}")]
@@ -142,10 +142,26 @@ fn attend_sample(isa: Isa, shape: KvShape) -> Vec<f32> {
     let row_stride = head_count * key_width;
     let mut values = generator.generate_values(row_count * row_stride - key_width, 4.0);
     values.extend(generator.generate_values(key_width, 40.0));
-    let queries = AttentionQueries { values: &values, row_stride, row_count, head_count, first_position, scale: 0.25 };
+    let queries = AttentionQueries {
+        values: &values,
+        row_stride,
+        row_count,
+        head_count,
+        first_position,
+        scale: 0.25,
+        sinks: &[],
+    };
     let mut results = vec![0.0; row_count * head_count * value_width];
     if value_width > 0 {
         compute_attention(isa, &pages, &queries, OutputRows::new(&mut results, head_count * value_width));
+        let (mut windowed, queries) = (results.clone(), AttentionQueries { sinks: &[1.0, 4.0, 20.0], ..queries });
+        compute_attention(
+            isa,
+            &pages.limit_to_window(100),
+            &queries,
+            OutputRows::new(&mut windowed, head_count * value_width),
+        );
+        results.extend(windowed);
     } else {
         let queries = AttentionQueries { row_count: 1, head_count: row_count * head_count, ..queries };
         let weights = generator.generate_values(queries.head_count, 1.0);
@@ -165,6 +181,7 @@ fn run_elementwise_kernels(isa: Isa) -> Vec<f32> {
     apply_rope(isa, RopeStyle::Interleaved, &table, head_width, &mut values);
     apply_rope(isa, RopeStyle::Halves, &table, head_width, &mut values);
     apply_silu_gate(isa, &mut values, &weights);
+    apply_clamped_gate(isa, &mut values[100..], &weights[100..], 1.702, 2.0);
     add_scaled(isa, &mut values, &input, 0.3);
     apply_layer_norm(isa, &mut values[..48], &weights[..48], &input[..48], 1e-6);
     let mut probabilities = values.clone();

@@ -6,7 +6,10 @@ use crate::error::require;
 use crate::indexer::read_indexer;
 use crate::properties::Properties;
 use crate::rope::compute_rope;
-use crate::{ExpertConfig, ExpertGating, LatentAttentionConfig, ModelConfig, ModelError, Result, RopeLayout};
+use crate::{
+    ClampedGate, ExpertConfig, ExpertGating, LatentAttentionConfig, ModelConfig, ModelError, Result, RopeLayout,
+    SlidingWindowConfig,
+};
 
 /// Transformers and DeepSeek's own code use this for both latent norms, whatever the configured epsilon.
 const LATENT_NORM_EPSILON: f32 = 1e-6;
@@ -28,6 +31,10 @@ pub struct Architecture {
     pub has_experts: bool,
     pub has_latent_attention: bool,
     pub has_indexer: bool,
+    pub has_sliding_window: bool,
+    pub has_attention_sinks: bool,
+    /// Whether the experts have a [`ClampedGate`], and they and their router have biases.
+    pub has_clamped_experts: bool,
     /// Whether the embedding, the attention scores, the residual updates and the logits have scale factors.
     pub has_scale_factors: bool,
     /// The default of `expert_weights_norm`.
@@ -61,6 +68,9 @@ const LLAMA: Architecture = Architecture {
     has_experts: false,
     has_latent_attention: false,
     has_indexer: false,
+    has_sliding_window: false,
+    has_attention_sinks: false,
+    has_clamped_experts: false,
     has_scale_factors: false,
     normalizes_expert_weights: true,
     expert_gating: ExpertGating::Softmax,
@@ -76,7 +86,7 @@ const QWEN3: Architecture = Architecture {
     ..LLAMA
 };
 
-pub const ARCHITECTURES: [Architecture; 10] = [
+pub const ARCHITECTURES: [Architecture; 11] = [
     LLAMA,
     Architecture {
         name: "qwen2",
@@ -125,6 +135,19 @@ pub const ARCHITECTURES: [Architecture; 10] = [
         ..LLAMA
     },
     Architecture {
+        name: "gpt-oss",
+        model_types: &["gpt_oss"],
+        gguf_rope_layout: RopeLayout::Halves,
+        has_attention_bias: true,
+        feed_forward_norm_name: "post_attention_norm",
+        has_experts: true,
+        has_sliding_window: true,
+        has_attention_sinks: true,
+        has_clamped_experts: true,
+        rope_base: 150_000.0,
+        ..LLAMA
+    },
+    Architecture {
         name: "minimax-m2",
         model_types: &["minimax_m2"],
         query_key_norm: QueryKeyNorm::AllHeads,
@@ -143,9 +166,10 @@ pub const ARCHITECTURES: [Architecture; 10] = [
 ];
 
 /// Keys that change the forward pass in ways that are not implemented.
-const UNSUPPORTED_KEYS: [&str; 5] = [
+const UNSUPPORTED_KEYS: [&str; 6] = [
     "attention.temperature_scale",
     "attention.clamp_kqv",
+    "rope.freq_base_swa",
     "attention.indexer.kpool",
     "attn_logit_softcapping",
     "final_logit_softcapping",
@@ -233,6 +257,10 @@ impl Architecture {
             experts: self.has_experts.then(|| self.read_experts(properties)).transpose()?,
             latent_attention,
             indexer: self.has_indexer.then(|| read_indexer(properties, layer_count, rotary_size)).transpose()?,
+            sliding_window: self
+                .has_sliding_window
+                .then(|| read_sliding_window(properties, layer_count))
+                .transpose()?,
         })
     }
 
@@ -281,6 +309,26 @@ impl Architecture {
             weight_scale: properties.get_factor("expert_weights_scale")?.unwrap_or(1.0) as f32,
             group_count,
             active_group_count,
+            clamped_gate: self.has_clamped_experts.then(|| read_clamped_gate(properties)).transpose()?,
         })
     }
+}
+
+fn read_sliding_window(properties: &Properties, layer_count: usize) -> Result<SlidingWindowConfig> {
+    // GGUF files have no flags. There, the last of every `period` layers has no window.
+    let period = properties.get_optional("attention.sliding_window_pattern")?.unwrap_or(2);
+    let flags: Vec<i64> = properties
+        .get_optional("attention.sliding_window_flags")?
+        .unwrap_or_else(|| (1..=layer_count).map(|number| (!number.is_multiple_of(period)).into()).collect());
+    require!(flags.len() >= layer_count, "layer_types has {} entries for {layer_count} layers", flags.len());
+    let layers = (0..layer_count).filter(|&layer| flags[layer] != 0).collect();
+    Ok(SlidingWindowConfig { position_count: properties.get_size("attention.sliding_window")?, layers })
+}
+
+/// GGUF files have neither of these keys.
+fn read_clamped_gate(properties: &Properties) -> Result<ClampedGate> {
+    Ok(ClampedGate {
+        gain: properties.get_optional::<f64>("expert_gate_gain")?.unwrap_or(1.702) as f32,
+        limit: properties.get_optional::<f64>("expert_gate_limit")?.unwrap_or(7.0) as f32,
+    })
 }

@@ -16,8 +16,10 @@
 //! | `attn_q`, `attn_k`, `attn_v` | grouped-query attention; query head `h` uses KV head `h / group size` |
 //! | `attn_q.bias`, `attn_k.bias`, `attn_v.bias`, `attn_output.bias` | added after the projection |
 //! | `attn_q_norm`, `attn_k_norm` | RMS norm before RoPE, over as many elements as the tensor has: one head or all |
+//! | `attn_sinks` | for each head, the score of an extra position whose value is zero |
 //! | `ffn_gate`, `ffn_up`, `ffn_down` | `down(silu(gate(x)) * up(x))` |
 //! | `ffn_gate_inp`, `ffn_{gate,up,down}_exps` `[columns, rows, experts]` | routed experts, see [`ExpertConfig`] |
+//! | `ffn_gate_inp.bias`, `ffn_{gate,up,down}_exps.bias` `[rows, experts]` | added after the projection |
 //! | `exp_probs_b.bias` | added to the router's scores for selection only |
 //! | `ffn_{gate,up,down}_shexp` | a dense feed-forward network added to the routed experts |
 //! | `attn_kv_a_mqa` and others | latent attention, see [`LatentAttentionConfig`] |
@@ -59,6 +61,16 @@ pub struct ModelConfig {
     pub latent_attention: Option<LatentAttentionConfig>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub indexer: Option<IndexerConfig>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sliding_window: Option<SlidingWindowConfig>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SlidingWindowConfig {
+    /// Includes the row's own position.
+    pub position_count: usize,
+    pub layers: Vec<usize>,
 }
 
 /// What a layer keeps for a sequence, and which part of that a row reads.
@@ -70,14 +82,19 @@ pub enum CacheKind {
     Indexed,
     /// A key and a value for each position. A row reads those that it selected in the last `Indexed` layer.
     Selected,
+    /// A key and a value for each position, of which a row reads the latest.
+    Windowed { position_count: usize },
 }
 
 impl ModelConfig {
     pub fn get_cache_kind(&self, layer: usize) -> CacheKind {
-        match &self.indexer {
-            None => CacheKind::Full,
-            Some(indexer) if indexer.layers.contains(&layer) => CacheKind::Indexed,
-            Some(_) => CacheKind::Selected,
+        match (&self.indexer, &self.sliding_window) {
+            (Some(indexer), _) if indexer.layers.contains(&layer) => CacheKind::Indexed,
+            (Some(_), _) => CacheKind::Selected,
+            (_, Some(window)) if window.layers.contains(&layer) => {
+                CacheKind::Windowed { position_count: window.position_count }
+            }
+            _ => CacheKind::Full,
         }
     }
 
@@ -126,6 +143,16 @@ pub struct ExpertConfig {
     /// A group's score is the sum of its two highest biased scores, or with softmax gating its highest.
     pub group_count: usize,
     pub active_group_count: usize,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clamped_gate: Option<ClampedGate>,
+}
+
+/// Replaces `silu(gate) * up` with `g * sigmoid(gain * g) * (clamp(up, -limit, limit) + 1)`, where `g = min(gate, limit)`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClampedGate {
+    pub gain: f32,
+    pub limit: f32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -50,8 +50,10 @@ pub fn compute_rope(
                 let rotation_count = properties.get_factor(key)?.unwrap_or(default_rotation_count);
                 Ok(rotary_size as f64 * libm::log(original_context / (rotation_count * TAU)) / (2.0 * libm::log(base)))
             };
-            let first = find_pair("rope.scaling.yarn_beta_fast", 32.0)?.floor().max(0.0);
-            let last = find_pair("rope.scaling.yarn_beta_slow", 1.0)?.ceil().min(rotary_size as f64 - 1.0);
+            let first = find_pair("rope.scaling.yarn_beta_fast", 32.0)?.max(0.0);
+            let last = find_pair("rope.scaling.yarn_beta_slow", 1.0)?.min(rotary_size as f64 - 1.0);
+            let is_truncated = properties.get_optional("rope.scaling.yarn_truncate")?.unwrap_or(true);
+            let (first, last) = if is_truncated { (first.floor(), last.ceil()) } else { (first, last) };
             for (pair, frequency) in frequencies.iter_mut().enumerate() {
                 interpolate(frequency, ((pair as f64 - first) / (last - first).max(0.001)).clamp(0.0, 1.0));
             }

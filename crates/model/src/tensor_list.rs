@@ -82,6 +82,9 @@ impl TensorList {
                 self.0.push(ExpectedTensor { name: name.to_owned(), shape: vec![length], is_required });
             }
         }
+        if architecture.has_attention_sinks {
+            self.add_weight("attn_sinks", &[head_count]);
+        }
         self.add_weight("attn_output", &[head_count * value_size, hidden_size]);
         self.add_bias("attn_output", hidden_size, false);
     }
@@ -106,6 +109,14 @@ impl TensorList {
         self.add_weight("ffn_gate_inp", &[config.hidden_size, experts.count]);
         self.add_bias("exp_probs_b", experts.count, experts.gating == ExpertGating::Sigmoid);
         self.add_network("_exps", config.hidden_size, experts.feed_forward_size, &[experts.count]);
+        if experts.clamped_gate.is_some() {
+            self.add_bias("ffn_gate_inp", experts.count, true);
+            let inner_size = experts.feed_forward_size;
+            for (role, length) in [("gate", inner_size), ("up", inner_size), ("down", config.hidden_size)] {
+                let (name, shape) = (format!("ffn_{role}_exps.bias"), vec![length, experts.count]);
+                self.0.push(ExpectedTensor { name, shape, is_required: true });
+            }
+        }
         if experts.shared_feed_forward_size > 0 {
             self.add_network("_shexp", config.hidden_size, experts.shared_feed_forward_size, &[]);
         }

@@ -38,6 +38,7 @@ fn output_is_printable_varied_and_depends_on_distant_context() {
         "minimax-m2",
         "smollm3",
         "glm-dsa",
+        "gpt-oss",
     ]
     .map(SyntheticSpec::build_small);
     let q4_k_m_spec = SyntheticSpec {

@@ -48,6 +48,7 @@ LATER_SYSTEM = {"role": "system", "content": "PART_later"}
 ANSWER = {"role": "assistant", "content": "<think>\nConsider.\n</think>\n\n PART_answer. "}
 ONE_CALL = {"role": "assistant", "content": "", "tool_calls": CALLS[:1]}
 TWO_CALLS = {"role": "assistant", "content": "", "reasoning_content": "Both.", "tool_calls": CALLS}
+HARMONY_MARKER = "<|channel|>"
 PARTS = [f"PART_{name}" for name in ["tool", "call", "result", "question", "system", "later", "answer"]]
 CHATS: dict[str, Json] = {
     "question": {"messages": [QUESTION]},
@@ -79,6 +80,9 @@ def render_chat(tokenizer: Any, template: str, chat: Json) -> str | None:
         options["thinking"] = chat["enable_thinking"]
     for has_text_arguments in [False, True]:
         messages = json.loads(json.dumps(chat["messages"]))
+        if HARMONY_MARKER in template and TWO_CALLS in messages:
+            first_call = {**ONE_CALL, "thinking": TWO_CALLS["reasoning_content"]}
+            messages = [QUESTION, first_call, RESULTS[0], {**ONE_CALL, "tool_calls": CALLS[1:]}, RESULTS[1]]
         for call in (call for message in messages for call in message.get("tool_calls", []) if has_text_arguments):
             call["function"]["arguments"] = json.dumps(call["function"]["arguments"], ensure_ascii=False)
         try:
@@ -111,7 +115,8 @@ def render_calls(tokenizer: Any, template: str) -> str | None:
         )
         for message in [answer, {**answer, "tool_calls": CALLS}]
     )
-    if plain_text is None or call_text is None:
+    # gpt-oss's template writes that content as reasoning, and only the first call.
+    if plain_text is None or call_text is None or HARMONY_MARKER in template:
         return None
     return call_text.split("PART_answer")[1].removesuffix(plain_text.split("PART_answer")[1]).strip()
 
@@ -156,6 +161,8 @@ def compare_templates(model_path: Path, template_paths: list[Path]) -> Outcomes:
             is_off = chat.get("enable_thinking") is False and "think>" in template
             if is_off and expected == render_chat(tokenizer, template, CHATS["thinking on"]):
                 expected += "\n</think>\n\n" if expected.rstrip().endswith("<think>") else "<think>\n\n</think>\n\n"
+            elif chat.get("enable_thinking") is False and HARMONY_MARKER in template:
+                expected += "<|channel|>analysis<|message|><|end|><|start|>assistant"
             is_equal = answer["tokens"] == tokenizer.encode(expected, add_special_tokens=False)
             exact_count += is_equal
             yield name, None if is_equal else describe_text_difference(tokenizer.decode(answer["tokens"]), expected)

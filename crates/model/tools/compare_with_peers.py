@@ -82,6 +82,15 @@ MODELS: dict[str, Json] = {
         "rope_parameters": DEEPSEEK["rope_parameters"],
         "index_topk": 400,
     },
+    "gpt_oss": {
+        "num_local_experts": 8,
+        "sliding_window": 100,
+        "layer_types": ["sliding_attention", "full_attention", "full_attention", "sliding_attention"],
+        "swiglu_alpha": 1.3,
+        "swiglu_limit": 1.5,
+        "rope_parameters": {**YARN_ROPE, "truncate": False},
+    },
+    "gpt_oss MXFP4": {"num_local_experts": 2},
     "deepseek_v2 groups": {**DEEPSEEK, "topk_method": "group_limited_greedy", "n_group": 4, "topk_group": 2},
     "deepseek_v3 like Kimi K2": {
         **DEEPSEEK,
@@ -97,7 +106,7 @@ MINIMAL_DEEPSEEK = {"n_routed_experts": 32, "kv_lora_rank": 128, "num_key_value_
 # The `config.json` of these has only the given keys and `SIZES`, so both implementations apply their defaults.
 MINIMAL_MODELS: dict[str, Json] = {
     **{model_type: {} for model_type in ["llama", "mistral", "qwen2", "qwen3", "smollm3"]},
-    **{model_type: {"num_local_experts": 8} for model_type in ["granitemoe", "minimax_m2"]},
+    **{model_type: {"num_local_experts": 8} for model_type in ["granitemoe", "minimax_m2", "gpt_oss"]},
     "glm4_moe": {"n_routed_experts": 16},
     "deepseek_v3": MINIMAL_DEEPSEEK,
     "deepseek_v2": {**MINIMAL_DEEPSEEK, "moe_intermediate_size": 64},
@@ -118,6 +127,8 @@ SIZES = {
 }
 # The median over positions of the largest logit error, relative to the logits' deviation. The KV cache has 16 bits.
 LOGIT_TOLERANCE = 0.02
+# Products with quantized weights round their inputs to 8 bits, so such a case checks only the layout of its weights.
+QUANTIZED_LOGIT_TOLERANCE = 0.2
 # Index scores that differ by less than this, relative to their deviation, count as equal.
 INDEX_SCORE_TOLERANCE = 0.02
 SHORT_POSITIONS = slice(0, 300)
@@ -182,6 +193,21 @@ def convert_to_gguf(converter_path: Path, directory: Path) -> Path:
     return output_path
 
 
+def pack_experts(model: Any) -> Json:
+    """Gives gpt-oss's experts random MXFP4 weights, and returns the state with those in the published layout."""
+    import torch
+    from transformers.integrations.mxfp4 import convert_moe_packed_tensors
+
+    state = dict(model.state_dict())
+    for name in [name for name in state if name.endswith((".experts.gate_up_proj", ".experts.down_proj"))]:
+        expert_count, column_count, row_count = state[name].shape
+        shape = (expert_count, row_count, column_count // 32)
+        blocks = state[f"{name}_blocks"] = torch.randint(256, (*shape, 16), dtype=torch.uint8)
+        scales = state[f"{name}_scales"] = torch.randint(120, 123, shape, dtype=torch.uint8)
+        state.pop(name).copy_(convert_moe_packed_tensors(blocks, scales, dtype=torch.float32))
+    return state
+
+
 def prefer_selections(selections: list[list[list[int]]]) -> AbstractContextManager[object]:
     """Makes Transformers' indexers break ties as in `selections`, which has the last rows of each indexer.
 
@@ -217,6 +243,8 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
     cases = MODELS | minimal_models
     for case_name in options.cases or cases:
         model_type, settings = case_name.split()[0], cases[case_name]
+        is_quantized = case_name.endswith("MXFP4")
+        tolerance = QUANTIZED_LOGIT_TOLERANCE if is_quantized else LOGIT_TOLERANCE
         torch.manual_seed(0)
         if "rope_parameters" in settings:
             rope = {"rope_theta": 10000.0, "original_max_position_embeddings": 128, **settings["rope_parameters"]}
@@ -227,11 +255,14 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
         with torch.no_grad(), tempfile.TemporaryDirectory() as directory:
             for name, tensor in model.state_dict().items():
                 tensor.normal_(float("norm" in name), 1.28 / tensor.shape[-1] ** 0.5 if tensor.dim() > 1 else 0.08)
+                if name.endswith(".sinks"):
+                    tensor.normal_(4.0, 1.0)
                 if "q_proj" in name:
                     # Granite's default multiplier of 1 would give scores 8 times as large as the other cases'.
                     tensor /= max(1.0, 8 * getattr(config, "attention_multiplier", 0.0))
             tokens = torch.cat([tokens, torch.randint(256, (1, LONG_POSITIONS.stop - SHORT_POSITIONS.stop))], dim=1)
-            model.save_pretrained(directory, max_shard_size="1MB")
+            state = pack_experts(model) if is_quantized else None
+            model.save_pretrained(directory, max_shard_size="1MB", state_dict=state)
             tokenizer.save(f"{directory}/tokenizer.json")
             if case_name in minimal_models:
                 names = {"model_type": model_type, "architectures": [type(model).__name__]}
@@ -251,12 +282,12 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
         print(
             f"{case_name}: relative logit error {error:.4f}, and {long_error:.4f} from position {LONG_POSITIONS.start}"
         )
-        yield case_name, None if error < LOGIT_TOLERANCE else f"the error exceeds {LOGIT_TOLERANCE}"
+        yield case_name, None if error < tolerance else f"the error exceeds {tolerance}"
         if options.long_context:
-            difference = f"the error exceeds {LOGIT_TOLERANCE}"
+            difference = f"the error exceeds {tolerance}"
             yield (
                 f"{case_name} from position {LONG_POSITIONS.start}",
-                None if long_error < LOGIT_TOLERANCE else difference,
+                None if long_error < tolerance else difference,
             )
 
 

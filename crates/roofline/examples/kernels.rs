@@ -134,8 +134,15 @@ impl Benchmark<'_> {
             for row_count in [1, context.min(64)] {
                 let (row_stride, first_position) = (head_count * self.options.head_width, context - row_count);
                 let values = &generator.generate_values(row_count * row_stride, 4.0);
-                let queries =
-                    AttentionQueries { values, row_stride, row_count, head_count, first_position, scale: 0.125 };
+                let queries = AttentionQueries {
+                    values,
+                    row_stride,
+                    row_count,
+                    head_count,
+                    first_position,
+                    scale: 0.125,
+                    sinks: &[],
+                };
                 let mut results = vec![0.0; values.len()];
                 let operation_count = 4 * row_stride * (first_position + 1..=context).sum::<usize>();
                 let work = Work { byte_count: pages.len(), operation_count, operand_type: OperandType::Integer16 };

@@ -17,8 +17,8 @@ pub use patterns::*;
 pub use splitter::WHITESPACE_SUFFIX;
 pub use text_list::TextList;
 pub use vocabulary::{
-    Alphabet, MergeSource, SpacePrefix, TokenKind, TokenizerOptions, Vocabulary, VocabularyTables, parse_byte_token,
-    split_merge,
+    Alphabet, HARMONY_MARKERS, HARMONY_STOP_TEXTS, MergeSource, SpacePrefix, TokenKind, TokenizerOptions, Vocabulary,
+    VocabularyTables, parse_byte_token, split_merge,
 };
 
 use crate::error::{Result, require};
@@ -165,6 +165,11 @@ impl Tokenizer {
 
     pub fn get_stop_tokens(&self) -> &[u32] {
         &self.stop_tokens
+    }
+
+    pub fn has_harmony_tokens(&self) -> bool {
+        let is_stop_text = |text: &str| self.stop_tokens.iter().any(|&id| self.get_token_bytes(id) == text.as_bytes());
+        HARMONY_STOP_TEXTS.into_iter().all(is_stop_text)
     }
 
     pub fn get_token_count(&self) -> usize {

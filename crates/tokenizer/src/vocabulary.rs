@@ -19,6 +19,12 @@ pub const SPACE_MARKER: char = '▁';
 const STOP_TEXTS: [&str; 7] =
     ["<|im_end|>", "<|endoftext|>", "<|end_of_text|>", "<|eot_id|>", "<|eom_id|>", "<|end|>", "<｜end▁of▁sentence｜>"];
 
+/// A vocabulary with both is that of Harmony, gpt-oss's format. There they replace `<|end|>`, which ends only one
+/// message of a reply.
+pub const HARMONY_STOP_TEXTS: [&str; 2] = ["<|return|>", "<|call|>"];
+/// The other control tokens in a reply of that format.
+pub const HARMONY_MARKERS: [&str; 5] = ["<|start|>", "<|channel|>", "<|constrain|>", "<|message|>", "<|end|>"];
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TokenKind {
     Normal,
@@ -170,6 +176,7 @@ impl Vocabulary {
         Splitter::new(&options.split_patterns)?;
         let mut table = TokenTable::default();
         let mut ids = TokenIndex { tokens, ids: HashTable::with_capacity(tokens.len()) };
+        let is_harmony = HARMONY_STOP_TEXTS.iter().all(|stop_text| tokens.iter().any(|(text, _)| text == stop_text));
         for (id, &(text, mut kind)) in (0u32..).zip(tokens) {
             require!(
                 text.len() <= MAX_TOKEN_BYTES,
@@ -181,7 +188,9 @@ impl Vocabulary {
             if kind == TokenKind::Added && [("<|", "|>"), ("<｜", "｜>")].into_iter().any(is_delimited) {
                 kind = TokenKind::Control;
             }
-            if STOP_TEXTS.contains(&text) {
+            if is_harmony && HARMONY_MARKERS.contains(&text) {
+                kind = TokenKind::Control;
+            } else if STOP_TEXTS.contains(&text) || is_harmony && HARMONY_STOP_TEXTS.contains(&text) {
                 kind = TokenKind::Control;
                 options.stop_tokens.push(id);
             }

@@ -33,7 +33,7 @@ pub struct ShardProfile {
     pub selection: SelectionProfile,
 }
 
-/// The part of sparse attention that covers only the positions which a token selects. Zero for other layers.
+/// Attention that covers only a token's selected positions or its sliding window. Zero for other layers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SelectionProfile {
     pub max_position_count: u32,

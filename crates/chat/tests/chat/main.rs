@@ -1,6 +1,7 @@
 //! Chat templates and the parsing of replies, with minimal templates in each family's style.
 
 mod calls;
+mod harmony;
 mod prompts;
 mod spellings;
 mod syntax;

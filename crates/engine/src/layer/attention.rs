@@ -16,11 +16,18 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 const CHUNK_PAGES: usize = CHUNK_POSITIONS / PAGE_POSITIONS;
 
-pub(super) fn attend_rows(context: &mut LayerContext, mut arena: Arena, queries: &Rows<f32>, output: &mut Rows<f32>) {
+pub(super) fn attend_rows(
+    context: &mut LayerContext,
+    mut arena: Arena,
+    sinks: &[f32],
+    queries: &Rows<f32>,
+    output: &mut Rows<f32>,
+) {
     let (plan, scale) = (context.attention_plan, context.config.attention_scale);
     let partials = arena.take_rows(1, plan.partial_length);
     let get_selection = &|row| context.batch.get_selection(row);
-    Attention { plan, cache: &context.cache, get_selection, scale, queries, output, partials }.run_tasks(context.pool);
+    Attention { plan, cache: &context.cache, get_selection, scale, sinks, queries, output, partials }
+        .run_tasks(context.pool);
 }
 
 /// The first chunk that a thread reads. The kernels prefetch the following ones.
@@ -43,6 +50,8 @@ pub(crate) struct Attention<'a, 'b> {
     /// Takes the row of a job that `is_selected`.
     pub get_selection: &'a (dyn Fn(usize) -> &'a [u32] + Sync),
     pub scale: f32,
+    /// Empty, or one for each head.
+    pub sinks: &'a [f32],
     pub queries: &'a Rows<'a, f32>,
     pub output: &'a mut Rows<'b, f32>,
     /// One row of `plan.partial_length` values.
@@ -59,7 +68,8 @@ impl Attention<'_, '_> {
         pool.run_tasks(plan.task_count, &move |task_index| {
             let Task { job, kv_head, rows, heads, chunks } = plan.get_task(task_index);
             let (first_row, row_stride) = (job.span.first_row + rows.start, self.queries.get_width());
-            let pages = self.cache.attention.get_pages(kv_head, job.span.page_table);
+            let pages =
+                self.cache.attention.get_pages(kv_head, job.span.page_table).limit_to_window(plan.window_positions);
             let pages = if job.is_selected { pages.select_positions((self.get_selection)(first_row)) } else { pages };
             let queries = AttentionQueries {
                 values: &self.queries.as_slice()[first_row * row_stride + heads.start * key_width..],
@@ -68,6 +78,7 @@ impl Attention<'_, '_> {
                 head_count: heads.len(),
                 first_position: job.span.start_position + rows.start,
                 scale: self.scale,
+                sinks: self.sinks.get(heads.clone()).unwrap_or_default(),
             };
             match self.locate_partials(job, kv_head) {
                 Some((head, locate_chunks)) if merged_counts[head].load(Ordering::Acquire) == chunks.start => {
@@ -100,7 +111,8 @@ impl Attention<'_, '_> {
                     // SAFETY: the output is borrowed exclusively, and only this task has this row and KV head.
                     let output =
                         unsafe { self.output.get_part(job.span.first_row, kv_head * width..(kv_head + 1) * width) };
-                    merge_attention_chunks(isa, shape, &partials, output);
+                    let sinks = self.sinks.get(kv_head * heads_per_kv_head..).unwrap_or_default();
+                    merge_attention_chunks(isa, shape, &partials, sinks, output);
                 }
             });
         }

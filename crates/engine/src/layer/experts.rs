@@ -14,7 +14,10 @@ use layerpool_model::ExpertConfig;
 pub(super) struct RoutedExperts {
     config: ExpertConfig,
     pub router: Matrix,
+    router_bias: Option<Vector>,
     selection_bias: Option<Vector>,
+    /// Of all experts.
+    output_biases: Option<Vector>,
     networks: FeedForward,
 }
 
@@ -31,8 +34,11 @@ pub(super) struct ExpertBuffers<'a> {
 
 impl RoutedExperts {
     pub fn new(config: &ExpertConfig, layout: &ShardLayout, router: Matrix) -> Result<Self, EngineError> {
-        let networks = FeedForward::new(layout, "_exps")?;
-        Ok(Self { config: config.clone(), router, selection_bias: layout.find_vector("exp_probs_b.bias"), networks })
+        let mut networks = FeedForward::new(layout, "_exps")?;
+        networks.clamped_gate = config.clamped_gate;
+        let [router_bias, selection_bias, output_biases] =
+            ["ffn_gate_inp.bias", "exp_probs_b.bias", "ffn_down_exps.bias"].map(|name| layout.find_vector(name));
+        Ok(Self { config: config.clone(), router, router_bias, selection_bias, output_biases, networks })
     }
 
     pub fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> ExpertBuffers<'a> {
@@ -69,8 +75,12 @@ impl RoutedExperts {
         let assignments = Assignments { input, runs, input_rows: Some(input_rows.as_slice()) };
         self.networks.run_assignments(context.pool, weights, assignments, &mut hidden, &mut outputs, locate_next);
         context.pool.map_rows(row_count, context.batch.get_residuals(), |row, residual| {
-            for &Selection { assignment, weight, .. } in selections.get_row(row) {
+            for &Selection { assignment, weight, expert } in selections.get_row(row) {
                 add_scaled(isa, residual, outputs.get_row(assignment as usize), weight * residual_scale);
+                if let Some(biases) = self.output_biases {
+                    let bias = &biases.get_values(weights)[expert as usize * residual.len()..][..residual.len()];
+                    add_scaled(isa, residual, bias, weight * residual_scale);
+                }
             }
         });
     }
@@ -80,6 +90,9 @@ impl RoutedExperts {
         let (isa, bias) = (pool.get_isa(), self.selection_bias.map(|bias| bias.get_values(weights)));
         let rows = (&mut buffers.scores, &mut buffers.temporary, &mut buffers.selections);
         pool.map_rows(input.values.get_row_count(), rows, |_, (scores, temporary, selections)| {
+            if let Some(bias) = self.router_bias {
+                add_scaled(isa, scores, bias.get_values(weights), 1.0);
+            }
             select_experts(isa, &self.config, bias, scores, temporary, selections);
         });
     }

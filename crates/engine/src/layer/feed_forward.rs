@@ -2,7 +2,7 @@
 
 use super::LocateNext;
 use crate::arena::Arena;
-use crate::layout::{Matrix, ShardLayout};
+use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::pool::Share;
 use crate::product::{InputRows, StackProduct, TaskSplit, multiply_stack};
 use crate::rows::Rows;
@@ -10,9 +10,10 @@ use crate::{ComputePool, EngineError};
 use arrayvec::ArrayVec;
 use bytemuck::{Pod, Zeroable};
 use layerpool_kernels::{
-    GROUP_ROWS, INPUT_BLOCK_COLUMNS, InputBlock, Isa, MatrixInput, MatrixShape, OutputRows, apply_silu_gate,
-    choose_block_stride, multiply_matrix, quantize_input,
+    GROUP_ROWS, INPUT_BLOCK_COLUMNS, InputBlock, Isa, MatrixInput, MatrixShape, OutputRows, apply_clamped_gate,
+    apply_silu_gate, choose_block_stride, multiply_matrix, quantize_input,
 };
+use layerpool_model::ClampedGate;
 use std::ops::Range;
 
 // One group of gate and up outputs is one input block of the down matrix, so a task can quantize its own results.
@@ -27,6 +28,9 @@ pub(super) struct FeedForward {
     down: Matrix,
     /// The shapes of one gate group and one up group.
     group_shapes: [MatrixShape; 2],
+    /// Those of the gate and of the up outputs of all experts.
+    biases: [Option<Vector>; 2],
+    pub clamped_gate: Option<ClampedGate>,
 }
 
 /// The consecutive assignments (pairs of an input row and an expert) that one expert processes.
@@ -61,7 +65,8 @@ impl FeedForward {
         let (gate, up) = (gate?, up?);
         let [gate_shape, up_shape] = [gate.shape, up.shape]
             .map(|shape| MatrixShape::new(shape.get_tensor_type(), GROUP_ROWS, shape.get_column_count()));
-        Ok(Self { gate, up, down: down?, group_shapes: [gate_shape?, up_shape?] })
+        let biases = ["gate", "up"].map(|name| layout.find_vector(&format!("ffn_{name}{suffix}.bias")));
+        Ok(Self { gate, up, down: down?, group_shapes: [gate_shape?, up_shape?], biases, clamped_gate: None })
     }
 
     /// The input of the down matrix, in the one form that it reads.
@@ -168,11 +173,26 @@ impl FeedForward {
                         OutputRows::new(output, GROUP_ROWS),
                     );
                 }
-                apply_silu_gate(isa, gate, up);
+                let first_output = run.expert as usize * self.gate.shape.get_row_count();
+                self.apply_gate(isa, weights, first_output + columns.start..first_output + columns.end, gate, up);
                 // SAFETY: `hidden` is borrowed exclusively, and only this task has these assignments and columns.
                 unsafe { store_hidden(isa, gate, hidden, tile, columns.clone()) };
             }
         });
+    }
+
+    /// Combines rows of `GROUP_ROWS` products into `gate`. Each row starts with these `outputs` of the whole stack.
+    fn apply_gate(&self, isa: Isa, weights: &[u8], outputs: Range<usize>, gate: &mut [f32], up: &mut [f32]) {
+        for (biases, rows) in self.biases.iter().zip([&mut *gate, &mut *up]) {
+            let Some(biases) = biases.map(|biases| &biases.get_values(weights)[outputs.clone()]) else { continue };
+            for row in rows.chunks_exact_mut(GROUP_ROWS) {
+                row.iter_mut().zip(biases).for_each(|(value, bias)| *value += bias);
+            }
+        }
+        match self.clamped_gate {
+            Some(ClampedGate { gain, limit }) => apply_clamped_gate(isa, gate, up, gain, limit),
+            None => apply_silu_gate(isa, gate, up),
+        }
     }
 }
 

@@ -15,6 +15,7 @@ pub(super) struct GroupedQueryAttention {
     query: Projection,
     key: Projection,
     value: Projection,
+    sinks: Option<Vector>,
     is_rotated: bool,
 }
 
@@ -51,6 +52,7 @@ impl GroupedQueryAttention {
             query: Projection::new(layout, "attn_q")?,
             key: Projection::new(layout, "attn_k")?,
             value: Projection::new(layout, "attn_v")?,
+            sinks: layout.find_vector("attn_sinks.weight"),
             is_rotated: config.unrotated_layers.iter().all(|&layer| layout.key != ShardKey::Layer(layer as u32)),
         })
     }
@@ -93,6 +95,7 @@ impl GroupedQueryAttention {
         });
         context.cache.attention.store_rows(context.pool, rows, &keys, &values);
         context.pool.set_lookahead(locate_next);
-        attention::attend_rows(context, arena, &queries, output);
+        let sinks = self.sinks.map_or(&[][..], |sinks| sinks.get_values(weights));
+        attention::attend_rows(context, arena, sinks, &queries, output);
     }
 }

@@ -104,6 +104,7 @@ impl Indexer {
                 head_count,
                 first_position: position,
                 scale: 1.0,
+                sinks: &[],
             };
             let (pages, weights) = (cache.get_pages(0, batch.get_page_table(row)), head_weights.get_row(row));
             let chunks = divide_range(position / CHUNK_POSITIONS + 1, part_count, part);

@@ -142,7 +142,7 @@ impl LatentAttention {
 
         let LatentBuffers { plain_queries, mut latent_queries, mut latent_results, head_rows, .. } = buffers;
         multiply_heads(context.pool, weights, &self.key_expansion, &head_rows, &plain_queries, &mut latent_queries);
-        attention::attend_rows(context, arena, &latent_queries, &mut latent_results.values);
+        attention::attend_rows(context, arena, &[], &latent_queries, &mut latent_results.values);
         latent_results.quantize_rows(context.pool);
         multiply_heads(context.pool, weights, &self.value_expansion, &head_rows, &latent_results, output);
     }

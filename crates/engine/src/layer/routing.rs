@@ -93,6 +93,7 @@ mod tests {
         weight_scale: 3.0,
         group_count: 1,
         active_group_count: 1,
+        clamped_gate: None,
     };
 
     #[test]

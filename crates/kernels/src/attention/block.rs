@@ -36,6 +36,10 @@ pub fn attend_queries(
     destination: Destination,
     mut output: OutputRows,
 ) {
+    assert!(
+        matches!(destination, Destination::Results) || pages.window_positions == usize::MAX,
+        "partial results are not defined for a window"
+    );
     // Scores are in units of `ln 2`.
     let queries = &AttentionQueries { scale: queries.scale * LOG2_E, ..*queries };
     for block in split_queries(pages, queries) {
@@ -60,12 +64,19 @@ fn split_queries(pages: &KvPages, queries: &AttentionQueries) -> impl Iterator<I
     let limit = BLOCK_QUERIES
         .min((MAX_SCRATCH_BYTES - fixed_bytes) / (count_scratch_bytes(pages, 1) - fixed_bytes) * TILE_QUERIES);
     let &AttentionQueries { first_position, row_count, head_count, .. } = queries;
-    let get_first_query =
-        move |chunk: usize| (chunk * CHUNK_POSITIONS).saturating_sub(first_position).min(row_count) * head_count;
-    (first_position / CHUNK_POSITIONS..(first_position + row_count).div_ceil(CHUNK_POSITIONS)).flat_map(move |chunk| {
-        let (start, end) = (get_first_query(chunk), get_first_query(chunk + 1));
+    let get_chunks = move |row: usize| list_chunks(pages, first_position + row);
+    let find_end = move |start: usize| (start..row_count).find(|&row| get_chunks(row) != get_chunks(start));
+    let first_rows = std::iter::successors(Some(0), move |&row| find_end(row));
+    first_rows.flat_map(move |row| {
+        let (start, end) = (row * head_count, find_end(row).unwrap_or(row_count) * head_count);
         split_evenly(end - start, limit).map(move |block| start + block.start..start + block.end)
     })
+}
+
+/// The chunks that the query at `position` attends to.
+#[inline(always)]
+fn list_chunks(pages: &KvPages, position: usize) -> Range<usize> {
+    pages.get_window_start(position) / CHUNK_POSITIONS..position / CHUNK_POSITIONS + 1
 }
 
 #[inline(always)]
@@ -80,7 +91,7 @@ fn attend_block<S: Simd>(
 ) {
     let (shape, last_position) = (pages.shape, queries.get_position(block.end - 1));
     let chunks = match destination {
-        Destination::Results => 0..last_position / CHUNK_POSITIONS + 1,
+        Destination::Results => list_chunks(pages, last_position),
         Destination::Partials(chunks) | Destination::MergedPartial(chunks) => chunks.clone(),
     };
     let end_chunk = chunks.end + usize::from(chunks.len() >= MIN_CONTINUED_CHUNKS);
@@ -97,7 +108,7 @@ fn attend_block<S: Simd>(
         (queries.head_count * shape.value_width + block.start * PARTIAL_FIELD_COUNT, block.len() * PARTIAL_FIELD_COUNT);
     match destination {
         Destination::Partials(_) => {}
-        _ if chunks.start > 0 => totals.softmaxes.read_fields(output.get_columns(0, first_field, field_count)),
+        _ if is_continued => totals.softmaxes.read_fields(output.get_columns(0, first_field, field_count)),
         _ => starts.iter().for_each(|&start| output.get_columns(0, start, shape.value_width).fill(0.0)),
     }
     let quantized = simd.call_compiled(
@@ -120,8 +131,9 @@ fn attend_block<S: Simd>(
         Destination::Partials(_) => {}
         Destination::MergedPartial(_) => totals.softmaxes.write_fields(output.get_columns(0, first_field, field_count)),
         Destination::Results => {
-            for (query, &start) in starts.iter().enumerate() {
-                totals.normalize_sums(simd, query, output.get_columns(0, start, shape.value_width));
+            for (query, (&start, (_, head))) in starts.iter().zip(queries.list_heads(block)).enumerate() {
+                let sink = queries.sinks.get(head).copied();
+                totals.normalize_sums(simd, query, sink, output.get_columns(0, start, shape.value_width));
             }
         }
     }

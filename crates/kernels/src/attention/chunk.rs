@@ -13,7 +13,7 @@ use super::operands::{ChunkSteps, KeyOperands, ValueOperands};
 use super::page::{CODE_BYTES, KEY_SCALES, PANEL_WIDTH, ROTARY_SCALES, SCALE_BYTES, SCALE_SECTION_COUNT, load_scales};
 use super::products::{STEP_CODES, compute_products, count_product_steps};
 use super::quantization::MIN_SCALE;
-use super::queries::{QueryBlock, TileStep};
+use super::queries::{Query, QueryBlock, TileStep};
 use super::results::{ScoreWriter, SumWriter};
 use super::scratch::Scratch;
 use super::softmax::{ChunkValues, Softmaxes, TileScores, mask_scores};
@@ -167,9 +167,16 @@ impl<'a, S: Simd> Chunk<'a, S> {
     fn convert_scores(&mut self, tile: Range<usize>, score_rows: Range<usize>, softmaxes: &mut Softmaxes) {
         let (simd, page_count, queries) = (self.simd, self.page_count, &self.block.queries[tile.clone()]);
         let (products, maximums) = (&mut self.scores[score_rows.clone()], &mut self.maximums[score_rows]);
-        if queries[0].position_count < self.first_position + page_count * PAGE_POSITIONS {
+        let count_expired = |query: &Query| {
+            self.stream.kv.get_window_start(query.position_count - 1).saturating_sub(self.first_position)
+        };
+        if queries[0].position_count < self.first_position + page_count * PAGE_POSITIONS
+            || count_expired(&queries[queries.len() - 1]) > 0
+        {
             for ((scores, maximum), query) in products.iter_mut().zip(&mut *maximums).zip(queries) {
-                *maximum = mask_scores(simd, &mut scores[..page_count], query.position_count - self.first_position);
+                scores.as_flattened_mut()[..count_expired(query)].fill(f32::NEG_INFINITY);
+                let visible_count = CHUNK_POSITIONS.min(query.position_count - self.first_position);
+                *maximum = mask_scores(simd, &mut scores[..page_count], visible_count);
             }
         }
         let query_scales = &mut [0.0; TILE_QUERIES];

@@ -32,7 +32,7 @@ impl<'a> PageStream<'a> {
     /// The latent record of each position of `list_pages`. The last selected position fills the rest of its page.
     #[inline(always)]
     pub fn list_records(&self, chunk: usize) -> impl Iterator<Item = &'a [u8]> {
-        let KvPages { shape, memory, page_table, selection } = *self.kv;
+        let KvPages { shape, memory, page_table, selection, .. } = *self.kv;
         (chunk * CHUNK_POSITIONS..self.pages.end * PAGE_POSITIONS).take(CHUNK_POSITIONS).map(move |index| {
             let position = selection.map_or(index, |positions| positions[index.min(positions.len() - 1)] as usize);
             let page = memory.get_page(shape, page_table[position / PAGE_POSITIONS] as usize);

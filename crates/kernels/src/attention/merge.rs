@@ -1,8 +1,11 @@
 //! Merges the results of chunks, in order.
 
+use std::f32::consts::LN_2;
+
 use super::softmax::{BlockValues, Softmaxes};
-use crate::math::approximate_exp2;
+use crate::math::{approximate_exp2, compute_exp};
 use crate::simd::Simd;
+use crate::simd::scalar::Scalar;
 
 /// A partial result has the sums of values of all heads, and then for each head its fields of [`Softmaxes`].
 pub const PARTIAL_FIELD_COUNT: usize = 3;
@@ -77,8 +80,9 @@ impl Totals {
 
     /// Converts the sums of `query` over all chunks to its result.
     #[inline(always)]
-    pub fn normalize_sums<S: Simd>(&self, simd: S, query: usize, sums: &mut [f32]) {
-        let factor = 1.0 / self.softmaxes.weight_sums[query];
+    pub fn normalize_sums<S: Simd>(&self, simd: S, query: usize, sink: Option<f32>, sums: &mut [f32]) {
+        let sink_weight = sink.map_or(0.0, |sink| compute_exp(Scalar, sink - self.softmaxes.maximums[query] * LN_2));
+        let factor = 1.0 / (self.softmaxes.weight_sums[query] + sink_weight);
         // The addition clears the sign of a zero, which merging a partial result again does not preserve.
         let (factor, zero) = (simd.splat_floats(factor), simd.splat_floats(0.0));
         for lanes in sums.chunks_exact_mut(S::LANES) {

@@ -104,11 +104,23 @@ pub struct KvPages<'a> {
     /// Position `t` is in page `page_table[t / PAGE_POSITIONS]`.
     pub page_table: &'a [u32],
     selection: Option<&'a [u32]>,
+    window_positions: usize,
 }
 
 impl<'a> KvPages<'a> {
     pub fn new(shape: KvShape, memory: KvMemory<'a>, page_table: &'a [u32]) -> Self {
-        KvPages { shape, memory, page_table, selection: None }
+        KvPages { shape, memory, page_table, selection: None, window_positions: usize::MAX }
+    }
+
+    /// Each query of `compute_attention` then attends only to its latest `position_count` positions, at least one.
+    pub fn limit_to_window(self, position_count: usize) -> Self {
+        KvPages { window_positions: position_count, ..self }
+    }
+
+    /// The first position that the query at `position` attends to.
+    #[inline(always)]
+    fn get_window_start(&self, position: usize) -> usize {
+        position.saturating_sub(self.window_positions - 1)
     }
 
     /// The sequence whose position `t` is position `positions[t]` of this one. No other position is read.
@@ -130,6 +142,8 @@ pub struct AttentionQueries<'a> {
     pub first_position: usize,
     /// The positive factor applied to scores before the softmax.
     pub scale: f32,
+    /// Empty, or for each head the score of an extra position whose value is zero.
+    pub sinks: &'a [f32],
 }
 
 /// Writes head `h` of row `r` to output row `r`, columns `h * value_width..(h + 1) * value_width`.
@@ -179,7 +193,7 @@ fn select_partials<'a>(
 
 /// Merges the partial results in `partials`, which cover all chunks in order, into the bits that `compute_attention`
 /// gives. `output` has `value_width` elements for each head.
-pub fn merge_attention_chunks(isa: Isa, shape: KvShape, partials: &[&[f32]], output: &mut [f32]) {
+pub fn merge_attention_chunks(isa: Isa, shape: KvShape, partials: &[&[f32]], sinks: &[f32], output: &mut [f32]) {
     let (sum_count, partial_length) = (output.len(), shape.get_partial_length(output.len() / shape.value_width));
     assert!(partials.iter().all(|run| run.len().is_multiple_of(partial_length)), "partials has the wrong length");
     dispatch!(isa, |simd| {
@@ -198,7 +212,7 @@ pub fn merge_attention_chunks(isa: Isa, shape: KvShape, partials: &[&[f32]], out
                 }
             }
             for (head, sums) in output.chunks_exact_mut(shape.value_width).enumerate() {
-                totals.normalize_sums(simd, head, sums);
+                totals.normalize_sums(simd, head, sinks.get(first_head + head).copied(), sums);
             }
         }
     })

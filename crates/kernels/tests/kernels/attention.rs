@@ -14,6 +14,8 @@ struct Sequence {
     queries: Vec<f32>,
     row_count: usize,
     head_count: usize,
+    window_positions: usize,
+    sinks: Vec<f32>,
 }
 
 struct Cache {
@@ -42,7 +44,16 @@ impl Sequence {
         } else {
             KvShape::new(widths.0, widths.1)
         };
-        Sequence { shape: shape.unwrap(), keys, values, queries, row_count, head_count }
+        Sequence {
+            shape: shape.unwrap(),
+            keys,
+            values,
+            queries,
+            row_count,
+            head_count,
+            window_positions: usize::MAX,
+            sinks: Vec::new(),
+        }
     }
 
     /// Stores `position_count` positions in pages of reverse order, whose other bytes are `stale_byte`.
@@ -70,6 +81,7 @@ impl Sequence {
             head_count: heads.len(),
             first_position: self.keys.len() - self.row_count + rows.start,
             scale: self.get_scale(),
+            sinks: self.sinks.get(heads).unwrap_or_default(),
         }
     }
 
@@ -78,7 +90,12 @@ impl Sequence {
         let mut results = vec![f32::NAN; self.row_count * row_stride];
         let (cache, queries) =
             (self.store_positions(isa, self.keys.len(), 0), self.select_queries(0..self.row_count, 0..self.head_count));
-        compute_attention(isa, &cache.get_pages(), &queries, OutputRows::new(&mut results, row_stride));
+        compute_attention(
+            isa,
+            &cache.get_pages().limit_to_window(self.window_positions),
+            &queries,
+            OutputRows::new(&mut results, row_stride),
+        );
         results
     }
 
@@ -89,11 +106,14 @@ impl Sequence {
         let queries = self.queries.chunks(self.shape.get_key_width());
         for (index, (query, results)) in queries.zip(results.chunks(self.shape.get_value_width())).enumerate() {
             let keys = &self.keys[..=self.keys.len() - self.row_count + index / self.head_count];
-            let scores: Vec<f64> =
+            let mut scores: Vec<f64> =
                 keys.iter().map(|key| compute_dot(query, key) * f64::from(self.get_scale())).collect();
+            scores[..keys.len().saturating_sub(self.window_positions)].fill(f64::NEG_INFINITY);
             let maximum = scores.iter().copied().fold(f64::MIN, f64::max);
             let weights: Vec<f64> = scores.iter().map(|score| libm::exp(score - maximum)).collect();
-            let weight_sum: f64 = weights.iter().sum();
+            let sink_weight =
+                self.sinks.get(index % self.head_count).map_or(0.0, |&sink| libm::exp(f64::from(sink) - maximum));
+            let weight_sum = weights.iter().sum::<f64>() + sink_weight;
             for (column, &result) in results.iter().enumerate() {
                 let terms = weights.iter().zip(&self.values).map(|(weight, value)| weight * f64::from(value[column]));
                 let expected = terms.sum::<f64>() / weight_sum;
@@ -189,12 +209,36 @@ fn equal_weights_do_not_overflow_a_sum_of_latent_outliers() {
 }
 
 #[test]
+fn windows_and_sinks_match_double_precision_for_any_instruction_set_and_batch() {
+    for window_positions in [1, 128, 300, 600] {
+        let (row_count, sinks) = (300, vec![-200.0, 7.0, 200.0]);
+        let sequence = Sequence { window_positions, sinks, ..Sequence::generate_random((64, 64), 900, row_count, 3) };
+        assert!(sequence.assert_accurate(3e-3) < 1e-3);
+        let expected = sequence.attend_all(Isa::Scalar);
+        for isa in Isa::list_supported() {
+            let (cache, mut results) = (sequence.store_positions(isa, 900, 0xFF), vec![f32::NAN; expected.len()]);
+            let pages = cache.get_pages().limit_to_window(window_positions);
+            for (row, results) in results.chunks_mut(3 * 64).enumerate() {
+                compute_attention(
+                    isa,
+                    &pages,
+                    &sequence.select_queries(row..row + 1, 0..3),
+                    OutputRows::new(results, 0),
+                );
+            }
+            assert!(get_bits(&results) == get_bits(&expected), "{isa}, window_positions {window_positions}");
+            assert!(get_bits(&sequence.attend_all(isa)) == get_bits(&expected), "{isa}");
+        }
+    }
+}
+
+#[test]
 fn selected_positions_give_the_bits_of_a_sequence_of_only_those() {
     let sequence = Sequence::generate_random((576, 512), 1500, 1, 64);
     let positions: Vec<u32> = (0..1500).filter(|position| position % 7 < 3 && position / 64 != 5).collect();
     let select_rows = |rows: &[Vec<f32>]| positions.iter().map(|&position| rows[position as usize].clone()).collect();
     let (keys, values) = (select_rows(&sequence.keys), select_rows(&sequence.values));
-    let selected = Sequence { keys, values, queries: sequence.queries.clone(), ..sequence };
+    let selected = Sequence { keys, values, queries: sequence.queries.clone(), sinks: Vec::new(), ..sequence };
     let expected = get_bits(&selected.attend_all(Isa::Scalar));
     for isa in Isa::list_supported() {
         let mut cache = sequence.store_positions(isa, 1500, 0xFF);
@@ -273,6 +317,9 @@ proptest! {
         let mut sequence = Sequence::generate_random(widths, first_position + row_count, row_count, head_count);
         // These queries have a dominant position, beside others that have none.
         sequence.queries.chunks_mut(widths.0).step_by(5).flatten().for_each(|value| *value *= 8.0);
+        if first_position % 2 == 1 {
+            sequence.sinks = SampleGenerator::new(1).generate_values(head_count, 12.0);
+        }
         let expected = sequence.attend_all(Isa::Scalar);
         for isa in Isa::list_supported() {
             prop_assert_eq!(get_bits(&sequence.attend_all(isa)), get_bits(&expected), "{}", isa);
@@ -288,7 +335,7 @@ proptest! {
             compute_attention_chunks(isa, &cache.get_pages(), &queries, other_chunks, other_partials);
             compute_attention_chunks(isa, &cache.get_pages(), &queries, 0..1, first_partial);
             let mut merged = vec![f32::NAN; heads.len() * widths.1];
-            merge_attention_chunks(isa, sequence.shape, &[&partials], &mut merged);
+            merge_attention_chunks(isa, sequence.shape, &[&partials], queries.sinks, &mut merged);
             let expected = &expected[(row * head_count + heads.start) * widths.1..][..merged.len()];
             prop_assert_eq!(get_bits(&merged), get_bits(expected), "{}", isa);
 
@@ -297,7 +344,7 @@ proptest! {
             for start in (0..chunk_count).step_by(2) {
                 let end = chunk_count.min(start + 2);
                 accumulate_attention_chunks(isa, &cache.get_pages(), &queries, start..end, &mut prefix);
-                merge_attention_chunks(isa, sequence.shape, &[&prefix, &partials[end * partial_length..]], &mut merged);
+                merge_attention_chunks(isa, sequence.shape, &[&prefix, &partials[end * partial_length..]], queries.sinks, &mut merged);
                 prop_assert_eq!(get_bits(&merged), get_bits(expected), "{}", isa);
             }
         }

@@ -1,6 +1,7 @@
 //! Every architecture, and a change of a model's metadata, on real processes over loopback.
 
 use anyhow::Result;
+use http_body_util::BodyExt;
 use layerpool_model::SyntheticSpec;
 use layerpool_testbed::{
     Cluster, ClusterOptions, Isolation, Reference, Testbed,
@@ -8,6 +9,7 @@ use layerpool_testbed::{
     load::{ChatClient, create_single_turn_request},
     status::ClusterStatus,
 };
+use serde_json::{Value, json};
 use std::{path::Path, time::Duration};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -46,8 +48,10 @@ async fn large_model_architectures_equal_the_reference() -> Result<()> {
         let model_path = directory.path().join(format!("{architecture}.gguf"));
         compare_with_reference(&start_cluster(&build_spec(architecture), &model_path).await?).await
     };
-    futures::future::try_join_all(["deepseek2", "glm-dsa", "glm4moe", "minimax-m2", "smollm3"].map(serve_model))
-        .await?;
+    futures::future::try_join_all(
+        ["deepseek2", "glm-dsa", "gpt-oss", "glm4moe", "minimax-m2", "smollm3"].map(serve_model),
+    )
+    .await?;
     Ok(())
 }
 
@@ -91,4 +95,35 @@ async fn sparse_attention_continues_from_stored_pages_after_a_restart() -> Resul
         conversation.describe_last_turn()
     );
     Reference::start_processes(&cluster.testbed, &cluster.options, 1).await?.verify_records(&conversation.turns).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn gpt_oss_makes_a_required_call_and_continues_after_its_result() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let cluster = start_cluster(&build_spec("gpt-oss"), &directory.path().join("model.gguf")).await?;
+    let endpoint = &cluster.nodes[1].endpoint;
+    let fetch_choice = async |body: &Value| -> Result<Value> {
+        let stream = endpoint.open_connection().await?;
+        let response = endpoint.send_request(stream, "POST".parse()?, "/v1/chat/completions", body.to_string()).await?;
+        let mut reply: Value = serde_json::from_slice(&response.into_body().collect().await?.to_bytes())?;
+        assert!(reply["error"].is_null(), "{reply}");
+        Ok(reply["choices"][0].take())
+    };
+    let schema = json!({"type": "object", "properties": {"unit": {"const": "m"}}, "required": ["unit"], "additionalProperties": false});
+    let mut body = json!({
+        "messages": [{"role": "user", "content": "Hi"}], "seed": 1, "max_tokens": 90, "enable_thinking": false,
+        "tools": [{"type": "function", "function": {"name": "measure", "parameters": schema}}], "tool_choice": "required",
+    });
+    let choice = fetch_choice(&body).await?;
+    let call = &choice["message"]["tool_calls"][0];
+    assert_eq!(choice["finish_reason"], "tool_calls", "{choice}");
+    assert_eq!(call["function"], json!({"name": "measure", "arguments": r#"{"unit":"m"}"#}));
+
+    let result = json!({"role": "tool", "tool_call_id": call["id"], "content": "3"});
+    body["messages"] = json!([body["messages"][0], choice["message"], result]);
+    body["tool_choice"] = "none".into();
+    body["response_format"] = json!({"type": "json_schema", "json_schema": {"schema": schema}});
+    let choice = fetch_choice(&body).await?;
+    assert_eq!(choice["message"]["content"].as_str().unwrap_or_default().parse::<Value>()?, json!({"unit": "m"}));
+    Ok(())
 }

@@ -29,6 +29,7 @@ pub fn add_defaults(architecture: &Architecture, tensors: &StoredTensors, proper
             properties
                 .set_default(LAYER_FLAGS_KEY, build_layer_flags(properties.get_size("block_count")?, 3, interval));
         }
+        "gpt-oss" => properties.set_default("rope.scaling.yarn_truncate", false),
         _ => {}
     }
     Ok(())

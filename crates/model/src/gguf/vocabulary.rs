@@ -86,6 +86,10 @@ fn configure_pre_tokenizer(name: &str, options: &mut TokenizerOptions) -> Result
             options.prefers_whole_words = true;
             &[KIMI_K2_PATTERN]
         }
+        "gpt-4o" => {
+            options.prefers_whole_words = true;
+            &[O200K_PATTERN]
+        }
         "minimax-m2" => {
             options.composes_characters = true;
             &[O200K_PATTERN]

@@ -8,7 +8,7 @@ use crate::rope::compute_yarn_gain;
 use crate::{ModelError, Result};
 use serde_json::{Value, json};
 
-const CONFIG_KEYS: [(&str, &str); 36] = [
+const CONFIG_KEYS: [(&str, &str); 39] = [
     ("num_hidden_layers", "block_count"),
     ("hidden_size", "embedding_length"),
     ("intermediate_size", "feed_forward_length"),
@@ -36,6 +36,9 @@ const CONFIG_KEYS: [(&str, &str); 36] = [
     ("kv_lora_rank", "attention.kv_lora_rank"),
     ("qk_rope_head_dim", "rope.dimension_count"),
     ("v_head_dim", "attention.value_length_mla"),
+    ("sliding_window", "attention.sliding_window"),
+    ("swiglu_alpha", "expert_gate_gain"),
+    ("swiglu_limit", "expert_gate_limit"),
     ("index_n_heads", "attention.indexer.head_count"),
     ("index_head_dim", "attention.indexer.key_length"),
     ("index_topk", "attention.indexer.top_k"),
@@ -71,7 +74,7 @@ fn is_key_used(model_type: &str, key: &str) -> bool {
 }
 
 /// The keys of `rope_scaling`, which Transformers 5 calls `rope_parameters`.
-const ROPE_KEYS: [(&str, &str); 9] = [
+const ROPE_KEYS: [(&str, &str); 10] = [
     ("rope_theta", "rope.freq_base"),
     ("type", "rope.scaling.type"),
     ("rope_type", "rope.scaling.type"),
@@ -79,6 +82,7 @@ const ROPE_KEYS: [(&str, &str); 9] = [
     ("original_max_position_embeddings", "rope.scaling.original_context_length"),
     ("low_freq_factor", "rope.scaling.low_frequency_factor"),
     ("high_freq_factor", "rope.scaling.high_frequency_factor"),
+    ("truncate", "rope.scaling.yarn_truncate"),
     ("beta_fast", "rope.scaling.yarn_beta_fast"),
     ("beta_slow", "rope.scaling.yarn_beta_slow"),
 ];
@@ -106,6 +110,12 @@ pub fn add_defaults(config: &mut Value, model_type: &str) {
             "routed_scaling_factor": 2.5, "topk_group": 1, "index_n_heads": 32, "index_head_dim": 128,
             "index_topk": 2048, "index_topk_freq": 1, "index_skip_topk_offset": 2,
         }),
+        "gpt_oss" => json!({
+            "num_key_value_heads": 8, "head_dim": 64, "sliding_window": 128, "rms_norm_eps": 1e-5, "attention_bias": true,
+            "rope_parameters": {
+                "rope_type": "yarn", "factor": 32.0, "truncate": false, "original_max_position_embeddings": 4096,
+            },
+        }),
         "minimax_m2" => json!({"num_key_value_heads": 8, "head_dim": 128}),
         "smollm3" => json!({"num_key_value_heads": 4, "tie_word_embeddings": true}),
         _ => json!({}),
@@ -118,7 +128,9 @@ pub fn add_defaults(config: &mut Value, model_type: &str) {
 }
 
 pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<Properties> {
-    require_supported(config, "quantization_config", &[])?;
+    if !(architecture.has_clamped_experts && config["quantization_config"]["quant_method"] == "mxfp4") {
+        require_supported(config, "quantization_config", &[])?;
+    }
     require_supported(config, "hidden_act", &[json!("silu")])?;
     require_supported(config, "use_sliding_window", &[json!(false)])?;
     require_supported(config, "is_causal", &[json!(true)])?;
@@ -128,6 +140,7 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
         // Mistral's context is limited to its window.
         "mistral" => &["full_attention", "sliding_attention"],
         "glm_moe_dsa" => &["indexed_attention", "deepseek_sparse_attention"],
+        "gpt_oss" => &["full_attention", "sliding_attention"],
         _ => &["full_attention"],
     };
     let is_supported = |kind: &&Value| layer_types.iter().any(|name| *kind == name);
@@ -147,6 +160,10 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
         properties.set_default("attention.value_length_mla", 128);
         let key_size = plain_size.saturating_add(properties.get_size("rope.dimension_count")?);
         properties.set_value("attention.key_length_mla", key_size);
+    }
+    if let Some(kinds) = config["layer_types"].as_array() {
+        let flags = kinds.iter().map(|kind| i64::from(kind == "sliding_attention"));
+        properties.set_value("attention.sliding_window_flags", Vec::from_iter(flags));
     }
     if architecture.has_indexer {
         translate_indexer_layers(config, &mut properties)?;
@@ -259,7 +276,6 @@ fn translate_rope(config: &Value, architecture: &Architecture, properties: &mut 
         return Err(ModelError::refuse_feature("config.json setting", "rope_interleave = null"));
     }
     require_supported(config, "rope_interleaved", &[json!(false)])?;
-    require_supported(rope, "truncate", &[json!(true)])?;
     copy_keys(rope, &ROPE_KEYS, properties);
     copy_keys(config, &[("original_max_position_embeddings", "rope.scaling.original_context_length")], properties);
 

@@ -1,6 +1,7 @@
 //! Hugging Face model directories: `config.json`, `tokenizer.json` and weights in one or several safetensors files.
 
 mod hyperparameters;
+mod packed_experts;
 mod reader;
 mod special_tokens;
 mod tensor_names;
@@ -61,17 +62,21 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     let mut chat_templates = read_templates(&tokenizer_config["chat_template"], file_names, opener)?;
     chat_templates.values_mut().for_each(|source| special_tokens::define_token_variables(source, &tokenizer_config));
 
-    let tensors = read_weights(file_names, opener)?;
+    let mut tensors = read_weights(file_names, opener)?;
     hyperparameters::check_optional_tensors(&config, &tensors)?;
     let is_tied = config["tie_word_embeddings"] == true;
     require!(
         is_tied || tensors.contains_key("lm_head.weight"),
         "tensor \"lm_head.weight\" is missing, and tie_word_embeddings is not true"
     );
+    let layer_count = hyperparameters.get_size("block_count")?;
+    let experts =
+        architecture.has_clamped_experts.then(|| packed_experts::take_packed_experts(&mut tensors, layer_count));
+    let experts = experts.transpose()?.unwrap_or_default();
     Ok(StoredModel {
         name: name.to_owned(),
         architecture,
-        tensors: tensor_names::translate_tensors(tensors, hyperparameters.get_size("block_count")?)?,
+        tensors: tensor_names::translate_tensors(tensors, layer_count)?.into_iter().chain(experts).collect(),
         hyperparameters,
         rope_layout: architecture.safetensors_rope_layout,
         vocabulary,

@@ -1,6 +1,7 @@
 //! Parses the header of one safetensors file: a 64-bit length, then JSON, then the data.
 
 use super::MAX_JSON_BYTES;
+use super::packed_experts::is_packed_part;
 use crate::assembly::{StoredTensor, StoredTensors, count_tensor_bytes};
 use crate::bytes::Extent;
 use crate::error::{invalid, require};
@@ -44,10 +45,15 @@ pub fn read_tensors(name: &str, file: Extent) -> Result<StoredTensors> {
             "F32" => TensorType::F32,
             "F16" => TensorType::F16,
             "BF16" => TensorType::BF16,
+            "U8" if is_packed_part(&tensor_name) => TensorType::MXFP4,
             _ => return Err(ModelError::refuse_feature("tensor type", dtype)),
         };
         shape.reverse();
-        let byte_count = count_tensor_bytes(&tensor_name, tensor_type, &shape)?;
+        let byte_count = match is_packed_part(&tensor_name) {
+            // Its shape counts bytes.
+            true => count_tensor_bytes(&tensor_name, TensorType::F16, &shape)? / 2,
+            false => count_tensor_bytes(&tensor_name, tensor_type, &shape)?,
+        };
         require!(
             end.checked_sub(start) == Some(byte_count),
             "{name}: {description} spans bytes {start} to {end}; expected {byte_count} bytes"

@@ -13,7 +13,7 @@ const GLOBAL_NAMES: [(&str, &str); 3] = [
 ];
 
 /// Without `model.layers.N.`, and without `.weight` or `.bias`.
-const LAYER_STEMS: [(&str, &str); 29] = [
+const LAYER_STEMS: [(&str, &str); 30] = [
     ("input_layernorm", "attn_norm"),
     ("self_attn.q_proj", "attn_q"),
     ("self_attn.k_proj", "attn_k"),
@@ -35,6 +35,7 @@ const LAYER_STEMS: [(&str, &str); 29] = [
     ("mlp.gate_proj", "ffn_gate"),
     ("mlp.up_proj", "ffn_up"),
     ("mlp.down_proj", "ffn_down"),
+    ("mlp.router", "ffn_gate_inp"),
     ("mlp.gate", "ffn_gate_inp"),
     ("mlp.shared_experts.gate_proj", "ffn_gate_shexp"),
     ("mlp.shared_experts.up_proj", "ffn_up_shexp"),
@@ -46,7 +47,8 @@ const LAYER_STEMS: [(&str, &str); 29] = [
 ];
 
 /// Without `model.layers.N.`, the names that have no suffix.
-const LAYER_NAMES: [(&str, &str); 5] = [
+const LAYER_NAMES: [(&str, &str); 6] = [
+    ("self_attn.sinks", "attn_sinks.weight"),
     ("mlp.gate.e_score_correction_bias", "exp_probs_b.bias"),
     ("mlp.e_score_correction_bias", "exp_probs_b.bias"),
     ("block_sparse_moe.e_score_correction_bias", "exp_probs_b.bias"),

@@ -21,7 +21,7 @@ use crate::properties::{Properties, Property};
 use crate::tensor_list::{ExpectedTensor, list_tensors, list_weight_shards, qualify_name};
 use crate::{Activity, ModelError, ModelFile, ProgressCallback, Result, gguf};
 use layerpool_kernels::TensorType;
-use layerpool_tokenizer::encode_byte_level;
+use layerpool_tokenizer::{HARMONY_MARKERS, HARMONY_STOP_TEXTS, encode_byte_level};
 use layerpool_types::{ContentHash, format_size};
 use std::fs::File;
 use std::io::{self, Write};
@@ -141,13 +141,19 @@ impl SyntheticSpec {
     pub fn build_content(&self) -> Result<(Properties, Vec<(String, StoredTensor)>)> {
         let architecture = find_architecture(&self.architecture)?;
         let hyperparameters = self.build_hyperparameters(architecture);
-        let vocabulary_size = self.vocabulary_size.max(MIN_VOCABULARY_SIZE);
+        let (format_tokens, template) = match architecture.name {
+            "gpt-oss" => ([&HARMONY_MARKERS[..], &HARMONY_STOP_TEXTS].concat(), include_str!("harmony_template.jinja")),
+            _ => (Vec::new(), include_str!("chat_template.jinja")),
+        };
+        let vocabulary_size = self.vocabulary_size.max(MIN_VOCABULARY_SIZE + format_tokens.len());
         let config =
             architecture.read_config(&hyperparameters, vocabulary_size, architecture.gguf_rope_layout, None)?;
 
-        // GLM-4.5 has the optional biases and norms of queries, keys and values.
+        // GLM-4.5 has the optional biases and norms of queries, keys and values, and gpt-oss the output's bias.
         let is_generated = |tensor: &ExpectedTensor| {
-            tensor.is_required || architecture.name == "glm4moe" && tensor.name != "attn_output.bias"
+            tensor.is_required
+                || architecture.name == "gpt-oss" && tensor.name == "attn_output.bias"
+                || architecture.name == "glm4moe" && tensor.name != "attn_output.bias"
         };
         let mut tensors = Vec::new();
         for key in list_weight_shards(&config) {
@@ -160,7 +166,8 @@ impl SyntheticSpec {
             tensors.push(("rope_freqs.weight".to_owned(), weights::generate_rope_divisors(self.head_size / 2)));
         }
 
-        let mut properties = build_tokenizer_properties(vocabulary_size);
+        let mut properties = build_tokenizer_properties(vocabulary_size, &format_tokens);
+        properties.set_value("tokenizer.chat_template", template.to_owned());
         properties.set_value("general.architecture", self.architecture.clone());
         properties.set_value("general.name", self.name.clone());
         properties
@@ -234,6 +241,9 @@ impl SyntheticSpec {
             factors.extend([("expert_weights_scale", 2.5), ("rope.scaling.yarn_log_multiplier", 0.1)]);
             properties.set_value("expert_weights_norm", true);
         }
+        if architecture.has_sliding_window {
+            sizes.push(("attention.sliding_window", 128));
+        }
         if architecture.has_indexer {
             let shape = self.get_latent_shape();
             sizes.extend([
@@ -251,11 +261,12 @@ impl SyntheticSpec {
 }
 
 /// No merge applies to ASCII, so generated text encodes to the tokens that were generated.
-fn build_tokenizer_properties(vocabulary_size: usize) -> Properties {
+fn build_tokenizer_properties(vocabulary_size: usize, format_tokens: &[&str]) -> Properties {
     let merged_bytes = "é".as_bytes();
     let mut tokens: Vec<(String, i64)> = (0..=u8::MAX).map(|byte| (encode_byte_level(&[byte]), 1)).collect();
     tokens.extend(CONTROL_TOKENS.map(|text| (text.to_owned(), 3)));
     tokens.push((encode_byte_level(merged_bytes), 1));
+    tokens.extend(format_tokens.iter().map(|&text| (text.to_owned(), 3)));
     tokens.extend((tokens.len()..vocabulary_size).map(|id| (format!("[PAD{id}]"), 5)));
     let (texts, type_ids): (Vec<String>, Vec<i64>) = tokens.into_iter().unzip();
     let merge = format!("{} {}", encode_byte_level(&merged_bytes[..1]), encode_byte_level(&merged_bytes[1..]));
@@ -269,7 +280,6 @@ fn build_tokenizer_properties(vocabulary_size: usize) -> Properties {
     properties.set_value("tokenizer.ggml.bos_token_id", 256);
     properties.set_value("tokenizer.ggml.eos_token_id", 258);
     properties.set_value("tokenizer.ggml.add_bos_token", false);
-    properties.set_value("tokenizer.chat_template", include_str!("chat_template.jinja").to_owned());
     properties
 }
 

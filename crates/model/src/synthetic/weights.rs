@@ -56,7 +56,9 @@ pub fn generate_tensor(
     tensor: ExpectedTensor,
 ) -> Result<StoredTensor> {
     let tensor_type = match spec.tensor_type {
-        _ if tensor.shape.len() == 1 || tensor.name == "ffn_gate_inp.weight" => TensorType::F32,
+        _ if tensor.shape.len() == 1 || tensor.name.ends_with(".bias") || tensor.name == "ffn_gate_inp.weight" => {
+            TensorType::F32
+        }
         TensorType::Q4_K => k_quants::choose_mixed_type(key, &tensor.name, tensor.shape[0], config.layer_count),
         TensorType::Q8_0 | TensorType::F16 | TensorType::BF16 | TensorType::F32 => spec.tensor_type,
         other => return Err(ModelError::refuse_feature("synthetic tensor type", other.to_string())),
@@ -100,6 +102,8 @@ fn choose_distribution(config: &ModelConfig, tensor: &ExpectedTensor, key: u64) 
         "attn_q" | "attn_q_b" => (0.0, query_gain * unit_deviation, Structure::Random),
         // Stored transposed: its input is the latent vector.
         "attn_k_b" => (0.0, 1.0 / (tensor.shape[1] as f32).sqrt(), Structure::Random),
+        // Comparable to the largest scores.
+        "attn_sinks" => (2.0 * ATTENTION_SCORE_DEVIATION, 1.0, Structure::Random),
         "attn_output" => write_update(2.0),
         "ffn_down" | "ffn_down_shexp" => write_update(1.6),
         "ffn_down_exps" => write_update(

@@ -1,0 +1,127 @@
+//! Converts the messages of a reply to reasoning, text and calls.
+
+use super::{
+    BODY_MARKER, CHANNEL_MARKER, END_MARKER, FUNCTION_PREFIX, REASONING_HEADER, RECIPIENT_MARKER, ReplyStart, SEPARATOR,
+};
+use crate::json_text::compact_json;
+use crate::output_parser::{OutputEvent, Progress};
+use crate::scanner::JsonScanner;
+use layerpool_grammar::tool_format::is_name_character;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum State {
+    /// The first `scanned_bytes` of the buffer start no `BODY_MARKER`.
+    Header {
+        scanned_bytes: usize,
+    },
+    Body {
+        is_reasoning: bool,
+    },
+    /// The buffer holds a message with a recipient, from its header.
+    Call,
+}
+
+#[derive(Clone, Debug)]
+pub struct HarmonyParser {
+    state: State,
+    /// Output whose meaning is not known yet.
+    buffer: String,
+    has_tools: bool,
+    /// For the text and for the reasoning, what precedes its next part. `None` before its first.
+    paragraph_breaks: [Option<&'static str>; 2],
+}
+
+impl HarmonyParser {
+    pub(crate) fn new(start: ReplyStart, has_tools: bool) -> Self {
+        let state = match start {
+            ReplyStart::FirstHeader | ReplyStart::HeaderAfterReasoning => State::Header { scanned_bytes: 0 },
+            ReplyStart::InReasoning => State::Body { is_reasoning: true },
+            ReplyStart::InAnswer => State::Body { is_reasoning: false },
+        };
+        let paragraph_breaks = [false, true].map(|is_reasoning| (state == State::Body { is_reasoning }).then_some(""));
+        Self { state, buffer: String::new(), has_tools, paragraph_breaks }
+    }
+
+    pub(crate) fn is_reasoning(&self) -> bool {
+        self.state == State::Body { is_reasoning: true }
+    }
+
+    pub(crate) fn is_in_answer(&self) -> bool {
+        self.state == State::Body { is_reasoning: false }
+    }
+
+    pub(crate) fn push_text(&mut self, text: &str) -> Vec<OutputEvent> {
+        self.buffer += text;
+        self.parse_buffer(Progress::Running)
+    }
+
+    pub(crate) fn parse_buffer(&mut self, progress: Progress) -> Vec<OutputEvent> {
+        let mut events = Vec::new();
+        while let Some(state) = match self.state {
+            State::Header { scanned_bytes } => self.take_header(scanned_bytes, progress),
+            State::Body { is_reasoning } => self.take_body(is_reasoning, progress, &mut events),
+            State::Call if progress == Progress::Running => None,
+            State::Call => {
+                events.extend(self.take_call());
+                Some(State::Body { is_reasoning: false })
+            }
+        } {
+            self.state = state;
+        }
+        events
+    }
+
+    /// Returns the next state, or `None` if more output is needed. Output that is no header becomes text, but the start
+    /// of a header at the token limit does not.
+    fn take_header(&mut self, scanned_bytes: usize, progress: Progress) -> Option<State> {
+        let may_start_header = |marker: &str| self.buffer.starts_with(marker) || marker.starts_with(&self.buffer);
+        if ![CHANNEL_MARKER, RECIPIENT_MARKER, BODY_MARKER].into_iter().any(may_start_header) {
+            return Some(State::Body { is_reasoning: false });
+        }
+        let Some(offset) = self.buffer[scanned_bytes..].find(BODY_MARKER) else {
+            let scanned_bytes = self.buffer.floor_char_boundary(self.buffer.len().saturating_sub(BODY_MARKER.len()));
+            self.state = State::Header { scanned_bytes };
+            return (progress == Progress::Finished).then_some(State::Body { is_reasoning: false });
+        };
+        let header = &self.buffer[..scanned_bytes + offset];
+        if header.contains(RECIPIENT_MARKER) {
+            return Some(State::Call);
+        }
+        let is_reasoning = header.starts_with(REASONING_HEADER);
+        self.buffer.drain(..header.len() + BODY_MARKER.len());
+        Some(State::Body { is_reasoning })
+    }
+
+    /// Returns the next state, or `None` if more output is needed.
+    fn take_body(&mut self, is_reasoning: bool, progress: Progress, events: &mut Vec<OutputEvent>) -> Option<State> {
+        let separator_start = self.buffer.find(SEPARATOR);
+        // At the end of the output, less than a whole `END_MARKER` is text.
+        let min_length = if progress == Progress::Running { 1 } else { END_MARKER.len() };
+        let mut prefixes = (min_length..SEPARATOR.len()).rev().map(|length| &SEPARATOR[..length]);
+        let end =
+            separator_start.or_else(|| prefixes.find_map(|prefix| self.buffer.strip_suffix(prefix).map(str::len)));
+        let text: String = self.buffer.drain(..end.unwrap_or(self.buffer.len())).collect();
+        let paragraph_break = &mut self.paragraph_breaks[usize::from(is_reasoning)];
+        if !text.is_empty() {
+            let text = [paragraph_break.replace("").unwrap_or_default(), &text].concat();
+            events.push(if is_reasoning { OutputEvent::Reasoning(text) } else { OutputEvent::Text(text) });
+        }
+        separator_start?;
+        self.buffer.drain(..SEPARATOR.len());
+        *paragraph_break = paragraph_break.and(Some("\n\n"));
+        Some(State::Header { scanned_bytes: 0 })
+    }
+
+    /// Takes nothing unless the message has a function as its recipient and a JSON object as its whole body.
+    fn take_call(&mut self) -> Option<OutputEvent> {
+        let (header, body) = self.buffer.split_once(BODY_MARKER).filter(|_| self.has_tools)?;
+        let recipient =
+            header.split_once(RECIPIENT_MARKER)?.1.split(|character| !is_name_character(character)).next()?;
+        let name = recipient.strip_prefix(FUNCTION_PREFIX).filter(|name| !name.is_empty())?.to_owned();
+        let rest = JsonScanner::default().strip_value(body.trim_start(), true).ok()?.trim_start();
+        let arguments = compact_json(body[..body.len() - rest.len()].trim()).filter(|json| json.starts_with('{'))?;
+        let byte_count = (rest.is_empty() || rest.starts_with(END_MARKER)).then_some(self.buffer.len() - rest.len())?;
+        self.buffer.drain(..byte_count);
+        Some(OutputEvent::ToolCall { name, arguments })
+    }
+}
