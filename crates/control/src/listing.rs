@@ -166,6 +166,27 @@ mod tests {
         ChainLayout { slot_count: nodes.len() as u32, stages: nodes.into_iter().map(build_stage).collect() }
     }
 
+    #[test]
+    fn standbys_of_a_thousand_nodes_take_less_than_100_kilobytes() {
+        let mut state = State::default();
+        let memory = StageMemory { weight_bytes: 44 << 30, cache_bytes: 8 << 30, scratch_bytes: 1 << 30 };
+        let build_sized_layout = |nodes| {
+            let mut layout = build_layout(nodes);
+            layout.stages.iter_mut().for_each(|stage| stage.memory = memory);
+            layout
+        };
+        for first in 0..85 {
+            let list_nodes = |lost| (first..first + 10).map(|node| if node == lost { 255 } else { node }).collect();
+            let chain = build_sized_layout(list_nodes(255)).into_chain(1, &build_workload(0));
+            let id = chain.compute_id();
+            state.chains.insert_row(id, chain);
+            state.add_listing(id, &Vec::from_iter((first..first + 10).map(list_nodes).map(build_sized_layout)));
+        }
+        let byte_count = postcard::to_stdvec(&state.listings).unwrap().len();
+        println!("{byte_count} bytes of standbys, {} of chains", postcard::to_stdvec(&state.chains).unwrap().len());
+        assert!(byte_count < 100_000);
+    }
+
     proptest! {
         #[test]
         fn standby_restores_its_layout(base in vec(0u8..3, 1..6), standby in vec(0u8..3, 1..6)) {

@@ -215,7 +215,9 @@ pub(super) fn hand_over_chain(state: &mut State, id: ChainId, oldest_epoch: Opti
             }
         });
     }
-    state.remove_chain(&id, oldest_epoch.is_some());
+    // Streams that already wait for a successor have no lease on a replaced chain.
+    let is_replaced = state.statuses.get_row(&id).is_some_and(|status| status.state == ChainState::Replaced);
+    state.remove_chain(&id, is_replaced || oldest_epoch.is_some());
 }
 
 #[cfg(test)]

@@ -27,7 +27,7 @@ impl Streams {
         self.running.retain(|stream| !is_idle || stream.chain_id != chain.id);
         let mut summary =
             StreamSummary { has_streams: false, oldest_epoch: chain.request_epoch, has_early_stream: false };
-        for stream in self.running.iter_mut().filter(|stream| stream.chain_id == chain.id) {
+        for stream in self.running.iter_mut().filter(|stream| stream.chain_id == chain.id && !chain.is_replaced) {
             stream.is_early |= chain.phase == ChainPhase::Draining;
             summary.has_streams = true;
             summary.oldest_epoch = summary.oldest_epoch.min(stream.epoch);

@@ -132,7 +132,8 @@ fn service_returns_within_ninety_seconds_of_a_lasting_fault_during_any_change() 
         scenario.world.run_seconds(6);
         // A drain whose streams have moved is complete. If only two machines remain, its owner follows the status.
         let Scenario { world, changed_index, .. } = &mut scenario;
-        if world.machines.len() == 5 && !world.list_stage_machines().contains(changed_index) {
+        let is_draining = world.machines[*changed_index].availability == Availability::Draining;
+        if is_draining && world.machines.len() == 5 && !world.list_stage_machines().contains(changed_index) {
             world.set_availability(*changed_index, Availability::Available);
         }
         scenario.require_condition("service", 84, |world| world.count_serving_slots() > 0)?;

@@ -52,7 +52,7 @@ fn layers_do_not_alternate_between_two_machines_that_exceed_their_disk_budgets()
         }
         world.run_with_budget_problems();
         assert_eq!((world.has_new_chain(), world.list_stage_machines().len()), (false, 1), "is_source: {is_source}");
-        assert!(world.is_fully_serving());
+        assert!(world.is_fully_serving() && world.get_epoch() <= 2);
     }
 }
 

@@ -108,7 +108,10 @@ fn stage_that_drops_large_packets_is_replaced_by_one_plan_within_thirty_seconds(
         world.wait_until(30, |world| world.get_epoch() == 2);
         world.wait_until(5, |world| world.is_fully_serving() && world.is_answer_running());
         let chain_ids = world.list_chain_ids();
-        world.assert_throughout(200, |world| world.list_chain_ids() == chain_ids && world.is_answer_running());
+        let is_undisturbed = |world: &World| world.list_chain_ids() == chain_ids && world.is_answer_running();
+        world.assert_throughout(100, is_undisturbed);
+        let epoch = world.get_epoch();
+        world.assert_throughout(100, |world| is_undisturbed(world) && world.get_epoch() == epoch);
         let list_failed_paths = |world: &World| Vec::from_iter(world.checker.newest.list_failed_paths());
         let (paths, id) = (list_failed_paths(&world), world.machines[target].id);
         assert!(!paths.is_empty() && paths.iter().all(|path| path.0 == id || path.1 == id), "seed {seed}");
