@@ -69,3 +69,37 @@ Improvements still need all chains intact.
 
 - A leader that stepped down because its large packets were lost won the next election again, since a failed round reset its delay.
 - A path that failed within a minute of a check of its node was published 8 s late.
+- Streams release a replaced chain before it is removed, so it looked idle and lost its listing. The simulator had kept their leases, and hid that; a reading of the code found it.
+
+## Measurements
+
+The studio at 1/1000 on one shared core, with six answers of over a minute and the fault two minutes after the start. Each row is one run of a build shortly before 5ab4425, on a busy machine.
+All checked answers equalled the reference. At 574afca, all six streams failed and got no text for 52 to 88 s.
+
+| Loss | Failed streams | Standby committed, serving | Longest gap of a stream |
+| --- | --- | --- | --- |
+| A laptop of the chain; its standby was copied | 0 | 4.5 s, 6.6 s | 9 to 11 s |
+| A desktop | 0 | 14.7 s, 18.9 s | 21 to 25 s |
+| A workstation | 0 | 14.7 s, 26.9 s | 35 to 38 s |
+
+The last two miss the goal of 8 s plus the reload. Their standbys use laptops, and the wait of 10 s shows that the copies over Wi-Fi were incomplete. The time after the activation was not profiled.
+
+| Cost | Studio at real size | 1,000 nodes, 84 chains |
+| --- | --- | --- |
+| Standbys | 10 | 821, on 59 spares. 850 synthetic ones encode to 50 kB, beside 49 kB of chains |
+| Their search | 0.13 s | 1.2 s for a first plan; 0.1 s for a later check |
+| Copies | 807 GB for the model of 420 GB, of which 118 GB are in the model's file anyway | 5,782 shards, or 70% of those that serve |
+| Predicted reload | 26 to 35 s for a desktop, 44 s for a workstation | |
+
+A takeover at real size, the copies' effect on decoding, and churn on running clusters of 200 or 1,000 nodes have not been measured.
+One run of `planned-changes` on that build failed no request, but sampled a node 45 kB above its budget plus overhead. That is not traced.
+
+## What remains
+
+- **A standby that is nearly copied** should not get `CostlyGrace` while streams wait. Use `SilenceGrace` or `RestartGrace` as the least wait, since a transfer can be cancelled.
+- **Slow stages and busy owners** still take the improvement's 150 s. Report each stage's time per row against its prediction, let `verdict.rs` name a node that stays several times slower for 20 s, and give the planner that node as
+  draining. `choose_replacement` then picks its standby. Remove a draining chain as soon as its active successor is listed for all its streams; today that happens only if its memory is needed.
+- **Improvements under churn:** keep one candidate per chain, instead of discarding it whenever any chain breaks. Chains added for demand need the same.
+- **A draining chain** gets no standby, so its older streams fail if it loses a stage for 35 s. A forced placement has none either.
+- **Copies** could shrink if one standby's search preferred the shards of another's. The 1,000-node figure suggests copying only where a replica's recomputation would be slow.
+- `objective.rs` still charges 35 s and the lost work for each departure, so it undervalues laptops. Status has no row for the loss of all wireless machines.
