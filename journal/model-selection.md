@@ -43,6 +43,7 @@ A model-run test of the result found two more ways to undo a `model set`, both o
 - A cut-off machine's `up --model` replaced whichever revision it found on reconnecting. It now replaces a revision that it had missed only if that
   precedes its own start, by the two machines' clocks. Never replacing one would ignore the command of a machine that was merely off.
 - A restored disk forgot that its `up --model` had already run. The committed state now has the hash of each machine's last such command.
+  That alone ignored a deliberate repetition after a start with other arguments, so the settings have the hash too, and only a difference means a restore.
 
 ## Checks
 

@@ -54,6 +54,32 @@ time, on one core each. Seconds from the repair's commit to service, in six runs
 The three changes were not measured apart. The committed failed paths could save the first 3 s, but would add a second mechanism
 and a dependency on the leader. If the half-dead machine has the only copy, nothing helps, and status names the path.
 
+## The first load from one congested source
+
+150 nodes on three floors, with access links of 10 Mbit/s and uplinks of 25 Mbit/s, loaded 128 MB from one source, which needs 103 s to
+send it once. An earlier measurement of 574afca gave 8 to 34 plans, and 275 to 372 s for the first chain. Reading the code showed two causes:
+
+- Each waiting node checked its path to the source every 4 s, with 50 kB each way. For 140 nodes that is 14 Mbit/s, so the checks failed and the
+  nodes refused their layers. A fetch that peers answer with `Busy` now counts as queued, and checks nothing while a holder has not failed.
+- The source sent each shard twice. While all its uploads are in use, it now sends only first copies.
+
+| Run, on four cores | Plans | First chain | All chains | Bound | The source sent |
+| --- | --- | --- | --- | --- | --- |
+| 6 chains on 72 nodes | 1 | 142 s | 147 s | 103 s | 153 of 768 MB |
+| 4 chains on 56 nodes, with a later planner | 1 | 132 s | 138 s | 103 s | 143 of 534 MB |
+| Links ten times as fast, 422 MB, 111 nodes | 3 | 175 s | 192 s | 34 s | 450 of 5,561 MB |
+
+The old code was not run beside these, and the two changes were not measured apart. The last run misses its bound by 5.6 times. Four cores
+for 150 nodes and their network are the likely limit, but that was not verified. In it a node still refused its layers because of a
+fetch, and the leader once took the source for absent.
+
+**Not built.** No node knows its floor, so a copy may cross an uplink several times, and chains have no priority over each other. With one
+source as the bottleneck, all chains finish together anyway. A design for fleets whose uplinks are the bottleneck:
+
+- The planner already measures hops to find shared uplinks. Let a plan name each new chain's *parent*, the nearest chain by those hops. A stage then asks
+  its parent's holders first, which sends one copy into each floor and completes the root first.
+- `plan` should count the uplinks in its load time.
+
 ## 10 Gbit/s
 
 A transfer of `moe` over a shaped 10 Gbit/s link reached 56% of it. `vmstat` showed the disk writing in steps of four shards:

@@ -59,6 +59,7 @@ pub fn convert_model_settings(settings: &ReleasedSettings) -> anyhow::Result<Mod
     let sources = released.draining_sources.into_iter().chain(own_source).chain(pending_sources);
     Ok(ModelSettings {
         start_request,
+        committed_start: None,
         unfinished_start: first_request.map(|request| UnfinishedStart::new(request, Some(Revision::default()))),
         copied_model: released.source_models.first().copied().filter(|_| released.additional_copy.is_none()),
         copy: released.additional_copy.or(released.model).map(|request| request.source),

@@ -13,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub struct ModelSettings {
     /// The arguments of the last `up --model` that had an outcome. Repeating them undoes no later command.
     pub start_request: Option<ModelRequest>,
+    /// The hash of the last `up --model` that is known here to have been committed.
+    pub committed_start: Option<ContentHash>,
     pub unfinished_start: Option<UnfinishedStart>,
     /// The source that `up` has named as this machine's copy of the cluster's model.
     pub copy: Option<String>,

@@ -71,8 +71,9 @@ impl ShardSupply {
             replaced = store_revision(view.get_latest_revision());
         }
         let (source, hash) = (&start.request.source, ContentHash::hash_value(&start.request));
+        let may_be_forgotten = self.get_settings().committed_start != Some(hash);
         let result = match &view.model {
-            Some(model) if model.has_start_request(self.context.get_id(), hash) => Ok(true),
+            Some(model) if may_be_forgotten && model.has_start_request(self.context.get_id(), hash) => Ok(true),
             _ => self.select_source(source, hash, replaced).await.with_context(|| format!("cannot open {source}")),
         };
         *self.download_shortfall.lock() = None;
@@ -84,7 +85,10 @@ impl ShardSupply {
                     );
                 }
                 let request = Some(start.request);
-                self.update_settings(|settings| (settings.start_request, settings.unfinished_start) = (request, None));
+                self.update_settings(|settings| {
+                    (settings.start_request, settings.unfinished_start) = (request, None);
+                    settings.committed_start = is_selected.then_some(hash).or(settings.committed_start);
+                });
                 Ok(())
             }
             // The next start repeats the attempt, since there is no other model to serve.

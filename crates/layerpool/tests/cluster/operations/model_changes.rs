@@ -653,3 +653,24 @@ async fn up_of_a_disconnected_machine_replaces_only_earlier_commands() -> Result
     cluster.nodes[0].start_process()?;
     wait_for_served_source(&cluster.nodes[0], "synthetic:micro,layers=4").await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn up_selects_its_model_again_after_a_start_with_other_arguments() -> Result<()> {
+    let (mut cluster, _) = prepare_file_cluster(2)?;
+    start_serving(&mut cluster).await?;
+    let (node, source) = (&mut cluster.nodes[1], &cluster.options.model);
+    let restart_node = |node: &mut Node, role_arguments| {
+        node.kill_process();
+        node.role_arguments = role_arguments;
+        node.start_process()
+    };
+    for _ in 0..2 {
+        restart_node(node, vec!["--model=synthetic:micro".into(), "--sessions=1".into()])?;
+        wait_for_served_source(node, "synthetic:micro").await?;
+        node.run_cli(&["model", "set", source])?;
+        wait_for_served_source(node, source).await?;
+        restart_node(node, vec![format!("--model={source}")])?;
+        wait_for_setting(node, "/models/start_request/source", source.as_str().into()).await?;
+    }
+    Ok(())
+}
