@@ -22,7 +22,8 @@ plans, and the newest lists the most chains.
 Replicas do not have each other's pages. At real size, computing 30,000 tokens again takes many minutes, and a frozen laptop is often back in
 30 s. Always moving and never moving each lose by a large factor in one of these cases. A stream therefore waits for as long as the
 other chain's estimate of its prefill, and at least 2 s, which costs at most twice the better choice. It also waits while that chain has no room.
-Once its own chain is replaced or has timed out, it takes any listed chain, and waits there.
+A standby that replaces its chain has its pages, so the stream awaits that one in the same way, and takes it as soon as it serves. Without either, it takes any
+listed chain, and waits there.
 
 A moved stream counts as new on its chain. With its real age, it would preempt streams that the fault had not touched.
 
@@ -33,7 +34,8 @@ therefore neither add nor repeat a token, and needs no fencing. Its stages learn
 
 A field in the last chunk would be missing from exactly the streams that fail or are cancelled, and differs among the four protocols.
 A stream has a comment before each chain's first token, and a whole response has the list. The checkers used to accept a token if *any* chain of its epoch
-was running, and now require that of the chain that computed it.
+was running, and now require that of the chain that computed it. Their first version took the listing from the epoch in a chain's id, which a second reader rejected:
+a chain that was added after the commit under the old epoch would have passed. They now read `/cluster/plans/EPOCH`, and require that it never changes.
 
 ## Result
 

@@ -66,6 +66,10 @@ def check_chains(events):
     """A request has one committed plan, which listed each chain that computed it, and those chains were complete."""
     chains = collect_chains(events)
     epochs = {epoch for status in events["status"] for epoch, _ in status["plans"]}
+    listings = {}
+    for epoch, chain_ids in (listing for status in events["status"] for listing in status["listings"]):
+        if chain_ids and listings.setdefault(epoch, chain_ids) != chain_ids:
+            yield f"plan {epoch} lists both {listings[epoch]} and {chain_ids}"
     for record in filter(has_output, events["request"]):
         if len(record["epochs"]) != 1 or record["epochs"][0] not in epochs:
             yield f"{describe_request(record)} has the epochs {record['epochs']}, expected one committed epoch"
@@ -74,8 +78,7 @@ def check_chains(events):
         if first_tokens != sorted({0, *first_tokens}):
             yield f"{describe_request(record)} names the chains {record['chains']}, expected one for each token"
         for index, chain_id in enumerate(chain["id"] for chain in record["chains"]):
-            # An id begins with the first plan that listed the chain.
-            if chain_id not in chains or int(chain_id.split("-")[0]) > record["epochs"][0]:
+            if chain_id not in chains or chain_id not in listings.get(record["epochs"][0], []):
                 yield f"{describe_request(record)} ran on chain {chain_id}, which its plan did not list"
                 continue
             output_time = record["end_time"] if index else record.get("output_time", record["end_time"])

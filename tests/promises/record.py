@@ -100,6 +100,11 @@ class Recorder:
                     statuses[name] = status
                     self.write_event({"type": "key", "node": node, "name": name, "path": path, "status": status})
 
+    def fetch_listing(self, node, epoch):
+        """Returns `epoch` and the ids of all chains that its plan lists, which are empty if the node has no answer."""
+        code, plan = fetch_json(node, self.admin_key, f"/cluster/plans/{epoch}", timeout=2)
+        return [epoch, sorted(chain["id"] for chain in plan["chains"]) if code == 200 else []]
+
     def observe_node(self, node):
         previous = None
         while not self.stop_event.wait(POLL_SECONDS):
@@ -116,6 +121,7 @@ class Recorder:
             ]
             chains = status["chains"] + status["pending_chains"]
             current["chains"] = {chain["id"]: list_stages(chain) for chain in chains}
+            current["listings"] = [self.fetch_listing(node, plan["epoch"]) for plan in plans[-3:]]
             if current != previous:
                 self.write_event({"type": "status", "node": node} | current)
             previous = current

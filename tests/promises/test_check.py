@@ -42,10 +42,15 @@ def test_only_a_refused_connection_is_excused_after_an_outage(outcome, is_report
 
 @pytest.mark.parametrize(
     ("chain_ids", "is_reported"),
-    [(["2-a"], False), (["2-a", "1-a"], False), (["2-a", "3-a"], True), (["2-unknown"], True), ([], True)],
+    [(["2-a"], False), (["2-a", "1-a"], False), (["2-a", "2-b"], True), (["2-unknown"], True), ([], True)],
 )
 def test_stream_moves_only_to_a_chain_that_its_plan_listed(chain_ids, is_reported):
-    status = {"plans": [[2, []]], "chains": {"1-a": [], "2-a": [], "3-a": []}}
+    status = {"plans": [[2, []]], "listings": [[2, ["1-a", "2-a"]]], "chains": {"1-a": [], "2-a": [], "2-b": []}}
     chains = [{"id": chain_id, "first_token": index} for index, chain_id in enumerate(chain_ids)]
     record = create_record("ana", 0, epochs=[2], chains=chains)
     assert any(check_chains(create_events(record, status=[status]))) == is_reported
+
+
+def test_plan_that_gains_a_chain_after_its_commit_is_reported():
+    statuses = [{"plans": [], "chains": {}, "listings": [[2, ids]]} for ids in (["2-a"], ["2-a", "2-b"])]
+    assert any(check_chains(create_events(status=statuses)))

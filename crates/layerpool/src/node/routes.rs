@@ -33,13 +33,14 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
         first_node: chain.chain.stages[0].node,
         is_broken: chain.is_broken || find_exiting_node(chain, members).is_some(),
     };
-    let build_resumable = |ChainView { id, chain, phase, is_broken, .. }: &ChainView| {
+    let build_resumable = |ChainView { id, chain, phase, predecessor, is_broken, .. }: &ChainView| {
         let earlier_time = || previous.find_resumable(*id)?.broken_since;
         ResumableChain {
             chain: *id,
             model: chain.model,
             context_tokens: chain.context_tokens,
             phase: *phase,
+            predecessor: *predecessor,
             first_node: chain.stages[0].node,
             broken_since: (*is_broken && *phase != ChainPhase::Pending)
                 .then(|| earlier_time().unwrap_or_else(Instant::now)),

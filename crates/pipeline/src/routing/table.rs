@@ -25,6 +25,8 @@ pub struct ResumableChain {
     pub model: ContentHash,
     pub context_tokens: u32,
     pub phase: ChainPhase,
+    /// The chain whose place this one takes, and whose pages it has.
+    pub predecessor: Option<ChainId>,
     pub first_node: NodeId,
     pub broken_since: Option<Instant>,
     pub has_absent_node: bool,

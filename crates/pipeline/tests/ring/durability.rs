@@ -216,6 +216,7 @@ async fn waiting_request_keeps_trying_a_chain_that_has_returned() {
                 model: MODEL_HASH,
                 context_tokens: 64,
                 phase: ChainPhase::Active,
+                predecessor: None,
                 chain,
                 first_node,
                 broken_since: is_broken.then_some(start_time),

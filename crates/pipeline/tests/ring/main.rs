@@ -150,6 +150,7 @@ impl Cluster {
             model: MODEL_HASH,
             context_tokens: chain.context_tokens,
             phase: ChainPhase::Active,
+            predecessor: None,
             first_node: route.first_node,
             broken_since: None,
             has_absent_node: false,

@@ -10,6 +10,27 @@ impl Cluster {
         });
     }
 
+    /// Replaces `chain` with `standby`, which is pending.
+    fn activate_standby(&self, standby: &Chain, chain: &Chain) {
+        self.table.send_modify(|table| {
+            let replaced = *table.find_resumable(chain.compute_id()).unwrap();
+            let (chain, first_node, predecessor) = (standby.compute_id(), standby.stages[0].node, Some(replaced.chain));
+            table.resumable_chains.push(ResumableChain {
+                chain,
+                first_node,
+                predecessor,
+                phase: ChainPhase::Pending,
+                ..replaced
+            });
+        });
+        self.remove_chain(chain);
+    }
+
+    async fn load_standby(&self, standby: &Arc<Chain>) -> Vec<RunningStage> {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        self.start_chain(standby)
+    }
+
     /// Requires the reference's output under the plan `epoch`, from exactly `chains`.
     fn check_moved_stream(&mut self, request: &GenerationRequest, outcome: &Outcome, epoch: u64, chains: &[&Chain]) {
         assert_eq!((outcome.epoch, &outcome.end), (epoch, &Some(GenerationEvent::Finished(FinishReason::Length))));
@@ -77,25 +98,32 @@ async fn streams_of_a_removed_chain_await_a_listed_one_that_loads_and_then_take_
     let mut streams = requests.each_ref().map(|request| cluster.submit_request(3, request));
     let outcomes =
         futures::future::join_all(streams.iter_mut().map(|events| Outcome::default().read_until(events, 1))).await;
-    cluster.table.send_modify(|table| {
-        table.resumable_chains.push(ResumableChain {
-            chain: standby.compute_id(),
-            phase: ChainPhase::Pending,
-            ..table.resumable_chains[0]
-        });
-    });
-    cluster.remove_chain(&chain);
+    cluster.activate_standby(&standby, &chain);
     drop(stages);
     let rests = outcomes.into_iter().zip(&mut streams).map(|(outcome, events)| outcome.read_until(events, usize::MAX));
-    let load_standby = async {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        cluster.start_chain(&standby)
-    };
-    let (outcomes, _stages) = tokio::join!(futures::future::join_all(rests), load_standby);
+    let (outcomes, _stages) = tokio::join!(futures::future::join_all(rests), cluster.load_standby(&standby));
     for (request, outcome) in requests.iter().zip(&outcomes) {
         cluster.check_moved_stream(request, outcome, 1, &[&chain, &standby]);
     }
     assert!(outcomes.iter().any(|outcome| outcome.wait_reasons.contains(&WaitReason::Preempted)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stream_prefers_the_loading_standby_that_has_its_pages_to_an_idle_replica() {
+    let mut random = ChaCha8Rng::seed_from_u64(4);
+    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
+    // A prompt token is estimated at 2 s.
+    cluster.profile.layers[0].matrix_operations = 10_000_000_000_000;
+    let [chain, replica, standby] = [0, 1, 2].map(|node_index| cluster.build_chain(1, &[(node_index, 0)]));
+    let stages = cluster.start_chain(&chain);
+    let request = make_request(&mut random, &[], 100, 900);
+    let mut events = cluster.submit_request(3, &request);
+    let outcome = Outcome::default().read_until(&mut events, 1).await;
+    drop(stages);
+    cluster.activate_standby(&standby, &chain);
+    let _replica_stages = cluster.start_chain(&replica);
+    let (outcome, _stages) = tokio::join!(outcome.read_until(&mut events, usize::MAX), cluster.load_standby(&standby));
+    cluster.check_moved_stream(&request, &outcome, 1, &[&chain, &standby]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

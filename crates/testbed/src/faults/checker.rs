@@ -98,6 +98,11 @@ impl Checker<'_> {
                 format!("epoch {} is both {:?} and {:?}", plan.epoch, first.reason, plan.reason)
             });
         }
+        for (first, second) in self.history.listings.iter().zip(self.history.listings.iter().skip(1)) {
+            self.check_promise(first.0 != second.0, Promise::DurablePlan, || {
+                format!("plan {} lists both {:?} and {:?}", first.0, first.1, second.1)
+            });
+        }
         for (epoch, chains) in self.chains.clone() {
             let slot_count: u32 = chains.values().map(|chain| chain.slot_count).sum();
             self.check_promise(slot_count <= self.history.session_count, Promise::DurablePlan, || {
@@ -231,7 +236,8 @@ impl Checker<'_> {
             let is_listed = id
                 .split_once('-')
                 .and_then(|(first_epoch, _)| first_epoch.parse().ok())
-                .is_some_and(|first_epoch: u64| first_epoch <= epoch);
+                .is_some_and(|first_epoch: u64| first_epoch <= epoch)
+                && self.history.listings.iter().any(|(other_epoch, ids)| *other_epoch == epoch && ids.contains(id));
             let chain = self.chains_by_id.get(id.as_str()).copied();
             self.check_promise(is_listed && chain.is_some(), Promise::SingleEpoch, || {
                 format!("{} ran on chain {id}, which plan {epoch} did not list", describe_request(record))
@@ -298,6 +304,7 @@ mod tests {
                 ..Default::default()
             }],
             observations: vec![Observation { time: 1.0, host: "a".into(), status: status.clone() }],
+            listings: [(2, ["1-b", "2-a"].map(str::to_owned).into())].into(),
             checkpoints: vec![Checkpoint { time: 5.0, status, budgets: budgets.clone() }],
             budgets,
             ..Default::default()
@@ -328,6 +335,13 @@ mod tests {
         check_defect(Promise::SingleEpoch, |history| move_stream(history, 3));
         check_defect(Promise::SingleEpoch, |history| history.requests[0].chains[0].id = "2-unknown".into());
         check_defect(Promise::SingleEpoch, |history| history.requests[0].chains.clear());
+        check_defect(Promise::SingleEpoch, |history| {
+            move_stream(history, 1);
+            history.listings = [(2, ["2-a".to_owned()].into())].into();
+        });
+        check_defect(Promise::DurablePlan, |history| {
+            history.listings.insert((2, ["1-b", "2-a", "2-b"].map(str::to_owned).into()));
+        });
         check_defect(Promise::ExplicitEnd, |history| history.requests[0].outcome = Outcome::Truncated);
         check_defect(Promise::ExplicitEnd, |history| history.requests[0].outcome = Outcome::TransportError("".into()));
         check_defect(Promise::DurablePlan, |history| history.checkpoints[0].status.epoch = 1);

@@ -4,7 +4,7 @@ use crate::load::{RequestRecord, get_unix_time};
 use crate::status::{ClusterStatus, PlanRecord};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub type Recorder = Arc<Mutex<History>>;
@@ -21,6 +21,8 @@ pub struct History {
     pub observations: Vec<Observation>,
     /// Each distinct entry of any node's `/cluster/plans`.
     pub plans: Vec<PlanRecord>,
+    /// Each distinct answer of any node's `/cluster/plans/EPOCH`: the epoch, and the ids of its chains.
+    pub listings: BTreeSet<(u64, BTreeSet<String>)>,
     pub outages: Vec<Outage>,
     pub checkpoints: Vec<Checkpoint>,
     /// (time, what the harness did).

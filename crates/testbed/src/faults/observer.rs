@@ -3,10 +3,12 @@
 use super::history::{Observation, Outage, OutageKind, Recorder};
 use crate::Endpoint;
 use crate::load::get_unix_time;
-use crate::status::{ClusterStatus, LocalStatus};
+use crate::status::{ClusterStatus, LocalStatus, PlanRecord};
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The newest plans whose full lists are read after each change.
+const LISTED_PLAN_COUNT: usize = 3;
 
 /// Adds each change in the status and the plans of `endpoint` to the history, until the future is dropped.
 pub async fn observe_node(endpoint: Endpoint, recorder: Recorder) {
@@ -21,7 +23,13 @@ pub async fn observe_node(endpoint: Endpoint, recorder: Recorder) {
         }
         previous = status.clone();
         recorder.lock().observations.push(Observation { time: get_unix_time(), host: endpoint.name.clone(), status });
-        for mut plan in endpoint.fetch_plans().await.unwrap_or_default() {
+        let plans = endpoint.fetch_plans().await.unwrap_or_default();
+        for epoch in Vec::from_iter(plans.iter().rev().take(LISTED_PLAN_COUNT).map(|plan| plan.epoch)) {
+            if let Ok(plan) = endpoint.fetch_json::<PlanRecord>(&format!("/cluster/plans/{epoch}")).await {
+                recorder.lock().listings.insert((epoch, plan.chains.into_iter().map(|chain| chain.id).collect()));
+            }
+        }
+        for mut plan in plans {
             plan.chains.iter_mut().for_each(|chain| chain.state.clear());
             let known_plans = &mut recorder.lock().plans;
             if !known_plans.contains(&plan) {

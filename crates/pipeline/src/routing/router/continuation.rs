@@ -1,12 +1,12 @@
 //! Where a stream continues after an outage: on its own chain, or on another that its plan lists.
 //!
-//! Another chain may have to compute the whole conversation again. While its own chain may return, a stream therefore
-//! moves only once it has waited as long as that would take. See `journal/moved-streams.md`.
+//! A replica has to compute the whole conversation again. While a chain that has its pages may return or is loading, a
+//! stream therefore moves to a replica only once it has waited as long as that would take. See `journal/moved-streams.md`.
 
 use super::{Offer, RETRY_DELAY, Router, relay::Outage};
 use crate::routing::table::{ResumableChain, Route, RoutingTable};
 use layerpool_types::{ChainId, ChainPhase, ContentHash, GenerationError, GenerationRequest};
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 use tokio::{
     sync::watch,
     time::{Instant, timeout},
@@ -38,13 +38,15 @@ impl InterruptedStream<'_> {
         })
     }
 
-    fn list_routes(&self, table: &RoutingTable) -> Vec<Route> {
-        let alternatives = Vec::from_iter(self.list_alternatives(table).map(|other| other.chain));
-        table.routes.iter().copied().filter(|route| !route.is_broken && alternatives.contains(&route.chain)).collect()
+    /// The alternatives that have the stream's pages.
+    fn list_successors<'a>(&'a self, table: &'a RoutingTable) -> impl Iterator<Item = &'a ResumableChain> {
+        self.list_alternatives(table).filter(|other| other.predecessor == Some(self.chain))
     }
 
-    fn awaits_own_chain(&self, table: &RoutingTable) -> bool {
-        table.find_resumable(self.chain).is_some_and(|own| self.outage.start_time.elapsed() <= own.get_outage_timeout())
+    /// Whether a chain that has the stream's pages may still continue it.
+    fn awaits_pages(&self, table: &RoutingTable) -> bool {
+        let mut chains = self.list_successors(table).chain(table.find_resumable(self.chain));
+        chains.any(|chain| self.outage.start_time.elapsed() <= chain.get_outage_timeout())
     }
 
     /// Fails once no chain is left to wait for.
@@ -101,13 +103,20 @@ impl Router {
         let (mut tables, start_time) = (self.table.clone(), Instant::now());
         let mut search_time = start_time + MIN_MOVE_DELAY;
         loop {
-            let awaits_own_chain = stream.awaits_own_chain(&tables.borrow_and_update());
-            if !awaits_own_chain || Instant::now() >= search_time {
-                let routes = stream.list_routes(&tables.borrow());
+            let table = tables.borrow_and_update().clone();
+            let successor_routes = list_intact_routes(&table, stream.list_successors(&table));
+            if let Some(offer) =
+                Offer::select_best(self.collect_offers(successor_routes, &request).await, request.max_tokens)
+            {
+                return offer;
+            }
+            let awaits_pages = stream.awaits_pages(&table);
+            if !awaits_pages || Instant::now() >= search_time {
+                let routes = list_intact_routes(&table, stream.list_alternatives(&table));
                 let mut offers = self.collect_offers(routes, &request).await;
                 let waited = start_time.elapsed();
                 offers.retain(|Offer { estimate, .. }| {
-                    !awaits_own_chain || estimate.has_room && estimate.get_prefill_seconds() <= waited.as_secs_f32()
+                    !awaits_pages || estimate.has_room && estimate.get_prefill_seconds() <= waited.as_secs_f32()
                 });
                 if let Some(offer) = Offer::select_best(offers, request.max_tokens) {
                     return offer;
@@ -117,6 +126,11 @@ impl Router {
             wait_for_change(&mut tables).await;
         }
     }
+}
+
+fn list_intact_routes<'a>(table: &RoutingTable, chains: impl Iterator<Item = &'a ResumableChain>) -> Vec<Route> {
+    let ids = BTreeSet::from_iter(chains.map(|resumable| resumable.chain));
+    table.routes.iter().copied().filter(|route| !route.is_broken && ids.contains(&route.chain)).collect()
 }
 
 /// Returns after `RETRY_DELAY` at the latest.

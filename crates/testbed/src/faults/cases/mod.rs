@@ -10,6 +10,7 @@ mod outages;
 mod paths;
 mod soak;
 mod stage_failures;
+mod standbys;
 
 use super::{FaultKind, Harness, Topology, changes::PlanChange};
 use crate::load::RequestRecord;
@@ -31,6 +32,16 @@ pub enum Case {
     CutOffStage,
     /// Streams whose plan lists no other chain fail when a repair is committed
     UnlistedRepair,
+    /// The same when the first stage stays paused
+    UnlistedRepairAfterPause,
+    /// The same when it stays cut off
+    UnlistedRepairAfterCutOff,
+    /// Streams continue on a standby chain within 8 s of the death of a stage, which then returns
+    StandbyAfterKill,
+    /// The same when that stage is the leader
+    StandbyAfterLeaderKill,
+    /// The same when a stage is cut off
+    StandbyAfterCutOff,
     /// No stream fails when a stage is paused for 30 s beside a ready spare
     ShortPause,
     /// The same when it is cut off
@@ -106,7 +117,9 @@ impl Case {
             Self::CreatorLoss | Self::TwoClusters | Self::PlannedChanges => Topology::Mixed,
             Self::SpareTakeover | Self::LeaderTakeover | Self::CorruptLastCopy => Topology::Triple,
             Self::QuickRestart | Self::Blackout | Self::VotersStayOff => Topology::Tight,
-            Self::ClientDisconnects | Self::ClientStalls | Self::UnlistedRepair => Topology::Pair,
+            Self::ClientDisconnects | Self::ClientStalls => Topology::Pair,
+            Self::StandbyAfterKill | Self::StandbyAfterLeaderKill | Self::StandbyAfterCutOff => Topology::Triple,
+            Self::UnlistedRepair | Self::UnlistedRepairAfterPause | Self::UnlistedRepairAfterCutOff => Topology::Triple,
             Self::QuorumLoss => Topology::Spacious,
             Self::LargePacketLoss | Self::LeaderLargePacketLoss | Self::SlowPath => Topology::Spacious,
             Self::IsolatedPair => Topology::Wireless,
@@ -124,6 +137,7 @@ impl Case {
                 Some(durability::EXTRA_SESSION_COUNT)
             }
             Self::ClientDisconnects | Self::ClientStalls => Some(0),
+            Self::UnlistedRepair | Self::UnlistedRepairAfterPause | Self::UnlistedRepairAfterCutOff => Some(0),
             _ => None,
         }
     }
@@ -138,7 +152,16 @@ impl Case {
             Self::KilledStage => stage_failures::time_stream_moves(harness, FaultKind::Kill, 1.0).await,
             Self::PausedStage => stage_failures::time_stream_moves(harness, FaultKind::Pause, 6.0).await,
             Self::CutOffStage => stage_failures::time_stream_moves(harness, FaultKind::OutboundLoss, 6.0).await,
-            Self::UnlistedRepair => stage_failures::time_stream_errors(harness).await,
+            Self::StandbyAfterKill => standbys::continue_on_standby(harness, FaultKind::Kill, false).await,
+            Self::StandbyAfterLeaderKill => standbys::continue_on_standby(harness, FaultKind::Kill, true).await,
+            Self::StandbyAfterCutOff => standbys::continue_on_standby(harness, FaultKind::OutboundLoss, false).await,
+            Self::UnlistedRepair => stage_failures::time_stream_errors(harness, FaultKind::Kill, 1, 1.0).await,
+            Self::UnlistedRepairAfterPause => {
+                stage_failures::time_stream_errors(harness, FaultKind::Pause, 0, 6.0).await
+            }
+            Self::UnlistedRepairAfterCutOff => {
+                stage_failures::time_stream_errors(harness, FaultKind::OutboundLoss, 0, 6.0).await
+            }
             Self::ShortPause => durability::outlast_outages(harness, FaultKind::Pause, 30).await,
             Self::ShortCutOff => durability::outlast_outages(harness, FaultKind::OutboundLoss, 30).await,
             Self::ShortRestart => durability::outlast_outages(harness, FaultKind::Kill, 30).await,
@@ -206,6 +229,15 @@ impl Harness {
 
     fn find_leader(&self, status: &ClusterStatus) -> Result<usize> {
         self.find_node(status.leader.as_deref().context("there is no leader")?)
+    }
+
+    /// The node of a stage that is the leader if `is_leader`, and otherwise of one that is not.
+    fn select_stage_node(&self, status: &ClusterStatus, is_leader: bool) -> Result<usize> {
+        let (stage_nodes, leader) = (self.list_stage_nodes(&status.chains)?, self.find_leader(status)?);
+        stage_nodes
+            .into_iter()
+            .find(|&index| (index == leader) == is_leader)
+            .context("the case needs a leader that is a stage")
     }
 
     async fn fetch_status(&self, node_index: usize) -> Result<ClusterStatus> {

@@ -79,13 +79,23 @@ pub async fn time_stream_moves(harness: &mut Harness, kind: FaultKind, limit_sec
     ))
 }
 
-/// Kills one of two needed stages while every slot streams. A machine joins only then, so the streams' plan lists no
-/// chain that could continue them.
-pub async fn time_stream_errors(harness: &mut Harness) -> Result<String> {
+/// Fails stage `stage_index` of two needed ones while every slot streams. A machine joins only then, so the streams'
+/// plan lists no chain that could continue them.
+pub async fn time_stream_errors(
+    harness: &mut Harness,
+    kind: FaultKind,
+    stage_index: usize,
+    limit_seconds: f64,
+) -> Result<String> {
+    // The clients' node holds no layer. It keeps the quorum and the model's file, whichever stage is lost.
+    let model_argument = format!("--model={}", harness.cluster.options.model);
+    harness.cluster.nodes[2].extra_arguments.push(model_argument);
+    harness.cluster.nodes[2].budget_bytes = 1_000_000;
     let status = harness.form_settled_cluster().await?;
-    let started_count: usize = fill_slots(harness, &status, &[0], 1).await?.iter().sum();
+    let target = harness.list_stage_nodes(&status.chains)?[stage_index];
+    let started_count: usize = fill_slots(harness, &status, &[2], 1).await?.iter().sum();
     let fault_time = get_unix_time();
-    harness.inject_fault(FaultKind::Kill, 1, 1).await?;
+    let fault = harness.inject_fault(kind, target, target).await?;
     add_extra_node(harness).await?;
     let records = harness.collect_requests(fault_time).await;
     let failed = Vec::from_iter(records.iter().filter(|record| record.has_failed()));
@@ -95,7 +105,7 @@ pub async fn time_stream_errors(harness: &mut Harness) -> Result<String> {
     let mut latest_error_seconds = 0.0f64;
     for record in &failed {
         ensure!(matches!(record.outcome, Outcome::ErrorEvent(_)), "a stream ended with {:?}", record.outcome);
-        check_outage_notice(record, fault_time, DETECTION_SECONDS)?;
+        check_outage_notice(record, fault_time, limit_seconds)?;
         let repair_time = find_repair_time(harness, &status, &record.node, fault_time);
         let delay_seconds = record.end_time - repair_time.context("a stream failed, and no repair was committed")?;
         ensure!(
@@ -103,8 +113,9 @@ pub async fn time_stream_errors(harness: &mut Harness) -> Result<String> {
             "a stream got its error {delay_seconds:.2} s after the repair, expected 1 s at most"
         );
         latest_error_seconds =
-            latest_error_seconds.max(check_wait(&failed, fault_time..record.end_time, DETECTION_SECONDS)?);
+            latest_error_seconds.max(check_wait(&failed, fault_time..record.end_time, limit_seconds)?);
     }
+    harness.undo_fault(fault).await?;
     harness.wait_until_recovered().await?;
     Ok(format!("{started_count} streams failed within {latest_error_seconds:.1} s; the queued requests completed"))
 }
@@ -183,7 +194,7 @@ fn find_repair_time(harness: &Harness, earlier: &ClusterStatus, host: &str, faul
 }
 
 /// Node 2 joins last, so that the creator is the leader and a stage. Returns when background copying has finished.
-async fn form_pair_with_spare(harness: &mut Harness) -> Result<ClusterStatus> {
+pub async fn form_pair_with_spare(harness: &mut Harness) -> Result<ClusterStatus> {
     harness.start_creator().await?;
     harness.start_nodes(&[1]).await?;
     harness.wait_until_recovered().await?;
@@ -219,9 +230,7 @@ pub async fn corrupt_last_copies(harness: &mut Harness) -> Result<String> {
 /// Kills a stage after background copying has finished: the leader if `is_leader_killed`, and otherwise another one.
 pub async fn time_spare_takeover(harness: &mut Harness, is_leader_killed: bool) -> Result<String> {
     let status = form_pair_with_spare(harness).await?;
-    let (stage_nodes, leader) = (harness.list_stage_nodes(&status.chains)?, harness.find_leader(&status)?);
-    let target = stage_nodes.into_iter().find(|&index| (index == leader) == is_leader_killed);
-    let target = target.context("the case needs a leader that is a stage")?;
+    let target = harness.select_stage_node(&status, is_leader_killed)?;
     let survivors = harness.list_other_nodes(&[target]);
     harness.start_load(&survivors[..1]);
     harness.monitor_nodes(Duration::from_secs(2)).await?;
