@@ -129,18 +129,20 @@ impl Harness {
         while self.requests.join_next().await.is_some() {}
     }
 
-    /// Sends one request in the background. The receiver is marked as changed at each chunk of text.
+    /// Sends one request in the background. At each chunk of text, the receiver gets the id of its chain.
     pub fn send_request(
         &mut self,
         node_index: usize,
         prompt_bytes: usize,
         max_tokens: usize,
-    ) -> tokio::sync::watch::Receiver<()> {
+    ) -> tokio::sync::watch::Receiver<Option<String>> {
         let client = ChatClient::new(&self.cluster.nodes[node_index].endpoint, HANG_TIMEOUT);
         let (request, recorder) = (self.create_request(prompt_bytes, max_tokens), self.recorder.clone());
-        let (progress, receiver) = tokio::sync::watch::channel(());
+        let (progress, receiver) = tokio::sync::watch::channel(None);
         self.requests.spawn(async move {
-            let record = client.observe_request(request, |_| progress.send_replace(())).await;
+            let send_chain_id =
+                |record: &RequestRecord| _ = progress.send_replace(record.chains.last().map(|chain| chain.id.clone()));
+            let record = client.observe_request(request, send_chain_id).await;
             recorder.lock().requests.push(record);
         });
         receiver

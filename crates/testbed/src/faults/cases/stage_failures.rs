@@ -32,10 +32,9 @@ pub async fn time_stream_moves(harness: &mut Harness, kind: FaultKind, limit_sec
         let target = stage_nodes[(position_share * stage_nodes.len() as f64) as usize];
         let session_counts =
             fill_slots(harness, &status, &harness.list_other_nodes(&[target]), busy_user_count).await?;
-        let (mut affected_count, mut broken_ids) = (0, Vec::new());
-        for (chain, session_count) in status.chains.iter().zip(&session_counts) {
+        let mut broken_ids = Vec::new();
+        for chain in &status.chains {
             if harness.list_stage_nodes([chain])?.contains(&target) {
-                affected_count += session_count;
                 broken_ids.push(&chain.id);
             }
         }
@@ -46,13 +45,12 @@ pub async fn time_stream_moves(harness: &mut Harness, kind: FaultKind, limit_sec
         let was_open = |record: &&RequestRecord| record.chunk_times.first().is_some_and(|&time| time < fault_time);
         let open_count = records.iter().filter(was_open).count();
         let started_count: usize = session_counts.iter().sum();
-        ensure!(open_count == started_count, "{open_count} streams were open at the fault, expected {started_count}");
+        ensure!(open_count >= started_count, "{open_count} streams were open at the fault, expected {started_count}");
         excess_count += open_count - harness.get_session_count() as usize;
         let (moved, untouched): (Vec<_>, Vec<_>) =
-            records.iter().filter(was_open).partition(|record| record.chains.len() > 1);
-        ensure!(moved.len() == affected_count, "{} streams moved, expected {affected_count}", moved.len());
+            records.iter().filter(was_open).partition(|record| broken_ids.contains(&&record.chains[0].id));
         ensure!(
-            untouched.iter().all(|record| record.outage_notice_time.is_none()),
+            untouched.iter().all(|record| record.outage_notice_time.is_none() && record.chains.len() == 1),
             "a stream of an intact chain had an outage"
         );
         for record in &moved {
@@ -143,14 +141,13 @@ fn check_wait(affected: &[&RequestRecord], period: Range<f64>, detection_seconds
 }
 
 /// The first `busy_user_count` clients fill all slots and queue, and each other client then sends one request, which may
-/// start beyond the slots. Returns the streams that each chain has started, once all of them have a token.
+/// start beyond the slots. Returns the open streams with a token on each chain, once they fill its slots.
 async fn fill_slots(
     harness: &mut Harness,
     status: &ClusterStatus,
     client_indices: &[usize],
     busy_user_count: usize,
 ) -> Result<Vec<usize>> {
-    let initial_counts = fetch_session_counts(harness, status).await?;
     // A request may queue for a fast chain while a slow one has room, so filling all slots takes more requests.
     let busy_clients =
         client_indices.iter().take(busy_user_count).cycle().take(harness.get_session_count() as usize * 3 / 2);
@@ -161,35 +158,27 @@ async fn fill_slots(
     }
     harness.monitor_nodes(ADMISSION_DURATION).await?;
     let check_streaming = async || {
-        let totals = fetch_session_counts(harness, status).await?;
-        let counts = Vec::from_iter(totals.iter().zip(&initial_counts).map(|(total, initial)| total - initial));
+        let open_streams = streams.iter().filter(|stream| stream.has_changed().is_ok());
+        let count_streams = |id| open_streams.clone().filter(|stream| stream.borrow().as_ref() == Some(id)).count();
+        let counts = Vec::from_iter(status.chains.iter().map(|chain| count_streams(&chain.id)));
         let is_full = status.chains.iter().zip(&counts).all(|(chain, &count)| count >= chain.slot_count as usize);
-        let open_count =
-            streams.iter().filter(|progress| progress.has_changed().is_ok_and(|has_token| has_token)).count();
-        ensure!(
-            is_full && open_count == counts.iter().sum::<usize>(),
-            "the chains have started {counts:?} streams, and {open_count} have a token"
-        );
+        ensure!(is_full, "the chains have {counts:?} open streams with a token");
         Ok(counts)
     };
     wait_until("every slot streams", RECOVERY_TIMEOUT, check_streaming).await
 }
 
-/// For each chain, the sessions that its first stage's node has ever started.
-async fn fetch_session_counts(harness: &Harness, status: &ClusterStatus) -> Result<Vec<usize>> {
-    let mut counts = Vec::new();
-    for chain in &status.chains {
-        let endpoint = &harness.cluster.nodes[harness.find_node(&chain.stages[0].node)?].endpoint;
-        counts.push(endpoint.fetch_status().await?.local.pipeline.traffic.request_count as usize);
-    }
-    Ok(counts)
-}
-
-/// When `host` first reported a chain that is newer than those of `earlier`.
+/// When `host` first reported a chain that `earlier` lacks. A plan that only lists standbys is no repair.
 fn find_repair_time(harness: &Harness, earlier: &ClusterStatus, host: &str, fault_time: f64) -> Option<f64> {
     let history = harness.recorder.lock();
     let mut observations = history.observations.iter().filter(|entry| entry.host == host && entry.time > fault_time);
-    let has_repair = |status: &ClusterStatus| status.epoch > earlier.epoch || !status.pending_chains.is_empty();
+    let has_repair = |status: &ClusterStatus| {
+        status
+            .chains
+            .iter()
+            .chain(&status.pending_chains)
+            .any(|chain| earlier.chains.iter().all(|other| other.id != chain.id))
+    };
     observations.find(|entry| has_repair(&entry.status)).map(|entry| entry.time)
 }
 

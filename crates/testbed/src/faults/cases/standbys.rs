@@ -5,7 +5,7 @@ use crate::faults::harness::RECOVERY_TIMEOUT;
 use crate::faults::{FaultKind, Harness};
 use crate::load::{RequestRecord, get_unix_time};
 use crate::wait_until;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use futures::future::try_join_all;
 
 /// The time to read layers and pages is left out, which only makes the limit stricter.
