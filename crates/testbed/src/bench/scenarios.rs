@@ -309,7 +309,9 @@ impl ScenarioRunner<'_> {
 }
 
 /// The chat scenarios keep all users in flight, so every request-second counts.
-fn summarize_chat(records: &[RequestRecord]) -> Vec<(Measure, f64)> {
+/// Answers that missed their stop token count only in `Measure::ChatStopShare`.
+fn summarize_chat(all_records: &[RequestRecord]) -> Vec<(Measure, f64)> {
+    let records = &Vec::from_iter(all_records.iter().filter(|record| !record.has_missed_stop_token()).cloned());
     let summary = LoadSummary::from_records(records, 1);
     let requests = records.iter().filter_map(|record| Some((record.usage?, record.end_time - record.start_time)));
     let rates = requests.clone().map(|(usage, seconds)| usage.completion_tokens as f64 / seconds);
@@ -323,7 +325,7 @@ fn summarize_chat(records: &[RequestRecord]) -> Vec<(Measure, f64)> {
         (Measure::ChatRate, summary.tokens_per_session_second),
         (Measure::ChatDecodeRate, (output_tokens - answer_count) / decode_seconds.sum::<f64>()),
         (Measure::ChatAnswerLength, output_tokens / answer_count),
-        (Measure::ChatStopShare, 100.0 * stop_count as f64 / answer_count),
+        (Measure::ChatStopShare, 100.0 * stop_count as f64 / all_records.len() as f64),
         (Measure::ChatMedianGap, summary.gap_seconds.p50),
         (Measure::ChatP99Gap, summary.gap_seconds.p99),
         (Measure::ChatFollowUpFirstToken, summary.follow_up_first_token_seconds.p50),

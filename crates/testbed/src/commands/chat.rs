@@ -87,7 +87,7 @@ impl ChatOptions {
             context_tokens: options.context_tokens,
             seed: testbed.seed,
         };
-        let result = target.run_scenario(self.scenario).await?;
+        let mut result = target.run_scenario(self.scenario).await?;
         let status = target.endpoints[0].fetch_status().await?;
         cluster.check_processes()?;
         drop(cluster);
@@ -110,6 +110,9 @@ impl ChatOptions {
             Reference::start_processes(&testbed, &original, 1).await?.verify_records(&result.records).await?;
         }
         eprintln!("    all {} answers equal the reference", result.records.len());
+        result.records.retain(|record| !record.has_missed_stop_token());
+        let record_path = testbed.get_directory().join("stopped-answers.jsonl");
+        write_json_lines(&record_path, &result.records)?;
         values.extend(self.measure_acceptance(&record_path)?);
         Ok(values)
     }

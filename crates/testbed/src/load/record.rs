@@ -232,6 +232,12 @@ impl RequestRecord {
         self.fingerprints.first().filter(|_| self.fingerprints.len() == 1)?.strip_prefix("epoch-")?.parse().ok()
     }
 
+    /// Whether the answer could end at the stop token, and reached `max_tokens` instead. A small model then usually
+    /// repeats itself, which any drafter predicts.
+    pub fn has_missed_stop_token(&self) -> bool {
+        self.request["ignore_eos"] == false && self.finish_reason.as_deref() == Some("length")
+    }
+
     /// Whether the cluster failed or refused the request.
     pub fn has_failed(&self) -> bool {
         !matches!(self.outcome, Outcome::Completed | Outcome::Cancelled)
