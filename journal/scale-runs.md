@@ -146,3 +146,17 @@ for a prompt. Users no longer share cached system prompts, which was not measure
 minutes of computation.
 
 At `af1be67`, which also awaits an exited stage for 35 s, 100 deaths took 74.8 s in one run. That is more than the added wait explains, and was not traced.
+
+## Sustained power losses
+
+`--phases few-power-losses` ran once, with 100 nodes and 200 users on four cores of a busy machine, on a development build shortly after `cabafdf`. The 15 minutes and 1,000 nodes have not been run.
+
+| Nine losses in 90 s | |
+| --- | --- |
+| Requests to live gateways that failed or were refused | 0 of 184; all answers were exact |
+| Slots that served, on average | 73.7% |
+| p95 first token; without faults | 1.23 s; 0.74 s |
+| A stream's longest gap | at most 7.9 s |
+
+Each loss takes one of only eight chains, so the share of slots says little about 1,000 nodes. A loss pulls the cables and then kills the process, so peers get no reset.
+Unsynced writes survive, since the nodes have no disk images; the fault campaigns cover their loss.

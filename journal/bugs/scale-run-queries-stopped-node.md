@@ -23,3 +23,4 @@ No restarted node exited in those 34 restarts. The product promises no order bet
 **The fix.** `restart_nodes` waits until each restarted node answers, as the fault harness always has. The 20 s for agreement and the 240 s for recovery
 still count from the start of the processes. A phase that fails now checks the processes first, so an exit is reported with the node's log instead of as a refused request.
 The delayed `bind` passes with this.
+A restart that exits at once fails the run, and shows its log.
