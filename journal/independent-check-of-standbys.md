@@ -66,6 +66,10 @@ Most changes were as strict or stricter, or followed a removed mechanism. Many d
 | The test of a cached hub model without `special_tokens_map.json`, and the expected failure of [former defaults](bugs/former-defaults.md), were deleted | Open |
 
 By reading, `short-pause`, `short-cut-off` and `quick-restart` at 8daf0d7 expect an unchanged plan, although their spare now takes over or adds a plan. They were not run here.
+Running the first two without a spare would keep their limits, and leave no case that freezes a stage beside a standby.
+
+`compare_with_peers.py` keeps its tolerance for every earlier case. Two new ones prove less. MXFP4 has ten times the tolerance, so it checks only the layout.
+For GLM, Transformers follows layerpool's selection among scores within 2% of their deviation, so a smaller error of the indexer would pass.
 
 ## Not tried
 
