@@ -42,7 +42,7 @@ pub enum Case {
     StandbyAfterLeaderKill,
     /// The same when a stage is cut off
     StandbyAfterCutOff,
-    /// No stream fails when a stage is paused for 30 s beside a ready spare
+    /// No stream fails when a stage is paused for 30 s and no standby can take over
     ShortPause,
     /// The same when it is cut off
     ShortCutOff,
@@ -110,7 +110,8 @@ impl Case {
     pub fn get_topology(self) -> Topology {
         match self {
             Self::KilledStage | Self::PausedStage | Self::CutOffStage => Topology::Replicas,
-            Self::ShortPause | Self::ShortCutOff | Self::StoredPages => Topology::Triple,
+            Self::ShortPause | Self::ShortCutOff => Topology::Pair,
+            Self::StoredPages => Topology::Triple,
             Self::ShortRestart | Self::ShortPowerLoss => Topology::Tight,
             Self::FaultsDuringDrain | Self::FaultsDuringMemory => Topology::Tight,
             Self::FaultsDuringModelSet | Self::FaultsDuringRestoration => Topology::Tight,
