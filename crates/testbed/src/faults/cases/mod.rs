@@ -42,6 +42,8 @@ pub enum Case {
     StandbyAfterLeaderKill,
     /// The same when a stage is cut off
     StandbyAfterCutOff,
+    /// The same when a stage is paused
+    StandbyAfterPause,
     /// No stream fails when a stage is paused for 30 s and no standby can take over
     ShortPause,
     /// The same when it is cut off
@@ -119,7 +121,8 @@ impl Case {
             Self::SpareTakeover | Self::LeaderTakeover | Self::CorruptLastCopy => Topology::Triple,
             Self::QuickRestart | Self::Blackout | Self::VotersStayOff => Topology::Tight,
             Self::ClientDisconnects | Self::ClientStalls => Topology::Pair,
-            Self::StandbyAfterKill | Self::StandbyAfterLeaderKill | Self::StandbyAfterCutOff => Topology::Triple,
+            Self::StandbyAfterKill | Self::StandbyAfterLeaderKill => Topology::Triple,
+            Self::StandbyAfterCutOff | Self::StandbyAfterPause => Topology::Triple,
             Self::UnlistedRepair | Self::UnlistedRepairAfterPause | Self::UnlistedRepairAfterCutOff => Topology::Triple,
             Self::QuorumLoss => Topology::Spacious,
             Self::LargePacketLoss | Self::LeaderLargePacketLoss | Self::SlowPath => Topology::Spacious,
@@ -156,6 +159,7 @@ impl Case {
             Self::StandbyAfterKill => standbys::continue_on_standby(harness, FaultKind::Kill, false).await,
             Self::StandbyAfterLeaderKill => standbys::continue_on_standby(harness, FaultKind::Kill, true).await,
             Self::StandbyAfterCutOff => standbys::continue_on_standby(harness, FaultKind::OutboundLoss, false).await,
+            Self::StandbyAfterPause => standbys::continue_on_standby(harness, FaultKind::Pause, false).await,
             Self::UnlistedRepair => stage_failures::time_stream_errors(harness, FaultKind::Kill, 1, 1.0).await,
             Self::UnlistedRepairAfterPause => {
                 stage_failures::time_stream_errors(harness, FaultKind::Pause, 0, 6.0).await
