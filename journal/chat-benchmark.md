@@ -18,12 +18,12 @@ Random weights cannot be drafted, a drafter that knows the answer proves nothing
 
 Acceptance with Gumbel-max on eight answers (850 tokens, written at temperature 0.6). The last three were quantized from Q8_0, and the script starts from BF16.
 
-| Temperature | Q2_K, **weak** | Q3_K_S, **strong** | Q3_K_M | Q3_K_L | Q4_0 |
+| Temperature | Q2_K, **weak** | Q3_K_S | Q3_K_M, **strong** | Q3_K_L | Q4_0 |
 | --- | --- | --- | --- | --- | --- |
 | 0.6 | 0.49 | 0.67 | 0.77 | 0.78 | 0.80 |
 | 1 | 0.47 | 0.66 | 0.76 | 0.77 | 0.78 |
 
-Q3_K_S was expected to reach 0.75. Q3_K_M does, and should replace it in the script before drafts are measured. Requests keep `top_k` 40 and `top_p` 0.95.
+Q3_K_S was expected to reach 0.75. Q3_K_M does, and has replaced it in the script. Requests keep `top_k` 40 and `top_p` 0.95.
 
 ## What one machine can show
 
