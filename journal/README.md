@@ -22,6 +22,10 @@ the day; `docs/` has the current ones.
 - [The compute pool](engine-pool.md)
 - [The forward pass: phases, prefetching and memory](engine-decode.md)
 - [Why `moe` decodes below three quarters of its roofline](decode-roofline.md)
+- [16-bit attention at every position](attention-16-bits.md)
+- [Sampling by Gumbel-max](gumbel-max.md)
+- [Sparse attention for GLM-5.3](sparse-attention.md)
+- [gpt-oss: windows, sinks and Harmony](gpt-oss.md)
 
 ## Models
 
@@ -119,6 +123,8 @@ the day; `docs/` has the current ones.
 - [The commits and runs behind the manual's figures](documented-runs.md)
 - [Twelve contradictions in the manual](manual-contradictions.md)
 - [The time of CI](continuous-integration.md)
+- [A benchmark that can show the gain of drafts](chat-benchmark.md)
+- [An independent check of selections, upgrades, admission and standbys](independent-check-of-standbys.md)
 
 ## Bugs
 
