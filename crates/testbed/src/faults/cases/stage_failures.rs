@@ -248,14 +248,18 @@ pub async fn restart_each_stage(harness: &mut Harness) -> Result<String> {
     // These disks hold little more than their own layers, and the spare's link delivers its copies only slowly.
     let disk_bytes = std::fs::metadata(&harness.cluster.options.model)?.len() * 28 / 96;
     harness.cluster.nodes.iter_mut().for_each(|node| node.extra_arguments = vec![format!("--disk={disk_bytes}")]);
-    let initial_chains = harness.form_settled_cluster().await?.chains;
+    let initial = harness.form_settled_cluster().await?;
     let spare_index = harness.cluster.nodes.len();
     let link = Link { download_bits_per_second: 2_000_000, ..harness.testbed.fleet.machines[spare_index].links[0] };
     harness.testbed.get_network()?.set_link_conditions(spare_index, 0, &link)?;
     add_extra_node(harness).await?;
     // The spare adds a plan that only lists standbys.
-    let status = harness.wait_until_settled().await?;
-    ensure!(status.chains == initial_chains, "the spare changed the chains to {}", status.describe_state());
+    harness
+        .cluster
+        .wait_for_status("a plan lists the spare", RECOVERY_TIMEOUT, |status| status.epoch > initial.epoch)
+        .await?;
+    let status = harness.wait_until_recovered().await?;
+    ensure!(status.chains == initial.chains, "the spare changed the chains to {}", status.describe_state());
     harness.start_load(&harness.list_started_nodes());
     let mut longest_seconds = 0.0f64;
     let stage_nodes = harness.list_stage_nodes(&status.chains)?;
