@@ -52,7 +52,8 @@ pub async fn authenticate_request(
     let identify = |headers: &HeaderMap| identify_caller(&state, headers, peer.ip().to_canonical());
     let mut identity = identify(request.headers());
     let needs_key = exposure != Exposure::Loopback || is_forwarded_from_network(request.headers());
-    if identity.is_none() && needs_key {
+    // An unconfirmed state may lack a key that has since been created and revoked, which loopback refuses too.
+    if identity.is_none() && (needs_key || state.policy.borrow().is_unconfirmed) {
         identity = match wait_for_new_key(&state, request.headers()).await {
             Ok(()) => identify(request.headers()),
             Err(error) => Some(Err(error)),

@@ -61,13 +61,23 @@ async fn revocations_without_a_quorum_reach_a_restarted_node_and_outlast_their_o
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_whose_stored_state_lacks_a_committed_revocation_still_refuses_the_key() -> Result<()> {
+    check_restored_state_refuses_key(false).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_whose_stored_state_precedes_a_revoked_key_still_refuses_it() -> Result<()> {
+    check_restored_state_refuses_key(true).await
+}
+
+async fn check_restored_state_refuses_key(precedes_key: bool) -> Result<()> {
     let mut cluster = start_loopback_cluster(2).await?;
     let indices = find_pair_roles(&cluster).await?;
     let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
-    let key = create_key(member, "Ana")?;
+    let stored_key = (!precedes_key).then(|| create_key(member, "Ana"));
     let state_path = member.data_directory.join("control.redb");
     member.kill_process();
     let old_state = fs::read(&state_path)?;
+    let key = stored_key.unwrap_or_else(|| create_key(leader, "Ana"))?;
     member.start_process()?;
     leader.run_cli(&["keys", "revoke", "Ana"])?;
     let endpoint = attach_key(&member.endpoint, &key);
