@@ -56,7 +56,8 @@ pub async fn authenticate_request(
     if identity.is_none() && (needs_key || state.policy.borrow().is_unconfirmed) {
         identity = match wait_for_new_key(&state, request.headers()).await {
             Ok(()) => identify(request.headers()),
-            Err(error) => Some(Err(error)),
+            Err(error) if needs_key => Some(Err(error)),
+            Err(error) => check_local_origin(request.headers()).map(|()| Some(Err(error)))?,
         };
     }
     if identity.is_none() && exposure == Exposure::Loopback {
