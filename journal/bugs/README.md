@@ -5,6 +5,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 ## Tests and checkers were wrong or too weak
 
 - [Three tests with a real model were made easier](agent-tests-loosened.md)
+- [Scripted cases fail because they predate standby chains](cases-predate-standbys.md)
 - [The second checker skipped cache scopes for most requests](checker-skips-scopes.md)
 - [No test paused a gateway before the model had a second copy](gateway-before-backups-untested.md)
 - [The case `corrupt-last-copy` failed in its set-up](last-copy-case-set-up.md)
@@ -133,6 +134,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A revocation was lost with the machine that issued it](revocation-lost-with-its-node.md)
 - [`keys revoke` succeeded on a removed machine](revocation-on-removed-machine.md)
 - [Only 24 uncommitted revocations reached a restarted member](revocations-beyond-gossip-limit.md)
+- [A restored node accepted a revoked key on loopback](revoked-key-unknown-on-loopback.md)
 - [`share --stop` missed the link of a machine that was off](share-stop-misses-uncommitted-link.md)
 
 ## A history forked, or a voter was lost
@@ -347,6 +349,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Idle connections of an outsider delay every new connection between members](idle-handshakes-block-members.md)
 - [The link's name stayed on a gateway that could not serve](name-points-to-cut-off-gateway.md)
 - [The `.local` name stayed with a gateway that refused requests](name-points-to-departing-gateway.md)
+- [No cluster formed on four kinds of network, and ZFS counted as memory pressure](networks-without-a-cluster.md)
 - [Keys and prompts cross the LAN in the clear](plain-http.md)
 - [An interface that was created again with its address received no mDNS](recreated-interface-misses-mdns.md)
 - [Failures that only long runs have shown](seen-only-in-long-runs.md)

@@ -1,10 +1,15 @@
-# Two scripted cases fail because they predate standby chains
+# Scripted cases fail because they predate standby chains
 
-Status: open. Neither runs in CI, and no answer was wrong in either. Each ran once.
+Status: open. None of them runs in CI. Each ran once, and in the open ones every request completed and no answer was wrong.
 
-| Case | Failure | Cause | Proposed change, not run |
+| Case | Failure | Cause | State |
 | --- | --- | --- | --- |
-| `short-pause` | "0 streams spanned the outage, expected 8" | A standby took over, and all 18 requests completed before the stage returned | Run it on two nodes, where the same chain must return, and add a pause to the `standby-after-*` cases. `short-cut-off` has the same script, and was not run |
-| `quick-restart` | "the plan changed" | The late spare caused a plan that only lists standbys. It was noticed after the second restart | Compare the chains, and require that the epoch does not fall. Reading the first status just after the spare joins would not suffice |
+| `short-pause`, `short-cut-off` | "0 streams spanned the outage, expected 8" | A standby took over, and the requests completed before the stage returned | They run on two nodes, and pass. `standby-after-pause` is new |
+| `quick-restart` | "the plan changed" | The late spare caused a plan that only lists standbys | It awaits that plan first, and passes |
+| `short-restart` | As `short-pause` | Presumably a standby with fewer slots | **Fails** |
+| `faults-during-drain`, `faults-during-model-set` | "the case needs a fault during the drain" | Presumably the streams moved, so that no drain was seen. A plan that only lists standbys also ends the case's wait | **Fail** |
 
-`faults-during-*`, `short-restart`, `paused-stage` and `cut-off-stage` have not been run since streams can move.
+A model-run second reading called the first row **weaker**: two nodes have one voter, so no case freezes the leader's stage across an election. Restore that with three nodes and streams
+that start before the spare joins, as `unlisted-repair` does. The cases of changes need answers that cannot move, as after a change of context.
+
+`faults-during-memory`, `faults-during-restoration`, `paused-stage` and `cut-off-stage` have not been run since streams can move.
