@@ -24,5 +24,5 @@ pub use stage::protocol::StageStatus;
 pub mod scheduling {
     pub use crate::executor::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step};
     pub use crate::ring::frame::{Completion, Verdict, Work};
-    pub use crate::scheduler::{Draft, Drafter, Output, RequestId, Scheduler, SchedulerConfig};
+    pub use crate::scheduler::{Draft, DraftRun, Drafter, Output, RequestId, Scheduler, SchedulerConfig};
 }

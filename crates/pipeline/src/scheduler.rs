@@ -19,7 +19,7 @@ mod session;
 mod storage;
 mod verdicts;
 
-pub use drafting::{Draft, Drafter};
+pub use drafting::{Draft, DraftRun, Drafter};
 pub use progress::PromptCost;
 pub use session::{EarlierOutput, find_finish_reason};
 
@@ -33,9 +33,11 @@ use crate::{
     stage::statistics::DecodeStep,
 };
 use chunking::ChunkCost;
-use drafting::{Calibration, DrafterFactory, NgramDrafter};
+use drafting::{Calibration, DrafterFactory, NgramDrafter, RemoteDrafter};
 use layerpool_page_store::{PageFormat, PageKey};
-use layerpool_types::{CacheHits, CacheScope, Chain, GenerationEvent, ModelProfile, WINDOW_BATCH_COUNT, count_pages};
+use layerpool_types::{
+    CacheHits, CacheScope, Chain, DrafterKind, GenerationEvent, ModelProfile, WINDOW_BATCH_COUNT, count_pages,
+};
 use progress::PrefillRate;
 use reuse::RecentConversations;
 use serde::{Deserialize, Serialize};
@@ -205,6 +207,9 @@ impl Scheduler {
         };
         if config.is_speculation_enabled {
             scheduler.add_drafter(Box::new(|_| Box::<NgramDrafter>::default()));
+            for kind in [DrafterKind::PredictionLayer, DrafterKind::DraftModel] {
+                scheduler.add_drafter(Box::new(move |_| Box::new(RemoteDrafter::new(kind))));
+            }
         }
         scheduler
     }
@@ -212,6 +217,18 @@ impl Scheduler {
     /// Each later request gets a drafter from `create_drafter`.
     pub fn add_drafter(&mut self, create_drafter: DrafterFactory) {
         self.drafter_factories.push(create_drafter);
+    }
+
+    /// `run` replaces the drafts of `kind` from its start on. It may precede or follow the completion of its previous
+    /// token, and is ignored if it is outdated.
+    pub fn handle_drafts(&mut self, slot: u32, kind: DrafterKind, mut run: DraftRun, now: Instant) {
+        let Some(session) = self.slots.get_mut(slot as usize).and_then(Option::as_mut) else { return };
+        let is_valid = |draft: &&Draft| draft.token < self.config.vocabulary_size && draft.confidence >= 0.0;
+        run.drafts.truncate(run.drafts.iter().take_while(is_valid).count());
+        // Only a retry's drafts are certain.
+        run.drafts.iter_mut().for_each(|draft| draft.confidence = draft.confidence.min(1.0_f32.next_down()));
+        session.stream.drafts.receive_drafts(kind, &session.request.prompt, run);
+        self.issue_rows(now);
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {

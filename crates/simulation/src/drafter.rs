@@ -2,6 +2,7 @@
 
 use crate::ring::VOCABULARY_SIZE;
 use layerpool_pipeline::scheduling::{Draft, Drafter};
+use layerpool_types::DrafterKind;
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 fn create_random(seed: u64, position: usize) -> SmallRng {
@@ -20,8 +21,8 @@ pub struct SimulatedDrafter {
 }
 
 impl Drafter for SimulatedDrafter {
-    fn get_name(&self) -> &'static str {
-        "simulated"
+    fn get_kind(&self) -> DrafterKind {
+        DrafterKind::DraftModel
     }
 
     fn get_draft(&self, tokens: &[u32], index: usize) -> Option<Draft> {

@@ -2,6 +2,7 @@
 
 mod chunk_cost;
 mod counters;
+mod draft;
 mod facts;
 mod generation;
 mod id;
@@ -15,6 +16,7 @@ mod traffic;
 
 pub use chunk_cost::*;
 pub use counters::*;
+pub use draft::*;
 pub use facts::*;
 pub use generation::*;
 pub use id::*;

@@ -5,13 +5,16 @@
 
 mod costs;
 mod ngram;
+mod remote;
 mod retry;
 
 pub use costs::DraftCosts;
 pub use ngram::NgramDrafter;
+pub use remote::{DraftRun, RemoteDrafter};
 pub use retry::RetryDrafter;
 
-use layerpool_types::GenerationRequest;
+use layerpool_types::{DrafterKind, GenerationRequest};
+use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
 /// Confidences are calibrated in steps of one tenth, from 0 to 1.
@@ -21,7 +24,7 @@ const CLASS_COUNT: usize = 11;
 const STREAM_SAMPLE_WEIGHT: f32 = 0.05;
 const CHAIN_SAMPLE_WEIGHT: f32 = 0.02;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Draft {
     pub token: u32,
     /// The probability that `token` is sampled, given that all drafts before it are.
@@ -33,25 +36,32 @@ pub struct Draft {
 /// No method may block. A drafter that computes elsewhere returns the drafts that have arrived, and is asked again
 /// after each input of the scheduler.
 pub trait Drafter: Send {
-    /// Drafters with equal names share the chain's calibration.
-    fn get_name(&self) -> &'static str;
+    /// Drafters of one kind share the chain's calibration.
+    fn get_kind(&self) -> DrafterKind;
 
     /// The prediction for position `tokens.len() + index`, which continues those for all lower indexes.
     fn get_draft(&self, tokens: &[u32], index: usize) -> Option<Draft>;
 
     /// Called after each token that is appended to `tokens`.
     fn record_token(&mut self, tokens: &[u32]);
+
+    /// Called only if `DrafterKind::is_remote`.
+    fn receive_drafts(&mut self, _tokens: &[u32], _run: DraftRun) {}
 }
 
 pub type DrafterFactory = Box<dyn Fn(&GenerationRequest) -> Box<dyn Drafter> + Send>;
 
-/// By class of confidence, the share of a drafter's predictions that equalled the sampled token.
 #[derive(Clone, Copy)]
-struct AcceptanceRates([f32; CLASS_COUNT]);
+struct AcceptanceRates {
+    /// By class of confidence, the share of a drafter's predictions that equalled the sampled token.
+    by_class: [f32; CLASS_COUNT],
+    /// The share of all sampled tokens that it had predicted.
+    overall: f32,
+}
 
 impl Default for AcceptanceRates {
     fn default() -> Self {
-        Self(std::array::from_fn(|class| class as f32 / (CLASS_COUNT - 1) as f32))
+        Self { by_class: std::array::from_fn(|class| class as f32 / (CLASS_COUNT - 1) as f32), overall: 0.0 }
     }
 }
 
@@ -61,18 +71,19 @@ impl AcceptanceRates {
     }
 
     fn calibrate_draft(&self, draft: Draft) -> Draft {
-        Draft { confidence: self.0[Self::get_class(draft)], ..draft }
+        Draft { confidence: self.by_class[Self::get_class(draft)], ..draft }
     }
 
-    fn record_outcome(&mut self, draft: Draft, sampled_token: u32, weight: f32) {
-        let rate = &mut self.0[Self::get_class(draft)];
-        *rate += weight * (f32::from(draft.token == sampled_token) - *rate);
+    fn record_outcome(&mut self, draft: Option<Draft>, sampled_token: u32, weight: f32) {
+        let outcome = f32::from(draft.is_some_and(|draft| draft.token == sampled_token));
+        let class_rate = draft.map(|draft| &mut self.by_class[Self::get_class(draft)]);
+        class_rate.into_iter().chain([&mut self.overall]).for_each(|rate| *rate += weight * (outcome - *rate));
     }
 }
 
-/// By `Drafter::get_name`, the acceptance rates over all streams of the chain, with which a new stream starts.
+/// The acceptance rates over all streams of the chain, with which a new stream starts.
 #[derive(Default)]
-pub struct Calibration(BTreeMap<&'static str, AcceptanceRates>);
+pub struct Calibration(BTreeMap<DrafterKind, AcceptanceRates>);
 
 /// The drafters of one stream, and those of their drafts that are in the chain.
 #[derive(Default)]
@@ -84,8 +95,14 @@ pub struct StreamDrafts {
 
 impl StreamDrafts {
     pub fn add_drafter(&mut self, drafter: Box<dyn Drafter>, calibration: &Calibration) {
-        let rates = calibration.0.get(drafter.get_name()).copied().unwrap_or_default();
+        let rates = calibration.0.get(&drafter.get_kind()).copied().unwrap_or_default();
         self.drafters.push((drafter, rates));
+    }
+
+    pub fn receive_drafts(&mut self, kind: DrafterKind, tokens: &[u32], run: DraftRun) {
+        if let Some((drafter, _)) = self.drafters.iter_mut().find(|(drafter, _)| drafter.get_kind() == kind) {
+            drafter.receive_drafts(tokens, run);
+        }
     }
 
     /// Whether a drafter is certain of the `token_count` tokens that follow `tokens`.
@@ -96,13 +113,17 @@ impl StreamDrafts {
     }
 
     /// The calibrated drafts that follow the issued ones, from the most confident drafter that agrees with those.
+    /// There are none while a remote drafter is expected to send a better one, which could not follow a different token.
     pub fn list_drafts(&self, tokens: &[u32]) -> impl Iterator<Item = Draft> {
         let start_index = self.issued_drafts.len();
         let candidates = self.drafters.iter().filter_map(|(drafter, rates)| {
-            let draft = drafter.get_draft(tokens, start_index)?;
+            let (is_certain, confidence) = match drafter.get_draft(tokens, start_index) {
+                Some(draft) => (draft.confidence >= 1.0, rates.calibrate_draft(draft).confidence),
+                None => drafter.get_kind().is_remote().then_some((false, rates.overall))?,
+            };
             let predictions = (0..start_index).filter_map(|index| Some(drafter.get_draft(tokens, index)?.token));
             // The bits of non-negative floats order like the floats.
-            let priority = (draft.confidence >= 1.0, rates.calibrate_draft(draft).confidence.to_bits());
+            let priority = (is_certain, confidence.to_bits());
             predictions.eq(self.issued_drafts.iter().map(|draft| draft.token)).then_some((priority, drafter, rates))
         });
         candidates.max_by_key(|&(priority, ..)| priority).into_iter().flat_map(move |(_, drafter, rates)| {
@@ -127,10 +148,9 @@ impl StreamDrafts {
     pub fn record_token(&mut self, tokens: &[u32], calibration: &mut Calibration) -> bool {
         let (&token, earlier_tokens) = tokens.split_last().expect("a token was appended");
         for (drafter, rates) in &mut self.drafters {
-            if let Some(draft) = drafter.get_draft(earlier_tokens, 0) {
-                rates.record_outcome(draft, token, STREAM_SAMPLE_WEIGHT);
-                calibration.0.entry(drafter.get_name()).or_default().record_outcome(draft, token, CHAIN_SAMPLE_WEIGHT);
-            }
+            let draft = drafter.get_draft(earlier_tokens, 0);
+            rates.record_outcome(draft, token, STREAM_SAMPLE_WEIGHT);
+            calibration.0.entry(drafter.get_kind()).or_default().record_outcome(draft, token, CHAIN_SAMPLE_WEIGHT);
             drafter.record_token(tokens);
         }
         self.issued_drafts.pop_front().is_some_and(|draft| draft.token == token)

@@ -1,6 +1,7 @@
 //! Drafts the tokens that followed an earlier occurrence of a stream's last tokens.
 
 use super::{Draft, Drafter};
+use layerpool_types::DrafterKind;
 
 /// The search stops at the first match of this length.
 const SUFFICIENT_MATCH_LENGTH: usize = 32;
@@ -20,8 +21,8 @@ pub struct NgramDrafter {
 }
 
 impl Drafter for NgramDrafter {
-    fn get_name(&self) -> &'static str {
-        "n-gram"
+    fn get_kind(&self) -> DrafterKind {
+        DrafterKind::Ngram
     }
 
     fn get_draft(&self, tokens: &[u32], index: usize) -> Option<Draft> {

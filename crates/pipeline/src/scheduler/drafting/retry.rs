@@ -1,6 +1,7 @@
 //! Drafts the output of an equal, interrupted request. It can differ only if the model has changed since.
 
 use super::{Draft, Drafter};
+use layerpool_types::DrafterKind;
 use std::collections::VecDeque;
 
 pub struct RetryDrafter {
@@ -14,8 +15,8 @@ impl RetryDrafter {
 }
 
 impl Drafter for RetryDrafter {
-    fn get_name(&self) -> &'static str {
-        "retry"
+    fn get_kind(&self) -> DrafterKind {
+        DrafterKind::Retry
     }
 
     fn get_draft(&self, _tokens: &[u32], index: usize) -> Option<Draft> {
