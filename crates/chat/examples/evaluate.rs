@@ -117,8 +117,9 @@ fn list_selections(model: &ModelFile, tokens: &[u32]) -> anyhow::Result<Vec<Vec<
             if let Ok(index) = indexer.layers.binary_search(&(layer as usize))
                 && start_position as usize >= indexer.selected_count
             {
-                selections[index]
-                    .push(activations[header.config.hidden_size..].iter().map(|value| value.to_bits()).collect());
+                selections[index].push(
+                    activations[header.config.get_selection_column()..].iter().map(|value| value.to_bits()).collect(),
+                );
             }
         }
     }

@@ -4,6 +4,7 @@ use crate::EngineError;
 use crate::error::ensure_argument;
 use crate::rows::RowSet;
 use layerpool_kernels::PAGE_POSITIONS;
+use layerpool_model::ModelConfig;
 use std::marker::PhantomData;
 use std::ops::Range;
 
@@ -41,9 +42,8 @@ pub(crate) struct Span<'a> {
     pub page_table: &'a [u32],
 }
 
-pub(crate) struct BatchLimits {
-    pub hidden_size: usize,
-    pub row_width: usize,
+pub(crate) struct BatchLimits<'a> {
+    pub config: &'a ModelConfig,
     pub max_row_count: usize,
     pub page_count: u32,
 }
@@ -51,7 +51,8 @@ pub(crate) struct BatchLimits {
 pub(crate) struct Batch<'a> {
     segments: &'a [Segment<'a>],
     rows: &'a [BatchRow],
-    hidden_size: usize,
+    residual_width: usize,
+    selection_column: usize,
     row_width: usize,
 }
 
@@ -62,7 +63,8 @@ impl<'a> Batch<'a> {
         limits: &BatchLimits,
         rows: &'a mut Vec<BatchRow>,
     ) -> Result<Self, EngineError> {
-        let &BatchLimits { hidden_size, row_width, max_row_count, page_count } = limits;
+        let &BatchLimits { config, max_row_count, page_count } = limits;
+        let row_width = config.get_row_width();
         rows.clear();
         for (segment_index, segment) in segments.iter_mut().enumerate() {
             let length = segment.activations.len();
@@ -87,7 +89,12 @@ impl<'a> Batch<'a> {
                 BatchRow { activations: row.as_mut_ptr(), segment_index, position: position as u32, page }
             }));
         }
-        Ok(Self { segments, rows, hidden_size, row_width })
+        let (residual_width, selection_column) = (config.get_residual_width(), config.get_selection_column());
+        let batch = Self { segments, rows, residual_width, selection_column, row_width };
+        if config.get_token_column().is_some() {
+            check_tokens((0..batch.rows.len()).map(|row| batch.get_token(row)), config.vocabulary_size)?;
+        }
+        Ok(batch)
     }
 
     pub fn get_rows(&self) -> &'a [BatchRow] {
@@ -108,21 +115,29 @@ impl<'a> Batch<'a> {
         self.segments[self.rows[row].segment_index].page_table
     }
 
-    /// The residual stream.
+    /// The residual streams.
     pub fn get_residuals(&mut self) -> RowParts<'_> {
-        RowParts { rows: self.rows, columns: 0..self.hidden_size, borrow: PhantomData }
+        RowParts { rows: self.rows, columns: 0..self.residual_width, borrow: PhantomData }
     }
 
     /// The bits of `get_selection`.
     pub fn get_selections_mut(&mut self) -> RowParts<'_> {
-        RowParts { rows: self.rows, columns: self.hidden_size..self.row_width, borrow: PhantomData }
+        RowParts { rows: self.rows, columns: self.selection_column..self.row_width, borrow: PhantomData }
     }
 
     /// The positions that sparse attention reads for `row`. Undefined if the row sees no more positions than these.
     pub fn get_selection(&self, row: usize) -> &[u32] {
+        &self.get_bits(row)[self.selection_column..]
+    }
+
+    /// Requires a model whose rows have their token.
+    pub fn get_token(&self, row: usize) -> u32 {
+        self.get_bits(row)[self.residual_width]
+    }
+
+    fn get_bits(&self, row: usize) -> &[u32] {
         // SAFETY: as in `RowParts::take_row`. No `RowParts` exists while the batch is shared.
-        let values = unsafe { std::slice::from_raw_parts(self.rows[row].activations, self.row_width) };
-        bytemuck::cast_slice(&values[self.hidden_size..])
+        bytemuck::cast_slice(unsafe { std::slice::from_raw_parts(self.rows[row].activations, self.row_width) })
     }
 
     /// Requires that an earlier layer has written each defined selection.
@@ -137,6 +152,12 @@ impl<'a> Batch<'a> {
         }
         Ok(())
     }
+}
+
+pub(crate) fn check_tokens(tokens: impl Iterator<Item = u32>, vocabulary_size: usize) -> Result<(), EngineError> {
+    let last_token = tokens.max().unwrap_or(0) as usize;
+    ensure_argument!(last_token < vocabulary_size, "token {last_token} is not below vocabulary_size {vocabulary_size}");
+    Ok(())
 }
 
 /// The same columns of every row of a batch.

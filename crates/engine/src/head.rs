@@ -1,6 +1,7 @@
 //! The final norm and the output matrix.
 
 use crate::arena::Arena;
+use crate::layer::streams::{StreamMixer, sum_weighted};
 use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::product::{InputRows, multiply_matrices};
 use crate::rows::Rows;
@@ -11,13 +12,30 @@ use layerpool_model::ModelConfig;
 const MAX_LOGIT_ROWS: usize = 12;
 
 pub(crate) struct Head {
+    streams: Streams,
     norm: Vector,
     output: Matrix,
 }
 
+/// How the head combines the residual streams.
+enum Streams {
+    Single,
+    Averaged { stream_count: usize },
+    Weighted(StreamMixer),
+}
+
 impl Head {
-    pub fn new(layout: &ShardLayout) -> Result<Self, EngineError> {
-        Ok(Self { norm: layout.require_vector("output_norm.weight")?, output: layout.require_matrix("output.weight")? })
+    pub fn new(config: &ModelConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
+        let streams = match (StreamMixer::new(config, layout, "output_hc")?, config.hyper_connections) {
+            (Some(mixer), _) => Streams::Weighted(mixer),
+            (None, Some(connections)) => Streams::Averaged { stream_count: connections.stream_count },
+            (None, None) => Streams::Single,
+        };
+        Ok(Self {
+            streams,
+            norm: layout.require_vector("output_norm.weight")?,
+            output: layout.require_matrix("output.weight")?,
+        })
     }
 
     fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> (InputRows<'a>, Rows<'a, f32>) {
@@ -26,7 +44,33 @@ impl Head {
     }
 
     pub fn count_scratch_bytes(&self) -> usize {
-        Arena::measure_bytes(|arena| self.take_buffers(arena, MAX_LOGIT_ROWS))
+        let stream_bytes = Arena::measure_bytes(|arena| match &self.streams {
+            Streams::Single => {}
+            Streams::Averaged { .. } => _ = arena.take_rows::<f32>(MAX_LOGIT_ROWS, self.norm.length),
+            Streams::Weighted(mixer) => _ = mixer.take_buffers(arena, MAX_LOGIT_ROWS),
+        });
+        stream_bytes + Arena::measure_bytes(|arena| self.take_buffers(arena, MAX_LOGIT_ROWS))
+    }
+
+    /// `None` if each of `rows` starts with its only stream.
+    fn combine_streams<'a>(
+        &self,
+        pool: &mut ComputePool,
+        weights: &[u8],
+        arena: &mut Arena<'a>,
+        rows: &[&[f32]],
+    ) -> Option<Rows<'a, f32>> {
+        match self.streams {
+            Streams::Single => None,
+            Streams::Averaged { stream_count } => {
+                let (isa, mut means) = (pool.get_isa(), arena.take_rows(rows.len(), self.norm.length));
+                pool.map_rows(rows.len(), &mut means, |row, mean| {
+                    sum_weighted(isa, rows[row], std::iter::repeat_n(1.0 / stream_count as f32, stream_count), mean);
+                });
+                Some(means)
+            }
+            Streams::Weighted(ref mixer) => Some(mixer.sum_rows(pool, weights, arena, rows)),
+        }
     }
 
     pub fn compute_logits(
@@ -40,11 +84,13 @@ impl Head {
     ) {
         let isa = pool.get_isa();
         for (pass_index, rows) in rows.chunks(MAX_LOGIT_ROWS).enumerate() {
-            let (mut input, mut logits) = self.take_buffers(&mut arena.open_scope(), rows.len());
+            let arena = &mut arena.open_scope();
+            let (mut input, mut logits) = self.take_buffers(arena, rows.len());
+            let combined = self.combine_streams(pool, weights, arena, rows);
             pool.map_rows(rows.len(), &mut input, |row_index, mut row| {
                 row.store_normalized(
                     isa,
-                    &rows[row_index][..config.hidden_size],
+                    combined.as_ref().map_or(&rows[row_index][..config.hidden_size], |rows| rows.get_row(row_index)),
                     self.norm.get_values(weights),
                     config.norm_epsilon,
                 );

@@ -7,8 +7,9 @@ use layerpool_model::{ModelHeader, TensorInfo};
 use layerpool_types::ShardKey;
 
 /// A layer's matrices in the order of their use, so that a pass reads ascending addresses. Vectors precede them,
-/// except for the experts' biases, of which a row reads few.
-const MATRIX_ORDER: [&str; 23] = [
+/// except for the experts' biases and the table of each token's experts, of which a row reads few.
+const MATRIX_ORDER: &[&str] = &[
+    "hc_attn_fn",
     "attn_q",
     "attn_q_a",
     "attn_k",
@@ -21,6 +22,7 @@ const MATRIX_ORDER: [&str; 23] = [
     "attn_k_b",
     "attn_v_b",
     "attn_output",
+    "hc_ffn_fn",
     "ffn_gate",
     "ffn_up",
     "ffn_down",
@@ -31,8 +33,12 @@ const MATRIX_ORDER: [&str; 23] = [
     "ffn_gate_exps",
     "ffn_up_exps",
     "ffn_down_exps",
+    "output_hc_fn",
     "output",
 ];
+
+/// The tensors that are vectors although they have several dimensions.
+const VECTOR_SUFFIXES: &[&str] = &[".bias", "_tid2eid.weight"];
 
 /// A vector, converted to `f32`.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -99,13 +105,13 @@ impl ShardLayout {
         let mut memory_order: Vec<_> = tensors.iter_mut().collect();
         memory_order.sort_by_key(|(info, _)| {
             let index = MATRIX_ORDER.iter().position(|&name| info.name.strip_suffix(".weight") == Some(name));
-            (info.name.ends_with("_exps.bias"), index)
+            (info.name.ends_with("_exps.bias") || info.name.ends_with("_tid2eid.weight"), index)
         });
         let mut offset = 0;
         for (info, storage) in &mut memory_order {
             let byte_count = match *info.shape {
                 [_, _] if key == ShardKey::Embedding => info.byte_count as usize,
-                _ if info.shape.len() == 1 || info.name.ends_with(".bias") => {
+                _ if info.shape.len() == 1 || VECTOR_SUFFIXES.iter().any(|suffix| info.name.ends_with(suffix)) => {
                     let length = info.shape.iter().product();
                     *storage = Storage::Vector(Vector { offset, length });
                     length * size_of::<f32>()

@@ -88,7 +88,7 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
     let scratch_bytes = sizes.0.iter().map(|size| size.arena_bytes).chain(buffer_bytes).map(count_resident_bytes).sum();
     // The head uses the first workspace, and enlarges it if necessary.
     let arena_bytes = sizes.0[0].arena_bytes;
-    sizes.include_head(&Head::new(&head_layout)?);
+    sizes.include_head(&Head::new(config, &head_layout)?);
     let head_arena_bytes = sizes.0[0].arena_bytes - arena_bytes;
     Ok(ModelProfile {
         name: header.name.clone(),

@@ -4,7 +4,7 @@ mod background;
 
 pub use background::OwnedSegment;
 
-use crate::batch::Segment;
+use crate::batch::{Segment, check_tokens};
 use crate::error::ensure_argument;
 use crate::head::Head;
 use crate::kv_cache::{KvCache, KvGeometry};
@@ -58,8 +58,9 @@ impl StageModel {
             Ok((Layer::new(&config, &shard.layout)?, shard))
         });
         let layers = layers.collect::<Result<Vec<_>, EngineError>>()?;
-        let head =
-            find_shard(ShardKey::Head).map(|shard| Head::new(&shard.layout).map(|head| (head, shard))).transpose()?;
+        let head = find_shard(ShardKey::Head)
+            .map(|shard| Head::new(&config, &shard.layout).map(|head| (head, shard)))
+            .transpose()?;
 
         let (geometry, mut sizes) = (KvGeometry::from_config(&config)?, WorkspaceSizes::new(header));
         layers.iter().for_each(|(layer, _)| sizes.include_layer(layer, &config, &geometry));
@@ -131,23 +132,23 @@ impl StageModel {
     /// Writes one row of `activations` for each token.
     pub fn embed_tokens(&self, tokens: &[u32], activations: &mut [f32]) -> Result<(), EngineError> {
         let shard = self.embedding.as_ref().ok_or(EngineError::MissingShard(ShardKey::Embedding))?;
-        let ModelConfig { hidden_size, vocabulary_size, embedding_scale, .. } = self.layers.config;
+        let config @ &ModelConfig { hidden_size, vocabulary_size, embedding_scale, .. } = &self.layers.config;
         let (length, token_count, row_width) = (activations.len(), tokens.len(), self.get_row_width());
         ensure_argument!(
             length == token_count * row_width,
             "activations has {length} values; expected {token_count} rows of row_width {row_width}"
         );
-        let last_token = tokens.iter().max().map_or(0, |&token| token as usize);
-        ensure_argument!(
-            last_token < vocabulary_size,
-            "token {last_token} is not below vocabulary_size {vocabulary_size}"
-        );
+        check_tokens(tokens.iter().copied(), vocabulary_size)?;
         let (table, _) = &shard.layout.tensors[0];
         let row_bytes = table.byte_count as usize / vocabulary_size;
         for (&token, row) in tokens.iter().zip(activations.chunks_exact_mut(row_width)) {
-            let row = &mut row[..hidden_size];
+            if let Some(column) = config.get_token_column() {
+                row[column] = f32::from_bits(token);
+            }
+            let (row, other_streams) = row[..config.get_residual_width()].split_at_mut(hidden_size);
             table.tensor_type.dequantize_row(&shard.weights[token as usize * row_bytes..][..row_bytes], row);
             row.iter_mut().for_each(|value| *value *= embedding_scale);
+            other_streams.chunks_exact_mut(hidden_size).for_each(|stream| stream.copy_from_slice(row));
         }
         Ok(())
     }

@@ -61,12 +61,7 @@ impl Workspace {
         segments: &mut [Segment],
     ) -> Result<(), EngineError> {
         let &StageLayers { ref config, ref layers, page_count } = stage;
-        let limits = BatchLimits {
-            hidden_size: config.hidden_size,
-            row_width: config.get_row_width(),
-            max_row_count: self.max_row_count,
-            page_count,
-        };
+        let limits = BatchLimits { config, max_row_count: self.max_row_count, page_count };
         let mut batch = Batch::new(segments, &limits, &mut self.batch_rows)?;
         if batch.get_rows().is_empty() {
             return Ok(());

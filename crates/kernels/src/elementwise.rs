@@ -24,6 +24,11 @@ pub fn apply_rms_norm(isa: Isa, input: &[f32], weights: &[f32], epsilon: f32, ou
     })
 }
 
+/// `1 / sqrt(mean(values^2) + epsilon)`.
+pub fn compute_rms_factor(isa: Isa, values: &[f32], epsilon: f32) -> f32 {
+    compute_norm_factor(dispatch!(isa, |simd| sum_squares(simd, values)), values.len(), epsilon)
+}
+
 /// `apply_rms_norm` in place, on every `weights.len()` elements of `heads`. That width is a multiple of 16.
 pub fn normalize_heads(isa: Isa, heads: &mut [f32], weights: &[f32], epsilon: f32) {
     let width = weights.len();
@@ -90,8 +95,8 @@ pub fn apply_silu_gate(isa: Isa, gate: &mut [f32], up: &[f32]) {
     })
 }
 
-/// `gate = g * sigmoid(gain * g) * (clamp(up, -limit, limit) + 1)`, where `g = min(gate, limit)`.
-pub fn apply_clamped_gate(isa: Isa, gate: &mut [f32], up: &[f32], gain: f32, limit: f32) {
+/// `gate = g * sigmoid(gain * g) * (clamp(up, -limit, limit) + up_offset)`, where `g = min(gate, limit)`.
+pub fn apply_clamped_gate(isa: Isa, gate: &mut [f32], up: &[f32], gain: f32, limit: f32, up_offset: f32) {
     assert_eq!(gate.len(), up.len(), "gate and up differ in length");
     dispatch!(isa, |simd| {
         update_vectors(
@@ -104,7 +109,7 @@ pub fn apply_clamped_gate(isa: Isa, gate: &mut [f32], up: &[f32], gain: f32, lim
             },
         );
         for index in 0..gate.len() {
-            gate[index] *= up[index].clamp(-limit, limit) + 1.0;
+            gate[index] *= up[index].clamp(-limit, limit) + up_offset;
         }
     })
 }

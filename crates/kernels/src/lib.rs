@@ -35,7 +35,7 @@ pub use attention::{
 };
 pub use elementwise::{
     add_scaled, apply_clamped_gate, apply_layer_norm, apply_rms_norm, apply_silu_gate, apply_softmax, compute_exp,
-    find_maximum, normalize_heads,
+    compute_rms_factor, find_maximum, normalize_heads,
 };
 pub use gumbel::GumbelNoise;
 pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, choose_block_stride, quantize_input};

@@ -181,7 +181,7 @@ fn run_elementwise_kernels(isa: Isa) -> Vec<f32> {
     apply_rope(isa, RopeStyle::Interleaved, &table, head_width, &mut values);
     apply_rope(isa, RopeStyle::Halves, &table, head_width, &mut values);
     apply_silu_gate(isa, &mut values, &weights);
-    apply_clamped_gate(isa, &mut values[100..], &weights[100..], 1.702, 2.0);
+    apply_clamped_gate(isa, &mut values[100..], &weights[100..], 1.702, 2.0, 1.0);
     add_scaled(isa, &mut values, &input, 0.3);
     apply_layer_norm(isa, &mut values[..48], &weights[..48], &input[..48], 1e-6);
     let mut probabilities = values.clone();

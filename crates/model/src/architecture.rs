@@ -7,14 +7,15 @@ use crate::indexer::read_indexer;
 use crate::properties::Properties;
 use crate::rope::compute_rope;
 use crate::{
-    ClampedGate, ExpertConfig, ExpertGating, LatentAttentionConfig, ModelConfig, ModelError, Result, RopeLayout,
-    SlidingWindowConfig,
+    ClampedGate, ExpertConfig, ExpertGating, HyperConnectionConfig, LatentAttentionConfig, MAX_STREAM_COUNT,
+    ModelConfig, ModelError, Result, RopeLayout, SlidingWindowConfig,
 };
 
 /// Transformers and DeepSeek's own code use this for both latent norms, whatever the configured epsilon.
 const LATENT_NORM_EPSILON: f32 = 1e-6;
 
 const MAX_LAYER_COUNT: usize = 1024;
+const MAX_SINKHORN_ITERATIONS: usize = 1000;
 
 pub struct Architecture {
     /// The value of `general.architecture`.
@@ -35,6 +36,10 @@ pub struct Architecture {
     pub has_attention_sinks: bool,
     /// Whether the experts have a [`ClampedGate`], and they and their router have biases.
     pub has_clamped_experts: bool,
+    pub has_gate_limit: bool,
+    pub has_hyper_connections: bool,
+    /// Whether the output head weights the residual streams, instead of averaging them.
+    pub has_stream_head: bool,
     /// Whether the embedding, the attention scores, the residual updates and the logits have scale factors.
     pub has_scale_factors: bool,
     /// The default of `expert_weights_norm`.
@@ -71,6 +76,9 @@ const LLAMA: Architecture = Architecture {
     has_sliding_window: false,
     has_attention_sinks: false,
     has_clamped_experts: false,
+    has_gate_limit: false,
+    has_hyper_connections: false,
+    has_stream_head: false,
     has_scale_factors: false,
     normalizes_expert_weights: true,
     expert_gating: ExpertGating::Softmax,
@@ -261,6 +269,8 @@ impl Architecture {
                 .has_sliding_window
                 .then(|| read_sliding_window(properties, layer_count))
                 .transpose()?,
+            hyper_connections: self.has_hyper_connections.then(|| read_hyper_connections(properties)).transpose()?,
+            gate_limit: if self.has_gate_limit { read_gate_limit(properties)? } else { None },
         })
     }
 
@@ -301,6 +311,7 @@ impl Architecture {
                 0 => self.expert_gating,
                 1 => ExpertGating::Softmax,
                 2 => ExpertGating::Sigmoid,
+                4 => ExpertGating::SqrtSoftplus,
                 other => return Err(ModelError::refuse_feature("expert_gating_func", other.to_string())),
             },
             normalizes_weights: properties
@@ -310,6 +321,7 @@ impl Architecture {
             group_count,
             active_group_count,
             clamped_gate: self.has_clamped_experts.then(|| read_clamped_gate(properties)).transpose()?,
+            hashed_layer_count: read_count("hash_layer_count")?,
         })
     }
 }
@@ -330,5 +342,32 @@ fn read_clamped_gate(properties: &Properties) -> Result<ClampedGate> {
     Ok(ClampedGate {
         gain: properties.get_optional::<f64>("expert_gate_gain")?.unwrap_or(1.702) as f32,
         limit: properties.get_optional::<f64>("expert_gate_limit")?.unwrap_or(7.0) as f32,
+    })
+}
+
+/// GGUF files have a limit for each layer's routed experts, and one for its other networks. Zero means no limit.
+fn read_gate_limit(properties: &Properties) -> Result<Option<f32>> {
+    let mut limits: Vec<f64> = Vec::new();
+    for key in ["swiglu_clamp_exp", "swiglu_clamp_shexp"] {
+        limits
+            .extend(properties.get_optional::<f64>(key).map(Vec::from_iter).or_else(|_| properties.get_required(key))?);
+    }
+    limits.dedup();
+    if limits.len() > 1 || limits.iter().any(|limit| !(0.0..).contains(limit)) {
+        return Err(ModelError::refuse_feature("hyperparameter", "swiglu_clamp_exp with negative or unequal limits"));
+    }
+    Ok(limits.pop().filter(|&limit| limit > 0.0).map(|limit| limit as f32))
+}
+
+fn read_hyper_connections(properties: &Properties) -> Result<HyperConnectionConfig> {
+    let read_count = |key, max_count| {
+        let count = properties.get_size(key)?;
+        require!(count <= max_count, "{key} is {count}; the limit is {max_count}");
+        Ok(count)
+    };
+    Ok(HyperConnectionConfig {
+        stream_count: read_count("hyper_connection.count", MAX_STREAM_COUNT)?,
+        iteration_count: read_count("hyper_connection.sinkhorn_iterations", MAX_SINKHORN_ITERATIONS)?,
+        epsilon: properties.get_required::<f64>("hyper_connection.epsilon")? as f32,
     })
 }

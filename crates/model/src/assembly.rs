@@ -4,6 +4,7 @@ use crate::architecture::Architecture;
 use crate::bytes::Extent;
 use crate::error::{invalid, require};
 use crate::expert_groups::restore_expert_groups;
+use crate::expert_table::{is_expert_table, restrict_entries};
 use crate::fused_tensors::split_fused_tensors;
 use crate::properties::Properties;
 use crate::tensor_list::{list_tensors, list_weight_shards, qualify_name};
@@ -81,11 +82,14 @@ pub fn assemble_model(model: StoredModel) -> Result<ModelFile> {
         let (mut infos, mut parts) = (Vec::new(), Vec::new());
         for expected in expected_tensors {
             let full_name = qualify_name(key, &expected.name);
-            let Some(tensor) = tensors.remove(&full_name) else {
+            let Some(mut tensor) = tensors.remove(&full_name) else {
                 require!(!expected.is_required, "tensor {full_name:?} is missing");
                 continue;
             };
             require_shape(&full_name, &tensor, &expected.shape)?;
+            if let Some(experts) = config.experts.as_ref().filter(|_| is_expert_table(&full_name)) {
+                restrict_entries(&mut tensor, experts.count);
+            }
             let byte_count = tensor.data.get_length();
             infos.push(TensorInfo {
                 name: expected.name,

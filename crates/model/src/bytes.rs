@@ -95,6 +95,18 @@ impl Extent {
         Self::new(Records { record_bytes, produce }, record_bytes as u64 * record_count as u64)
     }
 
+    /// Converts elements of `source_bytes` to elements of `output_bytes` while they are read. `convert` receives the
+    /// index of an element, the bytes of a run of elements that starts there, and the buffer for their results.
+    pub fn convert_elements(
+        self,
+        source_bytes: usize,
+        output_bytes: usize,
+        convert: impl Fn(u64, &[u8], &mut [u8]) -> io::Result<()> + Send + Sync + 'static,
+    ) -> Self {
+        let length = self.length / source_bytes as u64 * output_bytes as u64;
+        Self::new(Conversion { source: self, source_bytes, output_bytes, convert }, length)
+    }
+
     pub fn concatenate_parts(parts: impl IntoIterator<Item = Extent>) -> Self {
         let mut length = 0;
         let with_ends = parts.into_iter().map(|part| {
@@ -236,6 +248,25 @@ impl ReadAt for Concatenation {
             let next = next.filter(|next| (next.file_index, next.start) == (joined.file_index, joined.end))?;
             Some(FileRange { end: next.end, ..joined })
         })
+    }
+}
+
+struct Conversion<Convert> {
+    source: Extent,
+    source_bytes: usize,
+    output_bytes: usize,
+    convert: Convert,
+}
+
+impl<Convert: Fn(u64, &[u8], &mut [u8]) -> io::Result<()> + Send + Sync> ReadAt for Conversion<Convert> {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let (first_index, skipped_bytes) = (offset / self.output_bytes as u64, offset % self.output_bytes as u64);
+        let count = (skipped_bytes as usize + buffer.len()).div_ceil(self.output_bytes);
+        let (mut input, mut output) = (vec![0; count * self.source_bytes], vec![0; count * self.output_bytes]);
+        self.source.read_at(first_index * self.source_bytes as u64, &mut input)?;
+        (self.convert)(first_index, &input, &mut output)?;
+        buffer.copy_from_slice(&output[skipped_bytes as usize..][..buffer.len()]);
+        Ok(())
     }
 }
 

@@ -24,6 +24,8 @@
 //! | `ffn_{gate,up,down}_shexp` | a dense feed-forward network added to the routed experts |
 //! | `attn_kv_a_mqa` and others | latent attention, see [`LatentAttentionConfig`] |
 //! | `indexer.*` | sparse attention, see [`IndexerConfig`] |
+//! | `ffn_gate_tid2eid` `[active experts, tokens]` | the experts of each token, as 32-bit integers of type F32 |
+//! | `hc_attn_*`, `hc_ffn_*`, `output_hc_*` | several residual streams, see [`HyperConnectionConfig`] |
 
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +65,32 @@ pub struct ModelConfig {
     pub indexer: Option<IndexerConfig>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sliding_window: Option<SlidingWindowConfig>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hyper_connections: Option<HyperConnectionConfig>,
+    /// Every feed-forward network computes `silu(min(gate, limit)) * clamp(up, -limit, limit)`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gate_limit: Option<f32>,
 }
+
+/// Hyper-connections: `stream_count` residual streams, which start as copies of the embedding. Before each block,
+/// `hc_*_fn` of the RMS norm of all streams gives three sets of weights. Each has its factor in `hc_*_scale`, and its
+/// biases in `hc_*_base`:
+///
+/// - The block's input is the sum of the streams, weighted by `sigmoid + epsilon`.
+/// - Its output is added to each stream, weighted by `2 * sigmoid`.
+/// - Before that addition, a square matrix mixes the streams. Sinkhorn iterations make its rows and columns sum to one.
+///
+/// The output head has only the first set. Without `output_hc_fn`, it reads the mean of the streams.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HyperConnectionConfig {
+    /// At most [`MAX_STREAM_COUNT`].
+    pub stream_count: usize,
+    pub iteration_count: usize,
+    pub epsilon: f32,
+}
+
+pub const MAX_STREAM_COUNT: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -98,9 +125,24 @@ impl ModelConfig {
         }
     }
 
-    /// The 32-bit values that a position passes from one layer to the next: its residual stream, then its selection.
+    /// The values of all residual streams.
+    pub fn get_residual_width(&self) -> usize {
+        self.hidden_size * self.hyper_connections.map_or(1, |connections| connections.stream_count)
+    }
+
+    /// The index of the token in a row, if some layers select experts by it.
+    pub fn get_token_column(&self) -> Option<usize> {
+        self.experts.as_ref().filter(|experts| experts.hashed_layer_count > 0).map(|_| self.get_residual_width())
+    }
+
+    /// The index of the selection in a row.
+    pub fn get_selection_column(&self) -> usize {
+        self.get_residual_width() + self.get_token_column().iter().len()
+    }
+
+    /// The 32-bit values that a position passes from one layer to the next: its residual streams, token and selection.
     pub fn get_row_width(&self) -> usize {
-        self.hidden_size + self.indexer.as_ref().map_or(0, |indexer| indexer.selected_count)
+        self.get_selection_column() + self.indexer.as_ref().map_or(0, |indexer| indexer.selected_count)
     }
 }
 
@@ -145,6 +187,13 @@ pub struct ExpertConfig {
     pub active_group_count: usize,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clamped_gate: Option<ClampedGate>,
+    /// In the layers below this index, `ffn_gate_tid2eid` selects the experts. The scores still weight them.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub hashed_layer_count: usize,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 /// Replaces `silu(gate) * up` with `g * sigmoid(gain * g) * (clamp(up, -limit, limit) + 1)`, where `g = min(gate, limit)`.
@@ -159,6 +208,8 @@ pub struct ClampedGate {
 pub enum ExpertGating {
     Softmax,
     Sigmoid,
+    /// `sqrt(ln(1 + exp(x)))`.
+    SqrtSoftplus,
 }
 
 /// Multi-head latent attention. With `rotary = 2 * rope.frequencies.len()` and `plain = key_size - rotary`:

@@ -10,6 +10,7 @@ pub mod cache_file;
 mod config;
 pub mod error;
 mod expert_groups;
+mod expert_table;
 pub mod file_set;
 mod fused_tensors;
 pub mod gguf;

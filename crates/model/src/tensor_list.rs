@@ -1,6 +1,7 @@
 //! The tensors that a configuration implies. Validation and synthesis both use this list.
 
 use crate::architecture::{Architecture, QueryKeyNorm};
+use crate::expert_table::EXPERT_TABLE_STEM;
 use crate::{CacheKind, ExpertGating, ModelConfig};
 use layerpool_types::ShardKey;
 
@@ -29,11 +30,18 @@ pub fn list_tensors(architecture: &Architecture, config: &ModelConfig, key: Shar
         ShardKey::Head => {
             list.add_weight("output_norm", &[config.hidden_size]);
             list.add_weight("output", &[config.hidden_size, config.vocabulary_size]);
+            if let Some(connections) = config.hyper_connections.filter(|_| architecture.has_stream_head) {
+                list.add_stream_weights(config, "output_hc", &[connections.stream_count]);
+            }
         }
         ShardKey::Layer(layer) => {
             list.add_attention(architecture, config);
             list.add_indexer(config, layer as usize);
             list.add_feed_forward(config, layer as usize);
+            if let Some(count) = config.hyper_connections.map(|connections| connections.stream_count) {
+                list.add_stream_weights(config, "hc_attn", &[count, count, count * count]);
+                list.add_stream_weights(config, "hc_ffn", &[count, count, count * count]);
+            }
         }
     }
     list.0
@@ -48,6 +56,13 @@ impl TensorList {
 
     fn add_bias(&mut self, stem: &str, length: usize, is_required: bool) {
         self.0.push(ExpectedTensor { name: format!("{stem}.bias"), shape: vec![length], is_required });
+    }
+
+    fn add_stream_weights(&mut self, config: &ModelConfig, stem: &str, set_lengths: &[usize]) {
+        let weight_count = set_lengths.iter().sum();
+        self.add_weight(&format!("{stem}_fn"), &[config.get_residual_width(), weight_count]);
+        self.add_weight(&format!("{stem}_base"), &[weight_count]);
+        self.add_weight(&format!("{stem}_scale"), &[set_lengths.len()]);
     }
 
     fn add_attention(&mut self, architecture: &Architecture, config: &ModelConfig) {
@@ -107,7 +122,11 @@ impl TensorList {
             return self.add_network("", config.hidden_size, config.feed_forward_size, &[]);
         };
         self.add_weight("ffn_gate_inp", &[config.hidden_size, experts.count]);
-        self.add_bias("exp_probs_b", experts.count, experts.gating == ExpertGating::Sigmoid);
+        if layer < experts.hashed_layer_count {
+            self.add_weight(EXPERT_TABLE_STEM, &[experts.active_count, config.vocabulary_size]);
+        } else {
+            self.add_bias("exp_probs_b", experts.count, experts.gating != ExpertGating::Softmax);
+        }
         self.add_network("_exps", config.hidden_size, experts.feed_forward_size, &[experts.count]);
         if experts.clamped_gate.is_some() {
             self.add_bias("ffn_gate_inp", experts.count, true);

@@ -1,21 +1,23 @@
 //! A mixture of experts. Rows are grouped by expert, so that a batch reads each selected expert once.
 
 use super::feed_forward::{Assignments, ExpertRun, FeedForward};
-use super::routing::{Selection, count_temporary_values, select_experts};
-use super::{LayerContext, LocateNext};
+use super::routing::{ExpertChoice, Selection, count_temporary_values, select_experts};
+use super::streams::add_update;
+use super::{BlockInput, LayerContext, LocateNext};
+use crate::EngineError;
 use crate::arena::Arena;
 use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::product::{InputRows, multiply_matrices};
 use crate::rows::Rows;
-use crate::{ComputePool, EngineError};
 use layerpool_kernels::add_scaled;
-use layerpool_model::ExpertConfig;
+use layerpool_model::{ExpertConfig, ModelConfig};
 
 pub(super) struct RoutedExperts {
     config: ExpertConfig,
     pub router: Matrix,
     router_bias: Option<Vector>,
     selection_bias: Option<Vector>,
+    token_experts: Option<Vector>,
     /// Of all experts.
     output_biases: Option<Vector>,
     networks: FeedForward,
@@ -33,12 +35,18 @@ pub(super) struct ExpertBuffers<'a> {
 }
 
 impl RoutedExperts {
-    pub fn new(config: &ExpertConfig, layout: &ShardLayout, router: Matrix) -> Result<Self, EngineError> {
-        let mut networks = FeedForward::new(layout, "_exps")?;
+    pub fn new(
+        model: &ModelConfig,
+        config: &ExpertConfig,
+        layout: &ShardLayout,
+        router: Matrix,
+    ) -> Result<Self, EngineError> {
+        let mut networks = FeedForward::new(model, layout, "_exps")?;
         networks.clamped_gate = config.clamped_gate;
+        let token_experts = layout.find_vector("ffn_gate_tid2eid.weight");
         let [router_bias, selection_bias, output_biases] =
             ["ffn_gate_inp.bias", "exp_probs_b.bias", "ffn_down_exps.bias"].map(|name| layout.find_vector(name));
-        Ok(Self { config: config.clone(), router, router_bias, selection_bias, output_biases, networks })
+        Ok(Self { config: config.clone(), router, router_bias, selection_bias, token_experts, output_biases, networks })
     }
 
     pub fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> ExpertBuffers<'a> {
@@ -60,7 +68,7 @@ impl RoutedExperts {
         &self,
         context: &mut LayerContext,
         mut arena: Arena,
-        input: &InputRows,
+        BlockInput { normalized: input, gains }: &BlockInput,
         locate_next: LocateNext,
     ) {
         let (isa, weights, row_count) = (context.pool.get_isa(), context.weights, context.batch.get_rows().len());
@@ -68,32 +76,38 @@ impl RoutedExperts {
         let mut buffers = self.take_buffers(&mut arena, row_count);
         // The experts are not known yet.
         context.pool.set_lookahead(locate_next);
-        self.route_rows(context.pool, weights, input, &mut buffers);
+        self.route_rows(context, input, &mut buffers);
         let run_count = buffers.group_by_expert();
         let ExpertBuffers { selections, runs, input_rows, mut hidden, mut outputs, .. } = buffers;
         let runs = runs.get_rows(0..run_count);
         let assignments = Assignments { input, runs, input_rows: Some(input_rows.as_slice()) };
         self.networks.run_assignments(context.pool, weights, assignments, &mut hidden, &mut outputs, locate_next);
         context.pool.map_rows(row_count, context.batch.get_residuals(), |row, residual| {
+            let gains = gains.get_row(row);
             for &Selection { assignment, weight, expert } in selections.get_row(row) {
-                add_scaled(isa, residual, outputs.get_row(assignment as usize), weight * residual_scale);
+                add_update(isa, residual, gains, outputs.get_row(assignment as usize), weight * residual_scale);
                 if let Some(biases) = self.output_biases {
                     let bias = &biases.get_values(weights)[expert as usize * residual.len()..][..residual.len()];
-                    add_scaled(isa, residual, bias, weight * residual_scale);
+                    add_update(isa, residual, gains, bias, weight * residual_scale);
                 }
             }
         });
     }
 
-    fn route_rows(&self, pool: &mut ComputePool, weights: &[u8], input: &InputRows, buffers: &mut ExpertBuffers) {
+    fn route_rows(&self, context: &mut LayerContext, input: &InputRows, buffers: &mut ExpertBuffers) {
+        let (pool, weights, batch) = (&mut *context.pool, context.weights, &*context.batch);
         multiply_matrices(pool, weights, input, [(&self.router, &mut buffers.scores)]);
         let (isa, bias) = (pool.get_isa(), self.selection_bias.map(|bias| bias.get_values(weights)));
         let rows = (&mut buffers.scores, &mut buffers.temporary, &mut buffers.selections);
-        pool.map_rows(input.values.get_row_count(), rows, |_, (scores, temporary, selections)| {
+        pool.map_rows(input.values.get_row_count(), rows, |row, (scores, temporary, selections)| {
             if let Some(bias) = self.router_bias {
                 add_scaled(isa, scores, bias.get_values(weights), 1.0);
             }
-            select_experts(isa, &self.config, bias, scores, temporary, selections);
+            let choice = self.token_experts.map_or(ExpertChoice::Highest { bias }, |table| {
+                let table: &[u32] = bytemuck::cast_slice(table.get_values(weights));
+                ExpertChoice::Fixed(&table[batch.get_token(row) as usize * selections.len()..])
+            });
+            select_experts(isa, &self.config, choice, scores, temporary, selections);
         });
     }
 }

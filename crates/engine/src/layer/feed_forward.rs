@@ -13,7 +13,7 @@ use layerpool_kernels::{
     GROUP_ROWS, INPUT_BLOCK_COLUMNS, InputBlock, Isa, MatrixInput, MatrixShape, OutputRows, apply_clamped_gate,
     apply_silu_gate, choose_block_stride, multiply_matrix, quantize_input,
 };
-use layerpool_model::ClampedGate;
+use layerpool_model::{ClampedGate, ModelConfig};
 use std::ops::Range;
 
 // One group of gate and up outputs is one input block of the down matrix, so a task can quantize its own results.
@@ -31,6 +31,7 @@ pub(super) struct FeedForward {
     /// Those of the gate and of the up outputs of all experts.
     biases: [Option<Vector>; 2],
     pub clamped_gate: Option<ClampedGate>,
+    gate_limit: Option<f32>,
 }
 
 /// The consecutive assignments (pairs of an input row and an expert) that one expert processes.
@@ -59,14 +60,15 @@ pub(super) struct Assignments<'a> {
 }
 
 impl FeedForward {
-    pub fn new(layout: &ShardLayout, suffix: &str) -> Result<Self, EngineError> {
+    pub fn new(config: &ModelConfig, layout: &ShardLayout, suffix: &str) -> Result<Self, EngineError> {
         let [gate, up, down] =
             ["gate", "up", "down"].map(|name| layout.require_matrix(&format!("ffn_{name}{suffix}.weight")));
         let (gate, up) = (gate?, up?);
         let [gate_shape, up_shape] = [gate.shape, up.shape]
             .map(|shape| MatrixShape::new(shape.get_tensor_type(), GROUP_ROWS, shape.get_column_count()));
         let biases = ["gate", "up"].map(|name| layout.find_vector(&format!("ffn_{name}{suffix}.bias")));
-        Ok(Self { gate, up, down: down?, group_shapes: [gate_shape?, up_shape?], biases, clamped_gate: None })
+        let (group_shapes, gate_limit) = ([gate_shape?, up_shape?], config.gate_limit);
+        Ok(Self { gate, up, down: down?, group_shapes, biases, clamped_gate: None, gate_limit })
     }
 
     /// The input of the down matrix, in the one form that it reads.
@@ -189,9 +191,10 @@ impl FeedForward {
                 row.iter_mut().zip(biases).for_each(|(value, bias)| *value += bias);
             }
         }
-        match self.clamped_gate {
-            Some(ClampedGate { gain, limit }) => apply_clamped_gate(isa, gate, up, gain, limit),
-            None => apply_silu_gate(isa, gate, up),
+        match (self.clamped_gate, self.gate_limit) {
+            (Some(ClampedGate { gain, limit }), _) => apply_clamped_gate(isa, gate, up, gain, limit, 1.0),
+            (None, Some(limit)) => apply_clamped_gate(isa, gate, up, 1.0, limit, 0.0),
+            (None, None) => apply_silu_gate(isa, gate, up),
         }
     }
 }

@@ -12,6 +12,7 @@ mod indexer;
 mod latent;
 pub(crate) mod rope;
 mod routing;
+pub(crate) mod streams;
 mod top_positions;
 
 use crate::arena::Arena;
@@ -31,6 +32,7 @@ use layerpool_kernels::add_scaled;
 use layerpool_model::{CacheKind, ModelConfig};
 use layerpool_types::ShardKey;
 use rope::RopeTables;
+use streams::{StreamMixer, add_update};
 
 /// What every step of a layer uses.
 pub(crate) struct LayerContext<'a, 'b> {
@@ -60,6 +62,15 @@ pub(crate) struct Layer {
     /// The whole network of a dense layer, or the shared experts.
     dense: Option<FeedForward>,
     experts: Option<RoutedExperts>,
+    /// Those of the two blocks, if there are several residual streams.
+    mixers: Option<Box<(StreamMixer, StreamMixer)>>,
+}
+
+/// What a block reads from the residual streams.
+struct BlockInput<'a> {
+    normalized: InputRows<'a>,
+    /// The weights with which the streams receive the block's output.
+    gains: Rows<'a, f32>,
 }
 
 enum Attention {
@@ -77,12 +88,12 @@ impl Layer {
             None => Attention::GroupedQuery(Box::new(GroupedQueryAttention::new(config, layout)?)),
         };
         let experts = match (&config.experts, layout.find_matrix("ffn_gate_inp.weight")) {
-            (Some(expert_config), Some(router)) => Some(RoutedExperts::new(expert_config, layout, router)?),
+            (Some(expert_config), Some(router)) => Some(RoutedExperts::new(config, expert_config, layout, router)?),
             _ => None,
         };
         let dense = match experts {
-            Some(_) => FeedForward::new(layout, "_shexp").ok(),
-            None => Some(FeedForward::new(layout, "")?),
+            Some(_) => FeedForward::new(config, layout, "_shexp").ok(),
+            None => Some(FeedForward::new(config, layout, "")?),
         };
         Ok(Self {
             cache_kind,
@@ -94,12 +105,17 @@ impl Layer {
             feed_forward_norm: layout.require_vector("ffn_norm.weight")?,
             dense,
             experts,
+            mixers: StreamMixer::new(config, layout, "hc_attn")?
+                .zip(StreamMixer::new(config, layout, "hc_ffn")?)
+                .map(Box::new),
         })
     }
 
-    /// The input of either block.
-    fn take_normalized<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> InputRows<'a> {
-        InputRows::take_from_arena(arena, row_count, self.attention_output.shape.get_row_count())
+    fn take_input<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> BlockInput<'a> {
+        BlockInput {
+            normalized: InputRows::take_from_arena(arena, row_count, self.attention_output.shape.get_row_count()),
+            gains: arena.take_rows(row_count, self.mixers.as_ref().map_or(0, |mixers| mixers.0.projections.count)),
+        }
     }
 
     fn take_attended<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> InputRows<'a> {
@@ -130,8 +146,10 @@ impl Layer {
         let expert_bytes =
             Arena::measure_bytes(|arena| self.experts.as_ref().map(|experts| experts.take_buffers(arena, row_count)));
         let update_bytes = Arena::measure_bytes(|arena| self.take_update(arena, row_count));
-        Arena::measure_bytes(|arena| self.take_normalized(arena, row_count))
-            + expert_bytes.max(update_bytes + attention_bytes.max(dense_bytes))
+        let mixer_bytes =
+            Arena::measure_bytes(|arena| self.mixers.as_ref().map(|mixers| mixers.0.take_buffers(arena, row_count)));
+        Arena::measure_bytes(|arena| self.take_input(arena, row_count))
+            + expert_bytes.max(mixer_bytes).max(update_bytes + attention_bytes.max(dense_bytes))
     }
 
     /// What a thread reads first in this layer. The caller also reads the vectors, which precede the matrices.
@@ -155,25 +173,35 @@ impl Layer {
     }
 
     pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena) {
-        let mut normalized = self.take_normalized(&mut arena, context.batch.get_rows().len());
-        self.run_attention(context, arena.open_scope(), &mut normalized);
-        self.run_feed_forward(context, arena, &normalized);
+        let mut input = self.take_input(&mut arena, context.batch.get_rows().len());
+        self.prepare_attention(context, arena.open_scope(), &mut input);
+        self.run_attention(context, arena.open_scope(), &mut input);
+        if let Some(mixers) = &self.mixers {
+            mixers.1.prepare_block(context, arena.open_scope(), self.feed_forward_norm, &mut input);
+        }
+        self.run_feed_forward(context, arena, &input);
     }
 
-    /// Leaves the input of the feed-forward block in `normalized`.
-    fn run_attention(&self, context: &mut LayerContext, mut arena: Arena, normalized: &mut InputRows) {
+    fn prepare_attention(&self, context: &mut LayerContext, arena: Arena, input: &mut BlockInput) {
+        if let Some(mixers) = &self.mixers {
+            return mixers.0.prepare_block(context, arena, self.attention_norm, input);
+        }
+        let (isa, norm) = (context.pool.get_isa(), self.attention_norm.get_values(context.weights));
+        let (row_count, epsilon) = (context.batch.get_rows().len(), context.config.norm_epsilon);
+        let rows = (context.batch.get_residuals(), &mut input.normalized);
+        context
+            .pool
+            .map_rows(row_count, rows, |_, (residual, mut row)| row.store_normalized(isa, residual, norm, epsilon));
+    }
+
+    /// With a single residual stream, replaces `input` with that of the feed-forward block.
+    fn run_attention(&self, context: &mut LayerContext, mut arena: Arena, input: &mut BlockInput) {
+        let BlockInput { normalized, gains } = input;
         let (isa, weights, row_count) = (context.pool.get_isa(), context.weights, context.batch.get_rows().len());
         let &ModelConfig { norm_epsilon, residual_scale, .. } = context.config;
         let mut attended = self.take_attended(&mut arena, row_count);
         let mut update = self.take_update(&mut arena, row_count);
 
-        context.pool.map_rows(
-            row_count,
-            (context.batch.get_residuals(), &mut *normalized),
-            |_, (residual, mut row)| {
-                row.store_normalized(isa, residual, self.attention_norm.get_values(weights), norm_epsilon);
-            },
-        );
         let (input, output) = (&*normalized, &mut attended.values);
         let locate_output = &|share| self.locate_output(weights, share);
         match &self.attention {
@@ -185,29 +213,31 @@ impl Layer {
         multiply_matrices(context.pool, weights, &attended, [(&self.attention_output, &mut update)]);
 
         let rows = (context.batch.get_residuals(), &mut update, normalized);
-        context.pool.map_rows(row_count, rows, |_, (residual, update, mut row)| {
+        context.pool.map_rows(row_count, rows, |row_index, (residual, update, mut row)| {
             if let Some(bias) = self.attention_output_bias {
                 add_scaled(isa, update, bias.get_values(weights), 1.0);
             }
-            add_scaled(isa, residual, update, residual_scale);
-            row.store_normalized(isa, residual, self.feed_forward_norm.get_values(weights), norm_epsilon);
+            add_update(isa, residual, gains.get_row(row_index), update, residual_scale);
+            if self.mixers.is_none() {
+                row.store_normalized(isa, residual, self.feed_forward_norm.get_values(weights), norm_epsilon);
+            }
         });
     }
 
-    fn run_feed_forward(&self, context: &mut LayerContext, mut arena: Arena, normalized: &InputRows) {
+    fn run_feed_forward(&self, context: &mut LayerContext, mut arena: Arena, input: &BlockInput) {
         let (isa, weights, row_count) = (context.pool.get_isa(), context.weights, context.batch.get_rows().len());
         let (residual_scale, (next_layer, next_weights)) = (context.config.residual_scale, context.next_layer);
         let locate_next = &|share| next_layer.locate_start(next_weights, share);
         if let Some(dense) = &self.dense {
             let mut arena = arena.open_scope();
             let mut update = self.take_update(&mut arena, row_count);
-            dense.run_rows(context.pool, weights, arena, normalized, &mut update, locate_next);
+            dense.run_rows(context.pool, weights, arena, &input.normalized, &mut update, locate_next);
             context.pool.map_rows(row_count, context.batch.get_residuals(), |row, residual| {
-                add_scaled(isa, residual, update.get_row(row), residual_scale);
+                add_update(isa, residual, input.gains.get_row(row), update.get_row(row), residual_scale);
             });
         }
         if let Some(experts) = &self.experts {
-            experts.add_outputs(context, arena, normalized, locate_next);
+            experts.add_outputs(context, arena, input, locate_next);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Selects the experts of one token.
 
+use super::streams::compute_sigmoid;
 use bytemuck::{Pod, Zeroable};
 use layerpool_kernels::{Isa, apply_softmax, compute_exp};
 use layerpool_model::{ExpertConfig, ExpertGating};
@@ -13,33 +14,48 @@ pub(super) struct Selection {
     pub assignment: u32,
 }
 
+#[derive(Clone, Copy)]
+pub(super) enum ExpertChoice<'a> {
+    /// In order of descending score plus `bias`; of equal sums, the lower index is first.
+    Highest { bias: Option<&'a [f32]> },
+    /// The experts that start this list.
+    Fixed(&'a [u32]),
+}
+
 /// The elements of temporary memory that `select_experts` needs.
 pub(super) fn count_temporary_values(config: &ExpertConfig) -> usize {
     config.count + config.group_count
 }
 
-/// Fills `selections` in order of descending priority; of equal priorities, the lower index is first. `scores`
-/// holds the router's logits on entry.
+/// Fills `selections`. `scores` holds the router's logits on entry.
 pub(super) fn select_experts(
     isa: Isa,
     config: &ExpertConfig,
-    bias: Option<&[f32]>,
+    choice: ExpertChoice,
     scores: &mut [f32],
     temporary: &mut [f32],
     selections: &mut [Selection],
 ) {
     match config.gating {
         ExpertGating::Softmax => apply_softmax(isa, scores),
-        ExpertGating::Sigmoid => scores.iter_mut().for_each(|score| *score = 1.0 / (1.0 + compute_exp(-*score))),
+        ExpertGating::Sigmoid => scores.iter_mut().for_each(|score| *score = compute_sigmoid(*score)),
+        ExpertGating::SqrtSoftplus => scores.iter_mut().for_each(|score| {
+            *score = (score.max(0.0) + libm::log1pf(compute_exp(-score.abs()))).sqrt();
+        }),
     }
     let (priorities, group_scores) = temporary.split_at_mut(config.count);
-    priorities.copy_from_slice(scores);
-    priorities.iter_mut().zip(bias.unwrap_or_default()).for_each(|(priority, bias)| *priority += bias);
-    if config.group_count > 1 {
-        exclude_groups(isa, config, priorities, group_scores);
+    if let ExpertChoice::Highest { bias } = choice {
+        priorities.copy_from_slice(scores);
+        priorities.iter_mut().zip(bias.unwrap_or_default()).for_each(|(priority, bias)| *priority += bias);
+        if config.group_count > 1 {
+            exclude_groups(isa, config, priorities, group_scores);
+        }
     }
-    for selection in selections.iter_mut() {
-        let expert = take_largest(isa, priorities);
+    for (index, selection) in selections.iter_mut().enumerate() {
+        let expert = match choice {
+            ExpertChoice::Highest { .. } => take_largest(isa, priorities),
+            ExpertChoice::Fixed(experts) => experts[index] as usize,
+        };
         *selection = Selection { expert: expert as u32, weight: scores[expert], assignment: 0 };
     }
     let weight_sum: f32 = selections.iter().map(|selection| selection.weight).sum();
@@ -78,7 +94,14 @@ mod tests {
     fn select_two_experts(config: &ExpertConfig, bias: Option<&[f32]>, mut logits: [f32; 6]) -> [(u32, f32); 2] {
         let mut selections = [Selection::zeroed(); 2];
         let mut temporary = vec![0.0; count_temporary_values(config)];
-        select_experts(Isa::Scalar, config, bias, &mut logits, &mut temporary, &mut selections);
+        select_experts(
+            Isa::Scalar,
+            config,
+            ExpertChoice::Highest { bias },
+            &mut logits,
+            &mut temporary,
+            &mut selections,
+        );
         selections.map(|selection| (selection.expert, selection.weight))
     }
 
@@ -94,6 +117,7 @@ mod tests {
         group_count: 1,
         active_group_count: 1,
         clamped_gate: None,
+        hashed_layer_count: 0,
     };
 
     #[test]

@@ -27,6 +27,7 @@ pub const GROUP_ROWS: usize = 32;
 
 /// The type and size of a matrix with one row per output. The caller owns the packed bytes: the groups in order,
 /// with any alignment (64 bytes is fastest). The packed layout is the same for every instruction set.
+/// A group is also the sequence of the groups of any ranges of whole blocks of its columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct MatrixShape {
     tensor_type: TensorType,

@@ -4,6 +4,7 @@ use super::{DEFAULT_ALIGNMENT, MAGIC, value_type};
 use crate::assembly::{StoredTensor, StoredTensors, count_tensor_bytes};
 use crate::bytes::Extent;
 use crate::error::{invalid, require};
+use crate::expert_table::{GGML_I32_ID, is_expert_table};
 use crate::properties::{Properties, Property};
 use crate::{ModelError, Result};
 use layerpool_kernels::TensorType;
@@ -170,7 +171,11 @@ impl HeaderReader<'_> {
         let shape = (0..dimension_count)
             .map(|_| self.read_count("tensor dimension", u32::MAX.into()))
             .collect::<Result<_>>()?;
-        let type_id = self.read_u32()?;
+        let mut type_id = self.read_u32()?;
+        if is_expert_table(&name) {
+            require!(type_id == GGML_I32_ID, "tensor {name:?} has the type id {type_id}; expected I32");
+            type_id = TensorType::F32.get_ggml_id();
+        }
         let tensor_type = TensorType::from_ggml_id(type_id).ok_or_else(|| {
             let known = UNSUPPORTED_TYPES.iter().find(|(id, _)| *id == type_id);
             ModelError::refuse_feature(

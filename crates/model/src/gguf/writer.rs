@@ -3,6 +3,7 @@
 use super::{DEFAULT_ALIGNMENT, MAGIC, value_type};
 use crate::assembly::StoredTensor;
 use crate::bytes::Extent;
+use crate::expert_table::{GGML_I32_ID, is_expert_table};
 use crate::properties::{Properties, Property};
 
 /// The bytes of a file, without copying the tensors. Numbers have the 32-bit types that llama.cpp requires.
@@ -30,7 +31,7 @@ pub fn build_compact_file(
         header.write_string(name);
         header.write_u32(tensor.shape.len() as u32);
         tensor.shape.iter().for_each(|&size| header.write_count(size));
-        header.write_u32(tensor.tensor_type.get_ggml_id());
+        header.write_u32(if is_expert_table(name) { GGML_I32_ID } else { tensor.tensor_type.get_ggml_id() });
         offsets.push(offset);
         header.write_count(offsets[find_data_index(index)]);
         if find_data_index(index) < index {
