@@ -57,6 +57,8 @@ pub enum Command {
     Reference(reference::ReferenceOptions),
     #[command(name = GRAMMAR_WORKER_COMMAND, hide = true)]
     GrammarWorker,
+    #[command(name = layerpool_media::MEDIA_WORKER_COMMAND, hide = true)]
+    MediaWorker,
 }
 
 pub fn run_command(command: Command) -> anyhow::Result<()> {
@@ -78,6 +80,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Demo(options) => run_future(demo::run_demo(options)),
         Command::Reference(options) => reference::run_reference(options),
         Command::GrammarWorker => Ok(layerpool_grammar::run_grammar_worker()?),
+        Command::MediaWorker => Ok(layerpool_media::run_media_worker()?),
     }?;
     terminal::check_output()
 }
