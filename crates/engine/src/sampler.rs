@@ -4,6 +4,7 @@
 //! `min_p`, and Gumbel-max selection. Of equal values, the lower token id ranks first. Log-probabilities are those of
 //! the unmodified logits.
 
+mod draft;
 mod logit_processor;
 
 use layerpool_grammar::GrammarCompiler;
@@ -27,6 +28,14 @@ const THRESHOLD_ROUND_COUNT: usize = 5;
 struct Workspace {
     values: Vec<f32>,
     candidates: Vec<(u32, f32)>,
+}
+
+impl Workspace {
+    fn load_logits(&mut self, logits: &[f32]) {
+        self.candidates.clear();
+        self.candidates.reserve_exact(logits.len());
+        logits.clone_into(&mut self.values);
+    }
 }
 
 thread_local! {
@@ -55,9 +64,7 @@ impl Sampler {
     /// length of the prompt. `logits` is not empty.
     pub fn sample_token(&mut self, logits: &[f32], position: u32) -> SampledToken {
         WORKSPACE.with_borrow_mut(|workspace| {
-            workspace.candidates.clear();
-            workspace.candidates.reserve_exact(logits.len());
-            logits.clone_into(&mut workspace.values);
+            workspace.load_logits(logits);
             self.processor.process_logits(&self.parameters, &mut workspace.values);
             let id = self.select_token(position, workspace);
             self.accept_token(id);
@@ -78,12 +85,16 @@ impl Sampler {
         self.processor.accept_token(&self.parameters, id);
     }
 
+    fn is_greedy(&self) -> bool {
+        self.parameters.temperature <= 0.0 || self.parameters.top_k == 1
+    }
+
     /// Selects from the processed logits in `workspace`.
     fn select_token(&self, position: u32, workspace: &mut Workspace) -> u32 {
         let SamplingParameters { seed, temperature, top_k, top_p, min_p, .. } = self.parameters;
         let Workspace { values, candidates } = workspace;
         let best_token = find_largest(self.isa, values);
-        if temperature <= 0.0 || top_k == 1 {
+        if self.is_greedy() {
             return best_token as u32;
         }
         self.convert_to_probabilities(values, best_token, temperature);

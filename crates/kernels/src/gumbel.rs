@@ -92,7 +92,7 @@ impl GumbelNoise {
     }
 
     /// The `libm` crate's logarithm is portable code, with the same bits on every platform.
-    fn draw_exponential(self, id: u32) -> f64 {
+    pub fn draw_exponential(self, id: u32) -> f64 {
         -libm::log1p(-(f64::from(self.hash_token(id)) + 0.5) * Self::UNIFORM_STEP)
     }
 }

@@ -29,6 +29,12 @@ impl LogitProcessor {
         processor
     }
 
+    /// A copy without the grammar.
+    pub fn clone_penalties(&self) -> Self {
+        let (token_counts, last_indexes) = (self.token_counts.clone(), self.last_indexes.clone());
+        Self { token_counts, last_indexes, history_length: self.history_length, ..Self::default() }
+    }
+
     pub fn has_grammar_failed(&self, parameters: &SamplingParameters) -> bool {
         parameters.grammar.is_some() && self.matcher.is_none()
     }
