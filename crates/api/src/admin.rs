@@ -11,8 +11,8 @@ pub enum AdminCommand {
     Invite,
     /// Admits the machine that displays the pairing code `code`.
     Approve { code: String },
-    /// Changes the model, the session count or the context. `None` keeps the current value.
-    SetModel { source: Option<String>, sessions: Option<u32>, context_tokens: Option<u32> },
+    /// Changes the model, the session count, the context or the draft model. `None` keeps the current value.
+    SetModel { source: Option<String>, sessions: Option<u32>, context_tokens: Option<u32>, draft: Option<String> },
     /// Frees this node's memory at once, until `Resume` or for `duration_seconds`. With `handover`, it first
     /// drains, and is refused if the other nodes cannot take its layers.
     Pause {

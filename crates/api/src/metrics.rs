@@ -54,6 +54,7 @@ pub async fn get_metrics(
         ("shard_sent_bytes", "Shard bytes sent to peers", status.local.shard_bytes_sent),
         ("cache_damaged_files", "Page files that failed verification", cache.damaged_file_count),
         ("busy_nanoseconds", "Time that this node has computed", pipeline.busy_nanoseconds),
+        ("draft_model_nanoseconds", "The part of it in the draft model", pipeline.draft_model_nanoseconds),
         ("decode_tokens", "Tokens decoded by chains whose first stage is this node", pipeline.decode_token_count),
         ("decode_compute_nanoseconds", "Their time in layers", pipeline.decode_compute_nanoseconds),
         ("decode_queue_nanoseconds", "Their time in queues", pipeline.decode_queue_nanoseconds),

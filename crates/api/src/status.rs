@@ -21,6 +21,7 @@ pub struct ClusterStatus {
     pub leader: Option<String>,
     pub voters: Vec<String>,
     pub model: Option<ModelStatus>,
+    pub draft: Option<crate::DraftStatus>,
     /// Present while some node downloads or hashes a model source.
     pub model_preparation: Option<PreparationStatus>,
     pub members: Vec<MemberStatus>,

@@ -69,6 +69,7 @@ fn list_samples() -> Vec<Vec<u8>> {
         Message::Command(Command::RemoveNode(PAIR.ids[1], Some(0))),
         Message::Command(Command::ChangeSelection(SelectionChange::Select {
             selection: ModelSelection {
+                draft: None,
                 revision: replaced.build_successor(1, 1),
                 workload: build_workload(1).into(),
                 source: None,

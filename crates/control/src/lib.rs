@@ -31,7 +31,7 @@ mod view;
 pub use access::{AccessView, Link};
 pub use layerpool_planner::Workload;
 pub use listing::ListingView;
-pub use selection::{ModelSelection, ModelState, Revision, SelectedSource, SelectionChange};
+pub use selection::{DraftSelection, ModelSelection, ModelState, Revision, SelectedSource, SelectionChange};
 pub use storage::{ReleasedAccess, StorageError, migrate_state};
 pub use view::*;
 

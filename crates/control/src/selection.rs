@@ -5,7 +5,7 @@
 
 use crate::{DiscardedHistory, state::State};
 use layerpool_planner::Workload;
-use layerpool_types::{ContentHash, ModelProfile, NodeId};
+use layerpool_types::{ContentHash, DraftModel, ModelProfile, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -41,6 +41,14 @@ pub struct ModelSelection {
     pub workload: Arc<Workload>,
     /// `None` if the source was not recorded.
     pub source: Option<SelectedSource>,
+    pub draft: Option<Arc<DraftSelection>>,
+}
+
+/// The result of `--draft`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DraftSelection {
+    pub model: DraftModel,
+    pub source: SelectedSource,
 }
 
 impl ModelSelection {
@@ -56,6 +64,7 @@ impl ModelSelection {
             revision: replaced.build_successor(unix_milliseconds, rand::random()),
             workload: workload.into(),
             source,
+            draft: None,
         }
     }
 }
@@ -105,8 +114,17 @@ impl ModelState {
         self.provisional.as_ref().unwrap_or(&self.confirmed)
     }
 
+    pub fn get_confirmed(&self) -> &ModelSelection {
+        &self.confirmed
+    }
+
     pub fn get_served(&self) -> Option<&ModelSelection> {
         self.served.as_ref()
+    }
+
+    /// The served selection, or the requested one before any has served.
+    pub fn get_current(&self) -> &ModelSelection {
+        self.get_served().unwrap_or(self.get_requested())
     }
 
     /// The requested selection, and then the served one.
@@ -267,7 +285,8 @@ mod tests {
     fn build_change(state: &State, model_index: u8, unix_milliseconds: u64, is_provisional: bool) -> SelectionChange {
         let replaced = state.get_model().map(|model| model.latest_revision).unwrap_or_default();
         let revision = replaced.build_successor(unix_milliseconds, model_index.into());
-        let selection = ModelSelection { revision, workload: build_workload(model_index).into(), source: None };
+        let selection =
+            ModelSelection { revision, workload: build_workload(model_index).into(), source: None, draft: None };
         SelectionChange::Select { selection, replaced, is_provisional }
     }
 

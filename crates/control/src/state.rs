@@ -9,7 +9,7 @@ use crate::{
 use layerpool_membership::Beacon;
 use layerpool_planner::PolicyState;
 use layerpool_transport::{Admission, ClusterSecret};
-use layerpool_types::{Chain, ChainId, ContentHash, KeyId, KeyRecord, NodeId, ShardSet};
+use layerpool_types::{Chain, ChainId, ContentHash, DrafterAssignment, KeyId, KeyRecord, NodeId, ShardSet};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -188,6 +188,7 @@ define_state! {
     /// Every chain in `chains` has at least one.
     listings: ListingId => Listing,
     backups: NodeId => ShardSet,
+    drafters: NodeId => DrafterAssignment,
     plans: u64 => PlanRecord,
     policy: () => PolicyState,
     summary: () => Summary,

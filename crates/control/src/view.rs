@@ -7,7 +7,7 @@ use crate::{
     state::State,
 };
 use layerpool_planner::Workload;
-use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, LinkEstimate, NodeId, ShardSet};
+use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, DrafterAssignment, LinkEstimate, NodeId, ShardSet};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -35,6 +35,8 @@ pub struct ControlView {
     pub chains: Vec<ChainView>,
     /// The standbys of those chains, and what earlier plans have listed.
     pub listings: Vec<ListingView>,
+    /// The nodes that have the draft model of `ModelState::get_current`.
+    pub drafters: BTreeMap<NodeId, Arc<DrafterAssignment>>,
     /// `listings` is complete for the plans from this one on.
     pub complete_epoch: u64,
     pub condition: ClusterCondition,
@@ -85,6 +87,14 @@ impl ControlView {
     pub fn list_standbys(&self, id: ChainId) -> impl Iterator<Item = Chain> {
         let listings = self.listings.iter().filter(move |listing| listing.chain_id == id && listing.is_current());
         listings.flat_map(ListingView::list_standbys)
+    }
+
+    /// The node that drafts for the chain `id`, and its model.
+    pub fn find_drafter(&self, id: ChainId) -> Option<(NodeId, ContentHash)> {
+        self.drafters
+            .iter()
+            .find(|(_, drafter)| drafter.chains.contains(&id))
+            .map(|(&node, drafter)| (node, drafter.model))
     }
 
     pub fn count_serving_slots(&self) -> u32 {
@@ -266,6 +276,7 @@ pub(crate) fn build_view(
         model: state.get_model().cloned(),
         chains,
         listings: state.iter_listings().collect(),
+        drafters: state.drafters.iter_rows().filter(|_| !is_removed).map(|(id, row)| (id, row.clone())).collect(),
         complete_epoch: state.header.complete_epoch,
         placement_problem: Some(summary.problem.clone()).filter(|problem| !problem.is_empty()),
         shortfall_bytes: summary.shortfall_bytes,

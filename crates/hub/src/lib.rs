@@ -32,7 +32,7 @@ use layerpool_model::file_set::FileSet;
 use layerpool_model::manifest::KnownHashes;
 use layerpool_model::progress::{ProgressCounter, map_in_parallel};
 use layerpool_model::snapshot::get_repository_directory;
-use layerpool_model::{Activity, ModelError, ModelFile, ModelHeader, ProgressCallback, Result};
+use layerpool_model::{Activity, ModelError, ModelFile, ModelMetadata, ProgressCallback, Result};
 use layerpool_types::ContentHash;
 use listing::ListedFile;
 use parking_lot::Mutex;
@@ -158,9 +158,9 @@ impl Repository {
     }
 
     /// Returns the header, which is not verified, and whether a file of the model has no local copy.
-    pub fn inspect_model(&self, quantization: Option<&str>) -> Result<(ModelHeader, bool)> {
+    pub fn inspect_model(&self, quantization: Option<&str>) -> Result<(ModelMetadata, bool)> {
         let (model, files) = self.read_unverified_model(quantization)?;
-        Ok((model.get_header().clone(), files.iter().any(|file| file.list_copies().next().is_none())))
+        Ok((model.get_metadata().clone(), files.iter().any(|file| file.list_copies().next().is_none())))
     }
 
     /// Validates the model's headers, then downloads its missing files. If their remaining bytes exceed the download limit

@@ -3,7 +3,7 @@
 use super::{Repository, hugging_face};
 use layerpool_model::error::{invalid, require};
 use layerpool_model::file_set::read_local_model;
-use layerpool_model::{ModelError, ModelFile, ModelHeader, PresetVariant, ProgressCallback, Result};
+use layerpool_model::{ModelError, ModelFile, ModelHeader, ModelMetadata, PresetVariant, ProgressCallback, Result};
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -102,18 +102,18 @@ impl ModelCache {
 
 /// Reads no weights. Blocks: do not call it on an async thread.
 pub fn read_header(source: &ModelSource, cache: &ModelCache) -> Result<ModelHeader> {
-    Ok(inspect_model(source, cache)?.0)
+    Ok(inspect_model(source, cache)?.0.header)
 }
 
 /// Like `read_header`, and also returns whether files of the model are only on a hub. A hub model's header is not
 /// verified, so it serves for estimates only.
-pub fn inspect_model(source: &ModelSource, cache: &ModelCache) -> Result<(ModelHeader, bool)> {
+pub fn inspect_model(source: &ModelSource, cache: &ModelCache) -> Result<(ModelMetadata, bool)> {
     match source {
         ModelSource::Hub { repository, revision, quantization } => {
             Repository::locate_model(cache, repository, revision.as_deref(), quantization.as_deref())?
                 .inspect_model(quantization.as_deref())
         }
-        _ => Ok((open_model(source, cache, &|_| {})?.get_header().clone(), false)),
+        _ => Ok((open_model(source, cache, &|_| {})?.get_metadata().clone(), false)),
     }
 }
 

@@ -139,6 +139,11 @@ impl Executor {
         self.queue.has_jobs()
     }
 
+    /// See `JobQueue::compute_max_priority`.
+    pub fn get_priority(&self) -> f32 {
+        self.queue.compute_max_priority()
+    }
+
     /// `idle_start` is when the compute thread began to wait, if it has had no work since.
     pub fn handle_command(&mut self, pool: &mut ComputePool, command: ExecutorCommand, idle_start: Option<Instant>) {
         match command {

@@ -3,6 +3,7 @@
 //! A [`Router`] sends a request to the first stage of one chain. That stage schedules all of the chain's work, which
 //! travels around a ring of stages, each run by a [`StageHost`] on its node's [`ComputeThread`].
 
+mod draft_model;
 mod executor;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
@@ -11,6 +12,7 @@ mod routing;
 mod scheduler;
 mod stage;
 
+pub use draft_model::link::{DraftHost, RunningDrafter};
 pub use executor::StageResources;
 pub use executor::compute::ComputeThread;
 pub use ring::datagram_relay::HopEstimator;

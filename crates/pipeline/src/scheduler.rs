@@ -5,6 +5,7 @@
 mod admission;
 pub mod batch_sizing;
 mod chunking;
+mod draft_link;
 mod drafting;
 pub mod fair_queue;
 mod issue;
@@ -19,11 +20,12 @@ mod session;
 mod storage;
 mod verdicts;
 
-pub use drafting::{Draft, DraftRun, Drafter};
+pub use drafting::{Draft, DraftDemand, DraftRun, Drafter};
 pub use progress::PromptCost;
 pub use session::{EarlierOutput, find_finish_reason};
 
 use crate::{
+    draft_model::DraftCommand,
     ring::frame::{Audit, PageMessage, Verdict, Work},
     scheduler::{
         batch_sizing::{DecodeCost, RingTimes},
@@ -33,6 +35,7 @@ use crate::{
     stage::statistics::DecodeStep,
 };
 use chunking::ChunkCost;
+use draft_link::DraftLink;
 use drafting::{Calibration, DrafterFactory, NgramDrafter, RemoteDrafter};
 use layerpool_page_store::{PageFormat, PageKey};
 use layerpool_types::{
@@ -143,6 +146,8 @@ pub enum Output {
     },
     /// For every stage.
     Pages(PageMessage),
+    /// For the draft model.
+    Drafter(RequestId, DraftCommand),
     DecodeStep(DecodeStep),
     CacheHits(CacheHits),
 }
@@ -182,6 +187,7 @@ pub struct Scheduler {
     ring_times: RingTimes,
     drafter_factories: Vec<DrafterFactory>,
     calibration: Calibration,
+    draft_link: Option<DraftLink>,
     outputs: VecDeque<Output>,
 }
 
@@ -203,6 +209,7 @@ impl Scheduler {
             ring_times: RingTimes::default(),
             drafter_factories: Vec::new(),
             calibration: Calibration::default(),
+            draft_link: None,
             outputs: VecDeque::new(),
         };
         if config.is_speculation_enabled {
@@ -287,6 +294,7 @@ impl Scheduler {
             self.admit_requests(now);
         }
         self.wake_prefix_waiters(now);
+        self.update_draft_link();
         self.issue_rows(now);
     }
 }

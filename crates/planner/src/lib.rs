@@ -12,6 +12,7 @@ mod cost;
 mod cuts;
 mod decision;
 mod disk;
+mod drafters;
 mod dry_run;
 #[cfg(test)]
 mod exhaustive;
@@ -41,6 +42,7 @@ pub use context::list_hops;
 pub use cost::predict_tokens_per_second;
 pub use decision::*;
 pub use disk::sum_shard_disk_bytes;
+pub use drafters::*;
 pub use dry_run::*;
 pub use explain::explain_nodes;
 pub use first_token::predict_first_token_seconds;

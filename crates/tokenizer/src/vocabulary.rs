@@ -228,6 +228,17 @@ impl Vocabulary {
         Ok(Self { tables: VocabularyTables { tokens: table.into(), merges: merges.into() }, options })
     }
 
+    /// The first id that is an ordinary token in one vocabulary and has other bytes in the other, with the bytes in each.
+    /// Related models differ only in their special tokens and their padding.
+    pub fn find_different_token<'a>(&'a self, other: &'a Self) -> Option<(u32, [&'a [u8]; 2])> {
+        let tables = [self, other].map(|vocabulary| &vocabulary.tables.tokens);
+        let is_ordinary = |id: &u32| {
+            tables.iter().any(|table| matches!(table.get_kind(*id), Some(TokenKind::Normal | TokenKind::Byte)))
+        };
+        let ids = (0..tables[0].get_count().max(tables[1].get_count()) as u32).filter(is_ordinary);
+        ids.map(|id| (id, tables.map(|table| table.get_bytes(id)))).find(|(_, [own, other])| own != other)
+    }
+
     pub fn get_split_patterns(&self) -> &[String] {
         &self.options.split_patterns
     }

@@ -19,9 +19,10 @@ pub enum Service {
     Status,
     Pages,
     Leases,
+    Drafts,
 }
 
-pub(crate) const SERVICE_COUNT: usize = Service::Leases as usize + 1;
+pub(crate) const SERVICE_COUNT: usize = Service::Drafts as usize + 1;
 
 /// Bytes of one service since the process started: whole datagrams, and the payload of connections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

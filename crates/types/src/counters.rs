@@ -3,12 +3,14 @@
 use crate::TrafficTotals;
 use serde::{Deserialize, Serialize};
 
-/// Totals since the node started. All but the first cover the chains whose first stage is on this node.
+/// Totals since the node started. Tokens and their times cover the chains whose first stage is on this node.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct PipelineCounters {
     /// Time that the compute thread spent in batches.
     pub busy_nanoseconds: u64,
+    /// The part of it that this node's draft model took.
+    pub draft_model_nanoseconds: u64,
     pub decode_token_count: u64,
     pub decode_compute_nanoseconds: u64,
     pub decode_queue_nanoseconds: u64,

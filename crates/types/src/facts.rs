@@ -1,6 +1,6 @@
 //! What each node declares about itself through gossip.
 
-use crate::{ComputeSpeed, ContentHash, KeyId, ShardKey, ShardSet, TrafficTotals};
+use crate::{ComputeSpeed, ContentHash, DrafterOutcome, KeyId, ShardKey, ShardSet, TrafficTotals};
 use serde::{Deserialize, Serialize};
 
 /// Every change reaches every member, so only slowly changing values belong here.
@@ -38,6 +38,8 @@ pub struct NodeFacts {
     /// The uncommitted revocations that this node spreads. One live member spreads each.
     pub revoked_keys: Vec<KeyId>,
     pub storage: StorageFacts,
+    /// With the hash of the draft model. A failure outlasts its assignment by some minutes.
+    pub drafter_outcome: Option<(ContentHash, DrafterOutcome)>,
     /// The recent requests of the chains that begin on this node.
     pub traffic: TrafficTotals,
 }
@@ -87,6 +89,10 @@ impl NodeFacts {
     /// The speed to plan with.
     pub fn compute_available_speed(&self) -> Option<ComputeSpeed> {
         Some(self.speed?.apply_cpu_share(self.cpu_share_percent))
+    }
+
+    pub fn find_drafter_outcome(&self, model: ContentHash) -> Option<&DrafterOutcome> {
+        self.drafter_outcome.as_ref().filter(|(hash, _)| *hash == model).map(|(_, outcome)| outcome)
     }
 
     pub fn has_shard(&self, model: ContentHash, key: ShardKey) -> bool {

@@ -7,6 +7,7 @@
 
 mod barriers;
 mod candidate;
+mod drafters;
 mod grace;
 mod health;
 mod hop_faults;
@@ -221,6 +222,7 @@ impl Coordinator {
         self.verdicts.update_chains(&mut step, &mut self.health, &self.planning.paths);
         transition::advance_chains(&mut step, &self.verdicts);
         self.planning.advance_planning(&mut step, &mut self.health, &self.verdicts, effects);
+        drafters::update_drafters(&mut step, &self.health);
 
         let mut draft = step.draft;
         consensus.outbox = outbox;

@@ -48,7 +48,7 @@ impl World {
         let revision = replaced.build_successor(self.unix_seconds * 1000 + self.now.as_millis() as u64, index as u64);
         let source =
             Some(SelectedSource { node: machine.id, location: workload.profile.name.clone(), start_request: None });
-        let selection = ModelSelection { revision, workload: workload.into(), source };
+        let selection = ModelSelection { revision, workload: workload.into(), source, draft: None };
         (selection.clone(), Request::ChangeSelection(SelectionChange::Select { selection, replaced, is_provisional }))
     }
 

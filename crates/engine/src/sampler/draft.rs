@@ -38,7 +38,8 @@ impl Sampler {
         let token_ratio = compute_ratio(token);
         collect_largest(self.isa, values, best_probability, ALTERNATIVE_COUNT, candidates);
         let odds = candidates.iter().filter(|&&(id, _)| id != token).map(|&(id, probability)| {
-            (compute_ratio(id) / token_ratio).min(probability / cutoff).powf(parameters.temperature / LOGIT_ERROR_SCALE)
+            let ratio = (compute_ratio(id) / token_ratio).min(probability / cutoff);
+            libm::powf(ratio, parameters.temperature / LOGIT_ERROR_SCALE)
         });
         (1.0 + odds.sum::<f32>()).recip()
     }

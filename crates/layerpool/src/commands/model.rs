@@ -5,7 +5,7 @@ use super::client::ClientOptions;
 use super::progress::run_with_progress_bar;
 use super::terminal::write_output;
 use super::values::parse_token_count;
-use crate::node::models::format_absolute_source;
+use crate::node::models::{format_absolute_source, parse_draft_source};
 use anyhow::Context;
 use layerpool_api::AdminCommand;
 use layerpool_hub::ModelSource;
@@ -15,7 +15,7 @@ use std::path::PathBuf;
 
 #[derive(clap::Subcommand)]
 pub enum ModelCommand {
-    /// Change the cluster's model, session count or context. A change that cannot fit leaves the old one serving
+    /// Change the cluster's model, draft model, session count or context. A change that cannot fit leaves the old one serving
     Set(SetOptions),
     /// Write a synthetic model as a GGUF file
     Synth(SynthOptions),
@@ -29,6 +29,9 @@ pub struct SetOptions {
     /// A GGUF file, a safetensors directory, hf:OWNER/REPO[:QUANT] or synthetic:PRESET
     #[arg(group = "change")]
     source: Option<ModelSource>,
+    /// A small model with the same vocabulary, whose predictions speed up answers without changing them; or none
+    #[arg(long, value_name = "SOURCE", group = "change", value_parser = parse_draft_source)]
+    draft: Option<String>,
     /// Concurrent sessions
     #[arg(long, value_name = "N", group = "change")]
     sessions: Option<u32>,
@@ -65,7 +68,12 @@ pub async fn run_model_command(command: ModelCommand) -> anyhow::Result<()> {
 async fn set_model(options: SetOptions) -> anyhow::Result<()> {
     // The node has another working directory.
     let source = options.source.as_ref().map(format_absolute_source).transpose()?;
-    let command = AdminCommand::SetModel { source, sessions: options.sessions, context_tokens: options.context };
+    let command = AdminCommand::SetModel {
+        source,
+        sessions: options.sessions,
+        context_tokens: options.context,
+        draft: options.draft,
+    };
     send_command(&options.client, &command).await
 }
 

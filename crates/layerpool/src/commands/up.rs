@@ -11,7 +11,7 @@ use crate::node::{
     Node,
     data_directory::{DataDirectory, Settings},
     defaults::check_memory_budget,
-    models::{ModelOptions, ModelRequest, ModelSettings, UnfinishedStart, format_absolute_source},
+    models::{ModelOptions, ModelRequest, ModelSettings, UnfinishedStart, format_absolute_source, parse_draft_source},
 };
 use anyhow::{Context, ensure};
 use clap::{ArgAction, builder::BoolishValueParser};
@@ -32,6 +32,9 @@ pub struct UpOptions {
     /// The model to serve, or with --join a copy of it: a GGUF file, a safetensors directory, hf:OWNER/REPO[:QUANT] or synthetic:PRESET
     #[arg(long, value_name = "SOURCE")]
     model: Option<ModelSource>,
+    /// A small model with the same vocabulary, whose predictions speed up answers without changing them; or none
+    #[arg(long, value_name = "SOURCE", requires = "model", value_parser = parse_draft_source)]
+    draft: Option<String>,
     /// The number of concurrent chats [default: 6]
     #[arg(long, value_name = "N", requires = "model")]
     sessions: Option<u32>,
@@ -133,7 +136,8 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
         tokio::runtime::Builder::new_multi_thread().worker_threads(RUNTIME_THREAD_COUNT).enable_all().build()?;
     let result = runtime.block_on(async {
         let credentials = establish_cluster(&directory, &options, join_code, &request).await?;
-        let has_workload_option = options.sessions.or(options.context).is_some() || options.placement.is_some();
+        let has_workload_option =
+            options.sessions.or(options.context).is_some() || options.placement.is_some() || options.draft.is_some();
         let is_copy = !options.join.is_empty() || !(directory.get_settings().is_creator || has_workload_option);
         if let Err(error) = directory.update_settings(|settings| settings.models.apply_start(request.as_ref(), is_copy))
         {
@@ -248,7 +252,12 @@ impl UpOptions {
             read_option_file("--placement", path, |text| toml::from_str(text).map(|file: PlacementFile| file.stage))
         };
         let forced_placement = self.placement.as_ref().map(read_placement).transpose()?;
-        let options = ModelOptions { session_count: self.sessions, context_tokens: self.context, forced_placement };
+        let options = ModelOptions {
+            session_count: self.sessions,
+            context_tokens: self.context,
+            forced_placement,
+            draft: self.draft.clone(),
+        };
         Ok(Some(ModelRequest { source: format_absolute_source(source)?, options }))
     }
 }

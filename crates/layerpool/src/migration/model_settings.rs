@@ -48,7 +48,7 @@ pub fn convert_model_settings(settings: &ReleasedSettings) -> anyhow::Result<Mod
     let start_request = released.replaced_model.clone().or(released.model.clone()).map(|request| {
         let ReleasedRequest { source, session_count, context_tokens, forced_placement } = request;
         let session_count = Some(session_count).filter(|_| !released.is_session_count_omitted);
-        ModelRequest { source, options: ModelOptions { session_count, context_tokens, forced_placement } }
+        ModelRequest { source, options: ModelOptions { session_count, context_tokens, forced_placement, draft: None } }
     });
     // With the default revision, the command takes effect only if the cluster still has no model.
     let may_be_unfinished =

@@ -1,5 +1,6 @@
 //! Presents the node to the HTTP API.
 
+use super::models::ModelOptions;
 use super::{
     Node, admin, doctor,
     names::DisplayNames,
@@ -83,8 +84,9 @@ impl Backend for Node {
             AdminCommand::Invite => {
                 self.require_membership().map(|()| self.context.transport.create_join_code().to_string())
             }
-            AdminCommand::SetModel { source, sessions, context_tokens } => {
-                self.plan_commands.change_model(source, sessions, context_tokens).await
+            AdminCommand::SetModel { source, sessions, context_tokens, draft } => {
+                let options = ModelOptions { session_count: sessions, context_tokens, forced_placement: None, draft };
+                self.plan_commands.change_model(source, options).await
             }
             AdminCommand::Pause { duration_seconds, handover: true } => {
                 self.plan_commands.hand_over_and_pause(duration_seconds).await

@@ -17,8 +17,8 @@ use layerpool_planner::{compute_node_bytes, compute_vocabulary_bytes, get_shard_
 use layerpool_store::Priority;
 use layerpool_tokenizer::Vocabulary;
 use layerpool_types::{
-    Availability, Chain, ChainId, ChainPhase, ChainReport, MIN_PATH_BITS_PER_SECOND, ModelProfile, ShardSet,
-    format_size,
+    Availability, Chain, ChainId, ChainPhase, ChainReport, ContentHash, MIN_PATH_BITS_PER_SECOND, ModelProfile,
+    ShardKey, ShardSet, format_size,
 };
 use std::{
     convert::Infallible,
@@ -246,31 +246,16 @@ impl ChainWorker {
         &self,
         profile: &ModelProfile,
         header: &Arc<ModelHeader>,
-        reservation: &Reservation,
+        reservation: &Arc<Reservation>,
     ) -> anyhow::Result<Vec<Arc<LoadedShard>>> {
         let total_bytes = self.keys.iter().map(|&key| get_shard_disk_bytes(profile, key)).sum();
         let mut done_bytes = 0;
         self.publish_report(ChainReport::Loading { done_bytes, total_bytes });
-        let load_resident = |shard: Arc<ResidentShard>| {
-            let (worker, header, model) = (self.worker.clone(), header.clone(), self.chain.model);
-            run_at_lowest_priority(move || {
-                let mut weights = shard.weights.lock();
-                if weights.is_none() {
-                    let mut reader = worker.shards.store.open_shard(model, shard.key)?;
-                    *weights = Some(Arc::new(load_shard(&header, shard.key, worker.isa, &mut reader)?));
-                }
-                weights.clone().context("the shard was loaded")
-            })
+        let report_shard = |key| {
+            done_bytes += get_shard_disk_bytes(profile, key);
+            self.publish_report(ChainReport::Loading { done_bytes, total_bytes });
         };
-        futures::stream::iter(reservation.shards.clone())
-            .map(load_resident)
-            .buffer_unordered(self.worker.load_thread_count)
-            .inspect_ok(|shard| {
-                done_bytes += get_shard_disk_bytes(profile, shard.get_key());
-                self.publish_report(ChainReport::Loading { done_bytes, total_bytes });
-            })
-            .try_collect()
-            .await
+        self.worker.load_shards(self.chain.model, header, reservation, report_shard).await
     }
 
     async fn serve_stages(&mut self, stages: &[(usize, RunningStage)]) -> anyhow::Result<Infallible> {
@@ -284,6 +269,7 @@ impl ChainWorker {
                 biased;
                 result = views.changed() => {
                     result?;
+                    stages.iter().for_each(|(_, stage)| stage.set_drafter(views.borrow().find_drafter(self.id)));
                     if let Some(chain) = views.borrow().chains.iter().find(|chain| chain.id == self.id) {
                         stages.iter().for_each(|(_, stage)| stage.set_plan_epoch(chain.request_epoch));
                     }
@@ -316,6 +302,36 @@ impl ChainWorker {
     }
 }
 
+impl Worker {
+    /// Loads those shards of `reservation` that are not in memory yet.
+    pub async fn load_shards(
+        self: &Arc<Self>,
+        model: ContentHash,
+        header: &Arc<ModelHeader>,
+        reservation: &Arc<Reservation>,
+        mut report_shard: impl FnMut(ShardKey),
+    ) -> anyhow::Result<Vec<Arc<LoadedShard>>> {
+        let load_resident = |index: usize| {
+            let (worker, header, reservation) = (self.clone(), header.clone(), reservation.clone());
+            run_at_lowest_priority(move || {
+                let shard = &reservation.shards[index];
+                let mut weights = shard.weights.lock();
+                if weights.is_none() {
+                    let mut reader = worker.shards.store.open_shard(model, shard.key)?;
+                    *weights = Some(Arc::new(load_shard(&header, shard.key, worker.isa, &mut reader)?));
+                }
+                weights.clone().context("the shard was loaded")
+            })
+        };
+        futures::stream::iter(0..reservation.shards.len())
+            .map(load_resident)
+            .buffer_unordered(self.load_thread_count)
+            .inspect_ok(|shard| report_shard(shard.get_key()))
+            .try_collect()
+            .await
+    }
+}
+
 /// Why a node in this state holds no weights in memory.
 fn describe_withdrawal(availability: Availability) -> Option<&'static str> {
     match availability {
@@ -326,12 +342,12 @@ fn describe_withdrawal(availability: Availability) -> Option<&'static str> {
 }
 
 /// The store has dropped such a shard, so the next attempt fetches it again.
-fn is_corrupt_shard(error: &anyhow::Error) -> bool {
+pub fn is_corrupt_shard(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(EngineError::ShardRead { source, .. }) if source.kind() == io::ErrorKind::InvalidData)
 }
 
 /// Runs `task` on a new thread, since a thread cannot raise its priority again.
-async fn run_at_lowest_priority<T: Send + 'static>(
+pub async fn run_at_lowest_priority<T: Send + 'static>(
     task: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
 ) -> anyhow::Result<T> {
     let (sender, result) = oneshot::channel();

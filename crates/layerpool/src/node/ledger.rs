@@ -18,6 +18,9 @@ pub struct MemoryLedger {
     charged_bytes: watch::Sender<u64>,
     /// The part of `charged_bytes` that chains have reserved for tokenizers and grammar workers.
     vocabulary_bytes: watch::Sender<u64>,
+    /// The part of `charged_bytes` whose holder frees it after a change of `revocations`.
+    revocable_bytes: watch::Sender<u64>,
+    revocations: watch::Sender<()>,
     shards: Mutex<HashMap<(ContentHash, ShardKey), Weak<ResidentShard>>>,
     /// Held while the uncharged part of the budget is in temporary use.
     free_memory_lock: tokio::sync::Mutex<()>,
@@ -44,6 +47,8 @@ pub struct Reservation {
     /// Dropped first, so that no byte counts as both reserved and free.
     _vocabulary_charge: Charge,
     _charge: Charge,
+    /// Dropped last.
+    revocable_charge: Option<Charge>,
 }
 
 /// What this node's stages in one chain need beside their weights.
@@ -111,6 +116,7 @@ impl MemoryLedger {
     }
 
     /// Charges `stage_bytes` and the shards of `keys` that are not resident, or nothing if that exceeds the budget.
+    /// Revokes the revocable reservation if that makes room.
     pub async fn try_reserve(
         &self,
         budget_bytes: u64,
@@ -119,14 +125,47 @@ impl MemoryLedger {
         stage_bytes: StageBytes,
     ) -> Option<Reservation> {
         let _guard = self.free_memory_lock.lock().await;
+        let charge_memory = || self.charge_memory(budget_bytes, (model, profile), keys, stage_bytes);
+        match charge_memory() {
+            Err(excess_bytes) if excess_bytes <= *self.revocable_bytes.borrow() => self.revocations.send_replace(()),
+            result => return result.ok(),
+        }
+        self.revocable_bytes.subscribe().wait_for(|&byte_count| byte_count == 0).await.ok()?;
+        charge_memory().ok()
+    }
+
+    /// Like `try_reserve`, for memory that yields to chains: drop the reservation when the receiver changes.
+    pub async fn try_reserve_revocable(
+        &self,
+        budget_bytes: u64,
+        (model, profile): (ContentHash, &ModelProfile),
+        keys: &ShardSet,
+        stage_bytes: StageBytes,
+    ) -> Option<(Reservation, watch::Receiver<()>)> {
+        let _guard = self.free_memory_lock.lock().await;
+        let mut reservation = self.charge_memory(budget_bytes, (model, profile), keys, stage_bytes).ok()?;
+        let weight_bytes: u64 = keys.iter().map(|&key| get_shard_resident_bytes(profile, key)).sum();
+        reservation.revocable_charge = Some(Charge::new(&self.revocable_bytes, weight_bytes + stage_bytes.total_bytes));
+        Some((reservation, self.revocations.subscribe()))
+    }
+
+    /// The error is the excess over the budget.
+    fn charge_memory(
+        &self,
+        budget_bytes: u64,
+        (model, profile): (ContentHash, &ModelProfile),
+        keys: &ShardSet,
+        stage_bytes: StageBytes,
+    ) -> Result<Reservation, u64> {
         let mut index = self.shards.lock();
         index.retain(|_, shard| shard.strong_count() > 0);
         let residents: Vec<_> =
             keys.iter().map(|&key| (key, index.get(&(model, key)).and_then(Weak::upgrade))).collect();
         let missing_keys = residents.iter().filter(|(_, shard)| shard.is_none()).map(|&(key, _)| key);
         let missing_bytes: u64 = missing_keys.map(|key| get_shard_resident_bytes(profile, key)).sum();
-        if *self.charged_bytes.borrow() + missing_bytes + stage_bytes.total_bytes > get_usable_bytes(budget_bytes) {
-            return None;
+        let total_bytes = *self.charged_bytes.borrow() + missing_bytes + stage_bytes.total_bytes;
+        if let Some(excess_bytes @ 1..) = total_bytes.checked_sub(get_usable_bytes(budget_bytes)) {
+            return Err(excess_bytes);
         }
         let mut create_shard = |key| {
             let _charge = Charge::new(&self.charged_bytes, get_shard_resident_bytes(profile, key));
@@ -137,7 +176,7 @@ impl MemoryLedger {
         let shards = residents.into_iter().map(|(key, shard)| shard.unwrap_or_else(|| create_shard(key))).collect();
         let _charge = Charge::new(&self.charged_bytes, stage_bytes.total_bytes);
         let _vocabulary_charge = Charge::new(&self.vocabulary_bytes, stage_bytes.vocabulary_bytes);
-        Some(Reservation { shards, _vocabulary_charge, _charge })
+        Ok(Reservation { shards, _vocabulary_charge, _charge, revocable_charge: None })
     }
 }
 
@@ -164,6 +203,23 @@ mod tests {
         assert_eq!((*ledger.charged_bytes.borrow(), *ledger.vocabulary_bytes.borrow()), (670, 20));
         drop(new);
         assert_eq!((*ledger.charged_bytes.borrow(), *ledger.vocabulary_bytes.borrow()), (0, 0));
+    }
+
+    #[tokio::test]
+    async fn revocable_memory_is_revoked_only_if_that_makes_room() {
+        let (ledger, profile, keys) = (MemoryLedger::default(), ModelProfile::default(), ShardSet::new());
+        let (model, build_bytes) =
+            ((ContentHash([0; 32]), &profile), |total_bytes| StageBytes { total_bytes, vocabulary_bytes: 0 });
+        let (revocable, revocations) =
+            ledger.try_reserve_revocable(1000, model, &keys, build_bytes(300)).await.unwrap();
+        for (total_bytes, fits) in [(670, true), (971, false)] {
+            assert_eq!(ledger.try_reserve(1000, model, &keys, build_bytes(total_bytes)).await.is_some(), fits);
+            assert!(!revocations.has_changed().unwrap());
+        }
+        let mut reservation = std::pin::pin!(ledger.try_reserve(1000, model, &keys, build_bytes(671)));
+        assert!(futures::poll!(&mut reservation).is_pending() && revocations.has_changed().unwrap());
+        drop(revocable);
+        assert!(reservation.await.is_some());
     }
 
     #[tokio::test]

@@ -9,6 +9,8 @@ mod cpu_shortage;
 pub mod data_directory;
 pub mod defaults;
 mod doctor;
+mod draft_status;
+mod draft_worker;
 mod fetch_check;
 mod ledger;
 mod metadata;
@@ -159,6 +161,7 @@ impl Node {
             load_thread_count: thread_count.min(MAX_CONCURRENT_LOAD_COUNT),
         });
         tokio::spawn(worker.clone().reconcile_chains());
+        tokio::spawn(worker.clone().reconcile_drafter());
         tokio::spawn(worker.clone().publish_load_state());
         if let Some(speed_monitor) = speed_monitor {
             tokio::spawn(speed_monitor.repeat_measurements(worker.clone()));

@@ -74,6 +74,7 @@ impl StatusBuilder {
                 sessions: workload.session_count,
                 context_tokens: workload.context_tokens,
             }),
+            draft: super::draft_status::build_draft_status(&view, &members, &names),
             model_preparation,
             members: member_statuses,
             chains,
@@ -306,6 +307,13 @@ fn describe_members(view: &ControlView, members: &MemberMap, names: &DisplayName
             status.traffic = Some(member.facts.traffic).filter(|traffic| traffic.request_count > 0);
             status.downlink = member.link.downlink;
             status.link = member.link.uplink;
+        }
+        if let Some(drafter) = view.drafters.get(id).filter(|drafter| drafter.page_count > 0) {
+            status.reason = match chains_by_node.contains_key(id) {
+                true => format!("{}; runs the draft model", status.reason),
+                false => "runs the draft model".into(),
+            };
+            status.assigned_bytes += drafter.memory.get_total_bytes();
         }
         if status.availability.has_freed_memory() {
             status.assigned_bytes = 0;

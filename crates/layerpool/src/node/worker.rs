@@ -1,7 +1,12 @@
 //! Makes this node run exactly its part of the committed chains.
 
 use super::{
-    chain_worker::ChainWorker, context::NodeContext, ledger::MemoryLedger, models::ShardSupply, owner::Limits,
+    chain_worker::ChainWorker,
+    context::NodeContext,
+    draft_worker::{find_assignment, list_draft_shards},
+    ledger::MemoryLedger,
+    models::ShardSupply,
+    owner::Limits,
 };
 use layerpool_control::ControlView;
 use layerpool_engine::Isa;
@@ -107,6 +112,9 @@ impl Worker {
         for chain in self.context.list_own_chains(view) {
             let keys = self.context.list_own_shards(&chain.chain).into_iter().chain([ShardKey::Metadata]);
             pins.entry(chain.chain.model).or_default().extend(keys);
+        }
+        if let Some((draft, _)) = find_assignment(view, self.context.get_id()) {
+            pins.entry(draft.hash).or_default().extend(list_draft_shards(&draft.profile));
         }
         pins.into_iter().collect()
     }

@@ -4,6 +4,7 @@
 mod access;
 mod architectures;
 mod disks;
+mod drafts;
 mod model_sources;
 mod operations;
 mod recorded_answers;

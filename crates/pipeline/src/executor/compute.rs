@@ -1,6 +1,9 @@
 //! The node's compute thread, which drives the compute pool for every stage on the node.
 
-use crate::executor::{Executor, ExecutorCommand, stall_detector::StallDetector};
+use crate::{
+    draft_model::executor::{DraftExecutor, DraftTask},
+    executor::{Executor, ExecutorCommand, stall_detector::StallDetector},
+};
 use layerpool_engine::{ComputePool, DEFAULT_SPIN_DURATION, EngineError, Isa, StageModel};
 use layerpool_platform::ComputeThrottle;
 use std::{
@@ -16,13 +19,14 @@ const BUSY_SPIN_DURATION: Duration = Duration::from_millis(30);
 
 pub type ExecutorId = u64;
 
-#[expect(clippy::large_enum_variant, reason = "nearly all commands carry work")]
 pub enum Command {
     Add(ExecutorId, Box<Executor>),
     Remove(ExecutorId),
     Execute(ExecutorId, ExecutorCommand),
     /// Copies KV pages between two steps. Dropped if the stage has stopped.
     AccessPages(ExecutorId, Box<dyn FnOnce(&mut StageModel) + Send>),
+    SetDrafter(Option<Box<DraftExecutor>>),
+    Draft(DraftTask),
     Run(Box<dyn FnOnce(&mut ComputePool) + Send>),
 }
 
@@ -71,6 +75,7 @@ impl ComputeThread {
 
 fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall_detector: &StallDetector) {
     let mut executors: BTreeMap<ExecutorId, Box<Executor>> = BTreeMap::new();
+    let mut drafter: Option<Box<DraftExecutor>> = None;
     let mut throttle = ComputeThrottle::new(pool.get_thread_count());
     let mut previous_step_time = Duration::ZERO;
     loop {
@@ -80,7 +85,8 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
             pool.reserve_threads(usize::MAX);
         }
         let is_pausing = throttle.pause_for_owner();
-        let is_idle = !executors.values().any(|executor| executor.has_work());
+        let is_idle = !executors.values().any(|executor| executor.has_work())
+            && !drafter.as_deref().is_some_and(DraftExecutor::has_work);
         let (mut first_command, idle_start) = (None, is_idle.then(Instant::now));
         if is_idle {
             stall_detector.clear_step();
@@ -103,6 +109,8 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
                         task(executor.get_model_mut());
                     }
                 }
+                Command::SetDrafter(executor) => drafter = executor,
+                Command::Draft(task) => _ = drafter.as_mut().map(|drafter| drafter.handle_task(task)),
                 Command::Run(task) => {
                     pool.reserve_threads(usize::MAX);
                     throttle.run_without_pause(|_| task(&mut pool))
@@ -112,6 +120,14 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
         if is_pausing {
             stall_detector.clear_step();
             continue;
+        }
+        if let Some(drafter) = &mut drafter {
+            stall_detector.start_step(Instant::now());
+            if drafter
+                .run_step(&mut pool, executors.values().map(|executor| executor.get_priority()).fold(0.0, f32::max))
+            {
+                continue;
+            }
         }
         let has_several_stages = executors.len() > 1;
         for executor in executors.values_mut() {
@@ -129,7 +145,9 @@ fn wait_for_command(pool: &mut ComputePool, commands: &mpsc::Receiver<Command>) 
     let command = pool.spin_for_value(|| commands.try_recv().ok()).or_else(|| commands.recv().ok())?;
     let expects_work = matches!(
         command,
-        Command::Execute(_, ExecutorCommand::Submit(_) | ExecutorCommand::ApplyVerdict(_)) | Command::AccessPages(..)
+        Command::Execute(_, ExecutorCommand::Submit(_) | ExecutorCommand::ApplyVerdict(_))
+            | Command::AccessPages(..)
+            | Command::Draft(_)
     ) && started_at.elapsed() < BUSY_SPIN_DURATION;
     pool.set_spin_duration(if expects_work { BUSY_SPIN_DURATION } else { DEFAULT_SPIN_DURATION });
     pool.wake_workers();

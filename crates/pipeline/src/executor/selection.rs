@@ -79,6 +79,12 @@ impl JobQueue {
         self.list_front_jobs().any(|(_, job)| job.work.is_decode() && job.needed_since.is_some())
     }
 
+    /// The probability of the most probable job. A needed job has infinity, so that it precedes every draft.
+    pub fn compute_max_priority(&self) -> f32 {
+        let get_priority = |job: &Job| job.needed_since.map_or_else(|| self.get_probability(job), |_| f32::INFINITY);
+        self.list_front_jobs().map(|(_, job)| get_priority(job)).fold(0.0, f32::max)
+    }
+
     pub fn select_step(&mut self, capacity: RowCapacity) -> Option<Step> {
         if self.list_front_jobs().all(|(_, job)| job.needed_since.is_none()) {
             return self.gather_batch(capacity.foreground_rows, |_| true).map(Step::RunBatch);

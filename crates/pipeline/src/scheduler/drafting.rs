@@ -51,7 +51,7 @@ pub trait Drafter: Send {
 
 pub type DrafterFactory = Box<dyn Fn(&GenerationRequest) -> Box<dyn Drafter> + Send>;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct AcceptanceRates {
     /// By class of confidence, the share of a drafter's predictions that equalled the sampled token.
     by_class: [f32; CLASS_COUNT],
@@ -81,6 +81,22 @@ impl AcceptanceRates {
     }
 }
 
+/// How far a remote drafter should run ahead of one stream's known tokens.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DraftDemand {
+    rates: AcceptanceRates,
+    min_probability: f32,
+    max_count: usize,
+}
+
+impl DraftDemand {
+    /// The probability that all of `drafts` are accepted, or `None` if the chain has no use for a further one.
+    pub fn compute_probability(&self, drafts: &[Draft]) -> Option<f32> {
+        let probability = drafts.iter().map(|&draft| self.rates.calibrate_draft(draft).confidence).product();
+        (probability >= self.min_probability && drafts.len() < self.max_count).then_some(probability)
+    }
+}
+
 /// The acceptance rates over all streams of the chain, with which a new stream starts.
 #[derive(Default)]
 pub struct Calibration(BTreeMap<DrafterKind, AcceptanceRates>);
@@ -103,6 +119,11 @@ impl StreamDrafts {
         if let Some((drafter, _)) = self.drafters.iter_mut().find(|(drafter, _)| drafter.get_kind() == kind) {
             drafter.receive_drafts(tokens, run);
         }
+    }
+
+    pub fn build_demand(&self, kind: DrafterKind, costs: DraftCosts, max_count: usize) -> DraftDemand {
+        let rates = self.drafters.iter().find_map(|(drafter, rates)| (drafter.get_kind() == kind).then_some(*rates));
+        DraftDemand { rates: rates.unwrap_or_default(), min_probability: costs.get_min_probability(), max_count }
     }
 
     /// Whether a drafter is certain of the `token_count` tokens that follow `tokens`.

@@ -206,7 +206,7 @@ impl Scheduler {
     }
 
     /// Returns the batch policy, and the costs of drafts under it.
-    fn select_batch_policy(&self) -> (BatchPolicy, DraftCosts) {
+    pub(super) fn select_batch_policy(&self) -> (BatchPolicy, DraftCosts) {
         let decoding = self.slots.iter().flatten().filter(|session| session.is_generating());
         let (count, position_sum) =
             decoding.fold((0, 0), |(count, sum), session| (count + 1, sum + session.issued_count));

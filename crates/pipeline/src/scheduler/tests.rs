@@ -245,6 +245,7 @@ impl MockChain {
                 Output::DecodeStep(step) => self.steps.push(step),
                 Output::Pages(PageMessage::Store(request)) => self.pending_writes.push_back(request),
                 Output::Pages(_) | Output::FindPages { .. } => self.pending_reads.push_back(output),
+                Output::Drafter(..) => unreachable!("the chain has no draft model"),
                 Output::CacheHits(hits) => self.hits.push(hits),
             }
         }

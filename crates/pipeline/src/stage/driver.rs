@@ -8,6 +8,7 @@ use super::{
     statistics::Statistics,
 };
 use crate::{
+    draft_model::DraftCommand,
     executor::{
         ExecutorCommand, ExecutorContext,
         compute::{Command, ExecutorId},
@@ -18,7 +19,7 @@ use crate::{
         link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
     },
     routing::open_streams::fetch_stream_numbers,
-    scheduler::{ChainEstimate, Output, RequestId},
+    scheduler::{ChainEstimate, DraftRun, Output, RequestId},
     stage::leases::LeaseQuery,
 };
 use layerpool_engine::StageModel;
@@ -51,6 +52,8 @@ pub enum StageCommand {
     },
     AcceptLeaseReply(LeaseQuery, Vec<u64>),
     StorePrefix(CacheScope, Vec<u32>),
+    SetDrafterLink(Option<mpsc::UnboundedSender<(RequestId, DraftCommand)>>),
+    AcceptDrafts(RequestId, DraftRun),
     ClearCache,
     SuspendAdmission,
 }
@@ -65,6 +68,7 @@ pub struct StageDriver {
     pub outbound: FrameSender,
     pub inbound: Option<InboundLink>,
     pub pages: StagePages,
+    pub drafter: Option<mpsc::UnboundedSender<(RequestId, DraftCommand)>>,
     pub clients: HashMap<RequestId, mpsc::UnboundedSender<GenerationEvent>>,
     pub commands: mpsc::UnboundedSender<StageCommand>,
     pub status: watch::Sender<StageStatus>,
@@ -148,6 +152,17 @@ impl StageDriver {
                 .get_scheduler_mut()
                 .into_iter()
                 .for_each(|scheduler| scheduler.store_prefix(scope, &tokens)),
+            StageCommand::SetDrafterLink(link) => {
+                self.drafter = link;
+                if let Some(scheduler) = self.protocol.get_scheduler_mut() {
+                    scheduler.handle_drafter_link(self.drafter.is_some(), now);
+                }
+            }
+            StageCommand::AcceptDrafts(id, run) => {
+                if let Some(scheduler) = self.protocol.get_scheduler_mut() {
+                    scheduler.handle_model_drafts(id, run, now);
+                }
+            }
             StageCommand::ClearCache => {
                 self.protocol.get_scheduler_mut().into_iter().for_each(|scheduler| scheduler.clear_cache())
             }
@@ -192,6 +207,7 @@ impl StageDriver {
             Output::Pages(PageMessage::Store(request)) => self.pages.writer.store_pages(&request),
             Output::Pages(PageMessage::Restore(request)) => self.pages.start_restore(request),
             Output::Pages(PageMessage::Restored(result)) => self.pages.finish_restore(result),
+            Output::Drafter(id, command) => _ = self.drafter.as_ref().map(|link| link.send((id, command))),
             Output::DecodeStep(step) => self.host.statistics.record_decode(step),
             Output::CacheHits(hits) => self.host.page_service.record_hits(hits),
             Output::Work(..) | Output::Verdict(_) | Output::Flush { .. } => {

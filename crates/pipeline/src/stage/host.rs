@@ -1,6 +1,10 @@
 //! The stages that run on this node, and the listeners through which peers reach them.
 
 use crate::{
+    draft_model::{
+        executor::DraftTask,
+        link::{DraftHost, DrafterAddress, maintain_drafter_link},
+    },
     executor::{
         BatchLimits, Executor, StageResources,
         compute::{Command, ComputeThread, ExecutorId},
@@ -49,6 +53,7 @@ pub struct StageHost {
     pub(super) transport: Transport,
     pub(super) compute: ComputeThread,
     relay: RelaySender,
+    pub drafts: DraftHost,
     pub(crate) page_service: Arc<PageService>,
     pub(crate) retry_drafts: RetryDrafts,
     pub(super) statistics: Arc<Statistics>,
@@ -66,7 +71,8 @@ pub struct RunningStage {
     commands: mpsc::UnboundedSender<StageCommand>,
     status: watch::Receiver<StageStatus>,
     hop_fault: watch::Receiver<Option<HopFault>>,
-    _tasks: [AbortOnDropHandle<()>; 2],
+    drafter: watch::Sender<Option<DrafterAddress>>,
+    _tasks: [AbortOnDropHandle<()>; 3],
 }
 
 impl StageHost {
@@ -82,13 +88,15 @@ impl StageHost {
         let (datagram_relay, relay) = DatagramRelay::create_with_sender(transport.clone(), estimate_hop);
         let (mut links, mut requests) =
             (transport.listen_for_service(Service::ChainLink), transport.listen_for_service(Service::Requests));
+        let statistics = Arc::<Statistics>::default();
         let host = Arc::new(Self {
+            drafts: DraftHost::start_service(&transport, compute.clone(), statistics.clone()),
             transport,
             compute,
             relay,
             page_service,
             retry_drafts: RetryDrafts::default(),
-            statistics: Arc::default(),
+            statistics,
             stages: Mutex::default(),
             lease_file: LeaseFile::start_writer(lease_path),
             next_id: AtomicU64::new(0),
@@ -128,6 +136,7 @@ impl StageHost {
     /// Forgets the idle pages of the chains that begin on this node, and the output of interrupted requests.
     pub fn clear_cache(&self) {
         self.retry_drafts.clear_entries();
+        self.compute.send_command(Command::Draft(DraftTask::ClearCache));
         for stage in self.stages.lock().values() {
             _ = stage.commands.send(StageCommand::ClearCache);
         }
@@ -237,14 +246,29 @@ impl StageHost {
             outbound,
             inbound: None,
             pages,
+            drafter: None,
             clients: HashMap::new(),
             commands: command_sender.clone(),
             status: status_sender,
         };
-        let tasks =
-            [tokio::spawn(link.maintain_connection()), tokio::spawn(driver.run_protocol(commands, outbound_events))];
+        let (drafter, addresses) = watch::channel(None);
+        let drafter_link = maintain_drafter_link(self.transport.clone(), addresses, command_sender.clone());
+        let tasks = [
+            tokio::spawn(link.maintain_connection()),
+            tokio::spawn(driver.run_protocol(commands, outbound_events)),
+            tokio::spawn(drafter_link),
+        ];
         let _tasks = tasks.map(AbortOnDropHandle::new);
-        RunningStage { host: self.clone(), address, executor_id, commands: command_sender, status, hop_fault, _tasks }
+        RunningStage {
+            host: self.clone(),
+            address,
+            executor_id,
+            commands: command_sender,
+            status,
+            hop_fault,
+            drafter,
+            _tasks,
+        }
     }
 
     pub(crate) fn allocate_id(&self) -> u64 {
@@ -281,6 +305,12 @@ impl RunningStage {
     /// New requests belong to the plan `epoch`, or to the chain's first plan if that is later.
     pub fn set_plan_epoch(&self, epoch: u64) {
         _ = self.commands.send(StageCommand::SetPlanEpoch(epoch));
+    }
+
+    /// Only the first stage connects to it.
+    pub fn set_drafter(&self, address: Option<DrafterAddress>) {
+        let address = address.filter(|_| self.address.stage_index == 0);
+        self.drafter.send_if_modified(|current| std::mem::replace(current, address) != address);
     }
 
     pub fn watch_status(&self) -> watch::Receiver<StageStatus> {

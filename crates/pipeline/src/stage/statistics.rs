@@ -48,6 +48,11 @@ impl Statistics {
         self.counters.lock().busy_nanoseconds += duration.as_nanos() as u64;
     }
 
+    pub fn record_draft_model_time(&self, duration: Duration) {
+        self.record_busy_time(duration);
+        self.counters.lock().draft_model_nanoseconds += duration.as_nanos() as u64;
+    }
+
     pub fn record_issued_work(&self, work: &Work) {
         let mut counters = self.counters.lock();
         work.add_to_traffic(&mut counters.traffic);

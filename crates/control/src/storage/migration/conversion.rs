@@ -21,6 +21,7 @@ use std::sync::Arc;
 pub fn convert_state(state: &released::State) -> State {
     let released::Version { generation, voter_epoch, index, term } = state.version;
     State {
+        drafters: Table::default(),
         version: Version { generation, voter_epoch, index, term },
         header: convert_header(&state.header),
         models: state.workloads.convert_to_row(convert_model(state)),
@@ -52,7 +53,8 @@ pub fn convert_unmerged_changes(changes: released::UnmergedChanges, committed: &
     // The release has already found this request to be the later one.
     let revision = committed.get_model().map(|model| model.latest_revision).unwrap_or_default().build_successor(0, 0);
     let convert_request = |(workload, _): &(released::Workload, u64)| {
-        let selection = ModelSelection { revision, workload: convert_workload(workload).into(), source: None };
+        let selection =
+            ModelSelection { revision, workload: convert_workload(workload).into(), source: None, draft: None };
         (revision, ModelState::new(selection).into())
     };
     UnmergedChanges {
@@ -84,7 +86,7 @@ fn convert_model(state: &released::State) -> Option<ModelState> {
     let convert_selection = |role, unix_seconds: u64| {
         let (nonce, workload) = state.workloads.get_changed_index(&role).zip(state.workloads.get_row(&role))?;
         let revision = Revision { unix_milliseconds: unix_seconds.saturating_mul(1000), nonce };
-        Some(ModelSelection { revision, workload: convert_workload(workload).into(), source: None })
+        Some(ModelSelection { revision, workload: convert_workload(workload).into(), source: None, draft: None })
     };
     let times = state.request_times.get_row(&());
     let requested = convert_selection(released::WorkloadRole::Requested, times.map_or(0, |times| times.latest))?;

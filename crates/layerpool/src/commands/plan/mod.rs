@@ -51,6 +51,7 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
     let request = ModelRequest {
         source: options.model.to_string(),
         options: ModelOptions {
+            draft: None,
             session_count: Some(options.sessions),
             context_tokens: options.context,
             forced_placement: None,

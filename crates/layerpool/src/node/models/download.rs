@@ -7,7 +7,7 @@ use super::{
 use crate::node::defaults::resolve_cache_directory;
 use anyhow::ensure;
 use layerpool_hub::{ModelCache, ModelSource, inspect_model, open_model};
-use layerpool_model::{Activity, MetadataEncoding, ModelFile, ModelHeader, ProgressCallback};
+use layerpool_model::{Activity, MetadataEncoding, ModelFile, ModelHeader, ModelMetadata, ProgressCallback};
 use layerpool_planner::Workload;
 use layerpool_platform::IdleSleepBlock;
 use layerpool_store::SourceHandle;
@@ -139,7 +139,8 @@ impl ShardSupply {
     ) -> anyhow::Result<bool> {
         let cache = self.build_cache(HEADER_OUTAGE_TIMEOUT)?;
         let download_limit_bytes = cache.download_limit_bytes;
-        let (header, is_remote) = tokio::task::spawn_blocking(move || inspect_model(&source, &cache)).await??;
+        let (ModelMetadata { header, .. }, is_remote) =
+            tokio::task::spawn_blocking(move || inspect_model(&source, &cache)).await??;
         let has_shape = has_shard_sizes(&header, manifest);
         if has_shape && is_remote {
             // An outdated state may still select a model whose download the user has deleted.

@@ -6,6 +6,7 @@
 mod backups;
 mod capacity;
 mod download;
+mod draft;
 mod facts;
 mod request;
 mod selection;
@@ -13,7 +14,7 @@ mod startup;
 mod supply;
 
 pub use download::convert_progress;
-pub use request::{ModelOptions, ModelRequest, format_absolute_source};
+pub use request::{ModelOptions, ModelRequest, format_absolute_source, parse_draft_source};
 pub use selection::{ModelSettings, UnfinishedStart};
 pub use supply::OpenedModel;
 

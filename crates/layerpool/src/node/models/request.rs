@@ -1,9 +1,10 @@
 //! The model arguments of a command, and the workload that they describe.
 
+use super::draft::{NO_DRAFT, check_draft_source, describe_refusal};
 use crate::node::defaults::{
     DEFAULT_SESSION_COUNT, check_session_count, resolve_cache_directory, resolve_context_tokens,
 };
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use layerpool_engine::build_profile;
 use layerpool_hub::{ModelCache, ModelSource, inspect_model};
 use layerpool_planner::{ForcedStage, Workload};
@@ -24,6 +25,9 @@ pub struct ModelOptions {
     pub session_count: Option<u32>,
     pub context_tokens: Option<u32>,
     pub forced_placement: Option<Vec<ForcedStage>>,
+    /// Like `ModelRequest::source`, or `NO_DRAFT`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub draft: Option<String>,
 }
 
 impl ModelRequest {
@@ -39,9 +43,14 @@ impl ModelRequest {
     }
 
     pub(super) fn inspect_through_cache(&self, cache: &ModelCache) -> anyhow::Result<(Workload, bool)> {
-        let (header, is_remote) = inspect_model(&self.source.parse()?, cache)?;
+        let (metadata, is_remote) = inspect_model(&self.source.parse()?, cache)?;
+        if let Some(source) = self.options.draft.as_deref().filter(|&source| source != NO_DRAFT) {
+            check_draft_source(&metadata, source, cache).with_context(|| describe_refusal(source))?;
+        }
+        let profile = build_profile(&metadata.header)?;
+        drop(metadata);
         layerpool_platform::release_free_heap();
-        Ok((self.options.build_workload(ContentHash([0; 32]), build_profile(&header)?.into(), None)?, is_remote))
+        Ok((self.options.build_workload(ContentHash([0; 32]), profile.into(), None)?, is_remote))
     }
 }
 
@@ -80,4 +89,13 @@ pub fn format_absolute_source(source: &ModelSource) -> anyhow::Result<String> {
         ModelSource::Path(path) => ModelSource::Path(std::path::absolute(path)?).to_string(),
         _ => source.to_string(),
     })
+}
+
+/// The value of `ModelOptions::draft` for the text of `--draft`.
+pub fn parse_draft_source(text: &str) -> anyhow::Result<String> {
+    if text.trim().eq_ignore_ascii_case(NO_DRAFT) {
+        Ok(NO_DRAFT.into())
+    } else {
+        format_absolute_source(&text.parse()?)
+    }
 }

@@ -106,7 +106,7 @@ pub(super) enum HubAccess {
     Download,
 }
 
-/// Pairs each source of `node` with each model that is selected or has a chain.
+/// Pairs each source of `node` with each model that is selected or has a chain, and a draft model with its own.
 pub(super) fn assign_sources(
     view: &ControlView,
     settings: &ModelSettings,
@@ -142,6 +142,11 @@ pub(super) fn assign_sources(
             };
             assignments.insert(key, (role, access));
         }
+    }
+    let drafts = view.model.iter().flat_map(|model| model.iter_selections()).flat_map(|selection| &selection.draft);
+    for draft in drafts.filter(|draft| draft.source.node == node) {
+        let key = SourceKey { location: draft.source.location.clone(), model: draft.model.hash };
+        assignments.insert(key, (SourceRole::Selected, HubAccess::Download));
     }
     assignments
 }
@@ -232,7 +237,8 @@ mod tests {
             Arc::new(Workload { model, profile, session_count: 1, context_tokens: 64, forced_placement: None });
         let source = source_node.map(|node| SelectedSource { node, location: "selected".into(), start_request: None });
         let revision = Revision::default().build_successor(1, 0);
-        let model = Some(ModelState::new(ModelSelection { revision, workload: workload.clone(), source }).into());
+        let model =
+            Some(ModelState::new(ModelSelection { revision, workload: workload.clone(), source, draft: None }).into());
         ControlView { model, requested_workload: Some(workload), ..ControlView::default() }
     }
 

@@ -29,7 +29,9 @@ impl ShardSupply {
             return self.finish_start(UnfinishedStart::new(request, Some(Revision::default()))).await;
         }
         if is_copy(&request) && request.options != ModelOptions::default() {
-            tracing::warn!("with --join, --sessions, --context and --placement are ignored; use `layerpool model set`");
+            tracing::warn!(
+                "with --join, --sessions, --context, --draft and --placement are ignored; use `layerpool model set`"
+            );
         }
         Ok(())
     }
@@ -49,6 +51,7 @@ impl ShardSupply {
         };
         start.options.session_count = options.session_count.or(start.options.session_count);
         start.options.context_tokens = options.context_tokens.or(start.options.context_tokens);
+        start.options.draft = options.draft.clone().or(start.options.draft);
         let request = ModelRequest { source: start.request.source.clone(), options: start.options.clone() };
         let (workload, _) = request.read_workload().await?;
         self.context.data_directory.update_settings(|settings| settings.models.unfinished_start = Some(start))?;
@@ -136,7 +139,8 @@ impl ShardSupply {
         let opened = self.open_request(&request, None).await?;
         let _lock = self.start_lock.lock().await;
         let source = SelectedSource { start_request: Some(request_hash), ..opened.source.clone() };
-        let selection = ModelSelection::new(replaced, apply_options(&opened.workload)?, Some(source));
+        let mut selection = ModelSelection::new(replaced, apply_options(&opened.workload)?, Some(source));
+        let _draft = self.select_draft(&mut selection, get_options().draft.as_deref()).await?;
         let change = SelectionChange::Select { selection, replaced, is_provisional: false };
         loop {
             match self.context.control.change_selection(change.clone()).await {

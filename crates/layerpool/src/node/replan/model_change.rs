@@ -3,6 +3,7 @@
 use super::{BLOCKED_TIMEOUT, POLL_INTERVAL, PlanCommands};
 use crate::node::{
     admin::is_model_lost,
+    draft_status::wait_for_drafter,
     models::{ModelOptions, ModelRequest, OpenedModel},
 };
 use anyhow::{Context, bail, ensure};
@@ -18,10 +19,9 @@ impl PlanCommands {
     pub(in crate::node) async fn change_model(
         &self,
         source: Option<String>,
-        session_count: Option<u32>,
-        context_tokens: Option<u32>,
+        options: ModelOptions,
     ) -> anyhow::Result<String> {
-        let (mut id, options) = (0, ModelOptions { session_count, context_tokens, forced_placement: None });
+        let mut id = 0;
         self.model_changes.send_modify(|ids| {
             id = ids.last().map_or(0, |last| last + 1);
             ids.insert(id);
@@ -56,8 +56,10 @@ impl PlanCommands {
         };
         let (workload, source) = match &opened {
             Some(opened) => (opened.workload.clone(), Some(opened.source.clone())),
-            None => self.inherit_model(&view, options).await?,
+            None => self.inherit_model(&view, options.clone()).await?,
         };
+        let mut selection = ModelSelection::new(replaced, workload.clone(), source);
+        let _draft = self.shards.select_draft(&mut selection, options.draft.as_deref()).await?;
         // Such a change needs no further resources, and may be what supplies the shards of a cluster that lacks slots.
         let needs_no_resources = self.context.get_view().workload.as_ref().is_some_and(|served| {
             (served.session_count, served.context_tokens) == (workload.session_count, workload.context_tokens)
@@ -76,13 +78,18 @@ impl PlanCommands {
 
         let earlier_view = self.context.get_view();
         let is_provisional = !needs_no_resources && earlier_view.active_epoch > 0;
-        let selection = ModelSelection::new(replaced, workload, source);
         let change = SelectionChange::Select { selection: selection.clone(), replaced, is_provisional };
         match self.context.control.change_selection(change).await {
             Err(error @ ControlError::Refused(_)) => return Err(error).context(describe_refusal(&selection.workload)),
             result => result?,
         }
-        self.wait_for_selection(&selection, is_provisional, &earlier_view).await
+        let outcome = self.wait_for_selection(&selection, is_provisional, &earlier_view).await?;
+        let had_draft = earlier_view.model.as_ref().is_some_and(|model| model.get_current().draft.is_some());
+        Ok(match wait_for_drafter(&self.context).await {
+            Some(description) => format!("{outcome} Draft model: {description}."),
+            None if had_draft => format!("{outcome} It has no draft model."),
+            None => outcome,
+        })
     }
 
     /// Waits until `selection` serves. A provisional one that cannot is withdrawn. `earlier_view` precedes its commit.

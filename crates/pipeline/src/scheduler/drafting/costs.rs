@@ -23,6 +23,11 @@ impl DraftCosts {
         probability * (1.0 - self.per_work) >= MIN_EXPECTED_SAVING
     }
 
+    /// No less probable draft repays its time, in a work of its own or in another. At most 1.
+    pub fn get_min_probability(&self) -> f32 {
+        (MIN_EXPECTED_SAVING / (1.0 - self.per_work)).min(self.per_row).min(1.0)
+    }
+
     /// Those of the first `row_limit` `drafts` after a work's first row that maximize its expected tokens per time.
     pub fn select_drafts(&self, mut drafts: impl Iterator<Item = Draft>, row_limit: usize) -> Vec<Draft> {
         let (mut selected, mut probability, mut token_count, mut best_rate) = (Vec::new(), 1.0, 1.0, 0.0);

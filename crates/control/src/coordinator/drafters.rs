@@ -1,0 +1,49 @@
+//! Assigns the draft model to nodes. This follows every other change of a step, so the entry that gives a drafter's
+//! memory to a chain also removes the drafter.
+
+use super::{Step, health::Health};
+use crate::{members::is_reachable, state::State};
+use layerpool_planner::{DrafterAssignments, DrafterInputs, Pool, PoolNode, plan_drafters, sum_shard_disk_bytes};
+use layerpool_types::{DrafterOutcome, NodeId, ShardSet};
+use std::collections::BTreeMap;
+
+pub(super) fn update_drafters(step: &mut Step, health: &Health) {
+    let current = step.draft.drafters.iter_rows().map(|(node, row)| (node, (**row).clone())).collect();
+    let assignments = plan_assignments(step, health, &current).unwrap_or_default();
+    for node in current.keys().filter(|node| !assignments.contains_key(node)) {
+        step.draft.drafters.remove_row(node);
+    }
+    assignments.into_iter().for_each(|(node, assignment)| step.draft.drafters.insert_row(node, assignment));
+}
+
+fn plan_assignments(step: &Step, health: &Health, current: &DrafterAssignments) -> Option<DrafterAssignments> {
+    let state = &step.draft;
+    let selection = state.get_model()?.get_current();
+    let (draft, workload) = (&selection.draft.as_ref()?.model, &*selection.workload);
+    let mut stored_shards = list_stored_shards(state);
+    let nodes = step.members.iter().filter(|(id, _)| state.is_admitted(id)).map(|(&id, member)| {
+        let has_failed = matches!(member.facts.find_drafter_outcome(draft.hash), Some(DrafterOutcome::Failed(_)));
+        let is_present = is_reachable(step.members, &id) && !health.is_silent(step.now, &id) && !has_failed;
+        let links = (member.link.uplink, member.link.downlink);
+        let keys = stored_shards.remove(&id).filter(|_| !member.facts.storage.source_models.contains(&workload.model));
+        let other_model_disk_bytes = sum_shard_disk_bytes(&workload.profile, keys.into_iter().flatten());
+        (id, PoolNode { other_model_disk_bytes, ..PoolNode::from_facts(&member.facts, draft.hash, is_present, links) })
+    });
+    let pool = &Pool { nodes: nodes.collect(), ..Pool::default() };
+    let chains = &Vec::from_iter(state.chains.iter_rows().map(|(_, chain)| &**chain));
+    let targets = state.list_chains().filter(|(_, chain, status)| chain.model == workload.model && status.is_target());
+    // Chains that another model replaces have drafts until they stop serving.
+    let drafter_count = targets.count().max(1);
+    Some(plan_drafters(&DrafterInputs { draft, workload, pool, chains, drafter_count, current }))
+}
+
+/// The shards of each node's stages and backups.
+fn list_stored_shards(state: &State) -> BTreeMap<NodeId, ShardSet> {
+    let mut shards = BTreeMap::from_iter(state.backups.iter_rows().map(|(node, keys)| (node, ShardSet::clone(keys))));
+    for (_, chain) in state.chains.iter_rows() {
+        for stage in &chain.stages {
+            shards.entry(stage.node).or_default().extend(stage.list_shards(chain.get_layer_count()));
+        }
+    }
+    shards
+}

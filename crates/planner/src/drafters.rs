@@ -1,0 +1,150 @@
+//! Where the draft model runs: in the memory that the chains leave, once for each chain if that is possible.
+
+use crate::{
+    Pool, PoolNode, Workload, compute_node_bytes, compute_stage_memory, get_shard_disk_bytes, get_usable_bytes,
+    list_weight_shards, pass_time::Batch, sum_assigned_bytes,
+};
+use layerpool_types::{
+    Availability, Chain, ComputeSpeed, DraftModel, DrafterAssignment, ModelProfile, NodeId, PAGE_TOKENS, StageMemory,
+    count_pages,
+};
+use std::collections::BTreeMap;
+
+/// A drafter beside a stage gets only that stage's idle time, and takes it from speculative works.
+const SHARED_NODE_FACTOR: f64 = 4.0;
+/// A drafter moves only to a node that is this many times better.
+const MOVE_FACTOR: f64 = 2.0;
+/// The cache holds at least this part of one context. Streams that do not fit get no drafts.
+const MIN_CONTEXT_DIVISOR: u32 = 4;
+
+pub type DrafterAssignments = BTreeMap<NodeId, DrafterAssignment>;
+
+pub struct DrafterInputs<'a> {
+    pub draft: &'a DraftModel,
+    pub workload: &'a Workload,
+    /// Its shards are those of `draft`, and `other_model_disk_bytes` counts those of the chains and their standbys.
+    pub pool: &'a Pool,
+    /// All that hold memory. Those of `workload` get drafts.
+    pub chains: &'a [&'a Chain],
+    /// The number of chains once the pending ones have activated.
+    pub drafter_count: usize,
+    pub current: &'a DrafterAssignments,
+}
+
+/// The tokenizer and the grammar workers are those of the served model.
+pub fn compute_drafter_memory(profile: &ModelProfile, page_count: u32) -> StageMemory {
+    let mut memory = compute_stage_memory(profile, 0..profile.layers.len() as u32, page_count, PAGE_TOKENS);
+    memory.scratch_bytes -= profile.tokenizer_bytes + profile.grammar_worker_bytes;
+    memory
+}
+
+pub fn count_min_drafter_pages(context_tokens: u32) -> u32 {
+    count_pages(1, context_tokens).div_ceil(MIN_CONTEXT_DIVISOR)
+}
+
+/// The time of one draft in a context of `position` tokens.
+pub(crate) fn estimate_draft_seconds(profile: &ModelProfile, speed: &ComputeSpeed, position: f64) -> f64 {
+    let (batch, shards) = (Batch::new(profile, 1), profile.layers.iter().chain([&profile.head]));
+    shards
+        .map(|shard| {
+            batch.compute_matrix_seconds(speed, shard) + batch.compute_attention_seconds(speed, shard, position)
+        })
+        .sum()
+}
+
+/// The best nodes run the model. With a single drafter, the next best keeps a backup.
+pub fn plan_drafters(inputs: &DrafterInputs) -> DrafterAssignments {
+    let DrafterInputs { draft, workload, current, .. } = *inputs;
+    let mut candidates = inputs.list_candidates();
+    candidates.sort_by(|a, b| a.cost.total_cmp(&b.cost));
+    let drafter_count = inputs.drafter_count.min(candidates.partition_point(|candidate| candidate.page_count > 0));
+    let backup = candidates.get(drafter_count).filter(|_| drafter_count == 1).map(|candidate| (candidate.node, 0));
+    let page_counts = candidates[..drafter_count].iter().map(|candidate| (candidate.node, candidate.page_count));
+    let mut assignments = DrafterAssignments::from_iter(page_counts.chain(backup).map(|(node, page_count)| {
+        let memory =
+            if page_count > 0 { compute_drafter_memory(&draft.profile, page_count) } else { StageMemory::default() };
+        (node, DrafterAssignment { model: draft.hash, page_count, memory, chains: Vec::new() })
+    }));
+    let chains = inputs.chains.iter().filter(|chain| chain.model == workload.model);
+    let mut chain_ids = Vec::from_iter(chains.map(|chain| chain.compute_id()));
+    // A chain keeps the drafter that has cached its conversations.
+    let chain_limit = chain_ids.len().div_ceil(drafter_count.max(1));
+    let mut drafters = Vec::from_iter(assignments.iter_mut().filter(|(_, assignment)| assignment.page_count > 0));
+    for (node, assignment) in &mut drafters {
+        let is_kept = |id: &mut _| current.get(node).is_some_and(|previous| previous.chains.contains(id));
+        assignment.chains.extend(chain_ids.extract_if(.., is_kept).take(chain_limit));
+    }
+    for id in chain_ids {
+        if let Some((_, assignment)) = drafters.iter_mut().min_by_key(|(_, assignment)| assignment.chains.len()) {
+            assignment.chains.push(id);
+            assignment.chains.sort();
+        }
+    }
+    assignments
+}
+
+struct Candidate {
+    node: NodeId,
+    /// Zero if the model does not fit the node's free memory. The cost is infinite then.
+    page_count: u32,
+    cost: f64,
+}
+
+impl DrafterInputs<'_> {
+    fn list_candidates(&self) -> Vec<Candidate> {
+        let mut chains_by_node = BTreeMap::<NodeId, Vec<&Chain>>::new();
+        for &chain in self.chains {
+            chain.stages.iter().for_each(|stage| chains_by_node.entry(stage.node).or_default().push(chain));
+        }
+        let max_page_count = self.chains.iter().map(|chain| chain.get_page_count()).max().unwrap_or(0);
+        let build_candidate = |(&id, node): (&NodeId, &PoolNode)| {
+            let mut chains = chains_by_node.remove(&id).unwrap_or_default();
+            chains.dedup();
+            self.build_candidate((id, node), &chains, max_page_count)
+        };
+        self.pool.nodes.iter().filter_map(build_candidate).collect()
+    }
+
+    fn build_candidate(
+        &self,
+        (id, node): (NodeId, &PoolNode),
+        chains: &[&Chain],
+        max_page_count: u32,
+    ) -> Option<Candidate> {
+        let (profile, workload) = (&*self.draft.profile, self.workload);
+        let speed = node.speed.filter(|_| node.is_present && node.availability == Availability::Available)?;
+        let missing_keys = list_weight_shards(profile).filter(|key| !node.shards.contains(key));
+        let missing_bytes: u64 = missing_keys.map(|key| get_shard_disk_bytes(profile, key)).sum();
+        if missing_bytes > node.disk_budget_bytes.saturating_sub(node.other_model_disk_bytes) {
+            return None;
+        }
+        let (own_chains, other_chains): (Vec<&Chain>, Vec<&Chain>) =
+            chains.iter().partition(|chain| chain.model == workload.model);
+        let used_bytes = compute_node_bytes(&workload.profile, &own_chains, id)
+            + sum_assigned_bytes(other_chains.iter().flat_map(|chain| &chain.stages), id)
+            + compute_drafter_memory(profile, 0).get_total_bytes();
+        let free_bytes = get_usable_bytes(node.budget_bytes).saturating_sub(used_bytes);
+        let fitting_count =
+            (free_bytes / compute_drafter_memory(profile, 1).cache_bytes.max(1)).min(max_page_count.into()) as u32;
+        if fitting_count < count_min_drafter_pages(workload.context_tokens) {
+            return Some(Candidate { node: id, page_count: 0, cost: f64::INFINITY });
+        }
+        let current = self.current.get(&id).filter(|current| current.model == self.draft.hash);
+        let current_count = current.map(|current| current.page_count);
+        // Another page count empties the cache.
+        let page_count =
+            current_count.filter(|&count| count <= fitting_count && count > fitting_count / 2).unwrap_or(fitting_count);
+        let link = Some(node.get_downlink()).filter(|link| !link.is_wired() && self.pool.nodes.len() > 1);
+        let seconds = estimate_draft_seconds(profile, &speed, f64::from(workload.context_tokens) / 4.0)
+            * if chains.is_empty() { 1.0 } else { SHARED_NODE_FACTOR }
+            + link.map_or(0.0, |link| f64::from(link.round_trip_microseconds) * 1e-6);
+        let move_factor = match current_count {
+            Some(1..) => 1.0,
+            Some(0) => MOVE_FACTOR,
+            None => 1.25 * MOVE_FACTOR,
+        };
+        // Few conversations fill their context.
+        let cache_factor = (f64::from(max_page_count) / f64::from(page_count)).sqrt();
+        Some(Candidate { node: id, page_count, cost: seconds * move_factor * cache_factor })
+    }
+}
