@@ -56,6 +56,11 @@ pub fn select_value_form<'a>(
         .map_or(ValueForm::AnyText, |each| ValueForm::RestrictedText(each.join(" | "))))
 }
 
+pub fn allows_only_strings(parameter: &Parameter) -> bool {
+    let examples = [Value::Null, json!(true), json!(0), json!([]), json!({})];
+    !parameter.alternatives.iter().flatten().any(|members| examples.iter().any(|example| allows_type(members, example)))
+}
+
 /// Whether `alternative` can match a value of the type of `example`.
 fn allows_type(alternative: &Alternative, example: &Value) -> bool {
     let has_type = |constant: &Value| std::mem::discriminant(constant) == std::mem::discriminant(example);

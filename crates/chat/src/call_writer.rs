@@ -23,7 +23,11 @@ fn write_call(format: &ToolFormat, call: &Value, index: usize) -> String {
     let argument_delimiters = format.argument_delimiters.map(|delimiters| delimiters.map(mark_delimiter));
     let arguments = match (&call["function"]["arguments"], argument_delimiters) {
         (Value::Object(arguments), Some([start, middle, end])) => {
-            arguments.iter().map(|(name, value)| format!("{start}{name}{middle}{}{end}", write_value(value))).collect()
+            let write_argument = |(name, value): (&String, &Value)| {
+                let middle = format.json_name_end.filter(|_| !value.is_string()).unwrap_or(&middle);
+                format!("{start}{name}{middle}{}{end}", write_value(value))
+            };
+            arguments.iter().map(write_argument).collect()
         }
         (arguments, _) => write_value(arguments),
     };

@@ -1,6 +1,6 @@
 //! The syntax of a block whose calls match their functions' schemas.
 
-use super::argument_type::{ValueForm, select_value_form};
+use super::argument_type::{ValueForm, allows_only_strings, select_value_form};
 use super::schema::{self, FunctionSchema, Parameter};
 use super::schema_limits::{check_byte_count, write_enforced_schema};
 use super::syntax::{Field, Lexeme, Node, NodeId, TreeBuilder};
@@ -187,6 +187,11 @@ impl SyntaxBuilder {
             head.extend([tree.add_node(Node::Optional(digit)); MAX_CALL_INDEX_DIGITS - 1]);
             head.push(tree.add_exact_text(self.format.call_delimiters[1]));
         }
+        // DeepSeek V4 writes an empty line in a call without arguments.
+        if self.format.json_name_end.is_some() {
+            let line_feed = tree.add_exact_text("\n");
+            head.push(tree.add_node(Node::Optional(line_feed)));
+        }
         let (head, label) = (tree.add_sequence(head), tree.add_node(Node::Label(Field::FunctionName, name.to_owned())));
         Ok(CallPart {
             complete: tree.add_sequence([head, label, arguments.complete]),
@@ -214,7 +219,7 @@ impl SyntaxBuilder {
             let form = select_value_form(&function, parameter, is_strict)
                 .map_err(|reason| ChatError::Schema(format!("the parameter {name:?} {reason}")))?;
             let is_raw = matches!(form, ValueForm::AnyText);
-            let value = self.add_tagged_value(form, &function, parameter, tagged, is_strict)?;
+            let values = self.add_tagged_values(form, &function, parameter, tagged, is_strict)?;
             // A mask within a tag that the schema refuses here would make the model's second choice part of the value.
             // So the model may write that tag, which is discarded, and is steered after it.
             let refused_tag = match (is_later_required, parts.len()) {
@@ -224,9 +229,19 @@ impl SyntaxBuilder {
             };
             let tree = &mut self.tree;
             let refused_tag = refused_tag.filter(|_| is_raw).map(|tag| tree.add_node(Node::Optional(tag)));
-            let head = tree.add_lazy_text(tagged.tags.build_argument_head(name));
+            let ArgumentTags { name_start, name_end, json_name_end, .. } = tagged.tags;
+            let head = tree.add_lazy_text([name_start, name, name_end].concat());
             let label = tree.add_node(Node::Label(Field::ArgumentName, (*name).to_owned()));
-            let argument = tree.add_sequence([head, label, value].into_iter().chain(refused_tag));
+            let [text, json] = match json_name_end {
+                Some(_) => values,
+                None => [Some(tree.add_choice(values.into_iter().flatten())), None],
+            };
+            let text = text.map(|value| tree.add_sequence([head, label, value].into_iter().chain(refused_tag)));
+            let json = json.zip(json_name_end).map(|(value, name_end)| {
+                let head = tree.add_lazy_text([name_start, name, name_end].concat());
+                tree.add_sequence([head, label, value])
+            });
+            let argument = tree.add_choice(text.into_iter().chain(json));
             let argument = if parameter.is_required { argument } else { tree.add_node(Node::Optional(argument)) };
             parts.push(argument);
             is_later_required |= parameter.is_required;
@@ -238,38 +253,38 @@ impl SyntaxBuilder {
         Ok(CallPart { complete: self.tree.add_sequence(parts.into_iter().rev()), string_prefix })
     }
 
-    /// A value with its padding and closing tag.
-    fn add_tagged_value(
+    /// A value as unquoted text and as JSON, each with its padding and closing tag. At least one is present.
+    fn add_tagged_values(
         &mut self,
         form: ValueForm,
         function: &FunctionSchema,
         parameter: &Parameter,
         tagged: TaggedNodes,
         is_strict: bool,
-    ) -> Result<NodeId, ChatError> {
+    ) -> Result<[Option<NodeId>; 2], ChatError> {
         let (padding, end) = (self.tree.add_exact_text(tagged.tags.value_padding[0]), tagged.tags.value_end);
-        let (mut texts, mut values) = (Vec::new(), Vec::new());
-        match form {
-            ValueForm::AnyText => texts.push(tagged.raw_text),
+        let has_json = matches!(form, ValueForm::Json { .. })
+            || tagged.tags.json_name_end.is_some() && !allows_only_strings(parameter);
+        let texts = match form {
+            ValueForm::AnyText => vec![tagged.raw_text],
             ValueForm::RestrictedText(expression) => {
-                texts.push(self.add_value_lexeme(Lexeme::RestrictedText { expression, end })?);
+                vec![self.add_value_lexeme(Lexeme::RestrictedText { expression, end })?]
             }
             ValueForm::Json { unquoted_constants } => {
-                texts.extend(
-                    unquoted_constants.iter().map(|constant| self.tree.add_lazy_text([constant, end].concat())),
-                );
-                let schema = write_enforced_schema(&function.build_standalone_schema(parameter), is_strict)?;
-                let json = self.add_json(Field::JsonValue, schema)?;
-                let end = self.tree.add_exact_text(end);
-                values.push(self.tree.add_sequence([padding, json, end]));
+                unquoted_constants.iter().map(|constant| self.tree.add_lazy_text([constant, end].concat())).collect()
             }
-        }
-        if !texts.is_empty() {
+        };
+        let json = has_json.then(|| {
+            let schema = write_enforced_schema(&function.build_standalone_schema(parameter), is_strict)?;
+            let parts = [padding, self.add_json(Field::JsonValue, schema)?, self.tree.add_exact_text(end)];
+            Ok::<_, ChatError>(self.tree.add_sequence(parts))
+        });
+        let text = (!texts.is_empty()).then(|| {
             let text = self.tree.add_choice(texts);
             let padded_text = self.tree.add_sequence([padding, text]);
-            values.push(self.tree.add_node(Node::Capture(Field::RawValue, padded_text)));
-        }
-        Ok(self.tree.add_choice(values))
+            self.tree.add_node(Node::Capture(Field::RawValue, padded_text))
+        });
+        Ok([text, json.transpose()?])
     }
 
     fn add_json(&mut self, field: Field, schema: String) -> Result<NodeId, ChatError> {

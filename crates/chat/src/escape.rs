@@ -8,6 +8,7 @@
 //! control tokens in its source get a mark, which no request can contain, and those without one are examined.
 
 use super::json_text::{is_inexact_number, rewrite_tokens};
+use layerpool_grammar::tool_format::DSML_TOKEN;
 use layerpool_tokenizer::Tokenizer;
 use regex::Regex;
 use serde_json::Value;
@@ -99,9 +100,11 @@ pub fn mark_control_tokens(tokenizer: &Tokenizer, mut text: &str) -> String {
     marked + text
 }
 
-/// Marks each bracket of a delimiter that the node writes, since a control token may start there.
+/// Marks each offset at which a control token may start in a delimiter that the node writes.
 pub fn mark_delimiter(delimiter: &str) -> String {
-    delimiter.replace('<', &format!("{TOKEN_MARK}<")).replace('[', &format!("{TOKEN_MARK}["))
+    ["<", "[", DSML_TOKEN]
+        .into_iter()
+        .fold(delimiter.to_owned(), |text, start| text.replace(start, &format!("{TOKEN_MARK}{start}")))
 }
 
 /// Removes the marks from a rendered text. Escapes each control token without one, unless `is_genuine` holds for its id.

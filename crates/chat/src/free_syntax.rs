@@ -49,11 +49,17 @@ fn add_call(tree: &mut TreeBuilder, format: &'static ToolFormat) -> NodeId {
     let name = add_field(tree, Field::FunctionName, FreeLexeme::FunctionName);
     let arguments = match ArgumentTags::from_format(format) {
         Some(tags) => {
+            let json_head = tags.json_name_end.map(|name_end| (name_end, Field::RawJson));
+            let add_value = |(name_end, field)| {
+                let parts =
+                    [add_delimiter(tree, name_end), add_field(tree, field, FreeLexeme::BalancedValue(tags.into()))];
+                tree.add_sequence(parts)
+            };
+            let values = Vec::from_iter([(tags.name_end, Field::RawValue)].into_iter().chain(json_head).map(add_value));
             let parts = [
                 add_delimiter(tree, tags.name_start),
                 add_field(tree, Field::ArgumentName, FreeLexeme::ArgumentName(tags.into())),
-                add_delimiter(tree, tags.name_end),
-                add_field(tree, Field::RawValue, FreeLexeme::BalancedValue(tags.into())),
+                tree.add_choice(values),
             ];
             let argument = tree.add_sequence(parts);
             tree.add_node(Node::Repetition(argument))

@@ -13,6 +13,8 @@ pub struct ArgumentTags {
     format: &'static ToolFormat,
     pub name_start: &'static str,
     pub name_end: &'static str,
+    /// Replaces `name_end` before JSON, in a format that states whether a value is a string.
+    pub json_name_end: Option<&'static str>,
     /// The whitespace before and after a value.
     pub value_padding: [&'static str; 2],
     pub closing_tag: &'static str,
@@ -40,11 +42,15 @@ impl ArgumentTags {
         let [name_start, middle, value_end] = format.argument_delimiters?;
         let (name_end, leading_padding) = middle.split_at(middle.trim_end().len());
         let value_padding = [leading_padding, &value_end[..value_end.len() - value_end.trim_start().len()]];
-        Some(Self { format, name_start, name_end, value_padding, closing_tag: value_end.trim(), value_end })
-    }
-
-    pub fn build_argument_head(&self, name: &str) -> String {
-        [self.name_start, name, self.name_end].concat()
+        Some(Self {
+            format,
+            name_start,
+            name_end,
+            json_name_end: format.json_name_end,
+            value_padding,
+            closing_tag: value_end.trim(),
+            value_end,
+        })
     }
 
     /// The tags that always follow the last argument of a call.
@@ -88,7 +94,8 @@ impl ArgumentTags {
     /// The name in the head at the start of `text`, and the text after that head.
     fn split_after_head<'a>(&self, text: &'a str) -> ScanResult<(&'a str, &'a str)> {
         let (name, rest) = self.split_after_name(strip_delimiter(text, self.name_start)?)?;
-        Ok((name, strip_delimiter(rest, self.name_end)?))
+        let json = self.json_name_end.map_or(Ok(None), |name_end| strip_optional_delimiter(rest, name_end))?;
+        Ok((name, json.map_or_else(|| strip_delimiter(rest, self.name_end), Ok)?))
     }
 
     /// The text after the first closing tag that closes nothing within the value, and that another argument or the end

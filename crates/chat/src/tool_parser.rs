@@ -197,7 +197,16 @@ impl ToolParser {
             } else {
                 let (text, alternatives) =
                     (tags.strip_delimiters(text), function.list_argument_alternatives(argument_name));
-                match convert_text(text, &alternatives, &validator, is_constrained) {
+                // The type that the head states applies if the schema allows it.
+                let stated_json = match field {
+                    Field::RawJson => compact_json(text),
+                    _ => tags.json_name_end.map(|_| Value::from(text).to_string()),
+                };
+                let is_valid = |json: &String| {
+                    json.parse().is_ok_and(|value| validator.matches_alternatives(&value, &alternatives))
+                };
+                let stated_result = stated_json.filter(is_valid).map(|json| (json, true));
+                match stated_result.unwrap_or_else(|| convert_text(text, &alternatives, &validator, is_constrained)) {
                     (json, false) if is_strict => return build_error(&format!("does not match its schema: {json}")),
                     (json, _) => json,
                 }

@@ -1,6 +1,6 @@
 //! Streaming conversion of tokens to text.
 
-use crate::tool_format::TOOL_FORMATS;
+use crate::tool_format::{DSML_TOKEN, TOOL_FORMATS};
 use layerpool_tokenizer::{HARMONY_MARKERS, Tokenizer};
 
 pub const THINK_START: &str = "<think>";
@@ -12,7 +12,7 @@ fn is_output_marker(tokenizer: &Tokenizer, text: &str) -> bool {
         return tokenizer.has_harmony_tokens();
     }
     let is_bracketed = text.starts_with(['<', '[']) && text.ends_with(['>', ']']);
-    is_bracketed
+    (is_bracketed || text == DSML_TOKEN)
         && ([THINK_START, THINK_END].contains(&text) || TOOL_FORMATS.iter().any(|format| format.contains_text(text)))
 }
 

@@ -22,6 +22,8 @@ pub struct ToolFormat {
     /// Before an argument's name, between the name and the value, and after the value. Such a value is JSON, except
     /// that a string has no quotes. Without these delimiters, the arguments are one JSON object.
     pub argument_delimiters: Option<[&'static str; 3]>,
+    /// Replaces the second of `argument_delimiters` before a value that is not a string.
+    pub json_name_end: Option<&'static str>,
 }
 
 /// Where a model writes a call without the start marker.
@@ -45,6 +47,7 @@ pub const HERMES: ToolFormat = ToolFormat {
     call_delimiters: [r#"{"name": ""#, r#"", "arguments": "#, "}"],
     has_call_index: false,
     argument_delimiters: None,
+    json_name_end: None,
 };
 const QWEN_CODER: ToolFormat = ToolFormat {
     signatures: &["<parameter="],
@@ -101,6 +104,18 @@ const DEEPSEEK_3_1: ToolFormat = ToolFormat {
     call_delimiters: ["<｜tool▁call▁begin｜>", "<｜tool▁sep｜>", "<｜tool▁call▁end｜>"],
     has_call_index: false,
     argument_delimiters: None,
+    json_name_end: None,
+};
+/// The one token that all tags of `DEEPSEEK_4` contain.
+pub const DSML_TOKEN: &str = "｜DSML｜";
+const DEEPSEEK_4: ToolFormat = ToolFormat {
+    signatures: &["<｜DSML｜tool_calls>", "dsml_token + 'tool_calls>"],
+    start_marker: "<｜DSML｜tool_calls>",
+    end_marker: Some("</｜DSML｜tool_calls>"),
+    call_delimiters: ["<｜DSML｜invoke name=\"", "\">\n", "</｜DSML｜invoke>"],
+    argument_delimiters: Some(["<｜DSML｜parameter name=\"", r#"" string="true">"#, "</｜DSML｜parameter>\n"]),
+    json_name_end: Some(r#"" string="false">"#),
+    ..MINIMAX
 };
 const GRANITE: ToolFormat = ToolFormat {
     signatures: &["<|tool_call|>"],
@@ -131,7 +146,8 @@ const LLAMA: ToolFormat = ToolFormat {
 };
 
 /// A format precedes those whose signature its templates contain too.
-pub const TOOL_FORMATS: [&ToolFormat; 12] = [
+pub const TOOL_FORMATS: [&ToolFormat; 13] = [
+    &DEEPSEEK_4,
     &MINIMAX,
     &QWEN_CODER,
     &GLM_4_7,

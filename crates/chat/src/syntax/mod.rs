@@ -45,6 +45,8 @@ pub enum Field {
     JsonValue,
     /// An unquoted value, with its padding and closing tag.
     RawValue,
+    /// Likewise, after a head which states that the value is not a string.
+    RawJson,
     /// The reasoning has ended within the block.
     Abandonment,
 }

@@ -1,6 +1,7 @@
 //! Chat templates and the parsing of replies, with minimal templates in each family's style.
 
 mod calls;
+mod deepseek_v4;
 mod harmony;
 mod prompts;
 mod spellings;
@@ -30,8 +31,22 @@ const MISTRAL: &str = "{# [TOOL_CALLS] #}";
 const MISTRAL_3: &str = "{# [TOOL_CALLS][ARGS] #}";
 const DEEPSEEK_3: &str = "{# function<｜tool▁sep｜> #}<think>\n\n";
 const DEEPSEEK_3_1: &str = "{# <｜tool▁calls▁begin｜> #}";
-const FAMILIES: [&str; 12] =
-    [HERMES, QWEN_CODER, GLM, GLM_4_7, MINIMAX, KIMI, LLAMA, GRANITE, MISTRAL, MISTRAL_3, DEEPSEEK_3, DEEPSEEK_3_1];
+const DEEPSEEK_4: &str = "{# <｜DSML｜tool_calls> #}<think>";
+const FAMILIES: [&str; 13] = [
+    HERMES,
+    QWEN_CODER,
+    GLM,
+    GLM_4_7,
+    MINIMAX,
+    KIMI,
+    LLAMA,
+    GRANITE,
+    MISTRAL,
+    MISTRAL_3,
+    DEEPSEEK_3,
+    DEEPSEEK_3_1,
+    DEEPSEEK_4,
+];
 const TAGGED_FAMILIES: [&str; 4] = [QWEN_CODER, GLM, GLM_4_7, MINIMAX];
 /// Renders neither tools nor calls.
 const PLAIN: &str =
@@ -377,9 +392,15 @@ fn generate_text(grammar: &str, extra_fragments: &[&str], random: &mut impl Rng)
         "</arg_value>\n<arg_key>",
         "</arg_value>\n</tool_call>",
     ];
+    const DSML_FRAGMENTS: [&str; 3] = [
+        "<｜DSML｜tool_calls>",
+        "</｜DSML｜parameter>\n<｜DSML｜parameter name=\"",
+        "</｜DSML｜parameter>\n</｜DSML｜invoke>",
+    ];
     let mut fragments: Vec<Vec<u32>> = FRAGMENTS
         .split(' ')
         .chain(VALUE_ENDS)
+        .chain(DSML_FRAGMENTS.into_iter().filter(|_| grammar.contains(tool_format::DSML_TOKEN)))
         .chain(extra_fragments.iter().copied())
         .map(|text| TOKENIZER.encode_text(text))
         .collect();
@@ -441,7 +462,7 @@ fn every_text_that_a_grammar_allows_parses_to_what_was_requested() {
                     Reasoning(_) => {}
                     // Only free text can repeat the end of a call.
                     InvalidCall(reason) => {
-                        assert!(TAGGED_FAMILIES.contains(source), "{output:?}");
+                        assert!(TAGGED_FAMILIES.contains(source) || *source == DEEPSEEK_4, "{output:?}");
                         assert!(!input.has_forced_format() && reason.contains("occurs again"), "{output:?}")
                     }
                 }

@@ -76,7 +76,8 @@ impl Reader<'_> {
             for (name, value) in arguments.as_object()? {
                 // The grammar discards the end of a call that lacks a required argument.
                 self.skip_delimiters(&end_tags);
-                self.0 = self.0.trim_start().strip_prefix(&format!("{name_start}{name}{name_end}"))?;
+                self.0 = self.0.trim_start().strip_prefix(&format!("{name_start}{name}"))?;
+                self.0 = self.0.strip_prefix(name_end).or_else(|| self.0.strip_prefix(format.json_name_end?))?;
                 [value_end, value_end.trim_start()].into_iter().find_map(|end| {
                     let rest = value.as_str().and_then(|text| self.0.strip_prefix(text)?.strip_prefix(end));
                     rest.map(|rest| self.0 = rest).or_else(|| self.skip_json(value, end))

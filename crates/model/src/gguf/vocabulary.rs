@@ -72,7 +72,7 @@ fn configure_pre_tokenizer(name: &str, options: &mut TokenizerOptions) -> Result
             options.composes_characters = true;
             &[QWEN2_PATTERN]
         }
-        "deepseek-v3" => &DEEPSEEK_V3_PATTERNS,
+        "deepseek-v3" | "joyai-llm" => &DEEPSEEK_V3_PATTERNS,
         "dbrx" | "smaug-bpe" => &[LLAMA3_PATTERN],
         "llama-bpe" | "llama3" | "llama-v3" => {
             (options.prefers_whole_words, options.adds_bos) = (true, true);
