@@ -142,6 +142,42 @@ pub fn apply_softmax(isa: Isa, values: &mut [f32]) {
     })
 }
 
+/// One of the rows that `pool_rows` averages. Each slice starts with one element for each column.
+#[derive(Clone, Copy)]
+pub struct PoolInput<'a> {
+    pub values: &'a [f32],
+    pub gates: &'a [f32],
+    pub biases: &'a [f32],
+}
+
+/// Sets each column of `output` to the mean of that column's values, weighted by the softmax of its `gates + biases`.
+/// The number of columns is a multiple of 16.
+pub fn pool_rows(isa: Isa, rows: &[PoolInput], output: &mut [f32]) {
+    assert!(output.len().is_multiple_of(MAX_LANES), "output has {} columns", output.len());
+    dispatch!(isa, |simd| {
+        for column in (0..output.len()).step_by(count_lanes(simd)) {
+            let mut maximum = simd.splat_floats(f32::NEG_INFINITY);
+            for row in rows {
+                maximum = simd.select_maximum(row.load_logits(simd, column), maximum);
+            }
+            let [mut sum, mut weight_sum] = [simd.splat_floats(0.0); 2];
+            for row in rows {
+                let weight = math::compute_exp(simd, simd.subtract_floats(row.load_logits(simd, column), maximum));
+                sum = simd.multiply_add(weight, simd.load_floats(&row.values[column..]), sum);
+                weight_sum = simd.add_floats(weight_sum, weight);
+            }
+            simd.store_floats(simd.divide_floats(sum, weight_sum), &mut output[column..]);
+        }
+    })
+}
+
+impl PoolInput<'_> {
+    #[inline(always)]
+    fn load_logits<S: Simd>(&self, simd: S, column: usize) -> S::Floats {
+        simd.add_floats(simd.load_floats(&self.gates[column..]), simd.load_floats(&self.biases[column..]))
+    }
+}
+
 /// `sums = fma(values, scale, sums)`.
 pub fn add_scaled(isa: Isa, sums: &mut [f32], values: &[f32], scale: f32) {
     assert_eq!(sums.len(), values.len(), "sums and values differ in length");

@@ -29,13 +29,13 @@ mod tensor_type;
 mod tiling;
 
 pub use attention::{
-    AttentionQueries, CHUNK_POSITIONS, KvMemory, KvPages, KvShape, MAX_INDEX_HEADS, PAGE_POSITIONS,
-    accumulate_attention_chunks, compute_attention, compute_attention_chunks, compute_index_scores,
-    merge_attention_chunks, store_position,
+    AttentionQueries, CHUNK_POSITIONS, KvMemory, KvPages, KvShape, MAX_INDEX_HEADS, MAX_POOLED_INDEX_WIDTH,
+    PAGE_POSITIONS, accumulate_attention_chunks, compute_attention, compute_attention_chunks, compute_index_scores,
+    merge_attention_chunks, store_position, store_record,
 };
 pub use elementwise::{
-    add_scaled, apply_clamped_gate, apply_layer_norm, apply_rms_norm, apply_silu_gate, apply_softmax, compute_exp,
-    compute_rms_factor, find_maximum, normalize_heads,
+    PoolInput, add_scaled, apply_clamped_gate, apply_layer_norm, apply_rms_norm, apply_silu_gate, apply_softmax,
+    compute_exp, compute_rms_factor, find_maximum, normalize_heads, pool_rows,
 };
 pub use gumbel::GumbelNoise;
 pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, choose_block_stride, quantize_input};
@@ -59,4 +59,6 @@ pub enum ShapeError {
     MatrixSize { row_count: usize, column_count: usize },
     #[error("attention head width {width} is not a multiple of 16 in 16..=1024")]
     HeadWidth { width: usize },
+    #[error("pooled key width {width} is not a multiple of 32 in 32..=1024")]
+    PooledWidth { width: usize },
 }

@@ -22,6 +22,11 @@ pub fn restrict_entries(table: &mut StoredTensor, expert_count: usize) {
     });
 }
 
+/// Converts 64-bit integers.
+pub fn narrow_entries(source: Extent) -> Extent {
+    map_entries(source, |bytes| u32::try_from(u64::from_le_bytes(bytes)).map_err(|_| u64::from_le_bytes(bytes)))
+}
+
 /// The error of `convert_entry` is an invalid expert.
 fn map_entries<const BYTES: usize>(
     source: Extent,

@@ -96,7 +96,7 @@ fn attend_block<S: Simd>(
     };
     let end_chunk = chunks.end + usize::from(chunks.len() >= MIN_CONTINUED_CHUNKS);
     let end_page = (last_position / PAGE_POSITIONS + 1).min(end_chunk * CHUNK_PAGES);
-    let stream = PageStream { kv: pages, pages: chunks.start * CHUNK_PAGES..end_page };
+    let stream = PageStream { kv: pages, pages: chunks.start * CHUNK_PAGES..end_page, last_position };
     let is_continued = matches!(destination, Destination::MergedPartial(_)) && chunks.start > 0;
     let mut lookahead = Lookahead::start_stream(&stream, is_continued && end_chunk > chunks.end, &mut scratch);
     let starts = scratch.take_slice::<usize>(block.len());

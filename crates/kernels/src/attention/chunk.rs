@@ -97,7 +97,7 @@ impl<'a, S: Simd> Chunk<'a, S> {
     #[inline(always)]
     fn load_chunk(&mut self, index: usize) {
         let (simd, shape, query_count) = (self.simd, self.stream.kv.shape, self.block.queries.len());
-        (self.first_position, self.page_count) = (index * CHUNK_POSITIONS, self.stream.list_pages(index).len());
+        (self.first_position, self.page_count) = (index * CHUNK_POSITIONS, self.stream.count_pages(index));
         let page_codes = PAGE_POSITIONS * (shape.key_width + shape.value_width);
         let step_count = self.page_count * count_product_steps::<S>(query_count, page_codes) + query_count;
         self.lookahead.start_chunk(self.stream, index, step_count);
@@ -149,10 +149,13 @@ impl<'a, S: Simd> Chunk<'a, S> {
                         latent_steps,
                         latent_keys,
                         KEY_SCALES,
-                        Some(&rotary_factors[..]),
+                        (!rotary_steps.is_empty()).then_some(&rotary_factors[..]),
                         &mut self.maximums[tile.clone()],
                     ),
                 ] {
+                    if steps.is_empty() {
+                        continue;
+                    }
                     let (key_scales, scores) = (&self.scales[section], &mut self.scores[tile.clone()]);
                     let mut writer = ScoreWriter::<S> { key_scales, rotary_factors, scores, maximums };
                     let operands = KeyOperands { steps, first_slot, panels: &[keys] };

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use super::latent::LatentRecords;
 use super::lookahead::{Lookahead, PageStream};
 use super::operands::KeyOperands;
-use super::page::{KEY_SCALES, SCALE_BYTES, load_scales};
+use super::page::{KEY_SCALES, SCALE_BYTES, SCALE_SECTION_COUNT, load_scales};
 use super::products::{ResultWriter, Tile, compute_products, count_product_steps};
 use super::queries::QueryBlock;
 use super::scratch::{Scratch, call_with_scratch};
@@ -17,6 +18,9 @@ use crate::tiling::Aligned;
 /// The codes of this many of the widest heads fit the scratch memory.
 pub const MAX_INDEX_HEADS: usize = 128;
 
+/// Pooled keys also need scratch memory for a transposed page.
+pub const MAX_POOLED_INDEX_WIDTH: usize = 512;
+
 /// Calls `receive_scores(first_position, scores)` for each of `chunks`, up to the position of the one row of `queries`.
 /// A position's score is the sum of `head_weights[head] * max(0, scale * dot(query, key))` over the heads, in order.
 pub fn compute_index_scores(
@@ -28,11 +32,13 @@ pub fn compute_index_scores(
     receive_scores: &mut dyn FnMut(usize, &[f32]),
 ) {
     assert_eq!((queries.row_count, queries.head_count), (1, head_weights.len()), "expected one row of weighted heads");
-    assert!(!pages.shape.is_latent && queries.head_count <= MAX_INDEX_HEADS);
+    assert!(pages.shape.list_key_parts().count() == 1 && queries.head_count <= MAX_INDEX_HEADS);
     let end_page = (queries.first_position / PAGE_POSITIONS + 1).min(chunks.end * CHUNK_PAGES);
-    let stream = &PageStream { kv: pages, pages: chunks.start * CHUNK_PAGES..end_page };
+    let stream =
+        &PageStream { kv: pages, pages: chunks.start * CHUNK_PAGES..end_page, last_position: queries.first_position };
     let query_bytes = QueryBlock::count_scratch_bytes(pages.shape, queries.head_count.next_multiple_of(TILE_QUERIES));
-    let byte_count = query_bytes + size_of_val(head_weights) + Lookahead::count_scratch_bytes(pages);
+    let record_bytes = usize::from(pages.shape.is_latent) * LatentRecords::count_scratch_bytes(pages.shape);
+    let byte_count = query_bytes + record_bytes + size_of_val(head_weights) + Lookahead::count_scratch_bytes(pages);
     call_with_scratch(byte_count, &mut |scratch| {
         dispatch!(isa, |simd| score_pages(simd, stream, queries, head_weights, scratch, receive_scores))
     });
@@ -54,22 +60,35 @@ fn score_pages<S: Simd>(
     for head in 0..head_count {
         factors[head] = head_weights[head] * block.queries[head].scales[0];
     }
+    let mut records = shape.is_latent.then(|| LatentRecords::new(shape, &mut scratch));
     for chunk in stream.pages.start / CHUNK_PAGES..stream.pages.end.div_ceil(CHUNK_PAGES) {
-        let [mut sums, mut scales] = [Aligned([[0.0; PAGE_POSITIONS]; CHUNK_PAGES]); 2];
-        let (mut panels, page_count) = ([&[][..]; CHUNK_PAGES], stream.list_pages(chunk).len());
+        let (mut sums, page_count) = (Aligned([[0.0; PAGE_POSITIONS]; CHUNK_PAGES]), stream.count_pages(chunk));
+        let mut scales = Aligned([sums.0; SCALE_SECTION_COUNT]);
         let step_count = page_count * count_product_steps::<S>(head_count, PAGE_POSITIONS * shape.key_width);
         lookahead.start_chunk(stream, chunk, step_count);
-        for (slot, page) in stream.list_pages(chunk).enumerate() {
-            load_scales(simd, page, KEY_SCALES, &mut scales.0[slot]);
-            panels[slot] = &page[SCALE_BYTES..];
+        let mut panels = [&[][..]; CHUNK_PAGES];
+        if let Some(records) = &mut records {
+            records.load_chunk(stream, chunk, &mut scales.0);
+        } else {
+            for (slot, page) in stream.list_pages(chunk).enumerate() {
+                load_scales(simd, page, KEY_SCALES, &mut scales.0[KEY_SCALES][slot]);
+                panels[slot] = &page[SCALE_BYTES..];
+            }
         }
-        for (tile, steps) in block.list_tiles() {
-            let operands = KeyOperands { steps, first_slot: 0, panels: &panels[..page_count] };
-            let mut writer = HeadSumWriter { factors: &factors[tile.clone()], sums: &mut sums.0 };
-            compute_products(simd, tile.len(), &operands, &mut writer, lookahead);
+        // All heads read a page while it is in the first-level cache.
+        for first_slot in 0..page_count {
+            let panel = match &mut records {
+                Some(records) => records.transpose_keys(simd, first_slot, lookahead),
+                None => panels[first_slot],
+            };
+            for (tile, steps) in block.list_tiles() {
+                let operands = KeyOperands { steps, first_slot, panels: &[panel] };
+                let mut writer = HeadSumWriter { factors: &factors[tile.clone()], sums: &mut sums.0 };
+                compute_products(simd, tile.len(), &operands, &mut writer, lookahead);
+            }
         }
         let (first_position, scores) = (chunk * CHUNK_POSITIONS, sums.0.as_flattened_mut());
-        scores.iter_mut().zip(scales.0.as_flattened()).for_each(|(score, scale)| *score *= scale);
+        scores.iter_mut().zip(scales.0[KEY_SCALES].as_flattened()).for_each(|(score, scale)| *score *= scale);
         receive_scores(first_position, &scores[..CHUNK_POSITIONS.min(queries.first_position + 1 - first_position)]);
     }
 }

@@ -20,24 +20,27 @@ const MAX_SHORT_REGION_BYTES: usize = 2304;
 pub struct PageStream<'a> {
     pub kv: &'a KvPages<'a>,
     pub pages: Range<usize>,
+    pub last_position: usize,
 }
 
 impl<'a> PageStream<'a> {
+    #[inline(always)]
+    pub fn count_pages(&self, chunk: usize) -> usize {
+        CHUNK_PAGES.min(self.pages.end.saturating_sub(chunk * CHUNK_PAGES))
+    }
+
     #[inline(always)]
     pub fn list_pages(&self, chunk: usize) -> impl ExactSizeIterator<Item = &'a [u8]> {
         let indexes = (chunk * CHUNK_PAGES..self.pages.end).take(CHUNK_PAGES);
         indexes.map(|index| self.kv.memory.get_page(self.kv.shape, self.kv.page_table[index] as usize))
     }
 
-    /// The latent record of each position of `list_pages`. The last selected position fills the rest of its page.
+    /// The latent record of each position of `count_pages`. That of `last_position` fills the rest of its page.
     #[inline(always)]
     pub fn list_records(&self, chunk: usize) -> impl Iterator<Item = &'a [u8]> {
-        let KvPages { shape, memory, page_table, selection, .. } = *self.kv;
-        (chunk * CHUNK_POSITIONS..self.pages.end * PAGE_POSITIONS).take(CHUNK_POSITIONS).map(move |index| {
-            let position = selection.map_or(index, |positions| positions[index.min(positions.len() - 1)] as usize);
-            let page = memory.get_page(shape, page_table[position / PAGE_POSITIONS] as usize);
-            &page[position % PAGE_POSITIONS * shape.get_position_bytes()..][..shape.get_position_bytes()]
-        })
+        let (kv, last_position) = (self.kv, self.last_position);
+        let positions = (chunk * CHUNK_POSITIONS..self.pages.end * PAGE_POSITIONS).take(CHUNK_POSITIONS);
+        positions.map(move |position| kv.get_record(position.min(last_position)))
     }
 }
 
@@ -54,9 +57,9 @@ pub struct Lookahead<'a> {
 }
 
 impl<'a> Lookahead<'a> {
-    /// The queue holds two chunks. Each has one region for each selected position, or up to two for each page.
+    /// The queue holds two chunks. Each has one region for each gathered position, or up to two for each page.
     fn count_regions(pages: &KvPages) -> usize {
-        2 * if pages.selection.is_some() { CHUNK_POSITIONS } else { 2 * CHUNK_PAGES }
+        2 * if pages.is_gathered() { CHUNK_POSITIONS } else { 2 * CHUNK_PAGES }
     }
 
     pub fn count_scratch_bytes(pages: &KvPages) -> usize {
@@ -93,8 +96,13 @@ impl<'a> Lookahead<'a> {
 
     #[inline(always)]
     fn queue_chunk(&mut self, stream: &PageStream, chunk: usize, first_slot: usize) {
-        if stream.kv.selection.is_some() {
-            stream.list_records(chunk).skip(first_slot * PAGE_POSITIONS).for_each(|record| self.queue_region(record));
+        if stream.kv.is_gathered() {
+            for record in stream.list_records(chunk).skip(first_slot * PAGE_POSITIONS) {
+                match self.regions[self.queued.clone()].last_mut() {
+                    Some([_, end]) if *end == record.as_ptr().addr() => *end += record.len(),
+                    _ => self.queue_region(record),
+                }
+            }
         } else {
             stream.list_pages(chunk).skip(first_slot).for_each(|page| self.queue_region(page));
         }

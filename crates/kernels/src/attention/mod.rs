@@ -21,10 +21,10 @@ mod softmax;
 use std::ops::Range;
 
 use self::block::{Destination, attend_queries};
-pub use self::index_scores::{MAX_INDEX_HEADS, compute_index_scores};
+pub use self::index_scores::{MAX_INDEX_HEADS, MAX_POOLED_INDEX_WIDTH, compute_index_scores};
 pub use self::memory::KvMemory;
 use self::merge::{PARTIAL_FIELD_COUNT, Totals};
-pub use self::page::store_position;
+pub use self::page::{store_position, store_record};
 use self::softmax::Softmaxes;
 use crate::simd::{MAX_LANES, dispatch};
 use crate::{Isa, OutputRows, ShapeError};
@@ -50,6 +50,8 @@ pub struct KvShape {
     key_width: usize,
     value_width: usize,
     is_latent: bool,
+    /// The positions that share one record, which is stored at the last of them.
+    pool_size: usize,
 }
 
 impl KvShape {
@@ -59,7 +61,7 @@ impl KvShape {
                 return Err(ShapeError::HeadWidth { width });
             }
         }
-        Ok(KvShape { key_width, value_width, is_latent: false })
+        Ok(KvShape { key_width, value_width, is_latent: false, pool_size: 1 })
     }
 
     /// A key is a normalized latent vector, which is also the value, followed by a rotary part. Their magnitudes
@@ -67,6 +69,15 @@ impl KvShape {
     pub fn with_latent_keys(latent_width: usize, rotary_width: usize) -> Result<KvShape, ShapeError> {
         Self::new(rotary_width, latent_width)?;
         Ok(KvShape { is_latent: true, ..Self::new(latent_width + rotary_width, latent_width)? })
+    }
+
+    /// Each `pool_size` positions have one key, which is also their value. Kernels that read such pages count these keys
+    /// instead of positions. `pool_size` is a power of two.
+    pub fn with_pooled_keys(width: usize, pool_size: usize) -> Result<KvShape, ShapeError> {
+        assert!(pool_size.is_power_of_two(), "pool_size {pool_size} is not a power of two");
+        // A transposition takes one vector of pairs from each record.
+        Self::new(width / 2, width).map_err(|_| ShapeError::PooledWidth { width })?;
+        Ok(KvShape { is_latent: true, pool_size, ..Self::new(width, width)? })
     }
 
     /// For `compute_index_scores`.
@@ -79,6 +90,10 @@ impl KvShape {
     fn list_key_parts(&self) -> impl Iterator<Item = Range<usize>> {
         let boundary = if self.is_latent { self.value_width } else { self.key_width };
         [0..boundary, boundary..self.key_width].into_iter().filter(|part| !part.is_empty())
+    }
+
+    pub fn get_pool_size(&self) -> usize {
+        self.pool_size
     }
 
     pub fn get_key_width(&self) -> usize {
@@ -105,11 +120,22 @@ pub struct KvPages<'a> {
     pub page_table: &'a [u32],
     selection: Option<&'a [u32]>,
     window_positions: usize,
+    /// The positions from this one are those of `tail_runs`.
+    tail_start: usize,
+    tail_runs: &'a [&'a [u8]],
 }
 
 impl<'a> KvPages<'a> {
     pub fn new(shape: KvShape, memory: KvMemory<'a>, page_table: &'a [u32]) -> Self {
-        KvPages { shape, memory, page_table, selection: None, window_positions: usize::MAX }
+        KvPages {
+            shape,
+            memory,
+            page_table,
+            selection: None,
+            window_positions: usize::MAX,
+            tail_start: usize::MAX,
+            tail_runs: &[],
+        }
     }
 
     /// Each query of `compute_attention` then attends only to its latest `position_count` positions, at least one.
@@ -127,6 +153,35 @@ impl<'a> KvPages<'a> {
     pub fn select_positions(self, positions: &'a [u32]) -> Self {
         assert!(self.shape.is_latent, "only latent keys are stored by position");
         KvPages { selection: Some(positions), ..self }
+    }
+
+    /// The first `position_count` positions of this sequence, and then the records of `store_record` in `runs`, of
+    /// which there is at least one.
+    pub fn append_records(self, position_count: usize, runs: &'a [&'a [u8]]) -> Self {
+        assert!(self.shape.is_latent, "only latent keys are stored by position");
+        KvPages { tail_start: position_count, tail_runs: runs, ..self }
+    }
+
+    /// Whether `PAGE_POSITIONS` consecutive records need not be one page.
+    #[inline(always)]
+    fn is_gathered(&self) -> bool {
+        self.selection.is_some() || self.shape.pool_size > 1 || !self.tail_runs.is_empty()
+    }
+
+    /// The latent record of position `index`.
+    #[inline(always)]
+    fn get_record(&self, index: usize) -> &'a [u8] {
+        let (record_bytes, pool_bits) = (self.shape.get_record_bytes(), self.shape.pool_size.trailing_zeros());
+        if let Some(tail_index) = index.checked_sub(self.tail_start) {
+            let (mut offset, mut runs) = (tail_index * record_bytes, self.tail_runs);
+            while offset >= runs[0].len() {
+                (offset, runs) = (offset - runs[0].len(), &runs[1..]);
+            }
+            return &runs[0][offset..][..record_bytes];
+        }
+        let position = ((self.selection.map_or(index, |positions| positions[index] as usize) + 1) << pool_bits) - 1;
+        let page = self.memory.get_page(self.shape, self.page_table[position / PAGE_POSITIONS] as usize);
+        &page[((position % PAGE_POSITIONS) >> pool_bits) * record_bytes..][..record_bytes]
     }
 }
 

@@ -16,6 +16,7 @@ use bytemuck::cast_slice;
 use super::quantization::{choose_key_scale, choose_value_scale, quantize_values};
 use super::{KvShape, MAX_HEAD_WIDTH, PAGE_POSITIONS};
 use crate::Isa;
+use crate::prefetch::CACHE_LINE_BYTES;
 use crate::simd::{Simd, dispatch, write_prefix};
 use crate::tiling::zero_prefix;
 
@@ -38,15 +39,17 @@ impl KvShape {
         if self.is_latent { KEY_SCALES } else { KEY_SCALES + 1 }
     }
 
+    /// Bytes of one key and value.
     #[inline(always)]
-    pub(super) fn get_position_bytes(&self) -> usize {
+    pub fn get_record_bytes(&self) -> usize {
         CODE_BYTES * (SCALE_SECTION_COUNT + self.key_width + if self.is_latent { 0 } else { self.value_width })
     }
 
     /// Bytes of one page of one KV head, a multiple of 64. The contents are opaque.
     #[inline(always)]
     pub fn get_page_bytes(&self) -> usize {
-        PAGE_POSITIONS * self.get_position_bytes()
+        ((PAGE_POSITIONS >> self.pool_size.trailing_zeros()).max(1) * self.get_record_bytes())
+            .next_multiple_of(CACHE_LINE_BYTES)
     }
 
     /// The offset of the value panel that starts at `first_dimension`.
@@ -62,25 +65,33 @@ pub fn store_position(isa: Isa, shape: KvShape, memory: &mut [u8], index: usize,
     assert_eq!((key.len(), value.len()), (shape.key_width, shape.value_width), "key or value has the wrong length");
     let (page_bytes, slot) = (shape.get_page_bytes(), index % PAGE_POSITIONS);
     let page = &mut memory[index / PAGE_POSITIONS * page_bytes..][..page_bytes];
+    if shape.is_latent {
+        let record_bytes = shape.get_record_bytes();
+        return store_record(isa, shape, key, &mut page[slot / shape.pool_size * record_bytes..][..record_bytes]);
+    }
     dispatch!(isa, |simd| {
-        let mut buffer = [MaybeUninit::uninit(); 2 * MAX_HEAD_WIDTH + SCALE_SECTION_COUNT];
-        let record = zero_prefix::<u16>(&mut buffer, shape.get_position_bytes() / CODE_BYTES);
-        let (codes, scales) = record.split_at_mut(record.len() - SCALE_SECTION_COUNT);
-        if shape.is_latent {
-            let (latent, rotary) = key.split_at(shape.value_width);
-            scales[0] = quantize_values(latent, choose_key_scale(simd, latent).max(choose_value_scale(latent)), codes);
-            scales[1] = quantize_values(rotary, choose_key_scale(simd, rotary), &mut codes[latent.len()..]);
-            page[slot * size_of_val(record)..][..size_of_val(record)].copy_from_slice(cast_slice(record));
-        } else {
-            let (key_codes, value_codes) = codes.split_at_mut(key.len());
-            scales[0] = quantize_values(key, choose_key_scale(simd, key), key_codes);
-            scales[1] = quantize_values(value, choose_value_scale(value), value_codes);
-            for (section, &scale) in scales.iter().enumerate() {
-                write_prefix(scale, &mut page[CODE_BYTES * (section * PAGE_POSITIONS + slot)..]);
-            }
-            store_key_codes(&mut page[SCALE_BYTES..], slot, key_codes);
-            store_value_codes(&mut page[shape.get_value_offset(0)..], slot, value_codes);
+        let mut buffer = [MaybeUninit::uninit(); 2 * MAX_HEAD_WIDTH];
+        let (key_codes, value_codes) = zero_prefix::<u16>(&mut buffer, key.len() + value.len()).split_at_mut(key.len());
+        let key_scale = quantize_values(key, choose_key_scale(simd, key), key_codes);
+        let value_scale = quantize_values(value, choose_value_scale(value), value_codes);
+        for (section, scale) in [key_scale, value_scale].into_iter().enumerate() {
+            write_prefix(scale, &mut page[CODE_BYTES * (section * PAGE_POSITIONS + slot)..]);
         }
+        store_key_codes(&mut page[SCALE_BYTES..], slot, key_codes);
+        store_value_codes(&mut page[shape.get_value_offset(0)..], slot, value_codes);
+    })
+}
+
+/// Writes one latent `key` to `record`, which has `get_record_bytes` bytes.
+pub fn store_record(isa: Isa, shape: KvShape, key: &[f32], record: &mut [u8]) {
+    assert!(shape.is_latent && key.len() == shape.key_width, "expected a latent key of {} values", shape.key_width);
+    dispatch!(isa, |simd| {
+        let mut buffer = [MaybeUninit::uninit(); MAX_HEAD_WIDTH + SCALE_SECTION_COUNT];
+        let words = zero_prefix::<u16>(&mut buffer, key.len() + SCALE_SECTION_COUNT);
+        let ((codes, scales), (latent, rotary)) = (words.split_at_mut(key.len()), key.split_at(shape.value_width));
+        scales[0] = quantize_values(latent, choose_key_scale(simd, latent).max(choose_value_scale(latent)), codes);
+        scales[1] = quantize_values(rotary, choose_key_scale(simd, rotary), &mut codes[latent.len()..]);
+        record.copy_from_slice(cast_slice(words));
     })
 }
 

@@ -58,11 +58,14 @@ impl Sequence {
 
     /// Stores `position_count` positions in pages of reverse order, whose other bytes are `stale_byte`.
     fn store_positions(&self, isa: Isa, position_count: usize, stale_byte: u8) -> Cache {
-        let (page_count, page_bytes) = (position_count.div_ceil(PAGE_POSITIONS), self.shape.get_page_bytes());
+        let pool_size = self.shape.get_pool_size();
+        let (page_count, page_bytes) =
+            ((position_count * pool_size).div_ceil(PAGE_POSITIONS), self.shape.get_page_bytes());
         let page_table: Vec<u32> = (0..page_count as u32).rev().collect();
         let mut memory = vec![stale_byte; page_count * page_bytes];
         for position in 0..position_count {
-            let index = page_table[position / PAGE_POSITIONS] as usize * PAGE_POSITIONS + position % PAGE_POSITIONS;
+            let pool_end = (position + 1) * pool_size - 1;
+            let index = page_table[pool_end / PAGE_POSITIONS] as usize * PAGE_POSITIONS + pool_end % PAGE_POSITIONS;
             store_position(isa, self.shape, &mut memory, index, &self.keys[position], &self.values[position]);
         }
         Cache { shape: self.shape, memory, page_table }
@@ -251,13 +254,44 @@ fn selected_positions_give_the_bits_of_a_sequence_of_only_those() {
 }
 
 #[test]
+fn pooled_keys_and_appended_records_give_the_bits_of_one_sequence() {
+    let mut sequence = Sequence::generate_random((512, 512), 700, 1, 20);
+    (sequence.shape, sequence.values) = (KvShape::with_pooled_keys(512, 1).unwrap(), sequence.keys.clone());
+    assert!(sequence.assert_accurate(3e-3) < 1e-3);
+    let (expected, record_bytes) = (get_bits(&sequence.attend_all(Isa::Scalar)), sequence.shape.get_record_bytes());
+    for isa in Isa::list_supported() {
+        for (pool_size, pooled_count) in [(4, 570), (128, 3), (128, 0)] {
+            sequence.shape = KvShape::with_pooled_keys(512, pool_size).unwrap();
+            let (cache, mut records) = (sequence.store_positions(isa, pooled_count, 0xFF), vec![0; 700 * record_bytes]);
+            for (record, key) in records.chunks_mut(record_bytes).zip(&sequence.keys) {
+                store_record(isa, sequence.shape, key, record);
+            }
+            let (first_run, last_run) = records[pooled_count * record_bytes..].split_at(5 * record_bytes);
+            let (runs, mut results) = ([first_run, &[], last_run], vec![f32::NAN; expected.len()]);
+            let pages = cache.get_pages().append_records(pooled_count, &runs);
+            compute_attention(isa, &pages, &sequence.select_queries(0..1, 0..20), OutputRows::new(&mut results, 0));
+            assert!(get_bits(&results) == expected, "{isa}, pool_size {pool_size}");
+        }
+    }
+}
+
+#[test]
 fn index_scores_match_double_precision_for_any_instruction_set_and_split() {
-    for (width, head_count, position_count) in
-        [(128, 32, 1100), (16, 1, 300), (80, 13, 512), (1024, MAX_INDEX_HEADS, 260)]
-    {
+    for (width, head_count, position_count, pool_size) in [
+        (128, 32, 1100, 1),
+        (16, 1, 300, 1),
+        (80, 13, 512, 1),
+        (1024, MAX_INDEX_HEADS, 260, 1),
+        (32, 5, 601, 4),
+        (MAX_POOLED_INDEX_WIDTH, MAX_INDEX_HEADS, 260, 16),
+    ] {
         let mut sequence = Sequence::generate_random((width, width), position_count, 1, head_count);
         sequence.shape = KvShape::without_values(width).unwrap();
         sequence.values.iter_mut().for_each(Vec::clear);
+        if pool_size > 1 {
+            (sequence.shape, sequence.values) =
+                (KvShape::with_pooled_keys(width, pool_size).unwrap(), sequence.keys.clone());
+        }
         let weights = SampleGenerator::new(1).generate_values(head_count, 1.0);
         let compute_scores = |isa, first_chunk_count: usize| {
             let (cache, mut scores) = (sequence.store_positions(isa, position_count, 0xFF), Vec::new());

@@ -113,3 +113,21 @@ fn rope_rotates_pairs_and_leaves_the_rest_of_each_head() {
         }
     }
 }
+
+#[test]
+fn pooling_matches_double_precision_for_any_instruction_set() {
+    let mut generator = SampleGenerator::new(5);
+    let rows = Vec::from_iter((0..128).map(|_| [1.0, 100.0, 3.0].map(|limit| generator.generate_values(48, limit))));
+    let inputs = Vec::from_iter(rows.iter().map(|[values, gates, biases]| PoolInput { values, gates, biases }));
+    let pool_inputs = |isa| {
+        let mut output = vec![f32::NAN; 48];
+        pool_rows(isa, &inputs, &mut output);
+        output
+    };
+    for (column, actual) in pool_inputs(Isa::Scalar).into_iter().enumerate() {
+        let weights = rows.iter().map(|[_, gates, biases]| libm::exp(f64::from(gates[column] + biases[column])));
+        let sum: f64 = weights.clone().zip(&rows).map(|(weight, row)| weight * f64::from(row[0][column])).sum();
+        assert_close(actual, sum / weights.sum::<f64>(), 1e-5);
+    }
+    Isa::list_supported().for_each(|isa| assert_eq!(get_bits(&pool_inputs(isa)), get_bits(&pool_inputs(Isa::Scalar))));
+}

@@ -1,5 +1,6 @@
 //! Translates `config.json` to GGUF's hyperparameter keys.
 
+use super::encodings::FP8_TILE_SIZE;
 use crate::architecture::{Architecture, read_head_size};
 use crate::assembly::StoredTensors;
 use crate::indexer::{LAYER_FLAGS_KEY, build_layer_flags};
@@ -128,8 +129,13 @@ pub fn add_defaults(config: &mut Value, model_type: &str) {
 }
 
 pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<Properties> {
-    if !(architecture.has_clamped_experts && config["quantization_config"]["quant_method"] == "mxfp4") {
-        require_supported(config, "quantization_config", &[])?;
+    let quantization = &config["quantization_config"];
+    match quantization["quant_method"].as_str() {
+        Some("mxfp4") if architecture.has_clamped_experts => {}
+        Some("fp8") if quantization["weight_block_size"] == json!([FP8_TILE_SIZE, FP8_TILE_SIZE]) => {
+            require_supported(quantization, "activation_scheme", &[json!("dynamic")])?
+        }
+        _ => require_supported(config, "quantization_config", &[])?,
     }
     require_supported(config, "hidden_act", &[json!("silu")])?;
     require_supported(config, "use_sliding_window", &[json!(false)])?;

@@ -1,5 +1,6 @@
 //! Hugging Face model directories: `config.json`, `tokenizer.json` and weights in one or several safetensors files.
 
+pub(crate) mod encodings;
 mod hyperparameters;
 mod packed_experts;
 mod reader;
@@ -8,10 +9,11 @@ mod tensor_names;
 mod vocabulary;
 
 use crate::architecture::ARCHITECTURES;
-use crate::assembly::{DEFAULT_TEMPLATE_NAME, StoredModel, StoredTensors};
+use crate::assembly::{DEFAULT_TEMPLATE_NAME, StoredModel};
 use crate::error::{invalid, require};
 use crate::file_set::FileOpener;
 use crate::{ModelError, Result, SamplingDefaults};
+use reader::RawTensors;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,7 +64,7 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     let mut chat_templates = read_templates(&tokenizer_config["chat_template"], file_names, opener)?;
     chat_templates.values_mut().for_each(|source| special_tokens::define_token_variables(source, &tokenizer_config));
 
-    let mut tensors = read_weights(file_names, opener)?;
+    let mut tensors = encodings::convert_tensors(read_weights(file_names, opener)?)?;
     hyperparameters::check_optional_tensors(&config, &tensors)?;
     let is_tied = config["tie_word_embeddings"] == true;
     require!(
@@ -86,12 +88,12 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
 }
 
 /// If several files have a tensor, the index selects one.
-fn read_weights(file_names: &BTreeSet<String>, opener: FileOpener) -> Result<StoredTensors> {
+fn read_weights(file_names: &BTreeSet<String>, opener: FileOpener) -> Result<RawTensors> {
     if file_names.contains(WEIGHTS_NAME) {
         return reader::read_tensors(WEIGHTS_NAME, opener(WEIGHTS_NAME)?);
     }
     let Index { weight_map } = read_json(INDEX_NAME, opener)?;
-    let (mut tensors, mut superseded_names) = (StoredTensors::new(), Vec::new());
+    let (mut tensors, mut superseded_names) = (RawTensors::new(), Vec::new());
     for file_name in BTreeSet::from_iter(weight_map.values()) {
         // This also keeps an index from naming a path outside the directory.
         require!(file_names.contains(file_name), "{INDEX_NAME} lists {file_name:?}, which is missing");

@@ -1,21 +1,13 @@
-//! Converts gpt-oss's experts to GGUF's layout while they are read. Their gate and up rows alternate. MXFP4 codes and
-//! scales are separate tensors of bytes, and float matrices are transposed.
+//! Converts gpt-oss's experts to GGUF's layout while they are read. Their gate and up rows alternate, and
+//! float matrices are transposed.
 
 use crate::Result;
 use crate::assembly::{StoredTensor, StoredTensors, count_tensor_bytes, require_shape};
 use crate::bytes::Extent;
 use crate::error::{invalid, require};
-use layerpool_kernels::TensorType;
 
-const BLOCK_COLUMNS: usize = 32;
-const BLOCK_CODE_BYTES: usize = BLOCK_COLUMNS / 2;
 /// A record has as many rows as divide their number, up to this.
 const MAX_RECORD_ROWS: usize = 96;
-
-/// Whether `name` is a tensor of bytes that [`take_packed_experts`] converts. No other function accepts such a name.
-pub fn is_packed_part(name: &str) -> bool {
-    name.ends_with("_proj_blocks") || name.ends_with("_proj_scales")
-}
 
 /// Removes the experts from `tensors`, and returns them under their GGUF names.
 pub fn take_packed_experts(tensors: &mut StoredTensors, layer_count: usize) -> Result<StoredTensors> {
@@ -27,10 +19,8 @@ pub fn take_packed_experts(tensors: &mut StoredTensors, layer_count: usize) -> R
                 let name = format!("{name}{suffix}");
                 tensors.remove(&name).ok_or_else(|| invalid!("tensor {name:?} is missing"))
             };
-            let matrices = match take_tensor("_blocks") {
-                Ok(codes) => join_blocks(&name, codes, take_tensor("_scales")?)?,
-                Err(_) => transpose_matrices(&name, take_tensor("")?)?,
-            };
+            let matrices = take_tensor("_blocks").or_else(|_| transpose_matrices(&name, take_tensor("")?))?;
+            get_stack_shape(&name, &matrices)?;
             let biases = take_tensor("_bias")?;
             require_shape(&format!("{name}_bias"), &biases, &matrices.shape[1..])?;
             require!(matrices.shape[1].is_multiple_of(roles.len()), "tensor {name:?} has an odd number of rows");
@@ -43,35 +33,6 @@ pub fn take_packed_experts(tensors: &mut StoredTensors, layer_count: usize) -> R
         }
     }
     Ok(converted)
-}
-
-/// A GGUF block has its scale, and then bytes that each hold columns `i` and `i + 16`. Here a byte holds two adjacent
-/// columns. In both, the lower column is in the low bits.
-fn join_blocks(name: &str, codes: StoredTensor, scales: StoredTensor) -> Result<StoredTensor> {
-    let [row_blocks, row_count, expert_count] = get_stack_shape(name, &scales)?;
-    require_shape(&format!("{name}_blocks"), &codes, &[BLOCK_CODE_BYTES, row_blocks, row_count, expert_count])?;
-    let record_rows = choose_record_rows(row_count);
-    let block_count = record_rows * row_blocks;
-    let produce_record = move |record: usize, output: &mut [u8]| {
-        let (mut code_bytes, mut scale_bytes) = (vec![0; block_count * BLOCK_CODE_BYTES], vec![0; block_count]);
-        codes.data.read_at((record * code_bytes.len()) as u64, &mut code_bytes)?;
-        scales.data.read_at((record * block_count) as u64, &mut scale_bytes)?;
-        let sources = code_bytes.as_chunks::<BLOCK_CODE_BYTES>().0.iter().zip(scale_bytes);
-        for (block, (codes, scale)) in output.as_chunks_mut::<{ 1 + BLOCK_CODE_BYTES }>().0.iter_mut().zip(sources) {
-            let get_code = |column: usize| (codes[column / 2] >> (4 * (column % 2))) & 15;
-            *block = std::array::from_fn(|index| match index {
-                0 => scale,
-                _ => get_code(index - 1) | get_code(index - 1 + BLOCK_CODE_BYTES) << 4,
-            });
-        }
-        Ok(())
-    };
-    let record_count = row_count / record_rows * expert_count;
-    Ok(StoredTensor {
-        tensor_type: TensorType::MXFP4,
-        shape: vec![row_blocks * BLOCK_COLUMNS, row_count, expert_count],
-        data: Extent::from_records(block_count * (1 + BLOCK_CODE_BYTES), record_count, produce_record),
-    })
 }
 
 fn transpose_matrices(name: &str, tensor: StoredTensor) -> Result<StoredTensor> {

@@ -1,8 +1,6 @@
 //! Parses the header of one safetensors file: a 64-bit length, then JSON, then the data.
 
 use super::MAX_JSON_BYTES;
-use super::packed_experts::is_packed_part;
-use crate::assembly::{StoredTensor, StoredTensors, count_tensor_bytes};
 use crate::bytes::Extent;
 use crate::error::{invalid, require};
 use crate::{ModelError, Result};
@@ -11,6 +9,51 @@ use serde_json::value::RawValue;
 use std::collections::BTreeMap;
 
 const LENGTH_BYTES: u64 = 8;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum DataType {
+    Float(TensorType),
+    Fp8,
+    /// A power of two, as the exponent bits of an `f32`.
+    Exponent,
+    /// Two FP4 codes, or an `Exponent`.
+    Byte,
+    I32,
+    I64,
+}
+
+const DATA_TYPES: [(&str, DataType); 9] = [
+    ("F32", DataType::Float(TensorType::F32)),
+    ("F16", DataType::Float(TensorType::F16)),
+    ("BF16", DataType::Float(TensorType::BF16)),
+    ("F8_E4M3", DataType::Fp8),
+    ("F8_E8M0", DataType::Exponent),
+    ("U8", DataType::Byte),
+    ("I8", DataType::Byte),
+    ("I32", DataType::I32),
+    ("I64", DataType::I64),
+];
+
+impl DataType {
+    pub fn get_bytes(self) -> usize {
+        match self {
+            Self::Float(tensor_type) => tensor_type.get_block_bytes(),
+            Self::Fp8 | Self::Exponent | Self::Byte => 1,
+            Self::I32 => 4,
+            Self::I64 => 8,
+        }
+    }
+}
+
+pub struct RawTensor {
+    pub data_type: DataType,
+    pub type_name: &'static str,
+    /// Innermost dimension first. It has at least one, and none is zero.
+    pub shape: Vec<usize>,
+    pub data: Extent,
+}
+
+pub type RawTensors = BTreeMap<String, RawTensor>;
 
 #[derive(serde::Deserialize)]
 struct Entry {
@@ -21,7 +64,7 @@ struct Entry {
 }
 
 /// The file's tensors under their own names.
-pub fn read_tensors(name: &str, file: Extent) -> Result<StoredTensors> {
+pub fn read_tensors(name: &str, file: Extent) -> Result<RawTensors> {
     let slice_part = |description: &str, offset: u64, length: u64| {
         let (file_bytes, end) = (file.get_length(), offset.saturating_add(length));
         let part = file.slice_range(offset, length);
@@ -36,30 +79,25 @@ pub fn read_tensors(name: &str, file: Extent) -> Result<StoredTensors> {
     let mut entries: BTreeMap<String, &RawValue> =
         serde_json::from_slice(&header).map_err(|error| invalid!("{name}: {error}"))?;
     entries.remove("__metadata__");
-    let mut tensors = StoredTensors::new();
+    let mut tensors = RawTensors::new();
     for (tensor_name, entry) in entries {
         let description = format!("tensor {tensor_name:?}");
         let Entry { dtype, mut shape, data_offsets: (start, end) } =
             serde_json::from_str(entry.get()).map_err(|error| invalid!("{name}: {description}: {error}"))?;
-        let tensor_type = match dtype.as_str() {
-            "F32" => TensorType::F32,
-            "F16" => TensorType::F16,
-            "BF16" => TensorType::BF16,
-            "U8" if is_packed_part(&tensor_name) => TensorType::MXFP4,
-            _ => return Err(ModelError::refuse_feature("tensor type", dtype)),
-        };
+        let known_type = DATA_TYPES.into_iter().find(|&(type_name, _)| type_name == dtype);
+        let (type_name, data_type) = known_type.ok_or_else(|| ModelError::refuse_feature("tensor type", dtype))?;
         shape.reverse();
-        let byte_count = match is_packed_part(&tensor_name) {
-            // Its shape counts bytes.
-            true => count_tensor_bytes(&tensor_name, TensorType::F16, &shape)? / 2,
-            false => count_tensor_bytes(&tensor_name, tensor_type, &shape)?,
-        };
+        let byte_count =
+            shape.iter().try_fold(data_type.get_bytes() as u64, |count, &size| count.checked_mul(size as u64));
+        let byte_count = byte_count.filter(|&count| count > 0 && !shape.is_empty());
+        let byte_count =
+            byte_count.ok_or_else(|| invalid!("{description} of type {type_name} cannot have the shape {shape:?}"))?;
         require!(
             end.checked_sub(start) == Some(byte_count),
             "{name}: {description} spans bytes {start} to {end}; expected {byte_count} bytes"
         );
         let data = slice_part(&description, start.saturating_add(LENGTH_BYTES + header_bytes), byte_count)?;
-        tensors.insert(tensor_name, StoredTensor { tensor_type, shape, data });
+        tensors.insert(tensor_name, RawTensor { data_type, type_name, shape, data });
     }
     Ok(tensors)
 }

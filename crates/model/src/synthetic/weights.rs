@@ -11,6 +11,7 @@
 use super::{SyntheticSpec, k_quants};
 use crate::assembly::{StoredTensor, count_tensor_bytes};
 use crate::bytes::Extent;
+use crate::safetensors::encodings::quantize_block;
 use crate::tensor_list::ExpectedTensor;
 use crate::{ModelConfig, ModelError, Result};
 use half::{bf16, f16};
@@ -176,16 +177,10 @@ fn draw_block(row_key: u64, block: u64, scales: &[f16; 256], output: &mut [u8; 2
     }
 }
 
-fn write_quantized_block(scale: f16, quants: [i8; BLOCK_COLUMNS], output: &mut [u8]) {
-    output[..2].copy_from_slice(&scale.to_le_bytes());
-    output[2..].copy_from_slice(&quants.map(|quant| quant as u8));
-}
-
 /// For float types, `output` may be shorter than a block.
 fn write_values(tensor_type: TensorType, values: [f32; BLOCK_COLUMNS], output: &mut [u8]) {
     if tensor_type == TensorType::Q8_0 {
-        let scale = values.iter().fold(0.0, |largest, value| value.abs().max(largest)) / 127.0;
-        return write_quantized_block(f16::from_f32(scale), values.map(|value| (value / scale).round() as i8), output);
+        return output.copy_from_slice(&quantize_block(values));
     }
     for (bytes, value) in output.chunks_exact_mut(tensor_type.get_block_bytes()).zip(values) {
         match tensor_type {

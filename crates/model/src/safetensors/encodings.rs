@@ -1,0 +1,129 @@
+//! Converts the tensors of types that GGUF lacks while they are read. Quantized matrices have a second tensor of scales.
+
+use super::reader::{DataType, RawTensor, RawTensors};
+use crate::assembly::{StoredTensor, StoredTensors};
+use crate::error::{invalid, require};
+use crate::expert_table::{is_expert_table, narrow_entries};
+use crate::{ModelError, Result};
+use half::f16;
+use layerpool_kernels::TensorType;
+
+/// Of MXFP4 and of Q8_0.
+const BLOCK_COLUMNS: usize = 32;
+const FP4_BLOCK_BYTES: usize = BLOCK_COLUMNS / 2;
+
+/// The rows and the columns that share an FP8 scale.
+pub const FP8_TILE_SIZE: usize = 128;
+
+/// The suffixes of the names of a matrix and of its scales.
+const SCALE_SUFFIXES: [(&str, &str); 3] =
+    [("_blocks", "_scales"), (".weight", ".scale"), (".weight", ".weight_scale_inv")];
+
+pub fn convert_tensors(mut tensors: RawTensors) -> Result<StoredTensors> {
+    let is_quantized = |tensor: &RawTensor| matches!(tensor.data_type, DataType::Byte | DataType::Fp8);
+    let names = Vec::from_iter(tensors.iter().filter(|(_, tensor)| is_quantized(tensor)).map(|(name, _)| name.clone()));
+    let mut converted = StoredTensors::new();
+    for name in names {
+        let take_scales = |(suffix, scale_suffix)| tensors.remove(&[name.strip_suffix(suffix)?, scale_suffix].concat());
+        if let Some(scales) = SCALE_SUFFIXES.into_iter().find_map(take_scales)
+            && let Some(codes) = tensors.remove(&name)
+        {
+            let description = format!(
+                "tensor {name:?} of the shape {:?} has scales of the shape {:?} and type {}",
+                codes.shape, scales.shape, scales.type_name
+            );
+            let tensor =
+                if codes.data_type == DataType::Fp8 { convert_fp8(codes, scales) } else { convert_fp4(codes, scales) };
+            converted.insert(name, tensor.ok_or_else(|| invalid!("{description}, which do not fit it"))?);
+        }
+    }
+    for (name, RawTensor { data_type, type_name, shape, data }) in tensors {
+        let is_integer = matches!(data_type, DataType::I32 | DataType::I64);
+        require!(is_integer || !is_expert_table(&name), "tensor {name:?} has the type {type_name}; expected integers");
+        let (tensor_type, data) = match data_type {
+            DataType::Float(tensor_type) => (tensor_type, data),
+            DataType::I32 if is_expert_table(&name) => (TensorType::F32, data),
+            DataType::I64 if is_expert_table(&name) => (TensorType::F32, narrow_entries(data)),
+            _ => return Err(ModelError::refuse_feature("tensor type", type_name)),
+        };
+        converted.insert(name, StoredTensor { tensor_type, shape, data });
+    }
+    Ok(converted)
+}
+
+/// An MXFP4 block has its exponent, and then bytes that each hold columns `i` and `i + 16`. In `codes`, a byte holds two
+/// adjacent columns. In both, the lower column is in the low bits.
+fn convert_fp4(codes: RawTensor, scales: RawTensor) -> Option<StoredTensor> {
+    let (&block_count, outer_shape) = scales.shape.split_first()?;
+    let row_shape = codes.shape.strip_suffix(outer_shape)?;
+    let has_exponents = matches!(scales.data_type, DataType::Byte | DataType::Exponent);
+    (has_exponents && row_shape.iter().product::<usize>() == block_count * FP4_BLOCK_BYTES).then_some(())?;
+    let shape = [&[block_count * BLOCK_COLUMNS], outer_shape].concat();
+    let data = codes.data.convert_elements(FP4_BLOCK_BYTES, 1 + FP4_BLOCK_BYTES, move |first_block, codes, output| {
+        let mut exponents = vec![0; codes.len() / FP4_BLOCK_BYTES];
+        scales.data.read_at(first_block, &mut exponents)?;
+        let sources = codes.as_chunks::<FP4_BLOCK_BYTES>().0.iter().zip(exponents);
+        for (block, (codes, exponent)) in output.as_chunks_mut::<{ 1 + FP4_BLOCK_BYTES }>().0.iter_mut().zip(sources) {
+            let get_code = |column: usize| (codes[column / 2] >> (4 * (column % 2))) & 15;
+            *block = std::array::from_fn(|index| match index {
+                0 => exponent,
+                _ => get_code(index - 1) | get_code(index - 1 + FP4_BLOCK_BYTES) << 4,
+            });
+        }
+        Ok(())
+    });
+    Some(StoredTensor { tensor_type: TensorType::MXFP4, shape, data })
+}
+
+/// Rounds the weights to Q8_0, which has about their size and finer steps at all but the smallest magnitudes.
+fn convert_fp8(codes: RawTensor, scales: RawTensor) -> Option<StoredTensor> {
+    let [column_count, _] = codes.shape[..] else { return None };
+    let has_tile_scales = codes.shape.iter().map(|size| size.div_ceil(FP8_TILE_SIZE)).eq(scales.shape.iter().copied());
+    let has_scale_type = matches!(scales.data_type, DataType::Float(_) | DataType::Byte | DataType::Exponent);
+    (has_tile_scales && has_scale_type).then_some(())?;
+    let (row_bytes, values) =
+        (TensorType::Q8_0.get_row_bytes(column_count)?, std::array::from_fn::<_, 256, _>(decode_fp8));
+    let data = codes.data.convert_elements(column_count, row_bytes, move |first_row, codes, output| {
+        let mut tile_scales = Vec::new();
+        for (row, (codes, output)) in
+            (first_row as usize..).zip(codes.chunks(column_count).zip(output.chunks_mut(row_bytes)))
+        {
+            if tile_scales.is_empty() || row.is_multiple_of(FP8_TILE_SIZE) {
+                tile_scales = read_scale_row(&scales, row / FP8_TILE_SIZE)?;
+            }
+            for (index, (codes, block)) in codes.as_chunks().0.iter().zip(output.as_chunks_mut().0).enumerate() {
+                let scale = tile_scales[index * BLOCK_COLUMNS / FP8_TILE_SIZE];
+                *block = quantize_block(codes.map(|code| values[usize::from(code)] * scale));
+            }
+        }
+        Ok(())
+    });
+    Some(StoredTensor { tensor_type: TensorType::Q8_0, shape: codes.shape, data })
+}
+
+/// E4M3 has the fields of F16 with one exponent bit fewer, and an exponent bias that is smaller by 8.
+fn decode_fp8(code: usize) -> f32 {
+    f16::from_bits(((code & 0x80) << 8 | (code & 0x7f) << 7) as u16).to_f32() * 256.0
+}
+
+fn read_scale_row(scales: &RawTensor, row: usize) -> std::io::Result<Vec<f32>> {
+    let (mut bytes, mut values) = (vec![0; scales.shape[0] * scales.data_type.get_bytes()], vec![0.0; scales.shape[0]]);
+    scales.data.read_at((row * bytes.len()) as u64, &mut bytes)?;
+    match scales.data_type {
+        DataType::Float(tensor_type) => tensor_type.dequantize_row(&bytes, &mut values),
+        _ => values
+            .iter_mut()
+            .zip(bytes)
+            .for_each(|(value, exponent)| *value = f32::from_bits(u32::from(exponent) << 23)),
+    }
+    Ok(values)
+}
+
+/// Returns a Q8_0 block.
+pub fn quantize_block(values: [f32; BLOCK_COLUMNS]) -> [u8; 2 + BLOCK_COLUMNS] {
+    let scale = values.iter().fold(0.0, |largest, value| value.abs().max(largest)) / 127.0;
+    let mut block = [0; _];
+    block[..2].copy_from_slice(&f16::from_f32(scale).to_le_bytes());
+    block[2..].copy_from_slice(&values.map(|value| (value / scale).round() as i8 as u8));
+    block
+}
