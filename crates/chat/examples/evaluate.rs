@@ -6,6 +6,7 @@ use layerpool_chat::{ChatInput, ChatTemplate, OutputEvent, ToolChoice};
 use layerpool_engine::{ComputePool, Isa, Reference, Segment, StageModel, load_all_shards};
 use layerpool_grammar::GrammarCompiler;
 use layerpool_model::ModelFile;
+use layerpool_model::testing::dequantize_model;
 use layerpool_tokenizer::Tokenizer;
 use serde_json::{Value, json};
 use std::sync::Arc;
@@ -82,10 +83,12 @@ fn answer_request(model: &ModelFile, tokenizer: &Arc<Tokenizer>, request: Reques
             json!({"calls": calls.collect::<anyhow::Result<Value>>()?})
         }
         Request::Logits { tokens } => {
-            let mut rows = vec![Vec::new(); tokens.len()];
-            let mut reference = Reference::load_model(model, tokens.len() as u32, 1, Isa::detect_best())?;
-            reference.evaluate_tokens(&tokens, |position, logits| rows[position] = logits.to_vec())?;
-            json!({"logits": rows, "selections": list_selections(model, &tokens)?})
+            let float_model = dequantize_model(model)?;
+            json!({
+                "logits": compute_logits(float_model.as_ref().unwrap_or(model), &tokens)?,
+                "quantized_logits": float_model.map(|_| compute_logits(model, &tokens)).transpose()?,
+                "selections": list_selections(model, &tokens)?,
+            })
         }
         Request::Perplexity { scored_text, token_count } => {
             let tokens = tokenizer.encode_prompt(&scored_text);
@@ -99,6 +102,13 @@ fn answer_request(model: &ModelFile, tokenizer: &Arc<Tokenizer>, request: Reques
             json!({"perplexity": (losses.iter().sum::<f64>() / token_count as f64).exp()})
         }
     })
+}
+
+fn compute_logits(model: &ModelFile, tokens: &[u32]) -> anyhow::Result<Vec<Vec<f32>>> {
+    let mut rows = vec![Vec::new(); tokens.len()];
+    let mut reference = Reference::load_model(model, tokens.len() as u32, 1, Isa::detect_best())?;
+    reference.evaluate_tokens(tokens, |position, logits| rows[position] = logits.to_vec())?;
+    Ok(rows)
 }
 
 /// For each layer with an indexer and each token that cannot attend to all earlier ones, the selected positions.

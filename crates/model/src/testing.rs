@@ -1,8 +1,10 @@
 //! Builders of model files for the tests of this crate and of its dependents.
 
 use crate::assembly::StoredTensor;
+use crate::bytes::Extent;
 pub use crate::properties::Properties;
 use crate::{ModelFile, Result, SyntheticSpec};
+use layerpool_kernels::TensorType;
 use layerpool_tokenizer::Tokenizer;
 use layerpool_types::Manifest;
 use serde_json::json;
@@ -15,6 +17,27 @@ pub type NamedTensors = Vec<(String, StoredTensor)>;
 
 pub fn write_gguf(properties: &Properties, tensors: &[(String, StoredTensor)]) -> Vec<u8> {
     crate::gguf::build_file(properties, tensors).read_all("model", u64::MAX).unwrap()
+}
+
+/// The same weights as F32, in memory. `None` if no tensor is quantized.
+pub fn dequantize_model(model: &ModelFile) -> std::io::Result<Option<ModelFile>> {
+    let (mut metadata, mut extents) = (model.get_metadata().clone(), BTreeMap::new());
+    if !metadata.header.shards.values().flatten().any(|tensor| tensor.tensor_type.is_quantized()) {
+        return Ok(None);
+    }
+    for (&key, tensors) in &mut metadata.header.shards {
+        let (mut reader, mut shard_bytes) = (model.open_shard(key), Vec::new());
+        for tensor in tensors {
+            let (mut bytes, mut values) =
+                (vec![0; tensor.byte_count as usize], vec![0.0; tensor.shape.iter().product()]);
+            reader.read_exact(&mut bytes)?;
+            tensor.tensor_type.dequantize_row(&bytes, &mut values);
+            (tensor.tensor_type, tensor.byte_count) = (TensorType::F32, size_of_val(&values[..]) as u64);
+            shard_bytes.extend(values.into_iter().flat_map(f32::to_le_bytes));
+        }
+        extents.insert(key, Extent::from_bytes(shard_bytes));
+    }
+    Ok(Some(ModelFile::new(metadata, extents)))
 }
 
 /// Splits a model as `llama-gguf-split` does: only the first file has the model's properties.

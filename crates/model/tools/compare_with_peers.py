@@ -5,8 +5,10 @@ Needs `transformers` and `jinja2`, and `torch` for `logits`. Exits with status 1
 """
 
 import argparse
+import itertools
 import json
 import random
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -18,6 +20,7 @@ from typing import Any
 from unittest import mock
 
 import transformers
+from checkpoints import convert_to_fp8, pack_experts
 
 Json = dict[str, Any]
 # The name of a case, and the difference if there is one.
@@ -90,6 +93,7 @@ MODELS: dict[str, Json] = {
         "swiglu_limit": 1.5,
         "rope_parameters": {**YARN_ROPE, "truncate": False},
     },
+    "qwen3_moe FP8": {"num_experts": 2, "moe_intermediate_size": 256},
     "gpt_oss MXFP4": {"num_local_experts": 2},
     "deepseek_v2 groups": {**DEEPSEEK, "topk_method": "group_limited_greedy", "n_group": 4, "topk_group": 2},
     "deepseek_v3 like Kimi K2": {
@@ -127,10 +131,12 @@ SIZES = {
 }
 # The median over positions of the largest logit error, relative to the logits' deviation. The KV cache has 16 bits.
 LOGIT_TOLERANCE = 0.02
-# Products with quantized weights round their inputs to 8 bits, so such a case checks only the layout of its weights.
+# Products with quantized weights round their inputs to 8 bits, so only the same weights as floats meet that.
 QUANTIZED_LOGIT_TOLERANCE = 0.2
-# Index scores that differ by less than this, relative to their deviation, count as equal.
-INDEX_SCORE_TOLERANCE = 0.02
+# The shortfall of a selection, in 99% of the rows. In the others, rounding may have selected another expert.
+SELECTION_TOLERANCE = 0.005
+# The same for every row of the first indexer, whose inputs are exact.
+FIRST_SELECTION_TOLERANCE = 0.0005
 SHORT_POSITIONS = slice(0, 300)
 # From position 512, a query attends to three or more chunks.
 LONG_POSITIONS = slice(512, 1000)
@@ -193,39 +199,29 @@ def convert_to_gguf(converter_path: Path, directory: Path) -> Path:
     return output_path
 
 
-def pack_experts(model: Any) -> Json:
-    """Gives gpt-oss's experts random MXFP4 weights, and returns the state with those in the published layout."""
-    import torch
-    from transformers.integrations.mxfp4 import convert_moe_packed_tensors
+def follow_selections(
+    selections: list[list[list[int]]], shortfalls: list[list[float]]
+) -> AbstractContextManager[object]:
+    """Replaces the selections of Transformers' indexers with `selections`, which has the last rows of each indexer.
 
-    state = dict(model.state_dict())
-    for name in [name for name in state if name.endswith((".experts.gate_up_proj", ".experts.down_proj"))]:
-        expert_count, column_count, row_count = state[name].shape
-        shape = (expert_count, row_count, column_count // 32)
-        blocks = state[f"{name}_blocks"] = torch.randint(256, (*shape, 16), dtype=torch.uint8)
-        scales = state[f"{name}_scales"] = torch.randint(120, 123, shape, dtype=torch.uint8)
-        state.pop(name).copy_(convert_moe_packed_tensors(blocks, scales, dtype=torch.float32))
-    return state
-
-
-def prefer_selections(selections: list[list[list[int]]]) -> AbstractContextManager[object]:
-    """Makes Transformers' indexers break ties as in `selections`, which has the last rows of each indexer.
-
-    Rounding decides among nearly equal scores, and with random weights one other position changes a row's logits by
-    several percent. A selection that is wrong beyond `INDEX_SCORE_TOLERANCE` still changes them.
+    Rounding decides among nearly equal scores, and with random weights one other position in five rows changes the
+    logits of most later rows by several percent. So selections are compared by themselves: `shortfalls` receives, for
+    each of those rows, how far its lowest selected score is below Transformers' own, in deviations.
     """
     import torch
     from transformers.models.glm_moe_dsa import modeling_glm_moe_dsa as modeling
 
     select_indices, layers = modeling.select_topk_indices, iter(selections)
 
-    def select_preferred_indices(scores: Any, budget: int) -> Any:
-        positions, bonuses = torch.tensor(next(layers)), torch.zeros_like(scores)
-        bonus = INDEX_SCORE_TOLERANCE * float(scores[scores.isfinite()].std())
-        bonuses[0, -len(positions) :].scatter_(1, positions, bonus)
-        return select_indices(scores + bonuses, budget)
+    def replace_indices(scores: Any, budget: int) -> Any:
+        positions, indices = torch.tensor(next(layers)), select_indices(scores, budget)
+        rows = (0, slice(-len(positions), None))
+        expected, actual = (scores[rows].gather(1, selected).amin(1) for selected in (indices[rows], positions))
+        shortfalls.append(((expected - actual) / scores[scores.isfinite()].std()).tolist())
+        indices[rows] = positions
+        return indices
 
-    return mock.patch.object(modeling, "select_topk_indices", select_preferred_indices)
+    return mock.patch.object(modeling, "select_topk_indices", replace_indices)
 
 
 def compare_logits(options: argparse.Namespace) -> Outcomes:
@@ -243,8 +239,6 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
     cases = MODELS | minimal_models
     for case_name in options.cases or cases:
         model_type, settings = case_name.split()[0], cases[case_name]
-        is_quantized = case_name.endswith("MXFP4")
-        tolerance = QUANTIZED_LOGIT_TOLERANCE if is_quantized else LOGIT_TOLERANCE
         torch.manual_seed(0)
         if "rope_parameters" in settings:
             rope = {"rope_theta": 10000.0, "original_max_position_embeddings": 128, **settings["rope_parameters"]}
@@ -261,34 +255,51 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
                     # Granite's default multiplier of 1 would give scores 8 times as large as the other cases'.
                     tensor /= max(1.0, 8 * getattr(config, "attention_multiplier", 0.0))
             tokens = torch.cat([tokens, torch.randint(256, (1, LONG_POSITIONS.stop - SHORT_POSITIONS.stop))], dim=1)
-            state = pack_experts(model) if is_quantized else None
+            state = pack_experts(model) if case_name.endswith("MXFP4") else None
             model.save_pretrained(directory, max_shard_size="1MB", state_dict=state)
             tokenizer.save(f"{directory}/tokenizer.json")
             if case_name in minimal_models:
                 names = {"model_type": model_type, "architectures": [type(model).__name__]}
                 Path(directory, "config.json").write_text(json.dumps(names | SIZES | settings))
+            if case_name.endswith("FP8"):
+                model = convert_to_fp8(model, Path(directory))
             model_path = convert_to_gguf(options.converter, Path(directory)) if options.converter else Path(directory)
             [answer] = evaluate_requests(model_path, [{"tokens": tokens[0].tolist()}])
-            with prefer_selections(answer.get("selections", [])):
+            shortfalls: list[list[float]] = []
+            with follow_selections(answer.get("selections", []), shortfalls):
                 expected = None if "error" in answer else model(tokens).logits[0]
         if expected is None:
             yield case_name, answer["error"]
             continue
-        errors = (torch.tensor(answer["logits"]) - expected).abs().amax(1)
-        error, long_error = (
-            float(errors[positions].median() / expected[positions].std())
-            for positions in (SHORT_POSITIONS, LONG_POSITIONS)
-        )
-        print(
-            f"{case_name}: relative logit error {error:.4f}, and {long_error:.4f} from position {LONG_POSITIONS.start}"
-        )
-        yield case_name, None if error < tolerance else f"the error exceeds {tolerance}"
-        if options.long_context:
-            difference = f"the error exceeds {tolerance}"
-            yield (
-                f"{case_name} from position {LONG_POSITIONS.start}",
-                None if long_error < tolerance else difference,
-            )
+        if shortfalls:
+            yield f"{case_name}, selections", check_selections(shortfalls)
+        for title, logits, tolerance in [
+            (case_name, answer["logits"], LOGIT_TOLERANCE),
+            (f"{case_name}, 8-bit inputs", answer["quantized_logits"], QUANTIZED_LOGIT_TOLERANCE),
+        ]:
+            if logits is not None:
+                yield from check_logits(title, torch.tensor(logits), expected, tolerance)[: 1 + options.long_context]
+
+
+def check_selections(shortfalls: list[list[float]]) -> str | None:
+    first_maximum, percentile = max(shortfalls[0]), statistics.quantiles(itertools.chain(*shortfalls), n=100)[-1]
+    if first_maximum < FIRST_SELECTION_TOLERANCE and percentile < SELECTION_TOLERANCE:
+        return None
+    return f"the first indexer's largest shortfall is {first_maximum}, and the 99th percentile of all {percentile}"
+
+
+def check_logits(title: str, actual: Any, expected: Any, tolerance: float) -> list[tuple[str, str | None]]:
+    """The outcomes for `SHORT_POSITIONS` and for `LONG_POSITIONS`."""
+    errors = (actual - expected).abs().amax(1)
+    error, long_error = (
+        float(errors[positions].median() / expected[positions].std()) for positions in (SHORT_POSITIONS, LONG_POSITIONS)
+    )
+    suffix, difference = f"from position {LONG_POSITIONS.start}", f"the error exceeds {tolerance}"
+    print(f"{title}: relative logit error {error:.4f}, and {long_error:.4f} {suffix}")
+    return [
+        (title, None if error < tolerance else difference),
+        (f"{title} {suffix}", None if long_error < tolerance else difference),
+    ]
 
 
 def measure_speed(options: argparse.Namespace) -> Outcomes:
