@@ -1,16 +1,28 @@
-# Scripted cases fail because they predate standby chains
+# Scripted cases failed because they predated standby chains
 
-Status: open. None of them runs in CI. Each ran once, and in the open ones every request completed and no answer was wrong.
+Status: fixed. Each failure was traced to the case, and none to the product. In every run, all requests completed and no answer was wrong.
 
-| Case | Failure | Cause | State |
-| --- | --- | --- | --- |
-| `short-pause`, `short-cut-off` | "0 streams spanned the outage, expected 8" | A standby took over, and the requests completed before the stage returned | They run on two nodes, and pass. `standby-after-pause` is new |
-| `quick-restart` | "the plan changed" | The late spare caused a plan that only lists standbys | It awaits that plan first, and passes |
-| `short-restart` | As `short-pause` | Presumably a standby with fewer slots | **Fails** |
-| The four `faults-during-*` | "the case needs a fault during the drain" | Presumably the streams moved, so that no drain was seen. A plan that only lists standbys also ends the case's wait | **Fail** |
-| `faults-during-memory` | Also "epochs [1] assign 73041840 bytes to desktop-1, whose budget is 26821845" | Not traced. The case applies the lower budget once the epoch rises, so a plan that only lists standbys may have misled it | **Fails** |
+## The budget violation of `faults-during-memory`
 
-A model-run second reading called the first row **weaker**: two nodes have one voter, so no case freezes the leader's stage across an election. Restore that with three nodes and streams
-that start before the spare joins, as `unlisted-repair` does. The cases of changes need answers that cannot move, as after a change of context.
+The checker reported "epochs [1] assign 73041840 bytes to desktop-1, whose budget is 26821845". Those bytes are the 24 layers of plan 1, which was committed before `memory` ran.
+The case took "a higher epoch and no pending chain" for the end of the change, and applied the lower budget from then on. But its fault aborts the pending chain of plan 2. The old chain then
+serves under epoch 2, with nothing pending, until plan 3 is committed: for 0.2 s in two recorded runs, and for 2.3 s in one of `faults-during-model-set`, whose checkpoint fell into that interval.
+The old chain keeps its memory until a new plan fits, as `memory` is documented to do. The violation itself did not recur in one repetition.
 
-`cut-off-stage` has not been run since streams can move.
+The first guess, a plan that only lists standbys, was wrong: no recorded run had one at that point.
+
+## Replacements
+
+| Case | Why it failed | Now |
+| --- | --- | --- |
+| The four `faults-during-*` | The same condition ended the wait for the drain. Also, no chain drains when its streams can move | The second fault comes after the old chain has released its streams and before the new one serves, and a stream must be open then. The change ends when the serving chains show it. No chain that is added after `memory` may exceed the lower budget |
+| `faults-during-context-change` | New | Streams cannot move to another context, so the second fault must hit a draining chain. `faults --during-changes` also draws this change |
+| `short-restart` | Three of its four machines held a standby with fewer slots, on which the streams completed | `--placement` lists no standby. The limits are unchanged |
+| `short-pause`, `short-cut-off` | The same, with a spare | They run on two nodes |
+| `short-pause-beside-spare` and its variants | New, since those three lost the election and the ready spare | Three voters. The spare joins during the outage, with the model file, so a repair could serve at once but would end the streams. The leader's stage fails, and then another |
+| `quick-restart` | The late spare caused a plan that only lists standbys | It awaits that plan first |
+
+Each replacement passed its first run, with four clusters on four cores.
+
+The script for [a restart during a drain](restart-during-drain-deadlocks.md) changed the number of sessions, which no longer drains a chain. With a change of context instead, the chain drains, and
+all eight restarts made progress.

@@ -116,6 +116,11 @@ impl ClusterStatus {
 }
 
 impl ChainStatus {
+    pub fn sum_assigned_bytes(&self, node_name: &str) -> u64 {
+        let stages = self.stages.iter().filter(|stage| stage.node == node_name);
+        stages.map(|stage| stage.weight_bytes + stage.cache_bytes + stage.scratch_bytes).sum()
+    }
+
     /// The layers that are on another node than in `earlier`.
     pub fn count_moved_layers(&self, earlier: &Self) -> usize {
         self.list_layer_nodes()

@@ -1,6 +1,6 @@
 //! Planned changes on slow links, during which a campaign injects its faults.
 
-use super::harness::{Harness, RECOVERY_TIMEOUT};
+use super::harness::{CONTEXT_TOKENS, Harness, RECOVERY_TIMEOUT};
 use crate::status::ClusterStatus;
 use crate::wait_until;
 use anyhow::{Context, Result, ensure};
@@ -18,16 +18,29 @@ pub const CHANGE_TIMEOUT: Duration = Duration::from_secs(240);
 const PHASE_TIMEOUT: Duration = Duration::from_secs(20);
 /// This answer prolongs the drain.
 const LONG_ANSWER_TOKENS: usize = 600;
+/// Fits wherever `CONTEXT_TOKENS` does, with one session fewer.
+pub const LONGER_CONTEXT_TOKENS: u32 = CONTEXT_TOKENS + 64;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum PlanChange {
     Drain,
     Memory,
     ModelSet,
+    /// The only change whose new chain cannot continue the old chain's streams.
+    Context,
     Restoration,
 }
 
-const CHANGES: [PlanChange; 4] = [PlanChange::Drain, PlanChange::Memory, PlanChange::ModelSet, PlanChange::Restoration];
+const CHANGES: [PlanChange; 5] =
+    [PlanChange::Drain, PlanChange::Memory, PlanChange::ModelSet, PlanChange::Context, PlanChange::Restoration];
+
+impl PlanChange {
+    /// Whether the old chain drains, or has released its streams to a new chain that still loads.
+    pub fn is_in_handover(self, status: &ClusterStatus) -> bool {
+        status.chains.iter().any(|chain| chain.state == "draining")
+            || self != Self::Context && status.chains.is_empty() && !status.pending_chains.is_empty()
+    }
+}
 
 pub struct RunningChange {
     kind: PlanChange,
@@ -59,6 +72,9 @@ impl RunningChange {
             PlanChange::Drain => "drain".to_owned(),
             PlanChange::Memory => format!("memory {}", node.budget_bytes * 2 / 3),
             PlanChange::ModelSet => format!("model set --sessions={}", harness.get_session_count() - 1),
+            PlanChange::Context => {
+                format!("model set --sessions={} --context={LONGER_CONTEXT_TOKENS}", harness.get_session_count() - 1)
+            }
             PlanChange::Restoration => "resume".to_owned(),
         };
         harness.add_note(format!("layerpool {line} on {}", stage.node));
@@ -66,17 +82,17 @@ impl RunningChange {
         Ok(Self { kind, node_index, command: tokio::task::spawn_blocking(move || command.output()) })
     }
 
-    /// Waits until a chain is pending, or until one drains. Returns the status and a label for the phase that it shows.
+    /// Waits until a chain is pending, or until the handover. Returns the status and a label for the phase that it shows.
     pub async fn wait_for_random_phase(&self, harness: &mut Harness) -> Result<(ClusterStatus, String)> {
-        let is_draining = |status: &ClusterStatus| status.chains.iter().any(|chain| chain.state == "draining");
-        let is_drain_awaited = harness.random.random_bool(0.5);
-        let is_reached =
-            |status: &ClusterStatus| is_draining(status) || !is_drain_awaited && !status.pending_chains.is_empty();
+        let is_handover_awaited = harness.random.random_bool(0.5);
+        let is_reached = |status: &ClusterStatus| {
+            self.kind.is_in_handover(status) || !is_handover_awaited && !status.pending_chains.is_empty()
+        };
         // A change may need no new plan, or lack the memory for one.
         _ = harness.cluster.wait_for_status("the change reaches its phase", PHASE_TIMEOUT, is_reached).await;
         let status = harness.cluster.nodes[self.node_index].endpoint.fetch_status().await?;
-        let label = match (is_draining(&status), status.pending_chains.is_empty()) {
-            (true, _) => format!("{:?}, draining", self.kind),
+        let label = match (self.kind.is_in_handover(&status), status.pending_chains.is_empty()) {
+            (true, _) => format!("{:?}, handover", self.kind),
             (false, false) => format!("{:?}, fetching", self.kind),
             (false, true) => "no change".to_owned(),
         };
@@ -103,7 +119,9 @@ impl RunningChange {
         let line = match self.kind {
             PlanChange::Drain | PlanChange::Restoration => "resume".to_owned(),
             PlanChange::Memory => format!("memory {}", node.budget_bytes),
-            PlanChange::ModelSet => format!("model set --sessions={}", harness.get_session_count()),
+            PlanChange::ModelSet | PlanChange::Context => {
+                format!("model set --sessions={} --context={CONTEXT_TOKENS}", harness.get_session_count())
+            }
         };
         harness.add_note(format!("layerpool {line}"));
         node.run_cli(&Vec::from_iter(line.split(' '))).map(drop)

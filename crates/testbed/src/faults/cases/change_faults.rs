@@ -1,11 +1,11 @@
-//! Short faults while a change of plan fetches over a slow link, and while it drains with no memory to spare.
+//! Short faults while a change of plan fetches over a slow link, and while the old chain gives up its memory.
 
 use super::outages::add_extra_node;
-use crate::faults::changes::{CHANGE_TIMEOUT, FETCH_BITS_PER_SECOND, PlanChange};
+use crate::faults::changes::{CHANGE_TIMEOUT, FETCH_BITS_PER_SECOND, LONGER_CONTEXT_TOKENS, PlanChange};
 use crate::faults::harness::RECOVERY_TIMEOUT;
 use crate::faults::{FaultKind, Harness};
-use crate::load::get_unix_time;
-use crate::status::ClusterStatus;
+use crate::load::{RequestRecord, get_unix_time};
+use crate::status::{ChainStatus, ClusterStatus};
 use crate::wait_until;
 use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Link;
@@ -19,7 +19,7 @@ const CLIENT_INDEX: usize = 0;
 const CHANGED_INDEX: usize = 1;
 const FAULT_KINDS: [FaultKind; 4] = [FaultKind::Kill, FaultKind::PowerLoss, FaultKind::Pause, FaultKind::OutboundLoss];
 
-/// Injects one fault while `change` is pending, and one while the old chain drains. No stream may fail.
+/// Injects one fault while `change` is pending, and one during the handover. No stream may fail.
 pub async fn interrupt_change(harness: &mut Harness, change: PlanChange) -> Result<String> {
     harness.form_settled_cluster().await?;
     if change == PlanChange::Restoration {
@@ -27,11 +27,11 @@ pub async fn interrupt_change(harness: &mut Harness, change: PlanChange) -> Resu
         let has_fewer_slots = |status: &ClusterStatus| (1..6).contains(&status.count_serving_slots());
         harness.cluster.wait_for_status("a repair has fewer slots", RECOVERY_TIMEOUT, has_fewer_slots).await?;
     }
-    let (old_epoch, start_time) = (harness.fetch_status(CLIENT_INDEX).await?.epoch, get_unix_time());
+    let (initial, start_time) = (harness.fetch_status(CLIENT_INDEX).await?, get_unix_time());
     let mut stream = harness.send_request(CLIENT_INDEX, 20, 900);
     stream.changed().await.context("the first stream has no token")?;
     harness.start_load(&[CLIENT_INDEX]);
-    if change != PlanChange::ModelSet {
+    if !matches!(change, PlanChange::ModelSet | PlanChange::Context) {
         let spare_index = harness.cluster.nodes.len();
         let link = harness.testbed.fleet.machines[spare_index].links[0];
         let link = Link { download_bits_per_second: FETCH_BITS_PER_SECOND, ..link };
@@ -39,31 +39,45 @@ pub async fn interrupt_change(harness: &mut Harness, change: PlanChange) -> Resu
         add_extra_node(harness).await?;
     }
     let budget_bytes = harness.cluster.nodes[CHANGED_INDEX].budget_bytes / 3;
-    let arguments = match change {
-        PlanChange::Drain => vec!["drain".to_owned()],
-        PlanChange::Memory => vec!["memory".to_owned(), budget_bytes.to_string()],
-        PlanChange::ModelSet => ["model", "set", "--sessions=5"].map(str::to_owned).into(),
+    let line = match change {
+        PlanChange::Drain => "drain".to_owned(),
+        PlanChange::Memory => format!("memory {budget_bytes}"),
+        PlanChange::ModelSet => "model set --sessions=5".to_owned(),
+        PlanChange::Context => format!("model set --sessions=5 --context={LONGER_CONTEXT_TOKENS}"),
         // The arrival of the spare starts the change.
-        PlanChange::Restoration => vec!["status".to_owned()],
+        PlanChange::Restoration => "status".to_owned(),
     };
-    harness.add_note(format!("layerpool {}", arguments.join(" ")));
-    let mut command = harness.cluster.nodes[CHANGED_INDEX].create_cli_command(&[]);
-    command.args(&arguments).stdout(Stdio::null());
+    harness.add_note(format!("layerpool {line}"));
+    let mut command = harness.cluster.nodes[CHANGED_INDEX].create_cli_command(&Vec::from_iter(line.split(' ')));
+    command.stdout(Stdio::null());
     let command = tokio::task::spawn_blocking(move || command.output());
 
-    let mut interrupted_drain = false;
-    for is_drain_awaited in [false, true] {
+    // A higher epoch does not show that the change has taken effect: a fault can abort the chain of a committed plan.
+    let changed_name = harness.cluster.nodes[CHANGED_INDEX].name.clone();
+    let has_change = |chain: &ChainStatus| match change {
+        PlanChange::Drain => chain.sum_assigned_bytes(&changed_name) == 0,
+        PlanChange::Memory => chain.sum_assigned_bytes(&changed_name) <= budget_bytes,
+        PlanChange::ModelSet => chain.slot_count == 5,
+        PlanChange::Context => chain.context_tokens == LONGER_CONTEXT_TOKENS,
+        PlanChange::Restoration => chain.slot_count > initial.count_serving_slots(),
+    };
+    let is_complete = |status: &ClusterStatus| {
+        status.count_serving_slots() > 0 && status.chains.iter().all(has_change) && status.pending_chains.is_empty()
+    };
+    let mut fault_time = start_time;
+    for is_handover_awaited in [false, true] {
         let check_phase = async || {
             if stream.has_changed().is_err() {
                 stream = harness.send_request(CLIENT_INDEX, 20, 900);
             }
             let status = harness.fetch_status(CLIENT_INDEX).await?;
-            let is_draining = status.chains.iter().any(|chain| chain.state == "draining");
-            let is_reached = if is_drain_awaited { is_draining } else { !status.pending_chains.is_empty() };
-            ensure!(is_reached || status.epoch > old_epoch, "{}", status.describe_state());
-            Ok(is_draining)
+            let is_reached =
+                if is_handover_awaited { change.is_in_handover(&status) } else { !status.pending_chains.is_empty() };
+            ensure!(is_reached, "{}", status.describe_state());
+            Ok(())
         };
-        interrupted_drain |= wait_until("the change reaches its next phase", CHANGE_TIMEOUT, check_phase).await?;
+        wait_until("the change reaches its next phase", CHANGE_TIMEOUT, check_phase).await?;
+        fault_time = get_unix_time();
         let (kind, target) =
             (*FAULT_KINDS.choose(&mut harness.random).expect("not empty"), harness.random.random_range(2..4));
         let fault = harness.inject_fault(kind, target, target).await?;
@@ -76,11 +90,16 @@ pub async fn interrupt_change(harness: &mut Harness, change: PlanChange) -> Resu
     }
     let output = tokio::time::timeout(CHANGE_TIMEOUT, command).await.context("the command does not end")???;
     ensure!(output.status.success(), "the command failed: {}", String::from_utf8_lossy(&output.stderr));
-    let is_complete = |status: &ClusterStatus| status.epoch > old_epoch && status.pending_chains.is_empty();
     harness.cluster.wait_for_status("a new plan serves", CHANGE_TIMEOUT, is_complete).await?;
     match change {
-        PlanChange::Memory => harness.cluster.nodes[CHANGED_INDEX].budget_bytes = budget_bytes,
-        PlanChange::ModelSet => harness.cluster.options.session_count = 5,
+        PlanChange::Memory => {
+            harness.cluster.nodes[CHANGED_INDEX].budget_bytes = budget_bytes;
+            for plan in harness.recorder.lock().plans.iter().filter(|plan| plan.epoch > initial.epoch) {
+                let mut added = plan.chains.iter().filter(|chain| initial.chains.iter().all(|old| old.id != chain.id));
+                ensure!(added.all(has_change), "plan {} adds a chain that exceeds the lower budget", plan.epoch);
+            }
+        }
+        PlanChange::ModelSet | PlanChange::Context => harness.cluster.options.session_count = 5,
         PlanChange::Drain | PlanChange::Restoration => {}
     }
     harness.wait_until_recovered().await?;
@@ -89,7 +108,8 @@ pub async fn interrupt_change(harness: &mut Harness, change: PlanChange) -> Resu
     let streams = Vec::from_iter(records.iter().filter(|record| !record.chunk_times.is_empty()));
     let failures = Vec::from_iter(streams.iter().filter(|record| record.has_failed()).map(|record| &record.outcome));
     ensure!(failures.is_empty(), "{} of {} streams failed: {failures:?}", failures.len(), streams.len());
-    ensure!(interrupted_drain, "the case needs a fault during the drain");
+    let was_open = |record: &&RequestRecord| record.chunk_times[0] < fault_time && fault_time < record.end_time;
+    ensure!(streams.iter().any(was_open), "the case needs a stream that is open during the handover");
     Ok(format!(
         "two faults failed none of {} streams; {} other requests were refused",
         streams.len(),

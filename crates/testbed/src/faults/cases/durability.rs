@@ -1,58 +1,11 @@
-//! Cases in which streams outlast an outage, and conversations outlast the memory that held them.
+//! A case in which conversations outlast the memory that held them.
 
-use super::check_same_plan;
 use crate::durability::{Conversation, wait_until_copied};
 use crate::faults::harness::{HANG_TIMEOUT, RECOVERY_TIMEOUT};
 use crate::faults::{FaultKind, Harness, list_page_files};
-use crate::load::{ChatClient, get_unix_time};
+use crate::load::ChatClient;
 use crate::wait_until;
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
-use std::time::Duration;
-
-/// From the end of an outage until tokens flow.
-const RESUMPTION_SECONDS: f64 = 3.0;
-
-/// The `--extra-sessions` of `outlast_outages`.
-pub const EXTRA_SESSION_COUNT: u32 = 2;
-
-/// Fails each stage in turn for `outage_seconds` while every slot and extra session streams, and with a request in the queue.
-pub async fn outlast_outages(harness: &mut Harness, kind: FaultKind, outage_seconds: u64) -> Result<String> {
-    let status = harness.form_settled_cluster().await?;
-    let (mut longest_seconds, mut stream_count) = (0.0f64, 0);
-    for target in harness.list_stage_nodes(&status.chains)? {
-        let client_index = harness.list_other_nodes(&[target])[0];
-        let mut streams: Vec<_> = (0..harness.get_session_count() + EXTRA_SESSION_COUNT)
-            .map(|_| harness.send_request(client_index, 200, 200))
-            .collect();
-        try_join_all(streams.iter_mut().map(|progress| progress.changed())).await?;
-        harness.send_request(client_index, 200, 4);
-        let fault_time = get_unix_time();
-        let fault = harness.inject_fault(kind, target, target).await?;
-        harness.monitor_nodes(Duration::from_secs(outage_seconds)).await?;
-        harness.undo_fault(fault).await?;
-        let return_time = get_unix_time();
-        harness.check_no_request_failed(fault_time).await?;
-        let records = harness.collect_requests(return_time).await;
-        let open_records: Vec<_> = records.iter().filter(|record| record.chunk_times[0] < fault_time).collect();
-        ensure!(
-            open_records.len() == streams.len(),
-            "{} streams spanned the outage, expected {}",
-            open_records.len(),
-            streams.len()
-        );
-        for record in open_records {
-            let seconds = record.measure_resumption(return_time).context("a stream has no token after the outage")?;
-            ensure!(
-                seconds <= RESUMPTION_SECONDS,
-                "a stream resumed after {seconds:.2} s, expected {RESUMPTION_SECONDS} s at most"
-            );
-            (longest_seconds, stream_count) = (longest_seconds.max(seconds), stream_count + 1);
-        }
-        check_same_plan(&harness.wait_until_recovered().await?, &status)?;
-    }
-    Ok(format!("{stream_count} streams resumed within {longest_seconds:.2} s of an outage of {outage_seconds} s"))
-}
 
 /// One conversation continues through faults, each of which must keep or lose its pages as stated.
 pub async fn follow_stored_pages(harness: &mut Harness) -> Result<String> {

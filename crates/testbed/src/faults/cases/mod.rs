@@ -8,6 +8,7 @@ mod isolation;
 mod maintenance;
 mod outages;
 mod paths;
+mod short_outages;
 mod soak;
 mod stage_failures;
 mod standbys;
@@ -17,6 +18,7 @@ use crate::load::RequestRecord;
 use crate::status::{ChainStatus, ClusterStatus};
 use anyhow::{Context, Result, ensure};
 use paths::PathFault;
+use short_outages::{OUTAGE_SECONDS, outlast_outages, outlast_outages_beside_spare};
 use std::time::Duration;
 
 /// A plan that has lasted this long is taken as settled.
@@ -52,6 +54,12 @@ pub enum Case {
     ShortRestart,
     /// No stream fails when a stage loses power and restarts
     ShortPowerLoss,
+    /// No stream fails when the leader's stage, or another, is paused for 30 s beside a spare that its plan does not list
+    ShortPauseBesideSpare,
+    /// The same when it is cut off
+    ShortCutOffBesideSpare,
+    /// The same when it is killed
+    ShortRestartBesideSpare,
     /// A conversation stays cached through a power cut, damage, a drain and a lost stage, until it is cleared
     StoredPages,
     /// A spare that has the layers on disk takes over within detection + load time + 2 s
@@ -82,12 +90,14 @@ pub enum Case {
     ClientStalls,
     /// No stream fails through drain, memory, model set, Ctrl-C, leave and remove
     PlannedChanges,
-    /// No stream fails when stages are briefly away while `drain` fetches slowly, and while its chain drains
+    /// No stream fails when stages are briefly away while `drain` fetches slowly, and while the streams move
     FaultsDuringDrain,
     /// The same after a lower `memory`
     FaultsDuringMemory,
     /// The same during `model set`
     FaultsDuringModelSet,
+    /// The same during a change of context, for which the old chain drains
+    FaultsDuringContextChange,
     /// The same while lost slots are restored
     FaultsDuringRestoration,
     /// A repair starts within 30 s when the paths of a stage drop large packets
@@ -113,9 +123,10 @@ impl Case {
         match self {
             Self::KilledStage | Self::PausedStage | Self::CutOffStage => Topology::Replicas,
             Self::ShortPause | Self::ShortCutOff => Topology::Pair,
-            Self::StoredPages => Topology::Triple,
+            Self::StoredPages | Self::ShortPauseBesideSpare => Topology::Triple,
+            Self::ShortCutOffBesideSpare | Self::ShortRestartBesideSpare => Topology::Triple,
             Self::ShortRestart | Self::ShortPowerLoss => Topology::Tight,
-            Self::FaultsDuringDrain | Self::FaultsDuringMemory => Topology::Tight,
+            Self::FaultsDuringDrain | Self::FaultsDuringMemory | Self::FaultsDuringContextChange => Topology::Tight,
             Self::FaultsDuringModelSet | Self::FaultsDuringRestoration => Topology::Tight,
             Self::CreatorLoss | Self::TwoClusters | Self::PlannedChanges => Topology::Mixed,
             Self::SpareTakeover | Self::LeaderTakeover | Self::CorruptLastCopy => Topology::Triple,
@@ -137,9 +148,13 @@ impl Case {
     fn get_extra_session_count(self) -> Option<u32> {
         match self {
             Self::KilledStage | Self::PausedStage | Self::CutOffStage => Some(1),
-            Self::ShortPause | Self::ShortCutOff | Self::ShortRestart | Self::ShortPowerLoss => {
-                Some(durability::EXTRA_SESSION_COUNT)
-            }
+            Self::ShortPause
+            | Self::ShortCutOff
+            | Self::ShortRestart
+            | Self::ShortPowerLoss
+            | Self::ShortPauseBesideSpare
+            | Self::ShortCutOffBesideSpare
+            | Self::ShortRestartBesideSpare => Some(short_outages::EXTRA_SESSION_COUNT),
             Self::ClientDisconnects | Self::ClientStalls => Some(0),
             Self::UnlistedRepair | Self::UnlistedRepairAfterPause | Self::UnlistedRepairAfterCutOff => Some(0),
             _ => None,
@@ -167,10 +182,13 @@ impl Case {
             Self::UnlistedRepairAfterCutOff => {
                 stage_failures::time_stream_errors(harness, FaultKind::OutboundLoss, 0, 6.0).await
             }
-            Self::ShortPause => durability::outlast_outages(harness, FaultKind::Pause, 30).await,
-            Self::ShortCutOff => durability::outlast_outages(harness, FaultKind::OutboundLoss, 30).await,
-            Self::ShortRestart => durability::outlast_outages(harness, FaultKind::Kill, 30).await,
-            Self::ShortPowerLoss => durability::outlast_outages(harness, FaultKind::PowerLoss, 3).await,
+            Self::ShortPause => outlast_outages(harness, FaultKind::Pause, OUTAGE_SECONDS).await,
+            Self::ShortCutOff => outlast_outages(harness, FaultKind::OutboundLoss, OUTAGE_SECONDS).await,
+            Self::ShortRestart => short_outages::outlast_restarts(harness).await,
+            Self::ShortPowerLoss => outlast_outages(harness, FaultKind::PowerLoss, 3).await,
+            Self::ShortPauseBesideSpare => outlast_outages_beside_spare(harness, FaultKind::Pause).await,
+            Self::ShortCutOffBesideSpare => outlast_outages_beside_spare(harness, FaultKind::OutboundLoss).await,
+            Self::ShortRestartBesideSpare => outlast_outages_beside_spare(harness, FaultKind::Kill).await,
             Self::StoredPages => durability::follow_stored_pages(harness).await,
             Self::SpareTakeover => stage_failures::time_spare_takeover(harness, false).await,
             Self::LeaderTakeover => stage_failures::time_spare_takeover(harness, true).await,
@@ -189,6 +207,7 @@ impl Case {
             Self::FaultsDuringDrain => change_faults::interrupt_change(harness, PlanChange::Drain).await,
             Self::FaultsDuringMemory => change_faults::interrupt_change(harness, PlanChange::Memory).await,
             Self::FaultsDuringModelSet => change_faults::interrupt_change(harness, PlanChange::ModelSet).await,
+            Self::FaultsDuringContextChange => change_faults::interrupt_change(harness, PlanChange::Context).await,
             Self::FaultsDuringRestoration => change_faults::interrupt_change(harness, PlanChange::Restoration).await,
             Self::LargePacketLoss => paths::degrade_stage_path(harness, PathFault::DroppedLargePackets, false).await,
             Self::LeaderLargePacketLoss => {

@@ -85,11 +85,7 @@ pub async fn time_stream_errors(
     stage_index: usize,
     limit_seconds: f64,
 ) -> Result<String> {
-    // The clients' node holds no layer. It keeps the quorum and the model's file, whichever stage is lost.
-    let model_argument = format!("--model={}", harness.cluster.options.model);
-    harness.cluster.nodes[2].extra_arguments.push(model_argument);
-    harness.cluster.nodes[2].budget_bytes = 1_000_000;
-    let status = harness.form_settled_cluster().await?;
+    let status = form_pair_with_gateway(harness).await?;
     let target = harness.list_stage_nodes(&status.chains)?[stage_index];
     let started_count: usize = fill_slots(harness, &status, &[2], 1).await?.iter().sum();
     let fault_time = get_unix_time();
@@ -116,6 +112,14 @@ pub async fn time_stream_errors(
     harness.undo_fault(fault).await?;
     harness.wait_until_recovered().await?;
     Ok(format!("{started_count} streams failed within {latest_error_seconds:.1} s; the queued requests completed"))
+}
+
+/// Node 2 holds no layer. It keeps the quorum and the model's file, whichever stage is lost.
+pub async fn form_pair_with_gateway(harness: &mut Harness) -> Result<ClusterStatus> {
+    let model_argument = format!("--model={}", harness.cluster.options.model);
+    harness.cluster.nodes[2].extra_arguments.push(model_argument);
+    harness.cluster.nodes[2].budget_bytes = 1_000_000;
+    harness.form_settled_cluster().await
 }
 
 /// Returns the seconds from `fault_time` until the stream was told of the outage.
@@ -169,7 +173,7 @@ async fn fill_slots(
 }
 
 /// When `host` first reported a chain that `earlier` lacks. A plan that only lists standbys is no repair.
-fn find_repair_time(harness: &Harness, earlier: &ClusterStatus, host: &str, fault_time: f64) -> Option<f64> {
+pub fn find_repair_time(harness: &Harness, earlier: &ClusterStatus, host: &str, fault_time: f64) -> Option<f64> {
     let history = harness.recorder.lock();
     let mut observations = history.observations.iter().filter(|entry| entry.host == host && entry.time > fault_time);
     let has_repair = |status: &ClusterStatus| {
