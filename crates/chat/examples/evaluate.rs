@@ -123,7 +123,11 @@ fn list_selections(model: &ModelFile, tokens: &[u32]) -> anyhow::Result<Vec<Vec<
     for (start_position, &token) in (0..).zip(tokens) {
         stage.embed_tokens(&[token], activations)?;
         for layer in stage.get_layer_range() {
-            stage.run_layers(pool, layer..layer + 1, &mut [Segment { activations, start_position, page_table }])?;
+            stage.run_layers(
+                pool,
+                layer..layer + 1,
+                &mut [Segment { activations, start_position, page_table, state: Default::default() }],
+            )?;
             if let Ok(index) = indexer.layers.binary_search(&(layer as usize))
                 && start_position as usize >= indexer.selected_count
             {

@@ -7,7 +7,7 @@ use clap::Parser;
 use layerpool_engine::{ComputePool, Isa, Sampler, Segment, StageModel, build_profile, load_all_shards, measure_speed};
 use layerpool_hub::{ModelCache, ModelSource, open_model};
 use layerpool_roofline::{ColdMemory, ThreadGroup};
-use layerpool_types::{ComputeSpeed, ModelProfile, PAGE_TOKENS, SamplingParameters};
+use layerpool_types::{ComputeSpeed, ModelProfile, PAGE_TOKENS, SamplingParameters, StateAccess};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::hint::black_box;
@@ -101,7 +101,12 @@ impl Case {
         stage.embed_tokens(&tokens, &mut activations)?;
         let mut segments: Vec<Segment> = (activations.chunks_mut(self.row_count * row_width))
             .zip(pages.chunks(self.count_session_pages()))
-            .map(|(activations, page_table)| Segment { activations, start_position: self.depth as u32, page_table })
+            .zip(0..)
+            .map(|((activations, page_table), state_index)| {
+                // A state cannot repeat a position, so each batch also pays for the copy of a snapshot.
+                let state = StateAccess { state_index, source_snapshot: Some(0), ..StateAccess::default() };
+                Segment { activations, start_position: self.depth as u32, page_table, state }
+            })
             .collect();
         for layer in stage.get_layer_range() {
             stage.run_layers(pool, layer..layer + 1, &mut segments)?;
@@ -163,7 +168,9 @@ fn main() -> Result<()> {
     let page_count = cases.iter().map(|case| case.session_count * case.count_session_pages()).max().unwrap_or(1) as u32;
     let shards =
         load_all_shards(&model, &mut ComputePool::new(std::thread::available_parallelism()?.get(), options.kernels)?)?;
-    let mut stage = StageModel::new(header, 0..profile.layers.len() as u32, shards, page_count)?;
+    let slot_count = options.sessions.iter().max().map_or(1, |&count| count as u32);
+    let mut stage =
+        StageModel::new(header, 0..profile.layers.len() as u32, shards, page_count)?.with_slots(slot_count)?;
     // Every page gets real keys and values.
     let first_page = Case { session_count: 1, row_count: PAGE_TOKENS as usize, depth: 0 };
     first_page.run_batch(&mut stage, &mut ComputePool::new(options.threads[0], options.kernels)?, random)?;

@@ -5,10 +5,11 @@ use crate::error::ensure_argument;
 use crate::rows::RowSet;
 use layerpool_kernels::PAGE_POSITIONS;
 use layerpool_model::ModelConfig;
+use layerpool_types::StateAccess;
 use std::marker::PhantomData;
 use std::ops::Range;
 
-/// Consecutive positions of one sequence. A batch may hold several segments of the same sequence.
+/// Consecutive positions of one sequence. A batch may hold several segments of a sequence that has no state.
 pub struct Segment<'a> {
     /// One row of `ModelConfig::get_row_width` values for each position, updated in place. Not all are numbers, so
     /// their bits must reach the next layer unchanged.
@@ -17,6 +18,7 @@ pub struct Segment<'a> {
     /// The page of every `PAGE_TOKENS` positions, from position 0 through the last row. All earlier positions have
     /// been run through the same layers, in an earlier batch or in this one.
     pub page_table: &'a [u32],
+    pub state: StateAccess,
 }
 
 /// Where one row is stored, and where its key and value go.
@@ -113,6 +115,10 @@ impl<'a> Batch<'a> {
 
     pub fn get_page_table(&self, row: usize) -> &'a [u32] {
         self.segments[self.rows[row].segment_index].page_table
+    }
+
+    pub fn get_state_access(&self, row: usize) -> &'a StateAccess {
+        &self.segments[self.rows[row].segment_index].state
     }
 
     /// The residual streams.

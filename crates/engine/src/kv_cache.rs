@@ -4,6 +4,7 @@ use crate::arena::reserve_buffer;
 use crate::batch::BatchRow;
 use crate::error::ensure_argument;
 use crate::rows::Rows;
+use crate::state_cache::{LayerStates, StateCache};
 use crate::{ComputePool, EngineError};
 use layerpool_kernels::{KvMemory, KvPages, KvShape, PAGE_POSITIONS, store_position};
 use layerpool_model::{CacheKind, ModelConfig};
@@ -62,7 +63,8 @@ impl KvGeometry {
     /// The shape and the number of the heads of attention, and of the indexer.
     pub fn list_head_groups(&self, kind: CacheKind) -> [(KvShape, usize); 2] {
         let index_shape = self.index_shape.filter(|_| kind == CacheKind::Indexed);
-        [(self.shape, self.kv_head_count), index_shape.map_or((self.shape, 0), |shape| (shape, 1))]
+        let head_count = if kind == CacheKind::Recurrent { 0 } else { self.kv_head_count };
+        [(self.shape, head_count), index_shape.map_or((self.shape, 0), |shape| (shape, 1))]
     }
 
     /// Bytes of one page in one layer.
@@ -77,7 +79,7 @@ impl KvGeometry {
 }
 
 /// An operation on one KV page in all layers of a stage. A buffer has `StageModel::get_layer_page_bytes` opaque bytes
-/// for each layer, which are valid for that layer in any stage of the same model and numerics version.
+/// for each layer with KV, which are valid for that layer in any stage of the same model and numerics version.
 pub enum PageAccess<'a> {
     Clear,
     Export(&'a mut [u8]),
@@ -158,6 +160,7 @@ pub(crate) struct LayerCache<'a> {
     pub attention: Heads,
     /// No heads in a layer without an indexer.
     pub indexer: Heads,
+    pub states: LayerStates,
     borrow: PhantomData<&'a mut KvCache>,
 }
 
@@ -183,6 +186,7 @@ pub(crate) struct KvCache {
     layers: Vec<[Heads; 2]>,
     page_count: usize,
     pub geometry: KvGeometry,
+    pub states: StateCache,
 }
 
 impl KvCache {
@@ -196,27 +200,35 @@ impl KvCache {
             heads
         };
         let layers = layer_kinds.iter().map(|&kind| geometry.list_head_groups(kind).map(&mut take_heads)).collect();
-        Ok(Self { _memory: memory, layers, page_count, geometry })
+        Ok(Self { _memory: memory, layers, page_count, geometry, states: StateCache::default() })
     }
 
     /// `layer_index` counts from the stage's first layer.
     pub fn get_layer(&mut self, layer_index: usize) -> LayerCache<'_> {
         let [attention, indexer] = self.layers[layer_index].each_ref().map(|heads| Heads { ..*heads });
-        LayerCache { geometry: self.geometry, attention, indexer, borrow: PhantomData }
+        LayerCache {
+            geometry: self.geometry,
+            attention,
+            indexer,
+            states: self.states.get_layer(layer_index),
+            borrow: PhantomData,
+        }
     }
 
     pub fn access_page(&mut self, page: usize, mut access: PageAccess) -> Result<(), EngineError> {
         let (page_count, layer_bytes) = (self.page_count, self.geometry.count_exported_bytes());
         ensure_argument!(page < page_count, "page {page} is not below page_count {page_count}");
-        let page_bytes = self.layers.len() * layer_bytes;
+        let has_pages = |&index: &usize| self.layers[index].iter().any(|heads| heads.head_count > 0);
+        let layer_indexes = Vec::from_iter((0..self.layers.len()).filter(has_pages));
+        let page_bytes = layer_indexes.len() * layer_bytes;
         let length = match &access {
             PageAccess::Clear => page_bytes,
             PageAccess::Export(bytes) => bytes.len(),
             PageAccess::Import(bytes) => bytes.len(),
         };
         ensure_argument!(length == page_bytes, "a page buffer has {length} bytes; expected {page_bytes}");
-        for index in 0..self.layers.len() {
-            let (mut layer, range) = (self.get_layer(index), index * layer_bytes..(index + 1) * layer_bytes);
+        for (rank, index) in layer_indexes.into_iter().enumerate() {
+            let (mut layer, range) = (self.get_layer(index), rank * layer_bytes..(rank + 1) * layer_bytes);
             match &mut access {
                 PageAccess::Clear => layer.list_page_parts(page).for_each(|part| part.fill(0)),
                 // A background layer may read this page at the same time.

@@ -10,10 +10,14 @@ use layerpool_types::ShardKey;
 /// except for the experts' biases and the table of each token's experts, of which a row reads few.
 const MATRIX_ORDER: &[&str] = &[
     "hc_attn_fn",
+    "attn_qkv",
     "attn_q",
     "attn_q_a",
     "attn_k",
     "attn_v",
+    "ssm_beta",
+    "ssm_alpha",
+    "attn_gate",
     "attn_kv_a_mqa",
     "indexer.attn_k",
     "indexer.proj",
@@ -22,6 +26,7 @@ const MATRIX_ORDER: &[&str] = &[
     "attn_k_b",
     "attn_v_b",
     "attn_output",
+    "ssm_out",
     "hc_ffn_fn",
     "ffn_gate",
     "ffn_up",
@@ -38,7 +43,7 @@ const MATRIX_ORDER: &[&str] = &[
 ];
 
 /// The tensors that are vectors although they have several dimensions.
-const VECTOR_SUFFIXES: &[&str] = &[".bias", "_tid2eid.weight"];
+const VECTOR_SUFFIXES: &[&str] = &[".bias", "_tid2eid.weight", "_conv1d.weight", "_inp_shexp.weight"];
 
 /// A vector, converted to `f32`.
 #[derive(Clone, Copy, Debug, PartialEq)]

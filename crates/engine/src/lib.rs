@@ -20,6 +20,7 @@ mod sampler;
 mod shard;
 mod speed;
 mod stage;
+mod state_cache;
 mod streaming_reference;
 mod workspace;
 

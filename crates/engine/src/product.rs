@@ -145,22 +145,54 @@ pub(crate) fn multiply_matrices<const N: usize>(
     input: &InputRows,
     products: [(&Matrix, &mut Rows<'_, f32>); N],
 ) {
-    let isa = pool.get_isa();
-    let splits = products.each_ref().map(|(matrix, _)| TaskSplit::new(&matrix.shape));
     let products = products.map(|(matrix, output)| {
         assert_eq!(matrix.shape.get_row_count(), output.get_width());
-        (matrix.shape, matrix.get_packed(weights, 0), &*output)
+        (matrix.shape, matrix.get_packed(weights, 0), &*output, 0)
     });
+    // SAFETY: each product has its own output, which is borrowed exclusively.
+    unsafe { run_products(pool, input, products) }
+}
+
+/// Like `multiply_matrices`, into consecutive columns of one output.
+pub(crate) fn multiply_side_by_side<const N: usize>(
+    pool: &mut ComputePool,
+    weights: &[u8],
+    input: &InputRows,
+    matrices: [&Matrix; N],
+    output: &mut Rows<f32>,
+    first_column: usize,
+) {
+    let (output, mut end_column) = (&*output, first_column);
+    let products = matrices.map(|matrix| {
+        let column = end_column;
+        end_column += matrix.shape.get_row_count();
+        (matrix.shape, matrix.get_packed(weights, 0), output, column)
+    });
+    assert!(end_column <= output.get_width());
+    // SAFETY: the output is borrowed exclusively, and each product has its own columns.
+    unsafe { run_products(pool, input, products) }
+}
+
+/// Each product has a packed matrix, an output and its first column there.
+///
+/// # Safety
+/// Nothing else accesses the columns of a product.
+unsafe fn run_products<const N: usize>(
+    pool: &mut ComputePool,
+    input: &InputRows,
+    products: [(MatrixShape, &[u8], &Rows<f32>, usize); N],
+) {
+    let (isa, splits) = (pool.get_isa(), products.each_ref().map(|(shape, ..)| TaskSplit::new(shape)));
     let (row_count, tasks_per_block) =
         (input.values.get_row_count(), splits.iter().map(|split| split.task_count).sum::<usize>());
-    let is_cached = products.iter().map(|(_, packed, _)| packed.len()).sum::<usize>() <= MAX_BLOCKED_BYTES;
+    let is_cached = products.iter().map(|(_, packed, ..)| packed.len()).sum::<usize>() <= MAX_BLOCKED_BYTES;
     let block_count = if is_cached { (row_count / MIN_BLOCK_ROWS).clamp(1, pool.get_phase_thread_count()) } else { 1 };
     pool.run_tasks(block_count * tasks_per_block, &move |task_index| {
         let rows = divide_range(row_count, block_count, task_index / tasks_per_block);
         let (index, groups) = find_task(&splits, task_index % tasks_per_block);
-        let (shape, packed, output) = &products[index];
+        let (shape, packed, output, first_column) = &products[index];
         // SAFETY: the output is borrowed exclusively, and only this task writes these rows' columns of `groups`.
-        let output = unsafe { output.get_output(rows.start, groups.start * GROUP_ROWS) };
+        let output = unsafe { output.get_output(rows.start, first_column + groups.start * GROUP_ROWS) };
         multiply_matrix(isa, shape, packed, groups, input.select_range(rows), output);
     });
 }

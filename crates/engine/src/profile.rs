@@ -5,6 +5,7 @@ use crate::head::Head;
 use crate::kv_cache::KvGeometry;
 use crate::layer::Layer;
 use crate::layout::{ShardLayout, Storage};
+use crate::state_cache::measure_state;
 use crate::workspace::WorkspaceSize;
 use crate::{EngineError, sampler};
 use layerpool_grammar::count_grammar_worker_bytes;
@@ -22,6 +23,9 @@ const TOKENIZER_BYTES_PER_METADATA_BYTE: u64 = 4;
 
 /// An operation on float weights takes 2.6 times as long as one on Q8_0 weights with AVX-512, and 1.4 times with AVX2.
 const FLOAT_OPERATION_COST: usize = 2;
+
+/// For each element of a state: one multiplication and three multiply-adds.
+const DELTA_RULE_OPERATIONS: usize = 7;
 
 /// The rows of a prompt chunk, and of a long one.
 const CHUNK_ROWS: usize = 256;
@@ -81,7 +85,8 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
         let layer = Layer::new(config, &layout)?;
         sizes.include_layer(&layer, config, &geometry);
         read_buffer_bytes = read_buffer_bytes.max(layout.count_read_buffer_bytes());
-        layers.push(add_attention_costs(profile_weights(header, &layout), config, &geometry, layer.cache_kind));
+        let profile = add_state_costs(profile_weights(header, &layout), config, layer_index as usize);
+        layers.push(add_attention_costs(profile, config, &geometry, layer.cache_kind));
     }
     let row_table_bytes = sizes.0.iter().map(|size| size.count_row_table_bytes(config)).sum();
     let buffer_bytes = [row_table_bytes, MAX_CONCURRENT_LOAD_COUNT * read_buffer_bytes];
@@ -115,6 +120,15 @@ fn count_budgeted_bytes(vocabulary_bytes: u64) -> u64 {
     if vocabulary_bytes < 1 << 20 { 0 } else { vocabulary_bytes }
 }
 
+fn add_state_costs(mut profile: ShardProfile, config: &ModelConfig, layer: usize) -> ShardProfile {
+    if let Some(delta_net) = config.get_delta_net(layer) {
+        let element_count = delta_net.value_head_count * delta_net.key_size * delta_net.value_size;
+        profile.matrix_operations += (DELTA_RULE_OPERATIONS * FLOAT_OPERATION_COST * element_count) as u64;
+    }
+    let size = measure_state(config, layer);
+    ShardProfile { state_bytes: size.state_bytes as u64, snapshot_bytes: size.snapshot_bytes as u64, ..profile }
+}
+
 fn add_attention_costs(
     mut profile: ShardProfile,
     config: &ModelConfig,
@@ -126,6 +140,7 @@ fn add_attention_costs(
     profile.attention_operations = (2 * geometry.count_heads() * (geometry.key_width + geometry.value_width)) as u64;
     let max_position_count = match kind {
         CacheKind::Full => return profile,
+        CacheKind::Recurrent => return ShardProfile { attention_operations: 0, ..profile },
         CacheKind::Indexed | CacheKind::Selected => geometry.max_attended_count,
         CacheKind::Windowed { position_count } => position_count,
     };

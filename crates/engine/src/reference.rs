@@ -117,6 +117,7 @@ impl Reference {
             activations: &mut self.activations,
             start_position: start_position as u32,
             page_table: &self.page_table,
+            state: Default::default(),
         };
         self.stage.run_layers(&mut self.pool, self.stage.get_layer_range(), &mut [segment])
     }

@@ -1,6 +1,7 @@
 //! A range of layers with their cache and scratch memory.
 
 mod background;
+mod states;
 
 pub use background::OwnedSegment;
 
@@ -17,7 +18,7 @@ use background::BackgroundLayer;
 use layerpool_grammar::GrammarCompiler;
 use layerpool_model::{ModelConfig, ModelHeader};
 use layerpool_tokenizer::{Tokenizer, Vocabulary};
-use layerpool_types::{SamplingParameters, ShardKey};
+use layerpool_types::{SamplingParameters, ShardKey, StateCapacity};
 use parking_lot::Mutex;
 use std::ops::Range;
 use std::sync::Arc;
@@ -66,7 +67,7 @@ impl StageModel {
         layers.iter().for_each(|(layer, _)| sizes.include_layer(layer, &config, &geometry));
         head.iter().for_each(|(head, _)| sizes.include_head(head));
         let cache_kinds = Vec::from_iter(layers.iter().map(|(layer, _)| layer.cache_kind));
-        Ok(Self {
+        let stage = Self {
             embedding: find_shard(ShardKey::Embedding),
             cache: Arc::new(Mutex::new(KvCache::new(geometry, &cache_kinds, page_count as usize)?)),
             workspaces: sizes.0.into_iter().map(|size| Workspace::new(&config, size)).collect::<Result<_, _>>()?,
@@ -75,7 +76,8 @@ impl StageModel {
             grammar_compiler: None,
             layer_range,
             head,
-        })
+        };
+        stage.with_states(StateCapacity { state_count: 1, snapshot_count: 0 })
     }
 
     /// Lets the samplers of a stage that has the head apply grammars.

@@ -38,8 +38,9 @@ impl Sequence {
     }
 }
 
-/// Sorted, so that each sequence shares as long a prefix with its predecessor as with any earlier one.
-fn list_sequences(answers: &[&RecordedAnswer]) -> Vec<Sequence> {
+/// Sorted, so that each sequence shares as long a prefix with its predecessor as with any earlier one. A state
+/// cannot return to an earlier position, so with `has_state` a sequence shares all of its predecessor or nothing.
+fn list_sequences(answers: &[&RecordedAnswer], has_state: bool) -> Vec<Sequence> {
     let build_sequence = |(answer_index, answer): (usize, &&RecordedAnswer)| {
         let GenerationRequest { prompt, max_tokens, .. } = &answer.request;
         let input_count = answer.tokens.len().min(max_tokens.saturating_sub(1) as usize);
@@ -52,7 +53,10 @@ fn list_sequences(answers: &[&RecordedAnswer]) -> Vec<Sequence> {
         let pairs = sequences[index - 1].tokens.iter().zip(&sequences[index].tokens);
         let shared_count = pairs.take_while(|(left, right)| left == right).count();
         // The last prompt row yields the first logits.
-        sequences[index].start_position = shared_count.min(sequences[index].prompt_length.saturating_sub(1));
+        let start_position = shared_count.min(sequences[index].prompt_length.saturating_sub(1));
+        if !has_state || start_position == sequences[index - 1].tokens.len() {
+            sequences[index].start_position = start_position;
+        }
     }
     sequences
 }
@@ -67,7 +71,7 @@ pub fn divide_answers(answers: &[&RecordedAnswer], profile: &ModelProfile, part_
             .map(|layer| layer.count_fixed_operations() + layer.attention_operations * mean_position);
         layers.sum::<u64>() * sequence.get_new_tokens().len() as u64
     };
-    let sequences = list_sequences(answers);
+    let sequences = list_sequences(answers, profile.has_state());
     let mut conversations: Vec<(u64, &[Sequence])> = sequences
         .chunk_by(|previous, next| 2 * next.start_position >= previous.prompt_length)
         .map(|turns| (turns.iter().map(count_operations).sum(), turns))
@@ -108,7 +112,7 @@ impl StreamingReference<'_> {
         ensure_argument!(answers.iter().all(|answer| !answer.request.prompt.is_empty()), "a prompt has no token");
         let config = &self.model.get_header().config;
         let passes = split_passes(
-            list_sequences(answers),
+            list_sequences(answers, crate::build_profile(self.model.get_header())?.has_state()),
             self.max_activation_bytes / size_of::<f32>() / config.get_row_width(),
         );
         let mut samples = vec![Vec::new(); answers.len()];
@@ -153,7 +157,8 @@ impl StreamingReference<'_> {
         for (sequence, rows) in sequences.iter().zip(activations) {
             let start_positions = (sequence.start_position as u32..).step_by(chunk_rows);
             for (activations, start_position) in rows.chunks_mut(chunk_rows * row_width).zip(start_positions) {
-                let segment = Segment { activations, start_position, page_table: &page_table };
+                let segment =
+                    Segment { activations, start_position, page_table: &page_table, state: Default::default() };
                 stage.run_layers(&mut self.pool, layer..layer + 1, &mut [segment])?;
             }
         }
@@ -237,9 +242,13 @@ mod tests {
 
     #[test]
     fn samples_equal_the_reference_and_end_at_a_changed_token() {
-        for (architecture, max_activation_bytes) in
-            [("qwen3moe", usize::MAX), ("deepseek2", usize::MAX), ("glm-dsa", usize::MAX), ("llama", 200_000)]
-        {
+        for (architecture, max_activation_bytes) in [
+            ("qwen3moe", usize::MAX),
+            ("deepseek2", usize::MAX),
+            ("glm-dsa", usize::MAX),
+            ("qwen35", usize::MAX),
+            ("llama", 200_000),
+        ] {
             let model = SyntheticSpec::build_small(architecture).open_model().unwrap();
             let (mut answers, mut expected) = record_answers(&model);
             answers[2].tokens[5] ^= 1;
@@ -259,7 +268,8 @@ mod tests {
         let model = SyntheticSpec::build_small("llama").open_model().unwrap();
         let answers = record_answers(&model).0;
         let answers = Vec::from_iter(&answers);
-        let row_count: usize = list_sequences(&answers).iter().map(|sequence| sequence.get_new_tokens().len()).sum();
+        let row_count: usize =
+            list_sequences(&answers, false).iter().map(|sequence| sequence.get_new_tokens().len()).sum();
         assert_eq!(row_count, 2 * (3 * (170 + 12) + 12));
         let mut parts = divide_answers(&answers, &build_profile(model.get_header()).unwrap(), 3);
         parts.iter_mut().for_each(|part| part.sort());

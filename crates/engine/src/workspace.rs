@@ -70,6 +70,7 @@ impl Workspace {
         if cache_kind == CacheKind::Selected {
             batch.check_selections()?;
         }
+        cache.states.check_batch(&batch)?;
         self.rope.update_rows(pool.get_isa(), batch.get_rows());
         let mut attention_plan = AttentionPlan::new(cache.geometry, cache_kind);
         let max_partial_length = count_partial_values(&cache.geometry, config.context_limit);
@@ -87,6 +88,7 @@ impl Workspace {
             next_layer: (next_layer, &next_shard.weights),
         };
         layer.run_rows(&mut context, Arena::new(&mut self.scratch));
+        context.cache.states.record_batch(context.batch);
         Ok(())
     }
 }

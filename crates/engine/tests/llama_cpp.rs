@@ -149,6 +149,8 @@ fn synthetic_models_agree_with_llama_cpp() {
         "smollm3",
         "glm-dsa",
         "gpt-oss",
+        "qwen35",
+        "qwen35moe",
     ];
     let mut failures = Vec::new();
     for mut spec in architectures.map(SyntheticSpec::build_small).into_iter().chain([Preset::Micro.get_spec()]) {

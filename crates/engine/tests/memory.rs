@@ -36,7 +36,7 @@ fn read_anonymous_bytes() -> u64 {
 fn a_stage_stays_within_its_profile_and_runs_without_allocating() {
     const PAGE_COUNT: u32 = 40;
     let mut pool = ComputePool::new(1, Isa::detect_best()).unwrap();
-    for architecture in ["llama", "qwen3moe", "deepseek2", "glm-dsa", "gpt-oss"] {
+    for architecture in ["llama", "qwen3moe", "deepseek2", "glm-dsa", "gpt-oss", "qwen35moe"] {
         let base = SyntheticSpec::build_small(architecture);
         let spec = SyntheticSpec { hidden_size: 512, feed_forward_size: 768, vocabulary_size: 20_000, ..base };
         let model = spec.open_model().unwrap();
@@ -44,7 +44,11 @@ fn a_stage_stays_within_its_profile_and_runs_without_allocating() {
         let profile = build_profile(header).unwrap();
         let shards = profile.layers.iter().chain([&profile.embedding, &profile.head]);
         let shard_bytes: u64 = shards
-            .map(|shard| shard.resident_bytes + shard.kv_bytes_per_token * u64::from(PAGE_COUNT * PAGE_TOKENS))
+            .map(|shard| {
+                shard.resident_bytes
+                    + shard.state_bytes
+                    + shard.kv_bytes_per_token * u64::from(PAGE_COUNT * PAGE_TOKENS)
+            })
             .sum();
         let expected_bytes = shard_bytes + profile.scratch_bytes + profile.head_scratch_bytes;
         let mut activations = vec![1.0; profile.max_batch_rows as usize * header.config.get_row_width()];
@@ -57,7 +61,12 @@ fn a_stage_stays_within_its_profile_and_runs_without_allocating() {
         let mut stage = StageModel::new(header, layers.clone(), shards, PAGE_COUNT).unwrap();
         let allocation_count = ALLOCATOR.0.load(Ordering::Relaxed);
         stage.embed_tokens(&tokens, &mut activations).unwrap();
-        let segment = Segment { activations: &mut activations, start_position: 0, page_table: &page_table };
+        let segment = Segment {
+            activations: &mut activations,
+            start_position: 0,
+            page_table: &page_table,
+            state: Default::default(),
+        };
         stage.run_layers(&mut pool, layers, &mut [segment]).unwrap();
         assert_eq!(ALLOCATOR.0.load(Ordering::Relaxed), allocation_count);
         let rows = [&activations[..header.config.get_row_width()]; 20];

@@ -13,6 +13,16 @@ pub fn compute_exp(x: f32) -> f32 {
     math::compute_exp(Scalar, x)
 }
 
+/// `ln(1 + e^x)`.
+pub fn compute_softplus(x: f32) -> f32 {
+    x.max(0.0) + libm::log1pf(compute_exp(-x.abs()))
+}
+
+/// `1 / (1 + e^-x)`.
+pub fn compute_sigmoid(x: f32) -> f32 {
+    multiply_by_sigmoid(Scalar, 1.0, x)
+}
+
 /// `output = input / sqrt(mean(input^2) + epsilon) * weights`.
 pub fn apply_rms_norm(isa: Isa, input: &[f32], weights: &[f32], epsilon: f32, output: &mut [f32]) {
     assert!(input.len() == weights.len() && input.len() == output.len(), "input, weights and output differ in length");
@@ -83,12 +93,7 @@ fn count_lanes<S: Simd>(_simd: S) -> usize {
 pub fn apply_silu_gate(isa: Isa, gate: &mut [f32], up: &[f32]) {
     assert_eq!(gate.len(), up.len(), "gate and up differ in length");
     dispatch!(isa, |simd| {
-        update_vectors(
-            simd,
-            gate,
-            #[inline(always)]
-            |x| multiply_by_sigmoid(simd, x, x),
-        );
+        apply_silu(simd, gate);
         for index in 0..gate.len() {
             gate[index] *= up[index];
         }
@@ -112,6 +117,42 @@ pub fn apply_clamped_gate(isa: Isa, gate: &mut [f32], up: &[f32], gain: f32, lim
             gate[index] *= up[index].clamp(-limit, limit) + up_offset;
         }
     })
+}
+
+/// `values = values * sigmoid(gates)`. The length is a multiple of 16.
+pub fn apply_sigmoid_gate(isa: Isa, values: &mut [f32], gates: &[f32]) {
+    assert!(values.len() == gates.len() && values.len().is_multiple_of(MAX_LANES), "values do not fit gates or lanes");
+    dispatch!(isa, |simd| {
+        for (values, gates) in values.chunks_exact_mut(count_lanes(simd)).zip(gates.chunks_exact(count_lanes(simd))) {
+            simd.store_floats(multiply_by_sigmoid(simd, simd.load_floats(values), simd.load_floats(gates)), values);
+        }
+    })
+}
+
+/// The sum of `left * right`.
+pub fn compute_dot_product(isa: Isa, left: &[f32], right: &[f32]) -> f32 {
+    assert_eq!(left.len(), right.len(), "left and right differ in length");
+    dispatch!(isa, |simd| {
+        let ((left, left_tail), (right, right_tail)) = (left.as_chunks::<MAX_LANES>(), right.as_chunks::<MAX_LANES>());
+        let mut sums = pad_tile(left_tail, 0.0);
+        sums.iter_mut().zip(right_tail).for_each(|(sum, factor)| *sum *= factor);
+        for (left, right) in left.iter().zip(right) {
+            for lane in 0..MAX_LANES {
+                sums[lane] = left[lane].mul_add(right[lane], sums[lane]);
+            }
+        }
+        Sum::reduce_slice(simd, &sums, identity)
+    })
+}
+
+#[inline(always)]
+pub(crate) fn apply_silu<S: Simd>(simd: S, values: &mut [f32]) {
+    update_vectors(
+        simd,
+        values,
+        #[inline(always)]
+        |x| multiply_by_sigmoid(simd, x, x),
+    );
 }
 
 #[inline(always)]

@@ -13,6 +13,7 @@ compile_error!("the packed layouts and GGUF files are little-endian");
 mod attention;
 mod block_format;
 mod codebook_format;
+mod delta_rule;
 mod elementwise;
 mod gumbel;
 mod input;
@@ -33,9 +34,14 @@ pub use attention::{
     PAGE_POSITIONS, accumulate_attention_chunks, compute_attention, compute_attention_chunks, compute_index_scores,
     merge_attention_chunks, store_position, store_record,
 };
+pub use delta_rule::{
+    CONVOLUTION_LENGTH, DELTA_TILE_COLUMNS, DeltaRow, MAX_DELTA_HEAD_SIZE, apply_delta_rule, compute_delta_outputs,
+    convolve_channels,
+};
 pub use elementwise::{
-    PoolInput, add_scaled, apply_clamped_gate, apply_layer_norm, apply_rms_norm, apply_silu_gate, apply_softmax,
-    compute_exp, compute_rms_factor, find_maximum, normalize_heads, pool_rows,
+    PoolInput, add_scaled, apply_clamped_gate, apply_layer_norm, apply_rms_norm, apply_sigmoid_gate, apply_silu_gate,
+    apply_softmax, compute_dot_product, compute_exp, compute_rms_factor, compute_sigmoid, compute_softplus,
+    find_maximum, normalize_heads, pool_rows,
 };
 pub use gumbel::GumbelNoise;
 pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, choose_block_stride, quantize_input};

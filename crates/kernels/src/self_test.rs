@@ -38,6 +38,7 @@ const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
     0xc27186e401db8064,
     0x0748e3071d296532,
 ];
+const DELTA_RULE_HASH: u64 = 0x23ef6228720b320d;
 const ATTENTION_HASH: u64 = 0x7dd095724a0c826f;
 const ELEMENTWISE_HASH: u64 = 0xba26a434db53b611;
 
@@ -70,13 +71,15 @@ pub fn run_self_test(isa: Isa) -> Result<(), SelfTestError> {
             check_results(&kernel, &sample.multiply_rows(batch_size), hash_values(&expected))?;
         }
     }
+    check_results("the delta rule", &run_delta_kernels(isa), DELTA_RULE_HASH)?;
     check_results("attention", &run_attention_kernels(isa), ATTENTION_HASH)?;
     check_results("elementwise functions", &run_elementwise_kernels(isa), ELEMENTWISE_HASH)
 }
 
 /// Differs between releases whose results differ, even if only the known hashes were updated.
 pub fn compute_numerics_fingerprint() -> u32 {
-    let hashes = MATRIX_HASHES.into_iter().chain([ATTENTION_HASH, ELEMENTWISE_HASH, NUMERICS_VERSION.into()]);
+    let hashes =
+        MATRIX_HASHES.into_iter().chain([ATTENTION_HASH, DELTA_RULE_HASH, ELEMENTWISE_HASH, NUMERICS_VERSION.into()]);
     hash_words(hashes) as u32
 }
 
@@ -168,6 +171,23 @@ fn attend_sample(isa: Isa, shape: KvShape) -> Vec<f32> {
         compute_index_scores(isa, &pages, &queries, &weights, 0..2, &mut |_, scores| results.extend(scores));
     }
     results
+}
+
+fn run_delta_kernels(isa: Isa) -> Vec<f32> {
+    let (mut generator, key_size) = (SampleGenerator::new(103), 48);
+    let mut rows = [<DeltaRow as bytemuck::Zeroable>::zeroed(); 3];
+    for row in &mut rows {
+        for output in [&mut row.query, &mut row.key, &mut row.decays, &mut row.values] {
+            let inputs = [(); CONVOLUTION_LENGTH].map(|()| generator.generate_values(output.len(), 1.0));
+            let weights = generator.generate_values(CONVOLUTION_LENGTH * output.len(), 0.5);
+            convolve_channels(isa, inputs.each_ref().map(Vec::as_slice), weights.as_chunks().0, output);
+        }
+        apply_sigmoid_gate(isa, &mut row.values, &row.query);
+        row.update_rate = compute_dot_product(isa, &row.query[..100], &row.key[..100]);
+    }
+    let mut state = generator.generate_values(key_size * 2 * DELTA_TILE_COLUMNS, 1.0);
+    apply_delta_rule(isa, key_size, &mut state, &mut rows);
+    state.into_iter().chain(rows.iter().flat_map(|row| row.values)).collect()
 }
 
 fn run_elementwise_kernels(isa: Isa) -> Vec<f32> {

@@ -2,6 +2,7 @@
 //!
 //! An architecture that is built from the steps in [`crate::config`] needs only a row in [`ARCHITECTURES`].
 
+use crate::delta_net::read_delta_net;
 use crate::error::require;
 use crate::indexer::read_indexer;
 use crate::properties::Properties;
@@ -34,6 +35,13 @@ pub struct Architecture {
     pub has_indexer: bool,
     pub has_sliding_window: bool,
     pub has_attention_sinks: bool,
+    pub has_delta_net: bool,
+    /// Whether the results of attention and of the shared experts have sigmoid gates.
+    pub has_output_gates: bool,
+    /// Whether safetensors files store the weights of norms less one.
+    pub has_zero_centered_norms: bool,
+    /// Whether its checkpoints may nest the text model beside a vision tower.
+    pub is_multimodal: bool,
     /// Whether the experts have a [`ClampedGate`], and they and their router have biases.
     pub has_clamped_experts: bool,
     pub has_gate_limit: bool,
@@ -75,6 +83,10 @@ const LLAMA: Architecture = Architecture {
     has_indexer: false,
     has_sliding_window: false,
     has_attention_sinks: false,
+    has_delta_net: false,
+    has_output_gates: false,
+    has_zero_centered_norms: false,
+    is_multimodal: false,
     has_clamped_experts: false,
     has_gate_limit: false,
     has_hyper_connections: false,
@@ -94,7 +106,18 @@ const QWEN3: Architecture = Architecture {
     ..LLAMA
 };
 
-pub const ARCHITECTURES: [Architecture; 11] = [
+const QWEN35: Architecture = Architecture {
+    name: "qwen35",
+    model_types: &["qwen3_5", "qwen3_5_text"],
+    feed_forward_norm_name: "post_attention_norm",
+    has_delta_net: true,
+    has_output_gates: true,
+    has_zero_centered_norms: true,
+    is_multimodal: true,
+    ..QWEN3
+};
+
+pub const ARCHITECTURES: &[Architecture] = &[
     LLAMA,
     Architecture {
         name: "qwen2",
@@ -105,6 +128,8 @@ pub const ARCHITECTURES: [Architecture; 11] = [
     },
     QWEN3,
     Architecture { name: "qwen3moe", model_types: &["qwen3_moe"], has_experts: true, ..QWEN3 },
+    QWEN35,
+    Architecture { name: "qwen35moe", model_types: &["qwen3_5_moe", "qwen3_5_moe_text"], has_experts: true, ..QWEN35 },
     Architecture {
         name: "granitemoe",
         model_types: &["granitemoe"],
@@ -263,6 +288,7 @@ impl Architecture {
             residual_scale: read_scale("residual_scale")?.unwrap_or(1.0) as f32,
             logit_scale: (1.0 / read_scale("logit_scale")?.unwrap_or(1.0)) as f32,
             experts: self.has_experts.then(|| self.read_experts(properties)).transpose()?,
+            delta_net: self.has_delta_net.then(|| read_delta_net(properties, layer_count)).transpose()?,
             latent_attention,
             indexer: self.has_indexer.then(|| read_indexer(properties, layer_count, rotary_size)).transpose()?,
             sliding_window: self

@@ -23,6 +23,9 @@
 //! | `exp_probs_b.bias` | added to the router's scores for selection only |
 //! | `ffn_{gate,up,down}_shexp` | a dense feed-forward network added to the routed experts |
 //! | `attn_kv_a_mqa` and others | latent attention, see [`LatentAttentionConfig`] |
+//! | `attn_q` with twice the rows | each head's query is followed by gates, whose sigmoid multiplies its result |
+//! | `ffn_gate_inp_shexp` | the sigmoid of its one product multiplies the shared experts' output |
+//! | `ssm_*` | a recurrence instead of attention, see [`DeltaNetConfig`] |
 //! | `indexer.*` | sparse attention, see [`IndexerConfig`] |
 //! | `ffn_gate_tid2eid` `[active experts, tokens]` | the experts of each token, as 32-bit integers of type F32 |
 //! | `hc_attn_*`, `hc_ffn_*`, `output_hc_*` | several residual streams, see [`HyperConnectionConfig`] |
@@ -70,6 +73,8 @@ pub struct ModelConfig {
     /// Every feed-forward network computes `silu(min(gate, limit)) * clamp(up, -limit, limit)`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gate_limit: Option<f32>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delta_net: Option<DeltaNetConfig>,
 }
 
 /// Hyper-connections: `stream_count` residual streams, which start as copies of the embedding. Before each block,
@@ -111,11 +116,19 @@ pub enum CacheKind {
     Selected,
     /// A key and a value for each position, of which a row reads the latest.
     Windowed { position_count: usize },
+    /// A state of a fixed size, and nothing for each position.
+    Recurrent,
 }
 
 impl ModelConfig {
+    /// Present if `layer` is recurrent.
+    pub fn get_delta_net(&self, layer: usize) -> Option<&DeltaNetConfig> {
+        self.delta_net.as_ref().filter(|delta_net| delta_net.layers.contains(&layer))
+    }
+
     pub fn get_cache_kind(&self, layer: usize) -> CacheKind {
         match (&self.indexer, &self.sliding_window) {
+            _ if self.get_delta_net(layer).is_some() => CacheKind::Recurrent,
             (Some(indexer), _) if indexer.layers.contains(&layer) => CacheKind::Indexed,
             (Some(_), _) => CacheKind::Selected,
             (_, Some(window)) if window.layers.contains(&layer) => {
@@ -210,6 +223,25 @@ pub enum ExpertGating {
     Sigmoid,
     /// `sqrt(ln(1 + exp(x)))`.
     SqrtSoftplus,
+}
+
+/// A gated delta net. Each value head has a state of `key_size` by `value_size`, which follows the kernels' delta rule:
+///
+/// - `attn_qkv(x)` has all queries, keys and values. Each element is convolved over the last positions with
+///   `ssm_conv1d` `[positions, elements]`, and passes SiLU. Queries and keys are then normalized.
+/// - The update rate is `sigmoid(ssm_beta(x))`, and the decay `exp(ssm_a * softplus(ssm_alpha(x) + ssm_dt.bias))`.
+/// - The result is `ssm_out(norm(output, ssm_norm) * silu(attn_gate(x)))`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DeltaNetConfig {
+    pub key_head_count: usize,
+    pub value_head_count: usize,
+    pub key_size: usize,
+    pub value_size: usize,
+    /// Whether value head `h` uses key head `h % key_head_count`, and not `h / group size`.
+    pub has_tiled_heads: bool,
+    /// The recurrent layers.
+    pub layers: Vec<usize>,
 }
 
 /// Multi-head latent attention. With `rotary = 2 * rope.frequencies.len()` and `plain = key_size - rotary`:

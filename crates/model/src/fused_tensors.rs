@@ -10,7 +10,9 @@ use layerpool_kernels::TensorType;
 use layerpool_types::ShardKey;
 
 /// Each matrix of a fused tensor has the rows of its parts, in this order. A fused vector has their elements.
-const FUSED_TENSORS: [(&str, &[&str]); 3] = [
+const FUSED_TENSORS: [(&str, &[&str]); 5] = [
+    ("attn_qkv_gate.weight", &["attn_qkv.weight", "attn_gate.weight"]),
+    ("ssm_beta_alpha.weight", &["ssm_beta.weight", "ssm_alpha.weight"]),
     ("ffn_gate_up_exps.weight", &["ffn_gate_exps.weight", "ffn_up_exps.weight"]),
     ("attn_qkv.weight", &["attn_q.weight", "attn_k.weight", "attn_v.weight"]),
     ("attn_qkv.bias", &["attn_q.bias", "attn_k.bias", "attn_v.bias"]),

@@ -8,6 +8,7 @@ mod assembly;
 pub mod bytes;
 pub mod cache_file;
 mod config;
+mod delta_net;
 pub mod error;
 mod expert_groups;
 mod expert_table;

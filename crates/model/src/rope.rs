@@ -13,6 +13,11 @@ pub fn compute_rope(
     rotary_size: usize,
     divisors: Option<&[f32]>,
 ) -> Result<(RopeConfig, f64)> {
+    // A text has the same position on the axes of the first three sections. llama.cpp does not rotate a fourth.
+    let sections: Vec<i64> = properties.get_optional("rope.dimension_sections")?.unwrap_or_default();
+    if sections.iter().skip(3).any(|&pair_count| pair_count != 0) {
+        return Err(ModelError::refuse_feature("hyperparameter", format!("rope.dimension_sections = {sections:?}")));
+    }
     let base = properties.get_factor("rope.freq_base")?.unwrap_or(default_base);
     let mut frequencies: Vec<f64> =
         (0..rotary_size / 2).map(|pair| libm::pow(base, -2.0 * pair as f64 / rotary_size as f64)).collect();

@@ -2,7 +2,8 @@
 
 use crate::architecture::{Architecture, QueryKeyNorm};
 use crate::expert_table::EXPERT_TABLE_STEM;
-use crate::{CacheKind, ExpertGating, ModelConfig};
+use crate::{CacheKind, DeltaNetConfig, ExpertGating, ModelConfig};
+use layerpool_kernels::CONVOLUTION_LENGTH;
 use layerpool_types::ShardKey;
 
 pub struct ExpectedTensor {
@@ -35,12 +36,19 @@ pub fn list_tensors(architecture: &Architecture, config: &ModelConfig, key: Shar
             }
         }
         ShardKey::Layer(layer) => {
-            list.add_attention(architecture, config);
+            list.add_weight("attn_norm", &[config.hidden_size]);
+            match config.get_delta_net(layer as usize) {
+                Some(delta_net) => list.add_delta_net(config.hidden_size, delta_net),
+                None => list.add_attention(architecture, config),
+            }
             list.add_indexer(config, layer as usize);
             list.add_feed_forward(config, layer as usize);
             if let Some(count) = config.hyper_connections.map(|connections| connections.stream_count) {
                 list.add_stream_weights(config, "hc_attn", &[count, count, count * count]);
                 list.add_stream_weights(config, "hc_ffn", &[count, count, count * count]);
+            }
+            if architecture.has_output_gates && config.experts.is_some() {
+                list.add_weight("ffn_gate_inp_shexp", &[config.hidden_size, 1]);
             }
         }
     }
@@ -67,7 +75,6 @@ impl TensorList {
 
     fn add_attention(&mut self, architecture: &Architecture, config: &ModelConfig) {
         let &ModelConfig { hidden_size, head_count, kv_head_count, key_size, value_size, .. } = config;
-        self.add_weight("attn_norm", &[hidden_size]);
         if let Some(latent) = &config.latent_attention {
             let rotary_size = 2 * config.rope.frequencies.len();
             if latent.query_rank == 0 {
@@ -82,7 +89,8 @@ impl TensorList {
             self.add_weight("attn_k_b", &[key_size - rotary_size, latent.kv_rank, head_count]);
             self.add_weight("attn_v_b", &[latent.kv_rank, value_size, head_count]);
         } else {
-            let row_counts = [head_count * key_size, kv_head_count * key_size, kv_head_count * value_size];
+            let query_size = if architecture.has_output_gates { key_size + value_size } else { key_size };
+            let row_counts = [head_count * query_size, kv_head_count * key_size, kv_head_count * value_size];
             for (stem, row_count) in ["attn_q", "attn_k", "attn_v"].into_iter().zip(row_counts) {
                 self.add_weight(stem, &[hidden_size, row_count]);
                 self.add_bias(stem, row_count, architecture.has_attention_bias);
@@ -102,6 +110,21 @@ impl TensorList {
         }
         self.add_weight("attn_output", &[head_count * value_size, hidden_size]);
         self.add_bias("attn_output", hidden_size, false);
+    }
+
+    fn add_delta_net(&mut self, hidden_size: usize, config: &DeltaNetConfig) {
+        let &DeltaNetConfig { key_head_count, value_head_count, key_size, value_size, .. } = config;
+        let inner_size = value_head_count * value_size;
+        let convolved_size = 2 * key_head_count * key_size + inner_size;
+        self.add_weight("attn_qkv", &[hidden_size, convolved_size]);
+        self.add_weight("ssm_conv1d", &[CONVOLUTION_LENGTH, convolved_size]);
+        self.add_weight("ssm_alpha", &[hidden_size, value_head_count]);
+        self.add_bias("ssm_dt", value_head_count, true);
+        self.add_weight("attn_gate", &[hidden_size, inner_size]);
+        self.add_weight("ssm_out", &[inner_size, hidden_size]);
+        self.add_weight("ssm_beta", &[hidden_size, value_head_count]);
+        self.0.push(ExpectedTensor { name: "ssm_a".to_owned(), shape: vec![value_head_count], is_required: true });
+        self.add_weight("ssm_norm", &[value_size]);
     }
 
     fn add_indexer(&mut self, config: &ModelConfig, layer: usize) {

@@ -39,6 +39,7 @@ fn output_is_printable_varied_and_depends_on_distant_context() {
         "smollm3",
         "glm-dsa",
         "gpt-oss",
+        "qwen35moe",
     ]
     .map(SyntheticSpec::build_small);
     let q4_k_m_spec = SyntheticSpec {
@@ -79,7 +80,12 @@ fn run_layer(
     let page_table = Vec::from_iter(0..16);
     for session in sessions {
         for (index, activations) in session.chunks_mut(16 * header.config.hidden_size).enumerate() {
-            let segment = Segment { activations, start_position: 16 * index as u32, page_table: &page_table };
+            let segment = Segment {
+                activations,
+                start_position: 16 * index as u32,
+                page_table: &page_table,
+                state: Default::default(),
+            };
             stage.run_layers(pool, layer..layer + 1, &mut [segment]).unwrap();
         }
     }

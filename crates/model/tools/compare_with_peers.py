@@ -64,6 +64,16 @@ GLM_DSA = {
     "index_head_dim": 64,
     "index_topk": 100,
 }
+QWEN35 = {
+    "head_dim": 64,
+    "linear_key_head_dim": 64,
+    "linear_value_head_dim": 64,
+    "linear_num_key_heads": 2,
+    "linear_num_value_heads": 6,
+}
+QWEN35_MOE = {**QWEN35, "num_experts": 8, "moe_intermediate_size": 64, "shared_expert_intermediate_size": 96}
+# The cases whose name ends with "multimodal" have the published layout, with this tower beside the text model.
+VISION_TOWER = {"depth": 1, "hidden_size": 32, "intermediate_size": 32, "num_heads": 2, "out_hidden_size": 256}
 # The first word of a name is the model type.
 MODELS: dict[str, Json] = {
     "llama": {"rope_parameters": LLAMA3_ROPE, "attention_bias": True},
@@ -71,6 +81,15 @@ MODELS: dict[str, Json] = {
     "qwen2": {"rope_parameters": YARN_ROPE, "tie_word_embeddings": True},
     "qwen3": {"head_dim": 128},
     "qwen3_moe": {"num_experts": 8, "num_experts_per_tok": 2, "moe_intermediate_size": 64, "norm_topk_prob": True},
+    "qwen3_5_text": {**QWEN35, "rope_parameters": YARN_ROPE, "full_attention_interval": 2},
+    "qwen3_5_moe_text": {
+        **QWEN35_MOE,
+        "linear_value_head_dim": 96,
+        "layer_types": ["linear_attention", "full_attention", "linear_attention", "linear_attention"],
+        "attention_bias": True,
+    },
+    "qwen3_5 multimodal": {**QWEN35, "tie_word_embeddings": True},
+    "qwen3_5_moe multimodal": QWEN35_MOE,
     "granitemoe": {"embedding_multiplier": 12.0, "residual_multiplier": 0.22, "attention_multiplier": 0.1},
     "deepseek_v2": {**DEEPSEEK, "q_lora_rank": None},
     "deepseek_v3": {**DEEPSEEK, "q_lora_rank": 64, "n_group": 4, "topk_group": 2},
@@ -115,6 +134,8 @@ MINIMAL_MODELS: dict[str, Json] = {
     "deepseek_v3": MINIMAL_DEEPSEEK,
     "deepseek_v2": {**MINIMAL_DEEPSEEK, "moe_intermediate_size": 64},
     "qwen3_moe": {"num_experts": 8},
+    "qwen3_5_text": {},
+    "qwen3_5_moe_text": {"num_experts": 8},
     "glm_moe_dsa": {**MINIMAL_DEEPSEEK, "index_topk": 300, "index_topk_freq": 2},
     "glm_moe_dsa pattern": {**MINIMAL_DEEPSEEK, "index_topk": 300, "index_topk_pattern": "FSSF"},
 }
@@ -195,6 +216,9 @@ def convert_to_gguf(converter_path: Path, directory: Path) -> Path:
     )
     output_path = directory / "model.gguf"
     arguments = [str(converter_path), str(directory), "--outtype", "f32", "--outfile", str(output_path)]
+    if "qwen3_5" in (directory / "config.json").read_text():
+        # Transformers saves no prediction layer, which the converter otherwise requires.
+        arguments.append("--no-mtp")
     subprocess.run([sys.executable, "-c", script, *arguments], check=True)
     return output_path
 
@@ -224,6 +248,16 @@ def follow_selections(
     return mock.patch.object(modeling, "select_topk_indices", replace_indices)
 
 
+def create_model(model_type: str, settings: Json, *, is_multimodal: bool) -> Any:
+    if not is_multimodal:
+        config = transformers.AutoConfig.for_model(model_type, **settings)
+        return transformers.AutoModelForCausalLM.from_config(config).eval()
+    parts = {"text_config": settings, "vision_config": VISION_TOWER}
+    is_tied = settings.get("tie_word_embeddings", False)
+    config = transformers.AutoConfig.for_model(model_type, **parts, tie_word_embeddings=is_tied)
+    return transformers.AutoModelForImageTextToText.from_config(config).eval()
+
+
 def compare_logits(options: argparse.Namespace) -> Outcomes:
     """Saves a seeded random model of each type as sharded safetensors, and runs it in both implementations."""
     import tokenizers
@@ -243,14 +277,19 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
         if "rope_parameters" in settings:
             rope = {"rope_theta": 10000.0, "original_max_position_embeddings": 128, **settings["rope_parameters"]}
             settings = {**settings, "rope_parameters": rope}
-        config = transformers.AutoConfig.for_model(model_type, **(SIZES | settings))
-        model = transformers.AutoModelForCausalLM.from_config(config).eval()
+        model = create_model(model_type, SIZES | settings, is_multimodal=case_name.endswith("multimodal"))
+        config = model.config
         tokens = torch.randint(256, (1, SHORT_POSITIONS.stop))
         with torch.no_grad(), tempfile.TemporaryDirectory() as directory:
             for name, tensor in model.state_dict().items():
                 tensor.normal_(float("norm" in name), 1.28 / tensor.shape[-1] ** 0.5 if tensor.dim() > 1 else 0.08)
                 if name.endswith(".sinks"):
                     tensor.normal_(4.0, 1.0)
+                if name.endswith(".dt_bias"):
+                    # Some heads then remember hundreds of positions.
+                    tensor.normal_(-4.0, 2.0)
+                if name.endswith(".A_log"):
+                    tensor.normal_(0.0, 0.5)
                 if "q_proj" in name:
                     # Granite's default multiplier of 1 would give scores 8 times as large as the other cases'.
                     tensor /= max(1.0, 8 * getattr(config, "attention_multiplier", 0.0))

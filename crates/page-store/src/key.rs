@@ -62,6 +62,11 @@ impl PageKey {
         Self { format_tag: self.format_tag.map(|byte| !byte), chained_hash }
     }
 
+    /// The key of the snapshot of a session's state at the end of this page.
+    pub fn derive_snapshot(&self) -> Self {
+        Self { chained_hash: blake3::derive_key("layerpool state snapshot", &self.chained_hash), ..*self }
+    }
+
     pub(crate) fn derive_name(&self) -> PageName {
         let hash = blake3::derive_key("layerpool page name", &self.chained_hash);
         PageName { format_tag: self.format_tag, hash: std::array::from_fn(|index| hash[index]) }

@@ -55,7 +55,8 @@ impl PageService {
         page_count * PAGE_LENGTH + partial_keys.iter().rposition(is_stored).map_or(0, |index| index + 1)
     }
 
-    async fn find_pages(self: &Arc<Self>, keys: &[PageKey]) -> Vec<bool> {
+    /// For each key, whether at least one layer is stored.
+    pub async fn find_pages(self: &Arc<Self>, keys: &[PageKey]) -> Vec<bool> {
         let names: Vec<_> = keys.iter().map(PageKey::derive_name).collect();
         let mut found = find_names(&self.store, &names);
         let mut answers = JoinSet::<io::Result<Vec<bool>>>::new();

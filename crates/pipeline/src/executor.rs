@@ -48,6 +48,7 @@ pub struct Submission {
 }
 
 /// What a stage's protocol asks of its executor, in order.
+#[expect(clippy::large_enum_variant, reason = "nearly all commands carry work")]
 pub enum ExecutorCommand {
     /// Forgets every session, and adopts the fence.
     Reset(Option<Fence>),
@@ -278,6 +279,7 @@ impl Executor {
                         activations: std::mem::take(&mut job.activations),
                         start_position: job.work.start_position,
                         page_table: self.slots[slot].page_table.clone(),
+                        state: job.work.state.clone(),
                     }
                 });
                 model.start_background_layer(pool, batch.layer, segments.collect())?;
@@ -297,7 +299,12 @@ impl Executor {
         let mut segments: Vec<Segment> = (slots.filter(|(index, _)| batch.slots.contains(index)))
             .map(|(_, (jobs, slot))| {
                 let Job { work, activations, .. } = &mut jobs[0];
-                Segment { activations, start_position: work.start_position, page_table: &slot.page_table }
+                Segment {
+                    activations,
+                    start_position: work.start_position,
+                    page_table: &slot.page_table,
+                    state: work.state.clone(),
+                }
             })
             .collect();
         self.resources.model.run_layers(pool, batch.layer..batch.layer + 1, &mut segments)?;

@@ -54,6 +54,7 @@ fn list_streams() -> Vec<Vec<u8>> {
         kept_page_count: 0,
         new_pages: vec![4, 5],
         allocations: vec![allocation],
+        state: Default::default(),
         store_request: Some(Box::new(StoreRequest {
             segment: Some(((allocation, key), 32..33)),
             ..Default::default()

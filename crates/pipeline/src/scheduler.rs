@@ -17,6 +17,9 @@ pub mod prompt_priority;
 mod ranking;
 mod reuse;
 mod session;
+mod snapshot_cache;
+mod snapshot_reuse;
+mod snapshots;
 mod storage;
 mod verdicts;
 
@@ -39,12 +42,14 @@ use draft_link::DraftLink;
 use drafting::{Calibration, DrafterFactory, NgramDrafter, RemoteDrafter};
 use layerpool_page_store::{PageFormat, PageKey};
 use layerpool_types::{
-    CacheHits, CacheScope, Chain, DrafterKind, GenerationEvent, ModelProfile, WINDOW_BATCH_COUNT, count_pages,
+    CacheHits, CacheScope, Chain, DrafterKind, GenerationEvent, ModelProfile, StateCapacity, WINDOW_BATCH_COUNT,
+    count_pages,
 };
 use progress::PrefillRate;
 use reuse::RecentConversations;
 use serde::{Deserialize, Serialize};
 use session::{Session, WaitingRequest};
+use snapshot_cache::SnapshotCache;
 use std::{collections::VecDeque, time::Instant};
 
 /// Requests that may wait for a slot of one chain.
@@ -61,6 +66,8 @@ pub struct SchedulerConfig {
     /// The sessions of a full context that the pages hold.
     pub slot_count: u32,
     pub max_session_count: u32,
+    /// Zero for a model without state.
+    pub snapshot_count: u32,
     pub context_tokens: u32,
     pub vocabulary_size: u32,
     /// The most prompt rows in one work.
@@ -78,7 +85,8 @@ pub struct SchedulerConfig {
 impl SchedulerConfig {
     /// Speculation is disabled.
     pub fn new(chain: &Chain, profile: &ModelProfile, vocabulary_size: u32) -> Self {
-        let max_session_count = chain.get_max_session_count();
+        let states = profile.has_state().then(|| StateCapacity::from_slot_count(chain.slot_count));
+        let max_session_count = chain.get_max_session_count().min(states.map_or(u32::MAX, |states| states.state_count));
         let chunk_rows = profile.get_max_prompt_rows(chain.slot_count);
         Self {
             epoch: chain.epoch,
@@ -86,6 +94,7 @@ impl SchedulerConfig {
             first_page_version: rand::random(),
             slot_count: chain.slot_count,
             max_session_count,
+            snapshot_count: states.map_or(0, |states| states.snapshot_count),
             context_tokens: chain.context_tokens,
             vocabulary_size,
             chunk_rows,
@@ -107,6 +116,10 @@ impl SchedulerConfig {
             max_session_count: self.max_session_count.min(session_count),
             ..self
         }
+    }
+
+    fn has_state(&self) -> bool {
+        self.snapshot_count > 0
     }
 
     fn count_pages(&self) -> u32 {
@@ -144,6 +157,11 @@ pub enum Output {
         parent: PageKey,
         tokens: Vec<u32>,
     },
+    /// Asks which of `keys` are stored.
+    FindSnapshots {
+        slot: u32,
+        keys: Vec<PageKey>,
+    },
     /// For every stage.
     Pages(PageMessage),
     /// For the draft model.
@@ -172,6 +190,7 @@ pub struct ChainEstimate {
 pub struct Scheduler {
     config: SchedulerConfig,
     cache: PrefixCache,
+    snapshot_cache: SnapshotCache,
     is_linked: bool,
     cache_digest: u64,
     recent_conversations: RecentConversations,
@@ -196,6 +215,7 @@ impl Scheduler {
         let mut scheduler = Self {
             config,
             cache: PrefixCache::new(config.count_pages(), config.first_page_version),
+            snapshot_cache: SnapshotCache::new(config.snapshot_count, config.first_page_version),
             is_linked: false,
             cache_digest: 0,
             recent_conversations: RecentConversations::default(),

@@ -37,6 +37,8 @@ fn generate_profile(rng: &mut ChaCha8Rng, layer_count: usize) -> ModelProfile {
             matrix_operations: 2 * (byte_count - expert_bytes + expert_bytes / 16),
             attention_operations: mean_bytes / 40_000,
             kv_bytes_per_token: mean_bytes / 100_000,
+            state_bytes: 0,
+            snapshot_bytes: 0,
             selection: Default::default(),
         }
     };

@@ -1,8 +1,8 @@
 //! Memory accounting. The planner places by these figures and a node's allocations are charged against them.
 
 use layerpool_types::{
-    Chain, MAX_DOWNLOAD_COUNT, MAX_UPLOAD_COUNT, ModelProfile, NodeId, PAGE_TOKENS, ShardKey, ShardProfile, ShardSet,
-    Stage, StageMemory, WINDOW_BATCH_COUNT, get_transfer_buffer_bytes,
+    Chain, MAX_DOWNLOAD_COUNT, MAX_UPLOAD_COUNT, ModelProfile, NodeId, ShardKey, ShardProfile, ShardSet, Stage,
+    StageMemory, WINDOW_BATCH_COUNT, get_transfer_buffer_bytes,
 };
 use std::ops::Range;
 
@@ -26,11 +26,9 @@ pub fn compute_stage_memory(
     context_tokens: u32,
 ) -> StageMemory {
     let shards = &profile.layers[layers.start as usize..layers.end as usize];
-    let cached_tokens =
-        u64::from(slot_count) * u64::from(context_tokens.div_ceil(PAGE_TOKENS)) * u64::from(PAGE_TOKENS);
     let mut memory = StageMemory {
         weight_bytes: shards.iter().map(|layer| layer.resident_bytes).sum(),
-        cache_bytes: shards.iter().map(|layer| layer.kv_bytes_per_token).sum::<u64>() * cached_tokens,
+        cache_bytes: shards.iter().map(|layer| layer.count_cache_bytes(slot_count, context_tokens)).sum(),
         scratch_bytes: compute_stage_overhead_bytes(profile),
     };
     if layers.start == 0 {

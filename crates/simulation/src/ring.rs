@@ -98,6 +98,7 @@ impl<'a> Ring<'a> {
                 }
                 Some(Output::Flush { slot }) => self.schedule_frame(self.now, 0, Frame::Flush(slot)),
                 // Only pages in memory are reused.
+                Some(Output::FindSnapshots { slot, .. }) => self.scheduler.handle_found_snapshots(slot, &[], self.now),
                 Some(Output::FindPages { slot, .. }) => self.scheduler.handle_found_pages(slot, 0, self.now),
                 Some(_) => {}
                 None => self.advance_clock()?,

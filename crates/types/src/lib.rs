@@ -13,6 +13,7 @@ mod plan;
 mod profile;
 mod report;
 mod size;
+mod state;
 mod traffic;
 
 pub use chunk_cost::*;
@@ -28,4 +29,5 @@ pub use plan::*;
 pub use profile::*;
 pub use report::*;
 pub use size::*;
+pub use state::*;
 pub use traffic::*;

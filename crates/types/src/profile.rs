@@ -1,6 +1,8 @@
 //! What a model costs and what a machine delivers, as the planner sees them.
 
+use crate::StateCapacity;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
 /// Positions in one KV page.
 pub const PAGE_TOKENS: u32 = 64;
@@ -31,6 +33,11 @@ pub struct ShardProfile {
     pub kv_bytes_per_token: u64,
     #[serde(default)]
     pub selection: SelectionProfile,
+    /// One session's state of a fixed size, and one snapshot of it.
+    #[serde(default)]
+    pub state_bytes: u64,
+    #[serde(default)]
+    pub snapshot_bytes: u64,
 }
 
 /// Attention that covers only a token's selected positions or its sliding window. Zero for other layers.
@@ -43,6 +50,15 @@ pub struct SelectionProfile {
 }
 
 impl ShardProfile {
+    /// The memory of pages, states and snapshots for `slot_count` sessions of `context_tokens` positions.
+    pub fn count_cache_bytes(&self, slot_count: u32, context_tokens: u32) -> u64 {
+        let StateCapacity { state_count, snapshot_count } = StateCapacity::from_slot_count(slot_count);
+        let page_count = u64::from(slot_count) * u64::from(context_tokens.div_ceil(PAGE_TOKENS));
+        page_count * u64::from(PAGE_TOKENS) * self.kv_bytes_per_token
+            + u64::from(state_count) * self.state_bytes
+            + u64::from(snapshot_count) * self.snapshot_bytes
+    }
+
     /// For one token in a context of `position_count` positions.
     pub fn count_attention_operations(&self, position_count: f64) -> f64 {
         let selected_count = position_count.min(self.selection.max_position_count.into());
@@ -54,6 +70,7 @@ impl ShardProfile {
     pub fn count_attention_bytes(&self, position_count: f64) -> f64 {
         let skipped_count = (position_count - f64::from(self.selection.max_position_count)).max(0.0);
         position_count * self.kv_bytes_per_token as f64 - skipped_count * self.selection.bytes_per_position as f64
+            + self.snapshot_bytes as f64
     }
 
     /// The operations of one token that do not grow with a long context: matrices, and a complete selection.
@@ -88,6 +105,27 @@ pub struct ModelProfile {
 }
 
 impl ModelProfile {
+    /// Whether sessions have state, and can therefore continue only from a snapshot.
+    pub fn has_state(&self) -> bool {
+        self.layers.iter().any(|layer| layer.state_bytes > 0)
+    }
+
+    /// The page store's numbers for the KV of `layers`. It counts only the layers that have KV.
+    pub fn locate_page_layers(&self, layers: Range<u32>) -> Range<u32> {
+        self.rank_layers(layers, 0, |layer| layer.kv_bytes_per_token > 0)
+    }
+
+    /// The page store's numbers for the snapshots of `layers`, which follow all those of KV.
+    pub fn locate_snapshot_layers(&self, layers: Range<u32>) -> Range<u32> {
+        self.rank_layers(layers, 2 * self.layers.len() as u32, |layer| layer.state_bytes > 0)
+    }
+
+    fn rank_layers(&self, layers: Range<u32>, first_rank: u32, is_counted: fn(&&ShardProfile) -> bool) -> Range<u32> {
+        let get_rank =
+            |layer: u32| first_rank + self.layers.iter().take(layer as usize).filter(is_counted).count() as u32;
+        get_rank(layers.start)..get_rank(layers.end)
+    }
+
     /// The most decode rows in one batch of a chain with `session_count` sessions.
     pub fn get_max_decode_rows(&self, session_count: u32) -> u32 {
         session_count.min(self.max_batch_rows / 8).max(1)

@@ -1,4 +1,4 @@
-//! Grouped-query attention, with optional biases, norms and rotation.
+//! Grouped-query attention, with optional biases, norms, rotation and output gates.
 
 use super::{LayerContext, LocateNext, attention};
 use crate::EngineError;
@@ -7,7 +7,7 @@ use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::pool::Share;
 use crate::product::{InputRows, locate_share, multiply_matrices};
 use crate::rows::Rows;
-use layerpool_kernels::{Isa, add_scaled, normalize_heads};
+use layerpool_kernels::{Isa, add_scaled, apply_sigmoid_gate, normalize_heads};
 use layerpool_model::ModelConfig;
 use layerpool_types::ShardKey;
 
@@ -17,6 +17,8 @@ pub(super) struct GroupedQueryAttention {
     value: Projection,
     sinks: Option<Vector>,
     is_rotated: bool,
+    /// Of all queries, if each is followed by the gates of its head. Otherwise zero.
+    gated_query_width: usize,
 }
 
 struct Projection {
@@ -35,11 +37,13 @@ impl Projection {
         })
     }
 
-    /// Applies the bias and the norm to one row of the product.
-    fn finish_row(&self, isa: Isa, weights: &[u8], epsilon: f32, row: &mut [f32]) {
+    fn add_bias(&self, isa: Isa, weights: &[u8], row: &mut [f32]) {
         if let Some(bias) = self.bias {
             add_scaled(isa, row, bias.get_values(weights), 1.0);
         }
+    }
+
+    fn normalize_row(&self, isa: Isa, weights: &[u8], epsilon: f32, row: &mut [f32]) {
         if let Some(norm) = self.head_norm {
             normalize_heads(isa, row, norm.get_values(weights), epsilon);
         }
@@ -48,8 +52,10 @@ impl Projection {
 
 impl GroupedQueryAttention {
     pub fn new(config: &ModelConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
+        let (query, query_width) = (Projection::new(layout, "attn_q")?, config.head_count * config.key_size);
         Ok(Self {
-            query: Projection::new(layout, "attn_q")?,
+            gated_query_width: if query.matrix.shape.get_row_count() > query_width { query_width } else { 0 },
+            query,
             key: Projection::new(layout, "attn_k")?,
             value: Projection::new(layout, "attn_v")?,
             sinks: layout.find_vector("attn_sinks.weight"),
@@ -57,9 +63,10 @@ impl GroupedQueryAttention {
         })
     }
 
-    /// Queries, keys and values.
-    pub fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> [Rows<'a, f32>; 3] {
-        [&self.query, &self.key, &self.value].map(|part| arena.take_rows(row_count, part.matrix.shape.get_row_count()))
+    /// The products for queries, keys and values, and then the queries without their gates.
+    pub fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> [Rows<'a, f32>; 4] {
+        let [query, key, value] = [&self.query, &self.key, &self.value].map(|part| part.matrix.shape.get_row_count());
+        [query, key, value, self.gated_query_width].map(|width| arena.take_rows(row_count, width))
     }
 
     pub fn locate_start<'a>(&self, weights: &'a [u8], share: Share) -> &'a [u8] {
@@ -77,17 +84,25 @@ impl GroupedQueryAttention {
         let (isa, weights, rope, rows) =
             (context.pool.get_isa(), context.weights, context.rope, context.batch.get_rows());
         let (epsilon, head_width) = (context.config.norm_epsilon, context.config.key_size);
-        let [mut queries, mut keys, mut values] = self.take_buffers(&mut arena, rows.len());
+        let (is_gated, value_size) = (self.gated_query_width > 0, context.config.value_size);
+        let [mut queries, mut keys, mut values, mut gated_queries] = self.take_buffers(&mut arena, rows.len());
         let products =
             [(&self.query.matrix, &mut queries), (&self.key.matrix, &mut keys), (&self.value.matrix, &mut values)];
         context.pool.set_lookahead(|share| {
             attention::locate_pages(context.attention_plan, &context.cache, share).into_iter().chain(locate_next(share))
         });
         multiply_matrices(context.pool, weights, input, products);
-        context.pool.map_rows(rows.len(), (&mut queries, &mut keys, &mut values), |row, (query, key, value)| {
-            self.query.finish_row(isa, weights, epsilon, query);
-            self.key.finish_row(isa, weights, epsilon, key);
-            self.value.finish_row(isa, weights, epsilon, value);
+        let buffers = ((&mut queries, &mut gated_queries), &mut keys, &mut values);
+        context.pool.map_rows(rows.len(), buffers, |row, ((product, gated_query), key, value)| {
+            self.query.add_bias(isa, weights, product);
+            self.key.add_bias(isa, weights, key);
+            self.value.add_bias(isa, weights, value);
+            for (head, source) in gated_query.chunks_mut(head_width).zip(product.chunks(head_width + value_size)) {
+                head.copy_from_slice(&source[..head_width]);
+            }
+            let query = if is_gated { gated_query } else { product };
+            self.query.normalize_row(isa, weights, epsilon, query);
+            self.key.normalize_row(isa, weights, epsilon, key);
             if self.is_rotated {
                 rope.rotate_heads(isa, row, head_width, query);
                 rope.rotate_heads(isa, row, head_width, key);
@@ -96,6 +111,14 @@ impl GroupedQueryAttention {
         context.cache.attention.store_rows(context.pool, rows, &keys, &values);
         context.pool.set_lookahead(locate_next);
         let sinks = self.sinks.map_or(&[][..], |sinks| sinks.get_values(weights));
-        attention::attend_rows(context, arena, sinks, &queries, output);
+        attention::attend_rows(context, arena, sinks, if is_gated { &gated_queries } else { &queries }, output);
+        if is_gated {
+            context.pool.map_rows(rows.len(), output, |row, output| {
+                let products = queries.get_row(row).chunks(head_width + value_size);
+                for (head, product) in output.chunks_mut(value_size).zip(products) {
+                    apply_sigmoid_gate(isa, head, &product[head_width..]);
+                }
+            });
+        }
     }
 }

@@ -5,6 +5,7 @@
 
 pub(crate) mod attention;
 pub(crate) mod attention_plan;
+pub(crate) mod delta_net;
 mod experts;
 mod feed_forward;
 mod grouped_query;
@@ -24,11 +25,12 @@ use crate::product::{InputRows, locate_share, multiply_matrices};
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
 use attention_plan::{AttentionPlan, count_partial_values};
+use delta_net::DeltaNet;
 use experts::RoutedExperts;
 use feed_forward::FeedForward;
 use grouped_query::GroupedQueryAttention;
 use latent::LatentAttention;
-use layerpool_kernels::add_scaled;
+use layerpool_kernels::{add_scaled, compute_dot_product, compute_sigmoid};
 use layerpool_model::{CacheKind, ModelConfig};
 use layerpool_types::ShardKey;
 use rope::RopeTables;
@@ -61,6 +63,7 @@ pub(crate) struct Layer {
     feed_forward_norm: Vector,
     /// The whole network of a dense layer, or the shared experts.
     dense: Option<FeedForward>,
+    dense_gate: Option<Vector>,
     experts: Option<RoutedExperts>,
     /// Those of the two blocks, if there are several residual streams.
     mixers: Option<Box<(StreamMixer, StreamMixer)>>,
@@ -76,6 +79,7 @@ struct BlockInput<'a> {
 enum Attention {
     GroupedQuery(Box<GroupedQueryAttention>),
     Latent(Box<LatentAttention>),
+    DeltaNet(Box<DeltaNet>),
 }
 
 impl Layer {
@@ -83,8 +87,11 @@ impl Layer {
         let ShardKey::Layer(layer) = layout.key else { unreachable!("shard {:?} is not a layer", layout.key) };
         let cache_kind = config.get_cache_kind(layer as usize);
         let indexer = config.indexer.as_ref().filter(|_| cache_kind == CacheKind::Indexed);
-        let attention = match config.latent_attention {
-            Some(_) => Attention::Latent(Box::new(LatentAttention::new(indexer, layout)?)),
+        let attention = match config.get_delta_net(layer as usize) {
+            Some(delta_net) => Attention::DeltaNet(Box::new(DeltaNet::new(delta_net, layout)?)),
+            None if config.latent_attention.is_some() => {
+                Attention::Latent(Box::new(LatentAttention::new(indexer, layout)?))
+            }
             None => Attention::GroupedQuery(Box::new(GroupedQueryAttention::new(config, layout)?)),
         };
         let experts = match (&config.experts, layout.find_matrix("ffn_gate_inp.weight")) {
@@ -100,10 +107,13 @@ impl Layer {
             vector_bytes: layout.count_vector_bytes(),
             attention_norm: layout.require_vector("attn_norm.weight")?,
             attention,
-            attention_output: layout.require_matrix("attn_output.weight")?,
+            attention_output: layout
+                .require_matrix("ssm_out.weight")
+                .or_else(|_| layout.require_matrix("attn_output.weight"))?,
             attention_output_bias: layout.find_vector("attn_output.bias"),
             feed_forward_norm: layout.require_vector("ffn_norm.weight")?,
             dense,
+            dense_gate: layout.find_vector("ffn_gate_inp_shexp.weight"),
             experts,
             mixers: StreamMixer::new(config, layout, "hc_attn")?
                 .zip(StreamMixer::new(config, layout, "hc_ffn")?)
@@ -132,6 +142,7 @@ impl Layer {
             arena.take_rows::<f32>(1, count_partial_values(geometry, config.context_limit))
         });
         let block_bytes = match &self.attention {
+            Attention::DeltaNet(block) => Arena::measure_bytes(|arena| block.take_projected(arena, row_count)),
             Attention::GroupedQuery(block) => {
                 Arena::measure_bytes(|arena| block.take_buffers(arena, row_count)) + partial_bytes
             }
@@ -157,6 +168,7 @@ impl Layer {
         let matrix_share = match &self.attention {
             Attention::GroupedQuery(block) => block.locate_start(weights, share),
             Attention::Latent(block) => block.locate_start(weights, share),
+            Attention::DeltaNet(block) => block.locate_start(weights, share),
         };
         [&weights[..if share.worker_index == 0 { self.vector_bytes } else { 0 }], matrix_share]
     }
@@ -207,6 +219,7 @@ impl Layer {
         match &self.attention {
             Attention::GroupedQuery(block) => block.run_rows(context, arena, input, output, locate_output),
             Attention::Latent(block) => block.run_rows(context, arena, input, output),
+            Attention::DeltaNet(block) => block.run_rows(context, arena, input, output, locate_output),
         }
         attended.quantize_rows(context.pool);
         context.pool.set_lookahead(|share| [locate_output(share)[1]]);
@@ -233,7 +246,14 @@ impl Layer {
             let mut update = self.take_update(&mut arena, row_count);
             dense.run_rows(context.pool, weights, arena, &input.normalized, &mut update, locate_next);
             context.pool.map_rows(row_count, context.batch.get_residuals(), |row, residual| {
-                add_update(isa, residual, input.gains.get_row(row), update.get_row(row), residual_scale);
+                let gate = self.dense_gate.map_or(1.0, |gate| {
+                    compute_sigmoid(compute_dot_product(
+                        isa,
+                        gate.get_values(weights),
+                        input.normalized.values.get_row(row),
+                    ))
+                });
+                add_update(isa, residual, input.gains.get_row(row), update.get_row(row), gate * residual_scale);
             });
         }
         if let Some(experts) = &self.experts {

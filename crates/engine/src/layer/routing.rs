@@ -1,8 +1,7 @@
 //! Selects the experts of one token.
 
-use super::streams::compute_sigmoid;
 use bytemuck::{Pod, Zeroable};
-use layerpool_kernels::{Isa, apply_softmax, compute_exp};
+use layerpool_kernels::{Isa, apply_softmax, compute_sigmoid, compute_softplus};
 use layerpool_model::{ExpertConfig, ExpertGating};
 
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -39,9 +38,7 @@ pub(super) fn select_experts(
     match config.gating {
         ExpertGating::Softmax => apply_softmax(isa, scores),
         ExpertGating::Sigmoid => scores.iter_mut().for_each(|score| *score = compute_sigmoid(*score)),
-        ExpertGating::SqrtSoftplus => scores.iter_mut().for_each(|score| {
-            *score = (score.max(0.0) + libm::log1pf(compute_exp(-score.abs()))).sqrt();
-        }),
+        ExpertGating::SqrtSoftplus => scores.iter_mut().for_each(|score| *score = compute_softplus(*score).sqrt()),
     }
     let (priorities, group_scores) = temporary.split_at_mut(config.count);
     if let ExpertChoice::Highest { bias } = choice {

@@ -7,7 +7,7 @@ use crate::product::{InputRow, InputRows, StackProduct, multiply_stack};
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
 use layerpool_kernels::{
-    GROUP_ROWS, Isa, MatrixInput, MatrixShape, add_scaled, apply_softmax, compute_exp, compute_rms_factor,
+    GROUP_ROWS, Isa, MatrixInput, MatrixShape, add_scaled, apply_softmax, compute_rms_factor, compute_sigmoid,
 };
 use layerpool_model::{HyperConnectionConfig, MAX_STREAM_COUNT, ModelConfig};
 
@@ -165,10 +165,6 @@ impl StreamMixer {
             }
         }
     }
-}
-
-pub(super) fn compute_sigmoid(logit: f32) -> f32 {
-    1.0 / (1.0 + compute_exp(-logit))
 }
 
 /// `streams` has one vector of the length of `sum` for each weight that is used.

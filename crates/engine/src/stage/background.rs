@@ -12,6 +12,7 @@ pub struct OwnedSegment {
     pub activations: Vec<f32>,
     pub start_position: u32,
     pub page_table: Vec<u32>,
+    pub state: layerpool_types::StateAccess,
 }
 
 type LayerResult = Result<Vec<OwnedSegment>, EngineError>;
@@ -29,7 +30,7 @@ impl StageModel {
     }
 
     /// Starts `layer` in the background of `pool`, ahead of layers that were started earlier. Until it ends, no other
-    /// batch may write a page that `segments` read.
+    /// batch may write a page or snapshot that `segments` use, or use their states.
     pub fn start_background_layer(
         &mut self,
         pool: &mut ComputePool,
@@ -52,10 +53,11 @@ impl StageModel {
         pool.start_background_pass(move |pool| {
             let _cache = cache;
             let mut borrowed: Vec<Segment> = (segments.iter_mut())
-                .map(|OwnedSegment { activations, start_position, page_table }| Segment {
+                .map(|OwnedSegment { activations, start_position, page_table, state }| Segment {
                     activations,
                     start_position: *start_position,
                     page_table,
+                    state: state.clone(),
                 })
                 .collect();
             let result = workspace.run_layer(pool, &stage, layer_index, layer_cache, &mut borrowed);

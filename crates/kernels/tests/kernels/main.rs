@@ -1,6 +1,7 @@
 //! Checks each kernel against plain `f64` arithmetic within a tolerance, and against the scalar kernel bit for bit.
 
 mod attention;
+mod delta_rule;
 mod elementwise;
 mod matrix;
 

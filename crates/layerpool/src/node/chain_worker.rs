@@ -147,10 +147,13 @@ impl ChainWorker {
         let mut stages = Vec::new();
         for (stage_index, stage) in self.worker.context.list_own_stages(&self.chain) {
             let (header, shards, reservation) = (header.clone(), shards.clone(), reservation.clone());
-            let (layers, page_count) = (stage.get_layers(), self.chain.get_page_count());
+            let (layers, page_count, slot_count) =
+                (stage.get_layers(), self.chain.get_page_count(), self.chain.slot_count);
             let vocabulary = vocabulary.clone();
             let resources = run_at_lowest_priority(move || {
-                let model = StageModel::new(&header, layers, shards, page_count)?.with_vocabulary(&vocabulary)?;
+                let model = StageModel::new(&header, layers, shards, page_count)?
+                    .with_slots(slot_count)?
+                    .with_vocabulary(&vocabulary)?;
                 Ok(StageResources { model, reservation })
             });
             let stage = self.worker.host.start_stage(self.chain.clone(), stage_index, resources.await?, profile);

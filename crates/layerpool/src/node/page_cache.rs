@@ -19,6 +19,8 @@ const MAX_SOURCE_COUNT: usize = 3;
 /// The disk holds this many full contexts for each session, and at least `MIN_CONTEXT_COUNT`.
 const CONTEXTS_PER_SESSION: u64 = 16;
 const MIN_CONTEXT_COUNT: u64 = 96;
+/// Those that a long prompt or a long conversation leaves on disk.
+const SNAPSHOTS_PER_CONTEXT: u64 = 32;
 const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
 
 pub struct PageDisk(pub Arc<PageStore>);
@@ -108,9 +110,11 @@ impl PageCache {
             let own_stages = stages.filter(|stage| stage.node == self.context.get_id());
             (&chain.chain, BTreeSet::from_iter(own_stages.flat_map(|stage| stage.get_layers())))
         }));
-        let (mut sources, mut token_bytes) = (PageSources::new(), 0);
-        // A stored page pads each layer to the largest.
-        let layer_token_bytes = workload.profile.layers.iter().map(|layer| layer.kv_bytes_per_token).max().unwrap_or(0);
+        let (mut sources, mut context_bytes) = (PageSources::new(), 0);
+        // A stored page or snapshot pads each of its layers to the largest.
+        let profile = &workload.profile;
+        let token_bytes = profile.layers.iter().map(|layer| layer.kv_bytes_per_token).max().unwrap_or(0);
+        let snapshot_bytes = profile.layers.iter().map(|layer| layer.snapshot_bytes).max().unwrap_or(0);
         for layer in 0..workload.profile.layers.len() as u32 {
             let (purpose, nodes) = if own_layers.contains(&layer) {
                 (CopyPurpose::Serving, self.list_earlier_holders(view, &members, model, layer))
@@ -120,8 +124,12 @@ impl PageCache {
             } else {
                 continue;
             };
-            token_bytes += layer_token_bytes;
-            nodes.into_iter().for_each(|node| _ = sources.entry((node, purpose)).or_default().insert(layer));
+            let page_layers = profile.locate_page_layers(layer..layer + 1);
+            let snapshot_layers = profile.locate_snapshot_layers(layer..layer + 1);
+            context_bytes += page_layers.len() as u64 * token_bytes * u64::from(workload.context_tokens)
+                + snapshot_layers.len() as u64 * snapshot_bytes * SNAPSHOTS_PER_CONTEXT;
+            let layers = page_layers.chain(snapshot_layers);
+            nodes.into_iter().for_each(|node| sources.entry((node, purpose)).or_default().extend(layers.clone()));
         }
         let has_pending_chain = chains.clone().any(|chain| chain.phase == ChainPhase::Pending);
         // A chain without requests stops in the same commit in which its successor activates.
@@ -131,7 +139,7 @@ impl PageCache {
         );
         let slot_count = chains.map(|chain| chain.chain.slot_count).max().unwrap_or(0);
         let context_count = (CONTEXTS_PER_SESSION * u64::from(slot_count)).max(MIN_CONTEXT_COUNT);
-        self.pages.get_store().set_capacity(context_count * u64::from(workload.context_tokens) * token_bytes);
+        self.pages.get_store().set_capacity(context_count * context_bytes);
         self.pages.set_sources(get_page_format(model), sources);
     }
 

@@ -29,6 +29,9 @@ pub fn add_defaults(architecture: &Architecture, tensors: &StoredTensors, proper
             properties
                 .set_default(LAYER_FLAGS_KEY, build_layer_flags(properties.get_size("block_count")?, 3, interval));
         }
+        "qwen35moe" => {
+            properties.set_default("feed_forward_length", properties.get_size("expert_feed_forward_length")?)
+        }
         "gpt-oss" => properties.set_default("rope.scaling.yarn_truncate", false),
         _ => {}
     }

@@ -72,6 +72,10 @@ fn configure_pre_tokenizer(name: &str, options: &mut TokenizerOptions) -> Result
             options.composes_characters = true;
             &[QWEN2_PATTERN]
         }
+        "qwen35" => {
+            options.composes_characters = true;
+            &[QWEN35_PATTERN]
+        }
         "deepseek-v3" | "joyai-llm" => &DEEPSEEK_V3_PATTERNS,
         "dbrx" | "smaug-bpe" => &[LLAMA3_PATTERN],
         "llama-bpe" | "llama3" | "llama-v3" => {

@@ -1,5 +1,6 @@
 //! Translates `config.json` to GGUF's hyperparameter keys.
 
+use super::delta_net::translate_delta_net;
 use super::encodings::FP8_TILE_SIZE;
 use crate::architecture::{Architecture, read_head_size};
 use crate::assembly::StoredTensors;
@@ -9,7 +10,7 @@ use crate::rope::compute_yarn_gain;
 use crate::{ModelError, Result};
 use serde_json::{Value, json};
 
-const CONFIG_KEYS: [(&str, &str); 39] = [
+const CONFIG_KEYS: &[(&str, &str)] = &[
     ("num_hidden_layers", "block_count"),
     ("hidden_size", "embedding_length"),
     ("intermediate_size", "feed_forward_length"),
@@ -27,6 +28,7 @@ const CONFIG_KEYS: [(&str, &str); 39] = [
     ("n_routed_experts", "expert_count"),
     ("num_experts_per_tok", "expert_used_count"),
     ("moe_intermediate_size", "expert_feed_forward_length"),
+    ("shared_expert_intermediate_size", "expert_shared_feed_forward_length"),
     ("n_shared_experts", "expert_shared_count"),
     ("first_k_dense_replace", "leading_dense_block_count"),
     ("norm_topk_prob", "expert_weights_norm"),
@@ -65,6 +67,8 @@ fn is_key_used(model_type: &str, key: &str) -> bool {
         "q_lora_rank" | "kv_lora_rank" | "qk_rope_head_dim" | "v_head_dim" => has_latent_attention,
         "n_routed_experts" | "n_shared_experts" | "first_k_dense_replace" => has_shared_experts,
         "routed_scaling_factor" | "n_group" | "topk_group" => has_shared_experts,
+        "shared_expert_intermediate_size" => model_type.starts_with("qwen3_5_moe"),
+        "moe_intermediate_size" if model_type.starts_with("qwen3_5_moe") => true,
         "moe_intermediate_size" | "norm_topk_prob" => has_shared_experts || model_type == "qwen3_moe",
         "attention_multiplier" | "embedding_multiplier" | "residual_multiplier" | "logits_scaling" => {
             model_type == "granitemoe"
@@ -96,6 +100,12 @@ pub fn add_defaults(config: &mut Value, model_type: &str) {
         "qwen2" => json!({"num_key_value_heads": 32}),
         "qwen3" => json!({"num_key_value_heads": 32, "head_dim": 128}),
         "qwen3_moe" => json!({"num_key_value_heads": 4, "norm_topk_prob": false, "moe_intermediate_size": 768}),
+        "qwen3_5" | "qwen3_5_text" | "qwen3_5_moe" | "qwen3_5_moe_text" => json!({
+            "num_key_value_heads": if model_type.contains("moe") { 2 } else { 4 }, "head_dim": 256,
+            "partial_rotary_factor": 0.25, "linear_conv_kernel_dim": 4, "linear_key_head_dim": 128,
+            "linear_value_head_dim": 128, "linear_num_key_heads": 16, "linear_num_value_heads": 32,
+            "intermediate_size": 12288, "moe_intermediate_size": 512, "shared_expert_intermediate_size": 512,
+        }),
         "deepseek_v2" => json!({"q_lora_rank": 1536, "n_shared_experts": 2, "topk_method": "greedy"}),
         "deepseek_v3" | "kimi_k2" => json!({
             "q_lora_rank": 1536, "n_shared_experts": 1, "first_k_dense_replace": 3, "moe_intermediate_size": 2048,
@@ -147,6 +157,7 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
         "mistral" => &["full_attention", "sliding_attention"],
         "glm_moe_dsa" => &["indexed_attention", "deepseek_sparse_attention"],
         "gpt_oss" => &["full_attention", "sliding_attention"],
+        _ if architecture.has_delta_net => &["full_attention", "linear_attention"],
         _ => &["full_attention"],
     };
     let is_supported = |kind: &&Value| layer_types.iter().any(|name| *kind == name);
@@ -157,7 +168,7 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
         require_nonzero(config, key)?;
     }
     let mut properties = Properties::default();
-    let keys = Vec::from_iter(CONFIG_KEYS.into_iter().filter(|(key, _)| is_key_used(model_type, key)));
+    let keys = Vec::from_iter(CONFIG_KEYS.iter().copied().filter(|(key, _)| is_key_used(model_type, key)));
     copy_keys(config, &keys, &mut properties);
     translate_rope(config, architecture, &mut properties)?;
     if architecture.has_latent_attention {
@@ -170,6 +181,9 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
     if let Some(kinds) = config["layer_types"].as_array() {
         let flags = kinds.iter().map(|kind| i64::from(kind == "sliding_attention"));
         properties.set_value("attention.sliding_window_flags", Vec::from_iter(flags));
+    }
+    if architecture.has_delta_net {
+        translate_delta_net(config, &mut properties)?;
     }
     if architecture.has_indexer {
         translate_indexer_layers(config, &mut properties)?;
@@ -286,7 +300,7 @@ fn translate_rope(config: &Value, architecture: &Architecture, properties: &mut 
     copy_keys(config, &[("original_max_position_embeddings", "rope.scaling.original_context_length")], properties);
 
     let fraction_source = if rope["partial_rotary_factor"].is_null() { config } else { rope };
-    if matches!(architecture.name, "glm4moe" | "minimax-m2") {
+    if matches!(architecture.name, "glm4moe" | "minimax-m2" | "qwen35" | "qwen35moe") {
         copy_keys(config, &[("rotary_dim", "rope.dimension_count")], properties);
         if let Some(fraction) = fraction_source["partial_rotary_factor"].as_f64() {
             let head_size = read_head_size(properties, "attention.key_length")?;
@@ -345,7 +359,7 @@ fn require_nonzero(config: &Value, key: &str) -> Result<()> {
     if config[key].as_f64() == Some(0.0) { require_supported(config, key, &[]) } else { Ok(()) }
 }
 
-fn copy_keys(source: &Value, keys: &[(&str, &str)], properties: &mut Properties) {
+pub fn copy_keys(source: &Value, keys: &[(&str, &str)], properties: &mut Properties) {
     for &(source_key, key) in keys {
         let property = match &source[source_key] {
             Value::Null => continue,

@@ -1,7 +1,9 @@
 //! Hugging Face model directories: `config.json`, `tokenizer.json` and weights in one or several safetensors files.
 
+mod delta_net;
 pub(crate) mod encodings;
 mod hyperparameters;
+mod multimodal;
 mod packed_experts;
 mod reader;
 mod special_tokens;
@@ -44,6 +46,9 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     let model_type = config["model_type"].as_str().ok_or_else(|| invalid!("config.json has no model_type"))?.to_owned();
     let architecture = ARCHITECTURES.iter().find(|architecture| architecture.model_types.contains(&&*model_type));
     let architecture = architecture.ok_or_else(|| ModelError::refuse_feature("architecture", &model_type))?;
+    if architecture.is_multimodal {
+        multimodal::flatten_config(&mut config);
+    }
     hyperparameters::add_defaults(&mut config, &model_type);
     let hyperparameters = hyperparameters::translate_config(&config, architecture)?;
 
@@ -65,6 +70,9 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     chat_templates.values_mut().for_each(|source| special_tokens::define_token_variables(source, &tokenizer_config));
 
     let mut tensors = encodings::convert_tensors(read_weights(file_names, opener)?)?;
+    if architecture.is_multimodal {
+        tensors = multimodal::select_text_tensors(tensors)?;
+    }
     hyperparameters::check_optional_tensors(&config, &tensors)?;
     let is_tied = config["tie_word_embeddings"] == true;
     require!(
@@ -75,10 +83,12 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     let experts =
         architecture.has_clamped_experts.then(|| packed_experts::take_packed_experts(&mut tensors, layer_count));
     let experts = experts.transpose()?.unwrap_or_default();
+    let mut tensors = tensor_names::translate_tensors(tensors, layer_count)?.into_iter().chain(experts).collect();
+    delta_net::convert_vectors(architecture, &mut tensors);
     Ok(StoredModel {
         name: name.to_owned(),
         architecture,
-        tensors: tensor_names::translate_tensors(tensors, layer_count)?.into_iter().chain(experts).collect(),
+        tensors,
         hyperparameters,
         rope_layout: architecture.safetensors_rope_layout,
         vocabulary,

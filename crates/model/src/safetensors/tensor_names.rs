@@ -13,7 +13,7 @@ const GLOBAL_NAMES: [(&str, &str); 3] = [
 ];
 
 /// Without `model.layers.N.`, and without `.weight` or `.bias`.
-const LAYER_STEMS: [(&str, &str); 30] = [
+const LAYER_STEMS: &[(&str, &str)] = &[
     ("input_layernorm", "attn_norm"),
     ("self_attn.q_proj", "attn_q"),
     ("self_attn.k_proj", "attn_k"),
@@ -31,6 +31,13 @@ const LAYER_STEMS: [(&str, &str); 30] = [
     ("self_attn.indexer.wk", "indexer.attn_k"),
     ("self_attn.indexer.k_norm", "indexer.k_norm"),
     ("self_attn.indexer.weights_proj", "indexer.proj"),
+    ("linear_attn.in_proj_qkv", "attn_qkv"),
+    ("linear_attn.in_proj_z", "attn_gate"),
+    ("linear_attn.in_proj_a", "ssm_alpha"),
+    ("linear_attn.in_proj_b", "ssm_beta"),
+    ("linear_attn.conv1d", "ssm_conv1d"),
+    ("linear_attn.norm", "ssm_norm"),
+    ("linear_attn.out_proj", "ssm_out"),
     ("post_attention_layernorm", "ffn_norm"),
     ("mlp.gate_proj", "ffn_gate"),
     ("mlp.up_proj", "ffn_up"),
@@ -40,6 +47,10 @@ const LAYER_STEMS: [(&str, &str); 30] = [
     ("mlp.shared_experts.gate_proj", "ffn_gate_shexp"),
     ("mlp.shared_experts.up_proj", "ffn_up_shexp"),
     ("mlp.shared_experts.down_proj", "ffn_down_shexp"),
+    ("mlp.shared_expert.gate_proj", "ffn_gate_shexp"),
+    ("mlp.shared_expert.up_proj", "ffn_up_shexp"),
+    ("mlp.shared_expert.down_proj", "ffn_down_shexp"),
+    ("mlp.shared_expert_gate", "ffn_gate_inp_shexp"),
     ("block_sparse_moe.router.layer", "ffn_gate_inp"),
     ("block_sparse_moe.output_linear", "ffn_down_exps"),
     ("block_sparse_moe.input_linear", "ffn_gate_up_exps"),
@@ -47,7 +58,9 @@ const LAYER_STEMS: [(&str, &str); 30] = [
 ];
 
 /// Without `model.layers.N.`, the names that have no suffix.
-const LAYER_NAMES: [(&str, &str); 6] = [
+const LAYER_NAMES: &[(&str, &str)] = &[
+    ("linear_attn.A_log", "ssm_a"),
+    ("linear_attn.dt_bias", "ssm_dt.bias"),
     ("self_attn.sinks", "attn_sinks.weight"),
     ("mlp.gate.e_score_correction_bias", "exp_probs_b.bias"),
     ("mlp.e_score_correction_bias", "exp_probs_b.bias"),
@@ -83,11 +96,11 @@ pub fn translate_tensors(tensors: StoredTensors, layer_count: usize) -> Result<S
         if let Some((expert, projection)) = EXPERT_PREFIXES.iter().find_map(|prefix| split_index(local_name, prefix)) {
             let stack_name = find_name(&EXPERT_NAMES, projection).ok_or_else(refuse_tensor)?;
             experts.entry(format!("blk.{layer}.{stack_name}")).or_default().insert(expert, tensor);
-        } else if let Some(gguf_name) = find_name(&LAYER_NAMES, local_name) {
+        } else if let Some(gguf_name) = find_name(LAYER_NAMES, local_name) {
             translated.insert(format!("blk.{layer}.{gguf_name}"), tensor);
         } else {
             let (stem, suffix) = local_name.rsplit_once('.').ok_or_else(refuse_tensor)?;
-            let gguf_stem = find_name(&LAYER_STEMS, stem).ok_or_else(refuse_tensor)?;
+            let gguf_stem = find_name(LAYER_STEMS, stem).ok_or_else(refuse_tensor)?;
             translated.insert(format!("blk.{layer}.{gguf_stem}.{suffix}"), tensor);
         }
     }

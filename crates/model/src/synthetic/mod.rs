@@ -241,6 +241,21 @@ impl SyntheticSpec {
             factors.extend([("expert_weights_scale", 2.5), ("rope.scaling.yarn_log_multiplier", 0.1)]);
             properties.set_value("expert_weights_norm", true);
         }
+        if architecture.has_delta_net {
+            // The proportions are those of Qwen3.5-397B.
+            sizes.extend([
+                ("ssm.conv_kernel", 4),
+                ("ssm.group_count", self.head_count / 2),
+                ("ssm.time_step_rank", 2 * self.head_count),
+                ("ssm.state_size", self.head_size / 2),
+                ("ssm.inner_size", self.head_count * self.head_size),
+                ("rope.dimension_count", self.head_size / 4),
+                ("expert_shared_feed_forward_length", self.feed_forward_size),
+            ]);
+            let pair_count = self.head_size as i64 / 8;
+            let sections = vec![(pair_count + 2) / 3, (pair_count + 1) / 3, pair_count / 3, 0];
+            properties.set_value("rope.dimension_sections", sections);
+        }
         if architecture.has_sliding_window {
             sizes.push(("attention.sliding_window", 128));
         }

@@ -1,4 +1,4 @@
-//! The named synthetic models. All but `deepseek` and `glm` have 96 layers.
+//! The named synthetic models. Those without the shape of a published model have 96 layers.
 
 use super::{LatentShape, MIN_VOCABULARY_SIZE, SyntheticSpec};
 use crate::error::invalid;
@@ -26,10 +26,14 @@ pub enum Preset {
     Glm,
     /// `Sparse` with the attention of GLM-5.3.
     Indexed,
+    /// Q4_K_M in 60 layers, the shape of Qwen3.5-397B.
+    Qwen,
+    /// `Sparse` with the recurrent layers of Qwen3.5.
+    Recurrent,
 }
 
 impl Preset {
-    const ALL: [Self; 9] = [
+    const ALL: [Self; 11] = [
         Self::Micro,
         Self::Sparse,
         Self::Tiny,
@@ -39,6 +43,8 @@ impl Preset {
         Self::DeepSeek,
         Self::Glm,
         Self::Indexed,
+        Self::Qwen,
+        Self::Recurrent,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -52,6 +58,8 @@ impl Preset {
             Self::DeepSeek => "deepseek",
             Self::Glm => "glm",
             Self::Indexed => "indexed",
+            Self::Qwen => "qwen",
+            Self::Recurrent => "recurrent",
         }
     }
 
@@ -60,6 +68,8 @@ impl Preset {
             Self::Micro => ("llama", 64, 1, 128, 0, 0),
             Self::Sparse => ("qwen3moe", 128, 2, 64, 2, 48),
             Self::Indexed => ("glm-dsa", 128, 2, 64, 2, 44),
+            Self::Recurrent => ("qwen35moe", 128, 2, 64, 2, 46),
+            Self::Qwen => ("qwen35moe", 4096, 32, 1024, 10, 512),
             Self::Tiny => ("llama", 512, 8, 2304, 0, 0),
             Self::Dense => ("llama", 2048, 16, 5888, 0, 0),
             Self::Moe => ("qwen3moe", 768, 12, 256, 4, 68),
@@ -71,6 +81,7 @@ impl Preset {
             Self::Studio => (96, 8, 128, 151_936),
             Self::DeepSeek => (61, 1, 128, 129_280),
             Self::Glm => (78, 1, 192, 154_880),
+            Self::Qwen => (60, 2, 256, 248_320),
             _ => (96, 1, 64, MIN_VOCABULARY_SIZE),
         };
         let glm_shape = LatentShape {
@@ -110,7 +121,7 @@ impl Preset {
             name: format!("synthetic-{}", self.get_name()),
             architecture: architecture.to_owned(),
             seed: 0,
-            tensor_type: if self == Self::Glm { TensorType::Q4_K } else { TensorType::Q8_0 },
+            tensor_type: if matches!(self, Self::Glm | Self::Qwen) { TensorType::Q4_K } else { TensorType::Q8_0 },
             layer_count,
             hidden_size,
             head_count,

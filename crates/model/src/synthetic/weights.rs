@@ -60,6 +60,7 @@ pub fn generate_tensor(
         _ if tensor.shape.len() == 1 || tensor.name.ends_with(".bias") || tensor.name == "ffn_gate_inp.weight" => {
             TensorType::F32
         }
+        _ if tensor.name.starts_with("ssm_conv1d") || tensor.name == "ffn_gate_inp_shexp.weight" => TensorType::F32,
         TensorType::Q4_K => k_quants::choose_mixed_type(key, &tensor.name, tensor.shape[0], config.layer_count),
         TensorType::Q8_0 | TensorType::F16 | TensorType::BF16 | TensorType::F32 => spec.tensor_type,
         other => return Err(ModelError::refuse_feature("synthetic tensor type", other.to_string())),
@@ -106,6 +107,10 @@ fn choose_distribution(config: &ModelConfig, tensor: &ExpectedTensor, key: u64) 
         // Comparable to the largest scores.
         "attn_sinks" => (2.0 * ATTENTION_SCORE_DEVIATION, 1.0, Structure::Random),
         "attn_output" => write_update(2.0),
+        "ssm_out" => write_update(1.6),
+        // A head forgets within tens to thousands of positions.
+        "ssm_a" => (-1.0, 0.3, Structure::Random),
+        "ssm_dt.bias" => (-5.0, 1.5, Structure::Random),
         "ffn_down" | "ffn_down_shexp" => write_update(1.6),
         "ffn_down_exps" => write_update(
             config

@@ -87,14 +87,28 @@ fn qwen_gguf_composes_characters_as_its_published_tokenizer_does() {
 
 #[test]
 fn fused_tensors_are_split() {
-    assert_same_model("glm4moe", |_, tensors| {
-        for (fused_name, part_names) in [
-            ("ffn_gate_up_exps.weight", &["ffn_gate_exps.weight", "ffn_up_exps.weight"][..]),
+    assert_fused_tensors_are_split(
+        "qwen35",
+        &[
+            ("attn_qkv_gate.weight", &["attn_qkv.weight", "attn_gate.weight"]),
+            ("ssm_beta_alpha.weight", &["ssm_beta.weight", "ssm_alpha.weight"]),
+        ],
+    );
+    assert_fused_tensors_are_split(
+        "glm4moe",
+        &[
+            ("ffn_gate_up_exps.weight", &["ffn_gate_exps.weight", "ffn_up_exps.weight"]),
             ("attn_qkv.weight", &["attn_q.weight", "attn_k.weight", "attn_v.weight"]),
             ("attn_qkv.bias", &["attn_q.bias", "attn_k.bias", "attn_v.bias"]),
-        ] {
-            let is_part = |name: &str| name.strip_prefix("blk.2.").is_some_and(|name| part_names.contains(&name));
-            let parts: Vec<_> = tensors.extract_if(.., |(name, _)| is_part(name)).map(|(_, part)| part).collect();
+        ],
+    );
+}
+
+fn assert_fused_tensors_are_split(architecture: &str, names: &[(&str, &[&str])]) {
+    assert_same_model(architecture, |_, tensors| {
+        for (fused_name, part_names) in names {
+            let take_part = |part| tensors.extract_if(.., |(name, _)| *name == format!("blk.2.{part}")).next();
+            let parts: Vec<_> = part_names.iter().filter_map(take_part).map(|(_, part)| part).collect();
             let (mut shape, mut bytes) = (parts[0].shape.clone(), Vec::new());
             let (axis, matrix_count) = (usize::from(shape.len() > 1), shape.get(2).copied().unwrap_or(1));
             shape[axis] = parts.iter().map(|part| part.shape[axis]).sum();

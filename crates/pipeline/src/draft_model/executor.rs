@@ -105,7 +105,7 @@ impl DraftExecutor {
                 model.embed_tokens(&Vec::from_iter(tokens.map(|&token| token.min(last_token))), activations)?;
             }
             let (start_position, page_table) = (positions.start as u32, self.scheduler.get_pages(id));
-            segments.push(Segment { activations, start_position, page_table });
+            segments.push(Segment { activations, start_position, page_table, state: Default::default() });
         }
         model.run_layers(pool, step.layer..step.layer + 1, &mut segments)
     }

@@ -65,7 +65,11 @@ mod tests {
         let mut complete_tasks = || {
             let activations = &mut vec![0.0; model.get_row_width()];
             model
-                .run_layers(&mut pool, 0..1, &mut [Segment { activations, start_position: 0, page_table: &[0] }])
+                .run_layers(
+                    &mut pool,
+                    0..1,
+                    &mut [Segment { activations, start_position: 0, page_table: &[0], state: Default::default() }],
+                )
                 .unwrap();
         };
         let is_stalled_after = |seconds| detector.is_stalled(start_time + Duration::from_secs(seconds));

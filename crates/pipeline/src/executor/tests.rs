@@ -40,6 +40,7 @@ impl TestStage {
             new_pages: Vec::new(),
             allocations: Vec::new(),
             store_request: None,
+            state: Default::default(),
             next_layer: 0,
             timing: Timing::default(),
         };

@@ -2,7 +2,7 @@
 
 use crate::stage::leases::Leases;
 use layerpool_page_store::PageKey;
-use layerpool_types::{ChainId, SampledToken, SamplingParameters};
+use layerpool_types::{ChainId, SampledToken, SamplingParameters, SnapshotAllocation, StateAccess};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, time::Duration};
 
@@ -121,6 +121,8 @@ pub struct Work {
     pub allocations: Vec<PageAllocation>,
     /// Each stage stores this once it has computed the work.
     pub store_request: Option<Box<StoreRequest>>,
+    /// Ignored by layers without state.
+    pub state: StateAccess,
     /// The layer that these rows enter next. Only running a layer increments it.
     pub next_layer: u32,
     pub timing: Timing,
@@ -225,8 +227,30 @@ pub enum PageMessage {
     Store(StoreRequest),
     /// Each stage passes this on at once, so that all read in parallel.
     Restore(RestoreRequest),
+    StoreSnapshot(SnapshotStoreRequest),
+    /// Like `Restore`, with the snapshot as its one page.
+    RestoreSnapshot(SnapshotRestoreRequest),
     /// Follows `Restore`. Each stage holds it until its own reading has ended.
     Restored(RestoreResult),
+}
+
+/// A confirmed snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotStoreRequest {
+    pub allocation: SnapshotAllocation,
+    pub key: PageKey,
+    /// Otherwise the session found it in a cache, and its files are only renewed if they exist.
+    pub is_computed: bool,
+    /// A snapshot that is deleted once this one is stored.
+    pub obsolete_key: Option<PageKey>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotRestoreRequest {
+    pub slot: u32,
+    pub allocation: SnapshotAllocation,
+    pub key: PageKey,
+    pub timeout: Duration,
 }
 
 /// Consecutive pages of one session.

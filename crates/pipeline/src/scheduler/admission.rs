@@ -99,6 +99,7 @@ impl Scheduler {
             self.outputs.extend(store_request.map(PageMessage::Store).map(Output::Pages));
             self.recent_conversations.record_session(&session);
             self.cache.release_table(&mut session.table);
+            session.release_snapshots(&mut self.snapshot_cache);
             if session.exit_reason == Some(ExitReason::Preempted) {
                 self.suspend_stream(session.into_waiting(), WaitReason::Preempted);
             }

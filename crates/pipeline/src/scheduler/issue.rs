@@ -13,7 +13,7 @@ use super::{
     session::{Session, WorkInFlight},
 };
 use crate::ring::frame::{BatchPolicy, SessionSetup, Timing, Work, WorkId, WorkKind};
-use layerpool_types::ChainLoad;
+use layerpool_types::{ChainLoad, MAX_TENTATIVE_ROWS};
 use std::time::Instant;
 
 /// With the known token, the drafts of a decode step fill one pass over the output head.
@@ -135,7 +135,10 @@ impl Scheduler {
         let tokens = &session.request.prompt;
         let page_count = (session.reserved_page_count + self.count_free_pages()) as usize;
         // The last token needs no row.
-        let end_position = (session.get_final_length() - 1).min(page_count * PAGE_LENGTH);
+        let mut end_position = (session.get_final_length() - 1).min(page_count * PAGE_LENGTH);
+        if self.config.has_state() {
+            end_position = end_position.min(tokens.len() + MAX_TENTATIVE_ROWS as usize);
+        }
         session
             .stream
             .drafts
@@ -179,6 +182,7 @@ impl Scheduler {
             new_pages: session.table.pages[session.announced_page_count..].to_vec(),
             allocations: std::mem::take(&mut session.table.allocations),
             store_request: store_request.flatten().map(Box::new),
+            state: session.build_state_access(slot, start_position, &mut self.snapshot_cache),
             next_layer: 0,
             timing: Timing::default(),
         };

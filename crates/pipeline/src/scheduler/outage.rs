@@ -20,6 +20,7 @@ impl Scheduler {
         self.outputs.retain(|output| matches!(output, Output::Event(..)));
         for mut session in self.slots.iter_mut().filter_map(Option::take) {
             self.cache.release_table(&mut session.table);
+            session.release_snapshots(&mut self.snapshot_cache);
             if session.exit_reason != Some(ExitReason::Ended) {
                 self.suspended_requests.push(session.into_waiting());
             }
@@ -37,6 +38,7 @@ impl Scheduler {
         }
         if std::mem::replace(&mut self.cache_digest, cache_digest) != cache_digest {
             self.cache.evict_idle_pages();
+            self.snapshot_cache.evict_idle_snapshots();
         }
         self.admit_requests(now);
         self.advance_sessions(now);

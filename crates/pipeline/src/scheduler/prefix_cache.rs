@@ -165,6 +165,11 @@ impl PrefixCache {
         self.derive_page_key(table.pages.last().copied(), table)
     }
 
+    /// The key of page `index` of `table`, which is full.
+    pub fn derive_table_key(&self, table: &PageTable, index: usize) -> PageKey {
+        self.pages[table.pages[index] as usize].derive_key()
+    }
+
     pub fn get_allocation(&self, table: &PageTable, index: usize) -> PageAllocation {
         PageAllocation { page: table.pages[index], version: self.pages[table.pages[index] as usize].version }
     }

@@ -34,15 +34,19 @@ impl Scheduler {
         self.advance_sessions(now);
     }
 
+    /// Those that may read pages at the same time.
+    pub(super) fn count_preparing_requests(&self) -> usize {
+        self.slots.iter().flatten().filter(|session| session.state != SessionState::Running).count()
+            + self
+                .suspended_requests
+                .iter()
+                .filter(|waiting| waiting.wait_reason != Some(WaitReason::Preempted))
+                .count()
+    }
+
     /// Asks the stages for the pages between the session's table and `token_count`.
     fn start_reading(&mut self, slot: u32, token_count: usize) {
-        let preparing_count =
-            self.slots.iter().flatten().filter(|session| session.state != SessionState::Running).count()
-                + self
-                    .suspended_requests
-                    .iter()
-                    .filter(|waiting| waiting.wait_reason != Some(WaitReason::Preempted))
-                    .count();
+        let preparing_count = self.count_preparing_requests();
         let session = self.slots[slot as usize].as_mut().expect("the slot is occupied");
         session.state = SessionState::ReadingPages { token_count };
         let (start, mut key) = (session.table.confirmed_count, self.cache.get_last_key(&session.table));
@@ -71,9 +75,13 @@ impl Scheduler {
         ]);
     }
 
-    /// Answers `PageMessage::Restore`, for all stages together.
+    /// Answers `PageMessage::Restore` or `RestoreSnapshot`, for all stages together.
     pub fn handle_restored_pages(&mut self, result: RestoreResult, now: Instant) {
         let Some(Some(session)) = self.slots.get_mut(result.slot as usize) else { return };
+        if let SessionState::ReadingSnapshot(target) = session.state {
+            self.finish_snapshot_restore(result, target, now);
+            return self.advance_sessions(now);
+        }
         let SessionState::ReadingPages { token_count } = session.state else { return };
         let restored_count = result.page_count as usize * PAGE_LENGTH + result.segment_row_count as usize;
         let end = token_count.min(session.table.confirmed_count + restored_count);
@@ -88,6 +96,7 @@ impl Scheduler {
     /// Forgets every conversation that is not running.
     pub fn clear_cache(&mut self) {
         self.cache.evict_idle_pages();
+        self.snapshot_cache.evict_idle_snapshots();
         self.recent_conversations = RecentConversations::default();
     }
 
@@ -125,7 +134,11 @@ impl Scheduler {
                 self.outputs.push_back(Output::FindPages { slot: slot as u32, parent, tokens });
             }
             SessionState::Running => self.start_running(slot, now),
-            SessionState::AwaitingPrefix { .. } | SessionState::ReadingPages { .. } => {}
+            SessionState::AwaitingPrefix { source, token_count } => {
+                let sources = self.slots.iter_mut().flatten().filter(|other| other.stream.id == source);
+                sources.for_each(|source| source.snapshots.add_branch(token_count));
+            }
+            _ => {}
         }
     }
 
@@ -150,10 +163,19 @@ impl Scheduler {
     }
 
     fn start_running(&mut self, slot: usize, now: Instant) {
+        match self.config.has_state() {
+            true => self.search_snapshot(slot, now),
+            false => self.run_after_prefix(slot, usize::MAX, now),
+        }
+    }
+
+    /// Starts the session after its cached tokens, or after `max_cached_count` of them.
+    pub(super) fn run_after_prefix(&mut self, slot: usize, max_cached_count: usize, now: Instant) {
         let session = self.slots[slot].as_mut().expect("the slot is occupied");
         // A page copy references its source too, which must fit the reservation.
         let may_copy = session.prompt_length.div_ceil(PAGE_LENGTH) < session.reserved_page_count as usize;
-        self.cache.acquire_prefix(&mut session.table, &session.request.prompt[..session.prompt_length - 1], may_copy);
+        let tokens = &session.request.prompt[..max_cached_count.min(session.prompt_length - 1)];
+        self.cache.acquire_prefix(&mut session.table, tokens, may_copy);
         (session.cached_tokens, session.issued_count) = (session.table.confirmed_count, session.table.confirmed_count);
         (session.state, session.running_since, session.progress_reported_at) = (SessionState::Running, now, now);
         let (disk_count, peer_count) = session.restored_tokens;

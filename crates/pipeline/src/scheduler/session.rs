@@ -4,6 +4,7 @@ use super::{
     Output, RequestId, SchedulerConfig,
     drafting::{Calibration, RetryDrafter, StreamDrafts},
     ranking::Turn,
+    snapshots::SessionSnapshots,
     storage::StoredPrefix,
 };
 use crate::{
@@ -12,8 +13,8 @@ use crate::{
 };
 use layerpool_page_store::PageKey;
 use layerpool_types::{
-    CacheScope, FinishReason, GenerationEvent, GenerationRequest, SampledToken, SamplingParameters, WaitReason,
-    count_pages,
+    CacheScope, FinishReason, GenerationEvent, GenerationRequest, SampledToken, SamplingParameters, SnapshotTarget,
+    WaitReason, count_pages,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -49,6 +50,8 @@ pub(super) struct Stream {
     pub turn: Turn,
     /// The page index and key of each segment that the stages may have on disk.
     pub segments: Vec<(usize, PageKey)>,
+    /// Of the last two stored snapshots of the output, older first. A backup may lack the newer.
+    pub snapshot_keys: [Option<PageKey>; 2],
 }
 
 /// `request` continues the stream: its prompt includes the output so far, and `max_tokens` excludes it.
@@ -86,6 +89,7 @@ impl WaitingRequest {
                 start_time: now.checked_sub(earlier.age).unwrap_or(now),
                 turn: Turn::Queued,
                 segments: Vec::new(),
+                snapshot_keys: [None; 2],
             },
             request,
             wait_reason: None,
@@ -167,6 +171,8 @@ pub(super) enum SessionState {
     ReadingPages {
         token_count: usize,
     },
+    FindingSnapshots,
+    ReadingSnapshot(SnapshotTarget),
     Running,
 }
 
@@ -197,11 +203,14 @@ pub(super) struct Session {
     /// Of `cached_tokens`, those read from the stages' own disks and those read from other nodes.
     pub restored_tokens: (usize, usize),
     pub table: PageTable,
+    pub snapshots: SessionSnapshots,
     /// Positions that were cached or sent into the chain, without those from a rejected draft on.
     pub issued_count: usize,
     /// Entries of `table` that were sent into the chain.
     pub announced_page_count: usize,
     pub stored: StoredPrefix,
+    /// A session with state cannot continue inside a page.
+    pub stores_segments: bool,
     /// Those last taken from `stream.segments`. An outage may lose the work that deletes them.
     pub deleted_segments: Vec<(usize, PageKey)>,
     /// Prompt rows that other sessions have issued since this one's admission or latest work.
@@ -219,6 +228,7 @@ impl Session {
             stream: waiting.stream,
             prompt_length: waiting.request.prompt.len(),
             table: PageTable::new(root_key),
+            snapshots: SessionSnapshots::default(),
             request: waiting.request,
             state: SessionState::Running,
             exit_reason: None,
@@ -231,6 +241,7 @@ impl Session {
             issued_count: 0,
             announced_page_count: 0,
             stored: StoredPrefix::new(root_key, now),
+            stores_segments: !config.has_state(),
             deleted_segments: Vec::new(),
             overtaking_row_count: 0,
             in_flight: VecDeque::new(),
@@ -281,7 +292,7 @@ impl Session {
     }
 
     pub fn can_release(&self) -> bool {
-        let awaits_pages = matches!(self.state, SessionState::FindingPages | SessionState::ReadingPages { .. });
+        let awaits_pages = !matches!(self.state, SessionState::Running | SessionState::AwaitingPrefix { .. });
         self.exit_reason.is_some() && self.in_flight.is_empty() && !awaits_pages && self.dropped_row_count.is_none()
     }
 

@@ -75,7 +75,7 @@ impl Session {
         let positions = self.stored.position_count..end;
         let is_due = now - self.stored.extended_at >= SEGMENT_INTERVAL
             || (end == self.prompt_length && rate.estimate_duration(positions.clone()) >= MIN_PROMPT_SEGMENT_DURATION);
-        if is_due && end >= self.prompt_length && !positions.is_empty() {
+        if is_due && self.stores_segments && end >= self.prompt_length && !positions.is_empty() {
             let key = self.stored.parent_key.derive_segment(&self.request.prompt[page_start..end]);
             let rows = (positions.start - page_start) as u32..(end - page_start) as u32;
             request.segment = Some(((cache.get_allocation(&self.table, end / PAGE_LENGTH), key), rows));

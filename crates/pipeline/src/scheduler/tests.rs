@@ -6,6 +6,7 @@ mod cancellation;
 mod durability;
 mod resumption;
 mod reuse;
+mod snapshots;
 
 use super::*;
 use crate::{
@@ -27,6 +28,7 @@ pub const CONFIG: SchedulerConfig = SchedulerConfig {
     first_page_version: 0,
     slot_count: 3,
     max_session_count: 5,
+    snapshot_count: 0,
     context_tokens: 320,
     vocabulary_size: 4,
     chunk_rows: 40,
@@ -91,6 +93,7 @@ struct MockChain {
     scheduler: Scheduler,
     pages: Vec<MockPage>,
     page_versions: BTreeMap<u32, u64>,
+    states: snapshots::MockStates,
     disk: Vec<(PageKey, MockPage)>,
     segments: HashMap<PageKey, (Range<usize>, MockPage)>,
     /// The time of requests and completions, ahead of the real clock. Each completion adds `step_duration`.
@@ -122,6 +125,7 @@ impl MockChain {
         Self {
             scheduler,
             page_versions: BTreeMap::new(),
+            states: Default::default(),
             disk: Vec::new(),
             segments: HashMap::new(),
             clock: Instant::now() + Duration::from_secs(3600),
@@ -164,6 +168,7 @@ impl MockChain {
         self.collect_outputs();
         if outage != Outage::Link {
             self.pages.fill([(0, 0); PAGE_LENGTH]);
+            self.states.clear_memory();
         }
         if outage == Outage::FirstStage {
             self.scheduler = Scheduler::new(self.scheduler.config);
@@ -177,6 +182,7 @@ impl MockChain {
     }
 
     fn write_pages(&mut self) {
+        self.states.write_snapshots();
         for StoreRequest { pages, segment, obsolete_segments, .. } in self.pending_writes.drain(..) {
             let export_page = |allocation: crate::ring::frame::PageAllocation| {
                 let is_current = self.page_versions[&allocation.page] == allocation.version;
@@ -226,7 +232,7 @@ impl MockChain {
                 }
                 self.scheduler.handle_restored_pages(result, self.clock);
             }
-            _ => unreachable!("{read:?} is not a read"),
+            _ => self.states.answer_read(read, &mut self.scheduler, self.clock),
         }
     }
 
@@ -244,8 +250,11 @@ impl MockChain {
                 Output::Flush { slot } => assert!(self.flushed_slots.insert(slot)),
                 Output::DecodeStep(step) => self.steps.push(step),
                 Output::Pages(PageMessage::Store(request)) => self.pending_writes.push_back(request),
-                Output::Pages(_) | Output::FindPages { .. } => self.pending_reads.push_back(output),
                 Output::Drafter(..) => unreachable!("the chain has no draft model"),
+                Output::Pages(PageMessage::StoreSnapshot(request)) => self.states.pending_writes.push(request),
+                Output::Pages(_) | Output::FindPages { .. } | Output::FindSnapshots { .. } => {
+                    self.pending_reads.push_back(output)
+                }
                 Output::CacheHits(hits) => self.hits.push(hits),
             }
         }
@@ -306,6 +315,14 @@ impl MockChain {
                 sampled_tokens.push(select_token(hash, cell.0));
                 *sampled_position = position + 1;
             }
+        }
+        if self.scheduler.config.has_state() {
+            assert_eq!(
+                self.states.run_work(&work, &tokens),
+                hash,
+                "slot {} has the state of another prefix",
+                work.slot
+            );
         }
         let session = self.scheduler.slots[work.slot as usize].as_ref().unwrap();
         let earlier_tokens = &sampled_tokens[..sampled_tokens.len() - samples.len()];

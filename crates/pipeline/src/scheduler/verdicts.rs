@@ -65,6 +65,7 @@ impl Scheduler {
                 false => self.drop_works(slot, work.end_position),
             }
         }
+        self.confirm_snapshots(slot as usize, id, now);
         self.advance_sessions(now);
         Ok(())
     }

@@ -181,6 +181,7 @@ impl StageDriver {
                             self.host.statistics.record_issued_work(&submission.work);
                         }
                         self.pages.prepare_pages(self.protocol.get_fence(), &submission.work.allocations);
+                        self.pages.prepare_snapshots(&submission.work.state);
                     }
                     _ => {}
                 }
@@ -208,6 +209,9 @@ impl StageDriver {
             Output::Pages(PageMessage::Restore(request)) => self.pages.start_restore(request),
             Output::Pages(PageMessage::Restored(result)) => self.pages.finish_restore(result),
             Output::Drafter(id, command) => _ = self.drafter.as_ref().map(|link| link.send((id, command))),
+            Output::FindSnapshots { slot, keys } => self.pages.start_snapshot_lookup(slot, keys),
+            Output::Pages(PageMessage::StoreSnapshot(request)) => self.pages.store_snapshot(request),
+            Output::Pages(PageMessage::RestoreSnapshot(request)) => self.pages.start_snapshot_restore(request),
             Output::DecodeStep(step) => self.host.statistics.record_decode(step),
             Output::CacheHits(hits) => self.host.page_service.record_hits(hits),
             Output::Work(..) | Output::Verdict(_) | Output::Flush { .. } => {

@@ -213,7 +213,7 @@ impl StageHost {
             self.page_service.clone(),
             (self.compute.clone(), executor_id),
             (&chain, &chain.stages[stage_index]),
-            &resources.model,
+            (&resources.model, profile),
         );
         let context = ExecutorDriver {
             outbound: outbound.clone(),

@@ -22,7 +22,10 @@ use super::{
 use crate::{
     executor::{ExecutorCommand, Submission, WorkInput},
     ring::{
-        frame::{Audit, CacheIdentity, Fence, Frame, PageMessage, RestoreRequest, RestoreResult, Verdict, Work},
+        frame::{
+            Audit, CacheIdentity, Fence, Frame, PageMessage, RestoreRequest, RestoreResult, SnapshotRestoreRequest,
+            Verdict, Work,
+        },
         link::StageAddress,
         resequencer::Resequencer,
     },
@@ -74,9 +77,10 @@ pub enum Action {
     StoreLeases(Leases),
 }
 
-/// Answers `Output::FindPages` or `PageMessage::Restored`, unless an `ExecutorCommand::Reset` has followed that.
+/// Answers `Output::FindPages`, `FindSnapshots` or `PageMessage::Restored`, unless an `ExecutorCommand::Reset` has followed that.
 pub enum PageOutcome {
     Found { slot: u32, token_count: usize },
+    FoundSnapshots { slot: u32, is_stored: Vec<bool> },
     Restored(RestoreResult),
 }
 
@@ -280,9 +284,12 @@ impl StageProtocol {
             (PageOutcome::Found { slot, token_count }, Some(scheduler)) => {
                 scheduler.handle_found_pages(slot, token_count, now)
             }
+            (PageOutcome::FoundSnapshots { slot, is_stored }, Some(scheduler)) => {
+                scheduler.handle_found_snapshots(slot, &is_stored, now)
+            }
             (PageOutcome::Restored(result), Some(scheduler)) => scheduler.handle_restored_pages(result, now),
             (PageOutcome::Restored(result), None) => self.send_restore_result(result),
-            (PageOutcome::Found { .. }, None) => {}
+            (PageOutcome::Found { .. } | PageOutcome::FoundSnapshots { .. }, None) => {}
         }
     }
 
@@ -294,7 +301,10 @@ impl StageProtocol {
             Output::Work(work, tokens) => self.submit_work(work, WorkInput::Tokens(tokens), now),
             Output::Verdict(verdict) => self.apply_verdict(verdict),
             Output::Flush { slot } => self.execute_command(ExecutorCommand::Flush(slot)),
-            Output::Pages(message @ PageMessage::Restore(RestoreRequest { slot, .. })) => {
+            Output::Pages(
+                message @ (PageMessage::Restore(RestoreRequest { slot, .. })
+                | PageMessage::RestoreSnapshot(SnapshotRestoreRequest { slot, .. })),
+            ) => {
                 self.handle_page_message(message);
                 self.send_restore_result(RestoreResult { slot, page_count: u32::MAX, ..RestoreResult::default() });
             }

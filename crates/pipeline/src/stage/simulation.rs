@@ -298,6 +298,17 @@ fn speculative_works_change_no_output_under_loss_reordering_and_restarts() {
 }
 
 #[test]
+fn recurrent_state_is_exact_under_rejected_works_resets_and_restarts() {
+    for has_outages in [false, true] {
+        let fixture = Fixture::from_spec(SyntheticSpec { layer_count: 8, ..SyntheticSpec::build_small("qwen35") });
+        let runs = Vec::from_iter(run_seeds(fixture, 0..12, has_outages));
+        assert_eq!(runs.iter().any(|run| run.link_count > 1 && run.restored_token_count > 0), has_outages);
+        let count = runs.iter().filter(|run| run.accepted_work_count > 5 && run.rejection_count > 5).count();
+        assert!(count > runs.len() / 2, "{runs:?}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "failed: token")]
 fn planted_defect_that_samples_a_rejected_work_is_caught() {
     SAMPLES_REJECTED_WORKS.set(true);

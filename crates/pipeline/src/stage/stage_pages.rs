@@ -3,13 +3,16 @@
 //! The first stage never waits for a write, so it may reallocate a page that is still queued. Every allocation has a
 //! version, which a stage records before the work that overwrites the page. A copy of any other version is skipped.
 
+mod snapshots;
 mod writer;
 
 pub use writer::PageWriter;
 
 use crate::{
     executor::compute::{Command, ComputeThread, ExecutorId},
-    ring::frame::{Fence, KeyedPage, PageAllocation, RestoreRequest, RestoreResult},
+    ring::frame::{
+        Fence, KeyedPage, PageAllocation, RestoreRequest, RestoreResult, SnapshotRestoreRequest, SnapshotStoreRequest,
+    },
     stage::protocol::PageOutcome,
 };
 use futures::{
@@ -19,7 +22,8 @@ use futures::{
 };
 use layerpool_engine::{KvRowLayout, PageAccess, StageModel};
 use layerpool_page_store::{PageKey, PageReader, PageService, PageStore};
-use layerpool_types::{Chain, PAGE_TOKENS, Stage};
+use layerpool_types::{Chain, ModelProfile, PAGE_TOKENS, Stage, StateAccess};
+use snapshots::StageSnapshots;
 use std::{
     collections::HashMap,
     ops::Range,
@@ -53,6 +57,7 @@ const MIN_PAGE_TIMEOUT: Duration = Duration::from_millis(10);
 pub struct StagePages {
     memory: Arc<PageMemory>,
     pub writer: PageWriter,
+    snapshots: Arc<StageSnapshots>,
     /// By slot, until the result of the previous stages arrives.
     restores: HashMap<u32, AbortOnDropHandle<RestoreResult>>,
     outcomes: FuturesUnordered<BoxFuture<'static, Option<PageOutcome>>>,
@@ -63,6 +68,7 @@ struct PageMemory {
     service: Arc<PageService>,
     compute: ComputeThread,
     executor_id: ExecutorId,
+    /// As the page store numbers them. Empty if no layer of the stage has KV.
     layers: Range<u32>,
     layer_bytes: usize,
     row_layout: KvRowLayout,
@@ -80,18 +86,19 @@ impl StagePages {
         service: Arc<PageService>,
         (compute, executor_id): (ComputeThread, ExecutorId),
         (chain, stage): (&Chain, &Stage),
-        model: &StageModel,
+        (model, profile): (&StageModel, &ModelProfile),
     ) -> Self {
+        let layers = profile.locate_page_layers(stage.get_layers());
         let layer_bytes = model.get_layer_page_bytes();
         let buffer_bytes = (stage.memory.get_total_bytes() / BUFFER_MEMORY_DIVISOR).min(MAX_BUFFER_BYTES) as usize;
-        let total_count = buffer_bytes / (stage.layer_count as usize * layer_bytes);
+        let total_count = buffer_bytes / (layers.len().max(1) * layer_bytes);
         let write_buffer_count = (total_count / 2).clamp(1, MAX_WRITE_BUFFER_COUNT);
         let buffered_count = total_count.saturating_sub(write_buffer_count).max(MIN_BUFFERED_PAGE_COUNT);
         let memory = Arc::new(PageMemory {
             service,
             compute,
             executor_id,
-            layers: stage.get_layers(),
+            layers,
             layer_bytes,
             row_layout: model.build_row_layout(),
             work_incarnation: AtomicU64::new(0),
@@ -102,7 +109,10 @@ impl StagePages {
             batch_permits: Semaphore::new(buffered_count.min(MAX_BATCH_COUNT)),
         });
         let (writer, _writer_guard) = PageWriter::start_task(memory.clone(), write_buffer_count);
-        Self { memory, writer, restores: HashMap::new(), outcomes: FuturesUnordered::new(), _writer_guard }
+        let (layers, layer_bytes) =
+            (profile.locate_snapshot_layers(stage.get_layers()), model.get_snapshot_part_bytes());
+        let snapshots = Arc::new(StageSnapshots::new(memory.clone(), layers, layer_bytes, chain.slot_count));
+        Self { memory, writer, snapshots, restores: HashMap::new(), outcomes: FuturesUnordered::new(), _writer_guard }
     }
 
     /// Safe to cancel. Returns `None` if nothing is pending.
@@ -130,8 +140,11 @@ impl StagePages {
     }
 
     pub fn start_lookup(&mut self, slot: u32, parent: PageKey, tokens: Vec<u32>) {
-        let service = self.memory.service.clone();
-        let task = self.memory.service.spawn_task(async move { service.count_stored_tokens(parent, &tokens).await });
+        let (service, has_pages) = (self.memory.service.clone(), !self.memory.layers.is_empty());
+        // A first stage without KV learns what is stored only from the other stages' attempt to read it.
+        let task = self.memory.service.spawn_task(async move {
+            if has_pages { service.count_stored_tokens(parent, &tokens).await } else { tokens.len() }
+        });
         self.outcomes.push(Box::pin(async move {
             Some(PageOutcome::Found { slot, token_count: timeout(LOOKUP_TIMEOUT, task).await.unwrap_or(Ok(0)).ok()? })
         }));
@@ -140,6 +153,30 @@ impl StagePages {
     pub fn start_restore(&mut self, request: RestoreRequest) {
         request.pages.iter().for_each(|(allocation, _)| self.memory.record_allocation(allocation));
         self.restores.insert(request.slot, self.memory.service.spawn_task(self.memory.clone().restore_pages(request)));
+    }
+
+    /// Call this before the work with `state` is submitted.
+    pub fn prepare_snapshots(&self, state: &StateAccess) {
+        state.snapshot_targets.iter().for_each(|target| self.snapshots.record_allocation(target.allocation));
+    }
+
+    pub fn store_snapshot(&self, request: SnapshotStoreRequest) {
+        self.snapshots.start_write(request);
+    }
+
+    pub fn start_snapshot_lookup(&mut self, slot: u32, keys: Vec<PageKey>) {
+        let service = self.memory.service.clone();
+        let task = self.memory.service.spawn_task(async move { service.find_pages(&keys).await });
+        self.outcomes.push(Box::pin(async move {
+            let is_stored = timeout(LOOKUP_TIMEOUT, task).await.unwrap_or(Ok(Vec::new())).ok()?;
+            Some(PageOutcome::FoundSnapshots { slot, is_stored })
+        }));
+    }
+
+    pub fn start_snapshot_restore(&mut self, request: SnapshotRestoreRequest) {
+        self.snapshots.record_allocation(request.allocation);
+        let task = self.memory.service.spawn_task(self.snapshots.clone().restore_snapshot(request));
+        self.restores.insert(request.slot, task);
     }
 
     /// Combines `previous`, the result of other stages, with this stage's own once that is known.
@@ -189,6 +226,9 @@ impl PageMemory {
     /// Stops at the first page that is missing or late. Imports that are still queued precede the pages' next use.
     async fn restore_pages(self: Arc<Self>, request: RestoreRequest) -> RestoreResult {
         let RestoreRequest { slot, pages, segment_keys, page_timeout } = request;
+        if self.layers.is_empty() {
+            return RestoreResult { slot, page_count: pages.len() as u32, ..RestoreResult::default() };
+        }
         let reader = PageReader::new(self.service.clone(), self.layers.clone(), self.layer_bytes);
         let batches: Vec<Vec<KeyedPage>> = pages.chunks(self.batch_page_count).map(Vec::from).collect();
         // Permits are taken in page order, so that later batches cannot hold all of them.

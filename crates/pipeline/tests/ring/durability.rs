@@ -3,6 +3,7 @@
 use super::*;
 use layerpool_page_store::{CopyPurpose, PageKey};
 use layerpool_pipeline::get_page_format;
+use std::ops::Range;
 
 const PLACEMENT: [(usize, u32); 3] = [(0, 0), (1, 3), (2, 6)];
 
@@ -19,7 +20,7 @@ impl Cluster {
     }
 
     /// Waits until every stage of `chain` has stored the page that ends with the last of `tokens`.
-    async fn wait_until_stored(&self, chain: &Chain, tokens: &[u32]) -> PageKey {
+    pub async fn wait_until_stored(&self, chain: &Chain, tokens: &[u32]) -> PageKey {
         let root_key = get_page_format(MODEL_HASH).derive_root_key(CacheScope::default());
         let key = tokens.chunks(PAGE_TOKENS as usize).fold(root_key, |key, tokens| key.derive_child(tokens));
         self.wait_for_key(chain, key).await;
@@ -27,10 +28,20 @@ impl Cluster {
     }
 
     async fn wait_for_key(&self, chain: &Chain, key: PageKey) {
+        self.wait_for_layers(chain, key, ModelProfile::locate_page_layers).await;
+    }
+
+    pub async fn wait_for_layers(
+        &self,
+        chain: &Chain,
+        key: PageKey,
+        locate_layers: fn(&ModelProfile, Range<u32>) -> Range<u32>,
+    ) {
         for stage in &chain.stages {
             let store = self.page_services[self.find_node(stage.node)].get_store();
+            let layers = locate_layers(&self.profile, stage.get_layers());
             let wait_for_page = async {
-                while !store.touch_page(&key, stage.get_layers(), std::time::UNIX_EPOCH) {
+                while !store.touch_page(&key, layers.clone(), std::time::UNIX_EPOCH) {
                     tokio::time::sleep(Duration::from_millis(10)).await;
                 }
             };

@@ -2,6 +2,7 @@
 
 mod durability;
 mod moves;
+mod snapshots;
 
 use layerpool_engine::{ComputePool, Isa, LoadedShard, Reference, StageModel, build_profile, load_all_shards};
 use layerpool_model::{ModelFile, SyntheticSpec};
@@ -130,6 +131,7 @@ impl Cluster {
     fn start_stage(&self, chain: &Arc<Chain>, stage_index: usize) -> RunningStage {
         let (header, stage) = (self.model.get_header(), &chain.stages[stage_index]);
         let model = StageModel::new(header, stage.get_layers(), self.shards.clone(), chain.get_page_count()).unwrap();
+        let model = model.with_slots(chain.slot_count).unwrap();
         let model = model.with_vocabulary(&self.model.get_metadata().vocabulary).unwrap();
         let node_index = self.find_node(stage.node);
         let stage = self.hosts[node_index].start_stage(

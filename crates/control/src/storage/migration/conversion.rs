@@ -143,6 +143,8 @@ fn convert_shard_profile(shard: &released::ShardProfile) -> ShardProfile {
         matrix_operations: shard.matrix_operations,
         attention_operations: shard.attention_operations,
         kv_bytes_per_token: shard.kv_bytes_per_token,
+        state_bytes: 0,
+        snapshot_bytes: 0,
         selection: Default::default(),
     }
 }

@@ -72,7 +72,11 @@ pub(super) fn describe_refusal(source: &str) -> String {
 /// Reads no weights. Blocks.
 pub(super) fn check_draft_source(served: &ModelMetadata, source: &str, cache: &ModelCache) -> anyhow::Result<()> {
     let (draft, _) = inspect_model(&source.parse()?, cache)?;
-    build_profile(&draft.header)?;
+    anyhow::ensure!(
+        !build_profile(&draft.header)?.has_state(),
+        "the architecture {} has session state, which a draft model cannot rewind",
+        draft.header.config.architecture
+    );
     check_vocabulary(served, &draft)
 }
 

@@ -24,7 +24,7 @@ impl MockChain {
     }
 
     /// Runs `request` to its end, with `outage` after `token_count` tokens.
-    fn interrupt_request(&mut self, request: &GenerationRequest, token_count: usize, outage: Outage) {
+    pub(super) fn interrupt_request(&mut self, request: &GenerationRequest, token_count: usize, outage: Outage) {
         self.submit_request(0, request.clone());
         self.collect_outputs();
         let mut random = ChaCha8Rng::seed_from_u64(0);
@@ -58,9 +58,11 @@ impl MockChain {
 
 /// Returns the chain, all of whose outputs were checked.
 fn run_random_faults(seed: u64, stage_count: u64, accepts_stale_pages: bool) -> MockChain {
+    inject_random_faults(MockChain { stage_count, accepts_stale_pages, ..MockChain::new(SLOW_CONFIG) }, seed)
+}
+
+pub(super) fn inject_random_faults(mut chain: MockChain, seed: u64) -> MockChain {
     let mut random = ChaCha8Rng::seed_from_u64(seed);
-    let mut chain = MockChain::new(SLOW_CONFIG);
-    (chain.stage_count, chain.accepts_stale_pages) = (stage_count, accepts_stale_pages);
     let (mut requests, mut cancelled) = (Vec::<GenerationRequest>::new(), BTreeSet::new());
     for id in 0..60 {
         let earlier = requests.iter().choose(&mut random);

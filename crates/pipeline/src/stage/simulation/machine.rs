@@ -4,7 +4,10 @@ use super::Fixture;
 use crate::{
     executor::{BatchLimits, Executor, ExecutorCommand, ExecutorContext, StageResources},
     ring::{
-        frame::{Fence, Frame, PageMessage, RestoreRequest, RestoreResult, StoreRequest, Work},
+        frame::{
+            Fence, Frame, PageMessage, RestoreRequest, RestoreResult, SnapshotRestoreRequest, SnapshotStoreRequest,
+            StoreRequest, Work,
+        },
         link::StageAddress,
     },
     scheduler::{Output, SchedulerConfig, prefix_cache::PAGE_LENGTH},
@@ -46,6 +49,9 @@ struct Context {
     frames: Vec<Frame>,
     disk: HashMap<PageKey, Vec<u8>>,
     page_versions: HashMap<u32, u64>,
+    snapshot_versions: HashMap<u32, u64>,
+    page_bytes: usize,
+    snapshot_bytes: usize,
 }
 
 impl Machine {
@@ -81,6 +87,10 @@ impl Machine {
         protocol.handle_phase(ChainPhase::Active);
         let (header, layers) = (fixture.model.get_header(), chain.stages[stage_index].get_layers());
         let model = StageModel::new(header, layers, fixture.shards.clone(), chain.get_page_count()).unwrap();
+        let model = model.with_slots(chain.slot_count).unwrap();
+        let layers = model.get_layer_range();
+        let page_bytes = model.get_layer_page_bytes() * fixture.profile.locate_page_layers(layers.clone()).len();
+        let snapshot_bytes = model.get_snapshot_part_bytes() * fixture.profile.locate_snapshot_layers(layers).len();
         let resources = StageResources { model, reservation: Arc::new(()) };
         let limits = BatchLimits::from_profile(&fixture.profile, chain, 1);
         let context = Arc::new(Mutex::new(Context {
@@ -88,6 +98,9 @@ impl Machine {
             frames: Vec::new(),
             disk: HashMap::new(),
             page_versions: HashMap::new(),
+            snapshot_versions: HashMap::new(),
+            page_bytes,
+            snapshot_bytes,
         }));
         let executor = Executor::new(resources, chain.clone(), stage_index, limits, context.clone());
         let (chain, actions, restores) = (chain.clone(), VecDeque::new(), HashMap::new());
@@ -107,7 +120,14 @@ impl Machine {
     pub fn enqueue_action(&mut self, action: Action) {
         if matches!(action, Action::Execute(ExecutorCommand::Reset(_))) {
             self.actions.retain(|action| {
-                !matches!(action, Action::Output(Output::FindPages { .. } | Output::Pages(PageMessage::Restored(_))))
+                !matches!(
+                    action,
+                    Action::Output(
+                        Output::FindPages { .. }
+                            | Output::FindSnapshots { .. }
+                            | Output::Pages(PageMessage::Restored(_))
+                    )
+                )
             });
         }
         self.actions.push_back(action);
@@ -122,6 +142,9 @@ impl Machine {
                     let versions =
                         submission.work.allocations.iter().map(|allocation| (allocation.page, allocation.version));
                     self.context.lock().page_versions.extend(versions);
+                    let targets = submission.work.state.snapshot_targets.iter();
+                    let versions = targets.map(|target| (target.allocation.index, target.allocation.version));
+                    self.context.lock().snapshot_versions.extend(versions);
                 }
                 self.executor.handle_command(pool, command, None);
             }
@@ -149,6 +172,14 @@ impl Machine {
             Output::Pages(PageMessage::Restore(request)) => {
                 self.restores.insert(request.slot, context.restore_pages(model, &request));
             }
+            Output::FindSnapshots { slot, keys } => {
+                let is_stored = keys.iter().map(|key| context.disk.contains_key(key)).collect();
+                return Some(PageOutcome::FoundSnapshots { slot, is_stored });
+            }
+            Output::Pages(PageMessage::RestoreSnapshot(request)) => {
+                self.restores.insert(request.slot, context.restore_snapshot(model, request));
+            }
+            Output::Pages(PageMessage::StoreSnapshot(request)) => context.store_snapshot(model, request),
             Output::Pages(PageMessage::Store(request)) => context.store_pages(model, &request),
             _ => {}
         }
@@ -168,11 +199,30 @@ impl Context {
     fn store_pages(&mut self, model: &mut StageModel, request: &StoreRequest) {
         for (allocation, key) in &request.pages {
             if self.page_versions.get(&allocation.page) == Some(&allocation.version) {
-                let mut bytes = vec![0; model.get_layer_page_bytes() * model.get_layer_range().len()];
+                let mut bytes = vec![0; self.page_bytes];
                 model.access_page(allocation.page, PageAccess::Export(&mut bytes)).unwrap();
                 self.disk.insert(*key, bytes);
             }
         }
+    }
+
+    fn store_snapshot(
+        &mut self,
+        model: &StageModel,
+        SnapshotStoreRequest { allocation, key, .. }: SnapshotStoreRequest,
+    ) {
+        if self.snapshot_versions.get(&allocation.index) == Some(&allocation.version) {
+            let mut bytes = vec![0; self.snapshot_bytes];
+            model.export_snapshot(allocation.index, 0, &mut bytes).unwrap();
+            self.disk.insert(key, bytes);
+        }
+    }
+
+    fn restore_snapshot(&mut self, model: &mut StageModel, request: SnapshotRestoreRequest) -> RestoreResult {
+        let SnapshotRestoreRequest { slot, allocation, key, .. } = request;
+        self.snapshot_versions.insert(allocation.index, allocation.version);
+        let result = self.disk.get(&key).map(|bytes| model.import_snapshot(allocation.index, 0, bytes).unwrap());
+        RestoreResult { slot, page_count: result.is_some().into(), ..RestoreResult::default() }
     }
 
     fn restore_pages(&mut self, model: &mut StageModel, request: &RestoreRequest) -> RestoreResult {

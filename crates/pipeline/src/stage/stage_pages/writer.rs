@@ -105,6 +105,9 @@ impl PageWriter {
     }
 
     fn build_batch(&self, request: &StoreRequest) -> Option<WriteBatch> {
+        if self.memory.layers.is_empty() {
+            return None;
+        }
         let _permit = self.permits.clone().try_acquire_many_owned(request.pages.len().max(1) as u32).ok()?;
         let (generation, now) = (self.memory.service.get_store().get_generation(), SystemTime::now());
         let segment = request.segment.iter().filter(|(_, rows)| !rows.is_empty() && rows.end < PAGE_TOKENS);
@@ -202,8 +205,9 @@ mod tests {
             Stage { node: transport.get_node_id(), first_layer: 0, layer_count: 2, memory: StageMemory::default() };
         let chain = Chain { epoch: 1, model: MODEL_HASH, slot_count: 1, context_tokens: 64, stages: vec![stage] };
         let service = PageService::start_service(Arc::new(store), transport, Box::new(|_| None)).unwrap();
+        let profile = layerpool_engine::build_profile(file.get_header()).unwrap();
         let compute = ComputeThread::start_threads(1, Isa::detect_best()).unwrap();
-        (StagePages::start_writer(service, (compute, 0), (&chain, &chain.stages[0]), &model), model)
+        (StagePages::start_writer(service, (compute, 0), (&chain, &chain.stages[0]), (&model, &profile)), model)
     }
 
     fn create_write(rows: Range<usize>, incarnation: Option<u64>) -> PageWrite {

@@ -1,5 +1,7 @@
 //! The same bits for any thread count, instruction set, batch, chunking, page assignment and split into stages.
 
+mod states;
+
 use layerpool_engine::{
     ComputePool, EngineError, Isa, LoadedShard, OwnedSegment, PageAccess, Reference, Segment, StageModel,
     build_profile, load_all_shards, load_shard,
@@ -46,6 +48,18 @@ fn create_pool() -> ComputePool {
     ComputePool::new(1, Isa::detect_best()).unwrap()
 }
 
+/// Different thread counts, on all instruction sets.
+fn create_varied_pools() -> Vec<ComputePool> {
+    let isas: Vec<Isa> = Isa::list_supported().collect();
+    let pools: Vec<_> = [1, 2, 3, 4, 7]
+        .iter()
+        .zip(isas.iter().cycle())
+        .map(|(&count, &isa)| ComputePool::new(count, isa).unwrap())
+        .collect();
+    pools.iter().for_each(|pool| pool.set_spin_duration(std::time::Duration::from_micros(20)));
+    pools
+}
+
 fn convert_to_bits(values: &[f32]) -> Vec<u32> {
     assert!(values.iter().all(|value| value.is_finite()));
     values.iter().map(|value| value.to_bits()).collect()
@@ -81,13 +95,7 @@ fn assert_random_schedule_is_exact(spec: &SyntheticSpec, lengths: &[usize], seed
     let cut = random.random_range(1..fixture.get_layer_count());
     let mut stages =
         [0..cut, cut..fixture.get_layer_count()].map(|layers| fixture.create_stage(layers, pages.len() as u32));
-    let isas: Vec<Isa> = Isa::list_supported().collect();
-    let mut pools: Vec<_> = [1, 2, 3, 4, 7]
-        .iter()
-        .zip(isas.iter().cycle())
-        .map(|(&count, &isa)| ComputePool::new(count, isa).unwrap())
-        .collect();
-    pools.iter().for_each(|pool| pool.set_spin_duration(std::time::Duration::from_micros(20)));
+    let mut pools = create_varied_pools();
 
     let mut positions = vec![0; lengths.len()];
     while positions != lengths {
@@ -109,6 +117,7 @@ fn assert_random_schedule_is_exact(spec: &SyntheticSpec, lengths: &[usize], seed
                     activations,
                     start_position: *start as u32,
                     page_table: page_tables[*sequence],
+                    state: Default::default(),
                 });
                 let pool_index = random.random_range(0..pools.len());
                 stage.run_layers(&mut pools[pool_index], layer..layer + 1, &mut segments.collect::<Vec<_>>()).unwrap();
@@ -189,7 +198,12 @@ fn sparse_attention_continues_exactly_from_pages_that_other_stages_exported() {
         if layers.start == 0 {
             activations = embed_tokens(&stage, &tokens[..100]);
         }
-        let segment = Segment { activations: &mut activations, start_position: 0, page_table: &[0, 1] };
+        let segment = Segment {
+            activations: &mut activations,
+            start_position: 0,
+            page_table: &[0, 1],
+            state: Default::default(),
+        };
         stage.run_layers(&mut pool, layers.clone(), &mut [segment]).unwrap();
         for (page, bytes) in (0..).zip(&mut pages) {
             let mut stage_bytes = vec![1; layers.len() * stage.get_layer_page_bytes()];
@@ -206,7 +220,11 @@ fn sparse_attention_continues_exactly_from_pages_that_other_stages_exported() {
     stage.copy_page(0, 2).unwrap();
     let activations = &mut embed_tokens(&stage, &tokens[100..]);
     stage
-        .run_layers(&mut pool, 0..4, &mut [Segment { activations, start_position: 100, page_table: &[3, 2, 1] }])
+        .run_layers(
+            &mut pool,
+            0..4,
+            &mut [Segment { activations, start_position: 100, page_table: &[3, 2, 1], state: Default::default() }],
+        )
         .unwrap();
     assert!(compute_logits(&mut stage, &mut pool, activations) == fixture.compute_reference_logits(&tokens)[100..]);
 }
@@ -214,7 +232,12 @@ fn sparse_attention_continues_exactly_from_pages_that_other_stages_exported() {
 #[test]
 fn a_row_without_its_selection_is_an_error() {
     let mut stage = Fixture::new(&SyntheticSpec::build_small("glm-dsa")).create_stage(1..2, 1);
-    let segment = Segment { activations: &mut embed_tokens(&stage, &[1]), start_position: 50, page_table: &[0] };
+    let segment = Segment {
+        activations: &mut embed_tokens(&stage, &[1]),
+        start_position: 50,
+        page_table: &[0],
+        state: Default::default(),
+    };
     let message = stage.run_layers(&mut create_pool(), 1..2, &mut [segment]).unwrap_err().to_string();
     assert!(message.contains("the selection of position 50"), "{message}");
 }
@@ -247,6 +270,7 @@ fn a_background_layer_is_exact_with_other_batches_beside_it() {
                     activations: embed_tokens(&stage, tokens),
                     start_position: 0,
                     page_table,
+                    state: Default::default(),
                 })
                 .collect();
             for layer in layers.clone() {
@@ -254,7 +278,8 @@ fn a_background_layer_is_exact_with_other_batches_beside_it() {
                 assert_eq!(stage.get_max_background_rows(&pool), 0);
                 segments = loop {
                     let activations = &mut embed_tokens(&stage, &other_tokens);
-                    let segment = Segment { activations, start_position: 0, page_table: &[5] };
+                    let segment =
+                        Segment { activations, start_position: 0, page_table: &[5], state: Default::default() };
                     pool.reserve_threads(random.random_range(1..=3));
                     stage.run_layers(&mut pool, layers.clone(), &mut [segment]).unwrap();
                     assert!(compute_logits(&mut stage, &mut pool, activations) == other_expected);
@@ -279,7 +304,12 @@ fn skipping_or_swapping_any_layer_changes_the_logits() {
     let mut run_in_order = |order: &[u32]| {
         let mut activations = embed_tokens(&stage, &[72, 105, 33]);
         for &layer in order {
-            let segment = Segment { activations: &mut activations, start_position: 0, page_table: &[0] };
+            let segment = Segment {
+                activations: &mut activations,
+                start_position: 0,
+                page_table: &[0],
+                state: Default::default(),
+            };
             stage.run_layers(&mut pool, layer..layer + 1, &mut [segment]).unwrap();
         }
         compute_logits(&mut stage, &mut pool, &activations).pop()
@@ -304,12 +334,21 @@ fn a_sequence_continues_exactly_from_a_copied_page() {
     let branch = [&original[..70], &draw_tokens(random, 5)].concat();
     let layers = 0..fixture.get_layer_count();
     let (mut stage, mut pool) = (fixture.create_stage(layers.clone(), 3), create_pool());
-    let segment = Segment { activations: &mut embed_tokens(&stage, &original), start_position: 0, page_table: &[0, 1] };
+    let segment = Segment {
+        activations: &mut embed_tokens(&stage, &original),
+        start_position: 0,
+        page_table: &[0, 1],
+        state: Default::default(),
+    };
     stage.run_layers(&mut pool, layers.clone(), &mut [segment]).unwrap();
     stage.copy_page(1, 2).unwrap();
     let activations = &mut embed_tokens(&stage, &branch[70..]);
     stage
-        .run_layers(&mut pool, layers, &mut [Segment { activations, start_position: 70, page_table: &[0, 2] }])
+        .run_layers(
+            &mut pool,
+            layers,
+            &mut [Segment { activations, start_position: 70, page_table: &[0, 2], state: Default::default() }],
+        )
         .unwrap();
     assert_eq!(compute_logits(&mut stage, &mut pool, activations), fixture.compute_reference_logits(&branch)[70..]);
 }
@@ -347,7 +386,8 @@ fn invalid_arguments_are_errors() {
         (1..2, width, 64, &[0], "page_table"),
         (1..2, width, 64, &[8, 0], "page 8"),
     ] {
-        let segment = Segment { activations: &mut vec![0.0; length], start_position, page_table };
+        let segment =
+            Segment { activations: &mut vec![0.0; length], start_position, page_table, state: Default::default() };
         let message = stage.run_layers(&mut pool, layers, &mut [segment]).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
     }
@@ -373,7 +413,8 @@ fn latent_norms_ignore_the_configured_epsilon() {
         let mut stage = StageModel::new(&header, 0..1, fixture.shards.clone(), 1).unwrap();
         let input = embed_tokens(&stage, &[7]);
         let mut output = input.clone();
-        let segment = Segment { activations: &mut output, start_position: 0, page_table: &[0] };
+        let segment =
+            Segment { activations: &mut output, start_position: 0, page_table: &[0], state: Default::default() };
         stage.run_layers(&mut create_pool(), 0..1, &mut [segment]).unwrap();
         input.iter().zip(output).map(|(input, output)| (output - input).abs()).sum::<f32>()
     });

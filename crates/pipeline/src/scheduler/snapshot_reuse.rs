@@ -1,0 +1,110 @@
+//! A session with state continues from the last snapshot within its cached pages, which is in memory or on disk.
+
+use super::{Output, Scheduler, prefix_cache::PAGE_LENGTH, session::SessionState};
+use crate::ring::frame::{PageMessage, RestoreResult, SnapshotRestoreRequest, SnapshotStoreRequest};
+use layerpool_page_store::PageKey;
+use layerpool_types::{GenerationEvent, SnapshotTarget, WaitReason};
+use std::time::Instant;
+
+/// A follow-up lacks up to this many of the prompt's last tokens, such as those that open or close the reasoning.
+const TEMPLATE_SUFFIX_TOKENS: usize = 8;
+/// A shorter recomputation is not worth a further snapshot.
+const MIN_BRANCH_DISTANCE: usize = 2 * PAGE_LENGTH;
+
+impl Scheduler {
+    /// Call this once all available pages of the session's prefix are in memory.
+    pub(super) fn search_snapshot(&mut self, slot: usize, now: Instant) {
+        let session = self.slots[slot].as_mut().expect("the slot is occupied");
+        let (cached_count, _) = self.cache.find_prefix(session.table.root_key, session.get_cacheable_tokens());
+        let tokens = &session.request.prompt[..cached_count - cached_count % PAGE_LENGTH];
+        self.cache.acquire_prefix(&mut session.table, tokens, false);
+        let mut keys = Vec::new();
+        for index in (0..session.table.pages.len()).rev() {
+            let key = self.cache.derive_table_key(&session.table, index).derive_snapshot();
+            if let Some(allocation) = self.snapshot_cache.acquire_snapshot(key) {
+                session.snapshots.source =
+                    Some(SnapshotTarget { position: ((index + 1) * PAGE_LENGTH) as u32, allocation });
+                break;
+            }
+            keys.push(key);
+        }
+        if keys.is_empty() {
+            return self.continue_from_source(slot, now);
+        }
+        session.state = SessionState::FindingSnapshots;
+        self.outputs.push_back(Output::FindSnapshots { slot: slot as u32, keys });
+    }
+
+    /// Answers `Output::FindSnapshots`. Missing entries of `is_stored` are false.
+    pub fn handle_found_snapshots(&mut self, slot: u32, is_stored: &[bool], now: Instant) {
+        let session = self.slots[slot as usize].as_mut();
+        let Some(session) = session.filter(|session| session.state == SessionState::FindingSnapshots) else { return };
+        let page_counts = (1..=session.table.pages.len()).rev().zip(is_stored).filter(|(_, is_stored)| **is_stored);
+        // Another stage may lack the latest few, so each further attempt goes twice as far back.
+        let candidates = page_counts.zip(1usize..).filter(|(_, rank)| rank.is_power_of_two());
+        session.snapshots.candidate_positions = candidates.map(|((count, _), _)| count * PAGE_LENGTH).collect();
+        session.snapshots.candidate_positions.reverse();
+        self.read_next_candidate(slot as usize, now);
+        self.advance_sessions(now);
+    }
+
+    fn read_next_candidate(&mut self, slot: usize, now: Instant) {
+        let preparing_count = self.count_preparing_requests();
+        let session = self.slots[slot].as_mut().expect("the slot is occupied");
+        let position = session.snapshots.candidate_positions.pop().filter(|_| session.exit_reason.is_none());
+        let allocation = position.and_then(|_| self.snapshot_cache.allocate_snapshot());
+        let Some((position, allocation)) = position.zip(allocation) else {
+            return self.continue_from_source(slot, now);
+        };
+        session.state = SessionState::ReadingSnapshot(SnapshotTarget { position: position as u32, allocation });
+        let (id, start) = (session.stream.id, session.snapshots.source.map_or(0, |source| source.position as usize));
+        let timeout = self.prefill_rate.estimate_duration(start..position) * preparing_count as u32;
+        let key = self.derive_snapshot_key(slot, position as u32);
+        let request = SnapshotRestoreRequest { slot: slot as u32, allocation, key, timeout };
+        self.emit_event(id, GenerationEvent::Waiting(WaitReason::ReadingPages));
+        self.outputs.push_back(Output::Pages(PageMessage::RestoreSnapshot(request)));
+    }
+
+    /// The session of `result` is reading `target`.
+    pub(super) fn finish_snapshot_restore(&mut self, result: RestoreResult, target: SnapshotTarget, now: Instant) {
+        let slot = result.slot as usize;
+        if result.page_count == 0 {
+            self.snapshot_cache.release_snapshot(target.allocation);
+            return self.read_next_candidate(slot, now);
+        }
+        self.snapshot_cache.confirm_snapshot(target.allocation, self.derive_snapshot_key(slot, target.position));
+        let session = self.slots[slot].as_mut().expect("the slot is occupied");
+        let previous = session.snapshots.source.replace(target);
+        previous.into_iter().for_each(|source| self.snapshot_cache.release_snapshot(source.allocation));
+        let (disk_count, peer_count) = &mut session.restored_tokens;
+        let count = if result.remote_page_count > 0 { peer_count } else { disk_count };
+        *count = (*count).max((target.position - previous.map_or(0, |source| source.position)) as usize);
+        self.continue_from_source(slot, now);
+    }
+
+    fn continue_from_source(&mut self, slot: usize, now: Instant) {
+        let session = self.slots[slot].as_mut().expect("the slot is occupied");
+        let (source, shared_count) = (session.snapshots.source, session.table.confirmed_count);
+        let position = source.map_or(0, |source| source.position as usize);
+        // Where one request has left an earlier text, as after a system prompt, others probably will.
+        if shared_count >= position + MIN_BRANCH_DISTANCE && !session.has_output() {
+            session.snapshots.add_branch(shared_count);
+        }
+        session.snapshots.add_branch(session.stream.output_start.saturating_sub(TEMPLATE_SUFFIX_TOKENS));
+        let peer_count = session.restored_tokens.1.min(position);
+        session.restored_tokens = (session.restored_tokens.0.min(position - peer_count), peer_count);
+        if let Some(SnapshotTarget { position, allocation }) =
+            source.filter(|_| position <= session.stream.output_start)
+        {
+            let key = self.derive_snapshot_key(slot, position);
+            let request = SnapshotStoreRequest { allocation, key, is_computed: false, obsolete_key: None };
+            self.outputs.push_back(Output::Pages(PageMessage::StoreSnapshot(request)));
+        }
+        self.run_after_prefix(slot, position, now);
+    }
+
+    fn derive_snapshot_key(&self, slot: usize, position: u32) -> PageKey {
+        let table = &self.slots[slot].as_ref().expect("the slot is occupied").table;
+        self.cache.derive_table_key(table, position as usize / PAGE_LENGTH - 1).derive_snapshot()
+    }
+}

@@ -1,0 +1,186 @@
+//! Sessions with state. A mock state is a hash of its prefix, which the chain compares with that of the pages.
+
+use super::{durability::*, *};
+use crate::{
+    ring::frame::{SnapshotRestoreRequest, SnapshotStoreRequest},
+    scheduler::snapshots::{OUTPUT_INTERVAL_TOKENS, PROMPT_INTERVAL_TOKENS},
+};
+use layerpool_types::{MAX_TENTATIVE_ROWS, SnapshotAllocation};
+
+const STATE_CONFIG: SchedulerConfig = SchedulerConfig { snapshot_count: 8, context_tokens: 16_384, ..SLOW_CONFIG };
+
+#[derive(Default)]
+pub(super) struct MockStates {
+    /// By index, the hash at each position where the sequence may continue.
+    states: BTreeMap<u32, BTreeMap<u32, u64>>,
+    /// By index, the version and the hash.
+    snapshots: BTreeMap<u32, (u64, u64)>,
+    disk: Vec<(PageKey, u64)>,
+    /// On the first stage's disk only.
+    lost_keys: Vec<PageKey>,
+    pub pending_writes: Vec<SnapshotStoreRequest>,
+    restore_count: usize,
+    /// A planted defect: a late write does not check the version.
+    accepts_stale_snapshots: bool,
+}
+
+impl MockStates {
+    pub fn clear_memory(&mut self) {
+        (self.states, self.snapshots) = Default::default();
+    }
+
+    /// Returns the state after the work.
+    pub fn run_work(&mut self, work: &Work, tokens: &[u32]) -> u64 {
+        let (access, state) = (&work.state, self.states.entry(work.state.state_index).or_default());
+        if work.start_position == 0 || access.source_snapshot.is_some() {
+            *state = [(work.start_position, access.source_snapshot.map_or(0, |index| self.snapshots[&index].1))].into();
+        }
+        for (position, &token) in (work.start_position..).zip(tokens) {
+            state.insert(position + 1, extend_hash(state[&position], token));
+        }
+        for target in &access.snapshot_targets {
+            self.snapshots.insert(target.allocation.index, (target.allocation.version, state[&target.position]));
+        }
+        assert!(access.tentative_count <= MAX_TENTATIVE_ROWS);
+        let end = work.get_end_position();
+        state.retain(|position, _| (end - access.tentative_count..=end).contains(position));
+        state[&end]
+    }
+
+    pub fn write_snapshots(&mut self) {
+        for SnapshotStoreRequest { allocation, key, obsolete_key, .. } in self.pending_writes.drain(..) {
+            let (version, hash) = self.snapshots[&allocation.index];
+            if version == allocation.version || self.accepts_stale_snapshots {
+                self.disk.retain(|&(other, _)| other != key && Some(other) != obsolete_key);
+                self.disk.push((key, hash));
+            }
+        }
+    }
+
+    pub fn answer_read(&mut self, read: Output, scheduler: &mut Scheduler, now: Instant) {
+        let find_hash = |key: &PageKey| self.disk.iter().find(|(other, _)| other == key).map(|&(_, hash)| hash);
+        match read {
+            Output::FindSnapshots { slot, keys } => {
+                let is_stored = Vec::from_iter(keys.iter().map(|key| find_hash(key).is_some()));
+                scheduler.handle_found_snapshots(slot, &is_stored, now);
+            }
+            Output::Pages(PageMessage::RestoreSnapshot(SnapshotRestoreRequest { slot, allocation, key, .. })) => {
+                let SnapshotAllocation { index, version } = allocation;
+                let hash = find_hash(&key).filter(|_| !self.lost_keys.contains(&key));
+                self.snapshots.insert(index, (version, hash.unwrap_or(0)));
+                self.restore_count += 1;
+                let result = RestoreResult { slot, page_count: hash.is_some().into(), ..Default::default() };
+                scheduler.handle_restored_pages(result, now);
+            }
+            _ => unreachable!("{read:?} is not a read"),
+        }
+    }
+}
+
+impl MockChain {
+    /// Runs a request that shares exactly `shared_count` tokens with `history`, and returns its cached tokens.
+    fn run_branch(&mut self, history: &[u32], shared_count: usize) -> usize {
+        let id = self.events.len() as u64;
+        let prefix = [&history[..shared_count], &[history.get(shared_count).map_or(0, |token| token ^ 1)]].concat();
+        let request = create_request(&mut ChaCha8Rng::seed_from_u64(id), &prefix, 300, 1);
+        request.prompt.len() - self.run_request(id, &request) as usize
+    }
+
+    /// Returns the prompt and the answer.
+    fn run_first_turn(&mut self, prompt_length: usize, max_tokens: u32) -> Vec<u32> {
+        let id = self.events.len() as u64;
+        let request = create_request(&mut ChaCha8Rng::seed_from_u64(id), &[], prompt_length, max_tokens);
+        self.run_request(id, &request);
+        [&request.prompt[..], &generate_expected(&request)].concat()
+    }
+}
+
+#[test]
+fn random_faults_drafts_and_preemptions_are_exact_with_any_number_of_snapshots() {
+    let mut restore_count = 0;
+    for seed in 0..120 {
+        let config = SchedulerConfig { snapshot_count: [1, 3, 16][seed as usize % 3], ..SLOW_CONFIG };
+        let mut chain =
+            inject_random_faults(MockChain { stage_count: 1 + seed % 2 * 19, ..MockChain::new(config) }, seed);
+        restore_count += chain.states.restore_count;
+        let idle_count = std::iter::from_fn(|| chain.scheduler.snapshot_cache.allocate_snapshot()).count();
+        assert_eq!(idle_count as u32, config.snapshot_count, "seed {seed} leaks a reference");
+    }
+    assert!(restore_count > 500, "{restore_count} snapshots were read");
+}
+
+#[test]
+#[should_panic(expected = "has the state of another prefix")]
+fn planted_defect_that_stores_a_stale_snapshot_is_caught() {
+    let mut chain = MockChain::new(SchedulerConfig { snapshot_count: 3, ..SLOW_CONFIG });
+    chain.states.accepts_stale_snapshots = true;
+    inject_random_faults(chain, 0);
+}
+
+#[test]
+fn follow_ups_and_edits_continue_from_the_nearest_snapshot_in_memory_and_on_disk() {
+    for outage in [Outage::Link, Outage::LaterStage, Outage::FirstStage] {
+        let answer_position = if outage == Outage::Link { 2880 } else { 2752 };
+        // The whole answer, a template that drops the start of the reasoning, and an edit inside the prompt.
+        for (shared_count, expected) in [(2900, answer_position), (2559, 2496), (2400, 2 * PROMPT_INTERVAL_TOKENS)] {
+            let mut chain = MockChain::new(SchedulerConfig { snapshot_count: 16, ..STATE_CONFIG });
+            let history = chain.run_first_turn(2562, 338);
+            chain.break_chain(outage);
+            assert_eq!(chain.run_branch(&history, shared_count), expected, "{outage:?}");
+        }
+    }
+}
+
+#[test]
+fn system_prompt_has_a_snapshot_once_a_second_conversation_has_left_it() {
+    let mut chain = MockChain::new(STATE_CONFIG);
+    let history = chain.run_first_turn(1900, 1);
+    assert_eq!([(); 2].map(|()| chain.run_branch(&history, 1540)), [PROMPT_INTERVAL_TOKENS, 1536]);
+}
+
+#[test]
+fn concurrent_requests_compute_the_pages_of_their_prefix_once() {
+    let (mut chain, mut random) = (MockChain::new(STATE_CONFIG), ChaCha8Rng::seed_from_u64(0));
+    let document = create_request(&mut random, &[], 700, 1).prompt;
+    let requests = [0, 1, 2].map(|index| create_request(&mut random, &[&document[..], &[index]].concat(), 199, 1));
+    requests.iter().zip(0..).for_each(|(request, id)| chain.submit_request(id, request.clone()));
+    chain.check_all_outputs(&requests);
+    assert_eq!(chain.row_count, 900 + 2 * (900 - 640));
+}
+
+#[test]
+fn long_prompt_and_long_answer_evict_no_other_conversation() {
+    let mut chain = MockChain::new(STATE_CONFIG);
+    let history = chain.run_first_turn(200, 1);
+    chain.run_first_turn(12 * PROMPT_INTERVAL_TOKENS, 1000);
+    chain.states.disk.clear();
+    assert_eq!(chain.run_branch(&history, 198), 192);
+}
+
+#[test]
+fn stage_that_lacks_the_latest_snapshots_costs_few_attempts() {
+    let mut chain = MockChain::new(SchedulerConfig { snapshot_count: 16, ..STATE_CONFIG });
+    let history = chain.run_first_turn(12 * PROMPT_INTERVAL_TOKENS + 10, 1);
+    chain.break_chain(Outage::LaterStage);
+    chain.states.lost_keys = chain.states.disk[6..].iter().map(|&(key, _)| key).collect();
+    assert_eq!(
+        (chain.run_branch(&history, history.len()), chain.states.restore_count),
+        (5 * PROMPT_INTERVAL_TOKENS, 4)
+    );
+}
+
+#[test]
+fn interrupted_answer_computes_at_most_one_interval_again_and_keeps_few_snapshots() {
+    for (outage, interval) in [(Outage::Link, PAGE_LENGTH), (Outage::FirstStage, OUTPUT_INTERVAL_TOKENS)] {
+        for token_count in (1..1500).step_by(97) {
+            let mut chain = MockChain::new(SchedulerConfig { snapshot_count: 40, ..STATE_CONFIG });
+            let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 100, 1600);
+            chain.interrupt_request(&request, token_count, outage);
+            let computed_count = chain.hits.last().unwrap().computed_tokens as usize;
+            assert!(computed_count <= interval, "{outage:?}: {computed_count} rows at token {token_count}");
+            // One of the prompt, and two for each start of the first stage.
+            let max_count = if outage == Outage::Link { 3 } else { 5 };
+            assert!(chain.states.disk.len() <= max_count, "{} snapshots are stored", chain.states.disk.len());
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Moves one stage's snapshots between its memory and the page store, a few layers at a time.
+//!
+//! Only confirmed snapshots are stored. As with pages, a copy is skipped once the memory has another version.
+
+use super::{PageMemory, RESTORE_GRACE_PERIOD};
+use crate::ring::frame::{RestoreResult, SnapshotRestoreRequest, SnapshotStoreRequest};
+use layerpool_engine::{EngineError, StageModel};
+use layerpool_page_store::{PageReader, PageStore, WriteStamp};
+use layerpool_types::{SnapshotAllocation, StateCapacity};
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::{Instant, SystemTime},
+};
+use tokio::{
+    sync::{Mutex, Semaphore},
+    time::timeout,
+};
+
+/// A file has at most this many bytes, or else one layer. The stage buffers one file for writing and two for reading.
+const MAX_FILE_BYTES: usize = 4 << 20;
+const MAX_READ_COUNT: usize = 2;
+
+pub(super) struct StageSnapshots {
+    memory: Arc<PageMemory>,
+    /// As the page store numbers them.
+    layers: Range<u32>,
+    layer_bytes: usize,
+    versions: Vec<AtomicU64>,
+    /// One for each queued write. Behind a slow disk, further snapshots are not stored.
+    write_permits: Arc<Semaphore>,
+    write_lock: Mutex<()>,
+    read_permits: Semaphore,
+}
+
+impl StageSnapshots {
+    pub fn new(memory: Arc<PageMemory>, layers: Range<u32>, layer_bytes: usize, slot_count: u32) -> Self {
+        let snapshot_count = StateCapacity::from_slot_count(slot_count).snapshot_count as usize;
+        Self {
+            memory,
+            layers,
+            layer_bytes,
+            versions: (0..snapshot_count).map(|_| AtomicU64::new(0)).collect(),
+            write_permits: Arc::new(Semaphore::new(2 * snapshot_count)),
+            write_lock: Mutex::new(()),
+            read_permits: Semaphore::new(MAX_READ_COUNT),
+        }
+    }
+
+    pub fn record_allocation(&self, allocation: SnapshotAllocation) {
+        self.versions
+            .get(allocation.index as usize)
+            .into_iter()
+            .for_each(|version| version.store(allocation.version, SeqCst));
+    }
+
+    pub fn start_write(self: &Arc<Self>, request: SnapshotStoreRequest) {
+        let Ok(permit) = self.write_permits.clone().try_acquire_owned() else { return };
+        let (snapshots, service) = (self.clone(), &self.memory.service);
+        let stamp = WriteStamp { generation: service.get_store().get_generation(), used_at: SystemTime::now() };
+        drop(service.spawn_task(async move { (snapshots.write_snapshot(request, stamp).await, permit) }).detach());
+    }
+
+    /// Returns `None` if the stage has stopped, or has reused the snapshot's memory.
+    async fn write_snapshot(self: &Arc<Self>, request: SnapshotStoreRequest, stamp: WriteStamp) -> Option<()> {
+        let SnapshotStoreRequest { allocation, key, is_computed, obsolete_key } = request;
+        let (service, _guard) = (&self.memory.service, self.write_lock.lock().await);
+        for (first_part, layers) in self.list_files() {
+            let (byte_count, touched_layers) = (layers.len() * self.layer_bytes, layers.clone());
+            // A computed snapshot replaces its files, one of which may be the damaged one that caused the computation.
+            let is_due = move |store: &PageStore| {
+                (is_computed || !store.touch_page(&key, touched_layers, stamp.used_at))
+                    && store.has_room(byte_count as u64, stamp.used_at)
+            };
+            if service.run_blocking(is_due).await? {
+                // Not zeros, so that the page faults happen here and not on the compute thread.
+                let mut bytes = vec![1; byte_count];
+                let export_parts = move |model: &mut StageModel| {
+                    model.export_snapshot(allocation.index, first_part, &mut bytes).map(|()| bytes)
+                };
+                let mut bytes = self.access_current_snapshot(allocation, export_parts).await?;
+                service.run_blocking(move |store| store.write_page(&key, layers, &mut bytes, stamp)).await?;
+            }
+        }
+        let (keys, files) = (Vec::from_iter(obsolete_key), self.list_files());
+        service.run_blocking(move |store| files.for_each(|(_, layers)| store.delete_segments(&keys, layers))).await
+    }
+
+    /// The result has a `page_count` of 1 if the whole snapshot is in memory.
+    pub async fn restore_snapshot(self: Arc<Self>, request: SnapshotRestoreRequest) -> RestoreResult {
+        let is_remote = self.read_snapshot(request).await;
+        RestoreResult {
+            slot: request.slot,
+            page_count: is_remote.is_some().into(),
+            remote_page_count: is_remote.unwrap_or(false).into(),
+            ..RestoreResult::default()
+        }
+    }
+
+    /// Returns whether a layer came from another node. As with pages, the wait for the compute thread is not timed.
+    async fn read_snapshot(self: &Arc<Self>, request: SnapshotRestoreRequest) -> Option<bool> {
+        let (mut remaining_time, mut is_remote) = (request.timeout.saturating_add(RESTORE_GRACE_PERIOD), false);
+        let _permit = self.read_permits.acquire().await;
+        for (first_part, layers) in self.list_files() {
+            let (reader, start_time) =
+                (PageReader::new(self.memory.service.clone(), layers, self.layer_bytes), Instant::now());
+            let batch = timeout(remaining_time, reader.read_pages(&[request.key])).await.ok()?;
+            remaining_time = remaining_time.saturating_sub(start_time.elapsed());
+            is_remote |= batch.is_remote.first()?;
+            let import_parts =
+                move |model: &mut StageModel| model.import_snapshot(request.allocation.index, first_part, &batch.bytes);
+            self.access_current_snapshot(request.allocation, import_parts).await?;
+        }
+        Some(is_remote)
+    }
+
+    /// Runs `access` on the compute thread, where no later work can start between the check and the copy.
+    async fn access_current_snapshot<T: Send + 'static>(
+        self: &Arc<Self>,
+        SnapshotAllocation { index, version }: SnapshotAllocation,
+        access: impl FnOnce(&mut StageModel) -> Result<T, EngineError> + Send + 'static,
+    ) -> Option<T> {
+        let snapshots = self.clone();
+        let is_current =
+            move || snapshots.versions.get(index as usize).is_some_and(|other| other.load(SeqCst) == version);
+        self.memory.submit_access(move |model| is_current().then(|| access(model).ok())).await.ok()??
+    }
+
+    /// The first part and the layers of each file.
+    fn list_files(&self) -> impl Iterator<Item = (usize, Range<u32>)> + use<> {
+        let (Range { start, end }, layer_count) =
+            (self.layers.clone(), (MAX_FILE_BYTES / self.layer_bytes.max(1)).max(1));
+        let first_layers = (start..end).step_by(layer_count);
+        first_layers.map(move |first| ((first - start) as usize, first..end.min(first + layer_count as u32)))
+    }
+}
