@@ -41,6 +41,10 @@ fn select_grace(cost: RepairCost, has_streams: bool, has_exited_stage: bool) -> 
         |seconds: f64, timer: Timer| Duration::from_secs_f64(seconds.min(timer.get_duration().as_secs_f64()));
     let timer = match cost {
         RepairCost { ends_streams: true, .. } => Timer::StreamGrace,
+        // Streams would wait for the transfer in addition. It is cancelled if the chain recovers first.
+        _ if has_streams && cost.transfer_seconds > 0.0 => {
+            return select_grace(RepairCost { transfer_seconds: 0.0, ..cost }, has_streams, has_exited_stage);
+        }
         _ if cost.transfer_seconds > 0.0 || cost.loses_slots && !has_streams => Timer::CostlyGrace,
         RepairCost { loses_slots: true, .. } if has_exited_stage => Timer::RestartGrace,
         RepairCost { loses_slots: true, .. } => Timer::SilenceGrace,
@@ -56,18 +60,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_repair_that_ends_streams_or_transfers_shards_delays_streams_for_long() {
+    fn only_a_repair_that_ends_streams_delays_streams_for_long() {
         let standby = RepairCost { reload_seconds: 40.0, ..RepairCost::default() };
-        for (cost, expected_seconds) in [
-            (standby, [2, 0]),
-            (RepairCost { loses_slots: true, ..standby }, [2, 6]),
-            (RepairCost { transfer_seconds: 1.0, ..standby }, [10, 10]),
-            (RepairCost { transfer_seconds: 500.0, ..standby }, [50, 50]),
-            (RepairCost { transfer_seconds: f64::INFINITY, ..standby }, [60, 60]),
-            (RepairCost { ends_streams: true, ..standby }, [35, 35]),
+        for (cost, has_streams, expected_seconds) in [
+            (standby, true, [2, 0]),
+            (RepairCost { loses_slots: true, ..standby }, true, [2, 6]),
+            (RepairCost { transfer_seconds: 500.0, ..standby }, true, [2, 0]),
+            (RepairCost { transfer_seconds: 1.0, ..standby }, false, [10, 10]),
+            (RepairCost { transfer_seconds: 500.0, ..standby }, false, [50, 50]),
+            (RepairCost { transfer_seconds: f64::INFINITY, ..standby }, false, [60, 60]),
+            (RepairCost { ends_streams: true, ..standby }, true, [35, 35]),
+            (RepairCost { ends_streams: true, transfer_seconds: 500.0, ..standby }, true, [50, 50]),
         ] {
             assert_eq!(
-                [false, true].map(|has_exited| select_grace(cost, true, has_exited).as_secs()),
+                [false, true].map(|has_exited| select_grace(cost, has_streams, has_exited).as_secs()),
                 expected_seconds
             );
         }
