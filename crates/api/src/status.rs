@@ -80,6 +80,9 @@ pub struct MemberStatus {
     pub compute_speed: Option<layerpool_types::ComputeSpeed>,
     /// The part of `compute_speed` that is left while the owner's programs keep the cores busy.
     pub cpu_share_percent: Option<u8>,
+    /// The part of `compute_speed` that the machine reached, if it has recently been far slower than planned.
+    #[serde(default)]
+    pub observed_speed_percent: Option<u8>,
     /// The recent requests of the chains that begin on this node.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub traffic: Option<layerpool_types::TrafficTotals>,

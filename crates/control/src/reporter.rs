@@ -90,13 +90,16 @@ impl Reporter {
         if report == self.report {
             return;
         }
-        let is_progress = |old: &ChainReport, new: &ChainReport| {
-            let has_byte_count = matches!(new, ChainReport::Fetching { .. } | ChainReport::Loading { .. });
-            old == new || has_byte_count && discriminant(old) == discriminant(new)
+        let select_delay = |(old, new): (&ChainReport, &ChainReport)| match new {
+            _ if old.omit_speed() == new.omit_speed() => REPORT_INTERVAL,
+            ChainReport::Fetching { .. } | ChainReport::Loading { .. } if discriminant(old) == discriminant(new) => {
+                PROGRESS_INTERVAL
+            }
+            _ => Duration::ZERO,
         };
-        let is_only_progress = report.keys().eq(self.report.keys())
-            && self.report.values().zip(report.values()).all(|(old, new)| is_progress(old, new));
-        self.send_due = self.send_due.min(if is_only_progress { now + PROGRESS_INTERVAL } else { now });
+        let delay = self.report.values().zip(report.values()).map(select_delay).min();
+        let delay = delay.filter(|_| report.keys().eq(self.report.keys())).unwrap_or_default();
+        self.send_due = self.send_due.min(now + delay);
         self.sequence += 1;
         self.report = report;
     }

@@ -1,7 +1,7 @@
 //! The replicated state. Each Raft entry is a whole state, so there is no log; it travels as a delta.
 
 use crate::{
-    DiscardedHistory, ModelState, NodeRecord, PlanRecord, Revision,
+    DiscardedHistory, ModelState, NodeRecord, PlanRecord, Revision, Slowdown,
     chain_status::ChainStatus,
     listing::{Listing, ListingId},
     table::{Table, TableDelta},
@@ -11,7 +11,10 @@ use layerpool_planner::PolicyState;
 use layerpool_transport::{Admission, ClusterSecret};
 use layerpool_types::{Chain, ChainId, ContentHash, DrafterAssignment, KeyId, KeyRecord, NodeId, ShardSet};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 const MAX_LISTED_NAME_COUNT: usize = 12;
 const NODES_PER_TIMEOUT_STEP: usize = 256;
@@ -111,6 +114,7 @@ pub struct Summary {
     pub awaited_nodes: Vec<NodeId>,
     pub shortfall_bytes: u64,
     pub indispensable_nodes: Vec<NodeId>,
+    pub slowdowns: BTreeMap<NodeId, Slowdown>,
     /// A hash of the listings and the declarations for which backups were last assigned.
     pub backup_key: Option<ContentHash>,
 }

@@ -50,6 +50,8 @@ pub struct ControlView {
     pub is_awaiting_stage: bool,
     /// Chain members without which the remaining nodes could not hold the model.
     pub indispensable_nodes: Vec<NodeId>,
+    /// The nodes that compute, or recently computed, far below their planned speed.
+    pub slowdowns: BTreeMap<NodeId, Slowdown>,
     /// Every node that was ever admitted, including absent and removed ones.
     pub nodes: BTreeMap<NodeId, Arc<NodeRecord>>,
     /// Shards of `workload` that this node should copy to its disk in the background.
@@ -140,6 +142,23 @@ pub enum ClusterCondition {
     Serving,
     /// No chain is intact, and a broken one is being replaced.
     Repairing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slowdown {
+    /// Of the node's measured speed.
+    pub speed_percent: u8,
+    pub state: SlowdownState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SlowdownState {
+    /// It may be a short burst, so plans ignore it.
+    Observed,
+    /// The node's chain is replaced as soon as another would be faster.
+    Confirmed,
+    /// The node is fast again or has no layers. Plans keep its lower speed until this time on the cluster clock.
+    Ended { expiry_ms: u64 },
 }
 
 /// The durable record of an admitted node.
@@ -282,6 +301,7 @@ pub(crate) fn build_view(
         shortfall_bytes: summary.shortfall_bytes,
         is_awaiting_stage: leader.is_some() && !summary.awaited_nodes.is_empty(),
         indispensable_nodes: summary.indispensable_nodes.clone(),
+        slowdowns: summary.slowdowns.clone(),
         nodes: state.nodes.iter_rows().map(|(id, record)| (id, record.clone())).collect(),
         backup_shards: state.backups.get_row(&id).map(|shards| ShardSet::clone(shards)).unwrap_or_default(),
         failed_paths: state.list_failed_paths().collect(),

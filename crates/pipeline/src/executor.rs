@@ -5,6 +5,7 @@ mod flush;
 mod queue;
 mod sampling;
 mod selection;
+pub mod speed_meter;
 mod stall_detector;
 #[cfg(test)]
 mod tests;
@@ -19,7 +20,9 @@ pub use selection::{Batch, BatchLimits, RowCapacity, Step};
 use crate::ring::frame::{Audit, Fence, Frame, SessionSetup, Verdict, Work};
 use layerpool_engine::{ComputePool, EngineError, OwnedSegment, Segment, StageModel};
 use layerpool_types::Chain;
+use parking_lot::Mutex;
 use sampling::SessionSampler;
+use speed_meter::SpeedMeter;
 use std::{
     ops::{Range, RangeInclusive},
     sync::Arc,
@@ -100,6 +103,7 @@ pub struct Executor {
     fence: Option<Fence>,
     slots: Vec<Slot>,
     queue: JobQueue,
+    pub speed_meter: Arc<Mutex<SpeedMeter>>,
     context: Arc<dyn ExecutorContext>,
 }
 
@@ -124,6 +128,7 @@ impl Executor {
             batch_limits,
             fence: None,
             slots: Vec::new(),
+            speed_meter: Arc::default(),
             context,
         }
     }
@@ -132,6 +137,7 @@ impl Executor {
     pub fn reset_sessions(&mut self, pool: &mut ComputePool, fence: Option<Fence>) {
         self.fence = fence;
         self.queue.clear_jobs();
+        self.speed_meter.lock().discard_unfinished();
         self.resources.model.discard_background_layers(pool);
         self.slots = (0..self.chain.get_max_session_count()).map(|_| Slot::default()).collect();
     }
@@ -262,6 +268,7 @@ impl Executor {
             for (&slot, segment) in batch.slots.iter().zip(segments?) {
                 self.queue.slots[slot][0].activations = segment.activations;
             }
+            self.record_layer(&batch, true);
             self.finish_layer(pool, &batch)?;
             self.finish_flushes();
             return Ok(());
@@ -286,6 +293,7 @@ impl Executor {
             }
             Some(Step::ContinueBackground) => {
                 pool.run_background_tasks(BACKGROUND_POLL_INTERVAL.max(other_stage_time));
+                self.speed_meter.lock().record_time(self.measure_time_since(started_at));
                 self.queue.record_prompt_time(self.measure_time_since(started_at).as_secs_f32());
             }
             None => {}
@@ -308,8 +316,17 @@ impl Executor {
             })
             .collect();
         self.resources.model.run_layers(pool, batch.layer..batch.layer + 1, &mut segments)?;
-        self.queue.record_batch_time(batch, self.measure_time_since(started_at));
+        let elapsed = self.measure_time_since(started_at);
+        self.queue.record_batch_time(batch, elapsed);
+        self.speed_meter.lock().record_time(elapsed);
+        self.record_layer(batch, self.queue.background_batches.is_empty());
         self.finish_layer(pool, batch)
+    }
+
+    fn record_layer(&self, batch: &Batch, is_last: bool) {
+        let works = batch.slots.iter().map(|&slot| &self.queue.slots[slot][0].work);
+        let positions = works.map(|work| work.start_position..work.get_end_position());
+        self.speed_meter.lock().record_layer(batch.layer, positions, is_last);
     }
 
     fn finish_layer(&mut self, pool: &mut ComputePool, batch: &Batch) -> Result<(), Violation> {

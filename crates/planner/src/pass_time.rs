@@ -1,6 +1,24 @@
 //! The time that one batch takes in one layer, on all threads of a node.
 
 use layerpool_types::{ComputeSpeed, ModelProfile, ShardProfile};
+use std::ops::Range;
+
+/// `positions` has the rows of each session in the batch.
+pub fn estimate_layer_seconds(
+    profile: &ModelProfile,
+    speed: &ComputeSpeed,
+    layer: u32,
+    positions: impl Iterator<Item = Range<u32>>,
+) -> f64 {
+    let (shard, mut row_count, mut attention_seconds) = (&profile.layers[layer as usize], 0, 0.0);
+    for rows in positions {
+        let mean_position = rows.start.midpoint(rows.end).into();
+        attention_seconds +=
+            Batch::new(profile, rows.len() as u32).compute_attention_seconds(speed, shard, mean_position);
+        row_count += rows.len() as u32;
+    }
+    attention_seconds + Batch::new(profile, row_count).compute_matrix_seconds(speed, shard)
+}
 
 #[derive(Clone, Copy)]
 pub(crate) struct Batch {

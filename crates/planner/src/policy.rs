@@ -36,6 +36,7 @@ const MIN_EXPLORED_TRANSFER_SECONDS: f64 = 60.0;
 pub struct Planner {
     cache: Option<Cache>,
     improvement: ImprovementSearch,
+    pub slowdown: crate::SlowdownSearch,
     /// Since when the plan has been incomplete.
     incomplete_since_ms: Option<u64>,
 }

@@ -28,11 +28,24 @@ pub enum ChainReport {
         has_requests: bool,
         /// Every stage knows this, also during an outage. `None` after a restart, until it has learnt it again.
         streams: Option<StreamSummary>,
+        /// The layers' speed in the last seconds, relative to the planned one. `None` without enough work.
+        speed_percent: Option<u16>,
     },
     /// This node cannot hold its part: a lower budget, a full disk, a paused node.
     Refused {
         reason: String,
     },
+}
+
+impl ChainReport {
+    /// The report without what changes all the time while the chain serves.
+    pub fn omit_speed(&self) -> Self {
+        let mut report = self.clone();
+        if let Self::Loaded { speed_percent, .. } = &mut report {
+            *speed_percent = None;
+        }
+        report
+    }
 }
 
 /// The streams that have a lease on a chain: those that are queued, running, interrupted or not yet delivered.

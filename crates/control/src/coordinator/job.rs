@@ -4,6 +4,7 @@ mod continuity;
 mod disk_budget;
 mod pool_report;
 mod served_repair;
+mod slowdown;
 
 pub(super) use pool_report::PoolReport;
 
@@ -192,6 +193,9 @@ impl PlanJob {
         if decision.changes.is_empty() && decision.error.is_none() && problem.is_empty() {
             decision.changes = self.plan_disk_drains(&mut planners[1], policy, workload, chains);
         }
+        if decision.changes.is_empty() {
+            decision.changes = self.plan_slowdown_changes(&mut planners[0], policy, workload, chains);
+        }
         Proposal {
             preconditions: self.preconditions.clone(),
             workload: workload.clone(),
@@ -230,6 +234,7 @@ impl PlanJob {
             (id, convert_facts(&member.facts, (member.link.uplink, member.link.downlink)))
         });
         let mut pool = Pool::from_measurements(nodes.collect(), self.hops.clone());
+        self.apply_slowdowns(&mut pool);
         pool.exclusions.clone_from(&self.exclusions);
         pool.equivalent_models = equivalent_models;
         for other in self.preconditions.workloads.iter().filter(|other| other.model != workload.model) {

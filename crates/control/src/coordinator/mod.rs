@@ -18,6 +18,7 @@ mod observation;
 mod paths;
 mod planning;
 mod preconditions;
+mod slowdown;
 mod succession;
 mod timer;
 mod transition;
@@ -49,6 +50,7 @@ use merges::Merges;
 use planning::Planning;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
+use slowdown::Slowdowns;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use timer::Timer;
 use verdict::Verdicts;
@@ -105,6 +107,7 @@ pub struct Coordinator {
     health: Health,
     merges: Merges,
     verdicts: Verdicts,
+    slowdowns: Slowdowns,
     voter_selector: VoterSelector,
     planning: Planning,
 }
@@ -126,6 +129,7 @@ impl Coordinator {
             health: Health::default(),
             merges: Merges::default(),
             verdicts: Verdicts::default(),
+            slowdowns: Slowdowns::default(),
             voter_selector: VoterSelector::default(),
             planning: Planning::new(now, committed, is_cold_start),
         }
@@ -220,6 +224,7 @@ impl Coordinator {
         self.voter_selector.update_voters(&mut step, consensus, keeps_leader, is_leaving);
         self.health.update_nodes(&mut step);
         self.verdicts.update_chains(&mut step, &mut self.health, &self.planning.paths);
+        self.slowdowns.update_nodes(&mut step, &self.verdicts);
         transition::advance_chains(&mut step, &self.verdicts);
         self.planning.advance_planning(&mut step, &mut self.health, &self.verdicts, effects);
         drafters::update_drafters(&mut step, &self.health);

@@ -67,6 +67,14 @@ define_timers! {
     MinBackoff = 1_000,
     /// Further failures double that delay up to this.
     MaxBackoff = 255_000,
+    /// Status names a node that has been slow for this long.
+    SlowdownNotice = 9_000,
+    /// Plans use its observed speed after this long. Shorter bursts of an owner's work move no layers.
+    SlowdownConfirmation = 42_000,
+    /// Cluster clock. They keep using it for this long after the last observation, since a node without work shows no speed.
+    MinSlowdownLifetime = 15 * 60_000,
+    /// Each further slowdown of the node doubles that, up to this.
+    MaxSlowdownLifetime = 4 * 3_600_000,
 
     // Verdicts on hops and paths.
     /// How long a link to a running, loaded node may take to open.
@@ -92,7 +100,7 @@ define_timers! {
     SilenceGrace = 2_000,
     /// Cluster clock. The wait for an exited stage whose standby has fewer slots. The service restarts it after 5 s.
     RestartGrace = 6_000,
-    /// Cluster clock. The least wait before a repair that transfers shards, or takes slots from an idle chain.
+    /// Cluster clock. The least wait before a repair of an idle chain that transfers shards or loses slots.
     CostlyGrace = 10_000,
     /// Cluster clock. The least wait before streams are given up. It covers a freeze or a restart of 30 s.
     StreamGrace = 35_000,

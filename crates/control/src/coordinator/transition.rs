@@ -19,6 +19,7 @@ use super::{
     verdict::{Verdict, Verdicts},
 };
 use crate::{
+    SlowdownState,
     chain_status::{ChainState, ChainStatus},
     state::State,
     view::is_chain_for,
@@ -243,7 +244,7 @@ fn advance_drain(
     if !subject.verdict.observation.has_requests
         || is_overdue
         || has_lost_streams(step, subject)
-        || continuation.is_some_and(|id| can_move_streams(subject, id))
+        || continuation.or(find_faster_chain(&step.draft, subject)).is_some_and(|id| can_move_streams(subject, id))
     {
         return hand_over_chain(&mut step.draft, subject.id, subject.verdict.stream_epoch, continuation.as_slice());
     } else if !subject.verdict.observation.is_linked || !can_reactivate(&step.draft, subject) {
@@ -272,6 +273,18 @@ fn find_continuation(state: &State, subject: &Subject) -> Option<ChainId> {
     let chains = state.list_chains();
     let pending = chains.filter(|(_, chain, status)| status.is_pending() && chain.can_exchange_streams(&subject.chain));
     list_overlapping_chains(state, &subject.chain, &Vec::from_iter(pending.map(|(id, _, _)| id))).first().copied()
+}
+
+/// The serving successor of a chain with a slow stage. Streams finish sooner there than on `subject`.
+fn find_faster_chain(state: &State, subject: &Subject) -> Option<ChainId> {
+    let mut slowdowns = state.summary.get_row(&())?.slowdowns.iter();
+    slowdowns.find(|(node, slowdown)| {
+        slowdown.state == SlowdownState::Confirmed && subject.verdict.observation.nodes.contains(node)
+    })?;
+    let mut successors = list_target_chains(state).filter(|(_, _, status)| status.predecessor == Some(subject.id));
+    let successor =
+        successors.find(|(_, chain, status)| status.is_serving() && chain.can_exchange_streams(&subject.chain));
+    successor.map(|(id, _, _)| id)
 }
 
 /// Whether `continuation` is listed by the plan of every stream that `subject` has or may still admit.

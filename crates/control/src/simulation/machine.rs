@@ -99,6 +99,8 @@ pub struct Machine {
     /// The current process has received SIGTERM.
     pub is_terminating: bool,
     pub cpu_share_percent: Option<u8>,
+    /// Of the planned speed, while the machine computes an answer.
+    pub speed_percent: u16,
     pub link: LinkEstimate,
     /// Every control state that was synced, oldest first.
     pub disks: Vec<DurableState>,
@@ -134,6 +136,7 @@ impl Machine {
             resume_count: 0,
             is_terminating: false,
             cpu_share_percent: None,
+            speed_percent: 100,
             link,
             disks: Vec::new(),
             is_disk_full: false,

@@ -153,7 +153,7 @@ impl World {
             None => Some((next, HopFault::Closed)),
             Some(_) => (!self.can_nodes_connect(id, next)).then_some((next, HopFault::Silent)),
         });
-        let request_time = self.request_time;
+        let (request_time, speed_percent) = (self.request_time, self.machines[index].speed_percent);
         let is_ring_closed = !chain.chain.stages.iter().all(|stage| is_loaded(stage.node));
         let first_node = chain.chain.stages[0].node;
         let first_streams =
@@ -185,6 +185,7 @@ impl World {
             hop_fault: hop_fault.filter(|_| task.hop_time.is_none()),
             has_requests,
             streams: task.streams,
+            speed_percent: task.streams.is_some_and(|streams| streams.has_streams).then_some(speed_percent),
         })
     }
 }

@@ -231,6 +231,7 @@ impl World {
                     hop_fault: None,
                     has_requests: true,
                     streams: None,
+                    speed_percent: None,
                 };
                 report.values_mut().for_each(|state| *state = loaded.clone());
             }

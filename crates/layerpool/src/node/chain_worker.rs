@@ -13,7 +13,9 @@ use layerpool_control::ChainView;
 use layerpool_engine::{EngineError, LoadedShard, StageModel, build_profile, load_shard};
 use layerpool_model::{ModelHeader, ModelMetadata};
 use layerpool_pipeline::{RunningStage, StageResources};
-use layerpool_planner::{compute_node_bytes, compute_vocabulary_bytes, get_shard_disk_bytes, get_usable_bytes};
+use layerpool_planner::{
+    compute_node_bytes, compute_vocabulary_bytes, estimate_layer_seconds, get_shard_disk_bytes, get_usable_bytes,
+};
 use layerpool_store::Priority;
 use layerpool_tokenizer::Vocabulary;
 use layerpool_types::{
@@ -33,6 +35,7 @@ use tokio::sync::{oneshot, watch};
 
 /// How long a local failure, such as a full disk, is reported before the next attempt.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
+const SPEED_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct ChainWorker {
     worker: Arc<Worker>,
@@ -265,6 +268,8 @@ impl ChainWorker {
         let mut statuses: Vec<_> = stages.iter().map(|(_, stage)| stage.watch_status()).collect();
         let mut faults: Vec<_> = stages.iter().map(|(_, stage)| stage.watch_hop_fault()).collect();
         let mut views = self.worker.context.control.watch_view();
+        let (mut speed_ticks, mut speed_percent) = (tokio::time::interval(SPEED_SAMPLE_INTERVAL), None);
+        speed_ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         self.phases.mark_changed();
         views.mark_changed();
         loop {
@@ -281,6 +286,7 @@ impl ChainWorker {
                     result?;
                     stages.iter().for_each(|(_, stage)| stage.set_phase(*self.phases.borrow()));
                 }
+                _ = speed_ticks.tick() => speed_percent = self.sample_speed(stages),
                 (result, ..) = select_all(statuses.iter_mut().map(|status| status.changed().boxed())) => result?,
                 (result, ..) = select_all(faults.iter_mut().map(|fault| fault.changed().boxed())) => result?,
             }
@@ -293,8 +299,18 @@ impl ChainWorker {
                     .find_map(|((index, _), fault)| Some((get_next_node(*index), (*fault.borrow())?))),
                 has_requests: current.iter().any(|(index, status)| *index == 0 && !status.is_drained),
                 streams: current.first().and_then(|(_, status)| status.streams),
+                speed_percent,
             });
         }
+    }
+
+    fn sample_speed(&self, stages: &[(usize, RunningStage)]) -> Option<u16> {
+        let speed = self.worker.context.get_members().get(&self.worker.context.get_id())?.facts.speed?;
+        let sample_stage = |(_, stage): &(usize, RunningStage)| {
+            let profile = self.profile.clone()?;
+            stage.sample_speed(Box::new(move |layer, rows| estimate_layer_seconds(&profile, &speed, layer, rows)))
+        };
+        stages.iter().filter_map(sample_stage).max().inspect(|percent| tracing::trace!(percent, "observed the speed"))
     }
 
     /// Does nothing once the chain has left the plan.

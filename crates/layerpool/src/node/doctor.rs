@@ -1,7 +1,7 @@
 //! `layerpool doctor`, and the warnings of the status.
 
 use super::{context::NodeContext, names::DisplayNames};
-use layerpool_control::ControlView;
+use layerpool_control::{ControlView, SlowdownState};
 use layerpool_membership::{Member, MemberMap, MemberState, Reachability};
 use layerpool_transport::{Incompatibility, WIRE_VERSION};
 use layerpool_types::{LinkEstimate, MIN_PATH_BITS_PER_SECOND, NodeId, StorageFacts, format_bit_rate, format_size};
@@ -48,14 +48,23 @@ pub fn describe_discarded_histories(view: &ControlView) -> impl Iterator<Item = 
     histories.chain(selections)
 }
 
-/// Names the machines whose owners slow a chain.
-pub fn describe_cpu_shortages(view: &ControlView, members: &MemberMap, names: &DisplayNames) -> Option<String> {
+/// Names the machines that slow a chain: those with a busy owner, and then those that are slow for another reason.
+pub fn describe_slow_stages(view: &ControlView, members: &MemberMap, names: &DisplayNames) -> Vec<String> {
     let nodes: BTreeSet<NodeId> =
         view.chains.iter().flat_map(|view| &view.chain.stages).map(|stage| stage.node).collect();
-    let describe_node = |id| Some(format!("{} ({}%)", names.get_name(id), members.get(id)?.facts.cpu_share_percent?));
-    let busy: Vec<_> = nodes.iter().filter_map(describe_node).collect();
-    (!busy.is_empty())
-        .then(|| format!("other programs have left little CPU time on {}, and tokens wait there", format_names(&busy)))
+    let (mut busy, mut slow) = (Vec::new(), Vec::new());
+    for id in &nodes {
+        let slowdown = view.slowdowns.get(id).filter(|slowdown| !matches!(slowdown.state, SlowdownState::Ended { .. }));
+        match (members.get(id).and_then(|member| member.facts.cpu_share_percent), slowdown) {
+            (Some(percent), _) => busy.push(format!("{} ({percent}%)", names.get_name(id))),
+            (None, Some(slowdown)) => slow.push(format!("{} ({}%)", names.get_name(id), slowdown.speed_percent)),
+            (None, None) => {}
+        }
+    }
+    let causes =
+        [("other programs have left little CPU time", busy), ("layers run far below their planned speed", slow)];
+    let causes = causes.into_iter().filter(|(_, nodes)| !nodes.is_empty());
+    causes.map(|(cause, nodes)| format!("{cause} on {}, and tokens wait there", format_names(&nodes))).collect()
 }
 
 pub fn describe_full_disks(members: &MemberMap, names: &DisplayNames) -> Vec<String> {
@@ -229,7 +238,9 @@ pub async fn run_doctor(context: &NodeContext) -> String {
     if view.leader.is_none() {
         problems.push(format!("No leader, so no machine can be admitted: {}", view.explanation));
     }
-    problems.extend(describe_cpu_shortages(&context.get_view(), &members, &names).map(|text| format!("CPU: {text}")));
+    problems.extend(
+        describe_slow_stages(&context.get_view(), &members, &names).into_iter().map(|text| format!("CPU: {text}")),
+    );
     problems.extend(describe_full_disks(&members, &names).into_iter().map(|text| format!("Disk: {text}")));
     problems.extend(context.get_view().placement_problem.as_ref().map(|text| format!("Placement: {text}")));
     let slow_members = members.iter().filter(|(_, member)| {

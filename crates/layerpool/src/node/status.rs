@@ -4,7 +4,7 @@ mod plans;
 
 use super::{
     context::NodeContext,
-    doctor::{describe_cpu_shortages, describe_full_disks, describe_lost_sources, list_network_warnings},
+    doctor::{describe_full_disks, describe_lost_sources, describe_slow_stages, list_network_warnings},
     models::ShardSupply,
     names::{DisplayNames, is_removed},
     owner::OwnerControls,
@@ -90,7 +90,7 @@ impl StatusBuilder {
             pairing_requests: self.context.membership.list_pairing_requests(),
             warnings: (list_network_warnings(&self.context, &members, &names).into_iter())
                 .chain(super::doctor::describe_discarded_histories(&view))
-                .chain(describe_cpu_shortages(&view, &members, &names))
+                .chain(describe_slow_stages(&view, &members, &names))
                 .chain(describe_full_disks(&members, &names))
                 .chain(describe_lost_sources(&members, &names))
                 .collect(),
@@ -289,6 +289,7 @@ fn describe_members(view: &ControlView, members: &MemberMap, names: &DisplayName
             state: api::MemberState::Dead,
             budget_bytes: record.map_or(0, |record| record.budget_bytes),
             assigned_bytes: count_assigned_bytes(id).unwrap_or(0),
+            observed_speed_percent: view.slowdowns.get(id).map(|slowdown| slowdown.speed_percent),
             reason: record.map(|record| record.reason.clone()).unwrap_or_default(),
             ..api::MemberStatus::default()
         };

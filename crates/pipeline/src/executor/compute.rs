@@ -84,7 +84,11 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
             // Background tasks pause too.
             pool.reserve_threads(usize::MAX);
         }
+        let pause_start = throttle.is_limiting().then(Instant::now);
         let is_pausing = throttle.pause_for_owner();
+        if let Some(pause) = pause_start.and_then(|start| start.elapsed().checked_div(executors.len() as u32)) {
+            executors.values().for_each(|executor| executor.speed_meter.lock().record_time(pause));
+        }
         let is_idle = !executors.values().any(|executor| executor.has_work())
             && !drafter.as_deref().is_some_and(DraftExecutor::has_work);
         let (mut first_command, idle_start) = (None, is_idle.then(Instant::now));

@@ -8,6 +8,7 @@ use crate::{
     executor::{
         BatchLimits, Executor, StageResources,
         compute::{Command, ComputeThread, ExecutorId},
+        speed_meter::{LayerEstimator, SpeedMeter},
     },
     ring::{
         datagram_relay::{DatagramRelay, HopEstimator, RelaySender},
@@ -71,6 +72,7 @@ pub struct RunningStage {
     commands: mpsc::UnboundedSender<StageCommand>,
     status: watch::Receiver<StageStatus>,
     hop_fault: watch::Receiver<Option<HopFault>>,
+    speed_meter: Arc<Mutex<SpeedMeter>>,
     drafter: watch::Sender<Option<DrafterAddress>>,
     _tasks: [AbortOnDropHandle<()>; 3],
 }
@@ -222,6 +224,7 @@ impl StageHost {
             statistics: self.statistics.clone(),
         };
         let executor = Executor::new(resources, chain.clone(), stage_index, limits, Arc::new(context));
+        let speed_meter = executor.speed_meter.clone();
         self.compute.send_command(Command::Add(executor_id, Box::new(executor)));
         let previous_node = chain.stages[(stage_index + stage_count - 1) % stage_count].node;
         let registration = Registration { previous_node, commands: command_sender.clone(), status: status.clone() };
@@ -266,6 +269,7 @@ impl StageHost {
             commands: command_sender,
             status,
             hop_fault,
+            speed_meter,
             drafter,
             _tasks,
         }
@@ -315,6 +319,12 @@ impl RunningStage {
 
     pub fn watch_status(&self) -> watch::Receiver<StageStatus> {
         self.status.clone()
+    }
+
+    /// The speed since the previous call as a percentage of the planned one, or `None` if the stage was nearly idle.
+    /// `estimator` gives the planned speed until the next call.
+    pub fn sample_speed(&self, estimator: LayerEstimator) -> Option<u16> {
+        self.speed_meter.lock().sample_speed(Instant::now(), estimator)
     }
 
     /// The fault of the hop to the next stage.

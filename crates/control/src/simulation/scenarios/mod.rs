@@ -12,5 +12,6 @@ mod random_faults;
 mod removals;
 mod running_answers;
 mod single_faults;
+mod slowdowns;
 mod standbys;
 mod workload_changes;

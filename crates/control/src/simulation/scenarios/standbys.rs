@@ -14,10 +14,10 @@ use std::time::Duration;
 
 /// Any two hold the model with fewer slots.
 const TIGHT_FLEET: [(u32, LinkEstimate); 3] = [(5, WIRED_LINK); 3];
-const LOAD_SECONDS: u64 = 3;
+pub(super) const LOAD_SECONDS: u64 = 3;
 const MAX_GAP_SECONDS: u64 = 8 + LOAD_SECONDS;
 
-fn start_answer(seed: u64, fleet: &[(u32, LinkEstimate)]) -> World {
+pub(super) fn start_answer(seed: u64, fleet: &[(u32, LinkEstimate)]) -> World {
     let mut world = World::start_serving(seed, fleet, true);
     (world.request_time, world.answer_start_time) = (Duration::from_secs(10_000), Some(world.now));
     world.load_time = Duration::from_secs(LOAD_SECONDS);
@@ -48,6 +48,19 @@ fn answer_continues_within_eight_seconds_and_a_reload_of_the_loss_of_any_stage()
         world.wait_until(60, World::has_all_slots);
         Ok(())
     });
+}
+
+#[test]
+fn answer_waits_only_for_the_transfer_if_its_standby_lacks_shards() {
+    for fault in FAULTS {
+        let mut world = World::start_serving(1, &WIRED_FLEET, false);
+        world.answer_start_time = Some(world.now);
+        world.run_seconds(1);
+        let transfer_count = world.transfer_count;
+        world.start_fault(fault, world.find_target());
+        world.wait_until(8, |world| world.streams.move_count == 1 && world.is_answer_running());
+        assert!(world.transfer_count > transfer_count);
+    }
 }
 
 #[test]

@@ -100,7 +100,7 @@ fn build_live_pool(status: &ClusterStatus, model: ContentHash) -> Pool {
             budget_bytes: member.budget_bytes,
             disk_budget_bytes: member.disk_budget_bytes,
             speed: member.compute_speed,
-            cpu_share_percent: member.cpu_share_percent,
+            cpu_share_percent: member.cpu_share_percent.into_iter().chain(member.observed_speed_percent).min(),
             traffic: member.traffic.unwrap_or_default(),
             ..NodeFacts::default()
         };

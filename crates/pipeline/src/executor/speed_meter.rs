@@ -1,0 +1,99 @@
+//! Compares the time that a stage's layers take with the time that its plan assumed. Reads no clock.
+
+use std::{
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+/// One interrupt or page fault would decide a shorter sample.
+const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(20);
+/// A sample stands for as long as it took, so that long steps leave no gaps between samples. This bounds the effect of a
+/// step that spanned a freeze.
+const MAX_SAMPLE_LIFETIME: Duration = Duration::from_secs(8);
+
+/// The planned seconds of one batch in a layer, given the positions of each session's rows.
+pub type LayerEstimator = Box<dyn Fn(u32, &mut dyn Iterator<Item = Range<u32>>) -> f64 + Send>;
+
+#[derive(Default)]
+pub struct SpeedMeter {
+    estimator: Option<LayerEstimator>,
+    finished: Times,
+    /// Since a background layer last finished. Foreground batches share their threads with one that runs.
+    unfinished: Times,
+    /// The latest percentage, and when it expires.
+    sample: Option<(u16, Instant)>,
+}
+
+#[derive(Default)]
+struct Times {
+    planned_seconds: f64,
+    elapsed: Duration,
+}
+
+impl SpeedMeter {
+    /// Time in a batch, in background tasks, or in a pause for the machine's owner.
+    pub fn record_time(&mut self, elapsed: Duration) {
+        self.unfinished.elapsed += elapsed;
+    }
+
+    /// A batch has passed `layer`. With `is_last`, no recorded time belongs to a layer that is still running.
+    pub fn record_layer(&mut self, layer: u32, mut positions: impl Iterator<Item = Range<u32>>, is_last: bool) {
+        let Some(estimate_seconds) = &self.estimator else { return self.discard_unfinished() };
+        self.unfinished.planned_seconds += estimate_seconds(layer, &mut positions);
+        if is_last {
+            let Times { planned_seconds, elapsed } = std::mem::take(&mut self.unfinished);
+            self.finished.planned_seconds += planned_seconds;
+            self.finished.elapsed += elapsed;
+        }
+    }
+
+    pub fn discard_unfinished(&mut self) {
+        self.unfinished = Times::default();
+    }
+
+    /// The speed since the last sample as a percentage of the planned one, or `None` if the stage was nearly idle.
+    /// `estimator` applies from now on.
+    pub fn sample_speed(&mut self, now: Instant, estimator: LayerEstimator) -> Option<u16> {
+        self.estimator = Some(estimator);
+        let Times { planned_seconds, elapsed } = std::mem::take(&mut self.finished);
+        if elapsed >= MIN_SAMPLE_DURATION {
+            let percent = (100.0 * planned_seconds / elapsed.as_secs_f64()).ceil() as u16;
+            self.sample = Some((percent, now + elapsed.min(MAX_SAMPLE_LIFETIME)));
+        }
+        self.sample.filter(|(_, expiry)| now < *expiry).map(|(percent, _)| percent)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each row is planned to take 10 ms.
+    fn sample_speed(meter: &mut SpeedMeter, now: Instant) -> Option<u16> {
+        meter.sample_speed(now, Box::new(|_, positions| positions.flatten().count() as f64 / 100.0))
+    }
+
+    fn run_batch(meter: &mut SpeedMeter, row_count: u32, milliseconds: u64, is_last: bool) {
+        meter.record_time(Duration::from_millis(milliseconds));
+        meter.record_layer(0, std::iter::once(0..row_count), is_last);
+    }
+
+    #[test]
+    fn decode_rows_beside_a_background_layer_count_together_with_it() {
+        let (mut meter, now) = (SpeedMeter::default(), Instant::now());
+        sample_speed(&mut meter, now);
+        run_batch(&mut meter, 25, 1000, false);
+        assert_eq!(sample_speed(&mut meter, now), None);
+        run_batch(&mut meter, 75, 0, true);
+        assert_eq!(sample_speed(&mut meter, now), Some(100));
+    }
+
+    #[test]
+    fn sample_stands_for_as_long_as_it_took() {
+        let (mut meter, now) = (SpeedMeter::default(), Instant::now());
+        sample_speed(&mut meter, now);
+        run_batch(&mut meter, 100, 5000, true);
+        let samples = [0, 2, 4, 6].map(|seconds| sample_speed(&mut meter, now + Duration::from_secs(seconds)));
+        assert_eq!(samples, [Some(20), Some(20), Some(20), None]);
+    }
+}
