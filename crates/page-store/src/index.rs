@@ -1,6 +1,9 @@
 //! The files of a store, by name and by time of last use. Performs no I/O.
 
-use crate::{file::FileId, key::PageName};
+use crate::{
+    file::FileId,
+    key::{FormatTag, PageName},
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::{Duration, SystemTime},
@@ -33,10 +36,6 @@ impl Index {
 
     pub fn count_files(&self) -> usize {
         self.files.len()
-    }
-
-    pub fn find_file_bytes(&self, id: FileId) -> Option<u64> {
-        self.files.get(&id).map(|entry| entry.byte_count)
     }
 
     pub fn insert_file(&mut self, id: FileId, byte_count: u64, used_at: SystemTime) {
@@ -82,6 +81,11 @@ impl Index {
 
     pub fn list_page_files(&self, name: PageName) -> impl Iterator<Item = FileId> {
         self.files.range(FileId::new(name, 0..0)..).map(|(&id, _)| id).take_while(move |id| id.name == name)
+    }
+
+    pub fn list_format_files(&self, format_tag: FormatTag) -> impl Iterator<Item = (FileId, FileEntry)> {
+        let files = self.files.range(FileId::new(PageName { format_tag, hash: [0; 16] }, 0..0)..);
+        files.map(|(&id, &entry)| (id, entry)).take_while(move |(id, _)| id.name.format_tag == format_tag)
     }
 
     /// Of the files with `layer`, the one with the most layers.

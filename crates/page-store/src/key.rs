@@ -24,6 +24,10 @@ impl PageFormat {
         let hash = ContentHash::hash_value(&(self.model, self.numerics_fingerprint));
         std::array::from_fn(|index| hash.0[index])
     }
+
+    pub(crate) fn compute_segment_tag(self) -> FormatTag {
+        self.derive_root_key(CacheScope::default()).derive_segment(&[]).format_tag
+    }
 }
 
 pub(crate) type FormatTag = [u8; 4];
@@ -56,7 +60,7 @@ impl PageKey {
     }
 
     /// The key of a segment: the last rows of `tokens`, which begin the page that follows this page. Segments are
-    /// short-lived, and have another format tag so that no other node copies them.
+    /// short-lived, and have another format tag so that they are listed apart from pages.
     pub fn derive_segment(&self, tokens: &[u32]) -> Self {
         let chained_hash = blake3::derive_key("layerpool page segment", &self.derive_child(tokens).chained_hash);
         Self { format_tag: self.format_tag.map(|byte| !byte), chained_hash }

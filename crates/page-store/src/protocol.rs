@@ -3,6 +3,7 @@
 use crate::{
     CopyPurpose,
     file::FileId,
+    index::FileEntry,
     key::{Authenticator, FormatTag, PageName},
 };
 use layerpool_transport::{Connection, read_message, write_message};
@@ -31,9 +32,11 @@ pub(crate) enum Request {
     Read { name: PageName, layers: Vec<u32>, layer_bytes: usize },
     /// Answered by a `Listing` of the changes since this connection's previous listing, which the sender has copied.
     ListChanges { format_tag: FormatTag, layers: BTreeSet<u32>, purpose: CopyPurpose },
+    /// Answered by a `Listing` of all segments that have one of `layers`.
+    ListSegments { format_tag: FormatTag, layers: BTreeSet<u32> },
 }
 
-/// Most recently used first.
+/// In the order in which to copy them.
 pub(crate) type Listing = Vec<ListedFile>;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -42,6 +45,12 @@ pub(crate) struct ListedFile {
     pub byte_count: u64,
     /// Since its last use. Clocks of two nodes may differ.
     pub age: Duration,
+}
+
+impl From<(FileId, FileEntry)> for ListedFile {
+    fn from((id, entry): (FileId, FileEntry)) -> Self {
+        Self { id, byte_count: entry.byte_count, age: entry.used_at.elapsed().unwrap_or_default() }
+    }
 }
 
 pub(crate) fn count_layers_per_read(layer_bytes: usize) -> usize {

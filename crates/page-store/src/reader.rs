@@ -88,16 +88,24 @@ impl PageService {
 
 /// Reads one stage's layers of the pages of one request. Batches may be read concurrently.
 pub struct PageReader {
-    service: Arc<PageService>,
-    layers: Range<u32>,
+    pub(crate) service: Arc<PageService>,
+    pub(crate) layers: Range<u32>,
     layer_bytes: usize,
-    sources: Vec<RemoteSource>,
+    pub(crate) sources: Vec<RemoteSource>,
 }
 
-struct RemoteSource {
+pub(crate) struct RemoteSource {
     follower: Arc<Follower>,
     /// `None` once the node has failed.
     idle_clients: Mutex<Option<Vec<PeerClient>>>,
+}
+
+impl RemoteSource {
+    pub fn keep_client(&self, client: PeerClient) {
+        if let Some(idle_clients) = &mut *self.idle_clients.lock() {
+            idle_clients.push(client);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -149,7 +157,7 @@ impl PageReader {
     }
 
     /// Removes from `missing_layers` those that `source` has intact.
-    async fn fetch_layers(
+    pub(crate) async fn fetch_layers(
         &self,
         source: &RemoteSource,
         key: &PageKey,
@@ -161,11 +169,7 @@ impl PageReader {
         if layers.is_empty() {
             return Ok(());
         }
-        let idle_client = source.idle_clients.lock().as_mut().ok_or(io::ErrorKind::HostUnreachable)?.pop();
-        let mut client = match idle_client {
-            Some(client) => client,
-            None => self.service.connect_peer(source.follower.node).await?,
-        };
+        let mut client = self.take_client(source).await?;
         let cipher = key.derive_cipher();
         for layers in layers.chunks(count_layers_per_read(self.layer_bytes)) {
             for (layer, authenticator) in client.read_layers(key.derive_name(), layers, page).await? {
@@ -174,9 +178,15 @@ impl PageReader {
                 }
             }
         }
-        if let Some(idle_clients) = &mut *source.idle_clients.lock() {
-            idle_clients.push(client);
-        }
+        source.keep_client(client);
         Ok(())
+    }
+
+    pub(crate) async fn take_client(&self, source: &RemoteSource) -> io::Result<PeerClient> {
+        let idle_client = source.idle_clients.lock().as_mut().ok_or(io::ErrorKind::HostUnreachable)?.pop();
+        match idle_client {
+            Some(client) => Ok(client),
+            None => self.service.connect_peer(source.follower.node).await,
+        }
     }
 }

@@ -7,6 +7,7 @@ use crate::{
         ListedFile, Listing, MAX_LAYER_BYTES, MAX_LISTED_FILE_COUNT, PageBuffer, PeerClient, Request,
         count_layers_per_read,
     },
+    segments::SegmentCopies,
 };
 use layerpool_types::NodeId;
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ use std::{
 use tokio::time::{Instant, sleep, sleep_until};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// While segments arrive, which stages store at this interval.
+const SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers the last writes of a stopped stage, and the listing that follows them.
 const LATE_WRITE_PERIOD: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -31,6 +34,8 @@ pub enum CopyPurpose {
     Serving,
     /// The source runs the layers, and this node may have to take them over.
     Backup,
+    /// The same with segments, which double the bytes of decoding and take a round trip each.
+    BackupWithSegments,
 }
 
 /// The layers whose pages are copied from each node.
@@ -109,40 +114,60 @@ impl PageService {
         let Follower { format, layers, purpose, .. } = follower;
         let request =
             Request::ListChanges { format_tag: format.compute_tag(), layers: layers.clone(), purpose: *purpose };
-        let mut is_complete = true;
+        let (mut is_complete, mut segments) = (true, SegmentCopies::default());
         loop {
             let listing: Listing = client.send_request(&request).await?;
-            let listed_at = SystemTime::now();
             is_complete &= listing.len() < MAX_LISTED_FILE_COUNT;
-            let layers = layers.clone();
-            let find_missing = move |store: &crate::PageStore| {
-                let mut missing_files = Vec::new();
-                for ListedFile { id, byte_count, age } in listing {
-                    let layer_bytes = id.compute_layer_bytes(byte_count).filter(|&bytes| bytes <= MAX_LAYER_BYTES)?;
-                    let (layers, used_at) =
-                        (Vec::from_iter(layers.range(id.get_layers()).copied()), listed_at.checked_sub(age)?);
-                    for run in
-                        store.touch_layers(id.name, &layers, used_at, false).chunk_by(|layer, next| layer + 1 == *next)
-                    {
-                        let id = FileId::new(id.name, run[0]..run[0] + run.len() as u32);
-                        missing_files.push(MissingFile { id, layer_bytes, used_at });
-                    }
-                }
-                Some(missing_files)
-            };
-            for file in self.run_blocking(find_missing).await.flatten().ok_or(io::ErrorKind::InvalidData)? {
+            for file in self.find_missing_files(listing, layers).await? {
                 *follower.state.lock() = SourceState::Ahead;
                 is_complete &= self.copy_file(&mut client, follower, file).await?;
             }
             *follower.state.lock() = if is_complete { SourceState::Copied } else { SourceState::Ahead };
-            sleep(POLL_INTERVAL).await;
+            let mut poll_time = Instant::now() + POLL_INTERVAL;
+            if *purpose == CopyPurpose::BackupWithSegments {
+                let listing = segments.fetch_changes(self, &mut client, (*format, layers)).await?;
+                if !listing.is_empty() {
+                    poll_time = Instant::now() + SEGMENT_POLL_INTERVAL;
+                }
+                // On a link that cannot carry both, pages come first.
+                let deadline = Instant::now() + POLL_INTERVAL;
+                let files = self.find_missing_files(listing, layers).await?;
+                for file in files.into_iter().take_while(|_| Instant::now() < deadline) {
+                    self.copy_file(&mut client, follower, file).await?;
+                }
+            }
+            sleep_until(poll_time).await;
         }
+    }
+
+    /// The parts of `listing` within `layers` that this node lacks. Records a use of the others.
+    async fn find_missing_files(&self, listing: Listing, layers: &BTreeSet<u32>) -> io::Result<Vec<MissingFile>> {
+        if listing.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (listed_at, layers) = (SystemTime::now(), layers.clone());
+        let find_missing = move |store: &crate::PageStore| {
+            let mut missing_files = Vec::new();
+            for ListedFile { id, byte_count, age } in listing {
+                let layer_bytes = id.compute_layer_bytes(byte_count).filter(|&bytes| bytes <= MAX_LAYER_BYTES)?;
+                let (layers, used_at) =
+                    (Vec::from_iter(layers.range(id.get_layers()).copied()), listed_at.checked_sub(age)?);
+                for run in
+                    store.touch_layers(id.name, &layers, used_at, false).chunk_by(|layer, next| layer + 1 == *next)
+                {
+                    let id = FileId::new(id.name, run[0]..run[0] + run.len() as u32);
+                    missing_files.push(MissingFile { id, layer_bytes, used_at });
+                }
+            }
+            Some(missing_files)
+        };
+        self.run_blocking(find_missing).await.flatten().ok_or(io::ErrorKind::InvalidData.into())
     }
 
     /// Returns `false` if the source has the file and this node's disk has no room for it.
     async fn copy_file(&self, client: &mut PeerClient, follower: &Follower, file: MissingFile) -> io::Result<bool> {
         let MissingFile { id, layer_bytes, used_at } = file;
-        let _permit = self.copy_permits[follower.purpose as usize].acquire().await;
+        let _permit = self.copy_permits[usize::from(follower.purpose != CopyPurpose::Serving)].acquire().await;
         let layers = Vec::from_iter(id.get_layers());
         // A request or another source may have supplied the page since the listing.
         if layers.iter().all(|&layer| self.store.lock_index().find_file(id.name, layer).is_some()) {
@@ -172,7 +197,7 @@ impl PageService {
         let link = (self.estimate_link)(follower.node).ok_or(io::ErrorKind::HostUnreachable)?;
         let share = match (link.is_wired(), follower.purpose) {
             (true, CopyPurpose::Serving) => 0.5,
-            (true, CopyPurpose::Backup) => 0.2,
+            (true, _) => 0.2,
             (false, _) => 0.05,
         };
         Ok(Duration::from_secs_f64(8.0 * byte_count as f64 / (share * link.bits_per_second.max(1_000_000) as f64)))

@@ -40,6 +40,9 @@ impl PageService {
                     Request::Read { name, layers, layer_bytes } => {
                         self.send_layers(&mut connection, name, layers, layer_bytes).await
                     }
+                    Request::ListSegments { format_tag, layers } => {
+                        write_message(&mut connection, &self.store.list_segments(format_tag, &layers)).await
+                    }
                     Request::ListChanges { format_tag, layers, purpose } => {
                         if purpose == CopyPurpose::Serving {
                             copied_revision
@@ -122,10 +125,6 @@ fn list_changes(
     changes
         .filter(|(id, _)| id.name.format_tag == format_tag && layers.range(id.get_layers()).next().is_some())
         .take(MAX_LISTED_FILE_COUNT)
-        .map(|(id, entry)| ListedFile {
-            id,
-            byte_count: entry.byte_count,
-            age: entry.used_at.elapsed().unwrap_or_default(),
-        })
+        .map(ListedFile::from)
         .collect()
 }

@@ -41,7 +41,7 @@ pub struct PageService {
     page_runtime: Handle,
     pub(crate) estimate_link: LinkEstimator,
     pub(crate) upload_permits: Arc<Semaphore>,
-    /// By `CopyPurpose`. Held during the copy of one file, which bounds both the memory and the total rate of copies.
+    /// For serving and for backups. Held during the copy of one file, which bounds the memory and rate of copies.
     pub(crate) copy_permits: [Semaphore; 2],
     pub(crate) followers: Mutex<Vec<(Arc<Follower>, AbortOnDropHandle<()>)>>,
     /// When the replaced stages of each node stopped; `None` while they run.

@@ -164,17 +164,20 @@ impl PageStore {
         missing_layers
     }
 
-    /// Decrypts what `write_page` has stored for exactly these `layers`, if that has at most `max_bytes`.
-    pub fn read_segment(&self, key: &PageKey, layers: Range<u32>, max_bytes: usize) -> Option<Vec<u8>> {
-        let id = FileId::new(key.derive_name(), layers.clone());
-        let byte_count = layers.len() * id.compute_layer_bytes(self.lock_index().find_file_bytes(id)?)?;
-        let mut bytes = (byte_count <= max_bytes).then(|| vec![0; byte_count])?;
-        self.read_page(key, layers, &mut bytes).is_empty().then_some(bytes)
+    pub fn delete_segments(&self, keys: &[PageKey], layers: Range<u32>) {
+        self.delete_layers(keys.iter().map(|key| FileId::new(key.derive_name(), layers.clone())));
     }
 
-    pub fn delete_segments(&self, keys: &[PageKey], layers: Range<u32>) {
+    pub(crate) fn delete_layers(&self, ids: impl IntoIterator<Item = FileId>) {
         let writer = self.writer.lock();
-        keys.iter().for_each(|key| self.delete_file(&writer, FileId::new(key.derive_name(), layers.clone())));
+        ids.into_iter().for_each(|id| self.delete_covered_files(&writer, id));
+    }
+
+    /// Deletes the page's files within the layers of `id`.
+    fn delete_covered_files(&self, writer: &WriterState, id: FileId) {
+        let is_covered = |other: &FileId| id.first_layer <= other.first_layer && other.end_layer <= id.end_layer;
+        let files: Vec<_> = self.lock_index().list_page_files(id.name).filter(is_covered).collect();
+        files.into_iter().for_each(|other| self.delete_file(writer, other));
     }
 
     /// Deletes the pages that have expired at `now`, those for which other programs have left no room, and those
@@ -264,9 +267,7 @@ impl PageStore {
         if stamp.generation != self.get_generation() || byte_count > limit_bytes {
             return false;
         }
-        let is_replaced = |other: &FileId| id.first_layer <= other.first_layer && other.end_layer <= id.end_layer;
-        let replaced_files: Vec<_> = self.lock_index().list_page_files(id.name).filter(is_replaced).collect();
-        replaced_files.into_iter().for_each(|other| self.delete_file(&writer, other));
+        self.delete_covered_files(&writer, id);
         self.evict_while(&writer, |index, used_at| {
             !fits_limit(index, byte_count, limit_bytes) && used_at < stamp.used_at
         });

@@ -105,6 +105,9 @@ impl PageCache {
         let own_stages = chains.clone().flat_map(|chain| self.context.list_own_stages(&chain.chain));
         let own_layers: BTreeSet<u32> = own_stages.flat_map(|(_, stage)| stage.get_layers()).collect();
         let has_replicas = chains.clone().filter(|chain| chain.phase == ChainPhase::Active).count() > 1;
+        let downlink = members.get(&self.context.get_id()).and_then(|member| member.link.downlink);
+        let is_wired = downlink.is_none_or(|link| link.is_wired());
+        let backup_purpose = if is_wired { CopyPurpose::BackupWithSegments } else { CopyPurpose::Backup };
         let covered_chains = Vec::from_iter(chains.clone().filter(|_| !view.backup_shards.is_empty()).map(|chain| {
             let stages = view.list_standbys(chain.id).flat_map(|standby| standby.stages);
             let own_stages = stages.filter(|stage| stage.node == self.context.get_id());
@@ -120,7 +123,7 @@ impl PageCache {
                 (CopyPurpose::Serving, self.list_earlier_holders(view, &members, model, layer))
             } else if view.backup_shards.contains(&ShardKey::Layer(layer)) {
                 let covered = covered_chains.iter().filter(|(_, layers)| !has_replicas || layers.contains(&layer));
-                (CopyPurpose::Backup, covered.filter_map(|(chain, _)| find_layer_node(chain, layer)).collect())
+                (backup_purpose, covered.filter_map(|(chain, _)| find_layer_node(chain, layer)).collect())
             } else {
                 continue;
             };

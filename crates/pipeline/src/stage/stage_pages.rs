@@ -21,7 +21,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use layerpool_engine::{KvRowLayout, PageAccess, StageModel};
-use layerpool_page_store::{PageKey, PageReader, PageService, PageStore};
+use layerpool_page_store::{PageKey, PageReader, PageService, SegmentLocations};
 use layerpool_types::{Chain, ModelProfile, PAGE_TOKENS, Stage, StateAccess};
 use snapshots::StageSnapshots;
 use std::{
@@ -35,7 +35,7 @@ use std::{
 };
 use tokio::{
     sync::{Semaphore, oneshot},
-    time::{MissedTickBehavior, interval, timeout},
+    time::{Instant, MissedTickBehavior, interval, timeout, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
 
@@ -262,27 +262,40 @@ impl PageMemory {
         drop(results);
         let keys = segment_keys.into_iter().find(|(index, _)| *index == result.page_count);
         if let Some((&(allocation, _), (_, keys))) = pages.get(result.page_count as usize).zip(keys) {
-            result.segment_row_count = self.restore_segments(allocation, keys).await.unwrap_or(0) as u32;
+            result.segment_row_count = self.restore_segments(&reader, allocation, &keys).await.unwrap_or(0) as u32;
         }
         result
     }
 
     /// Returns the number of leading rows that were imported.
-    async fn restore_segments(self: &Arc<Self>, allocation: PageAllocation, keys: Vec<PageKey>) -> Option<usize> {
+    async fn restore_segments(
+        self: &Arc<Self>,
+        reader: &PageReader,
+        allocation: PageAllocation,
+        keys: &[PageKey],
+    ) -> Option<usize> {
+        let locations = reader.locate_segments(keys.first()?).await;
         let (_permit, memory) = (self.batch_permits.acquire().await, self.clone());
-        let read_segments = self.service.run_blocking(move |store| (memory.read_segments(store, &keys), memory));
-        let ((bytes, row_count), memory) = timeout(RESTORE_GRACE_PERIOD, read_segments).await.ok()??;
+        let (bytes, row_count) = self.read_segments(reader, &locations, keys).await;
         let import_page =
             move |model: &mut _| memory.access_current_page(model, &allocation, PageAccess::Import(&bytes));
         (row_count > 0 && self.submit_access(import_page).await.ok()?).then_some(row_count)
     }
 
     /// Returns a page, and its leading rows that segments cover. The size of a segment determines its first row.
-    fn read_segments(&self, store: &PageStore, keys: &[PageKey]) -> (Vec<u8>, usize) {
+    async fn read_segments(
+        &self,
+        reader: &PageReader,
+        locations: &SegmentLocations,
+        keys: &[PageKey],
+    ) -> (Vec<u8>, usize) {
         let (mut page, mut row_count) = (vec![0; self.get_page_bytes()], 0);
-        let row_bytes = self.row_layout.get_row_bytes(page.len());
-        for (key, end) in keys.iter().zip(1..PAGE_TOKENS as usize) {
-            let Some(packed) = store.read_segment(key, self.layers.clone(), end * row_bytes) else { continue };
+        let (row_bytes, deadline) = (self.row_layout.get_row_bytes(page.len()), Instant::now() + RESTORE_GRACE_PERIOD);
+        for (&key, end) in keys.iter().zip(1..PAGE_TOKENS as usize) {
+            let Ok(packed) = timeout_at(deadline, reader.read_segment(locations, key, end * row_bytes)).await else {
+                break;
+            };
+            let Some(packed) = packed else { continue };
             let start = end - packed.len() / row_bytes;
             if start <= row_count {
                 self.row_layout.unpack_rows(&packed, start..end, &mut page);

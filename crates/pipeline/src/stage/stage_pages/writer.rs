@@ -188,7 +188,7 @@ mod tests {
     use crate::{ComputeThread, get_page_format, ring::frame::PageAllocation, stage::stage_pages::StagePages};
     use layerpool_engine::{ComputePool, Isa, load_all_shards};
     use layerpool_model::SyntheticSpec;
-    use layerpool_page_store::PageService;
+    use layerpool_page_store::{PageReader, PageService};
     use layerpool_transport::testing::create_loopback_cluster;
     use layerpool_types::{CacheScope, Chain, ChainId, ContentHash, Stage, StageMemory};
 
@@ -208,6 +208,11 @@ mod tests {
         let profile = layerpool_engine::build_profile(file.get_header()).unwrap();
         let compute = ComputeThread::start_threads(1, Isa::detect_best()).unwrap();
         (StagePages::start_writer(service, (compute, 0), (&chain, &chain.stages[0]), (&model, &profile)), model)
+    }
+
+    async fn read_segments(memory: &PageMemory, keys: &[PageKey]) -> (Vec<u8>, usize) {
+        let reader = PageReader::new(memory.service.clone(), memory.layers.clone(), memory.layer_bytes);
+        memory.read_segments(&reader, &reader.locate_segments(&keys[0]).await, keys).await
     }
 
     fn create_write(rows: Range<usize>, incarnation: Option<u64>) -> PageWrite {
@@ -253,7 +258,7 @@ mod tests {
         };
         tokio::time::timeout(Duration::from_secs(30), wait_for_writer).await.unwrap();
         let keys = Vec::from_iter((1..=batch_count).map(|end| create_write(0..end, None).page.1));
-        assert_eq!(memory.read_segments(memory.service.get_store(), &keys).1, batch_count);
+        assert_eq!(read_segments(&memory, &keys).await.1, batch_count);
     }
 
     #[tokio::test]
@@ -266,11 +271,11 @@ mod tests {
             writer.write_file(store, &create_write(rows, None), &mut page);
         }
         let keys = Vec::from_iter((1..40).map(|end| create_write(0..end, None).page.1));
-        let (restored, row_count) = memory.read_segments(store, &keys);
+        let (restored, row_count) = read_segments(&memory, &keys).await;
         assert_eq!(row_count, 20);
         assert!(memory.row_layout.pack_rows(&restored, 0..20) == memory.row_layout.pack_rows(&page, 0..20));
-        assert_eq!(memory.read_segments(store, &keys[..19]).1, 11);
+        assert_eq!(read_segments(&memory, &keys[..19]).await.1, 11);
         store.delete_segments(&keys, 0..2);
-        assert_eq!((memory.read_segments(store, &keys).1, store.get_status().stored_bytes), (0, 0));
+        assert_eq!((read_segments(&memory, &keys).await.1, store.get_status().stored_bytes), (0, 0));
     }
 }

@@ -1,0 +1,99 @@
+//! Segments are the stored rows of a page that is not full. Backups copy them, and a stage reads them from any node, so
+//! that a stream which moves to another chain computes about a second of decoding again instead of up to a page.
+
+use crate::{
+    PageFormat, PageKey, PageReader, PageService, PageStore,
+    file::FileId,
+    key::{FormatTag, PageName},
+    protocol::{ListedFile, Listing, PageBuffer, PeerClient, Request},
+};
+use futures::future::join_all;
+use std::{cmp::Reverse, collections::BTreeSet, io, time::Duration};
+use tokio::time::timeout;
+
+/// The newest of a listing: 16 for each of 64 streams. Older ones are left from streams that a fault has ended.
+const MAX_LISTED_SEGMENT_COUNT: usize = 1024;
+/// How long a read waits for other nodes' listings. One of them is usually the node that was lost.
+const LISTING_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// Where the segments of one page are.
+pub struct SegmentLocations {
+    local: Listing,
+    /// For each source of the reader.
+    remote: Vec<Listing>,
+}
+
+impl PageStore {
+    /// The segments that have one of `layers`, oldest first.
+    pub(crate) fn list_segments(&self, format_tag: FormatTag, layers: &BTreeSet<u32>) -> Listing {
+        let index = self.lock_index();
+        let files =
+            index.list_format_files(format_tag).filter(|(id, _)| layers.range(id.get_layers()).next().is_some());
+        let mut files = Vec::from_iter(files);
+        files.sort_by_key(|(_, entry)| Reverse(entry.revision));
+        files.into_iter().take(MAX_LISTED_SEGMENT_COUNT).rev().map(ListedFile::from).collect()
+    }
+}
+
+impl PageReader {
+    /// `key` is that of any segment.
+    pub async fn locate_segments(&self, key: &PageKey) -> SegmentLocations {
+        let (format_tag, layers) = (key.derive_name().format_tag, &BTreeSet::from_iter(self.layers.clone()));
+        let fetch_listing = async |source| {
+            let mut client = self.take_client(source).await?;
+            let listing = client.send_request(&Request::ListSegments { format_tag, layers: layers.clone() }).await?;
+            source.keep_client(client);
+            io::Result::Ok(listing)
+        };
+        let results = join_all(self.sources.iter().map(|source| timeout(LISTING_TIMEOUT, fetch_listing(source)))).await;
+        let remote =
+            results.into_iter().map(|result| result.into_iter().flatten().next().unwrap_or_default()).collect();
+        SegmentLocations { local: self.service.store.list_segments(format_tag, layers), remote }
+    }
+
+    /// The verified plaintext of a segment, if all layers exist and have at most `max_bytes` together.
+    pub async fn read_segment(&self, locations: &SegmentLocations, key: PageKey, max_bytes: usize) -> Option<Vec<u8>> {
+        let (name, layers) = (key.derive_name(), self.layers.clone());
+        let mut listings = [&locations.local].into_iter().chain(&locations.remote);
+        let layer_bytes = listings.find_map(|listing| find_layer_bytes(listing, name))?;
+        let mut bytes = vec![0; layer_bytes.checked_mul(layers.len()).filter(|&count| count <= max_bytes)?];
+        let read_local = move |store: &PageStore| (store.read_page(&key, layers, &mut bytes), bytes);
+        let (mut missing_layers, mut bytes) = self.service.run_blocking(read_local).await?;
+        let mut page = PageBuffer { bytes: &mut bytes, first_layer: self.layers.start, layer_bytes };
+        for (source, listing) in self.sources.iter().zip(&locations.remote) {
+            // Rows that were computed twice can be divided differently.
+            if find_layer_bytes(listing, name) == Some(layer_bytes) {
+                self.fetch_layers(source, &key, &mut missing_layers, &mut page).await.ok()?;
+            }
+        }
+        missing_layers.is_empty().then_some(bytes)
+    }
+}
+
+fn find_layer_bytes(listing: &Listing, name: PageName) -> Option<usize> {
+    listing.iter().find(|file| file.id.name == name).and_then(|file| file.id.compute_layer_bytes(file.byte_count))
+}
+
+/// The segments that a backup has seen at its source.
+#[derive(Default)]
+pub(crate) struct SegmentCopies(BTreeSet<FileId>);
+
+impl SegmentCopies {
+    /// Deletes the copies of the segments that the source has replaced by a page, and returns its new segments.
+    pub async fn fetch_changes(
+        &mut self,
+        service: &PageService,
+        client: &mut PeerClient,
+        (format, layers): (PageFormat, &BTreeSet<u32>),
+    ) -> io::Result<Listing> {
+        let request = Request::ListSegments { format_tag: format.compute_segment_tag(), layers: layers.clone() };
+        let mut listing: Listing = client.send_request(&request).await?;
+        let known = std::mem::replace(&mut self.0, listing.iter().map(|file| file.id).collect());
+        let obsolete = Vec::from_iter(known.difference(&self.0).copied());
+        if !obsolete.is_empty() {
+            service.run_blocking(move |store| store.delete_layers(obsolete)).await;
+        }
+        listing.retain(|file| !known.contains(&file.id));
+        Ok(listing)
+    }
+}
