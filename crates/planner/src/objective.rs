@@ -14,8 +14,8 @@ const REPAIR_HORIZON_SECONDS: f64 = 120.0;
 /// The priors of a node's departures in `PLAN_HORIZON_SECONDS`: a reboot in two weeks, and a laptop's two absences a day.
 const WIRED_DEPARTURE_COUNT: f64 = 0.05;
 const WIRELESS_DEPARTURE_COUNT: f64 = 1.0;
-/// From a departure to the commit of its repair, while answers run.
-const DETECTION_SECONDS: f64 = 35.0;
+/// The gap of running answers after a departure, apart from the reload of their standby chain.
+const TAKEOVER_SECONDS: f64 = 8.0;
 /// Reading and verifying shards on a SATA disk.
 const LOAD_BYTES_PER_SECOND: f64 = 500e6;
 /// The prior for the share of the busy time in which one session runs alone. Otherwise all slots are in use.
@@ -62,10 +62,9 @@ impl Context<'_> {
                 return 0.0;
             }
             let lone_rate = self.predict_throughput(1, stages) / layouts.len() as f64;
-            let lost_work_seconds = self.traffic.mean_output_tokens / 2.0 * f64::from(*slot_count) / full_rate;
             let estimate_outage_seconds = |stage: &Stage| {
                 let reload_seconds = stage.memory.weight_bytes as f64 / LOAD_BYTES_PER_SECOND;
-                self.estimate_departure_count(stage.node) * (DETECTION_SECONDS + reload_seconds + lost_work_seconds)
+                self.estimate_departure_count(stage.node) * (TAKEOVER_SECONDS + reload_seconds)
             };
             let outage_fraction = stages.iter().map(estimate_outage_seconds).sum::<f64>() / PLAN_HORIZON_SECONDS;
             (full_rate + LONE_TIME_FRACTION * (lone_rate - full_rate)) / (1.0 + outage_fraction)
