@@ -2,7 +2,8 @@
 
 use super::PlanJob;
 use layerpool_planner::{
-    Change, ChangeKind, CurrentChain, Inputs, Planner, PolicyState, Workload, sum_shard_disk_bytes,
+    Change, ChangeKind, CurrentChain, Inputs, Planner, PolicyState, PoolNode, Workload, compute_stage_memory,
+    get_required_budget_bytes, sum_shard_disk_bytes,
 };
 use layerpool_types::{Availability, NodeId, ShardKey, ShardSet, Stage};
 
@@ -10,7 +11,8 @@ use layerpool_types::{Availability, NodeId, ShardKey, ShardSet, Stage};
 const ATTEMPT_DURATION_MS: u64 = 30_000;
 
 impl PlanJob {
-    /// The drains of the stages that declare a `budget_problem`, as far as other nodes can take all of their slots.
+    /// The drains of the stages that declare a `budget_problem`, as far as other nodes can take their layers, or
+    /// the excess of them, with all slots.
     pub(super) fn plan_disk_drains(
         &self,
         planner: &mut Planner,
@@ -27,12 +29,30 @@ impl PlanJob {
         if nodes.is_empty() || !is_stable || workload.forced_placement.is_some() {
             return Vec::new();
         }
-        let changes = self.plan_node_drains(planner, policy, workload, chains, &nodes);
-        if !changes.is_empty() || nodes.len() == 1 {
+        let drain_nodes = |nodes: &[NodeId]| {
+            let mut pool = self.build_pool(workload);
+            for &id in nodes {
+                pool.nodes.entry(id).and_modify(|node| node.availability = Availability::Draining);
+                pool.exclusions.insert(id, "its shards exceed its --disk".to_owned());
+            }
+            pool
+        };
+        let changes =
+            self.plan_node_drains(planner, policy, Inputs { workload, pool: &drain_nodes(&nodes), chains }, &nodes);
+        if !changes.is_empty() {
             return changes;
         }
-        let index = (self.clock_ms / ATTEMPT_DURATION_MS) as usize % nodes.len();
-        self.plan_node_drains(&mut Planner::default(), policy, workload, chains, &nodes[index..=index])
+        let node = nodes[(self.clock_ms / ATTEMPT_DURATION_MS) as usize % nodes.len()];
+        let mut reduced_pool = self.build_pool(workload);
+        reduced_pool
+            .nodes
+            .entry(node)
+            .and_modify(|own| own.budget_bytes = compute_storable_bytes(workload, chains, (node, own)));
+        let pools = (nodes.len() > 1).then(|| drain_nodes(&[node])).into_iter().chain([reduced_pool]);
+        let mut attempts = pools.map(|pool| {
+            self.plan_node_drains(&mut Planner::default(), policy, Inputs { workload, pool: &pool, chains }, &[node])
+        });
+        attempts.find(|changes| !changes.is_empty()).unwrap_or_default()
     }
 
     /// The drains of `nodes` that keep every slot, and put no other node over its disk budget.
@@ -40,15 +60,10 @@ impl PlanJob {
         &self,
         planner: &mut Planner,
         policy: &PolicyState,
-        workload: &Workload,
-        chains: &[CurrentChain],
+        inputs: Inputs,
         nodes: &[NodeId],
     ) -> Vec<Change> {
-        let mut pool = self.build_pool(workload);
-        for &id in nodes {
-            pool.nodes.entry(id).and_modify(|node| node.availability = Availability::Draining);
-            pool.exclusions.insert(id, "its shards exceed its --disk".to_owned());
-        }
+        let Inputs { workload, pool, chains } = inputs;
         let is_source = |id: &NodeId| {
             self.members.get(id).is_some_and(|member| member.facts.storage.source_models.contains(&workload.model))
         };
@@ -61,7 +76,7 @@ impl PlanJob {
             // The planner ignores the disk budget of a node that has every shard, as one may after its own drain.
             let fits_budget = |id: NodeId| {
                 let keys = collect_shards(workload, new_stages(), id);
-                keys.is_subset(&collect_shards(workload, old_stages(), id))
+                keys.is_subset(&collect_shards(workload, old_stages(), id)) && !nodes.contains(&id)
                     || is_source(&id) && !drains_source
                     || sum_shard_disk_bytes(&workload.profile, keys.into_iter().chain([ShardKey::Metadata]))
                         <= pool.nodes[&id].disk_budget_bytes
@@ -71,9 +86,24 @@ impl PlanJob {
                 && change.added.iter().map(|layout| layout.slot_count).sum::<u32>() >= slot_count
                 && new_stages().all(|stage| fits_budget(stage.node))
         };
-        let decision = planner.decide_changes(policy, self.clock_ms, Inputs { workload, pool: &pool, chains });
+        let decision = planner.decide_changes(policy, self.clock_ms, inputs);
         decision.changes.into_iter().filter(is_acceptable).collect()
     }
+}
+
+/// The memory budget for the longest start of a node's first stage whose shards fit its disk budget.
+fn compute_storable_bytes(workload: &Workload, chains: &[CurrentChain], (id, node): (NodeId, &PoolNode)) -> u64 {
+    let compute_chain_bytes = |CurrentChain { chain, .. }: &CurrentChain| {
+        let stage = chain.stages.iter().find(|stage| stage.node == id)?;
+        let mut parts = (1..=stage.layer_count).rev().map(|layer_count| Stage { layer_count, ..stage.clone() });
+        let part = parts.find(|part| {
+            let keys = part.list_shards(chain.get_layer_count()).chain([ShardKey::Metadata]);
+            sum_shard_disk_bytes(&workload.profile, keys) <= node.disk_budget_bytes
+        })?;
+        let memory = compute_stage_memory(&workload.profile, part.get_layers(), chain.slot_count, chain.context_tokens);
+        Some(get_required_budget_bytes(memory.get_total_bytes()))
+    };
+    chains.iter().find_map(compute_chain_bytes).unwrap_or(0).min(node.budget_bytes)
 }
 
 fn collect_shards<'a>(workload: &Workload, stages: impl Iterator<Item = &'a Stage>, id: NodeId) -> ShardSet {

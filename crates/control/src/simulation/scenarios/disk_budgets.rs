@@ -79,7 +79,6 @@ fn one_of_two_stages_that_exceed_their_disk_budgets_moves_to_the_only_spare() {
 }
 
 #[test]
-#[should_panic(expected = "known bug stage-exceeds-lowered-disk-budget")]
 fn needed_stage_gives_up_the_layers_that_exceed_its_disk_budget() {
     let mut world = World::start_with_spare(&[9, 9, 0]);
     let stages = world.checker.newest.chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
@@ -89,5 +88,7 @@ fn needed_stage_gives_up_the_layers_that_exceed_its_disk_budget() {
     world.machines[index].disk_budget_bytes = 45_000_000;
     assert!(world.exceeds_disk_budget(index));
     world.run_with_budget_problems();
-    assert!(!world.exceeds_disk_budget(index), "known bug stage-exceeds-lowered-disk-budget");
+    assert!(!world.exceeds_disk_budget(index) && world.is_fully_serving(), "{}", world.describe_plans());
+    let epoch = world.get_epoch();
+    world.assert_throughout(400, |world| world.get_epoch() == epoch);
 }
