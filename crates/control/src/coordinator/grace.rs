@@ -32,8 +32,10 @@ pub(super) fn compute_remaining_grace(
     if outage_age >= fault_age + Timer::LateFaultGrace {
         remainder = remainder.max(Timer::LateFaultGrace.get_duration().saturating_sub(fault_age));
     }
-    let hop_remainders = verdict.failed_hops.values().map(|time| (*time + Timer::MaxHopGrace).saturating_sub(step.now));
-    hop_remainders.fold(remainder, Duration::min)
+    // A node that keeps returning briefly looks like a failed hop, and that doubt must not end streams.
+    let return_time = verdict.return_time.max(Some(fault_time)).filter(|_| cost.ends_streams).unwrap_or_default();
+    let hop_deadlines = verdict.failed_hops.values().map(|time| return_time.max(*time) + Timer::MaxHopGrace);
+    hop_deadlines.map(|deadline| deadline.saturating_sub(step.now)).fold(remainder, Duration::min)
 }
 
 fn select_grace(cost: RepairCost, has_streams: bool, has_exited_stage: bool) -> Duration {

@@ -50,6 +50,8 @@ pub(super) struct Backoff {
 struct NodeHealth {
     contact: Option<Contact>,
     ping: Option<Ping>,
+    /// When the node last answered after it had been silent.
+    return_time: Option<Duration>,
     exclusion: Option<Exclusion>,
     backoff: Option<Backoff>,
     /// The start id under which gossip reported the node alive at the previous step.
@@ -92,6 +94,7 @@ impl Health {
     ) -> bool {
         let node = self.nodes.entry(from).or_default();
         let was_silent = node.ping.take().is_some_and(|ping| ping.has_timed_out(now, Timer::PingTimeout));
+        node.return_time = was_silent.then_some(now).or(node.return_time);
         match &mut node.contact {
             Some(contact) if contact.start_id == start_id && sequence <= contact.sequence => {
                 contact.time = now;
@@ -220,6 +223,10 @@ impl Health {
 
     pub fn find_report_time(&self, id: &NodeId) -> Option<Duration> {
         Some(self.nodes.get(id)?.contact.as_ref()?.time)
+    }
+
+    pub fn find_return_time(&self, id: &NodeId) -> Option<Duration> {
+        self.nodes.get(id)?.return_time
     }
 
     /// The start id of the process of `id` that has reported last.

@@ -26,6 +26,8 @@ pub(super) struct Verdict {
     pub refusals: BTreeMap<NodeId, String>,
     /// Since when each has been at fault.
     pub failed_hops: BTreeMap<Hop, Duration>,
+    /// When one of the chain's nodes last answered after it had been silent.
+    pub return_time: Option<Duration>,
     /// The oldest plan among the streams that run on the chain or wait for it; `None` if it has none.
     pub stream_epoch: Option<u64>,
     /// When every stage last had its shards, or else when this leader first saw the chain.
@@ -117,6 +119,7 @@ impl Verdict {
         if observation.is_fetched() {
             self.fetched_time = step.now;
         }
+        self.return_time = observation.nodes.iter().filter_map(|node| health.find_return_time(node)).max();
         history.streams = observation.streams.or(history.streams);
         self.stream_epoch = match (status.state, history.streams) {
             (ChainState::Pending { stream_epoch, .. }, _) => stream_epoch,

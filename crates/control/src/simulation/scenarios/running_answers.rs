@@ -225,9 +225,12 @@ fn answers_outlast_two_freezes_with_a_short_return_between_them() {
 }
 
 #[test]
-#[should_panic(expected = "known bug short-return-blames-hop")]
 fn answers_outlast_three_freezes_with_short_returns_between_them() {
-    assert!((0..18).all(|seed| check_freezes(seed, &[5, 5, 15]).unwrap()), "known bug short-return-blames-hop");
+    for seconds in [[5, 5, 15], [9, 9, 9], [5, 15, 5]] {
+        assert_seeds_pass(18, |seed| {
+            check_freezes(seed, &seconds)?.then_some(()).ok_or(format!("replaced after {seconds:?}"))
+        });
+    }
 }
 
 #[test]
