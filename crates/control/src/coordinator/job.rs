@@ -2,6 +2,7 @@
 
 mod continuity;
 mod disk_budget;
+mod drain_takeover;
 mod pool_report;
 mod served_repair;
 mod slowdown;
@@ -165,6 +166,9 @@ impl PlanJob {
     }
 
     fn build_proposal(&self, planners: &mut Planners, policy: &PolicyState, chains: &[CurrentChain]) -> Proposal {
+        if let Some(proposal) = self.plan_drain_takeover(policy, chains) {
+            return proposal;
+        }
         let decide = |planner: &mut Planner, workload: &Workload| {
             planner.decide_changes(policy, self.clock_ms, Inputs { workload, pool: &self.build_pool(workload), chains })
         };

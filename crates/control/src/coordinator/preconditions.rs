@@ -3,11 +3,12 @@
 use super::{
     Step,
     succession::{abort_planned_changes, list_target_chains},
+    transition::ends_streams,
     verdict::Verdicts,
 };
 use crate::state::State;
 use layerpool_planner::{ChainLayout, Workload};
-use layerpool_types::{ChainId, NodeId};
+use layerpool_types::{ChainId, ChainPhase, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -21,6 +22,8 @@ pub(super) struct Preconditions {
     pub chains: BTreeMap<ChainId, ChainCondition>,
     /// The same without planned changes. It is empty unless one of those chains needs a repair or is one.
     pub served_chains: BTreeMap<ChainId, ChainCondition>,
+    /// The draining chains whose streams need a standby, each with the oldest plan among those.
+    pub faulty_drains: BTreeMap<ChainId, u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -46,7 +49,13 @@ impl Preconditions {
         let (served_state, _) = abort_planned_changes(&step.draft);
         let has_outage = list_target_chains(&served_state)
             .any(|(id, _, status)| status.is_pending() || status.is_broken() && get_condition(&id).is_faulty);
+        let drains = step.draft.statuses.iter_rows().filter(|(_, status)| status.get_phase() == ChainPhase::Draining);
+        let faulty_drains = drains.filter_map(|(id, _)| {
+            let epoch = get_condition(&id).stream_epoch?;
+            ends_streams(&step.draft, id, verdicts.get_verdict(&id)?, &[]).then_some((id, epoch))
+        });
         Self {
+            faulty_drains: faulty_drains.collect(),
             workloads: step.draft.iter_current_workloads().cloned().collect(),
             chains: list_conditions(&step.draft),
             served_chains: if has_outage { list_conditions(&served_state) } else { BTreeMap::new() },

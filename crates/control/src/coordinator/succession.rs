@@ -8,7 +8,7 @@ use crate::{
     view::is_chain_for,
 };
 use layerpool_planner::{ChainLayout, Workload};
-use layerpool_types::{Chain, ChainId, NodeId};
+use layerpool_types::{Chain, ChainId, ChainPhase, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -84,7 +84,8 @@ pub(super) fn commit_plan(
             };
             let find_stream_epoch = |state: &State, chain: &Chain| {
                 let broken = state.list_chains().filter(|(id, old, status)| {
-                    replaced.contains(id) && status.is_broken() && old.can_exchange_streams(chain)
+                    let is_lost_drain = status.get_phase() == ChainPhase::Draining && status.outage_start_ms.is_some();
+                    (replaced.contains(id) && status.is_broken() || is_lost_drain) && old.can_exchange_streams(chain)
                 });
                 Some(broken.filter_map(|(id, _, _)| verdicts.get_verdict(&id)?.stream_epoch).min()?.max(chain.epoch))
             };

@@ -8,7 +8,7 @@
 //! | `Active` | `Outgoing` | Its successor needs its memory, and can continue only the streams of newer plans |
 //! | `Active`, `Outgoing` | `Draining` | Its successors serve, or need its memory and can continue no stream |
 //! | `Draining` | `Outgoing` | Its streams keep new requests waiting |
-//! | `Draining` | `Active` | No pending chain is ready for its memory |
+//! | `Draining` | `Active` | No pending chain is ready for its memory, or its streams need a standby first |
 //! | Any | Removed | It is aborted or drained, or its streams move or have failed |
 
 use super::{
@@ -209,7 +209,7 @@ fn advance_superseded_chain(step: &mut Step, verdicts: &Verdicts, subject: &Subj
         // The planner first gets its chance to abort the change for a standby.
         let has_no_standby =
             subject.verdict.fault_time.is_none_or(|time| step.now >= time + Timer::StandbyDecisionTimeout);
-        if has_no_standby && has_lost_streams(step, subject) {
+        if has_no_standby && has_lost_streams(step, verdicts, subject) {
             hand_over_chain(&mut step.draft, subject.id, subject.verdict.stream_epoch, continuation.as_slice());
         }
     } else if !matches!(subject.status.state, ChainState::Outgoing { .. }) {
@@ -240,21 +240,33 @@ fn advance_drain(
         true => has_lasted(Timer::BlockingDrainTimeout),
         false => has_lasted(Timer::DrainTimeout) && subject.verdict.stream_epoch.is_none(),
     };
-    let continuation = find_continuation(&step.draft, subject).filter(|_| is_memory_needed);
+    let pending_continuation = find_continuation(&step.draft, subject);
+    let continuation = pending_continuation.filter(|_| is_memory_needed);
     if !subject.verdict.observation.has_requests
         || is_overdue
-        || has_lost_streams(step, subject)
+        || has_lost_streams(step, verdicts, subject)
         || continuation.or(find_faster_chain(&step.draft, subject)).is_some_and(|id| can_move_streams(subject, id))
     {
-        return hand_over_chain(&mut step.draft, subject.id, subject.verdict.stream_epoch, continuation.as_slice());
-    } else if !subject.verdict.observation.is_linked || !can_reactivate(&step.draft, subject) {
+        let successors = pending_continuation.as_slice();
+        return hand_over_chain(&mut step.draft, subject.id, subject.verdict.stream_epoch, successors);
+    } else if !can_reactivate(&step.draft, subject) {
+        return;
+    }
+    let pending = list_subjects(&step.draft, verdicts, ChainStatus::is_pending);
+    if !subject.verdict.observation.is_linked {
+        // As an active chain, it gets its standby before the planned change continues.
+        if subject.verdict.is_faulty() && has_standby(&step.draft, subject) {
+            step.draft.statuses.update_row(subject.id, |status| {
+                (status.state, status.successors) =
+                    (ChainState::Active, pending.iter().map(|other| other.id).collect());
+            });
+        }
         return;
     }
     let blocks_requests = subject.find_streams().is_some_and(|streams| match continuation {
         Some(_) => streams.has_streams,
         None => is_memory_needed && streams.has_early_stream && !is_final && has_lasted(Timer::ReactivationDelay),
     });
-    let pending = list_subjects(&step.draft, verdicts, ChainStatus::is_pending);
     let lacks_successor = has_lasted(Timer::FetchReactivationDelay)
         && pending.iter().all(|other| step.now >= other.verdict.fetched_time + Timer::FetchReactivationDelay);
     if blocks_requests || lacks_successor {
@@ -302,11 +314,18 @@ fn make_outgoing(state: &mut State, subject: &Subject, continuation: Option<Chai
 
 /// Whether an interrupted chain that gets no repair has no stream that could still complete on it.
 /// One that cannot start to reload, for lack of shards or memory, is awaited no longer than an absent stage.
-fn has_lost_streams(step: &Step, Subject { id, status, verdict, .. }: &Subject) -> bool {
+fn has_lost_streams(step: &Step, verdicts: &Verdicts, Subject { id, status, verdict, .. }: &Subject) -> bool {
     let observation = &verdict.observation;
     let Some(start_ms) = status.outage_start_ms.filter(|_| observation.is_interrupted) else { return false };
     if verdict.is_faulty() {
-        let cost = RepairCost { ends_streams: ends_streams(&step.draft, *id, verdict, &[]), ..RepairCost::default() };
+        // The chain may recover before another has fetched its shards.
+        let pending = list_subjects(&step.draft, verdicts, ChainStatus::is_pending).into_iter();
+        let fetching_ids =
+            Vec::from_iter(pending.filter(|other| !other.verdict.observation.is_fetched()).map(|other| other.id));
+        let cost = RepairCost {
+            ends_streams: ends_streams(&step.draft, *id, verdict, &fetching_ids),
+            ..RepairCost::default()
+        };
         return compute_remaining_grace(step, status, verdict, cost).is_zero();
     }
     let is_reloading = observation.is_fetched() && !observation.has_waiting_node();
@@ -319,6 +338,15 @@ pub(super) fn ends_streams(state: &State, id: ChainId, verdict: &Verdict, exclud
     !list_target_chains(state).any(|(other_id, other, status)| {
         let is_other = other_id != id && !excluded_ids.contains(&other_id);
         is_other && other.epoch <= epoch && other.can_exchange_streams(chain) && !status.is_broken()
+    })
+}
+
+/// Whether the plan of the streams of `subject` lists a standby without its silent and refusing nodes.
+fn has_standby(state: &State, Subject { id, verdict, .. }: &Subject) -> bool {
+    let is_lost = |node| verdict.observation.silent_nodes.contains(&node) || verdict.refusals.contains_key(&node);
+    let listings = state.iter_open_listings().filter(|listing| listing.chain_id == *id);
+    listings.flat_map(|listing| listing.list_standbys()).any(|standby| {
+        Some(standby.epoch) <= verdict.stream_epoch && !standby.stages.iter().any(|stage| is_lost(stage.node))
     })
 }
 

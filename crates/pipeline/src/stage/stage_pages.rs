@@ -260,9 +260,11 @@ impl PageMemory {
             }
         }
         drop(results);
+        tracing::debug!(?result, "read the pages of a session");
         let keys = segment_keys.into_iter().find(|(index, _)| *index == result.page_count);
         if let Some((&(allocation, _), (_, keys))) = pages.get(result.page_count as usize).zip(keys) {
             result.segment_row_count = self.restore_segments(&reader, allocation, &keys).await.unwrap_or(0) as u32;
+            tracing::debug!(?result, key_count = keys.len(), "read the segments of a session");
         }
         result
     }

@@ -6,7 +6,7 @@ use crate::{
         WIRED_LINK, World, build_workload,
         machine::{SESSION_COUNT, WIRELESS_LINK, get_machine_index},
         seeds::assert_seeds_pass,
-        steps::{FAULTS, Fault, WIRED_FLEET},
+        steps::{FAULTS, Fault, WIRED_FLEET, build_shorter_workload},
     },
 };
 use layerpool_types::{Availability, ChainPhase, LinkEstimate};
@@ -143,6 +143,40 @@ fn planned_change_blocks_requests_only_for_a_reload_while_long_answers_keep_star
     world.answer_start_time = Some(world.now);
     world.wait_until(LOAD_SECONDS + 2, |world| world.has_all_slots() && world.is_answer_running());
     assert_eq!(world.streams.move_count, 1);
+}
+
+#[test]
+fn answer_of_a_draining_chain_outlasts_the_loss_of_a_stage() {
+    assert_seeds_pass(24, |seed| {
+        let mut world = start_answer(seed, &[(8, WIRED_LINK); 4]);
+        let stages = world.list_stage_machines();
+        let drained = stages[seed as usize / 8 % stages.len()];
+        world.set_availability(drained, Availability::Draining);
+        world.wait_until(30, |world| world.has_phase(ChainPhase::Draining));
+        world.run_seconds(5);
+        let target = stages[(seed as usize / 8 + seed as usize / 4 % 2) % stages.len()];
+        world.start_fault(FAULTS[seed as usize % 4], target);
+        assert_takeover(&mut world);
+        world.end_fault(target);
+        world.run_seconds(60);
+        assert!(world.is_answer_running(), "seed {seed}: {}", world.describe_plans());
+        Ok(())
+    });
+}
+
+#[test]
+fn answer_that_delays_a_change_of_context_outlasts_the_loss_of_a_stage() {
+    assert_seeds_pass(12, |seed| {
+        let mut world = start_answer(seed, &[(5, WIRED_LINK), (5, WIRED_LINK), (1, WIRED_LINK), (1, WIRED_LINK)]);
+        world.select_workload(0, build_shorter_workload(1));
+        world.wait_until(30, |world| world.has_phase(ChainPhase::Draining) && world.has_phase(ChainPhase::Pending));
+        let target = 2 + seed as usize / 4 % 2;
+        world.start_fault(FAULTS[seed as usize % 4], target);
+        assert_takeover(&mut world);
+        world.end_fault(target);
+        world.assert_throughout(60, |world| world.streams.failure_count == 0);
+        Ok(())
+    });
 }
 
 #[test]
