@@ -95,7 +95,7 @@ pub struct PageReader {
 }
 
 pub(crate) struct RemoteSource {
-    follower: Arc<Follower>,
+    pub follower: Arc<Follower>,
     /// `None` once the node has failed.
     idle_clients: Mutex<Option<Vec<PeerClient>>>,
 }

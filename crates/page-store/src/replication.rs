@@ -47,6 +47,8 @@ pub(crate) struct Follower {
     pub layers: BTreeSet<u32>,
     format: PageFormat,
     pub state: Mutex<SourceState>,
+    /// The source's segments when a request last needed them.
+    pub segment_listing: tokio::sync::Mutex<Option<(Instant, Listing)>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -66,7 +68,14 @@ impl PageService {
             follower.format == format && sources.get(&key) == Some(&follower.layers) && sources.remove(&key).is_some()
         });
         for ((node, purpose), layers) in sources {
-            let follower = Arc::new(Follower { node, purpose, layers, format, state: SourceState::Ahead.into() });
+            let follower = Arc::new(Follower {
+                node,
+                purpose,
+                layers,
+                format,
+                state: SourceState::Ahead.into(),
+                segment_listing: None.into(),
+            });
             followers.push((follower.clone(), self.spawn_task(self.clone().follow_source(follower))));
         }
     }

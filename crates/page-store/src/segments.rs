@@ -6,17 +6,20 @@ use crate::{
     file::FileId,
     key::{FormatTag, PageName},
     protocol::{ListedFile, Listing, PageBuffer, PeerClient, Request},
+    reader::RemoteSource,
 };
 use futures::future::join_all;
 use std::{cmp::Reverse, collections::BTreeSet, io, time::Duration};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 /// The newest of a listing: 16 for each of 64 streams. Older ones are left from streams that a fault has ended.
 const MAX_LISTED_SEGMENT_COUNT: usize = 1024;
 /// How long a read waits for other nodes' listings. One of them is usually the node that was lost.
-const LISTING_TIMEOUT: Duration = Duration::from_millis(400);
+const LISTING_TIMEOUT: Duration = Duration::from_millis(500);
+const LISTING_LIFETIME: Duration = Duration::from_secs(2);
 
 /// Where the segments of one page are.
+#[derive(Default)]
 pub struct SegmentLocations {
     local: Listing,
     /// For each source of the reader.
@@ -36,19 +39,33 @@ impl PageStore {
 }
 
 impl PageReader {
-    /// `key` is that of any segment.
-    pub async fn locate_segments(&self, key: &PageKey) -> SegmentLocations {
-        let (format_tag, layers) = (key.derive_name().format_tag, &BTreeSet::from_iter(self.layers.clone()));
-        let fetch_listing = async |source| {
-            let mut client = self.take_client(source).await?;
-            let listing = client.send_request(&Request::ListSegments { format_tag, layers: layers.clone() }).await?;
+    /// `keys` are those that the segments of one page may have. Other nodes are asked only if this one has neither
+    /// computed nor copied some layer.
+    pub async fn locate_segments(&self, keys: &[PageKey]) -> SegmentLocations {
+        let names = BTreeSet::from_iter(keys.iter().map(PageKey::derive_name));
+        let Some(&PageName { format_tag, .. }) = names.first() else { return SegmentLocations::default() };
+        let local = self.service.store.list_segments(format_tag, &self.layers.clone().collect());
+        let is_local =
+            |layer| local.iter().any(|file| names.contains(&file.id.name) && file.id.get_layers().contains(&layer));
+        let sources = if self.layers.clone().all(is_local) { &[] } else { &self.sources[..] };
+        let remote = join_all(sources.iter().map(|source| self.fetch_segment_listing(source, format_tag))).await;
+        SegmentLocations { local, remote }
+    }
+
+    /// All streams of a chain move at once, and share one listing.
+    async fn fetch_segment_listing(&self, source: &RemoteSource, format_tag: FormatTag) -> Listing {
+        let mut recent = source.follower.segment_listing.lock().await;
+        if let Some((_, listing)) = recent.as_ref().filter(|(time, _)| time.elapsed() < LISTING_LIFETIME) {
+            return listing.clone();
+        }
+        let fetch_listing = async {
+            let (mut client, layers) = (self.take_client(source).await?, source.follower.layers.clone());
+            let listing = client.send_request(&Request::ListSegments { format_tag, layers }).await?;
             source.keep_client(client);
             io::Result::Ok(listing)
         };
-        let results = join_all(self.sources.iter().map(|source| timeout(LISTING_TIMEOUT, fetch_listing(source)))).await;
-        let remote =
-            results.into_iter().map(|result| result.into_iter().flatten().next().unwrap_or_default()).collect();
-        SegmentLocations { local: self.service.store.list_segments(format_tag, layers), remote }
+        let listing = timeout(LISTING_TIMEOUT, fetch_listing).await.into_iter().flatten().next();
+        recent.insert((Instant::now(), listing.unwrap_or_default())).1.clone()
     }
 
     /// The verified plaintext of a segment, if all layers exist and have at most `max_bytes` together.

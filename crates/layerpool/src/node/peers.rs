@@ -48,3 +48,8 @@ impl GossipDirectory {
         links.into_iter().flatten().filter(|_| peer != self.node_id).reduce(LinkEstimate::join_in_series)
     }
 }
+
+/// Whether the access link of `node` has been measured as wireless.
+pub fn is_wireless(members: &MemberMap, node: &NodeId) -> bool {
+    members.get(node).and_then(|member| member.link.uplink).is_some_and(|link| !link.is_wired())
+}

@@ -260,7 +260,6 @@ impl PageMemory {
             }
         }
         drop(results);
-        tracing::debug!(?result, "read the pages of a session");
         let keys = segment_keys.into_iter().find(|(index, _)| *index == result.page_count);
         if let Some((&(allocation, _), (_, keys))) = pages.get(result.page_count as usize).zip(keys) {
             result.segment_row_count = self.restore_segments(&reader, allocation, &keys).await.unwrap_or(0) as u32;
@@ -276,7 +275,7 @@ impl PageMemory {
         allocation: PageAllocation,
         keys: &[PageKey],
     ) -> Option<usize> {
-        let locations = reader.locate_segments(keys.first()?).await;
+        let locations = reader.locate_segments(keys).await;
         let (_permit, memory) = (self.batch_permits.acquire().await, self.clone());
         let (bytes, row_count) = self.read_segments(reader, &locations, keys).await;
         let import_page =

@@ -1,7 +1,8 @@
 //! Keeps this node's share of the model on its disk: its backup shards, and whatever a lost copy has supplied.
 
 use super::ShardSupply;
-use layerpool_control::ControlView;
+use crate::node::peers::is_wireless;
+use layerpool_control::{ChainView, ControlView};
 use layerpool_membership::MemberState;
 use layerpool_planner::list_weight_shards;
 use layerpool_store::Priority;
@@ -53,8 +54,13 @@ impl ShardSupply {
                     self.backup_problem.lock().clone_from(&problem);
                 }
             }
+            let fetch_keys = async {
+                let urgent_keys = &keys & &self.list_wireless_cover();
+                self.exchange.fetch_shards(model, &urgent_keys, Priority::Background, |_, _| {}).await?;
+                self.exchange.fetch_shards(model, &keys, Priority::Background, |_, _| {}).await
+            };
             let result = tokio::select! {
-                result = self.exchange.fetch_shards(model, &keys, Priority::Background, |_, _| {}) => result,
+                result = fetch_keys => result,
                 Ok(()) = loss_counts.changed() => continue,
             };
             problem =
@@ -65,6 +71,19 @@ impl ShardSupply {
                 result = loss_counts.changed() => result?,
             }
         }
+    }
+
+    /// This node's shards in the standbys that only do without wireless machines, whose loss is by far the most frequent.
+    fn list_wireless_cover(&self) -> ShardSet {
+        let (view, members) = (self.context.get_view(), self.context.get_members());
+        let list_standbys = |current: &ChainView| {
+            let nodes = current.chain.stages.iter().map(|stage| stage.node);
+            let wired_nodes = Vec::from_iter(nodes.filter(|node| !is_wireless(&members, node)));
+            view.list_standbys(current.id).filter(move |standby| {
+                wired_nodes.iter().all(|node| standby.stages.iter().any(|stage| stage.node == *node))
+            })
+        };
+        view.chains.iter().flat_map(list_standbys).flat_map(|standby| self.context.list_own_shards(&standby)).collect()
     }
 
     /// The weight shards of `model` that no other running member announces.

@@ -212,7 +212,7 @@ mod tests {
 
     async fn read_segments(memory: &PageMemory, keys: &[PageKey]) -> (Vec<u8>, usize) {
         let reader = PageReader::new(memory.service.clone(), memory.layers.clone(), memory.layer_bytes);
-        memory.read_segments(&reader, &reader.locate_segments(&keys[0]).await, keys).await
+        memory.read_segments(&reader, &reader.locate_segments(keys).await, keys).await
     }
 
     fn create_write(rows: Range<usize>, incarnation: Option<u64>) -> PageWrite {
