@@ -52,8 +52,8 @@ fn a_laptop_gets_layers_only_if_they_repay_its_transfers_and_departures() {
         simulation.run_until_active();
         simulation.list_used_names().contains(&"laptop-0")
     };
-    assert!(has_laptop(2.3, true, 0) && !has_laptop(2.3, false, 0));
-    assert!(has_laptop(3.0, false, 0) && !has_laptop(3.0, false, 2));
+    assert!(has_laptop(2.2, true, 0) && !has_laptop(2.2, false, 0));
+    assert!(has_laptop(2.4, false, 0) && !has_laptop(3.0, false, 2));
 }
 
 #[test]
