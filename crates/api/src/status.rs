@@ -34,6 +34,9 @@ pub struct ClusterStatus {
     /// One element for each member of a serving chain.
     #[serde(default)]
     pub coverage: Vec<LossCoverage>,
+    /// The same for the loss of all wireless machines together. Absent unless one of them has layers.
+    #[serde(default)]
+    pub wireless_coverage: Option<LossCoverage>,
     /// Other clusters heard on the LAN.
     pub foreign_clusters: Vec<String>,
     /// Names of machines that are waiting for `approve`.

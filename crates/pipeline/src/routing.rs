@@ -2,6 +2,7 @@
 
 pub mod chain_selection;
 pub mod open_streams;
+pub mod output_copies;
 pub mod request_server;
 pub mod retry_drafts;
 pub mod router;

@@ -55,5 +55,5 @@ pub use penalty::PolicyState;
 pub use policy::{Planner, estimate_transfer_seconds};
 pub use repair::{FailureOutcome, assess_failure};
 pub use slowdown::SlowdownSearch;
-pub use standby::{plan_standbys, plan_takeover};
+pub use standby::{assess_wireless_loss, plan_standbys, plan_takeover};
 pub use traffic::Traffic;

@@ -7,7 +7,7 @@ use crate::{
     list_hops,
     objective::Horizon,
     policy::{Proposal, is_undercounted},
-    repair::{RepairGoal, repair_chain},
+    repair::{FailureOutcome, RepairGoal, assess_failure, repair_chain},
 };
 use layerpool_types::{Chain, NodeId, Stage};
 use std::{
@@ -58,6 +58,15 @@ pub(crate) fn list_losses<'a>(pool: &Pool, chain: &Chain, wireless_spares: &'a B
 pub(crate) fn list_wireless_spares(inputs: Inputs) -> BTreeSet<NodeId> {
     let members = inputs.list_members();
     inputs.pool.nodes.keys().copied().filter(|id| !members.contains(id) && is_wireless(inputs.pool, id)).collect()
+}
+
+/// What remains of a single chain if all wireless nodes leave. `None` if it has none, or if there are several chains.
+pub fn assess_wireless_loss(inputs: Inputs) -> Option<FailureOutcome> {
+    let [current] = inputs.chains else { return None };
+    let member = current.chain.stages.iter().map(|stage| stage.node).find(|id| is_wireless(inputs.pool, id))?;
+    let mut pool = inputs.pool.clone();
+    pool.nodes.iter_mut().for_each(|(id, node)| node.is_present &= !is_wireless(inputs.pool, id));
+    Some(assess_failure(Inputs { pool: &pool, ..inputs }, member))
 }
 
 fn is_wireless(pool: &Pool, id: &NodeId) -> bool {

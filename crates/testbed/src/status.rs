@@ -19,9 +19,20 @@ pub struct ClusterStatus {
     pub members: Vec<MemberStatus>,
     pub chains: Vec<ChainStatus>,
     pub pending_chains: Vec<ChainStatus>,
+    /// Benchmarks also run releases without it.
+    #[serde(default)]
+    pub coverage: Vec<LossCoverage>,
+    pub wireless_coverage: Option<LossCoverage>,
     pub foreign_clusters: Vec<String>,
     pub warnings: Vec<String>,
     pub local: LocalStatus,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LossCoverage {
+    pub node: String,
+    pub slot_count: u32,
+    pub missing_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

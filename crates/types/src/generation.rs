@@ -154,8 +154,8 @@ impl WaitReason {
     }
 }
 
-/// A stream is `(Queued | Prefill | Waiting)* Started Chain? Token (Chain? Token | Waiting)* Finished`, and `Failed` may
-/// end it at any point. A stream that closes without `Finished` or `Failed` has failed. Dropping the receiver cancels it.
+/// A stream is `(Queued | Prefill | Waiting)* Started Chain? Token (Chain? Token | Prefill | Waiting)* Finished`, and
+/// `Failed` may end it at any point. A stream that closes without either has failed. Dropping the receiver cancels it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum GenerationEvent {
     /// The request was accepted. `position` is 1 for the first in the queue, and 0 if it does not queue.

@@ -112,6 +112,16 @@ function showOverview(status) {
 }
 
 /**
+ * @param {import("./status.js").Coverage} coverage
+ * @returns {string}
+ */
+function describeWirelessLoss({ slot_count, missing_bytes }) {
+  if (!slot_count) return "If all wireless machines leave, no standby chain can continue their answers.";
+  const copies = missing_bytes ? ` It still has to copy ${formatQuantity(missing_bytes, "B")}.` : "";
+  return `If all wireless machines leave, a standby chain continues the answers, with ${slot_count} of the slots.${copies}`;
+}
+
+/**
  * @param {Status} status
  * @returns {void}
  */
@@ -122,6 +132,7 @@ function showNotices(status) {
   updateChildren("notices", [
     status.shortfall_bytes > 0 && createNotice(shortfall),
     ...status.warnings.map((warning) => createNotice(warning)),
+    status.wireless_coverage && createNotice(describeWirelessLoss(status.wireless_coverage), "info"),
     ...status.pairing_requests.map((name) =>
       createNotice(`${name} asks to join. Enter its code under “Admit a new machine”.`, "info"),
     ),

@@ -35,11 +35,14 @@ import { formatQuantity } from "../format.js";
  * @property {Chain[]} chains
  * @property {Chain[]} pending_chains
  * @property {string[]} indispensable_nodes
- * @property {{node: string, slot_count: number, missing_bytes: number}[]} coverage
+ * @property {Coverage[]} coverage
+ * @property {?Coverage} wireless_coverage
  * @property {string[]} foreign_clusters
  * @property {string[]} pairing_requests
  * @property {string[]} warnings
  * @property {{name: string, progress: ?Progress, pause_end_unix_seconds: ?number, handover_error: ?string}} local
+ *
+ * @typedef {{node: string, slot_count: number, missing_bytes: number}} Coverage
  *
  * @typedef {object} Request
  * @property {string} id

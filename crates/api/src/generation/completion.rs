@@ -214,7 +214,7 @@ impl Completion {
         match event {
             GenerationEvent::Failed(error) => Err(error.into()),
             GenerationEvent::Queued { position } if !is_started => Ok(Update::Queued { position }),
-            GenerationEvent::Prefill(progress) if !is_started => Ok(Update::Prefill(progress)),
+            GenerationEvent::Prefill(progress) => Ok(Update::Prefill(progress)),
             GenerationEvent::Waiting(reason) => Ok(Update::Waiting(reason)),
             GenerationEvent::Started { epoch, cached_tokens } if !is_started => {
                 (self.epoch, self.cached_token_count) = (Some(epoch), cached_tokens);

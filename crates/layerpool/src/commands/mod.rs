@@ -4,6 +4,7 @@ mod admin;
 mod cache;
 mod chat;
 mod client;
+mod coverage;
 mod demo;
 mod foreground;
 mod keys;

@@ -4,8 +4,8 @@ use super::client::ClientOptions;
 use super::terminal::{format_table, sanitize_line, write_output};
 use console::style;
 use layerpool_api::{
-    ChainState, ChainStatus, ClusterState, ClusterStatus, LinkStatus, LossCoverage, MemberState, MemberStatus,
-    RequestList, RequestStatus,
+    ChainState, ChainStatus, ClusterState, ClusterStatus, LinkStatus, MemberState, MemberStatus, RequestList,
+    RequestStatus,
 };
 use layerpool_types::{format_bit_rate, format_size};
 use serde::Serialize;
@@ -100,7 +100,7 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     add_fact("Leader", status.leader.clone().unwrap_or("none".to_owned()));
     add_fact("Voters", status.voters.join(", "));
     add_fact("Indispensable", status.indispensable_nodes.join(", "));
-    add_fact("Standby chains", format_coverage(&status.coverage));
+    add_fact("Standby chains", super::coverage::format_coverage(status));
     add_fact("Other clusters", status.foreign_clusters.join(", "));
     add_fact("Pairing", status.pairing_requests.join(", "));
     for warning in &status.warnings {
@@ -120,24 +120,6 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
     let heading = ["MACHINE", "STATE", "ASSIGNED", "BUDGET", "LINK", "VERSION", "REASON"].map(str::to_owned);
     let rows: Vec<_> = std::iter::once(heading).chain(members.into_iter().map(build_member_row)).collect();
     text + "\n" + &format_table(&rows)
-}
-
-fn format_coverage(coverage: &[LossCoverage]) -> String {
-    let format_group = |label: &str, is_included: fn(&&LossCoverage) -> bool| match Vec::from_iter(
-        coverage.iter().filter(is_included).map(|loss| loss.node.as_str()),
-    ) {
-        names if names.is_empty() => None,
-        names if names.len() > MAX_FULL_MEMBER_COUNT => {
-            Some(format!("{label} for the loss of {} machines", names.len()))
-        }
-        names => Some(format!("{label} for the loss of {}", names.join(", "))),
-    };
-    let groups = [
-        format_group("ready", |loss| loss.slot_count > 0 && loss.missing_bytes == 0),
-        format_group("not fully copied", |loss| loss.missing_bytes > 0),
-        format_group("none", |loss| loss.slot_count == 0),
-    ];
-    Vec::from_iter(groups.into_iter().flatten()).join("; ")
 }
 
 fn format_chain(chain: &ChainStatus) -> String {

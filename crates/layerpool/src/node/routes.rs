@@ -7,8 +7,12 @@ use super::{
 use layerpool_control::{ChainView, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
 use layerpool_pipeline::{ResumableChain, Route, RoutingTable};
-use layerpool_types::{Availability, Chain, ChainPhase, Stage};
+use layerpool_types::{Availability, Chain, ChainPhase, NodeId, Stage};
+use std::collections::BTreeSet;
 use tokio::{sync::watch, time::Instant};
+
+/// A loss usually has one standby with wireless spares, and one without.
+const MAX_RETRY_NODE_COUNT: usize = 2;
 
 pub async fn publish_routes(
     context: NodeContext,
@@ -17,7 +21,10 @@ pub async fn publish_routes(
     let (mut views, mut members) = (context.control.watch_view(), context.membership.watch_members());
     loop {
         let (view, member_map) = (views.borrow_and_update().clone(), members.borrow_and_update().clone());
-        table.send_if_modified(|table| std::mem::replace(table, build_table(&view, &member_map, table)) != *table);
+        let retry_nodes = list_retry_nodes(&context, &view);
+        table.send_if_modified(|table| {
+            std::mem::replace(table, RoutingTable { retry_nodes, ..build_table(&view, &member_map, table) }) != *table
+        });
         tokio::select! {
             result = views.changed() => result?,
             result = members.changed() => result?,
@@ -59,8 +66,21 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
             .filter(|chain| view.leader.is_some() && !chain.is_broken)
             .map(|chain| chain.chain.model)
             .collect(),
+        retry_nodes: BTreeSet::new(),
         explanation: describe_exit(view, members).unwrap_or_else(|| view.explanation.clone()),
     }
+}
+
+/// The new first stages of the standbys that do without this node.
+fn list_retry_nodes(context: &NodeContext, view: &ControlView) -> BTreeSet<NodeId> {
+    let list_first_nodes = |current: &ChainView| {
+        let standbys =
+            view.list_standbys(current.id).filter(|standby| context.list_own_stages(standby).next().is_none());
+        Vec::from_iter(
+            standbys.map(|standby| standby.stages[0].node).filter(|node| *node != current.chain.stages[0].node),
+        )
+    };
+    context.list_own_chains(view).flat_map(list_first_nodes).take(MAX_RETRY_NODE_COUNT).collect()
 }
 
 /// Whether the node of a stage is dead, or has given up its memory.
@@ -78,7 +98,7 @@ fn has_absent_stage(chain: &Chain, members: &MemberMap) -> bool {
 mod tests {
     use super::*;
     use layerpool_membership::{AccessLink, Member};
-    use layerpool_types::{ContentHash, NodeFacts, NodeId, StageMemory};
+    use layerpool_types::{ContentHash, NodeFacts, StageMemory};
 
     fn build_view(node: NodeId, phase: ChainPhase, is_broken: bool) -> ControlView {
         let stages = vec![Stage { node, first_layer: 0, layer_count: 1, memory: StageMemory::default() }];

@@ -1,5 +1,6 @@
 //! Builds `/cluster/status` and `/cluster/plans` from gossip and the committed state.
 
+mod coverage;
 mod plans;
 
 use super::{
@@ -57,6 +58,7 @@ impl StatusBuilder {
                 member.reason = format!("not used: it runs {}", super::doctor::describe_release(version));
             }
         }
+        let (coverage, wireless_coverage) = coverage::describe_coverage(&view, &members, &names);
         api::ClusterStatus {
             cluster_id: self.context.transport.get_cluster_id().to_string(),
             state,
@@ -80,7 +82,8 @@ impl StatusBuilder {
             chains,
             pending_chains: describe_chains(true),
             indispensable_nodes: view.indispensable_nodes.iter().map(|id| names.get_name(id)).collect(),
-            coverage: plans::describe_coverage(&view, &members, &names),
+            coverage,
+            wireless_coverage,
             foreign_clusters: incompatible_peers
                 .iter()
                 .filter_map(get_cluster)

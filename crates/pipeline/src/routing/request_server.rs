@@ -1,5 +1,6 @@
 //! The first stage's end of a request's connection.
 
+use super::output_copies::{OutputCopies, OutputUpdates};
 use crate::{
     ring::{
         heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
@@ -51,6 +52,7 @@ pub enum RouterMessage<'a> {
         scope: CacheScope,
         tokens: Cow<'a, [u32]>,
     },
+    CopyOutputs(OutputUpdates),
     /// The stream has finished or was cancelled, so the router will not resume it.
     ReleaseLease,
 }
@@ -90,6 +92,7 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
             _ = stage.send(command);
         }
     };
+    let mut copies = OutputCopies::default();
     loop {
         match read_within(&mut reader, ROUTER_TIMEOUT).await? {
             RouterMessage::Heartbeat | RouterMessage::ReleaseLease => {}
@@ -105,6 +108,7 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                     .map(|(estimate, root_key)| add_stored_pages(host, estimate, root_key, &prompt, is_follow_up));
                 write_message(&mut writer, &estimate).await?;
             }
+            RouterMessage::CopyOutputs(updates) => copies.apply_updates(&host.retry_drafts, updates),
             RouterMessage::StorePrefix { chain, scope, tokens } => {
                 send_command(chain, StageCommand::StorePrefix(scope, tokens.into_owned()));
                 write_message(&mut writer, &()).await?;
@@ -158,7 +162,7 @@ async fn write_events(
             GenerationEvent::Failed(GenerationError::ChainFailed("its first stage is not loaded".into()))
         });
         match &event {
-            GenerationEvent::Token(token) => output.tokens.push(token.id),
+            GenerationEvent::Token(token) => output.add_tokens(&[token.id]),
             GenerationEvent::Finished(_) => output.is_finished = true,
             _ => {}
         }

@@ -8,6 +8,7 @@ use crate::{
     routing::{
         chain_selection::{MAX_ROUND_COUNT, ROUND_SIZE, rank_routes, select_estimate},
         open_streams::OpenStreams,
+        output_copies::send_outputs,
         request_server::RouterMessage,
         retry_drafts::RetryDrafts,
         table::{ResumableChain, Route, RoutingTable},
@@ -66,13 +67,9 @@ pub struct Router {
 impl Router {
     pub fn new(transport: Transport, table: watch::Receiver<RoutingTable>) -> Self {
         let open_streams = OpenStreams::start_service(&transport);
-        Self {
-            transport,
-            table,
-            open_streams,
-            permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
-            retry_drafts: Arc::default(),
-        }
+        let retry_drafts = Arc::<RetryDrafts>::default();
+        tokio::spawn(send_outputs(transport.clone(), table.clone(), retry_drafts.clone()));
+        Self { transport, table, open_streams, permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)), retry_drafts }
     }
 
     /// Runs `request` on a chain of the model whose manifest hash is `model`. Dropping the receiver cancels it.
@@ -222,6 +219,7 @@ impl Router {
             Offer { chain, connection, .. } = tokio::select! {
                 result = self.find_next_chain((model, chain), relay.request, relay.outage.subscribe()) => result?,
                 offer = self.find_free_slot((model, chain), relay.request, relay.queue_position.subscribe()) => offer,
+                offer = self.find_chain_with_room((model, chain), relay.request, relay.preemption.subscribe()) => offer,
                 result = self.run_on_chain(chain, connection, relay) => return result,
             };
         }

@@ -2,7 +2,7 @@
 
 use crate::stage::leases::ABSENCE_TIMEOUT;
 use layerpool_types::{ChainId, ChainPhase, ContentHash, NodeId};
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 use tokio::time::Instant;
 
 /// How long a request waits for a broken chain while no node is absent. A restarted workstation needs minutes to load.
@@ -46,6 +46,8 @@ pub struct RoutingTable {
     pub plan_epochs: Vec<u64>,
     /// The models of the committed chains that are still loading.
     pub loading_models: Vec<ContentHash>,
+    /// The first stages that would get the retries of this node's clients after its loss, and lack their output.
+    pub retry_nodes: BTreeSet<NodeId>,
     /// What the cluster is waiting for.
     pub explanation: String,
 }

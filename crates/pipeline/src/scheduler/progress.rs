@@ -60,9 +60,7 @@ impl Scheduler {
         let is_timed = position >= source.cached_tokens + MIN_TIMED_TOKENS;
         if now - source.progress_reported_at >= REPORT_INTERVAL {
             source.progress_reported_at = now;
-            for session in
-                self.slots.iter().flatten().filter(|session| !session.has_output() && session.accepts_tokens())
-            {
+            for session in self.slots.iter().flatten().filter(|session| session.accepts_tokens()) {
                 let is_waiter =
                     matches!(session.state, SessionState::AwaitingPrefix { source, .. } if source == source_id);
                 if (session.stream.id == source_id || is_waiter) && position < session.prompt_length {

@@ -1,6 +1,8 @@
 //! Streams that continue on another chain of their plan.
 
 use super::*;
+use layerpool_page_store::{CopyPurpose, PageReader, WriteStamp};
+use layerpool_pipeline::get_page_format;
 
 impl Cluster {
     fn remove_chain(&self, chain: &Chain) {
@@ -147,4 +149,86 @@ async fn stream_fails_beside_a_chain_of_a_later_plan_or_of_another_history() {
         );
         assert_eq!(outcome.chains, [(chain.compute_id(), 0)]);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stream_that_waits_on_a_full_chain_moves_to_a_listed_one_that_gets_room() {
+    let mut random = ChaCha8Rng::seed_from_u64(5);
+    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
+    let [chain, standby, replica] = [0, 1, 2].map(|node_index| cluster.build_chain(1, &[(node_index, 0)]));
+    let standby = Arc::new(Chain { slot_count: 1, ..Chain::clone(&standby) });
+    let stages = cluster.start_chain(&chain);
+    let requests = [(); 2].map(|()| make_request(&mut random, &[], 1100, 900));
+    let mut streams = requests.each_ref().map(|request| cluster.submit_request(3, request));
+    let outcomes =
+        futures::future::join_all(streams.iter_mut().map(|events| Outcome::default().read_until(events, 1))).await;
+    // The standby computes nothing, so its one slot stays occupied.
+    let ((blockade, release), compute) = (std::sync::mpsc::channel::<()>(), cluster.compute_threads[1].clone());
+    tokio::spawn(async move { compute.run_task(move |_| release.recv()).await });
+    cluster.activate_standby(&standby, &chain);
+    drop(stages);
+    let rests = outcomes.into_iter().zip(&mut streams).map(|(outcome, events)| outcome.read_until(events, usize::MAX));
+    let add_replica = async {
+        let standby_stages = cluster.load_standby(&standby).await;
+        standby_stages[0].watch_status().wait_for(|status| status.running_count == 1).await.unwrap();
+        let replica_stages = cluster.load_standby(&replica).await;
+        let mut status = replica_stages[0].watch_status();
+        let arrival = tokio::time::timeout(Duration::from_secs(30), status.wait_for(|status| status.running_count > 0));
+        assert!(arrival.await.is_ok(), "no stream has left the full chain");
+        drop(blockade);
+        (standby_stages, replica_stages)
+    };
+    let (outcomes, _stages) = tokio::join!(futures::future::join_all(rests), add_replica);
+    for (request, outcome) in requests.iter().zip(&outcomes) {
+        let has_waited = outcome.wait_reasons.contains(&WaitReason::Preempted);
+        cluster.check_moved_stream(request, outcome, 1, &[&chain, if has_waited { &replica } else { &standby }]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn retry_drafts_from_the_output_that_a_silent_first_stage_has_copied_to_its_standby() {
+    let mut random = ChaCha8Rng::seed_from_u64(6);
+    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
+    let [chain, standby] = [0, 1].map(|node_index| cluster.build_chain(1, &[(node_index, 0)]));
+    cluster.table.send_modify(|table| table.retry_nodes = [standby.stages[0].node].into());
+    let (_stages, request) = (cluster.start_chain(&chain), make_request(&mut random, &[], 100, 1000));
+    // This client stops reading, so its request stays open.
+    let mut events = cluster.submit_request(0, &request);
+    Outcome::default().read_until(&mut events, 800).await;
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    cluster.remove_chain(&chain);
+    let _standby_stages = cluster.start_chain(&standby);
+    let retry = collect_outcome(cluster.submit_request(2, &request)).await;
+    cluster.check_moved_stream(&request, &retry, 1, &[&standby]);
+    let decoded_count = cluster.hosts[1].get_counters().decode_token_count;
+    assert!(decoded_count < 208, "the retry decoded {decoded_count} of 1000 tokens");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stage_reads_a_segment_from_its_own_disk_and_a_backup_until_the_source_deletes_it() {
+    let cluster = Cluster::start_nodes("llama", &mut ChaCha8Rng::seed_from_u64(7)).await;
+    let (format, [source, backup, stage, ..]) = (get_page_format(MODEL_HASH), &cluster.page_services[..]) else {
+        panic!()
+    };
+    let key = format.derive_root_key(Default::default()).derive_segment(&[1, 2]);
+    let (bytes, stamp) = (Vec::from_iter(0..40), WriteStamp { generation: 0, used_at: std::time::SystemTime::now() });
+    stage.get_store().write_page(&key, 0..1, &mut bytes[..10].to_vec(), stamp);
+    source.get_store().write_page(&key, 1..4, &mut bytes[10..].to_vec(), stamp);
+    for (service, index, purpose) in [(backup, 0, CopyPurpose::BackupWithSegments), (stage, 1, CopyPurpose::Serving)] {
+        service.set_sources(format, [((cluster.transports[index].get_node_id(), purpose), (0..3).collect())].into());
+    }
+    let wait_for_backup = async |has_copy: bool| {
+        for _ in 0..3000 {
+            if (backup.get_status().stored_bytes > 0) == has_copy {
+                return;
+            }
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        panic!("has_copy did not become {has_copy}");
+    };
+    wait_for_backup(true).await;
+    let reader = PageReader::new(stage.clone(), 0..3, 640);
+    assert_eq!(reader.read_segment(&reader.locate_segments(&[key]).await, key, 30).await.unwrap(), bytes[..30]);
+    source.get_store().delete_segments(&[key], 1..4);
+    wait_for_backup(false).await;
 }

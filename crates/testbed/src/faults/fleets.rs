@@ -36,6 +36,10 @@ pub enum Topology {
     Replicas,
     /// Five nodes on Wi-Fi, four needed for six slots
     Wireless,
+    /// Three wired nodes, which need their two on Wi-Fi for six slots
+    NeededLaptops,
+    /// Three nodes that each hold most of the model, and so two chains' stages
+    Large,
     /// The 14 machines of the studio
     Studio,
 }
@@ -64,6 +68,12 @@ impl Topology {
             Self::Mixed => build_fleet(6, WIRED_LINK, 2, 27)?,
             Self::Replicas => build_fleet(8, WIRED_LINK, 0, 23)?,
             Self::Wireless => build_fleet(0, WIRED_LINK, 5, 27)?,
+            Self::NeededLaptops => {
+                let mut fleet = build_fleet(3, SHORT_WIRED_LINK, 2, 31)?;
+                fleet.machines[3..].iter_mut().for_each(|machine| machine.budget_bytes = 20 * layer_bytes);
+                fleet
+            }
+            Self::Large => build_fleet(3, WIRED_LINK, 0, 90)?,
             Self::Studio => Fleet::load_studio(),
         };
         let scale = layer_bytes as f64 / STUDIO_LAYER_BYTES;

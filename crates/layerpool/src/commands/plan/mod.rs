@@ -59,7 +59,7 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
     };
     let (mut workload, _) = request.read_workload().await?;
     workload.model = ContentHash::hash_value(&workload.profile);
-    let mut serving = None;
+    let (mut serving, mut coverage) = (None, String::new());
     let (mut pool, source_index, fleet) = match &options.fleet {
         Some(path) => {
             let mut fleet = read_option_file("--fleet", path, str::parse::<Fleet>)?;
@@ -72,6 +72,7 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
             let status = options.client.build_client()?.fetch_status().await?;
             let local_index = status.members.iter().position(|member| member.name == status.local.name);
             let mut pool = build_live_pool(&status, workload.model);
+            coverage = super::coverage::format_coverage(&status);
             serving = predict_serving_chains(&workload, &mut pool, &status);
             (pool, local_index.context("the node is not a member of its cluster yet")?, None)
         }
@@ -84,6 +85,7 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
     };
     let result = plan_formation(&workload, &mut pool, estimate_hop);
     let mut report = PlanReport::new(&workload, &pool, result);
+    report.coverage = Some(coverage).filter(|_| serving.is_some());
     report.serving = serving;
     write_output(&if options.json { format!("{:#}\n", serde_json::to_value(&report)?) } else { report.format_text() });
     match report.problem {

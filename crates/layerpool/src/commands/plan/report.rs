@@ -3,8 +3,8 @@
 use crate::commands::terminal::{format_table, sanitize_line};
 use layerpool_planner::{
     ChainLayout, Change, CurrentChain, FailureOutcome, Inputs, PlacementError, PolicyState, Pool, Traffic, Workload,
-    assess_failure, assign_backups, explain_nodes, get_shard_disk_bytes, plan_standbys, predict_first_token_seconds,
-    predict_tokens_per_second, sum_assigned_bytes, sum_model_disk_bytes,
+    assess_failure, assess_wireless_loss, assign_backups, explain_nodes, get_shard_disk_bytes, plan_standbys,
+    predict_first_token_seconds, predict_tokens_per_second, sum_assigned_bytes, sum_model_disk_bytes,
 };
 use layerpool_types::{
     ChainPhase, LinkEstimate, ModelProfile, NodeId, Stage, StageMemory, format_bit_rate, format_size,
@@ -33,6 +33,10 @@ pub struct PlanReport {
     prediction: Prediction,
     /// For the chains with which the live cluster serves this model now.
     pub serving: Option<Prediction>,
+    /// The losses that the standbys of those chains cover.
+    pub coverage: Option<String>,
+    /// What is left once all copies exist and all wireless machines leave. `None` if none of them has layers.
+    after_wireless_loss: Option<FailureOutcome>,
     transfer_bytes: u64,
     transfer_seconds: f64,
     chains: Vec<ChainReport>,
@@ -128,6 +132,7 @@ impl PlanReport {
         for (standbys, current) in plan_standbys(inputs, &indexes, &BTreeSet::new()).into_iter().zip(&mut chains) {
             current.standbys.extend(standbys.into_iter().map(|layout| layout.into_chain(1, workload)));
         }
+        let (nodes, after_wireless_loss) = describe_nodes(Inputs { workload, pool, chains: &chains });
         Self {
             problem: error.map(ToString::to_string),
             shortfall_bytes: match error {
@@ -139,10 +144,12 @@ impl PlanReport {
             traffic: Traffic::from_pool(workload, pool),
             prediction: Prediction::from_layouts(workload, pool, layouts),
             serving: None,
+            coverage: None,
+            after_wireless_loss,
             transfer_bytes: change.map_or(0, |change| change.transfer_bytes),
             transfer_seconds: change.map_or(0.0, |change| change.transfer_seconds),
             chains: chains.iter().map(|current| describe_chain(pool, current)).collect(),
-            nodes: describe_nodes(Inputs { workload, pool, chains: &chains }),
+            nodes,
             profile: workload.profile.clone(),
         }
     }
@@ -172,6 +179,9 @@ impl PlanReport {
         if let Some(serving) = &self.serving {
             text += &format!("Serving now: {}\n", serving.format_text());
         }
+        if let Some(coverage) = &self.coverage {
+            text += &format!("Standby chains now: {}\n", sanitize_line(coverage));
+        }
         for chain in &self.chains {
             let rows = chain.stages.iter().map(|stage| {
                 [
@@ -193,11 +203,13 @@ impl PlanReport {
             [node.name.clone(), assigned, budget, shards, backups, node.reason.clone()]
         });
         text += &format_section(["MACHINE", "MEMORY", "BUDGET", "DISK", "BACKUPS", "REASON"], node_rows);
-        let failures = self.nodes.iter().filter_map(|node| Some((node, node.after_failure.as_ref()?)));
-        let failure_rows = failures.map(|(node, outcome)| match outcome.slot_count {
-            0 => [node.name.clone(), "none: service stops".to_owned(), "-".to_owned(), "-".to_owned()],
+        let failures = self.nodes.iter().filter_map(|node| Some((node.name.as_str(), node.after_failure.as_ref()?)));
+        let failures =
+            failures.chain(self.after_wireless_loss.iter().map(|outcome| ("all wireless machines", outcome)));
+        let failure_rows = failures.map(|(name, outcome)| match outcome.slot_count {
+            0 => [name.to_owned(), "none: service stops".to_owned(), "-".to_owned(), "-".to_owned()],
             slot_count => [
-                node.name.clone(),
+                name.to_owned(),
                 slot_count.to_string(),
                 format_speed(outcome.tokens_per_second),
                 format!("{}, {}", format_size(outcome.transfer_bytes), format_seconds(outcome.transfer_seconds)),
@@ -238,7 +250,8 @@ fn describe_chain(pool: &Pool, current: &CurrentChain) -> ChainReport {
     }
 }
 
-fn describe_nodes(inputs: Inputs) -> Vec<NodeReport> {
+/// Also returns `PlanReport::after_wireless_loss`.
+fn describe_nodes(inputs: Inputs) -> (Vec<NodeReport>, Option<FailureOutcome>) {
     let profile = &inputs.workload.profile;
     let mut stages: BTreeMap<NodeId, (usize, Vec<&Stage>)> = BTreeMap::new();
     let mut loaded_pool = inputs.pool.clone();
@@ -270,5 +283,6 @@ fn describe_nodes(inputs: Inputs) -> Vec<NodeReport> {
             after_failure: is_assessed.then(|| assess_failure(Inputs { pool: &loaded_pool, ..inputs }, id)),
         }
     };
-    explain_nodes(&PolicyState::default(), 0, inputs).into_iter().map(describe_node).collect()
+    let nodes = explain_nodes(&PolicyState::default(), 0, inputs).into_iter().map(describe_node).collect();
+    (nodes, assess_wireless_loss(Inputs { pool: &loaded_pool, ..inputs }))
 }

@@ -9,7 +9,7 @@ use layerpool_types::{ChainId, ChainPhase, ContentHash, GenerationError, Generat
 use std::{collections::BTreeSet, time::Duration};
 use tokio::{
     sync::watch,
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 /// A reset link is back sooner, with the stream's pages in memory.
@@ -38,6 +38,12 @@ impl InterruptedStream<'_> {
         })
     }
 
+    /// The request that another chain would have to compute.
+    fn build_request(&self) -> GenerationRequest {
+        let prompt = [&self.request.prompt[..], &self.outage.delivered_tokens].concat();
+        GenerationRequest { prompt, is_follow_up: false, ..self.request.clone() }
+    }
+
     /// The alternatives that have the stream's pages.
     fn list_successors<'a>(&'a self, table: &'a RoutingTable) -> impl Iterator<Item = &'a ResumableChain> {
         self.list_alternatives(table).filter(|other| other.predecessor == Some(self.chain))
@@ -57,6 +63,12 @@ impl InterruptedStream<'_> {
             Some(timeout) => format!("a stage did not return within {timeout:?}"),
             None => "a stage was lost, and the chain is being replaced".into(),
         }))
+    }
+}
+
+impl Offer {
+    fn is_worth_move(&self, waited: Duration) -> bool {
+        self.estimate.has_room && self.estimate.get_prefill_seconds() <= waited.as_secs_f32()
     }
 }
 
@@ -87,6 +99,38 @@ impl Router {
         }
     }
 
+    /// Returns another chain of its plan that has room while a stream waits for some on `chain`.
+    pub(super) async fn find_chain_with_room(
+        &self,
+        (model, chain): (ContentHash, ChainId),
+        request: &GenerationRequest,
+        mut preemptions: watch::Receiver<Option<Outage>>,
+    ) -> Offer {
+        let mut preemption = None;
+        loop {
+            let search_chains = async {
+                let Some(outage) = preemption else { return std::future::pending().await };
+                let stream = InterruptedStream { model, chain, request, outage };
+                let (request, start_time) = (stream.build_request(), stream.outage.start_time);
+                loop {
+                    sleep((start_time.elapsed() / 2).clamp(MIN_MOVE_DELAY, MAX_SEARCH_INTERVAL)).await;
+                    let table = self.table.borrow().clone();
+                    let routes = list_intact_routes(&table, stream.list_alternatives(&table));
+                    let mut offers = self.collect_offers(routes, &request).await;
+                    offers.retain(|offer| offer.is_worth_move(start_time.elapsed()));
+                    if let Some(offer) = Offer::select_best(offers, request.max_tokens) {
+                        return offer;
+                    }
+                }
+            };
+            preemption = tokio::select! {
+                biased;
+                Ok(()) = preemptions.changed() => preemptions.borrow_and_update().clone(),
+                offer = search_chains => return offer,
+            };
+        }
+    }
+
     async fn wait_for_expiry(&self, stream: &InterruptedStream<'_>) -> GenerationError {
         let mut tables = self.table.clone();
         loop {
@@ -98,8 +142,7 @@ impl Router {
     }
 
     async fn select_alternative(&self, stream: &InterruptedStream<'_>) -> Offer {
-        let prompt = [&stream.request.prompt[..], &stream.outage.delivered_tokens].concat();
-        let request = GenerationRequest { prompt, is_follow_up: false, ..stream.request.clone() };
+        let request = stream.build_request();
         let (mut tables, start_time) = (self.table.clone(), Instant::now());
         let mut search_time = start_time + MIN_MOVE_DELAY;
         loop {
@@ -115,9 +158,7 @@ impl Router {
                 let routes = list_intact_routes(&table, stream.list_alternatives(&table));
                 let mut offers = self.collect_offers(routes, &request).await;
                 let waited = start_time.elapsed();
-                offers.retain(|Offer { estimate, .. }| {
-                    !awaits_pages || estimate.has_room && estimate.get_prefill_seconds() <= waited.as_secs_f32()
-                });
+                offers.retain(|offer| !awaits_pages || offer.is_worth_move(waited));
                 if let Some(offer) = Offer::select_best(offers, request.max_tokens) {
                     return offer;
                 }
@@ -136,6 +177,6 @@ fn list_intact_routes<'a>(table: &RoutingTable, chains: impl Iterator<Item = &'a
 /// Returns after `RETRY_DELAY` at the latest.
 async fn wait_for_change(tables: &mut watch::Receiver<RoutingTable>) {
     if let Ok(Err(_)) = timeout(RETRY_DELAY, tables.changed()).await {
-        tokio::time::sleep(RETRY_DELAY).await;
+        sleep(RETRY_DELAY).await;
     }
 }

@@ -45,6 +45,8 @@ pub struct Relay<'a> {
     /// The chain that computed the latest token.
     output_chain: Option<ChainId>,
     pub outage: watch::Sender<Option<Outage>>,
+    /// Present while a stream with output waits for room on its chain.
+    pub preemption: watch::Sender<Option<Outage>>,
     /// Zero unless the request is in a queue.
     pub queue_position: watch::Sender<u32>,
     /// Outages since the request last advanced.
@@ -69,6 +71,7 @@ impl<'a> Relay<'a> {
             plan_epoch: None,
             output_chain: None,
             outage: watch::Sender::new(None),
+            preemption: watch::Sender::new(None),
             queue_position: watch::Sender::new(0),
             outage_count: 0,
             processed_tokens: 0,
@@ -79,6 +82,7 @@ impl<'a> Relay<'a> {
     pub async fn run_connection(&mut self, chain: ChainId, connection: Connection) -> Result<(), GenerationError> {
         let (mut reader, mut writer) = tokio::io::split(connection);
         self.stream.set_chain(Some(chain));
+        self.preemption.send_replace(None);
         // A stream that moves counts as new, so that it preempts none of that chain's own.
         if self.output.tokens.is_empty() || self.chain != Some(chain) {
             self.submission_time = Instant::now();
@@ -115,11 +119,14 @@ impl<'a> Relay<'a> {
     /// Does nothing during an outage.
     pub async fn begin_outage(&mut self) {
         if self.outage.borrow().is_none() {
-            let (plan_epoch, delivered_tokens) = (self.plan_epoch, self.output.tokens.clone());
-            self.outage.send_replace(Some(Outage { start_time: Instant::now(), plan_epoch, delivered_tokens }));
+            self.outage.send_replace(Some(self.build_outage()));
             self.outage_count += 1;
             _ = self.client.send(GenerationEvent::Waiting(WaitReason::StageUnavailable)).await;
         }
+    }
+
+    fn build_outage(&self) -> Outage {
+        Outage { start_time: Instant::now(), plan_epoch: self.plan_epoch, delivered_tokens: self.output.tokens.clone() }
     }
 
     /// The outer error is the connection's, the inner one the chain's.
@@ -146,6 +153,9 @@ impl<'a> Relay<'a> {
             } else {
                 0
             });
+            let preemption = (event == GenerationEvent::Waiting(WaitReason::Preempted)).then(|| self.build_outage());
+            self.preemption
+                .send_if_modified(|current| std::mem::replace(current, preemption).is_some() || current.is_some());
             let mut chain_event = None;
             match &event {
                 GenerationEvent::Failed(error) => return Ok(Err(error.clone())),
@@ -174,7 +184,7 @@ impl<'a> Relay<'a> {
                     if self.output_chain.replace(chain) != Some(chain) {
                         chain_event = Some(GenerationEvent::Chain(chain));
                     }
-                    self.output.tokens.push(token.id);
+                    self.output.add_tokens(&[token.id]);
                     self.outage_count = 0;
                 }
                 GenerationEvent::Finished(_) => self.output.is_finished = true,

@@ -9,9 +9,11 @@ mod maintenance;
 mod outages;
 mod paths;
 mod short_outages;
+mod slow_stages;
 mod soak;
 mod stage_failures;
 mod standbys;
+mod takeovers;
 
 use super::{FaultKind, Harness, Topology, changes::PlanChange};
 use crate::load::RequestRecord;
@@ -19,6 +21,7 @@ use crate::status::{ChainStatus, ClusterStatus};
 use anyhow::{Context, Result, ensure};
 use paths::PathFault;
 use short_outages::{OUTAGE_SECONDS, outlast_outages, outlast_outages_beside_spare};
+use slow_stages::Slowdown;
 use std::time::Duration;
 
 /// A plan that has lasted this long is taken as settled.
@@ -46,6 +49,24 @@ pub enum Case {
     StandbyAfterCutOff,
     /// The same when a stage is paused
     StandbyAfterPause,
+    /// The same when first and last stages on Wi-Fi are frozen, three times
+    RepeatedLids,
+    /// The same when all wireless stages leave
+    WirelessStagesLeave,
+    /// The same when a draining chain loses a stage
+    LossDuringDrain,
+    /// Streams continue within 20 s when a stage's paths drop large packets before its standby is copied
+    LargePacketLossDuringCopies,
+    /// `pause` on a stage frees its memory within 2 s, and streams continue within 4 s
+    PauseCommand,
+    /// No request waits for over 4 s when the plan changes while long answers keep starting
+    ChangeUnderAnswers,
+    /// A retry on another node regains its text in under half of the time, after the loss of the client's node
+    RetryAfterNodeLoss,
+    /// A stage that becomes five times slower is named within 20 s, and its streams move within 60 s
+    ThrottledStage,
+    /// The same when its owner keeps its core busy
+    BusyStageOwner,
     /// No stream fails when a stage is paused for 30 s and no standby can take over
     ShortPause,
     /// The same when it is cut off
@@ -135,6 +156,12 @@ impl Case {
             Self::StandbyAfterKill | Self::StandbyAfterLeaderKill => Topology::Triple,
             Self::StandbyAfterCutOff | Self::StandbyAfterPause => Topology::Triple,
             Self::UnlistedRepair | Self::UnlistedRepairAfterPause | Self::UnlistedRepairAfterCutOff => Topology::Triple,
+            Self::RepeatedLids => Topology::Wireless,
+            Self::WirelessStagesLeave => Topology::NeededLaptops,
+            Self::LossDuringDrain => Topology::Large,
+            Self::ChangeUnderAnswers => Topology::Pair,
+            Self::LargePacketLossDuringCopies | Self::PauseCommand | Self::RetryAfterNodeLoss => Topology::Triple,
+            Self::ThrottledStage | Self::BusyStageOwner => Topology::Triple,
             Self::QuorumLoss => Topology::Spacious,
             Self::LargePacketLoss | Self::LeaderLargePacketLoss | Self::SlowPath => Topology::Spacious,
             Self::IsolatedPair => Topology::Wireless,
@@ -189,6 +216,15 @@ impl Case {
             Self::ShortPauseBesideSpare => outlast_outages_beside_spare(harness, FaultKind::Pause).await,
             Self::ShortCutOffBesideSpare => outlast_outages_beside_spare(harness, FaultKind::OutboundLoss).await,
             Self::ShortRestartBesideSpare => outlast_outages_beside_spare(harness, FaultKind::Kill).await,
+            Self::RepeatedLids => takeovers::close_lids(harness).await,
+            Self::WirelessStagesLeave => takeovers::remove_wireless_stages(harness).await,
+            Self::LossDuringDrain => takeovers::lose_stage_during_drain(harness).await,
+            Self::LargePacketLossDuringCopies => takeovers::drop_large_packets_during_copies(harness).await,
+            Self::PauseCommand => takeovers::pause_stage(harness).await,
+            Self::ChangeUnderAnswers => takeovers::change_plan_under_answers(harness).await,
+            Self::RetryAfterNodeLoss => takeovers::retry_on_another_node(harness).await,
+            Self::ThrottledStage => slow_stages::replace_slow_stage(harness, Slowdown::Throttling).await,
+            Self::BusyStageOwner => slow_stages::replace_slow_stage(harness, Slowdown::BusyOwner).await,
             Self::StoredPages => durability::follow_stored_pages(harness).await,
             Self::SpareTakeover => stage_failures::time_spare_takeover(harness, false).await,
             Self::LeaderTakeover => stage_failures::time_spare_takeover(harness, true).await,

@@ -21,7 +21,7 @@ pub enum PathFault {
 }
 
 impl Harness {
-    fn inject_path_fault(&self, fault: PathFault, node_index: usize) -> Result<()> {
+    pub(super) fn inject_path_fault(&self, fault: PathFault, node_index: usize) -> Result<()> {
         self.add_note(format!("inject {fault:?} on {}", self.get_host_name(node_index)));
         let network = self.testbed.get_network()?;
         match fault {
@@ -37,7 +37,7 @@ impl Harness {
         }
     }
 
-    fn restore_paths(&self, node_index: usize) -> Result<()> {
+    pub(super) fn restore_paths(&self, node_index: usize) -> Result<()> {
         let network = self.testbed.get_network()?;
         network.set_link_conditions(node_index, 0, &self.testbed.fleet.machines[node_index].links[0])?;
         network.heal_partitions()

@@ -1,0 +1,214 @@
+//! Cases in which machines leave, or the plan changes, while long answers keep starting in every slot.
+
+use super::{outages::split_wired_nodes, paths::PathFault, stage_failures::form_pair_with_spare};
+use crate::faults::harness::{HANG_TIMEOUT, RECOVERY_TIMEOUT};
+use crate::faults::{FaultKind, Harness};
+use crate::load::{ChatClient, RequestRecord, get_unix_time};
+use crate::status::ClusterStatus;
+use crate::wait_until;
+use anyhow::{Context, Result, ensure};
+use layerpool_fleet::Link;
+use std::time::{Duration, Instant};
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+/// The time to read layers and pages is left out, which only makes the limits stricter.
+const MAX_GAP_SECONDS: f64 = 8.0;
+const MAX_PLANNED_GAP_SECONDS: f64 = 4.0;
+const MAX_PATH_GAP_SECONDS: f64 = 20.0;
+const MAX_PAUSE_DURATION: Duration = Duration::from_secs(2);
+const OUTPUT_TOKENS: usize = 800;
+/// For each slot. They outlast every case.
+const MAX_ANSWER_COUNT: usize = 50;
+/// Between the first answers of two slots, so that answers of all ages run.
+const START_INTERVAL: Duration = Duration::from_millis(500);
+const WARM_UP_DURATION: Duration = Duration::from_secs(5);
+const RETRIED_CHUNK_COUNT: usize = 400;
+
+impl Harness {
+    /// Keeps a long answer running in every slot. None starts once the result is dropped.
+    pub(super) fn repeat_answers(&mut self, node_indices: &[usize]) -> DropGuard {
+        let cancellation = CancellationToken::new();
+        for (slot, &index) in (0..self.get_session_count()).zip(node_indices.iter().cycle()) {
+            let client = ChatClient::new(&self.cluster.nodes[index].endpoint, HANG_TIMEOUT);
+            let requests = Vec::from_iter((0..MAX_ANSWER_COUNT).map(|_| self.create_request(20, OUTPUT_TOKENS)));
+            let (recorder, cancellation) = (self.recorder.clone(), cancellation.clone());
+            self.requests.spawn(async move {
+                tokio::time::sleep(START_INTERVAL * slot).await;
+                for request in requests.into_iter().take_while(|_| !cancellation.is_cancelled()) {
+                    let record = client.record_request(request).await;
+                    recorder.lock().requests.push(record);
+                }
+            });
+        }
+        cancellation.drop_guard()
+    }
+
+    /// Requires that streams have moved, that none failed, and that no token, the first included, took over `max_seconds`.
+    async fn check_answers(&mut self, answers: DropGuard, start_time: f64, max_seconds: f64) -> Result<String> {
+        drop(answers);
+        let request_count = self.check_no_request_failed(start_time).await?;
+        let records = self.collect_requests(start_time).await;
+        let moved_count = records.iter().filter(|record| record.chains.len() > 1).count();
+        let gaps = records.iter().flat_map(|record| record.list_gaps().chain(record.get_time_to_first_token()));
+        let seconds = gaps.fold(0.0, f64::max);
+        let summary =
+            format!("{moved_count} of {request_count} streams moved, and the longest wait was {seconds:.2} s");
+        ensure!(moved_count > 0 && seconds <= max_seconds, "{summary}; expected a move, and {max_seconds} s at most");
+        Ok(summary)
+    }
+
+    /// Waits until a chain serves and none names a node of `lost_indices`.
+    async fn wait_until_replaced(&self, lost_indices: &[usize]) -> Result<ClusterStatus> {
+        let check_stages = async || {
+            let status = self.fetch_status(self.list_other_nodes(lost_indices)[0]).await?;
+            let is_used = self.list_stage_nodes(&status.chains)?.iter().any(|index| lost_indices.contains(index));
+            ensure!(status.count_serving_slots() > 0 && !is_used, "{}", status.describe_state());
+            Ok(status)
+        };
+        wait_until("another chain serves", RECOVERY_TIMEOUT, check_stages).await
+    }
+
+    async fn wait_until_covered(&mut self) -> Result<ClusterStatus> {
+        let is_covered = |status: &ClusterStatus| {
+            let mut losses = status.coverage.iter().chain(&status.wireless_coverage);
+            !status.coverage.is_empty() && losses.all(|loss| loss.slot_count > 0 && loss.missing_bytes == 0)
+        };
+        self.cluster.wait_for_status("every loss has a ready standby", 2 * RECOVERY_TIMEOUT, is_covered).await
+    }
+}
+
+/// Freezes the first, the last and again the first stage other than the client's node, as when laptops are closed.
+pub async fn close_lids(harness: &mut Harness) -> Result<String> {
+    harness.form_settled_cluster().await?;
+    let status = harness.wait_until_covered().await?;
+    let client_index = harness.list_stage_nodes(&status.chains)?[1];
+    let (start_time, answers) = (get_unix_time(), harness.repeat_answers(&[client_index]));
+    for is_first in [true, false, true] {
+        harness.monitor_nodes(3 * WARM_UP_DURATION).await?;
+        let status = harness.wait_until_covered().await?;
+        let mut stages =
+            harness.list_stage_nodes(status.list_serving_chains())?.into_iter().filter(|&index| index != client_index);
+        let target =
+            if is_first { stages.next() } else { stages.next_back() }.context("the case needs a second stage")?;
+        let fault = harness.inject_fault(FaultKind::Pause, target, target).await?;
+        harness.wait_until_replaced(&[target]).await?;
+        harness.monitor_nodes(WARM_UP_DURATION).await?;
+        harness.undo_fault(fault).await?;
+    }
+    let summary = harness.check_answers(answers, start_time, MAX_GAP_SECONDS).await?;
+    harness.wait_until_recovered().await.map(|_| summary)
+}
+
+pub async fn remove_wireless_stages(harness: &mut Harness) -> Result<String> {
+    harness.form_settled_cluster().await?;
+    let status = harness.wait_until_covered().await?;
+    let slot_count =
+        status.wireless_coverage.as_ref().context("status has no row for the wireless machines")?.slot_count;
+    let (wired, wireless) = split_wired_nodes(harness);
+    // Streams beyond the standby's slots may wait for room.
+    harness.cluster.options.session_count = slot_count;
+    let (start_time, answers) = (get_unix_time(), harness.repeat_answers(&wired));
+    harness.cluster.options.session_count = status.count_serving_slots();
+    harness.monitor_nodes(WARM_UP_DURATION).await?;
+    wireless.iter().try_for_each(|&index| harness.pause_node(index))?;
+    harness.wait_until_replaced(&wireless).await?;
+    let summary = harness.check_answers(answers, start_time, MAX_GAP_SECONDS).await?;
+    wireless.iter().try_for_each(|&index| harness.resume_node(index))?;
+    harness.wait_until_recovered().await.map(|_| summary)
+}
+
+pub async fn pause_stage(harness: &mut Harness) -> Result<String> {
+    form_pair_with_spare(harness).await?;
+    let (start_time, answers) = (get_unix_time(), harness.repeat_answers(&[0, 1, 2]));
+    harness.monitor_nodes(WARM_UP_DURATION).await?;
+    let (command_time, output) = (Instant::now(), harness.cluster.nodes[1].run_cli(&["pause"])?);
+    let duration = command_time.elapsed();
+    ensure!(
+        output.contains("Freed") && duration <= MAX_PAUSE_DURATION,
+        "after {duration:?}, `pause` printed {output:?}"
+    );
+    harness.wait_until_replaced(&[1]).await?;
+    let summary = harness.check_answers(answers, start_time, MAX_PLANNED_GAP_SECONDS).await?;
+    Ok(format!("the memory was free after {duration:.2?}; {summary}"))
+}
+
+/// No machine has room for the old and the new chain together.
+pub async fn change_plan_under_answers(harness: &mut Harness) -> Result<String> {
+    harness.form_settled_cluster().await?;
+    harness.cluster.options.session_count -= 1;
+    let (start_time, answers) = (get_unix_time(), harness.repeat_answers(&[0]));
+    harness.monitor_nodes(WARM_UP_DURATION).await?;
+    let sessions = format!("--sessions={}", harness.get_session_count());
+    let mut command = harness.cluster.nodes[0].create_cli_command(&["model", "set", &sessions]);
+    let output = tokio::task::spawn_blocking(move || command.output()).await??;
+    ensure!(output.status.success(), "`model set` failed: {}", String::from_utf8_lossy(&output.stderr));
+    let summary = harness.check_answers(answers, start_time, MAX_PLANNED_GAP_SECONDS).await?;
+    harness.wait_until_recovered().await.map(|_| summary)
+}
+
+/// The spare has copied only a part of its shards, and the creator has all of them.
+pub async fn drop_large_packets_during_copies(harness: &mut Harness) -> Result<String> {
+    let (testbed, link) = (harness.testbed.clone(), harness.testbed.fleet.machines[2].links[0]);
+    testbed.get_network()?.set_link_conditions(2, 0, &Link { download_bits_per_second: 150_000_000, ..link })?;
+    harness.start_creator().await?;
+    harness.start_nodes(&[1]).await?;
+    harness.wait_until_recovered().await?;
+    harness.start_nodes(&[2]).await?;
+    let name = harness.cluster.nodes[1].name.clone();
+    let is_copying =
+        |status: &ClusterStatus| status.coverage.iter().any(|loss| loss.node == name && loss.missing_bytes > 0);
+    harness.cluster.wait_for_status("a standby is listed", RECOVERY_TIMEOUT, is_copying).await?;
+    let (start_time, answers) = (get_unix_time(), harness.repeat_answers(&[0, 2]));
+    harness.monitor_nodes(WARM_UP_DURATION).await?;
+    ensure!(is_copying(&harness.fetch_status(0).await?), "the case needs copies that are incomplete");
+    harness.inject_path_fault(PathFault::DroppedLargePackets, 1)?;
+    harness.wait_until_replaced(&[1]).await?;
+    let summary = harness.check_answers(answers, start_time, MAX_PATH_GAP_SECONDS).await?;
+    harness.restore_paths(1)?;
+    harness.wait_until_recovered().await.map(|_| summary)
+}
+
+/// The client's node is the first stage, and is killed.
+pub async fn retry_on_another_node(harness: &mut Harness) -> Result<String> {
+    let status = form_pair_with_spare(harness).await?;
+    let target = harness.list_stage_nodes(&status.chains)?[0];
+    let [client, other_client] = [target, harness.list_other_nodes(&[target])[0]]
+        .map(|index| ChatClient::new(&harness.cluster.nodes[index].endpoint, HANG_TIMEOUT));
+    let request = harness.create_request(20, OUTPUT_TOKENS);
+    let kill_node = |record: &RequestRecord| {
+        if record.chunk_times.len() == RETRIED_CHUNK_COUNT {
+            harness.kill_node(target);
+        }
+    };
+    let broken = client.observe_request(request.clone(), kill_node).await;
+    harness.wait_until_replaced(&[target]).await?;
+    let retry = other_client.complete_request(request).await?;
+    // The output of the last second is not copied.
+    let [seconds, retry_seconds] = [&broken, &retry].map(|record| {
+        record.chunk_times.get(RETRIED_CHUNK_COUNT / 2).map_or(f64::NAN, |time| time - record.chunk_times[0])
+    });
+    harness.recorder.lock().requests.extend([broken, retry]);
+    let summary = format!("the retry regained the text of {seconds:.2} s in {retry_seconds:.2} s");
+    ensure!(retry_seconds <= seconds / 2.0, "{summary}");
+    harness.start_nodes(&[target]).await?;
+    harness.wait_until_recovered().await.map(|_| summary)
+}
+
+/// The stage that a draining chain shares with its successor is killed.
+pub async fn lose_stage_during_drain(harness: &mut Harness) -> Result<String> {
+    let status = harness.form_settled_cluster().await?;
+    harness.wait_until_covered().await?;
+    let stages = harness.list_stage_nodes(&status.chains)?;
+    let (start_time, answers) = (get_unix_time(), harness.repeat_answers(&stages[..1]));
+    harness.monitor_nodes(WARM_UP_DURATION).await?;
+    let mut command = harness.cluster.nodes[stages[0]].create_cli_command(&["drain"]);
+    let drain = tokio::task::spawn_blocking(move || command.output());
+    let is_draining = |status: &ClusterStatus| status.chains.iter().any(|chain| chain.state == "draining");
+    harness.cluster.wait_for_status("the chain drains", RECOVERY_TIMEOUT, is_draining).await?;
+    let fault = harness.inject_fault(FaultKind::Kill, stages[1], stages[1]).await?;
+    let summary = harness.check_answers(answers, start_time, MAX_GAP_SECONDS).await?;
+    harness.undo_fault(fault).await?;
+    let output = drain.await??;
+    ensure!(output.status.success(), "`drain` failed: {}", String::from_utf8_lossy(&output.stderr));
+    harness.wait_until_recovered().await.map(|_| summary)
+}
