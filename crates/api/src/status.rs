@@ -138,6 +138,8 @@ pub struct StageStatus {
     pub state: StageState,
     pub first_layer: u32,
     pub layer_count: u32,
+    #[serde(default)]
+    pub has_prediction_layer: bool,
     pub weight_bytes: u64,
     pub cache_bytes: u64,
     pub scratch_bytes: u64,

@@ -33,6 +33,10 @@ enum Request {
         #[serde(default)]
         is_output_free: bool,
     },
+    DraftLogits {
+        tokens: Vec<u32>,
+        draft_count: usize,
+    },
     Logits {
         tokens: Vec<u32>,
     },
@@ -82,6 +86,9 @@ fn answer_request(model: &ModelFile, tokenizer: &Arc<Tokenizer>, request: Reques
             });
             json!({"calls": calls.collect::<anyhow::Result<Value>>()?})
         }
+        Request::DraftLogits { tokens, draft_count } => {
+            json!({"logits": list_draft_logits(model, &tokens, draft_count)?})
+        }
         Request::Logits { tokens } => {
             let float_model = dequantize_model(model)?;
             json!({
@@ -109,6 +116,31 @@ fn compute_logits(model: &ModelFile, tokens: &[u32]) -> anyhow::Result<Vec<Vec<f
     let mut reference = Reference::load_model(model, tokens.len() as u32, 1, Isa::detect_best())?;
     reference.evaluate_tokens(tokens, |position, logits| rows[position] = logits.to_vec())?;
     Ok(rows)
+}
+
+/// For each position, the logits of `draft_count` steps of the prediction layer, which is given the following `tokens`.
+fn list_draft_logits(model: &ModelFile, tokens: &[u32], draft_count: usize) -> anyhow::Result<Vec<Vec<Vec<f32>>>> {
+    let (header, pool) = (model.get_header(), &mut ComputePool::new(1, Isa::detect_best())?);
+    let (shards, page_count) =
+        (load_all_shards(model, pool)?, (tokens.len() as u32).div_ceil(layerpool_types::PAGE_TOKENS));
+    let mut stage = StageModel::new(header, 0..header.config.layer_count as u32, shards.clone(), page_count)?
+        .with_prediction_layer(&shards, 1)?;
+    let (page_table, mut previous_row, mut results) = (&Vec::from_iter(0..page_count), None, Vec::new());
+    for (start_position, window) in (0..).zip(tokens.windows(1 + draft_count)) {
+        let mut row = vec![0.0; stage.get_row_width()];
+        stage.embed_tokens(&window[..1], &mut row)?;
+        let mut segments = [Segment { activations: &mut row, start_position, page_table, state: Default::default() }];
+        stage.run_layers(pool, stage.get_layer_range(), &mut segments)?;
+        stage.store_prediction_rows(pool, &segments[0], &window[..1], previous_row.as_deref())?;
+        let (mut state, mut steps) = (stage.start_drafts(0, &row, start_position, page_table)?, Vec::new());
+        for &token in &window[1..] {
+            stage.advance_drafts(pool, &mut [&mut state], &[token])?;
+            stage.compute_draft_logits(pool, &[&state], |_, logits| steps.push(logits.to_vec()))?;
+        }
+        results.push(steps);
+        previous_row = Some(row);
+    }
+    Ok(results)
 }
 
 /// For each layer with an indexer and each token that cannot attend to all earlier ones, the selected positions.

@@ -13,7 +13,7 @@ const MAX_LOGIT_ROWS: usize = 12;
 
 pub(crate) struct Head {
     streams: Streams,
-    norm: Vector,
+    pub norm: Vector,
     output: Matrix,
 }
 
@@ -73,11 +73,12 @@ impl Head {
         }
     }
 
+    /// `norm` is that of `self`, or a prediction layer's.
     pub fn compute_logits(
         &self,
         pool: &mut ComputePool,
         config: &ModelConfig,
-        weights: &[u8],
+        (weights, norm): (&[u8], &[f32]),
         mut arena: Arena,
         rows: &[&[f32]],
         mut receive_logits: impl FnMut(usize, &[f32]),
@@ -91,7 +92,7 @@ impl Head {
                 row.store_normalized(
                     isa,
                     combined.as_ref().map_or(&rows[row_index][..config.hidden_size], |rows| rows.get_row(row_index)),
-                    self.norm.get_values(weights),
+                    norm,
                     config.norm_epsilon,
                 );
             });

@@ -36,5 +36,5 @@ pub use reference::{Reference, load_all_shards};
 pub use sampler::Sampler;
 pub use shard::{LoadedShard, load_shard};
 pub use speed::{SpeedMeasurement, combine_measured_speeds, measure_speed};
-pub use stage::{OwnedSegment, StageModel};
+pub use stage::{DraftState, OwnedSegment, StageModel};
 pub use streaming_reference::{RecordedAnswer, StreamingReference, divide_answers};

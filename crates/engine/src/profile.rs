@@ -5,6 +5,7 @@ use crate::head::Head;
 use crate::kv_cache::KvGeometry;
 use crate::layer::Layer;
 use crate::layout::{ShardLayout, Storage};
+use crate::stage::PredictionWeights;
 use crate::state_cache::measure_state;
 use crate::workspace::WorkspaceSize;
 use crate::{EngineError, sampler};
@@ -88,18 +89,30 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
         let profile = add_state_costs(profile_weights(header, &layout), config, layer_index as usize);
         layers.push(add_attention_costs(profile, config, &geometry, layer.cache_kind));
     }
+    let prediction =
+        header.shards.contains_key(&ShardKey::Prediction).then(|| ShardLayout::new(header, ShardKey::Prediction));
+    let prediction = prediction.transpose()?;
+    read_buffer_bytes = read_buffer_bytes.max(prediction.as_ref().map_or(0, ShardLayout::count_read_buffer_bytes));
     let row_table_bytes = sizes.0.iter().map(|size| size.count_row_table_bytes(config)).sum();
     let buffer_bytes = [row_table_bytes, MAX_CONCURRENT_LOAD_COUNT * read_buffer_bytes];
     let scratch_bytes = sizes.0.iter().map(|size| size.arena_bytes).chain(buffer_bytes).map(count_resident_bytes).sum();
-    // The head uses the first workspace, and enlarges it if necessary.
+    // The head and the prediction layer use the first workspace, and enlarge it if necessary.
     let arena_bytes = sizes.0[0].arena_bytes;
     sizes.include_head(&Head::new(config, &head_layout)?);
+    let profile_prediction = |layout: ShardLayout| {
+        let (layer, size) = (Layer::new(config, &layout)?, &mut sizes.0[0]);
+        size.arena_bytes = size.arena_bytes.max(PredictionWeights::new(&layout)?.count_arena_bytes(config, &layer)?)
+            + PredictionWeights::count_row_values(config) * size_of::<f32>();
+        Ok::<_, EngineError>(add_attention_costs(profile_weights(header, &layout), config, &geometry, layer.cache_kind))
+    };
+    let prediction = prediction.map(profile_prediction).transpose()?;
     let head_arena_bytes = sizes.0[0].arena_bytes - arena_bytes;
     Ok(ModelProfile {
         name: header.name.clone(),
         embedding: profile_weights(header, &ShardLayout::new(header, ShardKey::Embedding)?),
         layers,
         head: profile_weights(header, &head_layout),
+        prediction,
         metadata_bytes: header.metadata_bytes,
         expert_count: config.experts.as_ref().map_or(0, |experts| experts.count as u32),
         active_expert_count: config.experts.as_ref().map_or(0, |experts| experts.active_count as u32),

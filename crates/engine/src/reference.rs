@@ -19,8 +19,16 @@ pub struct Reference {
 
 /// Loads every weight shard of `model`, on the threads of `pool`.
 pub fn load_all_shards(model: &ModelFile, pool: &mut ComputePool) -> Result<Vec<Arc<LoadedShard>>, EngineError> {
+    load_shards(model, pool, |_| true)
+}
+
+fn load_shards(
+    model: &ModelFile,
+    pool: &mut ComputePool,
+    is_included: fn(&ShardKey) -> bool,
+) -> Result<Vec<Arc<LoadedShard>>, EngineError> {
     let (header, isa) = (model.get_header(), pool.get_isa());
-    let keys: Vec<ShardKey> = header.shards.keys().copied().collect();
+    let keys: Vec<ShardKey> = header.shards.keys().copied().filter(is_included).collect();
     let shards = Mutex::new(Vec::new());
     pool.run_tasks(keys.len(), &|index| {
         let shard = load_shard(header, keys[index], isa, &mut model.open_shard(keys[index]));
@@ -39,7 +47,7 @@ impl Reference {
         let header = model.get_header();
         let mut pool = ComputePool::new(thread_count, isa)?;
         let page_count = context_tokens.div_ceil(PAGE_TOKENS);
-        let shards = load_all_shards(model, &mut pool)?;
+        let shards = load_shards(model, &mut pool, |&key| key != ShardKey::Prediction)?;
         let stage = StageModel::new(header, 0..header.config.layer_count as u32, shards, page_count)?
             .with_vocabulary(&model.get_metadata().vocabulary)?;
         Ok(Self { pool, stage, context_tokens, page_table: (0..page_count).collect(), activations: Vec::new() })

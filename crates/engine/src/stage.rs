@@ -1,9 +1,12 @@
 //! A range of layers with their cache and scratch memory.
 
 mod background;
+mod prediction;
 mod states;
 
 pub use background::OwnedSegment;
+pub use prediction::DraftState;
+pub(crate) use prediction::PredictionWeights;
 
 use crate::batch::{Segment, check_tokens};
 use crate::error::ensure_argument;
@@ -20,6 +23,7 @@ use layerpool_model::{ModelConfig, ModelHeader};
 use layerpool_tokenizer::{Tokenizer, Vocabulary};
 use layerpool_types::{SamplingParameters, ShardKey, StateCapacity};
 use parking_lot::Mutex;
+use prediction::PredictionLayer;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -29,6 +33,7 @@ pub struct StageModel {
     embedding: Option<Arc<LoadedShard>>,
     layers: Arc<StageLayers>,
     head: Option<(Head, Arc<LoadedShard>)>,
+    prediction: Option<PredictionLayer>,
     grammar_compiler: Option<Arc<GrammarCompiler>>,
     cache: Arc<Mutex<KvCache>>,
     /// Those that no background layer holds. The first is never lent, and also serves the head.
@@ -72,7 +77,8 @@ impl StageModel {
             cache: Arc::new(Mutex::new(KvCache::new(geometry, &cache_kinds, page_count as usize)?)),
             workspaces: sizes.0.into_iter().map(|size| Workspace::new(&config, size)).collect::<Result<_, _>>()?,
             background_layers: Vec::new(),
-            layers: Arc::new(StageLayers { config, layers, page_count }),
+            layers: Arc::new(StageLayers { config, layers, page_count, only_stores: false }),
+            prediction: None,
             grammar_compiler: None,
             layer_range,
             head,
@@ -127,32 +133,18 @@ impl StageModel {
         crate::KvRowLayout::new(self.cache.lock().geometry)
     }
 
-    pub fn access_page(&mut self, page: u32, access: crate::PageAccess) -> Result<(), EngineError> {
+    /// A prediction layer follows the stage's other layers.
+    pub fn access_page(&mut self, page: u32, mut access: crate::PageAccess) -> Result<(), EngineError> {
+        if let Some(prediction) = &mut self.prediction {
+            access = prediction.access_page(page, access)?;
+        }
         self.cache.lock().access_page(page as usize, access)
     }
 
     /// Writes one row of `activations` for each token.
     pub fn embed_tokens(&self, tokens: &[u32], activations: &mut [f32]) -> Result<(), EngineError> {
         let shard = self.embedding.as_ref().ok_or(EngineError::MissingShard(ShardKey::Embedding))?;
-        let config @ &ModelConfig { hidden_size, vocabulary_size, embedding_scale, .. } = &self.layers.config;
-        let (length, token_count, row_width) = (activations.len(), tokens.len(), self.get_row_width());
-        ensure_argument!(
-            length == token_count * row_width,
-            "activations has {length} values; expected {token_count} rows of row_width {row_width}"
-        );
-        check_tokens(tokens.iter().copied(), vocabulary_size)?;
-        let (table, _) = &shard.layout.tensors[0];
-        let row_bytes = table.byte_count as usize / vocabulary_size;
-        for (&token, row) in tokens.iter().zip(activations.chunks_exact_mut(row_width)) {
-            if let Some(column) = config.get_token_column() {
-                row[column] = f32::from_bits(token);
-            }
-            let (row, other_streams) = row[..config.get_residual_width()].split_at_mut(hidden_size);
-            table.tensor_type.dequantize_row(&shard.weights[token as usize * row_bytes..][..row_bytes], row);
-            row.iter_mut().for_each(|value| *value *= embedding_scale);
-            other_streams.chunks_exact_mut(hidden_size).for_each(|stream| stream.copy_from_slice(row));
-        }
-        Ok(())
+        embed_rows(&self.layers.config, shard, tokens, activations)
     }
 
     /// Runs `layers`, which are absolute indexes inside the stage's range, on up to `get_max_batch_rows` rows. Each
@@ -194,7 +186,8 @@ impl StageModel {
             ensure_argument!(row.len() == row_width, "a row has {} values; expected row_width {row_width}", row.len());
         }
         let arena = self.workspaces[0].open_arena();
-        head.compute_logits(pool, &self.layers.config, &shard.weights, arena, rows, receive_logits);
+        let weights = (&shard.weights[..], head.norm.get_values(&shard.weights));
+        head.compute_logits(pool, &self.layers.config, weights, arena, rows, receive_logits);
         Ok(())
     }
 
@@ -206,6 +199,36 @@ impl StageModel {
             "source_page {source_page} or destination_page {destination_page} is not below page_count {page_count}"
         );
         self.cache.lock().copy_page(source_page as usize, destination_page as usize);
+        if let Some(prediction) = &mut self.prediction {
+            prediction.cache.copy_page(source_page as usize, destination_page as usize);
+        }
         Ok(())
     }
+}
+
+fn embed_rows(
+    config: &ModelConfig,
+    shard: &LoadedShard,
+    tokens: &[u32],
+    activations: &mut [f32],
+) -> Result<(), EngineError> {
+    let &ModelConfig { hidden_size, vocabulary_size, embedding_scale, .. } = config;
+    let (length, token_count, row_width) = (activations.len(), tokens.len(), config.get_row_width());
+    ensure_argument!(
+        length == token_count * row_width,
+        "activations has {length} values; expected {token_count} rows of row_width {row_width}"
+    );
+    check_tokens(tokens.iter().copied(), vocabulary_size)?;
+    let (table, _) = &shard.layout.tensors[0];
+    let row_bytes = table.byte_count as usize / vocabulary_size;
+    for (&token, row) in tokens.iter().zip(activations.chunks_exact_mut(row_width)) {
+        if let Some(column) = config.get_token_column() {
+            row[column] = f32::from_bits(token);
+        }
+        let (row, other_streams) = row[..config.get_residual_width()].split_at_mut(hidden_size);
+        table.tensor_type.dequantize_row(&shard.weights[token as usize * row_bytes..][..row_bytes], row);
+        row.iter_mut().for_each(|value| *value *= embedding_scale);
+        other_streams.chunks_exact_mut(hidden_size).for_each(|stream| stream.copy_from_slice(row));
+    }
+    Ok(())
 }

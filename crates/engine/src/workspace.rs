@@ -9,6 +9,7 @@ use crate::layer::{Layer, LayerContext};
 use crate::{ComputePool, EngineError, LoadedShard};
 use layerpool_model::{CacheKind, ModelConfig};
 use layerpool_platform::HugePageBuffer;
+use layerpool_types::ShardKey;
 use std::sync::Arc;
 
 /// What all passes of a stage read.
@@ -16,6 +17,8 @@ pub(crate) struct StageLayers {
     pub config: ModelConfig,
     pub layers: Vec<(Layer, Arc<LoadedShard>)>,
     pub page_count: u32,
+    /// `LayerContext::only_stores`.
+    pub only_stores: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -47,6 +50,13 @@ impl Workspace {
         })
     }
 
+    pub fn reserve_arena(&mut self, byte_count: usize) -> Result<(), EngineError> {
+        if byte_count > self.scratch.len() {
+            self.scratch = reserve_buffer(byte_count)?;
+        }
+        Ok(())
+    }
+
     pub fn open_arena(&mut self) -> Arena<'_> {
         Arena::new(&mut self.scratch)
     }
@@ -60,7 +70,7 @@ impl Workspace {
         cache: LayerCache,
         segments: &mut [Segment],
     ) -> Result<(), EngineError> {
-        let &StageLayers { ref config, ref layers, page_count } = stage;
+        let &StageLayers { ref config, ref layers, page_count, only_stores } = stage;
         let limits = BatchLimits { config, max_row_count: self.max_row_count, page_count };
         let mut batch = Batch::new(segments, &limits, &mut self.batch_rows)?;
         if batch.get_rows().is_empty() {
@@ -73,6 +83,7 @@ impl Workspace {
         cache.states.check_batch(&batch)?;
         self.rope.update_rows(pool.get_isa(), batch.get_rows());
         let mut attention_plan = AttentionPlan::new(cache.geometry, cache_kind);
+        attention_plan.skips_first_position = layers[layer_index].1.get_key() == ShardKey::Prediction;
         let max_partial_length = count_partial_values(&cache.geometry, config.context_limit);
         attention_plan.add_spans(batch.list_spans(), pool.get_phase_thread_count(), max_partial_length);
         let ((layer, shard), (next_layer, next_shard)) =
@@ -86,6 +97,7 @@ impl Workspace {
             rope: &self.rope,
             attention_plan: &attention_plan,
             next_layer: (next_layer, &next_shard.weights),
+            only_stores,
         };
         layer.run_rows(&mut context, Arena::new(&mut self.scratch));
         context.cache.states.record_batch(context.batch);

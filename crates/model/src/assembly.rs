@@ -7,8 +7,10 @@ use crate::expert_groups::restore_expert_groups;
 use crate::expert_table::{is_expert_table, restrict_entries};
 use crate::fused_tensors::split_fused_tensors;
 use crate::properties::Properties;
-use crate::tensor_list::{list_tensors, list_weight_shards, qualify_name};
-use crate::{ModelError, ModelFile, ModelHeader, ModelMetadata, Result, RopeLayout, SamplingDefaults, TensorInfo};
+use crate::tensor_list::{ExpectedTensor, list_tensors, list_weight_shards, qualify_name};
+use crate::{
+    ModelConfig, ModelError, ModelFile, ModelHeader, ModelMetadata, Result, RopeLayout, SamplingDefaults, TensorInfo,
+};
 use layerpool_kernels::TensorType;
 use layerpool_tokenizer::Vocabulary;
 use layerpool_types::ShardKey;
@@ -77,44 +79,80 @@ pub fn assemble_model(model: StoredModel) -> Result<ModelFile> {
 
     let (mut shards, mut extents) = (BTreeMap::new(), BTreeMap::new());
     for key in list_weight_shards(&config) {
-        let expected_tensors = list_tensors(architecture, &config, key);
-        split_fused_tensors(&config, key, &expected_tensors, &mut tensors)?;
-        let (mut infos, mut parts) = (Vec::new(), Vec::new());
-        for expected in expected_tensors {
-            let full_name = qualify_name(key, &expected.name);
-            let Some(mut tensor) = tensors.remove(&full_name) else {
-                require!(!expected.is_required, "tensor {full_name:?} is missing");
-                continue;
-            };
-            require_shape(&full_name, &tensor, &expected.shape)?;
-            if let Some(experts) = config.experts.as_ref().filter(|_| is_expert_table(&full_name)) {
-                restrict_entries(&mut tensor, experts.count);
-            }
-            let byte_count = tensor.data.get_length();
-            infos.push(TensorInfo {
-                name: expected.name,
-                tensor_type: tensor.tensor_type,
-                shape: expected.shape,
-                byte_count,
-            });
-            parts.push(tensor.data);
-        }
+        let (infos, extent) = take_shard(&config, key, list_tensors(architecture, &config, key), &mut tensors)?;
         shards.insert(key, infos);
-        extents.insert(key, Extent::concatenate_parts(parts));
+        extents.insert(key, extent);
     }
-    // Ignoring a tensor would compute a different model.
-    if let Some((name, _)) = tensors.pop_first() {
-        return Err(ModelError::refuse_feature("tensor", name));
+    if let Some((infos, extent)) = take_prediction_layer(architecture, &config, &mut tensors) {
+        shards.insert(ShardKey::Prediction, infos);
+        extents.insert(ShardKey::Prediction, extent);
     }
+    refuse_remaining_tensors(tensors)?;
 
-    // The largest value has the longest encoding, which makes the measured size an upper bound.
-    let header = ModelHeader { name, config, shards, metadata_bytes: u64::MAX };
+    let header = ModelHeader { name, config, shards, metadata_bytes: 0 };
     let chat_template = chat_templates.remove(DEFAULT_TEMPLATE_NAME);
     let mut metadata =
         ModelMetadata { header, vocabulary, chat_template, named_chat_templates: chat_templates, sampling };
-    metadata.header.metadata_bytes = metadata.encode_bytes().len() as u64;
+    metadata.update_size();
     extents.insert(ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes()));
     Ok(ModelFile::new(metadata, extents))
+}
+
+/// Removes `expected_tensors`, which have the names of the shard `key`, from `tensors`.
+fn take_shard(
+    config: &ModelConfig,
+    key: ShardKey,
+    expected_tensors: Vec<ExpectedTensor>,
+    tensors: &mut StoredTensors,
+) -> Result<(Vec<TensorInfo>, Extent)> {
+    split_fused_tensors(config, key, &expected_tensors, tensors)?;
+    let (mut infos, mut parts) = (Vec::new(), Vec::new());
+    for expected in expected_tensors {
+        let full_name = qualify_name(key, &expected.name);
+        let Some(mut tensor) = tensors.remove(&full_name) else {
+            require!(!expected.is_required, "tensor {full_name:?} is missing");
+            continue;
+        };
+        require_shape(&full_name, &tensor, &expected.shape)?;
+        if let Some(experts) = config.experts.as_ref().filter(|_| is_expert_table(&full_name)) {
+            restrict_entries(&mut tensor, experts.count);
+        }
+        let byte_count = tensor.data.get_length();
+        infos.push(TensorInfo {
+            name: expected.name,
+            tensor_type: tensor.tensor_type,
+            shape: expected.shape,
+            byte_count,
+        });
+        parts.push(tensor.data);
+    }
+    Ok((infos, Extent::concatenate_parts(parts)))
+}
+
+/// The layer changes no output, so a model with an unsupported one runs without it.
+fn take_prediction_layer(
+    architecture: &Architecture,
+    config: &ModelConfig,
+    tensors: &mut StoredTensors,
+) -> Option<(Vec<TensorInfo>, Extent)> {
+    let key = ShardKey::Layer(config.layer_count as u32);
+    let prefix = qualify_name(key, "");
+    let mut tensors = StoredTensors::from_iter(tensors.extract_if(.., |name, _| name.starts_with(&prefix)));
+    tensors.first_key_value()?;
+    let shard = take_shard(config, key, list_tensors(architecture, config, ShardKey::Prediction), &mut tensors);
+    shard
+        .and_then(|shard| refuse_remaining_tensors(tensors).map(|()| shard))
+        .inspect_err(report_unused_prediction_layer)
+        .ok()
+}
+
+pub fn report_unused_prediction_layer(error: &ModelError) {
+    tracing::warn!("the model's prediction layer is not used: {error}");
+}
+
+/// Ignoring a tensor would compute a different model.
+fn refuse_remaining_tensors(tensors: StoredTensors) -> Result<()> {
+    tensors.into_keys().next().map_or(Ok(()), |name| Err(ModelError::refuse_feature("tensor", name)))
 }
 
 /// Writers omit outer dimensions of size one.

@@ -29,7 +29,16 @@
 //! | `indexer.*` | sparse attention, see [`IndexerConfig`] |
 //! | `ffn_gate_tid2eid` `[active experts, tokens]` | the experts of each token, as 32-bit integers of type F32 |
 //! | `hc_attn_*`, `hc_ffn_*`, `output_hc_*` | several residual streams, see [`HyperConnectionConfig`] |
+//!
+//! A prediction layer drafts the token after position `p` from the final `norm(x)` of position `p - 1`, called `h`:
+//!
+//! ```text
+//! x = nextn.eh_proj(norm(token_embd[token], nextn.enorm), norm(h, nextn.hnorm))
+//! one layer as above, which does not attend to position 0
+//! logits = output(norm(x, nextn.shared_head_norm))
+//! ```
 
+use layerpool_types::ShardKey;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -126,10 +135,19 @@ impl ModelConfig {
         self.delta_net.as_ref().filter(|delta_net| delta_net.layers.contains(&layer))
     }
 
+    /// The prediction layer has the index `layer_count`.
+    pub fn get_layer_index(&self, key: ShardKey) -> Option<u32> {
+        match key {
+            ShardKey::Layer(index) => Some(index),
+            ShardKey::Prediction => Some(self.layer_count as u32),
+            ShardKey::Metadata | ShardKey::Embedding | ShardKey::Head => None,
+        }
+    }
+
     pub fn get_cache_kind(&self, layer: usize) -> CacheKind {
         match (&self.indexer, &self.sliding_window) {
             _ if self.get_delta_net(layer).is_some() => CacheKind::Recurrent,
-            (Some(indexer), _) if indexer.layers.contains(&layer) => CacheKind::Indexed,
+            (Some(indexer), _) if indexer.layers.contains(&layer) || layer == self.layer_count => CacheKind::Indexed,
             (Some(_), _) => CacheKind::Selected,
             (_, Some(window)) if window.layers.contains(&layer) => {
                 CacheKind::Windowed { position_count: window.position_count }

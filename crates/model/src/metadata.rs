@@ -44,6 +44,12 @@ impl ModelMetadata {
         postcard::to_extend(&self.vocabulary.tables, bytes).expect("plain data always serializes")
     }
 
+    /// Sets `ModelHeader::metadata_bytes`. The largest value has the longest encoding, which gives an upper bound.
+    pub(crate) fn update_size(&mut self) {
+        self.header.metadata_bytes = u64::MAX;
+        self.header.metadata_bytes = self.encode_bytes().len() as u64;
+    }
+
     /// The shard in every format, newest first. Each is built on demand. Use one only if a manifest has its hash.
     pub fn list_encodings(&self) -> impl Iterator<Item = MetadataEncoding> {
         let encode_newest = || MetadataEncoding { bytes: self.encode_bytes(), is_incomplete: false };

@@ -17,7 +17,8 @@ pub struct ModelFile {
     /// Decoded from its shard on demand, so that a source does not keep a second copy of the vocabulary.
     metadata: OnceLock<ModelMetadata>,
     shards: BTreeMap<ShardKey, Extent>,
-    manifest_path: Option<PathBuf>,
+    /// The directory of cached manifests, and the version of the model's files.
+    manifest_cache: Option<(PathBuf, ContentHash)>,
     /// Set for a model that is read from a hub, which is hashed as it is opened.
     remote_manifest: Option<Manifest>,
     /// The local files that the model was read from.
@@ -33,7 +34,7 @@ impl ModelFile {
             header: metadata.header.clone(),
             metadata: metadata.into(),
             shards,
-            manifest_path: None,
+            manifest_cache: None,
             remote_manifest: None,
             file_versions: Vec::new(),
             verification_records: Vec::new(),
@@ -65,12 +66,23 @@ impl ModelFile {
 
     /// Keeps the manifest under `cache_directory`. `version` changes whenever the model's files do.
     pub fn with_manifest_cache(self, cache_directory: &Path, version: ContentHash) -> Self {
-        let cache_key = ContentHash::hash_value(&(version, &self.header.shards));
-        Self {
-            metadata: OnceLock::new(),
-            manifest_path: Some(cache_directory.join("manifests").join(cache_key.to_string())),
-            ..self
+        Self { metadata: OnceLock::new(), manifest_cache: Some((cache_directory.join("manifests"), version)), ..self }
+    }
+
+    /// The model that the same files would give if they lacked the prediction layer.
+    pub fn remove_prediction_layer(mut self) -> Result<Self> {
+        if self.shards.remove(&ShardKey::Prediction).is_none() {
+            return Ok(self);
         }
+        let mut metadata = self.decode_metadata()?;
+        metadata.header.shards.remove(&ShardKey::Prediction);
+        metadata.update_size();
+        self.shards.insert(ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes()));
+        if let Some(mut manifest) = self.remote_manifest.take() {
+            manifest.shards.retain(|shard| shard.key != ShardKey::Prediction);
+            self.remote_manifest = Some(self.replace_metadata_shard(manifest)?);
+        }
+        Ok(Self { header: metadata.header, metadata: OnceLock::new(), ..self })
     }
 
     pub fn locate_chunks(&self) -> BTreeSet<FileRange> {
@@ -111,11 +123,24 @@ impl ModelFile {
     }
 
     fn complete_manifest(&self, known_hashes: &KnownHashes, progress: ProgressCallback) -> Result<Manifest> {
-        let compute = || compute_manifest(&self.shards, known_hashes, progress);
-        let Some(path) = &self.manifest_path else { return compute() };
-        // The cache key omits the metadata, so that a new field does not rehash the weights.
+        let Some((directory, version)) = &self.manifest_cache else {
+            return compute_manifest(&self.shards, known_hashes, progress);
+        };
         let change_times = Vec::from_iter(self.file_versions.iter().map(|version| version.change_time.clone()));
-        self.replace_metadata_shard(read_or_compute_manifest(path, &change_times, compute)?)
+        let mut manifest = Manifest { shards: Vec::new() };
+        // No other weights are hashed again for a new field of the metadata, or with and without the prediction layer.
+        for is_prediction in [false, true] {
+            let mut tensors = self.header.shards.clone();
+            tensors.retain(|&key, _| (key == ShardKey::Prediction) == is_prediction);
+            if !tensors.is_empty() {
+                let path = directory.join(ContentHash::hash_value(&(version, &tensors)).to_string());
+                let mut shards = self.shards.clone();
+                shards.retain(|&key, _| (key == ShardKey::Prediction) == is_prediction);
+                let compute = || compute_manifest(&shards, known_hashes, progress);
+                manifest.shards.extend(read_or_compute_manifest(&path, &change_times, compute)?.shards);
+            }
+        }
+        self.replace_metadata_shard(manifest)
     }
 
     /// This model's metadata in the format that has the content of `shard`.

@@ -13,6 +13,7 @@ pub struct ExpectedTensor {
     pub is_required: bool,
 }
 
+/// Without the optional `Prediction`.
 pub fn list_weight_shards(config: &ModelConfig) -> impl Iterator<Item = ShardKey> {
     [ShardKey::Embedding, ShardKey::Head].into_iter().chain((0..config.layer_count as u32).map(ShardKey::Layer))
 }
@@ -34,6 +35,13 @@ pub fn list_tensors(architecture: &Architecture, config: &ModelConfig, key: Shar
             if let Some(connections) = config.hyper_connections.filter(|_| architecture.has_stream_head) {
                 list.add_stream_weights(config, "output_hc", &[connections.stream_count]);
             }
+        }
+        ShardKey::Prediction => {
+            list.0 = list_tensors(architecture, config, ShardKey::Layer(config.layer_count as u32));
+            for stem in ["nextn.enorm", "nextn.hnorm", "nextn.shared_head_norm"] {
+                list.add_weight(stem, &[config.hidden_size]);
+            }
+            list.add_weight("nextn.eh_proj", &[2 * config.hidden_size, config.hidden_size]);
         }
         ShardKey::Layer(layer) => {
             list.add_weight("attn_norm", &[config.hidden_size]);

@@ -258,10 +258,8 @@ def create_model(model_type: str, settings: Json, *, is_multimodal: bool) -> Any
     return transformers.AutoModelForImageTextToText.from_config(config).eval()
 
 
-def compare_logits(options: argparse.Namespace) -> Outcomes:
-    """Saves a seeded random model of each type as sharded safetensors, and runs it in both implementations."""
+def build_byte_tokenizer() -> Any:
     import tokenizers
-    import torch
 
     alphabet = sorted(tokenizers.pre_tokenizers.ByteLevel.alphabet())
     # The converter requires a merge, and GLM's control tokens.
@@ -269,6 +267,14 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
     tokenizer = tokenizers.Tokenizer(tokenizers.models.BPE(token_ids, [("a", "b")]))
     tokenizer.add_special_tokens(["<|endoftext|>", "[gMASK]", "<|user|>", "<|observation|>"])
     tokenizer.pre_tokenizer = tokenizers.pre_tokenizers.ByteLevel(add_prefix_space=False)
+    return tokenizer
+
+
+def compare_logits(options: argparse.Namespace) -> Outcomes:
+    """Saves a seeded random model of each type as sharded safetensors, and runs it in both implementations."""
+    import torch
+
+    tokenizer = build_byte_tokenizer()
     minimal_models = {f"{model_type} defaults": settings for model_type, settings in MINIMAL_MODELS.items()}
     cases = MODELS | minimal_models
     for case_name in options.cases or cases:

@@ -91,6 +91,7 @@ pub struct PageReader {
     pub(crate) service: Arc<PageService>,
     pub(crate) layers: Range<u32>,
     layer_bytes: usize,
+    optional_layer: Option<u32>,
     pub(crate) sources: Vec<RemoteSource>,
 }
 
@@ -124,7 +125,13 @@ impl PageReader {
             service,
             layers,
             layer_bytes,
+            optional_layer: None,
         }
+    }
+
+    /// A page that lacks only `optional_layer` is read with zeros in its place.
+    pub fn with_optional_layer(self, optional_layer: Option<u32>) -> Self {
+        Self { optional_layer, ..self }
     }
 
     pub async fn read_pages(&self, keys: &[PageKey]) -> PageBatch {
@@ -146,6 +153,9 @@ impl PageReader {
                 if self.fetch_layers(source, key, &mut missing_layers, &mut page).await.is_err() {
                     *source.idle_clients.lock() = None;
                 }
+            }
+            if let Some(layer) = missing_layers.pop_if(|layer| self.optional_layer == Some(*layer)) {
+                page.get_layer_mut(layer).fill(0);
             }
             if !missing_layers.is_empty() {
                 break;

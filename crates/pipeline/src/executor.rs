@@ -2,6 +2,7 @@
 
 pub mod compute;
 mod flush;
+mod prediction;
 mod queue;
 mod sampling;
 mod selection;
@@ -21,6 +22,7 @@ use crate::ring::frame::{Audit, Fence, Frame, SessionSetup, Verdict, Work};
 use layerpool_engine::{ComputePool, EngineError, OwnedSegment, Segment, StageModel};
 use layerpool_types::Chain;
 use parking_lot::Mutex;
+use prediction::{DraftHistory, SessionPredictor};
 use sampling::SessionSampler;
 use speed_meter::SpeedMeter;
 use std::{
@@ -92,6 +94,7 @@ struct Slot {
     /// Where the next work may start: after any number of accepted draft rows. `None` until a session has opened.
     next_positions: Option<RangeInclusive<u32>>,
     sampler: Option<SessionSampler>,
+    predictor: Option<Box<SessionPredictor>>,
     is_flushing: bool,
 }
 
@@ -104,6 +107,7 @@ pub struct Executor {
     slots: Vec<Slot>,
     queue: JobQueue,
     pub speed_meter: Arc<Mutex<SpeedMeter>>,
+    draft_history: DraftHistory,
     context: Arc<dyn ExecutorContext>,
 }
 
@@ -129,6 +133,7 @@ impl Executor {
             fence: None,
             slots: Vec::new(),
             speed_meter: Arc::default(),
+            draft_history: DraftHistory::new(context.get_time()),
             context,
         }
     }
@@ -143,7 +148,7 @@ impl Executor {
     }
 
     pub fn has_work(&self) -> bool {
-        self.queue.has_jobs()
+        self.queue.has_jobs() || self.list_idle_drafts().next().is_some()
     }
 
     /// See `JobQueue::compute_max_priority`.
@@ -217,7 +222,10 @@ impl Executor {
                     self.resources.model.get_grammar_compiler(),
                     Box::new(move |completion| context.send_frame(Frame::Completion(fence, completion))),
                 )?;
-                *slot = Slot { sampler: Some(sampler), ..Slot::default() };
+                let is_last = self.layers.end == self.chain.get_layer_count();
+                let predictor =
+                    (is_last && work.prediction.is_some()).then(|| SessionPredictor::new(session_setup).into());
+                *slot = Slot { sampler: Some(sampler), predictor, ..Slot::default() };
                 if let Some(copy) = session_setup.page_copy {
                     self.resources.model.copy_page(copy.source, copy.destination)?;
                 }
@@ -273,6 +281,10 @@ impl Executor {
             self.finish_flushes();
             return Ok(());
         }
+        if self.run_idle_drafts(pool, started_at)? {
+            return Ok(());
+        }
+        let model = &mut self.resources.model;
         let capacity = RowCapacity {
             foreground_rows: model.get_max_batch_rows() as u32,
             background_rows: model.get_max_background_rows(pool) as u32,
@@ -330,8 +342,9 @@ impl Executor {
     }
 
     fn finish_layer(&mut self, pool: &mut ComputePool, batch: &Batch) -> Result<(), Violation> {
-        let jobs = self.queue.finish_layer(batch);
+        let mut jobs = self.queue.finish_layer(batch);
         let fence = self.fence.expect("jobs exist only under a fence");
+        jobs.iter_mut().try_for_each(|job| self.store_prediction_rows(pool, job))?;
         jobs.iter().for_each(|job| self.context.store_work(&mut self.resources.model, fence, &job.work));
         if batch.layer + 1 == self.chain.get_layer_count() {
             return self.complete_jobs(pool, jobs);
@@ -354,14 +367,20 @@ impl Executor {
         pool.reserve_threads(self.queue.get_foreground_thread_count());
         self.resources.model.compute_logits(pool, &rows, |index, logits| {
             let (work, row_index) = row_origins[index];
-            self.slots[work.slot as usize]
-                .sampler
-                .iter_mut()
-                .for_each(|sampler| sampler.sample_row(work, row_index, logits));
+            let Slot { sampler, predictor, .. } = &mut self.slots[work.slot as usize];
+            sampler.iter_mut().for_each(|sampler| sampler.sample_row(work, row_index, logits));
+            if let Some(predictor) = predictor {
+                predictor.sample_row(work, row_index, logits, &mut self.draft_history);
+            }
         })?;
+        let head_time = self.measure_time_since(started_at);
+        self.start_drafts(pool, &jobs)?;
         for mut job in jobs {
-            self.queue.record_timing(&mut job, self.measure_time_since(started_at), self.context.get_time());
-            self.slots[job.work.slot as usize].sampler.iter_mut().for_each(|sampler| sampler.complete_work(&job.work));
+            self.queue.record_timing(&mut job, head_time, self.context.get_time());
+            let Slot { sampler: Some(sampler), predictor, .. } = &mut self.slots[job.work.slot as usize] else {
+                continue;
+            };
+            sampler.complete_work(&job.work, predictor.as_mut().and_then(|predictor| predictor.take_new_drafts()));
         }
         Ok(())
     }

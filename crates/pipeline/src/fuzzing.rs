@@ -59,11 +59,12 @@ fn list_streams() -> Vec<Vec<u8>> {
             segment: Some(((allocation, key), 32..33)),
             ..Default::default()
         })),
+        prediction: None,
         next_layer: 8,
         timing: Timing::default(),
     };
     let tokens = vec![SampledToken { id: 7, logprob: Some(-1.0), top_logprobs: vec![(7, -1.0)], ..Default::default() }];
-    let completion = Completion { slot: 1, end_position: 34, id: work.id, tokens, timing: work.timing };
+    let completion = Completion { slot: 1, end_position: 34, id: work.id, tokens, drafts: None, timing: work.timing };
     let leases =
         Leases::from([(StreamId { router: NodeId([2; 32]), number: 3 }, Lease { plan_epoch: 1, is_early: true })]);
     let mut stream = Vec::new();

@@ -23,7 +23,7 @@ mod snapshots;
 mod storage;
 mod verdicts;
 
-pub use drafting::{Draft, DraftDemand, DraftRun, Drafter};
+pub use drafting::{AcceptanceRates, Draft, DraftCosts, DraftDemand, DraftRun, Drafter};
 pub use progress::PromptCost;
 pub use session::{EarlierOutput, find_finish_reason};
 
@@ -79,6 +79,7 @@ pub struct SchedulerConfig {
     pub session_chunk_count: usize,
     pub decode_cost: DecodeCost,
     pub prompt_cost: PromptCost,
+    pub has_prediction_layer: bool,
     pub is_speculation_enabled: bool,
 }
 
@@ -105,6 +106,7 @@ impl SchedulerConfig {
             session_chunk_count: chain.stages.len() + 1,
             decode_cost: DecodeCost::from_profile(profile),
             prompt_cost: PromptCost::from_profile(profile),
+            has_prediction_layer: chain.has_prediction_layer(),
             is_speculation_enabled: false,
         }
     }

@@ -17,6 +17,7 @@ const DEFAULT_MOVEMENT_SURCHARGE: f64 = 0.01;
 /// than this, they try only the seed orders and stop at the first small repair.
 const MAX_FULLY_ASSESSED_MEMBER_COUNT: usize = 12;
 
+#[derive(Clone)]
 pub(crate) struct Context<'a> {
     pub workload: &'a Workload,
     pub pool: &'a Pool,
@@ -25,6 +26,8 @@ pub(crate) struct Context<'a> {
     /// `SearchOptions::movement_surcharge` for whole plans.
     pub movement_surcharge: f64,
     pub is_failure_hypothetical: bool,
+    /// The search leaves room for the prediction layer. Otherwise a chain has it only where it happens to fit.
+    pub reserves_prediction_layer: bool,
     /// Present nodes that the search must do without.
     pub lost_nodes: BTreeSet<NodeId>,
     /// For the choice between whole plans.
@@ -80,6 +83,7 @@ impl<'a> Context<'a> {
             layer_count,
             movement_surcharge: DEFAULT_MOVEMENT_SURCHARGE,
             is_failure_hypothetical: false,
+            reserves_prediction_layer: false,
             lost_nodes: BTreeSet::new(),
             horizon: Horizon::PLAN,
             traffic: Traffic::from_pool(workload, pool),
@@ -177,7 +181,10 @@ impl<'a> Context<'a> {
     pub fn sum_layer_disk_bytes(&self, layer: usize, is_excluded: impl Fn(ShardKey) -> bool) -> u64 {
         let embedding = (layer == 0).then_some(ShardKey::Embedding);
         let head = (layer + 1 == self.layer_count).then_some(ShardKey::Head);
+        let prediction =
+            head.filter(|_| self.reserves_prediction_layer).map(|_| [ShardKey::Prediction, ShardKey::Embedding]);
         let keys = [embedding, Some(ShardKey::Layer(layer as u32)), head].into_iter().flatten();
+        let keys = keys.chain(prediction.into_iter().flatten());
         keys.filter(|&key| !is_excluded(key)).map(|key| get_shard_disk_bytes(&self.workload.profile, key)).sum()
     }
 
@@ -195,8 +202,10 @@ impl<'a> Context<'a> {
             first_layer: layers.start,
             layer_count: layers.end - layers.start,
             memory: compute_stage_memory(&self.workload.profile, layers, slot_count, self.workload.context_tokens),
+            has_prediction_layer: false,
         };
-        ChainLayout { slot_count, stages: merged.into_iter().map(build_stage).collect() }
+        let layout = ChainLayout { slot_count, stages: merged.into_iter().map(build_stage).collect() };
+        self.add_prediction_layer(&layout).unwrap_or(layout)
     }
 
     /// Output tokens per second of all sessions of a chain whose slots are all in use.

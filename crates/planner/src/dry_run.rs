@@ -5,7 +5,7 @@ use crate::{
     compute_head_overhead_bytes, compute_stage_overhead_bytes, list_weight_shards, sum_model_disk_bytes,
 };
 use layerpool_fleet::Fleet;
-use layerpool_types::{Availability, LinkEstimate, ModelProfile, NodeId, ShardSet};
+use layerpool_types::{Availability, LinkEstimate, ModelProfile, NodeId, ShardKey, ShardSet};
 
 /// Each round measures the new hops of the best plan so far.
 const MAX_ROUND_COUNT: usize = 32;
@@ -55,7 +55,9 @@ impl Pool {
 
     /// Gives the model's file to the node `id`.
     pub fn set_source(&mut self, id: NodeId, workload: &Workload) {
-        self.nodes.entry(id).and_modify(|node| node.shards = list_weight_shards(&workload.profile).collect());
+        let prediction = workload.profile.prediction.as_ref().map(|_| ShardKey::Prediction);
+        let keys = list_weight_shards(&workload.profile).chain(prediction);
+        self.nodes.entry(id).and_modify(|node| node.shards = keys.collect());
     }
 }
 

@@ -27,6 +27,7 @@ mod objective;
 mod pass_time;
 mod penalty;
 mod policy;
+mod prediction;
 mod repair;
 mod replicas;
 mod restoration;

@@ -103,6 +103,7 @@ impl Pool {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct Links<'a> {
     pool: &'a Pool,
     oldest_ms: u64,

@@ -1,8 +1,9 @@
 //! Memory accounting. The planner places by these figures and a node's allocations are charged against them.
 
 use layerpool_types::{
-    Chain, MAX_DOWNLOAD_COUNT, MAX_UPLOAD_COUNT, ModelProfile, NodeId, ShardKey, ShardProfile, ShardSet, Stage,
-    StageMemory, WINDOW_BATCH_COUNT, get_transfer_buffer_bytes,
+    Chain, DRAFT_PAGE_COUNT, MAX_DOWNLOAD_COUNT, MAX_UPLOAD_COUNT, ModelProfile, NodeId, PAGE_TOKENS, ShardKey,
+    ShardProfile, ShardSet, Stage, StageMemory, WINDOW_BATCH_COUNT, count_max_sessions, count_pages,
+    get_transfer_buffer_bytes,
 };
 use std::ops::Range;
 
@@ -39,6 +40,25 @@ pub fn compute_stage_memory(
         memory.scratch_bytes += compute_head_overhead_bytes(profile);
     }
     memory
+}
+
+/// What the prediction layer adds to the memory of a last stage that starts at `first_layer`.
+pub fn compute_prediction_memory(
+    profile: &ModelProfile,
+    first_layer: u32,
+    slot_count: u32,
+    context_tokens: u32,
+) -> Option<StageMemory> {
+    /// The latest accepted one, the latest computed one, and that of the drafts.
+    const ROWS_PER_SESSION: u32 = 3;
+    let (layer, session_count) = (profile.prediction.as_ref()?, count_max_sessions(slot_count));
+    let page_count = count_pages(slot_count, context_tokens) + DRAFT_PAGE_COUNT * session_count;
+    let row_bytes = u64::from(ROWS_PER_SESSION * session_count) * profile.activation_bytes_per_token;
+    Some(StageMemory {
+        weight_bytes: layer.resident_bytes + if first_layer == 0 { 0 } else { profile.embedding.resident_bytes },
+        cache_bytes: u64::from(page_count) * u64::from(PAGE_TOKENS) * layer.kv_bytes_per_token + row_bytes,
+        scratch_bytes: 0,
+    })
 }
 
 /// The memory that every stage needs whatever its layers: working memory, the tokenizer, and pipeline and transfer buffers.
@@ -104,7 +124,7 @@ pub fn sum_model_disk_bytes(profile: &ModelProfile) -> u64 {
     list_weight_shards(profile).map(|key| get_shard_disk_bytes(profile, key)).sum()
 }
 
-/// All weight shards of the model, in layer order.
+/// The weight shards that every chain needs, in layer order.
 pub fn list_weight_shards(profile: &ModelProfile) -> impl Iterator<Item = ShardKey> + use<> {
     let layers = (0..profile.layers.len() as u32).map(ShardKey::Layer);
     [ShardKey::Embedding].into_iter().chain(layers).chain([ShardKey::Head])
@@ -115,6 +135,7 @@ fn get_shard(profile: &ModelProfile, key: ShardKey) -> Option<&ShardProfile> {
         ShardKey::Metadata => None,
         ShardKey::Embedding => Some(&profile.embedding),
         ShardKey::Head => Some(&profile.head),
+        ShardKey::Prediction => profile.prediction.as_ref(),
         ShardKey::Layer(index) => profile.layers.get(index as usize),
     }
 }

@@ -248,6 +248,7 @@ fn get_health(inputs: Inputs, current: &CurrentChain) -> Health {
             Availability::Draining => Health::Draining,
             _ if is_over_budget(stages, stage.node, node.budget_bytes) => Health::Draining,
             _ if is_undercounted(inputs.workload, &current.chain, stage) => Health::Draining,
+            _ if stage.has_prediction_layer && !inputs.pool.has_prediction_shard() => Health::Draining,
             Availability::Available | Availability::OnBattery => Health::Intact,
         },
     };
@@ -384,6 +385,9 @@ fn describe_repair_cause(context: &Context, chain: &Chain) -> String {
     match causes.is_empty() {
         true if chain.stages.iter().any(|stage| is_undercounted(context.workload, chain, stage)) => {
             "this release needs more memory for each stage".to_owned()
+        }
+        true if chain.has_prediction_layer() && !context.pool.has_prediction_shard() => {
+            "no machine has the prediction layer".to_owned()
         }
         true => "a hop failed or a node refused its stage".to_owned(),
         false => Vec::from_iter(causes).join(", "),

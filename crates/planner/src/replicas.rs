@@ -28,6 +28,10 @@ pub(crate) fn search_plan<'a>(
     hosts: &[Host<'a>],
     session_count: u32,
 ) -> Option<Vec<ChainLayout>> {
+    context.search_with_prediction_layer(|context| search_chains(context, hosts, session_count))
+}
+
+fn search_chains<'a>(context: &Context<'a>, hosts: &[Host<'a>], session_count: u32) -> Option<Vec<ChainLayout>> {
     let max_used_count = hosts.len() - hosts.len() * SPARE_PERCENT / 100;
     let single = search_most_tokens(context, hosts, session_count);
     let mut best = single.map(|layouts| ((true, context.sum_throughput(&layouts)), layouts));

@@ -36,6 +36,7 @@ fn build_chain(model_byte: u8, placement: [(usize, Range<u32>); 2]) -> Chain {
         first_layer: layers.start,
         layer_count: layers.len() as u32,
         memory: compute_stage_memory(&build_profile(), layers, 2, 64),
+        has_prediction_layer: false,
     });
     Chain { epoch: 1, model: ContentHash([model_byte; 32]), slot_count: 2, context_tokens: 64, stages: stages.into() }
 }

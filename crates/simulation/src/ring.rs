@@ -195,6 +195,7 @@ impl<'a> Ring<'a> {
             id: work.id,
             end_position: work.get_end_position(),
             tokens: tokens.into_iter().map(|id| SampledToken { id, ..Default::default() }).collect(),
+            drafts: None,
             timing: work.timing,
         };
         Ok(self.scheduler.handle_completion(completion, self.now)?)

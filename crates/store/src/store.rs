@@ -329,8 +329,9 @@ impl Model {
         let buffer_bytes = 1 << max_buffer_bytes.ilog2();
         let shard_hashes: Vec<_> = manifest.shards.iter().map(ShardManifest::compute_hash).collect();
         let weights = manifest.shards.iter().map(|shard| shard.key).zip(&shard_hashes);
-        let weight_hash =
-            ContentHash::hash_value(&Vec::from_iter(weights.filter(|(key, _)| *key != ShardKey::Metadata)));
+        // A prediction layer changes no output.
+        let weights = weights.filter(|(key, _)| !matches!(key, ShardKey::Metadata | ShardKey::Prediction));
+        let weight_hash = ContentHash::hash_value(&Vec::from_iter(weights));
         Self { hash: manifest.compute_hash(), manifest, shard_hashes, weight_hash, buffer_bytes }
     }
 

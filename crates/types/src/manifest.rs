@@ -13,6 +13,8 @@ pub enum ShardKey {
     /// The final norm and the output matrix.
     Head,
     Layer(u32),
+    /// The layer after the last, which only drafts tokens. A chain can run without it.
+    Prediction,
 }
 
 pub type ShardSet = BTreeSet<ShardKey>;

@@ -25,6 +25,9 @@ pub struct Stage {
     /// At least one.
     pub layer_count: u32,
     pub memory: StageMemory,
+    /// Only in a last stage, which then holds the embedding too.
+    #[serde(default)]
+    pub has_prediction_layer: bool,
 }
 
 impl Stage {
@@ -34,9 +37,10 @@ impl Stage {
 
     /// The weight shards of this stage in a model of `model_layer_count` layers.
     pub fn list_shards(&self, model_layer_count: u32) -> impl Iterator<Item = ShardKey> + use<> {
-        let embedding = (self.first_layer == 0).then_some(ShardKey::Embedding);
+        let embedding = (self.first_layer == 0 || self.has_prediction_layer).then_some(ShardKey::Embedding);
         let head = (self.get_layers().end == model_layer_count).then_some(ShardKey::Head);
-        embedding.into_iter().chain(self.get_layers().map(ShardKey::Layer)).chain(head)
+        let prediction = self.has_prediction_layer.then_some(ShardKey::Prediction);
+        embedding.into_iter().chain(self.get_layers().map(ShardKey::Layer)).chain(head).chain(prediction)
     }
 }
 
@@ -88,16 +92,24 @@ impl Chain {
 
     /// Sessions that may run at once. Those beyond `slot_count` use pages that the others leave free.
     pub fn get_max_session_count(&self) -> u32 {
-        const SESSIONS_PER_SLOT: u32 = 8;
-        /// Batches of more sessions hardly raise the chain's throughput, so each would only slow down the others.
-        const MAX_BATCHED_SESSION_COUNT: u32 = 64;
-        let batched_count = MAX_BATCHED_SESSION_COUNT.min(self.slot_count.saturating_mul(SESSIONS_PER_SLOT));
-        batched_count.max(self.slot_count + self.slot_count.div_ceil(2))
+        count_max_sessions(self.slot_count)
+    }
+
+    pub fn has_prediction_layer(&self) -> bool {
+        self.stages.last().is_some_and(|stage| stage.has_prediction_layer)
     }
 
     pub fn get_page_count(&self) -> u32 {
         count_pages(self.slot_count, self.context_tokens)
     }
+}
+
+pub fn count_max_sessions(slot_count: u32) -> u32 {
+    const SESSIONS_PER_SLOT: u32 = 8;
+    /// Batches of more sessions hardly raise the chain's throughput, so each would only slow down the others.
+    const MAX_BATCHED_SESSION_COUNT: u32 = 64;
+    let batched_count = MAX_BATCHED_SESSION_COUNT.min(slot_count.saturating_mul(SESSIONS_PER_SLOT));
+    batched_count.max(slot_count + slot_count.div_ceil(2))
 }
 
 /// KV pages that each stage reserves for `slot_count` sessions of `context_tokens` positions.

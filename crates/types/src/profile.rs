@@ -7,6 +7,9 @@ use std::ops::Range;
 /// Positions in one KV page.
 pub const PAGE_TOKENS: u32 = 64;
 
+/// The further pages that a prediction layer has for each session, for the positions of its drafts.
+pub const DRAFT_PAGE_COUNT: u32 = 2;
+
 /// A chain has at most this many batches of `ModelProfile::max_batch_rows` rows in flight.
 pub const WINDOW_BATCH_COUNT: u32 = 6;
 
@@ -85,6 +88,9 @@ pub struct ModelProfile {
     pub embedding: ShardProfile,
     pub layers: Vec<ShardProfile>,
     pub head: ShardProfile,
+    /// Present if the model has a prediction layer.
+    #[serde(default)]
+    pub prediction: Option<ShardProfile>,
     pub metadata_bytes: u64,
     /// Zero for a dense model.
     pub expert_count: u32,

@@ -91,6 +91,7 @@ function createStage(stage, index, stages) {
     `stage ${stage.state}`,
     createElement("strong", "", stage.node),
     createElement("p", "muted", `Layers ${stage.first_layer}–${stage.first_layer + stage.layer_count - 1}`),
+    stage.has_prediction_layer && createElement("p", "muted", "Prediction layer"),
     stage.state === "serving" && createElement("p", "muted", formatQuantity(stage.weight_bytes, "B")),
     stage.state !== "serving" && (stage.progress ? createProgress(stage.progress) : createBadge(stage.state)),
   );

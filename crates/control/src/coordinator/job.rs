@@ -227,7 +227,8 @@ impl PlanJob {
             let convert_facts = |facts: &NodeFacts, links| {
                 let mut node = PoolNode::from_facts(facts, workload.model, is_present, links);
                 let holdings = facts.holdings.iter().filter(|(model, _)| equivalent_models.contains(model));
-                node.shards.extend(holdings.flat_map(|(_, keys)| keys).filter(|&&key| key != ShardKey::Metadata));
+                let keys = holdings.flat_map(|(_, keys)| keys);
+                node.shards.extend(keys.filter(|key| !matches!(key, ShardKey::Metadata | ShardKey::Prediction)));
                 node
             };
             let Some(member) = self.members.get(&id) else {

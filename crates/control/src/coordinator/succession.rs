@@ -235,6 +235,7 @@ mod tests {
             first_layer,
             layer_count: 1,
             memory: StageMemory::default(),
+            has_prediction_layer: false,
         };
         let added = vec![ChainLayout { slot_count: 1, stages: nodes.into_iter().zip(0..).map(build_stage).collect() }];
         let replacement =

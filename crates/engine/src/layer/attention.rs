@@ -70,7 +70,11 @@ impl Attention<'_, '_> {
             let (first_row, row_stride) = (job.span.first_row + rows.start, self.queries.get_width());
             let pages =
                 self.cache.attention.get_pages(kv_head, job.span.page_table).limit_to_window(plan.window_positions);
-            let pages = if job.is_selected { pages.select_positions((self.get_selection)(first_row)) } else { pages };
+            let pages = if job.is_selected {
+                pages.select_positions((self.get_selection)(first_row))
+            } else {
+                pages.skip_first_position(plan.skips_first_position)
+            };
             let queries = AttentionQueries {
                 values: &self.queries.as_slice()[first_row * row_stride + heads.start * key_width..],
                 row_stride,

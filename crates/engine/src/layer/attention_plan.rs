@@ -45,6 +45,8 @@ pub(crate) struct AttentionPlan<'a> {
     pub geometry: KvGeometry,
     /// `usize::MAX` without a sliding window.
     pub window_positions: usize,
+    /// A prediction layer has no key for position 0.
+    pub skips_first_position: bool,
     pub jobs: ArrayVec<Job<'a>, MAX_BATCH_ROWS>,
     pub task_count: usize,
     /// The values that all partial results occupy.
@@ -102,7 +104,14 @@ impl<'a> AttentionPlan<'a> {
     pub fn new(geometry: KvGeometry, kind: CacheKind) -> Self {
         let window_positions =
             if let CacheKind::Windowed { position_count } = kind { position_count } else { usize::MAX };
-        Self { geometry, window_positions, jobs: ArrayVec::new(), task_count: 0, partial_length: 0 }
+        Self {
+            geometry,
+            window_positions,
+            skips_first_position: false,
+            jobs: ArrayVec::new(),
+            task_count: 0,
+            partial_length: 0,
+        }
     }
 
     /// Gives each of `spans`, which cover disjoint rows and are not empty, tasks in proportion to its cost.

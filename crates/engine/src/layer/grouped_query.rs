@@ -109,6 +109,9 @@ impl GroupedQueryAttention {
             }
         });
         context.cache.attention.store_rows(context.pool, rows, &keys, &values);
+        if context.only_stores {
+            return;
+        }
         context.pool.set_lookahead(locate_next);
         let sinks = self.sinks.map_or(&[][..], |sinks| sinks.get_values(weights));
         attention::attend_rows(context, arena, sinks, if is_gated { &gated_queries } else { &queries }, output);

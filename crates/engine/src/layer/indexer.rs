@@ -71,7 +71,7 @@ impl Indexer {
             rope.rotate_heads(isa, row, key_width, key);
         });
         context.cache.indexer.store_rows(context.pool, rows, &buffers.keys, &buffers.keys);
-        if rows.iter().any(|row| row.position as usize >= self.selected_count) {
+        if !context.only_stores && rows.iter().any(|row| row.position as usize >= self.selected_count) {
             multiply_matrices(context.pool, weights, compressed_queries, [(&self.query, &mut buffers.queries)]);
             let rotate_queries = |row, queries| rope.rotate_heads(isa, row, key_width, queries);
             context.pool.map_rows(rows.len(), &mut buffers.queries, rotate_queries);
@@ -88,6 +88,7 @@ impl Indexer {
         let part_count = (1..=MAX_PART_COUNT / rows.len())
             .min_by(|&left, &right| (count_rounds(left) * right).cmp(&(count_rounds(right) * left)))
             .unwrap_or(1);
+        let first_position = usize::from(context.attention_plan.skips_first_position);
         let (batch, cache) = (&*context.batch, &context.cache.indexer);
         context.pool.run_tasks(rows.len() * part_count, &|task_index| {
             let (row, part) = (task_index / part_count, task_index % part_count);
@@ -113,7 +114,7 @@ impl Indexer {
                 unsafe { candidates.get_part(0, task_index * buffer_length..(task_index + 1) * buffer_length) };
             let mut top = TopPositions::new(buffer);
             compute_index_scores(isa, &pages, &queries, weights, chunks, &mut |start, scores| {
-                top.add_scores(start, scores)
+                top.add_scores(start.max(first_position), &scores[first_position.saturating_sub(start)..])
             });
             top.finish_candidates();
         });

@@ -119,6 +119,9 @@ impl LatentAttention {
         if let Some(indexer) = &self.indexer {
             indexer.update_selections(context, arena.open_scope(), input, &buffers.normalized_queries);
         }
+        if context.only_stores {
+            return;
+        }
 
         let queries = match &self.query_expansion {
             Some((_, expansion)) => {

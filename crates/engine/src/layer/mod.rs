@@ -32,7 +32,6 @@ use grouped_query::GroupedQueryAttention;
 use latent::LatentAttention;
 use layerpool_kernels::{add_scaled, compute_dot_product, compute_sigmoid};
 use layerpool_model::{CacheKind, ModelConfig};
-use layerpool_types::ShardKey;
 use rope::RopeTables;
 use streams::{StreamMixer, add_update};
 
@@ -47,6 +46,8 @@ pub(crate) struct LayerContext<'a, 'b> {
     pub attention_plan: &'a AttentionPlan<'a>,
     /// The layer that will probably run next, with its weights.
     pub next_layer: (&'a Layer, &'a [u8]),
+    /// The layer ends once the cache has the rows.
+    pub only_stores: bool,
 }
 
 /// Locates what a thread reads after the current block.
@@ -84,7 +85,7 @@ enum Attention {
 
 impl Layer {
     pub fn new(config: &ModelConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
-        let ShardKey::Layer(layer) = layout.key else { unreachable!("shard {:?} is not a layer", layout.key) };
+        let layer = config.get_layer_index(layout.key).expect("the shard is a layer");
         let cache_kind = config.get_cache_kind(layer as usize);
         let indexer = config.indexer.as_ref().filter(|_| cache_kind == CacheKind::Indexed);
         let attention = match config.get_delta_net(layer as usize) {
@@ -188,6 +189,9 @@ impl Layer {
         let mut input = self.take_input(&mut arena, context.batch.get_rows().len());
         self.prepare_attention(context, arena.open_scope(), &mut input);
         self.run_attention(context, arena.open_scope(), &mut input);
+        if context.only_stores {
+            return;
+        }
         if let Some(mixers) = &self.mixers {
             mixers.1.prepare_block(context, arena.open_scope(), self.feed_forward_norm, &mut input);
         }
@@ -220,6 +224,9 @@ impl Layer {
             Attention::GroupedQuery(block) => block.run_rows(context, arena, input, output, locate_output),
             Attention::Latent(block) => block.run_rows(context, arena, input, output),
             Attention::DeltaNet(block) => block.run_rows(context, arena, input, output, locate_output),
+        }
+        if context.only_stores {
+            return;
         }
         attended.quantize_rows(context.pool);
         context.pool.set_lookahead(|share| [locate_output(share)[1]]);

@@ -51,7 +51,7 @@ fn presets_have_their_documented_sizes() {
         ("studio,layers=12", 54),
         ("deepseek", 713),
         ("deepseek,quant=Q4_K_M", 404),
-        ("glm", 448),
+        ("glm", 454),
         ("glm,quant=Q8_0", 790),
     ] {
         let model = open_model(&ModelSource::Synthetic(variant.parse().unwrap()), &cache, &|_| {}).unwrap();

@@ -123,6 +123,7 @@ pub struct KvPages<'a> {
     /// The positions from this one are those of `tail_runs`.
     tail_start: usize,
     tail_runs: &'a [&'a [u8]],
+    first_position: usize,
 }
 
 impl<'a> KvPages<'a> {
@@ -135,6 +136,7 @@ impl<'a> KvPages<'a> {
             window_positions: usize::MAX,
             tail_start: usize::MAX,
             tail_runs: &[],
+            first_position: 0,
         }
     }
 
@@ -143,10 +145,15 @@ impl<'a> KvPages<'a> {
         KvPages { window_positions: position_count, ..self }
     }
 
+    /// With `is_skipped`, no query attends to position 0, and none may be at that position.
+    pub fn skip_first_position(self, is_skipped: bool) -> Self {
+        KvPages { first_position: is_skipped.into(), ..self }
+    }
+
     /// The first position that the query at `position` attends to.
     #[inline(always)]
     fn get_window_start(&self, position: usize) -> usize {
-        position.saturating_sub(self.window_positions - 1)
+        position.saturating_sub(self.window_positions - 1).max(self.first_position)
     }
 
     /// The sequence whose position `t` is position `positions[t]` of this one. No other position is read.

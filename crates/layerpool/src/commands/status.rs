@@ -1,7 +1,7 @@
 //! `layerpool status`: the cluster's state as tables or JSON.
 
 use super::client::ClientOptions;
-use super::terminal::{format_table, sanitize_line, write_output};
+use super::terminal::{format_layers, format_table, sanitize_line, write_output};
 use console::style;
 use layerpool_api::{
     ChainState, ChainStatus, ClusterState, ClusterStatus, LinkStatus, MemberState, MemberStatus, RequestList,
@@ -129,7 +129,7 @@ fn format_chain(chain: &ChainStatus) -> String {
             format!("{} {}%", progress.activity, progress.done_bytes * 100 / progress.total_bytes.max(1))
         });
         [
-            format!("{}-{}", stage.first_layer, (stage.first_layer + stage.layer_count).saturating_sub(1)),
+            format_layers(stage.first_layer, stage.layer_count, stage.has_prediction_layer),
             stage.node.clone(),
             format_size(stage.weight_bytes),
             format_size(stage.cache_bytes),

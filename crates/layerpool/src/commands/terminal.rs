@@ -42,6 +42,11 @@ pub fn write_notice(text: impl std::fmt::Display) {
     let _ = write!(std::io::stderr(), "{text}");
 }
 
+pub fn format_layers(first_layer: u32, layer_count: u32, has_prediction_layer: bool) -> String {
+    let suffix = if has_prediction_layer { "+prediction" } else { "" };
+    format!("{first_layer}-{}{suffix}", (first_layer + layer_count).saturating_sub(1))
+}
+
 /// Aligns `rows` in columns, under the first row as a heading.
 pub fn format_table<const COLUMN_COUNT: usize>(rows: &[[String; COLUMN_COUNT]]) -> String {
     let rows: Vec<_> = rows.iter().map(|row| row.each_ref().map(|cell| sanitize_line(cell))).collect();

@@ -153,10 +153,15 @@ impl ChainWorker {
             let (layers, page_count, slot_count) =
                 (stage.get_layers(), self.chain.get_page_count(), self.chain.slot_count);
             let vocabulary = vocabulary.clone();
+            let (has_prediction_layer, session_count) =
+                (stage.has_prediction_layer, self.chain.get_max_session_count());
             let resources = run_at_lowest_priority(move || {
-                let model = StageModel::new(&header, layers, shards, page_count)?
+                let mut model = StageModel::new(&header, layers, shards.clone(), page_count)?
                     .with_slots(slot_count)?
                     .with_vocabulary(&vocabulary)?;
+                if has_prediction_layer {
+                    model = model.with_prediction_layer(&shards, session_count)?;
+                }
                 Ok(StageResources { model, reservation })
             });
             let stage = self.worker.host.start_stage(self.chain.clone(), stage_index, resources.await?, profile);

@@ -256,6 +256,7 @@ fn describe_chain(chain: &Chain, state: api::ChainState, names: &DisplayNames) -
         node: names.get_name(&stage.node),
         state: api::StageState::Idle,
         first_layer: stage.first_layer,
+        has_prediction_layer: stage.has_prediction_layer,
         layer_count: stage.layer_count,
         weight_bytes: stage.memory.weight_bytes,
         cache_bytes: stage.memory.cache_bytes,

@@ -74,6 +74,27 @@ async fn model_set_serves_the_changed_metadata_of_the_source() -> Result<()> {
     compare_with_reference(&cluster).await
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn model_that_was_selected_without_its_prediction_layer_gets_it_only_from_model_set() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    let (spec, model_path) = (build_spec("glm4moe"), directory.path().join("model.gguf"));
+    let mut cluster = start_cluster(&spec, &model_path).await?;
+    let first_epoch = cluster.wait_until_serving(TIMEOUT).await?.epoch;
+    cluster.nodes[0].kill_process();
+    SyntheticSpec { has_prediction_layer: true, ..spec }.write_file(&model_path, &|_| {})?;
+    cluster.nodes[0].start_process()?;
+    let status = cluster.wait_until_serving(TIMEOUT).await?;
+    assert_eq!(status.chains[0].epoch, first_epoch);
+    assert!(!status.warnings.iter().any(|warning| warning.contains("model set")), "{:?}", status.warnings);
+    assert!(!cluster.nodes[0].run_cli(&["status"])?.contains("prediction"));
+    cluster.nodes[0].run_cli(&["model", "set", &model_path.display().to_string()])?;
+    let is_changed = |status: &ClusterStatus| status.state == "serving" && status.chains[0].epoch > first_epoch;
+    cluster.wait_for_status("the prediction layer is served", TIMEOUT, is_changed).await?;
+    let text = cluster.nodes[0].run_cli(&["status"])?;
+    assert!(text.contains("4-5+prediction"), "{text}");
+    compare_with_reference(&cluster).await
+}
+
 /// Layers 0 and 3 have an indexer, so a selection crosses both hops.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn sparse_attention_continues_from_stored_pages_after_a_restart() -> Result<()> {

@@ -68,7 +68,7 @@ pub fn read_model(file_name: &str, opener: FileOpener) -> Result<StoredModel> {
     if !architecture.has_experts && hyperparameters.get_factor("expert_count")?.is_some() {
         return Err(ModelError::refuse_feature("architecture", format!("{} with experts", architecture.name)));
     }
-    tensors::remove_prediction_layers(&mut hyperparameters, &mut tensors)?;
+    tensors::separate_prediction_layers(&mut hyperparameters, &mut tensors)?;
     defaults::add_defaults(architecture, &tensors, &mut hyperparameters)?;
     tensors::remove_repeated_indexers(&hyperparameters, &mut tensors)?;
     let file_stem = || first_name.trim_end_matches(".gguf").to_owned();

@@ -1,6 +1,6 @@
 //! Presents Hugging Face's tensors under GGUF's names and with GGUF's grouping of experts. No data is copied.
 
-use crate::assembly::{StoredTensor, StoredTensors};
+use crate::assembly::{StoredTensor, StoredTensors, report_unused_prediction_layer};
 use crate::bytes::Extent;
 use crate::error::{invalid, require};
 use crate::{ModelError, Result};
@@ -80,7 +80,42 @@ const EXPERT_NAMES: [(&str, &str); 6] = [
     ("w2.weight", "ffn_down_exps.weight"),
 ];
 
-pub fn translate_tensors(tensors: StoredTensors, layer_count: usize) -> Result<StoredTensors> {
+/// Like `LAYER_STEMS`, for what only a prediction layer has.
+const PREDICTION_STEMS: [(&str, &str); 4] = [
+    ("enorm", "nextn.enorm"),
+    ("hnorm", "nextn.hnorm"),
+    ("eh_proj", "nextn.eh_proj"),
+    ("shared_head.norm", "nextn.shared_head_norm"),
+];
+
+/// Qwen's prefixes for the tensors of a prediction layer, and the usual ones without `model.layers.N.`.
+const PREDICTION_PREFIXES: [(&str, &str); 5] = [
+    ("mtp.layers.0.", ""),
+    ("mtp.pre_fc_norm_embedding.", "enorm."),
+    ("mtp.pre_fc_norm_hidden.", "hnorm."),
+    ("mtp.fc.", "eh_proj."),
+    ("mtp.norm.", "shared_head.norm."),
+];
+
+/// Of the prediction layers, which follow `layer_count`, keeps the first without its copies of the model's tensors.
+pub fn translate_tensors(mut tensors: StoredTensors, layer_count: usize) -> Result<StoredTensors> {
+    let parse_layer = |name: &str| Some(split_index(name, "model.layers.")?.0);
+    let mut prediction =
+        StoredTensors::from_iter(tensors.extract_if(.., |name, _| parse_layer(name) >= Some(layer_count)));
+    let is_copy = |name: &str| name.contains(".embed_tokens.") || name.contains(".shared_head.head.");
+    prediction.retain(|name, _| parse_layer(name) == Some(layer_count) && !is_copy(name));
+    for (name, tensor) in tensors.extract_if(.., |name, _| name.starts_with("mtp.")) {
+        let rename = |(prefix, usual): &(&str, &str)| {
+            Some(format!("model.layers.{layer_count}.{usual}{}", name.strip_prefix(prefix)?))
+        };
+        prediction.extend(PREDICTION_PREFIXES.iter().find_map(rename).map(|name| (name, tensor)));
+    }
+    let mut translated = translate_names(tensors)?;
+    translated.extend(translate_names(prediction).inspect_err(report_unused_prediction_layer).unwrap_or_default());
+    Ok(translated)
+}
+
+fn translate_names(tensors: StoredTensors) -> Result<StoredTensors> {
     let mut translated = StoredTensors::new();
     let mut experts: BTreeMap<String, BTreeMap<usize, StoredTensor>> = BTreeMap::new();
     for (name, tensor) in tensors {
@@ -89,8 +124,8 @@ pub fn translate_tensors(tensors: StoredTensors, layer_count: usize) -> Result<S
             translated.insert(find_name(&GLOBAL_NAMES, &name).ok_or_else(refuse_tensor)?.to_owned(), tensor);
             continue;
         };
-        // Multi-token prediction layers and stored RoPE frequencies are not part of the forward pass.
-        if layer >= layer_count || local_name == "self_attn.rotary_emb.inv_freq" {
+        // Stored RoPE frequencies are not part of the forward pass.
+        if local_name == "self_attn.rotary_emb.inv_freq" {
             continue;
         }
         if let Some((expert, projection)) = EXPERT_PREFIXES.iter().find_map(|prefix| split_index(local_name, prefix)) {
@@ -100,7 +135,8 @@ pub fn translate_tensors(tensors: StoredTensors, layer_count: usize) -> Result<S
             translated.insert(format!("blk.{layer}.{gguf_name}"), tensor);
         } else {
             let (stem, suffix) = local_name.rsplit_once('.').ok_or_else(refuse_tensor)?;
-            let gguf_stem = find_name(LAYER_STEMS, stem).ok_or_else(refuse_tensor)?;
+            let gguf_stem =
+                find_name(LAYER_STEMS, stem).or(find_name(&PREDICTION_STEMS, stem)).ok_or_else(refuse_tensor)?;
             translated.insert(format!("blk.{layer}.{gguf_stem}.{suffix}"), tensor);
         }
     }

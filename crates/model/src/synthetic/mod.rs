@@ -22,7 +22,7 @@ use crate::tensor_list::{ExpectedTensor, list_tensors, list_weight_shards, quali
 use crate::{Activity, ModelError, ModelFile, ProgressCallback, Result, gguf};
 use layerpool_kernels::TensorType;
 use layerpool_tokenizer::{HARMONY_MARKERS, HARMONY_STOP_TEXTS, encode_byte_level};
-use layerpool_types::{ContentHash, format_size};
+use layerpool_types::{ContentHash, ShardKey, format_size};
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
@@ -62,6 +62,7 @@ pub struct SyntheticSpec {
     pub has_rope_scaling: bool,
     /// For latent attention. `None` derives a small shape from the other fields.
     pub latent_shape: Option<LatentShape>,
+    pub has_prediction_layer: bool,
 }
 
 /// The sizes that only a model with latent attention has.
@@ -140,7 +141,7 @@ impl SyntheticSpec {
 
     pub fn build_content(&self) -> Result<(Properties, Vec<(String, StoredTensor)>)> {
         let architecture = find_architecture(&self.architecture)?;
-        let hyperparameters = self.build_hyperparameters(architecture);
+        let mut hyperparameters = self.build_hyperparameters(architecture);
         let (format_tokens, template) = match architecture.name {
             "gpt-oss" => ([&HARMONY_MARKERS[..], &HARMONY_STOP_TEXTS].concat(), include_str!("harmony_template.jinja")),
             _ => (Vec::new(), include_str!("chat_template.jinja")),
@@ -156,14 +157,19 @@ impl SyntheticSpec {
                 || architecture.name == "glm4moe" && tensor.name != "attn_output.bias"
         };
         let mut tensors = Vec::new();
-        for key in list_weight_shards(&config) {
+        for key in list_weight_shards(&config).chain(self.has_prediction_layer.then_some(ShardKey::Prediction)) {
             for tensor in list_tensors(architecture, &config, key).into_iter().filter(is_generated) {
+                let key = config.get_layer_index(key).map_or(key, ShardKey::Layer);
                 let name = qualify_name(key, &tensor.name.replace("ffn_norm", architecture.feed_forward_norm_name));
                 tensors.push((name.clone(), weights::generate_tensor(self, &config, key, &name, tensor)?));
             }
         }
         if self.has_rope_scaling && architecture.name == "llama" {
             tensors.push(("rope_freqs.weight".to_owned(), weights::generate_rope_divisors(self.head_size / 2)));
+        }
+        if self.has_prediction_layer {
+            hyperparameters.set_value("block_count", self.layer_count + 1);
+            hyperparameters.set_value("nextn_predict_layers", 1);
         }
 
         let mut properties = build_tokenizer_properties(vocabulary_size, &format_tokens);

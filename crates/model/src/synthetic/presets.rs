@@ -22,9 +22,9 @@ pub enum Preset {
     Studio,
     /// 713 GB in 61 layers, the shape of DeepSeek V3.
     DeepSeek,
-    /// 448 GB of Q4_K_M in 78 layers, the shape of GLM-5.3.
+    /// 454 GB of Q4_K_M in 78 layers and a prediction layer, the shape of GLM-5.3.
     Glm,
-    /// `Sparse` with the attention of GLM-5.3.
+    /// `Sparse` with the attention and the prediction layer of GLM-5.3.
     Indexed,
     /// Q4_K_M in 60 layers, the shape of Qwen3.5-397B.
     Qwen,
@@ -134,6 +134,7 @@ impl Preset {
             vocabulary_size,
             has_rope_scaling: false,
             latent_shape,
+            has_prediction_layer: matches!(self, Self::Glm | Self::Indexed),
         }
     }
 }

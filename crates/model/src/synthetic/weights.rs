@@ -36,6 +36,8 @@ enum Structure {
     /// Row 0 of each matrix, which has this many rows, is zero.
     ZeroFirstRow(usize),
     OutputHead,
+    /// Adds the identity to `ZeroFirstRow`. A prediction layer then starts from the embedding, as the model does.
+    Diagonal,
 }
 
 #[derive(Clone, Copy)]
@@ -61,6 +63,7 @@ pub fn generate_tensor(
             TensorType::F32
         }
         _ if tensor.name.starts_with("ssm_conv1d") || tensor.name == "ffn_gate_inp_shexp.weight" => TensorType::F32,
+        TensorType::Q4_K if tensor.name == "nextn.eh_proj.weight" => TensorType::Q8_0,
         TensorType::Q4_K => k_quants::choose_mixed_type(key, &tensor.name, tensor.shape[0], config.layer_count),
         TensorType::Q8_0 | TensorType::F16 | TensorType::BF16 | TensorType::F32 => spec.tensor_type,
         other => return Err(ModelError::refuse_feature("synthetic tensor type", other.to_string())),
@@ -98,7 +101,10 @@ fn choose_distribution(config: &ModelConfig, tensor: &ExpectedTensor, key: u64) 
             Structure::FixedFirstColumn(CONSTANT_CHANNEL_VALUE / config.embedding_scale),
         ),
         "output" => (0.0, LOGIT_DEVIATION * unit_deviation / config.logit_scale, Structure::OutputHead),
-        "output_norm" => (1.0, NORM_DEVIATION, Structure::FixedFirstColumn(1.0 / config.logit_scale)),
+        "nextn.eh_proj" => (0.0, 0.5 * unit_deviation, Structure::Diagonal),
+        "output_norm" | "nextn.shared_head_norm" => {
+            (1.0, NORM_DEVIATION, Structure::FixedFirstColumn(1.0 / config.logit_scale))
+        }
         "attn_norm" | "ffn_norm" => (1.0, NORM_DEVIATION, Structure::FixedFirstColumn(0.0)),
         "attn_q_norm" => (query_gain, query_gain * NORM_DEVIATION, Structure::Random),
         "attn_q" | "attn_q_b" => (0.0, query_gain * unit_deviation, Structure::Random),
@@ -118,7 +124,7 @@ fn choose_distribution(config: &ModelConfig, tensor: &ExpectedTensor, key: u64) 
                 .as_ref()
                 .map_or(1.0, |experts| 1.6 * (experts.active_count as f32).sqrt() / experts.weight_scale),
         ),
-        name if name.ends_with("_norm") => (1.0, NORM_DEVIATION, Structure::Random),
+        name if name.ends_with("norm") => (1.0, NORM_DEVIATION, Structure::Random),
         name if name.ends_with(".bias") => (0.0, 0.1, Structure::Random),
         _ => (0.0, unit_deviation, Structure::Random),
     };
@@ -143,7 +149,8 @@ impl Distribution {
             Structure::ZeroFirstRow(row_count) if row.is_multiple_of(row_count) => (0.0, None),
             Structure::OutputHead if PRINTABLE_TOKENS.contains(&row) => (self.deviation, Some(0.0)),
             Structure::OutputHead => (0.0, Some(SUPPRESSION_WEIGHT)),
-            Structure::Random | Structure::ZeroFirstRow(_) => (self.deviation, None),
+            Structure::Diagonal if row == 0 => (0.0, None),
+            Structure::Random | Structure::ZeroFirstRow(_) | Structure::Diagonal => (self.deviation, None),
         };
         match tensor_type {
             TensorType::Q4_K => return k_quants::generate_q4_row(row_key, deviation, first_column, output),
@@ -156,15 +163,22 @@ impl Distribution {
                 draw_block(row_key, block, scales, output);
             }
         }
-        let converted_count = if tensor_type == TensorType::Q8_0 { first_column.iter().len() } else { usize::MAX };
+        let diagonal = matches!(self.structure, Structure::Diagonal).then_some((row, 1.0));
+        let fixed_entry = diagonal.or(first_column.map(|value| (0, value)));
+        let (first_block, converted_count) = match tensor_type {
+            TensorType::Q8_0 => fixed_entry.map_or((0, 0), |(column, _)| (column / BLOCK_COLUMNS, 1)),
+            _ => (0, usize::MAX),
+        };
         let block_bytes = tensor_type.get_row_bytes(BLOCK_COLUMNS).expect("these types have blocks of 1 or 32");
-        for (block, output) in output.chunks_mut(block_bytes).take(converted_count).enumerate() {
+        for (block, output) in output.chunks_mut(block_bytes).enumerate().skip(first_block).take(converted_count) {
             let mut bytes = [0; 2 + BLOCK_COLUMNS];
             draw_block(row_key, block as u64, scales, &mut bytes);
             let [scale_low, scale_high, quants @ ..] = bytes;
             let scale = f16::from_le_bytes([scale_low, scale_high]).to_f32();
             let mut values = quants.map(|quant| self.mean + scale * f32::from(quant as i8));
-            values[0] = first_column.filter(|_| block == 0).unwrap_or(values[0]);
+            if let Some((column, value)) = fixed_entry.filter(|(column, _)| column / BLOCK_COLUMNS == block) {
+                values[column % BLOCK_COLUMNS] = value;
+            }
             write_values(tensor_type, values, output);
         }
     }

@@ -51,7 +51,18 @@ fn omitted_keys_of_kimi_k2_and_of_sigmoid_routers_have_the_published_values() {
 }
 
 #[test]
-fn prediction_layers_are_omitted_with_or_without_their_tensors() {
+fn model_without_its_prediction_layer_has_the_identity_of_files_that_lack_it() {
+    for architecture in ["deepseek2", "glm4moe", "glm-dsa"] {
+        let spec = SyntheticSpec::build_small(architecture);
+        let model = SyntheticSpec { has_prediction_layer: true, ..spec.clone() }.open_model().unwrap();
+        assert!(model.get_header().shards.contains_key(&layerpool_types::ShardKey::Prediction));
+        let expected = compute_manifest(&spec.open_model().unwrap());
+        assert_eq!(compute_manifest(&model.remove_prediction_layer().unwrap()), expected);
+    }
+}
+
+#[test]
+fn incomplete_prediction_layers_are_omitted() {
     for (architecture, names) in [("glm4moe", &["nextn.enorm", "attn_norm"][..]), ("deepseek2", &[])] {
         assert_same_model(architecture, |keys, tensors| {
             keys.set_value(&format!("{architecture}.block_count"), 5);

@@ -6,7 +6,7 @@ use crate::ring::frame::Frame;
 impl Executor {
     pub(super) fn start_flush(&mut self, slot: u32) {
         if let Some(slot) = self.slots.get_mut(slot as usize) {
-            (slot.is_flushing, slot.next_positions, slot.sampler) = (true, None, None);
+            (slot.is_flushing, slot.next_positions, slot.sampler, slot.predictor) = (true, None, None, None);
         }
         self.finish_flushes();
     }

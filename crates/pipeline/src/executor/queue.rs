@@ -185,10 +185,15 @@ impl JobQueue {
         finished_jobs
     }
 
+    /// The time of one decode row alone in all layers of the stage.
+    pub(super) fn get_solo_time(&self) -> Duration {
+        Duration::from_secs_f32(self.solo_layer_seconds * self.layers.len() as f32)
+    }
+
     /// Adds this stage's times to a job that leaves it at `now`, after `head_time` in the output head.
     pub fn record_timing(&mut self, job: &mut Job, head_time: Duration, now: Instant) {
         let compute_time = job.compute_time + head_time;
-        let solo_time = Duration::from_secs_f32(self.solo_layer_seconds * self.layers.len() as f32) + head_time;
+        let solo_time = self.get_solo_time() + head_time;
         let queue_time = (now - job.received_at).saturating_sub(compute_time + job.wake_time);
         let timing = &mut job.work.timing;
         timing.compute_nanoseconds += compute_time.as_nanos() as u64;

@@ -3,7 +3,10 @@
 //! A grammar can take seconds to compile, to replay or to yield one mask. A session that has one is therefore sampled
 //! on a thread of its own, where it delays no other session.
 
-use crate::ring::frame::{Completion, SessionSetup, Work};
+use crate::{
+    ring::frame::{Completion, SessionSetup, Work},
+    scheduler::DraftRun,
+};
 use layerpool_engine::{EngineError, GrammarCompiler, Sampler};
 use layerpool_types::SampledToken;
 use std::sync::{Arc, mpsc};
@@ -23,9 +26,27 @@ enum Location {
 type Task = Box<dyn FnOnce(&mut SamplingState) + Send>;
 type CompletionSink = Box<dyn Fn(Completion) + Send>;
 
-struct Row {
-    position: u32,
+/// A row whose logits are computed.
+#[derive(Clone, Copy)]
+pub(super) struct Row {
+    pub position: u32,
     draft_token: Option<u32>,
+}
+
+impl Row {
+    /// `row_index` counts the sampled rows of `work`.
+    pub fn new(work: &Work, row_index: usize) -> Self {
+        let draft_index = row_index.checked_sub(usize::from(!work.is_speculative()));
+        Self {
+            position: work.get_end_position() - (work.count_sampled_rows() - row_index) as u32,
+            draft_token: draft_index.map(|index| work.draft_tokens[index]),
+        }
+    }
+
+    /// A draft row counts only if it continues `latest_sample`, a position and its token.
+    pub fn is_accepted(self, latest_sample: Option<(u32, u32)>) -> bool {
+        self.draft_token.is_none_or(|token| latest_sample == Some((self.position, token)))
+    }
 }
 
 struct SamplingState {
@@ -63,11 +84,7 @@ impl SessionSampler {
 
     /// `row_index` counts the sampled rows of `work`.
     pub fn sample_row(&mut self, work: &Work, row_index: usize, logits: &[f32]) {
-        let draft_index = row_index.checked_sub(usize::from(!work.is_speculative()));
-        let row = Row {
-            position: work.get_end_position() - (work.count_sampled_rows() - row_index) as u32,
-            draft_token: draft_index.map(|index| work.draft_tokens[index]),
-        };
+        let row = Row::new(work, row_index);
         if let Location::Inline(state) = &mut self.0 {
             return state.sample_row(row, logits);
         }
@@ -75,11 +92,11 @@ impl SessionSampler {
         self.run_task(move |state| state.sample_row(row, &logits));
     }
 
-    pub fn complete_work(&mut self, work: &Work) {
+    pub fn complete_work(&mut self, work: &Work, drafts: Option<DraftRun>) {
         let (&Work { slot, id, timing, .. }, end_position) = (work, work.get_end_position());
         self.run_task(move |state| {
             let tokens = std::mem::take(&mut state.tokens);
-            (state.send_completion)(Completion { slot, id, end_position, tokens, timing });
+            (state.send_completion)(Completion { slot, id, end_position, tokens, drafts, timing });
         });
     }
 
@@ -96,9 +113,9 @@ impl SessionSampler {
 }
 
 impl SamplingState {
-    /// A draft row counts only if it continues the latest sample, so penalties and grammars see delivered tokens alone.
-    fn sample_row(&mut self, Row { position, draft_token }: Row, logits: &[f32]) {
-        let is_accepted = draft_token.is_none_or(|token| self.latest_sample == Some((position, token)));
+    /// Penalties and grammars see delivered tokens alone.
+    fn sample_row(&mut self, row @ Row { position, .. }: Row, logits: &[f32]) {
+        let is_accepted = row.is_accepted(self.latest_sample);
         #[cfg(test)]
         let is_accepted = is_accepted || (SAMPLES_REJECTED_WORKS.get() && self.tokens.is_empty());
         if is_accepted {

@@ -41,6 +41,7 @@ impl TestStage {
             allocations: Vec::new(),
             store_request: None,
             state: Default::default(),
+            prediction: None,
             next_layer: 0,
             timing: Timing::default(),
         };

@@ -255,6 +255,7 @@ mod tests {
             end_position: 1,
             id: Default::default(),
             tokens: Vec::new(),
+            drafts: None,
             timing: Timing::default(),
         };
         let send_frames = async {

@@ -1,6 +1,9 @@
 //! What travels around a chain's ring: first stage, later stages, and back to the first.
 
-use crate::stage::leases::Leases;
+use crate::{
+    scheduler::{DraftCosts, DraftRun},
+    stage::leases::Leases,
+};
 use layerpool_page_store::PageKey;
 use layerpool_types::{ChainId, SampledToken, SamplingParameters, SnapshotAllocation, StateAccess};
 use serde::{Deserialize, Serialize};
@@ -39,6 +42,8 @@ pub enum Frame {
     },
     /// Asks the first stage, to which it travels, to refuse new requests for a few seconds.
     SuspendAdmission,
+    /// From the last stage's prediction layer, for a slot.
+    Drafts(Fence, u32, DraftRun),
 }
 
 impl Frame {
@@ -55,6 +60,7 @@ impl Frame {
             | Self::Completion(fence, _)
             | Self::Verdict(fence, _)
             | Self::Flush(fence, _)
+            | Self::Drafts(fence, ..)
             | Self::Leases { fence, .. }
             | Self::Audit(fence, _) => Some(fence),
             Self::Broken { .. } | Self::SuspendAdmission => None,
@@ -123,6 +129,8 @@ pub struct Work {
     pub store_request: Option<Box<StoreRequest>>,
     /// Ignored by layers without state.
     pub state: StateAccess,
+    /// Present if the last stage drafts with a prediction layer.
+    pub prediction: Option<Box<PredictionRequest>>,
     /// The layer that these rows enter next. Only running a layer increments it.
     pub next_layer: u32,
     pub timing: Timing,
@@ -171,6 +179,14 @@ pub enum WorkKind {
         /// The negative logarithm of the probability that all drafts of its branch up to its first row are accepted.
         surprisal: f32,
     },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PredictionRequest {
+    /// One for each row.
+    pub tokens: Vec<u32>,
+    /// Tells which drafts the first stage would issue.
+    pub costs: DraftCosts,
 }
 
 /// How stages batch a decode row with others.
@@ -311,6 +327,8 @@ pub struct Completion {
     pub end_position: u32,
     /// Empty while prompt rows remain. Otherwise one token for the last known row, and one for each accepted draft row.
     pub tokens: Vec<SampledToken>,
+    /// Those drafts of the prediction layer that are meant to share a work with the last of `tokens`.
+    pub drafts: Option<DraftRun>,
     pub timing: Timing,
 }
 

@@ -52,7 +52,7 @@ pub trait Drafter: Send {
 pub type DrafterFactory = Box<dyn Fn(&GenerationRequest) -> Box<dyn Drafter> + Send>;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct AcceptanceRates {
+pub struct AcceptanceRates {
     /// By class of confidence, the share of a drafter's predictions that equalled the sampled token.
     by_class: [f32; CLASS_COUNT],
     /// The share of all sampled tokens that it had predicted.
@@ -70,11 +70,11 @@ impl AcceptanceRates {
         (draft.confidence.min(1.0) * (CLASS_COUNT - 1) as f32).round() as usize
     }
 
-    fn calibrate_draft(&self, draft: Draft) -> Draft {
+    pub fn calibrate_draft(&self, draft: Draft) -> Draft {
         Draft { confidence: self.by_class[Self::get_class(draft)], ..draft }
     }
 
-    fn record_outcome(&mut self, draft: Option<Draft>, sampled_token: u32, weight: f32) {
+    pub fn record_outcome(&mut self, draft: Option<Draft>, sampled_token: u32, weight: f32) {
         let outcome = f32::from(draft.is_some_and(|draft| draft.token == sampled_token));
         let class_rate = draft.map(|draft| &mut self.by_class[Self::get_class(draft)]);
         class_rate.into_iter().chain([&mut self.overall]).for_each(|rate| *rate += weight * (outcome - *rate));

@@ -12,7 +12,7 @@ use super::{
     prompt_priority::PromptPriority,
     session::{Session, WorkInFlight},
 };
-use crate::ring::frame::{BatchPolicy, SessionSetup, Timing, Work, WorkId, WorkKind};
+use crate::ring::frame::{BatchPolicy, PredictionRequest, SessionSetup, Timing, Work, WorkId, WorkKind};
 use layerpool_types::{ChainLoad, MAX_TENTATIVE_ROWS};
 use std::time::Instant;
 
@@ -147,6 +147,8 @@ impl Scheduler {
     }
 
     fn issue_work(&mut self, slot: usize, WorkPlan { kind, known_row_count, drafts }: WorkPlan, now: Instant) {
+        let is_predicted = self.config.has_prediction_layer && self.config.is_speculation_enabled;
+        let draft_costs = is_predicted.then(|| self.select_batch_policy().1);
         let session = self.slots[slot].as_mut().expect("work is planned for occupied slots only");
         let (start_position, draft_tokens) =
             (session.issued_count, Vec::from_iter(drafts.iter().map(|draft| draft.token)));
@@ -183,6 +185,7 @@ impl Scheduler {
             allocations: std::mem::take(&mut session.table.allocations),
             store_request: store_request.flatten().map(Box::new),
             state: session.build_state_access(slot, start_position, &mut self.snapshot_cache),
+            prediction: draft_costs.map(|costs| Box::new(PredictionRequest { tokens: tokens.clone(), costs })),
             next_layer: 0,
             timing: Timing::default(),
         };
@@ -214,6 +217,7 @@ impl Scheduler {
         let decoding = self.slots.iter().flatten().filter(|session| session.is_generating());
         let (count, position_sum) =
             decoding.fold((0, 0), |(count, sum), session| (count + 1, sum + session.issued_count));
+        let count = count.max(1);
         let policy = self.ring_times.select_policy(self.config.decode_cost, count, position_sum as f32 / count as f32);
         (policy, self.ring_times.estimate_draft_costs(policy, count))
     }

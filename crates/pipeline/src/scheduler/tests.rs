@@ -44,6 +44,7 @@ pub const CONFIG: SchedulerConfig = SchedulerConfig {
     session_chunk_count: 3,
     decode_cost: DecodeCost { per_batch: 20.0, per_row: 1.0, per_row_and_position: 0.0 },
     prompt_cost: PromptCost { per_token: 100.0, per_token_and_position: 1.0 },
+    has_prediction_layer: false,
     is_speculation_enabled: true,
 };
 
@@ -332,6 +333,7 @@ impl MockChain {
             end_position: work.get_end_position(),
             id: work.id,
             tokens: samples,
+            drafts: None,
             timing: Timing {
                 compute_nanoseconds: 1 << 40,
                 solo_nanoseconds: 1 << 30,

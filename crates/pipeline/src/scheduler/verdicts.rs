@@ -12,7 +12,7 @@ use crate::{
     ring::frame::{Completion, PageMessage, Verdict, WorkId},
     stage::statistics::DecodeStep,
 };
-use layerpool_types::GenerationRequest;
+use layerpool_types::{DrafterKind, GenerationRequest};
 use std::time::Instant;
 
 /// The ring delivered a completion that matches no work in flight. The incarnation must end.
@@ -26,7 +26,8 @@ pub struct UnexpectedCompletion {
 impl Scheduler {
     /// The completions of one branch must come in order. Those of dropped works are ignored until their slot is free.
     pub fn handle_completion(&mut self, completion: Completion, now: Instant) -> Result<(), UnexpectedCompletion> {
-        let Completion { slot, id, end_position, tokens, timing } = completion;
+        let Completion { slot, id, end_position, tokens, drafts, timing } = completion;
+        drafts.into_iter().for_each(|run| self.handle_drafts(slot, DrafterKind::PredictionLayer, run, now));
         let error = || UnexpectedCompletion { slot, end_position };
         let session = self.slots.get_mut(slot as usize).and_then(Option::as_mut).ok_or_else(error)?;
         if id.branch < session.next_work_id.branch {

@@ -33,7 +33,7 @@ use tokio_util::task::AbortOnDropHandle;
 pub enum StageCommand {
     AcceptLink(Connection),
     /// A decode frame that arrived as datagrams.
-    AcceptFrame(Frame, Acknowledgement),
+    AcceptFrame(Box<Frame>, Acknowledgement),
     ReportViolation(Fence, String),
     SetPhase(ChainPhase),
     SetPlanEpoch(u64),
@@ -126,7 +126,7 @@ impl StageDriver {
                     .handle_break(format!("the link into stage {} was reopened", self.address.stage_index), now);
             }
             StageCommand::AcceptFrame(frame, acknowledgement) => {
-                if self.protocol.handle_datagram_frame(frame, now) {
+                if self.protocol.handle_datagram_frame(*frame, now) {
                     acknowledgement.send_datagram();
                 }
             }

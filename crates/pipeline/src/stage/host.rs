@@ -107,7 +107,7 @@ impl StageHost {
         let receiver = host.clone();
         tokio::spawn(datagram_relay.relay_frames(move |sender, address, frame, acknowledgement| {
             if let Some(stage) = receiver.find_next_stage(sender, address) {
-                _ = stage.send(StageCommand::AcceptFrame(frame, acknowledgement));
+                _ = stage.send(StageCommand::AcceptFrame(Box::new(frame), acknowledgement));
             }
         }));
         let listener = host.clone();

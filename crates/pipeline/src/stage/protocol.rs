@@ -31,7 +31,7 @@ use crate::{
     },
     scheduler::{Output, Scheduler, SchedulerConfig},
 };
-use layerpool_types::{ChainPhase, GenerationEvent, StreamSummary};
+use layerpool_types::{ChainPhase, DrafterKind, GenerationEvent, StreamSummary};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -232,6 +232,9 @@ impl StageProtocol {
                     self.handle_violation(fence, error.to_string(), now);
                 }
             }
+            (Frame::Drafts(_, slot, run), Some(scheduler)) => {
+                scheduler.handle_drafts(slot, DrafterKind::PredictionLayer, run, now)
+            }
             (Frame::Pages(_, message), _) => self.handle_page_message(message),
             (Frame::Verdict(_, verdict), None) => self.apply_verdict(verdict),
             (Frame::Flush(_, slot), None) => self.execute_command(ExecutorCommand::Flush(slot)),
@@ -243,7 +246,8 @@ impl StageProtocol {
                 self.forward_leases(may_grant);
             }
             (Frame::SuspendAdmission, _) => self.handle_suspension(now),
-            (Frame::Work(..) | Frame::Verdict(..) | Frame::Leases { .. }, Some(_)) | (Frame::Completion(..), None) => {}
+            (Frame::Work(..) | Frame::Verdict(..) | Frame::Leases { .. }, Some(_))
+            | (Frame::Completion(..) | Frame::Drafts(..), None) => {}
         }
     }
 

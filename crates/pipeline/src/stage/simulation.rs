@@ -102,6 +102,7 @@ impl<'a> World<'a> {
             first_layer: cut[0],
             layer_count: cut[1] - cut[0],
             memory: StageMemory::default(),
+            has_prediction_layer: cut[1] == layer_count && fixture.profile.prediction.is_some(),
         });
         let (model, slot_count) = (ContentHash([1; 32]), random.random_range(1..=3));
         let chain =
@@ -306,6 +307,16 @@ fn recurrent_state_is_exact_under_rejected_works_resets_and_restarts() {
         let count = runs.iter().filter(|run| run.accepted_work_count > 5 && run.rejection_count > 5).count();
         assert!(count > runs.len() / 2, "{runs:?}");
     }
+}
+
+#[test]
+fn prediction_layer_changes_no_output_under_loss_reordering_and_restarts() {
+    let count_accepted_drafts = |has_prediction_layer| {
+        let spec = SyntheticSpec { layer_count: 8, has_prediction_layer, ..SyntheticSpec::build_small("llama") };
+        run_seeds(Fixture::from_spec(spec), 0..10, true).map(|run| run.accepted_draft_count).sum::<u32>()
+    };
+    let counts = [false, true].map(count_accepted_drafts);
+    assert!(counts[1] > counts[0], "{counts:?}");
 }
 
 #[test]

@@ -70,6 +70,8 @@ struct PageMemory {
     executor_id: ExecutorId,
     /// As the page store numbers them. Empty if no layer of the stage has KV.
     layers: Range<u32>,
+    /// The last of `layers`, which a chain without the prediction layer has not stored.
+    prediction_layer: Option<u32>,
     layer_bytes: usize,
     row_layout: KvRowLayout,
     versions: Vec<AtomicU64>,
@@ -88,7 +90,9 @@ impl StagePages {
         (chain, stage): (&Chain, &Stage),
         (model, profile): (&StageModel, &ModelProfile),
     ) -> Self {
-        let layers = profile.locate_page_layers(stage.get_layers());
+        let mut layers = profile.locate_page_layers(stage.get_layers());
+        let prediction_layer = stage.has_prediction_layer.then_some(layers.end);
+        layers.end += u32::from(stage.has_prediction_layer);
         let layer_bytes = model.get_layer_page_bytes();
         let buffer_bytes = (stage.memory.get_total_bytes() / BUFFER_MEMORY_DIVISOR).min(MAX_BUFFER_BYTES) as usize;
         let total_count = buffer_bytes / (layers.len().max(1) * layer_bytes);
@@ -99,6 +103,7 @@ impl StagePages {
             compute,
             executor_id,
             layers,
+            prediction_layer,
             layer_bytes,
             row_layout: model.build_row_layout(),
             work_incarnation: AtomicU64::new(0),
@@ -229,7 +234,8 @@ impl PageMemory {
         if self.layers.is_empty() {
             return RestoreResult { slot, page_count: pages.len() as u32, ..RestoreResult::default() };
         }
-        let reader = PageReader::new(self.service.clone(), self.layers.clone(), self.layer_bytes);
+        let reader = PageReader::new(self.service.clone(), self.layers.clone(), self.layer_bytes)
+            .with_optional_layer(self.prediction_layer);
         let batches: Vec<Vec<KeyedPage>> = pages.chunks(self.batch_page_count).map(Vec::from).collect();
         // Permits are taken in page order, so that later batches cannot hold all of them.
         let permitted = stream::iter(batches).then(|batch| self.batch_permits.acquire().map(|permit| (batch, permit)));

@@ -2,6 +2,7 @@
 
 mod durability;
 mod moves;
+mod prediction;
 mod snapshots;
 
 use layerpool_engine::{ComputePool, Isa, LoadedShard, Reference, StageModel, build_profile, load_all_shards};
@@ -47,11 +48,11 @@ impl Cluster {
         extra_session_count: Option<u32>,
         random: &mut ChaCha8Rng,
     ) -> Self {
-        let spec = SyntheticSpec {
-            layer_count: LAYER_COUNT as usize,
-            context_limit: CONTEXT_TOKENS,
-            ..SyntheticSpec::build_small(architecture)
-        };
+        Self::start_from_spec(SyntheticSpec::build_small(architecture), extra_session_count, random).await
+    }
+
+    async fn start_from_spec(spec: SyntheticSpec, extra_session_count: Option<u32>, random: &mut ChaCha8Rng) -> Self {
+        let spec = SyntheticSpec { layer_count: LAYER_COUNT as usize, context_limit: CONTEXT_TOKENS, ..spec };
         let model = spec.open_model().unwrap();
         let shards = load_all_shards(&model, &mut ComputePool::new(1, Isa::detect_best()).unwrap()).unwrap();
         let reference = Reference::load_model(&model, CONTEXT_TOKENS, 1, Isa::detect_best()).unwrap();
@@ -119,6 +120,7 @@ impl Cluster {
             first_layer,
             layer_count: end_layer - first_layer,
             memory: StageMemory::default(),
+            has_prediction_layer: end_layer == LAYER_COUNT && self.profile.prediction.is_some(),
         });
         let stages = stages.collect();
         Arc::new(Chain { epoch, model: MODEL_HASH, slot_count: 3, context_tokens: CONTEXT_TOKENS, stages })
@@ -132,7 +134,10 @@ impl Cluster {
         let (header, stage) = (self.model.get_header(), &chain.stages[stage_index]);
         let model = StageModel::new(header, stage.get_layers(), self.shards.clone(), chain.get_page_count()).unwrap();
         let model = model.with_slots(chain.slot_count).unwrap();
-        let model = model.with_vocabulary(&self.model.get_metadata().vocabulary).unwrap();
+        let mut model = model.with_vocabulary(&self.model.get_metadata().vocabulary).unwrap();
+        if stage.has_prediction_layer {
+            model = model.with_prediction_layer(&self.shards, chain.get_max_session_count()).unwrap();
+        }
         let node_index = self.find_node(stage.node);
         let stage = self.hosts[node_index].start_stage(
             chain.clone(),

@@ -230,10 +230,15 @@ impl Simulation {
         for CurrentChain { chain, .. } in &self.chains {
             assert!(chain.stages.iter().flat_map(Stage::get_layers).eq(0..profile.layers.len() as u32));
             for stage in &chain.stages {
-                assert_eq!(
-                    stage.memory,
-                    compute_stage_memory(profile, stage.get_layers(), chain.slot_count, *context_tokens)
-                );
+                let mut expected = compute_stage_memory(profile, stage.get_layers(), chain.slot_count, *context_tokens);
+                if stage.has_prediction_layer {
+                    let added =
+                        compute_prediction_memory(profile, stage.first_layer, chain.slot_count, *context_tokens)
+                            .unwrap();
+                    expected.weight_bytes += added.weight_bytes;
+                    expected.cache_bytes += added.cache_bytes;
+                }
+                assert_eq!(stage.memory, expected);
             }
             for node in chain.stages.iter().map(|stage| stage.node).collect::<BTreeSet<_>>() {
                 assert!(

@@ -120,6 +120,7 @@ fn convert_profile(profile: &released::ModelProfile) -> ModelProfile {
         embedding: convert_shard_profile(&profile.embedding),
         layers: profile.layers.iter().map(convert_shard_profile).collect(),
         head: convert_shard_profile(&profile.head),
+        prediction: None,
         metadata_bytes: profile.metadata_bytes,
         expert_count: profile.expert_count,
         active_expert_count: profile.active_expert_count,
@@ -166,7 +167,13 @@ fn convert_chain(chain: &released::Chain) -> Chain {
 
 fn convert_stage(stage: &released::Stage) -> Stage {
     let released::Stage { node, first_layer, layer_count, weight_bytes, cache_bytes, scratch_bytes } = *stage;
-    Stage { node, first_layer, layer_count, memory: StageMemory { weight_bytes, cache_bytes, scratch_bytes } }
+    Stage {
+        node,
+        first_layer,
+        layer_count,
+        memory: StageMemory { weight_bytes, cache_bytes, scratch_bytes },
+        has_prediction_layer: false,
+    }
 }
 
 fn convert_status(state: &released::State, epoch: u64, status: &released::ChainStatus) -> ChainStatus {

@@ -124,7 +124,13 @@ fn predict_serving_chains(workload: &Workload, pool: &mut Pool, status: &Cluster
                 pool.hops.insert((node, next_node), HopMeasurement { link: stage.link, measured_at_ms: 0 });
             }
             let (first_layer, layer_count) = (stage.first_layer, stage.layer_count);
-            stages.push(Stage { node, first_layer, layer_count, memory: Default::default() });
+            stages.push(Stage {
+                node,
+                first_layer,
+                layer_count,
+                memory: Default::default(),
+                has_prediction_layer: stage.has_prediction_layer,
+            });
         }
         layouts.push(ChainLayout { slot_count: chain.slot_count, stages });
     }

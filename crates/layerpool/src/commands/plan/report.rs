@@ -1,6 +1,6 @@
 //! What `layerpool plan` prints.
 
-use crate::commands::terminal::{format_table, sanitize_line};
+use crate::commands::terminal::{format_layers, format_table, sanitize_line};
 use layerpool_planner::{
     ChainLayout, Change, CurrentChain, FailureOutcome, Inputs, PlacementError, PolicyState, Pool, Traffic, Workload,
     assess_failure, assess_wireless_loss, assign_backups, explain_nodes, get_shard_disk_bytes, plan_standbys,
@@ -103,6 +103,7 @@ struct StageReport {
     node: String,
     first_layer: u32,
     layer_count: u32,
+    has_prediction_layer: bool,
     #[serde(flatten)]
     memory: StageMemory,
     /// The hop to the next stage's node.
@@ -185,7 +186,7 @@ impl PlanReport {
         for chain in &self.chains {
             let rows = chain.stages.iter().map(|stage| {
                 [
-                    format!("{}-{}", stage.first_layer, stage.first_layer + stage.layer_count - 1),
+                    format_layers(stage.first_layer, stage.layer_count, stage.has_prediction_layer),
                     stage.node.clone(),
                     format_size(stage.memory.weight_bytes),
                     format_size(stage.memory.cache_bytes),
@@ -194,6 +195,9 @@ impl PlanReport {
                 ]
             });
             text += &format!("\nChain with {} slots", chain.slot_count);
+            if self.profile.prediction.is_some() && !chain.stages.iter().any(|stage| stage.has_prediction_layer) {
+                text += ", and no room for the prediction layer";
+            }
             text += &format_section(["LAYERS", "MACHINE", "WEIGHTS", "CACHE", "SCRATCH", "NEXT HOP"], rows);
         }
         let node_rows = self.nodes.iter().map(|node| {
@@ -241,6 +245,7 @@ fn describe_chain(pool: &Pool, current: &CurrentChain) -> ChainReport {
         node: pool.nodes[&stage.node].name.clone(),
         first_layer: stage.first_layer,
         layer_count: stage.layer_count,
+        has_prediction_layer: stage.has_prediction_layer,
         memory: stage.memory,
         link: pool.estimate_hop((stage.node, next_node)).filter(|_| stage.node != next_node),
     };

@@ -103,6 +103,7 @@ impl ShardSupply {
             let (store, manifest) = (self.store.clone(), manifest.clone());
             let data_directory = self.context.data_directory.clone();
             let attach_file = move |file: ModelFile, report_progress: ProgressCallback| {
+                let file = if has_prediction_layer(&manifest) { file } else { file.remove_prediction_layer()? };
                 let mut keys = list_matching_weights(&file, &manifest, comparison, report_progress)?;
                 let encoding =
                     manifest.get_shard(ShardKey::Metadata).and_then(|shard| file.find_metadata_encoding(shard));
@@ -162,9 +163,15 @@ impl ShardSupply {
     }
 }
 
+/// A source with a prediction layer also supplies the model that lacks it.
+fn has_prediction_layer(manifest: &Manifest) -> bool {
+    manifest.get_shard(ShardKey::Prediction).is_some()
+}
+
 fn has_shard_sizes(header: &ModelHeader, manifest: &Manifest) -> bool {
     let weights = manifest.shards.iter().filter(|shard| shard.key != ShardKey::Metadata);
-    let sizes = header.shards.keys().map(|&key| (key, header.count_shard_bytes(key)));
+    let keys = header.shards.keys().filter(|&&key| key != ShardKey::Prediction || has_prediction_layer(manifest));
+    let sizes = keys.map(|&key| (key, header.count_shard_bytes(key)));
     weights.map(|shard| (shard.key, shard.byte_count)).eq(sizes)
 }
 

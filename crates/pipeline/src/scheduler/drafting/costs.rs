@@ -1,6 +1,7 @@
 //! Which drafts repay their time, as further rows of a work or as works of their own. See `journal/pipelined-drafts.md`.
 
 use super::Draft;
+use serde::{Deserialize, Serialize};
 
 /// A speculative work must be expected to save this fraction of a trip. It costs energy and memory bandwidth, and a needed
 /// row may have to wait for one of its layers.
@@ -9,7 +10,7 @@ const MIN_EXPECTED_SAVING: f32 = 0.05;
 const BLOCKING_WEIGHT: f32 = 3.0;
 
 /// As fractions of the time of a step without drafts, if every session drafts alike.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DraftCosts {
     /// What a further row adds to its work's trip.
     pub per_row: f32,

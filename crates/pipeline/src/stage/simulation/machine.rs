@@ -86,10 +86,15 @@ impl Machine {
         let mut protocol = StageProtocol::new(stage_config, now);
         protocol.handle_phase(ChainPhase::Active);
         let (header, layers) = (fixture.model.get_header(), chain.stages[stage_index].get_layers());
-        let model = StageModel::new(header, layers, fixture.shards.clone(), chain.get_page_count()).unwrap();
+        let mut model = StageModel::new(header, layers, fixture.shards.clone(), chain.get_page_count()).unwrap();
+        if chain.stages[stage_index].has_prediction_layer {
+            model = model.with_prediction_layer(&fixture.shards, chain.get_max_session_count()).unwrap();
+        }
         let model = model.with_slots(chain.slot_count).unwrap();
         let layers = model.get_layer_range();
-        let page_bytes = model.get_layer_page_bytes() * fixture.profile.locate_page_layers(layers.clone()).len();
+        let page_bytes = model.get_layer_page_bytes()
+            * (fixture.profile.locate_page_layers(layers.clone()).len()
+                + usize::from(chain.stages[stage_index].has_prediction_layer));
         let snapshot_bytes = model.get_snapshot_part_bytes() * fixture.profile.locate_snapshot_layers(layers).len();
         let resources = StageResources { model, reservation: Arc::new(()) };
         let limits = BatchLimits::from_profile(&fixture.profile, chain, 1);

@@ -1,0 +1,155 @@
+#!/usr/bin/env python3
+"""Compares the logits of random prediction layers with those of Transformers' `MtpModel`.
+
+Exits with status 1 if any case differs.
+"""
+
+import argparse
+import json
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+import safetensors.torch
+import torch
+import transformers
+from compare_with_peers import (
+    GLM_DSA,
+    LOGIT_TOLERANCE,
+    MODELS,
+    SIZES,
+    Json,
+    Outcomes,
+    build_byte_tokenizer,
+    convert_to_gguf,
+    evaluate_requests,
+    follow_selections,
+    report_outcomes,
+)
+from transformers.modeling_layers import MtpModel
+
+LAYER_COUNT = 4
+TOKEN_COUNT = 160
+DRAFT_COUNT = 3
+# The first positions show a key for position 0. The others cross the end of a page, and then exceed `index_topk`.
+POSITION_RANGES = [range(5), range(60, 65), range(150, 155)]
+# Rounding then selects no other expert.
+ALL_EXPERTS = {"num_experts": 16, "num_experts_per_tok": 16, "n_group": 1, "topk_group": 1}
+# A list has an entry for the prediction layer too.
+CASES: dict[str, Json] = {
+    "deepseek_v3": MODELS["deepseek_v3"],
+    "glm4_moe": MODELS["glm4_moe"],
+    "glm_moe_dsa": {**GLM_DSA, "index_topk": 120, "indexer_types": ["full", "shared", "shared", "shared", "full"]},
+    "qwen3_5_moe_text": {
+        **MODELS["qwen3_5_moe_text"],
+        "layer_types": ["linear_attention"] * 3 + ["full_attention"] * 2,
+    },
+}
+
+
+def build_model(model_type: str, settings: Json) -> Any:
+    """A model whose last layer has the tensors of a prediction layer, under their published names."""
+    config = transformers.AutoConfig.for_model(model_type, **(settings | {"num_hidden_layers": LAYER_COUNT + 1}))
+    model = transformers.AutoModelForCausalLM.from_config(config)
+    layer, size, create_norm = model.model.layers[-1], config.hidden_size, type(model.model.norm)
+    layer.enorm, layer.hnorm = create_norm(size), create_norm(size)
+    layer.eh_proj = torch.nn.Linear(2 * size, size, bias=False)
+    layer.shared_head = torch.nn.ModuleDict({"norm": create_norm(size)})
+    return model
+
+
+def save_model(model: Any, directory: Path) -> None:
+    model.save_pretrained(directory)
+    build_byte_tokenizer().save(str(directory / "tokenizer.json"))
+    config = json.loads((directory / "config.json").read_text())
+    config |= {key: value[:LAYER_COUNT] for key, value in config.items() if key.endswith("_types")}
+    config |= {"num_hidden_layers": LAYER_COUNT, "num_nextn_predict_layers": 1, "mtp_num_hidden_layers": 1}
+    (directory / "config.json").write_text(json.dumps(config))
+
+
+def rename_like_qwen(directory: Path) -> None:
+    """Gives the prediction layer the names that it has in Qwen's checkpoints, which Transformers does not load."""
+    stems = {
+        "enorm": "pre_fc_norm_embedding",
+        "hnorm": "pre_fc_norm_hidden",
+        "eh_proj": "fc",
+        "shared_head.norm": "norm",
+    }
+    path, prefix = directory / "model.safetensors", f"model.layers.{LAYER_COUNT}."
+    tensors = safetensors.torch.load(path.read_bytes())
+    for name in [name for name in tensors if name.startswith(prefix)]:
+        stem, suffix = name.removeprefix(prefix).rsplit(".", 1)
+        tensors[f"mtp.{stems.get(stem, 'layers.0.' + stem)}.{suffix}"] = tensors.pop(name)
+    path.unlink()
+    safetensors.torch.save_file(tensors, path)
+
+
+def load_models(directory: Path) -> tuple[Any, Any]:
+    """The model and its prediction layer, through Transformers' own loader."""
+    model = transformers.AutoModelForCausalLM.from_pretrained(directory).eval()
+    # Transformers has the layer's index in the published models, and does not declare the layer of every type.
+    model._keys_to_ignore_on_load_unexpected = [rf"model\.layers\.{LAYER_COUNT}\..*"]
+    model.config.num_mtp_layers = 1
+    model.config.mtp_mlp_layer_types = ["sparse"]
+    model.config.mtp_layer_types = getattr(model.config, "layer_types", [])[-1:]
+    predictor: Any = MtpModel.from_pretrained(model).eval()
+    # A layer with an indexer returns its selection too.
+    predictor.layers[0].mtp_block.register_forward_hook(
+        lambda _module, _inputs, output: output[0] if isinstance(output, tuple) else output
+    )
+    return model, predictor
+
+
+def compute_draft_logits(predictor: Any, states: Any, tokens: Any, draft_count: int) -> Any:
+    """The logits of each draft after the model's `states`, if the earlier drafts are the following `tokens`."""
+    for _ in range(draft_count):
+        positions = torch.arange(1, states.shape[1] + 1)
+        outputs = predictor.forward_layer(0, states, positions[None], None, input_ids=tokens[:, positions])
+        states = torch.cat([states, outputs[:, -1:]], dim=1)
+    return predictor.shared_head(states[0, -draft_count:])
+
+
+def compare_case(model_type: str, directory: Path, converter_path: Path | None) -> Outcomes:
+    torch.manual_seed(0)
+    settings: Json = SIZES | CASES[model_type] | ALL_EXPERTS
+    if "rope_parameters" in settings:
+        settings["rope_parameters"] |= {"rope_theta": 10000.0, "original_max_position_embeddings": 128}
+    model = build_model(model_type, settings)
+    for name, tensor in model.state_dict().items():
+        # Norms differ strongly, so that applying a wrong one shows.
+        deviation = 1.28 / tensor.shape[-1] ** 0.5 if tensor.dim() > 1 else 0.3 if "norm" in name else 0.08
+        tensor.normal_(float("norm" in name), deviation)
+    save_model(model, directory)
+    model, predictor = load_models(directory)
+    if model_type.startswith("qwen"):
+        rename_like_qwen(directory)
+    tokens = torch.randint(256, (1, TOKEN_COUNT))
+    model_path = convert_to_gguf(converter_path, directory) if converter_path else directory
+    request = {"tokens": tokens[0].tolist()}
+    answer, model_answer = evaluate_requests(model_path, [request | {"draft_count": DRAFT_COUNT}, request])
+    if "error" in answer:
+        yield model_type, answer["error"]
+        return
+    with follow_selections(model_answer["selections"], []):
+        states, actual = model.model(tokens).last_hidden_state, torch.tensor(answer["logits"])
+    for positions in POSITION_RANGES:
+        rows = [compute_draft_logits(predictor, states[:, : index + 1], tokens, DRAFT_COUNT) for index in positions]
+        expected = torch.stack(rows)
+        errors = (actual[positions] - expected).abs().amax(2).median(0).values / expected.std()
+        name = f"{model_type} from position {positions.start}"
+        print(f"{name}: relative logit error by depth", *(f"{error:.4f}" for error in errors))
+        yield name, None if errors.max() < LOGIT_TOLERANCE else f"the error exceeds {LOGIT_TOLERANCE}"
+
+
+def compare_cases(options: argparse.Namespace) -> Outcomes:
+    for model_type in options.cases or CASES:
+        with torch.no_grad(), tempfile.TemporaryDirectory() as directory:
+            yield from compare_case(model_type, Path(directory), options.converter)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("cases", nargs="*", help="model types [default: all]")
+    parser.add_argument("--converter", type=Path, help="llama.cpp's convert_hf_to_gguf.py, to run each model as GGUF")
+    sys.exit(report_outcomes(compare_cases(parser.parse_args())))

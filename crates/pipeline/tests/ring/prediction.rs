@@ -1,0 +1,62 @@
+//! Chains whose last stage drafts with the model's prediction layer.
+
+use super::*;
+
+async fn start_cluster(architecture: &str, random: &mut ChaCha8Rng) -> Cluster {
+    let spec = SyntheticSpec { has_prediction_layer: true, ..SyntheticSpec::build_small(architecture) };
+    Cluster::start_from_spec(spec, None, random).await
+}
+
+/// At this temperature the shared noise decides most tokens, so random weights predict them and n-grams do not.
+fn make_predictable_request(random: &mut ChaCha8Rng, prefix: &[u32]) -> GenerationRequest {
+    let mut request = make_request(random, prefix, 129, 100);
+    request.sampling.temperature = 6.0;
+    request
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn most_tokens_are_drafted_and_equal_the_reference_also_under_a_grammar() {
+    let placements: [&[(usize, u32)]; 3] = [&[(0, 0)], &[(0, 0), (1, 2), (2, 4), (3, 7)], &[(0, 0), (1, 3), (0, 6)]];
+    for (architecture, placement) in ["qwen35", "glm-dsa", "glm4moe"].into_iter().zip(placements) {
+        let mut random = ChaCha8Rng::seed_from_u64(0);
+        let mut cluster = start_cluster(architecture, &mut random).await;
+        let (_stages, mut prefix) = (cluster.start_chain(&cluster.build_chain(1, placement)), Vec::new());
+        for grammar in [None, Some("start: /[ -x]{200}/")] {
+            let mut request = make_predictable_request(&mut random, &prefix);
+            request.sampling.grammar = grammar.map(str::to_owned);
+            let earlier_count = cluster.hosts[0].get_counters().accepted_draft_token_count;
+            let outcome = collect_outcome(cluster.submit_request(0, &request)).await;
+            assert_eq!(outcome.cached_tokens == 0, prefix.is_empty());
+            assert_eq!(outcome.tokens, cluster.generate_expected(&request));
+            let accepted_count = cluster.hosts[0].get_counters().accepted_draft_token_count - earlier_count;
+            // Only one stage's drafts always precede the next work, whatever the machine's load.
+            let min_count = if placement.len() == 1 { 30 } else { 1 };
+            assert!(accepted_count >= min_count, "{architecture}, {grammar:?}: {accepted_count} drafts were accepted");
+            prefix = request.prompt;
+        }
+        let requests = [(); 5].map(|()| make_predictable_request(&mut random, &prefix));
+        let streams = requests.each_ref().map(|request| collect_outcome(cluster.submit_request(1, request)));
+        for (request, outcome) in requests.iter().zip(futures::future::join_all(streams).await) {
+            assert_eq!(outcome.tokens, cluster.generate_expected(request), "{architecture}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn chains_with_and_without_the_layer_read_each_others_pages() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let (mut cluster, mut prefix) = (start_cluster("deepseek2", &mut random).await, Vec::new());
+    for (epoch, has_prediction_layer) in (1..).zip([false, true, true, false]) {
+        let mut chain = cluster.build_chain(epoch, &[(0, 0), (1, 4)]);
+        Arc::make_mut(&mut chain).stages[1].has_prediction_layer = has_prediction_layer;
+        cluster.table.send_replace(RoutingTable::default());
+        let _stages = cluster.start_chain(&chain);
+        let request = make_request(&mut random, &prefix, 129, 20);
+        let outcome = collect_outcome(cluster.submit_request(0, &request)).await;
+        assert_eq!((outcome.cached_tokens, outcome.tokens), (prefix.len() as u32, cluster.generate_expected(&request)));
+        prefix = request.prompt[..prefix.len() + 128].to_vec();
+        let key = cluster.wait_until_stored(&chain, &prefix).await;
+        let store = cluster.page_services[1].get_store();
+        assert_eq!(store.touch_page(&key, LAYER_COUNT..LAYER_COUNT + 1, std::time::UNIX_EPOCH), has_prediction_layer);
+    }
+}
