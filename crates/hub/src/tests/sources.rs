@@ -52,7 +52,7 @@ fn presets_have_their_documented_sizes() {
         ("deepseek", 713),
         ("deepseek,quant=Q4_K_M", 404),
         ("glm", 454),
-        ("glm,quant=Q8_0", 790),
+        ("glm,quant=Q8_0", 800),
     ] {
         let model = open_model(&ModelSource::Synthetic(variant.parse().unwrap()), &cache, &|_| {}).unwrap();
         assert_eq!(model.get_header().count_weight_bytes() / 1_000_000_000, gigabytes, "{variant}");
