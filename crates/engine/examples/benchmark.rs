@@ -1,13 +1,13 @@
-//! Times one process on one model: decode, batched decode, prefill and the sampler, beside the memory bandwidth and
+//! Times one process on one model: decode, batched decode, prefill and the sampler, beside the two rooflines and
 //! the time that `measure_speed` and the profile predict. See `docs/engine.md`.
 #![expect(clippy::disallowed_methods, reason = "no result of the engine depends on this file's arithmetic")]
 
 use anyhow::Result;
 use clap::Parser;
-use layerpool_engine::{ComputePool, Isa, Sampler, Segment, StageModel, build_profile, load_all_shards, measure_speed};
+use layerpool_engine::{ComputePool, Isa, Sampler, Segment, StageModel, build_profile, load_shard, measure_speed};
 use layerpool_hub::{ModelCache, ModelSource, open_model};
-use layerpool_roofline::{ColdMemory, ThreadGroup};
-use layerpool_types::{ComputeSpeed, ModelProfile, PAGE_TOKENS, SamplingParameters, StateAccess};
+use layerpool_roofline::{ColdMemory, OperandType, ThreadGroup, run_arithmetic_loop};
+use layerpool_types::{ComputeSpeed, ModelProfile, PAGE_TOKENS, SamplingParameters, ShardKey, StateAccess};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::hint::black_box;
@@ -43,6 +43,9 @@ struct Options {
     /// Runs at a node's priority instead of the normal one.
     #[arg(long)]
     lowest_priority: bool,
+    /// Omits the output head and the sampler, which would outweigh a model of a few layers.
+    #[arg(long)]
+    layers_only: bool,
 }
 
 /// One batch of `session_count` segments of `row_count` rows, each after `depth` cached positions.
@@ -50,6 +53,7 @@ struct Case {
     session_count: usize,
     row_count: usize,
     depth: usize,
+    has_head: bool,
 }
 
 impl Case {
@@ -79,6 +83,13 @@ impl Case {
         let position_count = (self.depth + self.row_count.div_ceil(2)) as f64;
         profile.layers.iter().map(|layer| layer.count_attention_operations(position_count)).sum::<f64>()
             * (self.session_count * self.row_count) as f64
+    }
+
+    /// The time of the batch's multiply-adds alone, from one sample of each instruction's rate.
+    fn measure_arithmetic_seconds(&self, profile: &ModelProfile, isa: Isa, threads: &ThreadGroup) -> Result<f64> {
+        let measure_rate = |operand_type| threads.measure_rate(|| run_arithmetic_loop(isa, operand_type));
+        Ok(self.count_matrix_operations(profile) / measure_rate(OperandType::Integer8)?
+            + self.count_attention_operations(profile) / measure_rate(OperandType::Integer16)?)
     }
 
     fn predict_seconds(&self, profile: &ModelProfile, speed: &ComputeSpeed) -> f64 {
@@ -113,7 +124,9 @@ impl Case {
         }
         let rows: Vec<&[f32]> =
             segments.iter().map(|segment| &segment.activations[(self.row_count - 1) * row_width..]).collect();
-        stage.compute_logits(pool, &rows, |_, logits| _ = black_box(logits))?;
+        if self.has_head {
+            stage.compute_logits(pool, &rows, |_, logits| _ = black_box(logits))?;
+        }
         Ok(start_time.elapsed().as_secs_f64())
     }
 }
@@ -157,22 +170,26 @@ fn main() -> Result<()> {
     let model =
         open_model(&options.model, &ModelCache::new(std::env::temp_dir().join("layerpool-benchmark")), &|_| {})?;
     let (header, random) = (model.get_header(), &mut ChaCha8Rng::seed_from_u64(0));
-    let profile = build_profile(header)?;
+    let (mut profile, has_head) = (build_profile(header)?, !options.layers_only);
+    if !has_head {
+        profile.head = Default::default();
+    }
     let shapes =
         options.sessions.iter().map(|&count| (count, 1)).chain(options.prefill.iter().map(|&count| (1, count)));
     let cases: Vec<Case> = (options.depth.iter())
         .flat_map(|&depth| {
-            shapes.clone().map(move |(session_count, row_count)| Case { session_count, row_count, depth })
+            shapes.clone().map(move |(session_count, row_count)| Case { session_count, row_count, depth, has_head })
         })
         .collect();
     let page_count = cases.iter().map(|case| case.session_count * case.count_session_pages()).max().unwrap_or(1) as u32;
-    let shards =
-        load_all_shards(&model, &mut ComputePool::new(std::thread::available_parallelism()?.get(), options.kernels)?)?;
+    let keys = header.shards.keys().filter(|&&key| has_head || key != ShardKey::Head);
+    let shards = keys.map(|&key| load_shard(header, key, options.kernels, &mut model.open_shard(key)).map(Into::into));
+    let shards = shards.collect::<Result<_, _>>()?;
     let slot_count = options.sessions.iter().max().map_or(1, |&count| count as u32);
     let mut stage =
         StageModel::new(header, 0..profile.layers.len() as u32, shards, page_count)?.with_slots(slot_count)?;
     // Every page gets real keys and values.
-    let first_page = Case { session_count: 1, row_count: PAGE_TOKENS as usize, depth: 0 };
+    let first_page = Case { session_count: 1, row_count: PAGE_TOKENS as usize, depth: 0, has_head };
     first_page.run_batch(&mut stage, &mut ComputePool::new(options.threads[0], options.kernels)?, random)?;
     (1..page_count).try_for_each(|page| stage.copy_page(0, page))?;
     let cold_memory = ColdMemory::allocate_memory()?;
@@ -187,18 +204,24 @@ fn main() -> Result<()> {
             ThreadGroup { thread_count, sample_duration: Duration::from_millis(10), prepare_thread: &|_| Ok(()) };
         let speed = measure_speed(&mut pool, u64::MAX, &[])?.speed;
         println!("{}, {}, {thread_count} threads: {speed:?}", profile.name, options.kernels);
-        println!("sessions  rows  depth  tokens/s  us/layer   GB/s  of memory  GOP/s  predicted/measured time");
+        println!(
+            "sessions  rows  depth  tokens/s  us/layer   GB/s  of memory  GOP/s  of arithmetic  predicted/measured time"
+        );
         for case in &cases {
             let byte_count = case.count_weight_bytes(&profile) + case.count_cache_bytes(&profile);
             // Other tenants change the bandwidth from second to second, so the best sample beside any batch counts.
-            let mut bandwidth: f64 = 0.0;
+            let (mut bandwidth, mut arithmetic_seconds) = (0.0f64, f64::NAN);
             let seconds = measure_median(options.seconds, || {
                 bandwidth = bandwidth.max(cold_memory.measure_bandwidth(&threads)?);
+                if options.kernels != Isa::Scalar {
+                    arithmetic_seconds =
+                        arithmetic_seconds.min(case.measure_arithmetic_seconds(&profile, options.kernels, &threads)?);
+                }
                 pool.wake_workers();
                 case.run_batch(&mut stage, &mut pool, random)
             })?;
             println!(
-                "{:8} {:5} {:6} {:9.1} {:9.1} {:6.1} {:9.0}% {:6.0}  {:.2}",
+                "{:8} {:5} {:6} {:9.1} {:9.1} {:6.1} {:9.0}% {:6.0} {:13.0}%  {:.2}",
                 case.session_count,
                 case.row_count,
                 case.depth,
@@ -207,9 +230,10 @@ fn main() -> Result<()> {
                 byte_count / seconds / 1e9,
                 100.0 * byte_count / seconds / bandwidth,
                 (case.count_matrix_operations(&profile) + case.count_attention_operations(&profile)) / seconds / 1e9,
+                100.0 * arithmetic_seconds / seconds,
                 case.predict_seconds(&profile, &speed) / seconds,
             );
         }
     }
-    report_sampler(options.vocabulary, random)
+    if has_head { report_sampler(options.vocabulary, random) } else { Ok(()) }
 }
