@@ -7,7 +7,7 @@ use crate::rows::Rows;
 use crate::state_cache::{LayerStates, StateCache};
 use crate::{ComputePool, EngineError};
 use layerpool_kernels::{KvMemory, KvPages, KvShape, PAGE_POSITIONS, store_position};
-use layerpool_model::{CacheKind, ModelConfig};
+use layerpool_model::{CacheKind, INDEXED_POOL_SIZE, ModelConfig};
 use layerpool_platform::HugePageBuffer;
 use std::io::{Read, Write};
 use std::marker::PhantomData;
@@ -34,7 +34,14 @@ impl KvGeometry {
     pub fn from_config(config: &ModelConfig) -> Result<Self, EngineError> {
         let shape = match &config.latent_attention {
             Some(latent) => KvShape::with_latent_keys(latent.kv_rank, 2 * config.rope.frequencies.len())?,
+            None if config.compressed_attention.is_some() => {
+                KvShape::with_pooled_keys(config.key_size, INDEXED_POOL_SIZE)?
+            }
             None => KvShape::new(config.key_size, config.value_size)?,
+        };
+        let index_shape = match &config.compressed_attention {
+            Some(attention) => Some(KvShape::with_pooled_keys(attention.index_key_size, INDEXED_POOL_SIZE)),
+            None => config.indexer.as_ref().map(|indexer| KvShape::without_values(indexer.key_size)),
         };
         Ok(Self {
             shape,
@@ -42,11 +49,7 @@ impl KvGeometry {
             value_width: shape.get_value_width(),
             kv_head_count: config.kv_head_count,
             heads_per_kv_head: config.head_count / config.kv_head_count,
-            index_shape: config
-                .indexer
-                .as_ref()
-                .map(|indexer| KvShape::without_values(indexer.key_size))
-                .transpose()?,
+            index_shape: index_shape.transpose()?,
             max_attended_count: config.indexer.as_ref().map_or(usize::MAX, |indexer| indexer.selected_count),
         })
     }
@@ -62,9 +65,17 @@ impl KvGeometry {
 
     /// The shape and the number of the heads of attention, and of the indexer.
     pub fn list_head_groups(&self, kind: CacheKind) -> [(KvShape, usize); 2] {
-        let index_shape = self.index_shape.filter(|_| kind == CacheKind::Indexed);
-        let head_count = if kind == CacheKind::Recurrent { 0 } else { self.kv_head_count };
-        [(self.shape, head_count), index_shape.map_or((self.shape, 0), |shape| (shape, 1))]
+        let (heads, has_indexer) = match kind {
+            CacheKind::Full | CacheKind::Indexed | CacheKind::Selected => {
+                ((self.shape, self.kv_head_count), kind == CacheKind::Indexed)
+            }
+            CacheKind::Windowed { .. } | CacheKind::Recurrent => ((self.shape, 0), false),
+            CacheKind::Pooled { pool_size } => {
+                let shape = KvShape::with_pooled_keys(self.key_width, pool_size).expect("the width was checked");
+                ((shape, 1), pool_size == INDEXED_POOL_SIZE)
+            }
+        };
+        [heads, self.index_shape.filter(|_| has_indexer).map_or((self.shape, 0), |shape| (shape, 1))]
     }
 
     /// Bytes of one page in one layer.
@@ -135,11 +146,15 @@ impl Heads {
         KvPages::new(self.shape, self.get_memory(head), page_table)
     }
 
-    /// Stores every row's keys and values. A row of `values` may be wider than its heads.
+    /// Stores the keys and values of every row that ends a pool. A row of `values` may be wider than its heads.
     pub fn store_rows(&mut self, pool: &mut ComputePool, rows: &[BatchRow], keys: &Rows<f32>, values: &Rows<f32>) {
         let (isa, key_width, value_width) = (pool.get_isa(), self.shape.get_key_width(), self.shape.get_value_width());
         let store_head = |head: usize| {
-            for (row_index, row) in rows.iter().enumerate() {
+            // A page without the end of a pool also gets a key, so that none of its bytes are left over.
+            let interval = self.shape.get_pool_size().min(PAGE_POSITIONS) as u32;
+            for (row_index, row) in
+                rows.iter().enumerate().filter(|(_, row)| (row.position + 1).is_multiple_of(interval))
+            {
                 let key = &keys.get_row(row_index)[head * key_width..][..key_width];
                 let value = &values.get_row(row_index)[head * value_width..][..value_width];
                 // SAFETY: this closure is called once for each head, and no other batch reads a page of `rows`.

@@ -19,6 +19,11 @@ const MATRIX_ORDER: &[&str] = &[
     "ssm_alpha",
     "attn_gate",
     "attn_kv_a_mqa",
+    "attn_kv",
+    "attn_compressor_kv",
+    "attn_compressor_gate",
+    "indexer_compressor_kv",
+    "indexer_compressor_gate",
     "indexer.attn_k",
     "indexer.proj",
     "indexer.attn_q_b",
@@ -26,6 +31,8 @@ const MATRIX_ORDER: &[&str] = &[
     "attn_k_b",
     "attn_v_b",
     "attn_output",
+    "attn_output_a",
+    "attn_output_b",
     "ssm_out",
     "hc_ffn_fn",
     "ffn_gate",
@@ -43,7 +50,7 @@ const MATRIX_ORDER: &[&str] = &[
 ];
 
 /// The tensors that are vectors although they have several dimensions.
-const VECTOR_SUFFIXES: &[&str] = &[".bias", "_tid2eid.weight", "_conv1d.weight", "_inp_shexp.weight"];
+const VECTOR_SUFFIXES: &[&str] = &[".bias", "_tid2eid.weight", "_conv1d.weight", "_ape.weight", "_inp_shexp.weight"];
 
 /// A vector, converted to `f32`.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -71,6 +78,14 @@ pub(crate) struct Matrix {
 impl Matrix {
     pub fn new(offset: usize, shape: MatrixShape, count: usize) -> Self {
         Self { offset, shape, count, group_stride: shape.get_group_bytes() }
+    }
+
+    /// Reads one matrix as a stack of `count`, each of which has whole groups.
+    pub fn split_rows(self, count: usize) -> Result<Self, EngineError> {
+        let Self { offset, shape, .. } = self;
+        let part = MatrixShape::new(shape.get_tensor_type(), shape.get_row_count() / count, shape.get_column_count())?;
+        assert_eq!(count * part.get_packed_bytes(), shape.get_packed_bytes());
+        Ok(Self::new(offset, part, count))
     }
 
     /// `group` counts through all matrices of the stack.

@@ -227,3 +227,39 @@ pub(crate) unsafe fn multiply_stack<'a>(
         multiply_matrix(isa, &stack.shape, packed, groups, product.input, output);
     });
 }
+
+/// Rows of heads, each of which has its own matrix.
+pub(crate) struct HeadRows<'a> {
+    pub rows: InputRows<'a>,
+    /// Row `h` has the indexes of head `h` when `rows` is read as one row for each head.
+    indexes: Rows<'a, u32>,
+}
+
+impl<'a> HeadRows<'a> {
+    pub fn take_from_arena(arena: &mut Arena<'a>, row_count: usize, head_count: usize, head_width: usize) -> Self {
+        let rows = InputRows::take_unpadded(arena, row_count, head_count * head_width);
+        Self { rows, indexes: arena.take_rows(head_count, row_count) }
+    }
+
+    /// Multiplies each head with its matrix, into the start of that head in `output`.
+    pub fn multiply_heads(&mut self, pool: &mut ComputePool, weights: &[u8], stack: &Matrix, output: &mut Rows<f32>) {
+        let (row_count, head_width) = (output.get_row_count(), output.get_width() / stack.count);
+        assert!(stack.shape.get_row_count() <= head_width);
+        for (index, input_row) in self.indexes.as_mut_slice().iter_mut().enumerate() {
+            *input_row = (index % row_count * stack.count + index / row_count) as u32;
+        }
+        let block_stride = self.rows.blocks.get_width() / stack.count;
+        let get_product = |head| StackProduct {
+            matrix_index: head,
+            input: MatrixInput {
+                row_indices: Some(self.indexes.get_row(head)),
+                block_stride,
+                ..self.rows.select_all()
+            },
+            first_row: 0,
+            first_column: head * head_width,
+        };
+        // SAFETY: each product writes at most `head_width` columns, starting at its own head.
+        unsafe { multiply_stack(pool, weights, stack, output, stack.count, get_product) };
+    }
+}

@@ -10,7 +10,7 @@ use crate::state_cache::measure_state;
 use crate::workspace::WorkspaceSize;
 use crate::{EngineError, sampler};
 use layerpool_grammar::count_grammar_worker_bytes;
-use layerpool_model::{CacheKind, ModelConfig, ModelHeader};
+use layerpool_model::{CacheKind, INDEXED_POOL_SIZE, ModelConfig, ModelHeader};
 use layerpool_types::{INTERLEAVED_ROWS, ModelProfile, PAGE_TOKENS, SelectionProfile, ShardKey, ShardProfile};
 
 /// `ModelProfile::scratch_bytes` covers this many calls of `load_shard` at a time.
@@ -151,20 +151,40 @@ fn add_attention_costs(
     let count_token_bytes = |kind| geometry.count_page_bytes(kind) as u64 / u64::from(PAGE_TOKENS);
     profile.kv_bytes_per_token = count_token_bytes(kind);
     profile.attention_operations = (2 * geometry.count_heads() * (geometry.key_width + geometry.value_width)) as u64;
-    let max_position_count = match kind {
+    let operations_per_position = profile.attention_operations;
+    // `count_attention_bytes` counts a window as state.
+    let select_window = |position_count: usize| SelectionProfile {
+        max_position_count: position_count as u32,
+        operations_per_position,
+        bytes_per_position: 0,
+    };
+    let (attention_operations, selection) = match kind {
         CacheKind::Full => return profile,
-        CacheKind::Recurrent => return ShardProfile { attention_operations: 0, ..profile },
-        CacheKind::Indexed | CacheKind::Selected => geometry.max_attended_count,
-        CacheKind::Windowed { position_count } => position_count,
+        CacheKind::Recurrent => Default::default(),
+        CacheKind::Windowed { position_count } => (0, select_window(position_count)),
+        CacheKind::Indexed | CacheKind::Selected => {
+            let indexer = config.indexer.as_ref().filter(|_| kind == CacheKind::Indexed);
+            let bytes_per_position = count_token_bytes(CacheKind::Full);
+            let selection = SelectionProfile { bytes_per_position, ..select_window(geometry.max_attended_count) };
+            (indexer.map_or(0, |indexer| 2 * indexer.head_count * indexer.key_size), selection)
+        }
+        CacheKind::Pooled { pool_size } => {
+            let attention = config.compressed_attention.as_ref().expect("only compressed attention has pools");
+            if pool_size == INDEXED_POOL_SIZE {
+                let (position_count, key_count) =
+                    (attention.selected_count * pool_size, attention.selected_count + attention.window_positions);
+                let selection = SelectionProfile {
+                    max_position_count: position_count as u32,
+                    operations_per_position: operations_per_position * key_count as u64 / position_count as u64,
+                    bytes_per_position: count_token_bytes(CacheKind::Full),
+                };
+                (2 * attention.index_head_count * attention.index_key_size / pool_size, selection)
+            } else {
+                (operations_per_position as usize / pool_size, select_window(attention.window_positions))
+            }
+        }
     };
-    let selection = SelectionProfile {
-        max_position_count: max_position_count as u32,
-        operations_per_position: profile.attention_operations,
-        bytes_per_position: count_token_bytes(CacheKind::Full),
-    };
-    let indexer = config.indexer.as_ref().filter(|_| kind == CacheKind::Indexed);
-    let attention_operations = indexer.map_or(0, |indexer| 2 * indexer.head_count * indexer.key_size) as u64;
-    ShardProfile { attention_operations, selection, ..profile }
+    ShardProfile { attention_operations: attention_operations as u64, selection, ..profile }
 }
 
 fn profile_weights(header: &ModelHeader, layout: &ShardLayout) -> ShardProfile {

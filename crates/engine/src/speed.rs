@@ -226,7 +226,7 @@ impl Prompt {
     fn time_attention(&mut self, pool: &mut ComputePool) -> f64 {
         let (row_count, start_position) = (self.row_count, self.position_count - self.row_count);
         let span = Span { first_row: 0, row_count, start_position, page_table: &self.page_table };
-        let mut plan = AttentionPlan::new(self.cache.geometry, CacheKind::Full);
+        let mut plan = AttentionPlan::new(self.cache.geometry);
         plan.add_spans([span].into_iter(), pool.get_thread_count(), 0);
         let attention = Attention {
             plan: &plan,

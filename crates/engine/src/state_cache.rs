@@ -4,9 +4,10 @@ use crate::EngineError;
 use crate::arena::{ALIGNMENT_BYTES, reserve_buffer};
 use crate::batch::{Batch, Span};
 use crate::error::ensure_argument;
-use crate::layer::delta_net;
+use crate::kv_cache::KvGeometry;
+use crate::layer::{compressed, delta_net, window};
 use arrayvec::ArrayVec;
-use layerpool_model::ModelConfig;
+use layerpool_model::{CacheKind, ModelConfig};
 use layerpool_platform::HugePageBuffer;
 use layerpool_types::{MAX_SNAPSHOT_TARGETS, MAX_TENTATIVE_ROWS, PAGE_TOKENS, StateAccess, StateCapacity};
 use std::ops::Range;
@@ -20,8 +21,11 @@ pub(crate) struct StateSize {
 
 /// Both sizes are multiples of `ALIGNMENT_BYTES`, and a state begins with that many for its `ValidStarts`.
 pub(crate) fn measure_state(config: &ModelConfig, layer: usize) -> StateSize {
-    let size = match config.get_delta_net(layer) {
-        Some(delta_net) => delta_net::measure_state(delta_net),
+    let geometry = &KvGeometry::from_config(config).expect("the caller has checked the shape of the heads");
+    let size = match (config.get_delta_net(layer), &config.compressed_attention, config.get_cache_kind(layer)) {
+        (Some(delta_net), ..) => delta_net::measure_state(delta_net),
+        (_, Some(attention), _) => compressed::measure_state(attention, geometry, layer),
+        (.., CacheKind::Windowed { position_count }) => window::measure_state(geometry, position_count),
         _ => return StateSize::default(),
     };
     StateSize {

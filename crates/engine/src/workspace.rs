@@ -82,10 +82,12 @@ impl Workspace {
         }
         cache.states.check_batch(&batch)?;
         self.rope.update_rows(pool.get_isa(), batch.get_rows());
-        let mut attention_plan = AttentionPlan::new(cache.geometry, cache_kind);
+        let mut attention_plan = AttentionPlan::new(cache.geometry);
         attention_plan.skips_first_position = layers[layer_index].1.get_key() == ShardKey::Prediction;
-        let max_partial_length = count_partial_values(&cache.geometry, config.context_limit);
-        attention_plan.add_spans(batch.list_spans(), pool.get_phase_thread_count(), max_partial_length);
+        if matches!(cache_kind, CacheKind::Full | CacheKind::Indexed | CacheKind::Selected) {
+            let max_partial_length = count_partial_values(&cache.geometry, config.context_limit);
+            attention_plan.add_spans(batch.list_spans(), pool.get_phase_thread_count(), max_partial_length);
+        }
         let ((layer, shard), (next_layer, next_shard)) =
             (&layers[layer_index], &layers[(layer_index + 1) % layers.len()]);
         let mut context = LayerContext {

@@ -2,20 +2,21 @@
 //!
 //! An architecture that is built from the steps in [`crate::config`] needs only a row in [`ARCHITECTURES`].
 
+use crate::compressed_attention::add_compressed_attention;
 use crate::delta_net::read_delta_net;
 use crate::error::require;
 use crate::indexer::read_indexer;
 use crate::properties::Properties;
 use crate::rope::compute_rope;
 use crate::{
-    ClampedGate, ExpertConfig, ExpertGating, HyperConnectionConfig, LatentAttentionConfig, MAX_STREAM_COUNT,
-    ModelConfig, ModelError, Result, RopeLayout, SlidingWindowConfig,
+    ClampedGate, ExpertConfig, ExpertGating, HyperConnectionConfig, LatentAttentionConfig, MAX_ROTARY_SIZE,
+    MAX_STREAM_COUNT, ModelConfig, ModelError, Result, RopeLayout, SlidingWindowConfig,
 };
 
 /// Transformers and DeepSeek's own code use this for both latent norms, whatever the configured epsilon.
 const LATENT_NORM_EPSILON: f32 = 1e-6;
 
-const MAX_LAYER_COUNT: usize = 1024;
+pub const MAX_LAYER_COUNT: usize = 1024;
 const MAX_SINKHORN_ITERATIONS: usize = 1000;
 
 pub struct Architecture {
@@ -33,6 +34,7 @@ pub struct Architecture {
     pub has_experts: bool,
     pub has_latent_attention: bool,
     pub has_indexer: bool,
+    pub has_compressed_attention: bool,
     pub has_sliding_window: bool,
     pub has_attention_sinks: bool,
     pub has_delta_net: bool,
@@ -81,6 +83,7 @@ const LLAMA: Architecture = Architecture {
     has_experts: false,
     has_latent_attention: false,
     has_indexer: false,
+    has_compressed_attention: false,
     has_sliding_window: false,
     has_attention_sinks: false,
     has_delta_net: false,
@@ -144,6 +147,18 @@ pub const ARCHITECTURES: &[Architecture] = &[
         has_experts: true,
         has_latent_attention: true,
         normalizes_expert_weights: false,
+        ..LLAMA
+    },
+    Architecture {
+        name: "deepseek4",
+        model_types: &["deepseek_v4"],
+        safetensors_rope_layout: RopeLayout::Interleaved,
+        has_experts: true,
+        has_compressed_attention: true,
+        has_gate_limit: true,
+        has_hyper_connections: true,
+        has_stream_head: true,
+        expert_gating: ExpertGating::SqrtSoftplus,
         ..LLAMA
     },
     Architecture {
@@ -249,8 +264,9 @@ impl Architecture {
         let value_size = read_head_size(properties, "attention.value_length")?;
         let rotary_size = properties.get_optional("rope.dimension_count")?.unwrap_or(key_size);
         require!(
-            rotary_size > 0 && rotary_size % 2 == 0 && rotary_size <= key_size.min(1024),
-            "rope.dimension_count is {rotary_size}; expected an even number up to 1024 and the key length {key_size}"
+            rotary_size > 0 && rotary_size % 2 == 0 && rotary_size <= key_size.min(MAX_ROTARY_SIZE),
+            "rope.dimension_count is {rotary_size}; expected an even number up to {MAX_ROTARY_SIZE} and the key \
+             length {key_size}"
         );
         let (latent_attention, kv_head_count) = if self.has_latent_attention {
             let query_rank = properties.get_optional("attention.q_lora_rank")?.unwrap_or(0);
@@ -268,7 +284,7 @@ impl Architecture {
         let default_scale = if self.has_scale_factors { 1.0 } else { 1.0 / (key_size as f64).sqrt() };
         let attention_scale = read_scale("attention.scale")?.unwrap_or(default_scale);
         let norm_epsilon = properties.get_required::<f64>("attention.layer_norm_rms_epsilon")? as f32;
-        Ok(ModelConfig {
+        let mut config = ModelConfig {
             architecture: self.name.to_owned(),
             layer_count,
             hidden_size,
@@ -297,7 +313,12 @@ impl Architecture {
                 .transpose()?,
             hyper_connections: self.has_hyper_connections.then(|| read_hyper_connections(properties)).transpose()?,
             gate_limit: if self.has_gate_limit { read_gate_limit(properties)? } else { None },
-        })
+            compressed_attention: None,
+        };
+        if self.has_compressed_attention {
+            add_compressed_attention(properties, &mut config)?;
+        }
+        Ok(config)
     }
 
     /// GGUF files have neither of these keys.

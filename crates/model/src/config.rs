@@ -28,6 +28,7 @@
 //! | `ssm_*` | a recurrence instead of attention, see [`DeltaNetConfig`] |
 //! | `indexer.*` | sparse attention, see [`IndexerConfig`] |
 //! | `ffn_gate_tid2eid` `[active experts, tokens]` | the experts of each token, as 32-bit integers of type F32 |
+//! | `attn_kv` and others | compressed attention, see [`CompressedAttentionConfig`] |
 //! | `hc_attn_*`, `hc_ffn_*`, `output_hc_*` | several residual streams, see [`HyperConnectionConfig`] |
 //!
 //! A prediction layer drafts the token after position `p` from the final `norm(x)` of position `p - 1`, called `h`:
@@ -79,6 +80,8 @@ pub struct ModelConfig {
     pub sliding_window: Option<SlidingWindowConfig>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub hyper_connections: Option<HyperConnectionConfig>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub compressed_attention: Option<CompressedAttentionConfig>,
     /// Every feed-forward network computes `silu(min(gate, limit)) * clamp(up, -limit, limit)`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub gate_limit: Option<f32>,
@@ -123,8 +126,10 @@ pub enum CacheKind {
     Indexed,
     /// A key and a value for each position. A row reads those that it selected in the last `Indexed` layer.
     Selected,
-    /// A key and a value for each position, of which a row reads the latest.
+    /// The keys and values of the latest positions, as a state of a fixed size.
     Windowed { position_count: usize },
+    /// Also one key for each `pool_size` positions, and with small pools an index key.
+    Pooled { pool_size: usize },
     /// A state of a fixed size, and nothing for each position.
     Recurrent,
 }
@@ -145,6 +150,12 @@ impl ModelConfig {
     }
 
     pub fn get_cache_kind(&self, layer: usize) -> CacheKind {
+        if let Some(attention) = &self.compressed_attention {
+            return match attention.pool_sizes[layer] {
+                0 => CacheKind::Windowed { position_count: attention.window_positions },
+                pool_size => CacheKind::Pooled { pool_size },
+            };
+        }
         match (&self.indexer, &self.sliding_window) {
             _ if self.get_delta_net(layer).is_some() => CacheKind::Recurrent,
             (Some(indexer), _) if indexer.layers.contains(&layer) || layer == self.layer_count => CacheKind::Indexed,
@@ -176,6 +187,8 @@ impl ModelConfig {
         self.get_selection_column() + self.indexer.as_ref().map_or(0, |indexer| indexer.selected_count)
     }
 }
+
+pub const MAX_ROTARY_SIZE: usize = 1024;
 
 /// Rotary position embedding: pair `i` of a head is rotated by `position * frequencies[i]` radians.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -293,3 +306,33 @@ pub struct IndexerConfig {
     /// The layers that have an indexer, starting with layer 0.
     pub layers: Vec<usize>,
 }
+
+/// All heads share their keys, which are also the values. A row attends to the keys of a sliding window, and to one
+/// key for each completed pool of positions.
+///
+/// - The query is `attn_q_b(norm(attn_q_a(x), attn_q_a_norm))`, with each head normalized. A position's key is
+///   `norm(attn_kv(x), attn_kv_a_norm)`. The end of each is rotated, and that of each result is rotated back.
+/// - A pool's key is the mean of `attn_compressor_kv(x)`, weighted in each column by the softmax of
+///   `attn_compressor_gate(x) + attn_compressor_ape`. It is normalized, and rotated by the pool's first position.
+/// - With [`INDEXED_POOL_SIZE`], those products have twice the width, and their first halves join the next pool. A row
+///   selects among the pools as in [`IndexerConfig`], by the keys that `indexer_compressor_*` gives in the same way.
+/// - `attn_output_a` has `output_rank` rows for each group of results, and `attn_output_b` reads all their outputs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CompressedAttentionConfig {
+    pub query_rank: usize,
+    pub output_group_count: usize,
+    pub output_rank: usize,
+    /// Includes the row's own position.
+    pub window_positions: usize,
+    /// For each layer: [`INDEXED_POOL_SIZE`], [`MAX_POOL_SIZE`], or zero if it has only the window.
+    pub pool_sizes: Vec<usize>,
+    /// Replaces `ModelConfig::rope` in the layers with pools.
+    pub rope: RopeConfig,
+    pub index_head_count: usize,
+    pub index_key_size: usize,
+    pub selected_count: usize,
+}
+
+pub const INDEXED_POOL_SIZE: usize = 4;
+pub const MAX_POOL_SIZE: usize = 128;

@@ -22,6 +22,18 @@ pub fn read_indexer(properties: &Properties, layer_count: usize, rotary_size: us
     let flags: Vec<i64> = properties.get_required(LAYER_FLAGS_KEY)?;
     require!(flags.len() >= layer_count, "{LAYER_FLAGS_KEY} has {} entries for {layer_count} layers", flags.len());
     require!(flags[0] != 0, "{LAYER_FLAGS_KEY} gives layer 0 no indexer, so it has no selection to share");
+    let (head_count, key_size, selected_count) = read_index_shape(properties, rotary_size)?;
+    Ok(IndexerConfig {
+        head_count,
+        key_size,
+        norm_epsilon: NORM_EPSILON,
+        selected_count,
+        layers: (0..layer_count).filter(|&layer| flags[layer] != 0).collect(),
+    })
+}
+
+/// The number of heads, the length of a key, and the number of selected keys.
+pub fn read_index_shape(properties: &Properties, rotary_size: usize) -> Result<(usize, usize, usize)> {
     let head_count = properties.get_size("attention.indexer.head_count")?;
     require!(
         head_count <= MAX_INDEX_HEADS,
@@ -32,11 +44,9 @@ pub fn read_indexer(properties: &Properties, layer_count: usize, rotary_size: us
         key_size >= rotary_size,
         "attention.indexer.key_length {key_size} is below rope.dimension_count {rotary_size}"
     );
-    Ok(IndexerConfig {
+    Ok((
         head_count,
         key_size,
-        norm_epsilon: NORM_EPSILON,
-        selected_count: properties.get_size("attention.indexer.top_k")?.min(properties.get_size("context_length")?),
-        layers: (0..layer_count).filter(|&layer| flags[layer] != 0).collect(),
-    })
+        properties.get_size("attention.indexer.top_k")?.min(properties.get_size("context_length")?),
+    ))
 }

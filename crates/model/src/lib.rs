@@ -7,6 +7,7 @@ mod architecture;
 mod assembly;
 pub mod bytes;
 pub mod cache_file;
+mod compressed_attention;
 mod config;
 mod delta_net;
 pub mod error;

@@ -2,7 +2,7 @@
 
 use crate::architecture::{Architecture, QueryKeyNorm};
 use crate::expert_table::EXPERT_TABLE_STEM;
-use crate::{CacheKind, DeltaNetConfig, ExpertGating, ModelConfig};
+use crate::{CacheKind, CompressedAttentionConfig, DeltaNetConfig, ExpertGating, INDEXED_POOL_SIZE, ModelConfig};
 use layerpool_kernels::CONVOLUTION_LENGTH;
 use layerpool_types::ShardKey;
 
@@ -45,9 +45,10 @@ pub fn list_tensors(architecture: &Architecture, config: &ModelConfig, key: Shar
         }
         ShardKey::Layer(layer) => {
             list.add_weight("attn_norm", &[config.hidden_size]);
-            match config.get_delta_net(layer as usize) {
-                Some(delta_net) => list.add_delta_net(config.hidden_size, delta_net),
-                None => list.add_attention(architecture, config),
+            match (config.get_delta_net(layer as usize), &config.compressed_attention) {
+                (Some(delta_net), _) => list.add_delta_net(config.hidden_size, delta_net),
+                (_, Some(attention)) => list.add_compressed_attention(config, attention, layer as usize),
+                _ => list.add_attention(architecture, config),
             }
             list.add_indexer(config, layer as usize);
             list.add_feed_forward(config, layer as usize);
@@ -133,6 +134,35 @@ impl TensorList {
         self.add_weight("ssm_beta", &[hidden_size, value_head_count]);
         self.0.push(ExpectedTensor { name: "ssm_a".to_owned(), shape: vec![value_head_count], is_required: true });
         self.add_weight("ssm_norm", &[value_size]);
+    }
+
+    fn add_compressed_attention(&mut self, config: &ModelConfig, attention: &CompressedAttentionConfig, layer: usize) {
+        let &ModelConfig { hidden_size, head_count, key_size, .. } = config;
+        let &CompressedAttentionConfig { query_rank, output_group_count, index_head_count, index_key_size, .. } =
+            attention;
+        let (output_width, pool_size) = (output_group_count * attention.output_rank, attention.pool_sizes[layer]);
+        self.add_weight("attn_q_a", &[hidden_size, query_rank]);
+        self.add_weight("attn_q_a_norm", &[query_rank]);
+        self.add_weight("attn_q_b", &[query_rank, head_count * key_size]);
+        self.add_weight("attn_kv", &[hidden_size, key_size]);
+        self.add_weight("attn_kv_a_norm", &[key_size]);
+        self.add_weight("attn_sinks", &[head_count]);
+        self.add_weight("attn_output_a", &[head_count * key_size / output_group_count, output_width]);
+        self.add_weight("attn_output_b", &[output_width, hidden_size]);
+        let mut add_compressor = |stem: &str, key_size: usize, half_count: usize| {
+            self.add_weight(&format!("{stem}_kv"), &[hidden_size, half_count * key_size]);
+            self.add_weight(&format!("{stem}_gate"), &[hidden_size, half_count * key_size]);
+            self.add_weight(&format!("{stem}_ape"), &[half_count * key_size, pool_size]);
+            self.add_weight(&format!("{stem}_norm"), &[key_size]);
+        };
+        if pool_size == INDEXED_POOL_SIZE {
+            add_compressor("attn_compressor", key_size, 2);
+            add_compressor("indexer_compressor", index_key_size, 2);
+            self.add_weight("indexer.attn_q_b", &[query_rank, index_head_count * index_key_size]);
+            self.add_weight("indexer.proj", &[hidden_size, index_head_count]);
+        } else if pool_size > 0 {
+            add_compressor("attn_compressor", key_size, 1);
+        }
     }
 
     fn add_indexer(&mut self, config: &ModelConfig, layer: usize) {

@@ -39,6 +39,7 @@ fn output_is_printable_varied_and_depends_on_distant_context() {
         "smollm3",
         "glm-dsa",
         "gpt-oss",
+        "deepseek4",
         "qwen35moe",
     ]
     .map(SyntheticSpec::build_small);

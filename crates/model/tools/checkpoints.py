@@ -27,37 +27,53 @@ def pack_experts(model: Any) -> Json:
     return state
 
 
-def round_to_q8_0(weights: Any) -> Any:
+def round_to_q8_0(weights: Any, *, is_for_converter: bool) -> Any:
+    """FP8 weights often lie midway between two codes, where llama.cpp's converter can round the other way."""
     blocks = weights.reshape(-1, BLOCK_COLUMNS)
     scales = blocks.abs().amax(1, keepdim=True) / 127
-    codes = (blocks / scales + 0.5 * blocks.sign()).trunc()
+    codes = ((blocks * (1 / scales) if is_for_converter else blocks / scales) + 0.5 * blocks.sign()).trunc()
     return (codes * scales.half()).reshape(weights.shape)
 
 
 def quantize_matrix(name: str, weights: Any, *, is_deepseek_v4: bool) -> tuple[Json, Any]:
-    """Returns the stored tensors, and the weights that layerpool should derive from them."""
+    """Returns the stored tensors, and the weights that they stand for."""
     import torch
     from transformers.integrations.finegrained_fp8 import Fp8Dequantize
 
     row_count, column_count = weights.shape
-    is_fp4 = is_deepseek_v4 and ".experts." in name
-    if is_fp4:
+    if is_deepseek_v4 and ".experts." in name:
         codes = torch.randint(-128, 128, (row_count, column_count // 2), dtype=torch.int8)
         scales = torch.randint(-7, -4, (row_count, column_count // BLOCK_COLUMNS)).exp2()
     else:
         scales = torch.randint(-9, -4, (-(-row_count // FP8_TILE_SIZE), -(-column_count // FP8_TILE_SIZE))).exp2()
         scales *= 1 if is_deepseek_v4 else 1 + torch.rand_like(scales)
         divisors = scales.kron(torch.ones(FP8_TILE_SIZE, FP8_TILE_SIZE))[:row_count, :column_count]
-        codes = (weights / divisors).to(torch.float8_e4m3fn)
+        codes = (0.5 * weights / divisors).to(torch.float8_e4m3fn)
     decoded = Fp8Dequantize(None).convert({"weight": codes, "weight_scale_inv": scales})["weight"]
     if is_deepseek_v4:
         stored_scales = {name.removesuffix("weight") + "scale": scales.to(torch.float8_e8m0fnu)}
     else:
         stored_scales = {f"{name}_scale_inv": scales}
-    return {name: codes, **stored_scales}, decoded if is_fp4 else round_to_q8_0(decoded)
+    return {name: codes, **stored_scales}, decoded
 
 
-def convert_to_fp8(model: Any, directory: Path) -> Any:
+def publish_name(name: str) -> str:
+    """DeepSeek's name for a tensor that Transformers has saved."""
+    name = name.removeprefix("model.").replace("embed_tokens", "embed").replace("hc_head.hc_", "hc_head_")
+    return name.replace(".attn.norm.", ".attn.kv_norm.")
+
+
+def publish_config(config: Json) -> None:
+    """Replaces the keys that Transformers has saved with DeepSeek's."""
+    rates, scaling = config.pop("compress_rates"), config.pop("rope_parameters")["compress"]
+    config["compress_ratios"] = [rates.get(kind, 0) for kind in config.pop("layer_types")] + [0]
+    config["num_hash_layers"] = config.pop("mlp_layer_types").count("hash_moe")
+    config["rope_scaling"] = {key: scaling[key] for key in ["factor", "original_max_position_embeddings"]}
+    config["rope_scaling"]["type"] = scaling["rope_type"]
+    del config["partial_rotary_factor"]
+
+
+def convert_to_fp8(model: Any, directory: Path, *, is_for_converter: bool) -> Any:
     """Quantizes the saved `model` in `directory`, and returns a float model with the resulting weights."""
     from safetensors.torch import load_file, save_file
 
@@ -71,12 +87,17 @@ def convert_to_fp8(model: Any, directory: Path) -> Any:
     for name in sorted(filter(FP8_NAME_PATTERN.search, weights)):
         tensors, weights[name] = quantize_matrix(name, weights[name], is_deepseek_v4=is_deepseek_v4)
         stored |= tensors
+        if tensors[name].is_floating_point():
+            weights[name] = round_to_q8_0(weights[name], is_for_converter=is_for_converter)
     weights_path = directory / "model.safetensors"
     save_file(weights, weights_path)
     float_model = type(model).from_pretrained(directory).eval()
     weights_path.unlink()
     config["quantization_config"] = {"quant_method": "fp8", "weight_block_size": [FP8_TILE_SIZE] * 2}
     stored = weights | stored
+    if is_deepseek_v4:
+        stored = {publish_name(name): tensor for name, tensor in stored.items()}
+        publish_config(config)
     save_file(stored, weights_path)
     (directory / "config.json").write_text(json.dumps(config))
     return float_model

@@ -64,6 +64,22 @@ GLM_DSA = {
     "index_head_dim": 64,
     "index_topk": 100,
 }
+DEEPSEEK_V4 = {
+    "num_key_value_heads": 1,
+    "head_dim": 128,
+    "qk_rope_head_dim": 32,
+    "q_lora_rank": 64,
+    "o_groups": 2,
+    "o_lora_rank": 64,
+    "n_routed_experts": 8,
+    "index_n_heads": 32,
+    "index_head_dim": 64,
+    "index_topk": 40,
+    "compress_ratios": [0, 4, 128, 4],
+    "num_hash_layers": 2,
+    "swiglu_limit": 1.5,
+    "rope_parameters": YARN_ROPE,
+}
 QWEN35 = {
     "head_dim": 64,
     "linear_key_head_dim": 64,
@@ -113,6 +129,8 @@ MODELS: dict[str, Json] = {
         "rope_parameters": {**YARN_ROPE, "truncate": False},
     },
     "qwen3_moe FP8": {"num_experts": 2, "moe_intermediate_size": 256},
+    "deepseek_v4": {**DEEPSEEK_V4, "sliding_window": 20, "hc_mult": 3, "hc_sinkhorn_iters": 2, "hc_eps": 0.05},
+    "deepseek_v4 FP8": {**DEEPSEEK_V4, "n_routed_experts": 2, "num_hidden_layers": 3, "index_topk": 200},
     "gpt_oss MXFP4": {"num_local_experts": 2},
     "deepseek_v2 groups": {**DEEPSEEK, "topk_method": "group_limited_greedy", "n_group": 4, "topk_group": 2},
     "deepseek_v3 like Kimi K2": {
@@ -131,6 +149,7 @@ MINIMAL_MODELS: dict[str, Json] = {
     **{model_type: {} for model_type in ["llama", "mistral", "qwen2", "qwen3", "smollm3"]},
     **{model_type: {"num_local_experts": 8} for model_type in ["granitemoe", "minimax_m2", "gpt_oss"]},
     "glm4_moe": {"n_routed_experts": 16},
+    "deepseek_v4": {"num_key_value_heads": 1, "n_routed_experts": 8, "index_topk": 100},
     "deepseek_v3": MINIMAL_DEEPSEEK,
     "deepseek_v2": {**MINIMAL_DEEPSEEK, "moe_intermediate_size": 64},
     "qwen3_moe": {"num_experts": 8},
@@ -288,9 +307,14 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
         tokens = torch.randint(256, (1, SHORT_POSITIONS.stop))
         with torch.no_grad(), tempfile.TemporaryDirectory() as directory:
             for name, tensor in model.state_dict().items():
+                if name.endswith(".tid2eid"):
+                    tensor.random_(config.n_routed_experts)
+                    continue
                 tensor.normal_(float("norm" in name), 1.28 / tensor.shape[-1] ** 0.5 if tensor.dim() > 1 else 0.08)
                 if name.endswith(".sinks"):
                     tensor.normal_(4.0, 1.0)
+                if name.endswith(("_hc.scale", ".hc_scale", "_hc.base", ".hc_base", ".position_bias")):
+                    tensor.normal_(float(name.endswith("scale")), 0.5)
                 if name.endswith(".dt_bias"):
                     # Some heads then remember hundreds of positions.
                     tensor.normal_(-4.0, 2.0)
@@ -307,7 +331,7 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
                 names = {"model_type": model_type, "architectures": [type(model).__name__]}
                 Path(directory, "config.json").write_text(json.dumps(names | SIZES | settings))
             if case_name.endswith("FP8"):
-                model = convert_to_fp8(model, Path(directory))
+                model = convert_to_fp8(model, Path(directory), is_for_converter=bool(options.converter))
             model_path = convert_to_gguf(options.converter, Path(directory)) if options.converter else Path(directory)
             [answer] = evaluate_requests(model_path, [{"tokens": tokens[0].tolist()}])
             shortfalls: list[list[float]] = []

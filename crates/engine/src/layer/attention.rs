@@ -68,8 +68,7 @@ impl Attention<'_, '_> {
         pool.run_tasks(plan.task_count, &move |task_index| {
             let Task { job, kv_head, rows, heads, chunks } = plan.get_task(task_index);
             let (first_row, row_stride) = (job.span.first_row + rows.start, self.queries.get_width());
-            let pages =
-                self.cache.attention.get_pages(kv_head, job.span.page_table).limit_to_window(plan.window_positions);
+            let pages = self.cache.attention.get_pages(kv_head, job.span.page_table);
             let pages = if job.is_selected {
                 pages.select_positions((self.get_selection)(first_row))
             } else {

@@ -9,7 +9,6 @@ use crate::pool::divide_range;
 use crate::profile::MAX_BATCH_ROWS;
 use arrayvec::ArrayVec;
 use layerpool_kernels::CHUNK_POSITIONS;
-use layerpool_model::CacheKind;
 use std::ops::Range;
 
 /// Several tasks for each thread let work stealing even out the threads.
@@ -43,8 +42,6 @@ pub(crate) fn count_partial_values(geometry: &KvGeometry, context_limit: u32) ->
 /// The tasks of one batch in one layer.
 pub(crate) struct AttentionPlan<'a> {
     pub geometry: KvGeometry,
-    /// `usize::MAX` without a sliding window.
-    pub window_positions: usize,
     /// A prediction layer has no key for position 0.
     pub skips_first_position: bool,
     pub jobs: ArrayVec<Job<'a>, MAX_BATCH_ROWS>,
@@ -95,23 +92,14 @@ impl Span<'_> {
     }
 
     /// The pairs of a row and a position that it attends to.
-    fn count_pairs(&self, window_positions: usize) -> usize {
-        self.row_count * (self.start_position + self.row_count.div_ceil(2)).min(window_positions)
+    fn count_pairs(&self) -> usize {
+        self.row_count * (self.start_position + self.row_count.div_ceil(2))
     }
 }
 
 impl<'a> AttentionPlan<'a> {
-    pub fn new(geometry: KvGeometry, kind: CacheKind) -> Self {
-        let window_positions =
-            if let CacheKind::Windowed { position_count } = kind { position_count } else { usize::MAX };
-        Self {
-            geometry,
-            window_positions,
-            skips_first_position: false,
-            jobs: ArrayVec::new(),
-            task_count: 0,
-            partial_length: 0,
-        }
+    pub fn new(geometry: KvGeometry) -> Self {
+        Self { geometry, skips_first_position: false, jobs: ArrayVec::new(), task_count: 0, partial_length: 0 }
     }
 
     /// Gives each of `spans`, which cover disjoint rows and are not empty, tasks in proportion to its cost.
@@ -123,13 +111,12 @@ impl<'a> AttentionPlan<'a> {
     ) {
         let KvGeometry { kv_head_count, heads_per_kv_head, max_attended_count, .. } = self.geometry;
         let spans = spans.flat_map(|span| span.split_selected_rows(max_attended_count));
-        let thread_pairs = spans.clone().map(|(span, _)| span.count_pairs(self.window_positions)).sum::<usize>()
-            * kv_head_count
-            / thread_count;
+        let thread_pairs =
+            spans.clone().map(|(span, _)| span.count_pairs()).sum::<usize>() * kv_head_count / thread_count;
         let min_pairs = MIN_TASK_PAIRS.div_ceil(heads_per_kv_head);
         let mut divided_head_count = 0;
         for (span, is_selected) in spans {
-            let pair_count = span.count_pairs(self.window_positions);
+            let pair_count = span.count_pairs();
             // The fewest tasks per KV head with which no thread gets more than its share, and a better number.
             let required_count = pair_count.div_ceil((thread_pairs + 1).max(min_pairs));
             let preferred_count = pair_count.div_ceil((thread_pairs / TASKS_PER_THREAD + 1).max(min_pairs));
@@ -142,7 +129,6 @@ impl<'a> AttentionPlan<'a> {
             let has_even_chunks =
                 is_selected && span.count_chunks().next_multiple_of(required_count) <= span.count_chunks() * 3 / 2;
             let divides_chunks = span.row_count == 1
-                && self.window_positions == usize::MAX
                 && thread_count > 1
                 && chunk_task_count > 1
                 && (heads_per_kv_head < MIN_TASK_QUERIES || span.count_chunks() >= preferred_count || has_even_chunks)
@@ -175,8 +161,7 @@ impl<'a> AttentionPlan<'a> {
             Division::Queries { row_part_count, head_part_count } => {
                 let rows = divide_range(job.span.row_count, row_part_count, part / head_part_count);
                 let heads = divide_range(head_count, head_part_count, part % head_part_count);
-                let window_start = (job.span.start_position + rows.start + 1).saturating_sub(self.window_positions);
-                (rows, heads, window_start / CHUNK_POSITIONS..job.span.count_chunks())
+                (rows, heads, 0..job.span.count_chunks())
             }
             Division::Chunks { .. } => {
                 (0..1, 0..head_count, divide_range(job.span.count_chunks(), job.tasks_per_kv_head, part))

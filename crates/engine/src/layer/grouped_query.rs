@@ -1,5 +1,6 @@
 //! Grouped-query attention, with optional biases, norms, rotation and output gates.
 
+use super::window::SlidingWindow;
 use super::{LayerContext, LocateNext, attention};
 use crate::EngineError;
 use crate::arena::Arena;
@@ -8,7 +9,7 @@ use crate::pool::Share;
 use crate::product::{InputRows, locate_share, multiply_matrices};
 use crate::rows::Rows;
 use layerpool_kernels::{Isa, add_scaled, apply_sigmoid_gate, normalize_heads};
-use layerpool_model::ModelConfig;
+use layerpool_model::{CacheKind, ModelConfig};
 use layerpool_types::ShardKey;
 
 pub(super) struct GroupedQueryAttention {
@@ -17,6 +18,7 @@ pub(super) struct GroupedQueryAttention {
     value: Projection,
     sinks: Option<Vector>,
     is_rotated: bool,
+    window: Option<SlidingWindow>,
     /// Of all queries, if each is followed by the gates of its head. Otherwise zero.
     gated_query_width: usize,
 }
@@ -51,13 +53,17 @@ impl Projection {
 }
 
 impl GroupedQueryAttention {
-    pub fn new(config: &ModelConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
+    pub fn new(config: &ModelConfig, cache_kind: CacheKind, layout: &ShardLayout) -> Result<Self, EngineError> {
         let (query, query_width) = (Projection::new(layout, "attn_q")?, config.head_count * config.key_size);
         Ok(Self {
             gated_query_width: if query.matrix.shape.get_row_count() > query_width { query_width } else { 0 },
             query,
             key: Projection::new(layout, "attn_k")?,
             value: Projection::new(layout, "attn_v")?,
+            window: match cache_kind {
+                CacheKind::Windowed { position_count } => Some(SlidingWindow::new(position_count)),
+                _ => None,
+            },
             sinks: layout.find_vector("attn_sinks.weight"),
             is_rotated: config.unrotated_layers.iter().all(|&layer| layout.key != ShardKey::Layer(layer as u32)),
         })
@@ -108,13 +114,18 @@ impl GroupedQueryAttention {
                 rope.rotate_heads(isa, row, head_width, key);
             }
         });
-        context.cache.attention.store_rows(context.pool, rows, &keys, &values);
-        if context.only_stores {
-            return;
-        }
         context.pool.set_lookahead(locate_next);
         let sinks = self.sinks.map_or(&[][..], |sinks| sinks.get_values(weights));
-        attention::attend_rows(context, arena, sinks, if is_gated { &gated_queries } else { &queries }, output);
+        let plain_queries = if is_gated { &gated_queries } else { &queries };
+        if let Some(window) = &self.window {
+            window.attend_rows(context, sinks, [plain_queries, &keys, &values], output);
+        } else {
+            context.cache.attention.store_rows(context.pool, rows, &keys, &values);
+            if context.only_stores {
+                return;
+            }
+            attention::attend_rows(context, arena, sinks, plain_queries, output);
+        }
         if is_gated {
             context.pool.map_rows(rows.len(), output, |row, output| {
                 let products = queries.get_row(row).chunks(head_width + value_size);

@@ -3,14 +3,14 @@
 
 use super::indexer::Indexer;
 use super::{LayerContext, attention};
+use crate::EngineError;
 use crate::arena::Arena;
 use crate::kv_cache::KvGeometry;
 use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::pool::Share;
-use crate::product::{InputRows, StackProduct, locate_share, multiply_matrices, multiply_stack};
+use crate::product::{HeadRows, InputRows, locate_share, multiply_matrices};
 use crate::rows::Rows;
-use crate::{ComputePool, EngineError};
-use layerpool_kernels::{MatrixInput, apply_rms_norm};
+use layerpool_kernels::apply_rms_norm;
 use layerpool_model::IndexerConfig;
 
 pub(super) struct LatentAttention {
@@ -29,12 +29,11 @@ pub(super) struct LatentBuffers<'a> {
     normalized_queries: InputRows<'a>,
     expanded_queries: Rows<'a, f32>,
     /// The part of each head's query that is not rotated.
-    plain_queries: InputRows<'a>,
+    plain_queries: HeadRows<'a>,
     latent_queries: Rows<'a, f32>,
     compressed: Rows<'a, f32>,
     keys: Rows<'a, f32>,
-    latent_results: InputRows<'a>,
-    head_rows: Rows<'a, u32>,
+    latent_results: HeadRows<'a>,
 }
 
 impl LatentAttention {
@@ -70,22 +69,22 @@ impl LatentAttention {
             projected_queries: arena.take_rows(row_count, self.query.shape.get_row_count()),
             normalized_queries: InputRows::take_from_arena(arena, row_count, query_rank),
             expanded_queries: arena.take_rows(row_count, expanded_width),
-            plain_queries: InputRows::take_unpadded(
+            plain_queries: HeadRows::take_from_arena(
                 arena,
                 row_count,
-                head_count * self.key_expansion.shape.get_column_count(),
+                head_count,
+                self.key_expansion.shape.get_column_count(),
             ),
             latent_queries: arena.take_rows(row_count, head_count * geometry.key_width),
             compressed: arena.take_rows(row_count, geometry.key_width),
             keys: arena.take_rows(row_count, geometry.key_width),
-            latent_results: InputRows::take_unpadded(arena, row_count, head_count * geometry.value_width),
-            head_rows: arena.take_rows(head_count, row_count),
+            latent_results: HeadRows::take_from_arena(arena, row_count, head_count, geometry.value_width),
         }
     }
 
     /// Released before attention runs.
     pub fn count_indexer_bytes(&self, row_count: usize) -> usize {
-        Arena::measure_bytes(|arena| self.indexer.as_ref().map(|indexer| indexer.take_buffers(arena, row_count)))
+        self.indexer.as_ref().map_or(0, |indexer| indexer.count_scratch_bytes(row_count))
     }
 
     pub fn locate_start<'a>(&self, weights: &'a [u8], share: Share) -> &'a [u8] {
@@ -99,9 +98,6 @@ impl LatentAttention {
         let geometry = context.cache.geometry;
         let (kv_rank, plain_width) = (geometry.value_width, self.key_expansion.shape.get_column_count());
         let mut buffers = self.take_buffers(&mut arena, &geometry, rows.len());
-        for (index, input_row) in buffers.head_rows.as_mut_slice().iter_mut().enumerate() {
-            *input_row = (index % rows.len() * geometry.count_heads() + index / rows.len()) as u32;
-        }
 
         let products = [(&self.query, &mut buffers.projected_queries), (&self.compression, &mut buffers.compressed)];
         multiply_matrices(context.pool, weights, input, products);
@@ -131,7 +127,7 @@ impl LatentAttention {
             }
             None => &buffers.projected_queries,
         };
-        let outputs = (&mut buffers.plain_queries, &mut buffers.latent_queries);
+        let outputs = (&mut buffers.plain_queries.rows, &mut buffers.latent_queries);
         context.pool.map_rows(rows.len(), outputs, |row, (mut plain_row, latent_row)| {
             let heads = queries.get_row(row).chunks_exact(plain_width + rope.get_width());
             let plain_heads = plain_row.values.chunks_exact_mut(plain_width);
@@ -143,33 +139,10 @@ impl LatentAttention {
             plain_row.quantize_values(isa);
         });
 
-        let LatentBuffers { plain_queries, mut latent_queries, mut latent_results, head_rows, .. } = buffers;
-        multiply_heads(context.pool, weights, &self.key_expansion, &head_rows, &plain_queries, &mut latent_queries);
-        attention::attend_rows(context, arena, &[], &latent_queries, &mut latent_results.values);
-        latent_results.quantize_rows(context.pool);
-        multiply_heads(context.pool, weights, &self.value_expansion, &head_rows, &latent_results, output);
+        let LatentBuffers { mut plain_queries, mut latent_queries, mut latent_results, .. } = buffers;
+        plain_queries.multiply_heads(context.pool, weights, &self.key_expansion, &mut latent_queries);
+        attention::attend_rows(context, arena, &[], &latent_queries, &mut latent_results.rows.values);
+        latent_results.rows.quantize_rows(context.pool);
+        latent_results.multiply_heads(context.pool, weights, &self.value_expansion, output);
     }
-}
-
-/// Multiplies each head of `input` with that head's matrix, into the start of that head in `output`. Row `h` of
-/// `head_rows` holds the indexes of head `h` when `input` is read as one row per token and head.
-fn multiply_heads(
-    pool: &mut ComputePool,
-    weights: &[u8],
-    stack: &Matrix,
-    head_rows: &Rows<u32>,
-    input: &InputRows,
-    output: &mut Rows<f32>,
-) {
-    let head_width = output.get_width() / stack.count;
-    assert!(stack.shape.get_row_count() <= head_width);
-    let block_stride = input.blocks.get_width() / stack.count;
-    let get_product = |head| StackProduct {
-        matrix_index: head,
-        input: MatrixInput { row_indices: Some(head_rows.get_row(head)), block_stride, ..input.select_all() },
-        first_row: 0,
-        first_column: head * head_width,
-    };
-    // SAFETY: each product writes at most `head_width` columns, starting at its own head.
-    unsafe { multiply_stack(pool, weights, stack, output, stack.count, get_product) };
 }

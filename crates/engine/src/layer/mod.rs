@@ -5,6 +5,7 @@
 
 pub(crate) mod attention;
 pub(crate) mod attention_plan;
+pub(crate) mod compressed;
 pub(crate) mod delta_net;
 mod experts;
 mod feed_forward;
@@ -13,8 +14,11 @@ mod indexer;
 mod latent;
 pub(crate) mod rope;
 mod routing;
+mod row_history;
+mod selector;
 pub(crate) mod streams;
 mod top_positions;
+pub(crate) mod window;
 
 use crate::arena::Arena;
 use crate::batch::Batch;
@@ -25,6 +29,7 @@ use crate::product::{InputRows, locate_share, multiply_matrices};
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
 use attention_plan::{AttentionPlan, count_partial_values};
+use compressed::CompressedAttention;
 use delta_net::DeltaNet;
 use experts::RoutedExperts;
 use feed_forward::FeedForward;
@@ -81,6 +86,7 @@ enum Attention {
     GroupedQuery(Box<GroupedQueryAttention>),
     Latent(Box<LatentAttention>),
     DeltaNet(Box<DeltaNet>),
+    Compressed(Box<CompressedAttention>),
 }
 
 impl Layer {
@@ -88,12 +94,15 @@ impl Layer {
         let layer = config.get_layer_index(layout.key).expect("the shard is a layer");
         let cache_kind = config.get_cache_kind(layer as usize);
         let indexer = config.indexer.as_ref().filter(|_| cache_kind == CacheKind::Indexed);
-        let attention = match config.get_delta_net(layer as usize) {
-            Some(delta_net) => Attention::DeltaNet(Box::new(DeltaNet::new(delta_net, layout)?)),
-            None if config.latent_attention.is_some() => {
+        let attention = match (config.get_delta_net(layer as usize), &config.compressed_attention) {
+            (_, Some(attention)) => {
+                Attention::Compressed(Box::new(CompressedAttention::new(config, attention, layer as usize, layout)?))
+            }
+            (Some(delta_net), _) => Attention::DeltaNet(Box::new(DeltaNet::new(delta_net, layout)?)),
+            _ if config.latent_attention.is_some() => {
                 Attention::Latent(Box::new(LatentAttention::new(indexer, layout)?))
             }
-            None => Attention::GroupedQuery(Box::new(GroupedQueryAttention::new(config, layout)?)),
+            _ => Attention::GroupedQuery(Box::new(GroupedQueryAttention::new(config, cache_kind, layout)?)),
         };
         let experts = match (&config.experts, layout.find_matrix("ffn_gate_inp.weight")) {
             (Some(expert_config), Some(router)) => Some(RoutedExperts::new(config, expert_config, layout, router)?),
@@ -110,6 +119,7 @@ impl Layer {
             attention,
             attention_output: layout
                 .require_matrix("ssm_out.weight")
+                .or_else(|_| layout.require_matrix("attn_output_b.weight"))
                 .or_else(|_| layout.require_matrix("attn_output.weight"))?,
             attention_output_bias: layout.find_vector("attn_output.bias"),
             feed_forward_norm: layout.require_vector("ffn_norm.weight")?,
@@ -143,6 +153,7 @@ impl Layer {
             arena.take_rows::<f32>(1, count_partial_values(geometry, config.context_limit))
         });
         let block_bytes = match &self.attention {
+            Attention::Compressed(block) => block.count_scratch_bytes(geometry, row_count),
             Attention::DeltaNet(block) => Arena::measure_bytes(|arena| block.take_projected(arena, row_count)),
             Attention::GroupedQuery(block) => {
                 Arena::measure_bytes(|arena| block.take_buffers(arena, row_count)) + partial_bytes
@@ -169,6 +180,7 @@ impl Layer {
         let matrix_share = match &self.attention {
             Attention::GroupedQuery(block) => block.locate_start(weights, share),
             Attention::Latent(block) => block.locate_start(weights, share),
+            Attention::Compressed(block) => block.locate_start(weights, share),
             Attention::DeltaNet(block) => block.locate_start(weights, share),
         };
         [&weights[..if share.worker_index == 0 { self.vector_bytes } else { 0 }], matrix_share]
@@ -223,6 +235,7 @@ impl Layer {
         match &self.attention {
             Attention::GroupedQuery(block) => block.run_rows(context, arena, input, output, locate_output),
             Attention::Latent(block) => block.run_rows(context, arena, input, output),
+            Attention::Compressed(block) => block.run_rows(context, arena, input, output),
             Attention::DeltaNet(block) => block.run_rows(context, arena, input, output, locate_output),
         }
         if context.only_stores {

@@ -13,7 +13,7 @@ mod share;
 mod signal;
 
 pub use progress::TaskCounter;
-pub(crate) use share::{Share, divide_range};
+pub(crate) use share::{Share, choose_part_count, divide_range};
 
 use crate::EngineError;
 use background::BackgroundState;

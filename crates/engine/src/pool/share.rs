@@ -21,3 +21,12 @@ impl Share {
         tasks.start.min(task_count)..tasks.end.min(task_count)
     }
 }
+
+/// The fewest parts of each row with which all threads end soonest. At least one.
+pub(crate) fn choose_part_count(row_count: usize, max_part_count: usize, thread_count: usize) -> usize {
+    let count_rounds = |part_count: usize| (row_count * part_count).div_ceil(thread_count);
+    // With more rows, a thread waits for less time than the parts would add.
+    (1..=max_part_count.min((4 * thread_count).div_ceil(row_count)))
+        .min_by(|&left, &right| (count_rounds(left) * right).cmp(&(count_rounds(right) * left)))
+        .unwrap_or(1)
+}

@@ -151,7 +151,6 @@ fn every_architecture_is_exact_under_random_schedules() {
         "minimax-m2",
         "smollm3",
         "glm-dsa",
-        "gpt-oss",
     ]) {
         assert_random_schedule_is_exact(&SyntheticSpec::build_small(architecture), &[330, 150, 65, 1], seed);
     }
@@ -174,11 +173,6 @@ fn long_contexts_are_exact_when_threads_split_them() {
             SyntheticSpec { layer_count: 2, kv_head_count, context_limit: 3072, ..SyntheticSpec::build_small("llama") };
         assert_random_schedule_is_exact(&spec, &[3000, 2500], 11);
     }
-}
-
-#[test]
-fn windows_and_sinks_are_exact_in_long_contexts() {
-    assert_random_schedule_is_exact(&SyntheticSpec::build_small("gpt-oss"), &[2500, 900], 13);
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! Layers with state: rewinds, snapshots and their transfer.
 
 use super::*;
-use layerpool_types::{MAX_TENTATIVE_ROWS, SnapshotAllocation, SnapshotTarget, StateAccess, StateCapacity};
+use layerpool_types::{
+    MAX_TENTATIVE_ROWS, ShardProfile, SnapshotAllocation, SnapshotTarget, StateAccess, StateCapacity,
+};
 
 const SEQUENCE_COUNT: u32 = 18;
-const SEQUENCE_PAGES: u32 = 5;
 
 fn create_target(position: u32, index: u32) -> SnapshotTarget {
     SnapshotTarget { position, allocation: SnapshotAllocation { index, version: 0 } }
@@ -43,11 +44,11 @@ impl Sequence {
 }
 
 /// Each restored snapshot has passed through an export and an import.
-fn assert_random_rewinds_are_exact(spec: &SyntheticSpec, seed: u64) {
+fn assert_random_rewinds_are_exact(spec: &SyntheticSpec, sequence_pages: u32, seed: u64) {
     let (fixture, random) = (Fixture::new(spec), &mut ChaCha8Rng::seed_from_u64(seed));
     let mut sequences = Vec::from_iter((0..SEQUENCE_COUNT).map(|state_index| {
-        let tokens = draw_tokens(random, if state_index < 3 { (SEQUENCE_PAGES * PAGE_TOKENS) as usize } else { 9 });
-        let page_table = Vec::from_iter(state_index * SEQUENCE_PAGES..(state_index + 1) * SEQUENCE_PAGES);
+        let tokens = draw_tokens(random, if state_index < 3 { (sequence_pages * PAGE_TOKENS) as usize } else { 9 });
+        let page_table = Vec::from_iter(state_index * sequence_pages..(state_index + 1) * sequence_pages);
         Sequence {
             expected_logits: fixture.compute_reference_logits(&tokens),
             tokens,
@@ -56,7 +57,7 @@ fn assert_random_rewinds_are_exact(spec: &SyntheticSpec, seed: u64) {
             valid_count: 0,
         }
     }));
-    let (page_count, profile) = (SEQUENCE_COUNT * SEQUENCE_PAGES, build_profile(fixture.model.get_header()).unwrap());
+    let (page_count, profile) = (SEQUENCE_COUNT * sequence_pages, build_profile(fixture.model.get_header()).unwrap());
     let capacity = StateCapacity { state_count: SEQUENCE_COUNT, snapshot_count: page_count + SEQUENCE_COUNT };
     let cut = random.random_range(1..fixture.get_layer_count());
     let mut stages = [0..cut, cut..fixture.get_layer_count()]
@@ -106,10 +107,79 @@ fn assert_random_rewinds_are_exact(spec: &SyntheticSpec, seed: u64) {
 #[test]
 fn layers_with_state_are_exact_under_random_rewinds_and_snapshots() {
     for (seed, architecture) in (0..).zip(["qwen35", "qwen35moe"]) {
-        assert_random_rewinds_are_exact(&SyntheticSpec::build_small(architecture), seed);
+        assert_random_rewinds_are_exact(&SyntheticSpec::build_small(architecture), 5, seed);
     }
     let spec = SyntheticSpec { head_size: 256, layer_count: 2, ..SyntheticSpec::build_small("qwen35") };
-    assert_random_rewinds_are_exact(&SyntheticSpec { tensor_type: TensorType::BF16, head_count: 2, ..spec }, 9);
+    assert_random_rewinds_are_exact(&SyntheticSpec { tensor_type: TensorType::BF16, head_count: 2, ..spec }, 5, 9);
+}
+
+#[test]
+fn windows_and_sinks_are_exact_in_long_contexts() {
+    assert_random_rewinds_are_exact(
+        &SyntheticSpec { kv_head_count: 4, ..SyntheticSpec::build_small("gpt-oss") },
+        5,
+        10,
+    );
+    assert_random_rewinds_are_exact(&SyntheticSpec::build_small("gpt-oss"), 40, 13);
+}
+
+#[test]
+fn compressed_attention_is_exact_under_random_rewinds_and_snapshots() {
+    let spec = SyntheticSpec::build_small("deepseek4");
+    assert_random_rewinds_are_exact(&SyntheticSpec { tensor_type: TensorType::MXFP4, ..spec.clone() }, 18, 14);
+    assert_random_rewinds_are_exact(&SyntheticSpec { tensor_type: TensorType::BF16, head_count: 18, ..spec }, 5, 15);
+}
+
+#[test]
+fn every_sequence_of_a_large_batch_continues_its_own_window() {
+    for architecture in ["gpt-oss", "deepseek4"] {
+        let (fixture, random) =
+            (Fixture::new(&SyntheticSpec::build_small(architecture)), &mut ChaCha8Rng::seed_from_u64(5));
+        let sequences = Vec::from_iter((0..70).map(|page| (draw_tokens(random, 9), [page])));
+        let capacity = StateCapacity { state_count: 70, snapshot_count: 0 };
+        let (mut stage, mut pool) = (fixture.create_stage(0..4, 70).with_states(capacity).unwrap(), create_pool());
+        let (mut rows, row_width) = (Vec::new(), stage.get_row_width());
+        for start_position in 0..9 {
+            rows = embed_tokens(
+                &stage,
+                &Vec::from_iter(sequences.iter().map(|(tokens, _)| tokens[start_position as usize])),
+            );
+            let segments = rows.chunks_mut(row_width).zip(&sequences).map(|(activations, (_, page_table))| {
+                let state = StateAccess { state_index: page_table[0], ..StateAccess::default() };
+                Segment { activations, start_position, page_table, state }
+            });
+            stage.run_layers(&mut pool, 0..4, &mut Vec::from_iter(segments)).unwrap();
+        }
+        let expected = sequences.iter().flat_map(|(tokens, _)| fixture.compute_reference_logits(tokens).pop());
+        assert!(expected.eq(compute_logits(&mut stage, &mut pool, &rows)), "{architecture}");
+    }
+}
+
+#[test]
+fn a_row_with_an_unknown_token_is_an_error() {
+    let fixture = Fixture::new(&SyntheticSpec::build_small("deepseek4"));
+    let mut stage = fixture.create_stage(0..1, 1);
+    let activations = &mut embed_tokens(&stage, &[1]);
+    activations[fixture.model.get_header().config.get_token_column().unwrap()] = f32::from_bits(260);
+    let segment = Segment { activations, start_position: 0, page_table: &[0], state: StateAccess::default() };
+    let message = stage.run_layers(&mut create_pool(), 0..1, &mut [segment]).unwrap_err().to_string();
+    assert!(message.contains("token 260 is not below"), "{message}");
+}
+
+#[test]
+fn profiles_count_no_position_outside_a_window() {
+    let [gpt_oss, deepseek] = [Preset::GptOss, Preset::DeepSeek4]
+        .map(|preset| build_profile(preset.get_spec().open_model().unwrap().get_header()).unwrap());
+    let get_sizes = |layer: &ShardProfile| [layer.kv_bytes_per_token, layer.snapshot_bytes];
+    assert_eq!(Vec::from_iter(gpt_oss.layers[..2].iter().map(get_sizes)), [[0, 128 * 8 * 260], [8 * 260, 0]]);
+    let window_bytes = (127 * 1028u64).next_multiple_of(64);
+    assert_eq!(
+        Vec::from_iter(deepseek.layers[1..4].iter().map(get_sizes)),
+        [[0, window_bytes], [(1028 + 260) / 4, window_bytes + 4 * 16 * (512 + 128)], [17, window_bytes + 64 * 8 * 512]]
+    );
+    assert_eq!(deepseek.activation_bytes_per_token, 4 * (4 * 4096 + 1));
+    let expected_operations = 2.0 * 64.0 * (640.0 * 1024.0 + 7500.0 * 128.0);
+    assert_eq!(deepseek.layers[2].count_attention_operations(30_000.0), expected_operations);
 }
 
 #[test]

@@ -49,7 +49,7 @@ async fn large_model_architectures_equal_the_reference() -> Result<()> {
         compare_with_reference(&start_cluster(&build_spec(architecture), &model_path).await?).await
     };
     futures::future::try_join_all(
-        ["deepseek2", "glm-dsa", "gpt-oss", "glm4moe", "minimax-m2", "smollm3"].map(serve_model),
+        ["deepseek2", "deepseek4", "glm-dsa", "gpt-oss", "glm4moe", "minimax-m2", "smollm3"].map(serve_model),
     )
     .await?;
     Ok(())

@@ -1,10 +1,10 @@
 //! The values of keys that GGUF converters omit, where the model's own value is not the general default.
 
-use crate::Result;
 use crate::architecture::{Architecture, read_head_size};
 use crate::assembly::StoredTensors;
 use crate::indexer::{LAYER_FLAGS_KEY, build_layer_flags};
 use crate::properties::Properties;
+use crate::{ExpertGating, Result};
 
 pub const KIMI_K2_EXPERT_COUNT: usize = 384;
 
@@ -14,12 +14,17 @@ const GLM_5_2_CONTEXT_LENGTH: usize = 1 << 20;
 /// DeepSeek's expert groups are restored later, from the whole configuration.
 pub fn add_defaults(architecture: &Architecture, tensors: &StoredTensors, properties: &mut Properties) -> Result<()> {
     // Transformers has no setting for the gating function, and gives a selection bias only to sigmoid routers.
-    if tensors.keys().any(|name| name.ends_with(".exp_probs_b.bias")) {
+    if architecture.expert_gating == ExpertGating::Softmax
+        && tensors.keys().any(|name| name.ends_with(".exp_probs_b.bias"))
+    {
         properties.set_default("expert_gating_func", 2);
     }
     match architecture.name {
         "deepseek2" if properties.get_optional("expert_count")? == Some(KIMI_K2_EXPERT_COUNT) => {
             properties.set_default("rope.scaling.yarn_beta_fast", 1.0);
+        }
+        "deepseek4" => {
+            properties.set_default("feed_forward_length", properties.get_size("expert_feed_forward_length")?)
         }
         "glm4moe" => {
             properties.set_default("rope.dimension_count", read_head_size(properties, "attention.key_length")? / 2);

@@ -4,6 +4,7 @@ use super::delta_net::translate_delta_net;
 use super::encodings::FP8_TILE_SIZE;
 use crate::architecture::{Architecture, read_head_size};
 use crate::assembly::StoredTensors;
+use crate::compressed_attention::POOL_SIZES_KEY;
 use crate::indexer::{LAYER_FLAGS_KEY, build_layer_flags};
 use crate::properties::{Properties, Property};
 use crate::rope::compute_yarn_gain;
@@ -42,6 +43,15 @@ const CONFIG_KEYS: &[(&str, &str)] = &[
     ("sliding_window", "attention.sliding_window"),
     ("swiglu_alpha", "expert_gate_gain"),
     ("swiglu_limit", "expert_gate_limit"),
+    ("swiglu_limit", "swiglu_clamp_exp"),
+    ("hc_mult", "hyper_connection.count"),
+    ("hc_sinkhorn_iters", "hyper_connection.sinkhorn_iterations"),
+    ("hc_eps", "hyper_connection.epsilon"),
+    ("num_hash_layers", "hash_layer_count"),
+    ("o_groups", "attention.output_group_count"),
+    ("o_lora_rank", "attention.output_lora_rank"),
+    ("compress_ratios", POOL_SIZES_KEY),
+    ("compress_rope_theta", "attention.compress_rope_freq_base"),
     ("index_n_heads", "attention.indexer.head_count"),
     ("index_head_dim", "attention.indexer.key_length"),
     ("index_topk", "attention.indexer.top_k"),
@@ -64,6 +74,8 @@ fn is_key_used(model_type: &str, key: &str) -> bool {
     let has_latent_attention = LATENT_ATTENTION_TYPES.contains(&model_type);
     let has_shared_experts = has_latent_attention || model_type == "glm4_moe";
     match key {
+        _ if model_type == "deepseek_v4" => true,
+        "num_hash_layers" => false,
         "q_lora_rank" | "kv_lora_rank" | "qk_rope_head_dim" | "v_head_dim" => has_latent_attention,
         "n_routed_experts" | "n_shared_experts" | "first_k_dense_replace" => has_shared_experts,
         "routed_scaling_factor" | "n_group" | "topk_group" => has_shared_experts,
@@ -344,7 +356,7 @@ fn translate_yarn(rope: &Value, architecture: &Architecture, properties: &mut Pr
 }
 
 /// Refuses a value of `key` that changes the forward pass in a way that is not implemented.
-fn require_supported(config: &Value, key: &str, supported_values: &[Value]) -> Result<()> {
+pub fn require_supported(config: &Value, key: &str, supported_values: &[Value]) -> Result<()> {
     match &config[key] {
         value if value.is_null() || supported_values.contains(value) => Ok(()),
         value => Err(ModelError::refuse_feature(

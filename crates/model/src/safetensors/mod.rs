@@ -1,5 +1,6 @@
 //! Hugging Face model directories: `config.json`, `tokenizer.json` and weights in one or several safetensors files.
 
+mod deepseek_v4;
 mod delta_net;
 pub(crate) mod encodings;
 mod hyperparameters;
@@ -49,6 +50,9 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     if architecture.is_multimodal {
         multimodal::flatten_config(&mut config);
     }
+    if architecture.has_compressed_attention {
+        deepseek_v4::normalize_config(&mut config)?;
+    }
     hyperparameters::add_defaults(&mut config, &model_type);
     let hyperparameters = hyperparameters::translate_config(&config, architecture)?;
 
@@ -72,6 +76,10 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     let mut tensors = encodings::convert_tensors(read_weights(file_names, opener)?)?;
     if architecture.is_multimodal {
         tensors = multimodal::select_text_tensors(tensors)?;
+    }
+    if architecture.has_compressed_attention {
+        tensors = deepseek_v4::normalize_names(tensors)?;
+        chat_templates.entry(DEFAULT_TEMPLATE_NAME.into()).or_insert(deepseek_v4::CHAT_TEMPLATE.into());
     }
     hyperparameters::check_optional_tensors(&config, &tensors)?;
     let is_tied = config["tie_word_embeddings"] == true;

@@ -6,10 +6,13 @@ use crate::error::{invalid, require};
 use crate::{ModelError, Result};
 use std::collections::BTreeMap;
 
-const GLOBAL_NAMES: [(&str, &str); 3] = [
+const GLOBAL_NAMES: &[(&str, &str)] = &[
     ("model.embed_tokens.weight", "token_embd.weight"),
     ("model.norm.weight", "output_norm.weight"),
     ("lm_head.weight", "output.weight"),
+    ("model.hc_head.hc_fn", "output_hc_fn.weight"),
+    ("model.hc_head.hc_base", "output_hc_base.weight"),
+    ("model.hc_head.hc_scale", "output_hc_scale.weight"),
 ];
 
 /// Without `model.layers.N.`, and without `.weight` or `.bias`.
@@ -55,6 +58,28 @@ const LAYER_STEMS: &[(&str, &str)] = &[
     ("block_sparse_moe.output_linear", "ffn_down_exps"),
     ("block_sparse_moe.input_linear", "ffn_gate_up_exps"),
     ("block_sparse_moe.gate", "ffn_gate_inp"),
+    ("attn_norm", "attn_norm"),
+    ("ffn_norm", "ffn_norm"),
+    ("attn.wq_a", "attn_q_a"),
+    ("attn.q_norm", "attn_q_a_norm"),
+    ("attn.wq_b", "attn_q_b"),
+    ("attn.wkv", "attn_kv"),
+    ("attn.kv_norm", "attn_kv_a_norm"),
+    ("attn.norm", "attn_kv_a_norm"),
+    ("attn.wo_a", "attn_output_a"),
+    ("attn.wo_b", "attn_output_b"),
+    ("attn.compressor.wkv", "attn_compressor_kv"),
+    ("attn.compressor.wgate", "attn_compressor_gate"),
+    ("attn.compressor.norm", "attn_compressor_norm"),
+    ("attn.indexer.compressor.wkv", "indexer_compressor_kv"),
+    ("attn.indexer.compressor.wgate", "indexer_compressor_gate"),
+    ("attn.indexer.compressor.norm", "indexer_compressor_norm"),
+    ("attn.indexer.wq_b", "indexer.attn_q_b"),
+    ("attn.indexer.weights_proj", "indexer.proj"),
+    ("ffn.gate", "ffn_gate_inp"),
+    ("ffn.shared_experts.w1", "ffn_gate_shexp"),
+    ("ffn.shared_experts.w3", "ffn_up_shexp"),
+    ("ffn.shared_experts.w2", "ffn_down_shexp"),
 ];
 
 /// Without `model.layers.N.`, the names that have no suffix.
@@ -67,10 +92,21 @@ const LAYER_NAMES: &[(&str, &str)] = &[
     ("block_sparse_moe.e_score_correction_bias", "exp_probs_b.bias"),
     ("mlp.experts.gate_up_proj", "ffn_gate_up_exps.weight"),
     ("mlp.experts.down_proj", "ffn_down_exps.weight"),
+    ("attn.attn_sink", "attn_sinks.weight"),
+    ("attn.compressor.ape", "attn_compressor_ape.weight"),
+    ("attn.indexer.compressor.ape", "indexer_compressor_ape.weight"),
+    ("ffn.gate.bias", "exp_probs_b.bias"),
+    ("ffn.gate.tid2eid", "ffn_gate_tid2eid.weight"),
+    ("hc_attn_fn", "hc_attn_fn.weight"),
+    ("hc_attn_base", "hc_attn_base.weight"),
+    ("hc_attn_scale", "hc_attn_scale.weight"),
+    ("hc_ffn_fn", "hc_ffn_fn.weight"),
+    ("hc_ffn_base", "hc_ffn_base.weight"),
+    ("hc_ffn_scale", "hc_ffn_scale.weight"),
 ];
 
 /// Each is followed by an expert's index and one of `EXPERT_NAMES`.
-const EXPERT_PREFIXES: [&str; 2] = ["mlp.experts.", "block_sparse_moe.experts."];
+const EXPERT_PREFIXES: [&str; 3] = ["mlp.experts.", "ffn.experts.", "block_sparse_moe.experts."];
 const EXPERT_NAMES: [(&str, &str); 6] = [
     ("gate_proj.weight", "ffn_gate_exps.weight"),
     ("up_proj.weight", "ffn_up_exps.weight"),
@@ -121,7 +157,7 @@ fn translate_names(tensors: StoredTensors) -> Result<StoredTensors> {
     for (name, tensor) in tensors {
         let refuse_tensor = || ModelError::refuse_feature("tensor", &name);
         let Some((layer, local_name)) = split_index(&name, "model.layers.") else {
-            translated.insert(find_name(&GLOBAL_NAMES, &name).ok_or_else(refuse_tensor)?.to_owned(), tensor);
+            translated.insert(find_name(GLOBAL_NAMES, &name).ok_or_else(refuse_tensor)?.to_owned(), tensor);
             continue;
         };
         // Stored RoPE frequencies are not part of the forward pass.

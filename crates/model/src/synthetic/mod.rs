@@ -15,11 +15,14 @@ use crate::architecture::{Architecture, find_architecture};
 use crate::assembly::{StoredTensor, assemble_model};
 use crate::bytes::Extent;
 use crate::cache_file::{create_parent_directory, get_partial_path};
+use crate::compressed_attention::POOL_SIZES_KEY;
 use crate::indexer::{LAYER_FLAGS_KEY, build_layer_flags};
 use crate::progress::{ProgressCounter, map_in_parallel};
 use crate::properties::{Properties, Property};
 use crate::tensor_list::{ExpectedTensor, list_tensors, list_weight_shards, qualify_name};
-use crate::{Activity, ModelError, ModelFile, ProgressCallback, Result, gguf};
+use crate::{
+    Activity, INDEXED_POOL_SIZE, MAX_POOL_SIZE, MAX_STREAM_COUNT, ModelError, ModelFile, ProgressCallback, Result, gguf,
+};
 use layerpool_kernels::TensorType;
 use layerpool_tokenizer::{HARMONY_MARKERS, HARMONY_STOP_TEXTS, encode_byte_level};
 use layerpool_types::{ContentHash, ShardKey, format_size};
@@ -43,7 +46,7 @@ pub struct SyntheticSpec {
     /// The GGUF name of any supported architecture.
     pub architecture: String,
     pub seed: u64,
-    /// Of the matrices: Q8_0, F16, BF16, F32, or Q4_K, which stands for the mixture of types in Q4_K_M.
+    /// Of the matrices: Q8_0, F16, BF16, F32, Q4_K for the mixture of types in Q4_K_M, or MXFP4 for such experts.
     pub tensor_type: TensorType,
     pub layer_count: usize,
     pub hidden_size: usize,
@@ -65,7 +68,8 @@ pub struct SyntheticSpec {
     pub has_prediction_layer: bool,
 }
 
-/// The sizes that only a model with latent attention has.
+/// The sizes that only a model with latent or compressed attention has. With the latter, `value_size` is the rank of an
+/// output group, and the dense layers instead have only a sliding window.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct LatentShape {
     pub query_rank: usize,
@@ -265,19 +269,55 @@ impl SyntheticSpec {
         if architecture.has_sliding_window {
             sizes.push(("attention.sliding_window", 128));
         }
-        if architecture.has_indexer {
+        if architecture.has_hyper_connections {
+            sizes.extend([("hyper_connection.count", MAX_STREAM_COUNT), ("hyper_connection.sinkhorn_iterations", 20)]);
+            factors.push(("hyper_connection.epsilon", 1e-6));
+        }
+        if architecture.has_gate_limit {
+            factors.push(("swiglu_clamp_exp", 2.0));
+        }
+        if architecture.has_indexer || architecture.has_compressed_attention {
             let shape = self.get_latent_shape();
             sizes.extend([
                 ("attention.indexer.head_count", shape.index_head_count),
                 ("attention.indexer.key_length", 2 * shape.rotary_size),
                 ("attention.indexer.top_k", shape.selected_position_count),
             ]);
-            let flags = build_layer_flags(self.layer_count, shape.dense_layer_count.max(1), shape.indexer_interval);
-            properties.set_value(LAYER_FLAGS_KEY, flags);
+            if architecture.has_indexer {
+                let flags = build_layer_flags(self.layer_count, shape.dense_layer_count.max(1), shape.indexer_interval);
+                properties.set_value(LAYER_FLAGS_KEY, flags);
+            }
         }
         sizes.into_iter().for_each(|(key, size)| properties.set_value(key, size));
         factors.into_iter().for_each(|(key, factor)| properties.set_value(key, factor));
+        if architecture.has_compressed_attention {
+            self.add_compressed_attention(&mut properties);
+        }
         properties
+    }
+
+    /// The proportions are those of DeepSeek V4 Flash.
+    fn add_compressed_attention(&self, properties: &mut Properties) {
+        let shape = self.get_latent_shape();
+        for (key, size) in [
+            ("attention.head_count_kv", 1),
+            ("attention.q_lora_rank", shape.query_rank),
+            ("attention.sliding_window", 128),
+            ("attention.output_group_count", (self.head_count / 8).max(2)),
+            ("attention.output_lora_rank", shape.value_size),
+            ("rope.dimension_count", shape.rotary_size),
+            ("hash_layer_count", shape.dense_layer_count + 1),
+            ("expert_shared_count", 1),
+            ("expert_gating_func", 4),
+        ] {
+            properties.set_value(key, size);
+        }
+        properties.set_value("attention.compress_rope_freq_base", 160_000.0);
+        properties.set_value("expert_weights_scale", 1.5);
+        properties.set_value("expert_weights_norm", true);
+        let pool_sizes = [INDEXED_POOL_SIZE as i64, MAX_POOL_SIZE as i64].into_iter().cycle();
+        let pool_sizes = std::iter::repeat_n(0, shape.dense_layer_count).chain(pool_sizes).take(self.layer_count);
+        properties.set_value(POOL_SIZES_KEY, Vec::from_iter(pool_sizes));
     }
 }
 

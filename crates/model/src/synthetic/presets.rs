@@ -30,10 +30,18 @@ pub enum Preset {
     Qwen,
     /// `Sparse` with the recurrent layers of Qwen3.5.
     Recurrent,
+    /// 63 GB with MXFP4 experts in 36 layers, the shape of gpt-oss-120b.
+    GptOss,
+    /// `Sparse` with the attention and the experts of gpt-oss.
+    Windowed,
+    /// 155 GB with MXFP4 experts in 43 layers, the shape of DeepSeek V4 Flash.
+    DeepSeek4,
+    /// `Sparse` with the attention, the residual streams and the routing of DeepSeek V4.
+    Compressed,
 }
 
 impl Preset {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 15] = [
         Self::Micro,
         Self::Sparse,
         Self::Tiny,
@@ -45,6 +53,10 @@ impl Preset {
         Self::Indexed,
         Self::Qwen,
         Self::Recurrent,
+        Self::GptOss,
+        Self::Windowed,
+        Self::DeepSeek4,
+        Self::Compressed,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -60,6 +72,10 @@ impl Preset {
             Self::Indexed => "indexed",
             Self::Qwen => "qwen",
             Self::Recurrent => "recurrent",
+            Self::GptOss => "gpt-oss",
+            Self::Windowed => "windowed",
+            Self::DeepSeek4 => "deepseek4",
+            Self::Compressed => "compressed",
         }
     }
 
@@ -70,6 +86,10 @@ impl Preset {
             Self::Indexed => ("glm-dsa", 128, 2, 64, 2, 44),
             Self::Recurrent => ("qwen35moe", 128, 2, 64, 2, 46),
             Self::Qwen => ("qwen35moe", 4096, 32, 1024, 10, 512),
+            Self::Windowed => ("gpt-oss", 128, 2, 64, 2, 46),
+            Self::GptOss => ("gpt-oss", 2880, 64, 2880, 4, 128),
+            Self::Compressed => ("deepseek4", 64, 2, 128, 2, 44),
+            Self::DeepSeek4 => ("deepseek4", 4096, 64, 2048, 6, 256),
             Self::Tiny => ("llama", 512, 8, 2304, 0, 0),
             Self::Dense => ("llama", 2048, 16, 5888, 0, 0),
             Self::Moe => ("qwen3moe", 768, 12, 256, 4, 68),
@@ -82,6 +102,8 @@ impl Preset {
             Self::DeepSeek => (61, 1, 128, 129_280),
             Self::Glm => (78, 1, 192, 154_880),
             Self::Qwen => (60, 2, 256, 248_320),
+            Self::GptOss => (36, 8, 64, 201_088),
+            Self::DeepSeek4 => (43, 1, 512, 129_280),
             _ => (96, 1, 64, MIN_VOCABULARY_SIZE),
         };
         let glm_shape = LatentShape {
@@ -105,6 +127,23 @@ impl Preset {
                 ..glm_shape
             }),
             Self::Glm => Some(glm_shape),
+            Self::DeepSeek4 => Some(LatentShape {
+                query_rank: 1024,
+                value_size: 1024,
+                dense_layer_count: 2,
+                index_head_count: 64,
+                selected_position_count: 512,
+                ..glm_shape
+            }),
+            Self::Compressed => Some(LatentShape {
+                query_rank: 64,
+                rotary_size: 16,
+                value_size: 32,
+                dense_layer_count: 2,
+                index_head_count: 4,
+                selected_position_count: 16,
+                ..glm_shape
+            }),
             Self::Indexed => Some(LatentShape {
                 query_rank: 64,
                 kv_rank: 96,
@@ -121,7 +160,11 @@ impl Preset {
             name: format!("synthetic-{}", self.get_name()),
             architecture: architecture.to_owned(),
             seed: 0,
-            tensor_type: if matches!(self, Self::Glm | Self::Qwen) { TensorType::Q4_K } else { TensorType::Q8_0 },
+            tensor_type: match self {
+                Self::Glm | Self::Qwen => TensorType::Q4_K,
+                Self::GptOss | Self::DeepSeek4 => TensorType::MXFP4,
+                _ => TensorType::Q8_0,
+            },
             layer_count,
             hidden_size,
             head_count,

@@ -33,6 +33,9 @@ impl PresetVariant {
                 return Err(invalid!("the preset {} has no experts", self.preset.get_name()));
             }
             ("experts", _) => self.expert_count = Some(parse_count(MAX_EXPERT_COUNT)?),
+            ("quant", _) if self.preset.get_spec().tensor_type == TensorType::MXFP4 => {
+                return Err(invalid!("the preset {} has only MXFP4 experts", self.preset.get_name()));
+            }
             ("quant", "Q8_0" | "Q4_K_M") => self.is_q4_k_m = value == "Q4_K_M",
             ("quant", _) => return Err(invalid!("quant is {value:?}, expected Q8_0 or Q4_K_M")),
             _ => return Err(invalid!("unknown option {name:?}; a synthetic model has layers, experts and quant")),
@@ -47,7 +50,11 @@ impl PresetVariant {
             // Dense layers keep their share of the model, rounded to the nearest count.
             shape.dense_layer_count = (shape.dense_layer_count * layer_count + spec.layer_count / 2) / spec.layer_count;
         }
-        let tensor_type = if self.is_q4_k_m { TensorType::Q4_K } else { TensorType::Q8_0 };
+        let tensor_type = match spec.tensor_type {
+            TensorType::MXFP4 => TensorType::MXFP4,
+            _ if self.is_q4_k_m => TensorType::Q4_K,
+            _ => TensorType::Q8_0,
+        };
         SyntheticSpec { layer_count, expert_count: self.expert_count.unwrap_or(spec.expert_count), tensor_type, ..spec }
     }
 }

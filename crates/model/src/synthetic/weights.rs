@@ -11,6 +11,7 @@
 use super::{SyntheticSpec, k_quants};
 use crate::assembly::{StoredTensor, count_tensor_bytes};
 use crate::bytes::Extent;
+use crate::expert_table::is_expert_table;
 use crate::safetensors::encodings::quantize_block;
 use crate::tensor_list::ExpectedTensor;
 use crate::{ModelConfig, ModelError, Result};
@@ -63,6 +64,11 @@ pub fn generate_tensor(
             TensorType::F32
         }
         _ if tensor.name.starts_with("ssm_conv1d") || tensor.name == "ffn_gate_inp_shexp.weight" => TensorType::F32,
+        _ if ["_fn.weight", "_ape.weight"].iter().any(|suffix| tensor.name.ends_with(suffix)) => TensorType::F32,
+        _ if is_expert_table(&tensor.name) => TensorType::F32,
+        TensorType::MXFP4 if tensor.name.ends_with("_exps.weight") => TensorType::MXFP4,
+        TensorType::MXFP4 if tensor.name.contains("_compressor_") => TensorType::BF16,
+        TensorType::MXFP4 => TensorType::Q8_0,
         TensorType::Q4_K if tensor.name == "nextn.eh_proj.weight" => TensorType::Q8_0,
         TensorType::Q4_K => k_quants::choose_mixed_type(key, &tensor.name, tensor.shape[0], config.layer_count),
         TensorType::Q8_0 | TensorType::F16 | TensorType::BF16 | TensorType::F32 => spec.tensor_type,
@@ -73,8 +79,12 @@ pub fn generate_tensor(
     let hash = ContentHash::hash_value(&(spec.seed, full_name)).0;
     let distribution =
         choose_distribution(config, &tensor, u64::from_le_bytes(std::array::from_fn(|index| hash[index])));
+    let table_experts = config.experts.as_ref().filter(|_| is_expert_table(&tensor.name)).map(|experts| experts.count);
     let data = Extent::from_records(byte_count as usize / row_count, row_count, move |row, output| {
-        distribution.generate_row(tensor_type, row, output);
+        match table_experts {
+            Some(expert_count) => distribution.generate_experts(expert_count, row, output.as_chunks_mut().0),
+            None => distribution.generate_row(tensor_type, row, output),
+        }
         Ok(())
     });
     Ok(StoredTensor { tensor_type, shape: tensor.shape, data })
@@ -112,7 +122,8 @@ fn choose_distribution(config: &ModelConfig, tensor: &ExpectedTensor, key: u64) 
         "attn_k_b" => (0.0, 1.0 / (tensor.shape[1] as f32).sqrt(), Structure::Random),
         // Comparable to the largest scores.
         "attn_sinks" => (2.0 * ATTENTION_SCORE_DEVIATION, 1.0, Structure::Random),
-        "attn_output" => write_update(2.0),
+        name if name.contains("hc_") && name.ends_with("_scale") => (1.0, NORM_DEVIATION, Structure::Random),
+        "attn_output" | "attn_output_b" => write_update(2.0),
         "ssm_out" => write_update(1.6),
         // A head forgets within tens to thousands of positions.
         "ssm_a" => (-1.0, 0.3, Structure::Random),
@@ -142,6 +153,14 @@ pub fn draw_word(key: u64, index: u64) -> u64 {
 }
 
 impl Distribution {
+    /// Gives `token` distinct experts.
+    fn generate_experts(&self, expert_count: usize, token: usize, experts: &mut [[u8; 4]]) {
+        let (first, stride) = (draw_word(self.key, token as u64) as u32 as usize, expert_count / experts.len());
+        for (index, expert) in experts.iter_mut().enumerate() {
+            *expert = (((first + index * stride) % expert_count) as u32).to_le_bytes();
+        }
+    }
+
     fn generate_row(&self, tensor_type: TensorType, row: usize, output: &mut [u8]) {
         let row_key = draw_word(self.key, row as u64);
         let (deviation, first_column) = match self.structure {
@@ -153,6 +172,7 @@ impl Distribution {
             Structure::Random | Structure::ZeroFirstRow(_) | Structure::Diagonal => (self.deviation, None),
         };
         match tensor_type {
+            TensorType::MXFP4 => return generate_mxfp4_row(row_key, deviation, output),
             TensorType::Q4_K => return k_quants::generate_q4_row(row_key, deviation, first_column, output),
             TensorType::Q6_K => return k_quants::generate_q6_row(row_key, deviation, first_column, output),
             _ => {}
@@ -181,6 +201,17 @@ impl Distribution {
             }
             write_values(tensor_type, values, output);
         }
+    }
+}
+
+fn generate_mxfp4_row(row_key: u64, deviation: f32, output: &mut [u8]) {
+    // Of uniform codes, with either of two consecutive exponents.
+    const CODE_DEVIATION: f32 = 4.6;
+    let exponent = ((deviation / CODE_DEVIATION * std::f32::consts::SQRT_2).to_bits() >> 23) as u8;
+    output.fill(0);
+    for (block, index) in output.as_chunks_mut::<17>().0.iter_mut().zip((0..).step_by(3)).filter(|_| deviation > 0.0) {
+        block[0] = exponent + (draw_word(row_key, index) & 1) as u8;
+        block[1..].copy_from_slice([1, 2].map(|word| draw_word(row_key, index + word).to_le_bytes()).as_flattened());
     }
 }
 

@@ -7,9 +7,9 @@ use layerpool_pipeline::get_page_format;
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn drafts_background_layers_and_follow_ups_equal_the_reference() {
     let (mut draft_count, mut accepted_count) = (0, 0);
-    for seed in 0..4 {
+    for (seed, architecture) in (0..).zip(["qwen35", "qwen35moe", "qwen35", "qwen35moe", "deepseek4", "gpt-oss"]) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
-        let mut cluster = Cluster::start_nodes(["qwen35", "qwen35moe"][seed as usize % 2], &mut random).await;
+        let mut cluster = Cluster::start_nodes(architecture, &mut random).await;
         let placement = Cluster::create_random_placement(&mut random);
         let _stages = cluster.start_chain(&cluster.build_chain(1, &placement));
         let document = make_request(&mut random, &[], 200, 1).prompt;

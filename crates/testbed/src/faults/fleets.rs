@@ -51,8 +51,14 @@ impl Topology {
 
     /// The last machine is an extra one that runs no node at first.
     pub fn build_fleet(self, options: &ClusterOptions, preset: &str) -> Result<Fleet> {
-        // The index keys of `indexed`, averaged over its layers.
-        let token_bytes = KV_BYTES_PER_TOKEN_AND_LAYER + if preset == "indexed" { 36 } else { 0 };
+        // Index keys, states and snapshots, averaged over the layers and positions.
+        let extra_bytes = match preset {
+            "indexed" => 36,
+            "windowed" => 19,
+            "compressed" => 195,
+            _ => 0,
+        };
+        let token_bytes = KV_BYTES_PER_TOKEN_AND_LAYER + extra_bytes;
         let cache_bytes = token_bytes * u64::from(options.session_count * options.context_tokens);
         let layer_bytes = std::fs::metadata(&options.model)?.len() / LAYER_COUNT + cache_bytes;
         let build_fleet = |wired_count, wired_link, wireless_count, layer_count: u64| {
