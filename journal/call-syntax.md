@@ -59,9 +59,8 @@ merely names a marker. The client's history then has the call's start twice, so 
 
 ## Further formats
 
-`ToolFormat` now describes every difference in generated text. Qwen3.5 and GLM-5 use existing rows. DeepSeek V4 is
-MiniMax's row with a second name end, for `string="false"`; `ValueForm` already separates the two kinds of value. gpt-oss's calls fit
-`call_delimiters`, but its reasoning markers would have to move from two constants into the table. Neither is built.
+`ToolFormat` now describes every difference in generated text. Qwen3.5 and GLM-5 use existing rows. [DeepSeek V4](deepseek-v4.md) is
+MiniMax's row with a second name end, for `string="false"`. [gpt-oss](gpt-oss.md) got a parser of its own.
 
 ## Checks
 

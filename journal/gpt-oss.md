@@ -7,7 +7,8 @@ gpt-oss needed four things that no supported model had: a sliding window in ever
 ## Attention
 
 - **A window is a mask and a range of chunks.** A row reads only the one or two chunks that its window touches. A wholly masked chunk would have no maximum, so a block of queries ends wherever their first chunk changes.
-  Pages behind the window are kept, so half of the cache is never read again. In return, prefix reuse, rejected drafts and stored pages needed no change.
+- **A window is a ring of three pages in the [session's state](session-state.md).** At first its pages were kept, so that prefix reuse needed no change, and half of the cache was never read again.
+  Six sessions of 32,768 tokens now reserve 7.6 GB instead of 14.7. In return, a request continues only from a snapshot, and below about 1,200 tokens a slot takes more memory than before.
 - **A sink enters the final division.** As the initial state of the softmax, it would have been counted twice when threads divide a context and merge their parts.
 
 ## Harmony

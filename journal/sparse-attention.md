@@ -22,7 +22,7 @@ A candidate is one integer of its score and its position, so ties go to the earl
 The first comparison failed: 3.8% beyond position 512 with 100 selected positions, against a limit of 2%, and 0.9 and 2.0% with 300. Selection is discontinuous, and with random weights the
 indexer is unrelated to attention, so the position at the boundary matters as much as any other. Transformers differs from *itself* by 1.3% when one matrix is rounded to F16.
 
-The check now adds 2% of the scores' deviation to the positions that layerpool selected, and lets Transformers select. The errors are then 0.2 to 0.3%, and 0.4% with a bonus of 0.1%.
+The check, [later made stricter](deepseek-v4.md#two-weak-comparisons), added 2% of the scores' deviation to the positions that layerpool selected, and let Transformers select. The errors are then 0.2 to 0.3%, and 0.4% with a bonus of 0.1%.
 Planted defects still fail: 375% without the ReLU, 381% without the norm's bias, and 251% without its mean.
 
 A case with YaRN had 4.6% before any selection. Its error jumped at position 6, where two experts' scores differed by 0.0002, so that case activates all experts.

@@ -1,6 +1,7 @@
 //! Tests of whole formats. They build their input files with the crate's private writer.
 
 mod architectures;
+mod deepseek_v4;
 mod gguf;
 mod metadata;
 mod safetensors;

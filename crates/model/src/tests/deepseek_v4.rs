@@ -1,0 +1,60 @@
+//! What DeepSeek V4's files may and may not contain.
+
+use super::gguf::open_edited;
+use super::*;
+use crate::bytes::Extent;
+use serde_json::json;
+
+#[test]
+fn unsupported_hyperparameters_are_named() {
+    for (key, value, expected) in [
+        ("hyper_connection.count", 5, "hyper_connection.count is 5"),
+        ("attention.head_count_kv", 2, "2 KV heads"),
+        ("attention.output_lora_rank", 48, "output_lora_rank 48"),
+        ("attention.indexer.key_length", 1024, "key_length is 1024"),
+        ("hash_layer_count", 1, "blk.1.exp_probs_b.bias\" is missing"),
+    ] {
+        assert_error(open_edited("deepseek4", |keys, _| keys.set_value(&format!("deepseek4.{key}"), value)), expected);
+    }
+    let edit_ratios =
+        |keys: &mut Properties, _: &mut _| keys.set_value("deepseek4.attention.compress_ratios", vec![0, 4, 2, 4]);
+    assert_error(open_edited("deepseek4", edit_ratios), "compression ratio \"2\"");
+    let edit_limits = |keys: &mut Properties, _: &mut _| keys.set_value("deepseek4.swiglu_clamp_shexp", vec![3.0; 4]);
+    assert_error(open_edited("deepseek4", edit_limits), "unequal limits");
+}
+
+#[test]
+fn unsupported_settings_are_named() {
+    for (key, value) in [
+        ("scoring_func", json!("softmax")),
+        ("norm_topk_prob", json!(false)),
+        ("compress_rate_csa", json!(8)),
+        ("layer_types", json!(["full_attention"])),
+        ("mlp_layer_types", json!(["moe", "hash_moe"])),
+        ("quantization_config", json!({"quant_method": "fp8", "weight_block_size": [32, 32]})),
+    ] {
+        let (mut files, config) = (build_directory(), json!({"model_type": "deepseek_v4", key: value}));
+        files.insert("config.json".to_owned(), config.to_string().into_bytes());
+        assert_error(open_files(&files), &format!("setting \"{key} = "));
+    }
+}
+
+#[test]
+fn table_with_a_missing_expert_cannot_be_hashed() {
+    let model = open_edited("deepseek4", |_, tensors| {
+        let (_, table) = tensors.iter_mut().find(|(name, _)| name.contains("tid2eid")).unwrap();
+        table.data = Extent::from_bytes(8u32.to_le_bytes().repeat(table.shape.iter().product()));
+    });
+    let message = model.unwrap().compute_manifest(&|_| {}).unwrap_err().to_string();
+    assert!(message.contains("missing expert 8"), "{message}");
+}
+
+#[test]
+fn file_with_a_prediction_layer_has_the_same_main_layers() {
+    let model = open_edited("deepseek4", |keys, tensors| {
+        keys.set_value("deepseek4.block_count", 5);
+        keys.set_value("deepseek4.nextn_predict_layers", 1);
+        tensors.push(("blk.4.nextn.eh_proj.weight".to_owned(), tensors[0].1.clone()));
+    });
+    assert_eq!(compute_manifest(&model.unwrap()), compute_manifest(&open_edited("deepseek4", |_, _| {}).unwrap()));
+}
