@@ -80,3 +80,7 @@ A token's trip took 673 ms there, and 647 ms with 574afca. Both planners used th
   It needs options for a thread's rates and for a bandwidth that all stages share.
 - On separate machines, each runs `bench-model widen --compact` on the original, which takes a third of the space, and passes the result to `start_stage.py`.
   `testbed measure --scenarios real-chat --documents` sends the same traffic. The widening also accepts a smaller original in Q5_0 or Q4_0. None of this has been tried there.
+
+## Separate machines
+
+**The question,** which one machine cannot answer because its stages share a memory bus: what does a real draft model gain on 20 stages that each have their own, with six chats and with one?

@@ -238,7 +238,7 @@ impl<'a> Context<'a> {
         missing.iter().for_each(|&(id, key)| download_bits.entry(id).or_default().push(get_bits(key)));
         let download_seconds = download_bits
             .iter()
-            .map(|(id, bits)| bits.iter().sum::<f64>() / self.pool.nodes[id].estimate_download_rate(bits.len()));
+            .map(|(id, bits)| bits.iter().sum::<f64>() / self.pool.nodes[id].estimate_download_rate());
         for key in missing.iter().map(|&(_, key)| key).collect::<ShardSet>() {
             let holders = self.pool.nodes.iter().filter(|(_, node)| node.is_present && node.shards.contains(&key));
             if let Some((rate, id)) = holders.map(|(&id, node)| (node.get_uplink().bits_per_second, id)).max() {

@@ -18,11 +18,11 @@ use std::{
 const TYPICAL_STAGE_COUNT: usize = 6;
 /// Encryption, system calls and the wake-up of threads on both ends of a hop, from the pipeline's counters.
 const HOP_OVERHEAD_SECONDS: f64 = 300e-6;
-pub(crate) const PACKET_BYTES: f64 = 1400.0;
+const PACKET_BYTES: f64 = 1400.0;
 /// The mean stall for a lost packet, beyond one round trip. Forward error correction hides most losses of decode rows.
 const LOSS_RECOVERY_SECONDS: f64 = 0.03;
-/// What a wireless hop sustains of its probed rate. A probe ends before losses have shrunk TCP's window, and has the
-/// channel to itself, whereas a stage receives and sends at once.
+/// What a wireless hop sustains of its probed rate. A probe has the channel to itself, whereas a stage receives and
+/// sends at once.
 const WIRELESS_RATE_FRACTION: f64 = 0.5;
 /// The share of a later chunk's transfer that overlaps with the stages' work. None does where the link is the bottleneck.
 const HIDDEN_TRANSFER_FRACTION: f64 = 0.5;

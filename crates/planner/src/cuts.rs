@@ -68,7 +68,7 @@ impl<'a, 'b> Problem<'a, 'b> {
         }
         let build_table = |host: &Host| {
             let byte_surcharge = options.movement_surcharge / capacity.model_disk_bytes.max(1) as f64
-                + options.download_surcharge * 8.0 / host.node.estimate_download_rate(1);
+                + options.download_surcharge * 8.0 / host.node.estimate_download_rate();
             let get_movement = |layer| {
                 byte_surcharge * context.sum_layer_disk_bytes(layer, |key| host.node.shards.contains(&key)) as f64
             };

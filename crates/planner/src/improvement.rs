@@ -12,7 +12,7 @@ use crate::{
     search_trigger::SearchTrigger,
     sum_model_disk_bytes,
 };
-use layerpool_types::{ChainId, ChainPhase, MAX_DOWNLOAD_COUNT, NodeId, Stage};
+use layerpool_types::{ChainId, ChainPhase, NodeId, Stage};
 use std::collections::BTreeSet;
 
 /// Longer than two of the one-minute swings of shaky Wi-Fi, and short enough to react within five minutes.
@@ -247,7 +247,7 @@ fn is_plan_pending(inputs: Inputs) -> bool {
 fn estimate_fill_seconds(inputs: Inputs, id: &NodeId) -> f64 {
     let node = &inputs.pool.nodes[id];
     let byte_count = node.budget_bytes.min(sum_model_disk_bytes(&inputs.workload.profile));
-    8.0 * byte_count as f64 / node.estimate_download_rate(MAX_DOWNLOAD_COUNT)
+    8.0 * byte_count as f64 / node.estimate_download_rate()
 }
 
 fn list_layouts(inputs: Inputs, indexes: &[usize]) -> Vec<ChainLayout> {

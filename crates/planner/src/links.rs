@@ -1,14 +1,12 @@
 //! Estimates for any hop, from access links and the few hops that were measured.
 
-use crate::{Hop, Pool, PoolNode, cost::PACKET_BYTES};
-use layerpool_types::{LinkEstimate, MAX_DOWNLOAD_COUNT, NodeId};
+use crate::{Hop, Pool, PoolNode};
+use layerpool_types::{LinkEstimate, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Assumed for an access link until it is measured: poor Wi-Fi.
 const PRIOR: LinkEstimate =
     LinkEstimate { bits_per_second: 20_000_000, round_trip_microseconds: 20_000, loss_per_million: 5_000 };
-/// Assumed on Wi-Fi, because the pings that measure loss take minutes to show this much.
-const MIN_WIRELESS_LOSS_PER_MILLION: u32 = 10_000;
 /// A hop that is this many times slower than both access links crosses a bottleneck between its ends.
 const BOTTLENECK_RATIO: u64 = 3;
 /// Bounds the nodes on each side of a bottleneck to which its measurement is extended.
@@ -28,18 +26,9 @@ impl PoolNode {
         self.downlink.unwrap_or(PRIOR)
     }
 
-    /// The bits per second at which the node fetches `shard_count` shards, each over one TCP connection. On Wi-Fi,
-    /// losses hold a connection to `1.22 / sqrt(loss)` packets per round trip, which a probe is too short to show.
-    pub(crate) fn estimate_download_rate(&self, shard_count: usize) -> f64 {
-        let link = self.get_downlink();
-        let link_rate = link.bits_per_second.max(1) as f64;
-        if link.is_wired() {
-            return link_rate;
-        }
-        let loss_fraction = f64::from(link.loss_per_million.max(MIN_WIRELESS_LOSS_PER_MILLION)) * 1e-6;
-        let round_trip_seconds = f64::from(link.round_trip_microseconds.max(1)) * 1e-6;
-        let connection_rate = 1.22 / loss_fraction.sqrt() * 8.0 * PACKET_BYTES / round_trip_seconds;
-        link_rate.min(connection_rate * shard_count as f64 / shard_count.div_ceil(MAX_DOWNLOAD_COUNT) as f64)
+    /// The bits per second at which the node fetches shards.
+    pub(crate) fn estimate_download_rate(&self) -> f64 {
+        self.get_downlink().bits_per_second.max(1) as f64
     }
 }
 

@@ -5,10 +5,12 @@ use crate::buffered_socket::BufferedSocket;
 use crate::credentials::Token;
 use crate::handshake::Purpose;
 use crate::service::TrafficCounter;
+use crate::tunnel::Stream;
 use layerpool_types::NodeId;
+use socket2::SockRef;
 use std::io::{self, IoSlice};
 use std::task::{Context, Poll, ready};
-use std::{fmt, net::SocketAddr, pin::Pin, sync::Arc};
+use std::{fmt, net::SocketAddr, pin::Pin, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 pub(crate) type TlsStream = tokio_rustls::TlsStream<BufferedSocket>;
@@ -17,7 +19,7 @@ pub(crate) type TlsStream = tokio_rustls::TlsStream<BufferedSocket>;
 ///
 /// Once the peer is revoked, every read and write fails with `PermissionDenied`.
 pub struct Connection {
-    pub(crate) stream: Box<TlsStream>,
+    pub(crate) stream: Box<Stream>,
     pub(crate) peer: NodeId,
     pub(crate) peer_token: Token,
     pub(crate) peer_process_id: u64,
@@ -40,9 +42,18 @@ impl Connection {
         self.purpose.is_replacement
     }
 
-    /// The underlying socket, for setting options.
-    pub fn get_socket(&self) -> socket2::SockRef<'_> {
-        (&self.stream.get_ref().0.socket).into()
+    /// Whether a QUIC stream carries the bytes, because the path is lossy.
+    pub fn is_tunneled(&self) -> bool {
+        matches!(*self.stream, Stream::Right(_))
+    }
+
+    /// Discards what is still queued when the connection is dropped, and resets it.
+    pub fn discard_unsent_on_drop(&mut self) -> io::Result<()> {
+        match &mut *self.stream {
+            Stream::Left(stream) => SockRef::from(&stream.get_ref().0.socket).set_linger(Some(Duration::ZERO))?,
+            Stream::Right(tunnel) => tunnel.linger_timeout = Duration::ZERO,
+        }
+        Ok(())
     }
 
     /// Makes writes wait while about `byte_count` bytes are unsent, so that the writer can still reorder what follows.
@@ -50,11 +61,14 @@ impl Connection {
     pub fn limit_unsent_bytes(&mut self, byte_count: u32) -> io::Result<()> {
         let limit = Some(byte_count as usize);
         match &mut *self.stream {
-            TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(limit),
-            TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(limit),
+            Stream::Left(TlsStream::Client(stream)) => stream.get_mut().1.set_buffer_limit(limit),
+            Stream::Left(TlsStream::Server(stream)) => stream.get_mut().1.set_buffer_limit(limit),
+            Stream::Right(tunnel) => tunnel.max_unsent_bytes = byte_count,
         }
         #[cfg(target_os = "linux")]
-        self.get_socket().set_tcp_notsent_lowat(byte_count)?;
+        if let Stream::Left(stream) = &*self.stream {
+            SockRef::from(&stream.get_ref().0.socket).set_tcp_notsent_lowat(byte_count)?;
+        }
         Ok(())
     }
 

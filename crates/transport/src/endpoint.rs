@@ -2,12 +2,14 @@
 
 use crate::address_book::AddressBook;
 use crate::admission::AccessControl;
+use crate::connection::TlsStream;
 use crate::datagram::{DatagramCipher, has_unknown_token};
 use crate::handshake::{Handshaker, Purpose};
 use crate::interfaces::unmap_address;
 use crate::link_local::{self, is_link_local};
 use crate::pending_handshakes::PendingHandshakes;
 use crate::service::{Inbox, SERVICE_COUNT};
+use crate::tunnel::{Stream, TunnelTable, accept_tunnel, open_tunnel};
 use crate::*;
 use futures::stream::{FuturesUnordered, StreamExt};
 use layerpool_types::{ClusterId, NodeId};
@@ -29,6 +31,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const NEXT_PATH_DELAY: Duration = Duration::from_millis(300);
 const PATH_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const LISTEN_BACKLOG: u32 = 1024;
+/// Holds the bursts in which Wi-Fi delivers a tunnel's packets. Linux lowers it to `net.core.rmem_max`.
+const UDP_RECEIVE_BUFFER_BYTES: usize = 2 << 20;
 const MAX_HINT_COUNT: usize = 3;
 const MAX_INCOMPATIBLE_PEER_COUNT: usize = 32;
 const INCOMPATIBLE_PEER_LIFETIME: Duration = Duration::from_secs(120);
@@ -60,6 +64,8 @@ struct State {
     book: RwLock<AddressBook>,
     connections: [Inbox<Connection>; SERVICE_COUNT],
     datagrams: [Inbox<Datagram>; SERVICE_COUNT],
+    tunnels: TunnelTable,
+    is_lossy_peer: RwLock<Box<dyn Fn(NodeId) -> bool + Send + Sync>>,
     has_accepted_connection: AtomicBool,
     incompatible_peers: Mutex<VecDeque<(IpAddr, Incompatibility, Instant)>>,
     unknown_sender_address: Mutex<Option<SocketAddr>>,
@@ -87,6 +93,8 @@ impl Transport {
             book: RwLock::default(),
             connections: Default::default(),
             datagrams: Default::default(),
+            tunnels: TunnelTable::default(),
+            is_lossy_peer: RwLock::new(Box::new(|_| false)),
             has_accepted_connection: AtomicBool::new(false),
             incompatible_peers: Mutex::default(),
             unknown_sender_address: Mutex::default(),
@@ -155,6 +163,11 @@ impl Transport {
         } else {
             book.addresses.insert(node, addresses);
         }
+    }
+
+    /// New bulk connections use a tunnel if `is_lossy_peer` holds for their peer.
+    pub fn set_loss_predicate(&self, is_lossy_peer: impl Fn(NodeId) -> bool + Send + Sync + 'static) {
+        *self.state.is_lossy_peer.write() = Box::new(is_lossy_peer);
     }
 
     /// Replaces the local interfaces, fastest first.
@@ -243,7 +256,7 @@ impl Transport {
         expected: Option<NodeId>,
         service: Service,
     ) -> Result<Connection, ConnectError> {
-        self.dial_path(path, expected, Purpose { service, is_replacement: false }).await
+        self.dial_path(path, expected, Purpose { service, is_replacement: false, tunnel_id: None }).await
     }
 
     /// Waits until a better path than that of `connection` leads to its peer, such as a cable that was plugged in, and
@@ -283,9 +296,12 @@ impl Transport {
         purpose: Purpose,
     ) -> Result<Connection, ConnectError> {
         let address = path.destination;
+        let needs_tunnel = purpose.service.is_bulk() && expected.is_some_and(&**self.state.is_lossy_peer.read());
+        let purpose = Purpose { tunnel_id: needs_tunnel.then(rand::random), ..purpose };
         let attempt = async {
             let socket = self.open_socket(&path).await.map_err(|error| ConnectError::Io { address, error })?;
-            self.state.handshaker.initiate_handshake(socket, address, expected, purpose).await
+            let connection = self.state.handshaker.initiate_handshake(socket, address, expected, purpose).await?;
+            self.state.move_into_tunnel(connection).await.map_err(|error| ConnectError::Io { address, error })
         };
         let result = timeout(CONNECT_TIMEOUT, Box::pin(attempt)).await;
         let result =
@@ -368,7 +384,7 @@ impl Transport {
         }
     }
 
-    fn send_from_own_port(&self, node: NodeId, packet: &[u8], mut address: SocketAddr) -> io::Result<usize> {
+    fn send_from_own_port(&self, node: NodeId, packet: &[u8], address: SocketAddr) -> io::Result<usize> {
         if is_link_local(address.ip()) {
             // Unless the node was heard at this address, any link may lead to it.
             let heard_link = self.state.book.read().links.get(&node).copied().filter(|link| link.1 == address.ip());
@@ -380,10 +396,7 @@ impl Transport {
                 return result;
             }
         }
-        if let (IpAddr::V4(ip), true) = (address.ip(), self.state.local_address.is_ipv6()) {
-            address.set_ip(ip.to_ipv6_mapped().into());
-        }
-        self.state.udp_socket.try_send_to(packet, address)
+        self.state.send_through_main_socket(packet, address)
     }
 
     /// The wire version of each member that has shown another one in a handshake of the last two minutes.
@@ -422,6 +435,42 @@ impl Transport {
 }
 
 impl State {
+    /// Returns `connection` unchanged if its dialer has asked for no tunnel. The tunnel takes the connection's path.
+    async fn move_into_tunnel(self: &Arc<Self>, mut connection: Connection) -> io::Result<Connection> {
+        let Purpose { service, tunnel_id: Some(tunnel_id), .. } = connection.purpose else { return Ok(connection) };
+        let (state, peer) = (self.clone(), connection.peer);
+        let path = self.book.read().list_paths(peer).into_iter().find(|path| {
+            path.destination.ip() == connection.peer_address.ip()
+                && path.interface.as_ref().is_none_or(|interface| interface.address == connection.local_address.ip())
+        });
+        let send_payload = move |payload: &[u8]| {
+            let packet = state.cipher.lock().seal_datagram(&state.handshaker.access, peer, Service::Tunnel, payload);
+            let (Some(path), Some(packet)) = (&path, packet) else { return };
+            let result = match &path.interface {
+                Some(interface) => state.send_through_interface(interface, &packet, path.destination),
+                None => state.send_through_main_socket(&packet, path.destination),
+            };
+            state.handshaker.counters[Service::Tunnel as usize].add_sent(result.unwrap_or(0));
+        };
+        let socket = self.tunnels.open_socket(peer, tunnel_id, Box::new(send_payload));
+        let Handshaker { connector, acceptor, .. } = &self.handshaker;
+        *connection.stream = match *connection.stream {
+            Stream::Left(tcp @ TlsStream::Client(_)) => {
+                Box::pin(open_tunnel(tcp, socket, connector.config().clone(), service)).await?
+            }
+            Stream::Left(tcp) => Box::pin(accept_tunnel(tcp, socket, acceptor.config().clone(), service)).await?,
+            tunnel => tunnel,
+        };
+        Ok(connection)
+    }
+
+    fn send_through_main_socket(&self, packet: &[u8], mut address: SocketAddr) -> io::Result<usize> {
+        if let (IpAddr::V4(ip), true) = (address.ip(), self.local_address.is_ipv6()) {
+            address.set_ip(ip.to_ipv6_mapped().into());
+        }
+        self.udp_socket.try_send_to(packet, address)
+    }
+
     fn send_through_interface(&self, interface: &Interface, packet: &[u8], address: SocketAddr) -> io::Result<usize> {
         let mut sockets = self.interface_sockets.lock();
         let index = sockets.iter().position(|(other, _)| other == interface).unwrap_or(sockets.len());
@@ -482,6 +531,7 @@ fn bind_sockets(address: SocketAddr) -> io::Result<(TcpListener, UdpSocket)> {
 fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
     socket.set_nonblocking(true)?;
+    socket.set_recv_buffer_size(UDP_RECEIVE_BUFFER_BYTES)?;
     enable_ipv4(SockRef::from(&socket), address)?;
     socket.bind(&address.into())?;
     link_local::share_port(SockRef::from(&socket))?;
@@ -521,10 +571,13 @@ async fn accept_connection(state: Arc<State>, socket: TcpStream, address: Socket
     {
         interface.bind_socket(SockRef::from(&socket));
     }
-    match timeout(CONNECT_TIMEOUT, state.handshaker.accept_handshake(socket))
-        .await
-        .unwrap_or_else(|error| Err(error.into()))
-    {
+    let handshake = async {
+        match state.handshaker.accept_handshake(socket).await? {
+            Ok(connection) => state.move_into_tunnel(connection).await.map(Ok),
+            refusal => Ok(refusal),
+        }
+    };
+    match timeout(CONNECT_TIMEOUT, handshake).await.unwrap_or_else(|error| Err(error.into())) {
         Ok(Ok(connection)) => {
             state.record_connection(&connection, link.as_ref());
             state.has_accepted_connection.fetch_or(connection.peer != state.node_id, Ordering::Relaxed);
@@ -548,7 +601,10 @@ async fn receive_datagrams(state: Arc<State>, socket: Arc<UdpSocket>, link: Opti
             if let Some(interface) = &link {
                 state.book.write().record_link(sender, interface, source_address.ip());
             }
-            state.datagrams[service as usize].push_item(Datagram { sender, source_address, payload });
+            match service {
+                Service::Tunnel => state.tunnels.deliver_payload(sender, payload),
+                _ => state.datagrams[service as usize].push_item(Datagram { sender, source_address, payload }),
+            }
         } else if has_unknown_token(&state.handshaker.access, &buffer[..length]) {
             *state.unknown_sender_address.lock() = Some(source_address);
         }

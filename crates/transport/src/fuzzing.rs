@@ -26,7 +26,7 @@ fn list_packets() -> Vec<Vec<u8>> {
     let (mut sender, recipient) = (DatagramCipher::new(create_identity(1)), create_identity(2).get_node_id());
     let datagram =
         sender.seal_datagram(&AccessControl::from_credentials(CREDENTIALS), recipient, Service::Control, PAYLOAD);
-    let body = encode_sample(&Purpose { service: Service::Shards, is_replacement: false });
+    let body = encode_sample(&Purpose { service: Service::Shards, is_replacement: false, tunnel_id: Some([1; 8]) });
     let hello =
         encode_sample(&(WIRE_VERSION, CREDENTIALS.cluster_id, CREDENTIALS.compute_token(recipient), 7u64, body));
     vec![datagram.unwrap(), [&(hello.len() as u32).to_le_bytes()[..], &hello].concat()]

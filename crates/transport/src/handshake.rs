@@ -7,6 +7,7 @@ use crate::credentials::Token;
 use crate::interfaces::unmap_address;
 use crate::service::{SERVICE_COUNT, TrafficCounter};
 use crate::tls::{build_tls, get_peer_id};
+use crate::tunnel::{Stream, TunnelId};
 use crate::{ConnectError, Connection, Identity, Incompatibility, Service, WIRE_VERSION, read_message, write_message};
 use layerpool_types::{ClusterId, NodeId};
 use parking_lot::Mutex;
@@ -38,6 +39,8 @@ pub(crate) struct Hello {
 pub(crate) struct Purpose {
     pub service: Service,
     pub is_replacement: bool,
+    /// The dialer will try to move the connection into this tunnel.
+    pub tunnel_id: Option<TunnelId>,
 }
 
 pub(crate) type Verdict = Result<(), Incompatibility>;
@@ -45,8 +48,8 @@ pub(crate) type Verdict = Result<(), Incompatibility>;
 pub(crate) struct Handshaker {
     node_id: NodeId,
     pub process_id: u64,
-    connector: TlsConnector,
-    acceptor: TlsAcceptor,
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
     pub access: Arc<AccessControl>,
     pub counters: [Arc<TrafficCounter>; SERVICE_COUNT],
     /// The members whose latest `Hello` had another wire version, with its time. TLS has authenticated them.
@@ -148,7 +151,7 @@ impl Handshaker {
         Ok(Connection {
             local_address: unmap_address(socket.local_addr()?),
             peer_address: unmap_address(socket.peer_addr()?),
-            stream: Box::new(stream),
+            stream: Box::new(Stream::Left(stream)),
             peer,
             peer_token: hello.token,
             peer_process_id: hello.process_id,

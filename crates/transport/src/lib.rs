@@ -27,6 +27,7 @@ mod service;
 mod storage;
 pub mod testing;
 mod tls;
+mod tunnel;
 
 pub use address_book::Path;
 pub use admission::Admission;

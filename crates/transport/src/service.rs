@@ -18,8 +18,17 @@ pub enum Service {
     RequestList,
     Status,
     Pages,
+    /// The packets of `tunnel.rs`. Their payload is also counted under the service of its connection.
+    Tunnel,
     Leases,
     Drafts,
+}
+
+impl Service {
+    /// Whether its connections need a path's full rate. A probe must measure what the others get.
+    pub(crate) fn is_bulk(self) -> bool {
+        matches!(self, Self::Probe | Self::Shards | Self::ChainLink | Self::Pages)
+    }
 }
 
 pub(crate) const SERVICE_COUNT: usize = Service::Drafts as usize + 1;

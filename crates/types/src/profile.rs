@@ -228,6 +228,12 @@ impl LinkEstimate {
             || self.round_trip_microseconds <= WIRED_ROUND_TRIP_MICROSECONDS && self.loss_per_million == 0
     }
 
+    /// A loss of a percent takes many pings to show, so a slow path is presumed lossy unless it is wired.
+    pub fn may_lose_packets(self) -> bool {
+        const LOSSLESS_BITS_PER_SECOND: u64 = 300_000_000;
+        self.loss_per_million > 0 || (!self.is_wired() && self.bits_per_second < LOSSLESS_BITS_PER_SECOND)
+    }
+
     /// The path that crosses this link and then `next`.
     pub fn join_in_series(self, next: Self) -> Self {
         Self {

@@ -123,6 +123,11 @@ impl Node {
         let transport = &context.transport;
         let directory =
             Arc::new(peers::GossipDirectory { node_id: context.get_id(), members: context.membership.watch_members() });
+        let loss_directory = directory.clone();
+        // On a fast link, packet processing in user space would cost more than the losses.
+        transport.set_loss_predicate(move |peer| {
+            loss_directory.estimate_hop(peer).is_some_and(|link| link.may_lose_packets() && !link.is_wired())
+        });
         let exchange = ShardExchange::start_service(store.clone(), transport.clone(), directory.clone());
         let link_directory = directory.clone();
         let estimate_link = Box::new(move |peer| link_directory.estimate_download_path(peer));

@@ -34,8 +34,7 @@ impl Prober {
             Err(_) => return Err(HopError::Blocked(format!("no TCP connection opens within {CHECK_TIMEOUT:?}"))),
         };
         let exchange_bytes = async {
-            // A reset on close discards what a slow path has not carried.
-            connection.get_socket().set_linger(Some(Duration::ZERO))?;
+            connection.discard_unsent_on_drop()?;
             let mut bytes = vec![0; CHECK_BYTES];
             connection.write_all(&bytes).await?;
             connection.flush().await?;

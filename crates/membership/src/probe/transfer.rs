@@ -27,8 +27,7 @@ pub(super) async fn send_filler(connection: &mut Connection, byte_limit: u64) ->
         read_message::<()>(connection, 0).await?;
         write_message(connection, &()).await?;
     }
-    // A reset on close discards what is still queued, once the receiver has its result.
-    connection.get_socket().set_linger(Some(Duration::ZERO))?;
+    connection.discard_unsent_on_drop()?;
     connection.limit_unsent_bytes(MAX_UNSENT_BYTES)?;
     let (mut reader, mut writer) = tokio::io::split(connection);
     let send = async {

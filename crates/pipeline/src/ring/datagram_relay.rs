@@ -27,13 +27,6 @@ use tokio_util::time::{DelayQueue, delay_queue::Key};
 /// Frames whose pieces are collected at one time.
 const MAX_ASSEMBLY_COUNT: usize = 64;
 
-/// A loss of a percent takes many pings to show, so a hop below this rate is presumed lossy unless it is wired.
-const LOSSLESS_BITS_PER_SECOND: u64 = 300_000_000;
-
-fn may_lose_packets(link: LinkEstimate) -> bool {
-    link.loss_per_million > 0 || (!link.is_wired() && link.bits_per_second < LOSSLESS_BITS_PER_SECOND)
-}
-
 /// The current estimate of the path from this node to another.
 pub type HopEstimator = Arc<dyn Fn(NodeId) -> Option<LinkEstimate> + Send + Sync>;
 
@@ -91,7 +84,7 @@ impl RelaySender {
         frame: Frame,
         fallback: &mpsc::UnboundedSender<Frame>,
     ) {
-        match (self.estimate_hop)(node).filter(|&link| may_lose_packets(link) || self.probe_hop(node)) {
+        match (self.estimate_hop)(node).filter(|&link| link.may_lose_packets() || self.probe_hop(node)) {
             Some(link) => {
                 let timeout = 2 * Duration::from_micros(link.round_trip_microseconds.into());
                 _ = self.frames.send(OutgoingFrame { node, address, frame, timeout, fallback: fallback.clone() });
@@ -237,8 +230,8 @@ mod tests {
     fn hop_with_measured_loss_is_lossy_at_any_rate() {
         let link =
             LinkEstimate { bits_per_second: 100_000_000, round_trip_microseconds: 4000, loss_per_million: 20_000 };
-        assert!(may_lose_packets(link));
-        assert!(may_lose_packets(LinkEstimate { bits_per_second: 700_000_000, ..link }));
+        assert!(link.may_lose_packets());
+        assert!(LinkEstimate { bits_per_second: 700_000_000, ..link }.may_lose_packets());
     }
 
     #[tokio::test]
