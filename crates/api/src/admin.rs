@@ -40,6 +40,8 @@ pub enum AdminCommand {
     },
     /// Forms a new voter set after the permanent loss of a quorum.
     Recover,
+    /// Restarts the nodes whose executables were replaced, together, once the open requests have ended.
+    Upgrade,
     /// Replies with a diagnosis of this node's network and memory.
     Doctor,
     /// Revokes the key whose name or id prefix is `key`, and ends its requests.

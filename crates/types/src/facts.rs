@@ -27,6 +27,8 @@ pub struct NodeFacts {
     pub is_exiting: bool,
     /// This process has received SIGTERM, which often precedes a restart.
     pub is_terminating: bool,
+    /// `None` unless a working executable has replaced the file from which this process was started.
+    pub upgrade_phase: Option<UpgradePhase>,
     /// Verified shards that this node would also have after a restart, by manifest hash.
     pub holdings: Vec<(ContentHash, ShardSet)>,
     /// Further shards that it still reads from a model file that was deleted or changed. They count as no copy.
@@ -58,6 +60,18 @@ pub struct StorageFacts {
     pub disk_problem: Option<String>,
     /// Says that the shards of this node's stages exceed an explicit `--disk`, so the leader tries to move them.
     pub budget_problem: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum UpgradePhase {
+    /// The node serves as before, until any member is in a later phase.
+    Installed,
+    /// It refuses new requests.
+    Finishing,
+    /// Its API has no open request.
+    Idle,
+    /// Its stages have no stream.
+    Restarting,
 }
 
 /// What a node does with a model source before it asks the cluster to serve it.

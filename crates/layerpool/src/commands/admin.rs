@@ -54,6 +54,8 @@ pub enum AdminSubcommand {
     },
     /// Choose new voters after most of the old ones are lost for good
     Recover(ClientOptions),
+    /// Restart the machines whose executables were replaced, once the running answers have ended
+    Upgrade(ClientOptions),
     /// Diagnose this machine's network and memory
     Doctor(ClientOptions),
     /// End a running or waiting request, on whichever machine it is
@@ -81,6 +83,7 @@ pub async fn run_admin_subcommand(subcommand: AdminSubcommand) -> anyhow::Result
         AdminSubcommand::Leave(client) => (client, AdminCommand::Leave),
         AdminSubcommand::Remove { node, force, client } => (client, AdminCommand::Remove { node, force }),
         AdminSubcommand::Recover(client) => (client, AdminCommand::Recover),
+        AdminSubcommand::Upgrade(client) => (client, AdminCommand::Upgrade),
         AdminSubcommand::Cancel { id, client } => (client, AdminCommand::CancelRequest { id }),
         AdminSubcommand::Doctor(client) => (client, AdminCommand::Doctor),
     };

@@ -3,8 +3,9 @@
 use super::progress::{ProgressDisplay, get_poll_interval};
 use super::share::format_dashboard_link;
 use super::terminal::sanitize_line;
-use crate::node::Node;
-use layerpool_api::{ApiServer, Backend, ClusterState};
+use crate::node::{Node, upgrade::Executable};
+use anyhow::Context;
+use layerpool_api::{ApiServer, Backend, Cluster, ClusterState};
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -52,10 +53,19 @@ pub async fn run_foreground(
         _ = tokio::time::timeout(CLOSE_TIMEOUT, server.close_connections()).await;
         result
     };
+    let executable = Executable::find_current()?;
+    let restart_for_upgrade = async {
+        let _refusal = executable.wait_for_restart(&node.context, node.get_open_requests(), &node.plan_commands).await;
+        print_line("Restarting with the new executable.");
+        _ = tokio::time::timeout(CLOSE_TIMEOUT, server.close_connections()).await;
+        Err(layerpool_platform::restart_process(&executable.path))
+            .with_context(|| format!("cannot run {}", executable.path.display()))
+    };
     tokio::select! {
         biased;
         result = handle_interrupts => result,
         result = wait_for_exit => result,
+        result = restart_for_upgrade => result,
         never = show_progress(node, server, &display) => match never {},
     }
 }

@@ -100,6 +100,7 @@ impl Backend for Node {
                 admin::remove_member(&self.context, &self.worker.shards.exchange, &node, force).await
             }
             AdminCommand::Recover => admin::recover_quorum(&self.context).await,
+            AdminCommand::Upgrade => super::upgrade::start_upgrade(&self.context),
             AdminCommand::Approve { code } => admin::approve_machine(&self.context, &code).await,
             AdminCommand::RevokeKey { key } => self.access.revoke_key(&key).await,
             AdminCommand::CancelRequest { id } => self.requests.cancel_request(&id).await,

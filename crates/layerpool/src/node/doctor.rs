@@ -19,7 +19,7 @@ const SLOW_ROUND_TRIP_MICROSECONDS: u32 = 10_000;
 const HIGH_LOSS_PER_MILLION: u32 = 10_000;
 const SWAP_SAMPLE_TIME: Duration = Duration::from_secs(2);
 
-fn format_names(names: &[String]) -> String {
+pub fn format_names(names: &[String]) -> String {
     match names.split_at_checked(MAX_LISTED_NAME_COUNT) {
         Some((listed, others @ [_, ..])) => format!("{} and {} more", listed.join(", "), others.len()),
         _ => names.join(", "),

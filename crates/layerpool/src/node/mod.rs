@@ -28,6 +28,7 @@ mod speed_history;
 mod stall;
 mod status;
 mod traffic;
+pub mod upgrade;
 mod worker;
 
 use access::AccessManager;

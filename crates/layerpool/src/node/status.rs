@@ -94,6 +94,7 @@ impl StatusBuilder {
             warnings: (list_network_warnings(&self.context, &members, &names).into_iter())
                 .chain(super::doctor::describe_discarded_histories(&view))
                 .chain(describe_slow_stages(&view, &members, &names))
+                .chain(super::upgrade::describe_upgrade(&self.context, &members))
                 .chain(describe_full_disks(&members, &names))
                 .chain(describe_lost_sources(&members, &names))
                 .collect(),

@@ -9,3 +9,4 @@ mod model_sources;
 mod operations;
 mod recorded_answers;
 mod serving;
+mod upgrade;
