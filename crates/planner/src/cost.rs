@@ -23,7 +23,7 @@ const PACKET_BYTES: f64 = 1400.0;
 const LOSS_RECOVERY_SECONDS: f64 = 0.03;
 /// What a wireless hop sustains of its probed rate. A probe has the channel to itself, whereas a stage receives and
 /// sends at once.
-const WIRELESS_RATE_FRACTION: f64 = 0.5;
+pub(crate) const WIRELESS_RATE_FRACTION: f64 = 0.5;
 /// The share of a later chunk's transfer that overlaps with the stages' work. None does where the link is the bottleneck.
 const HIDDEN_TRANSFER_FRACTION: f64 = 0.5;
 /// The size of the frame that returns a token to the first stage.

@@ -1,6 +1,6 @@
 //! Estimates for any hop, from access links and the few hops that were measured.
 
-use crate::{Hop, Pool, PoolNode};
+use crate::{Hop, Pool, PoolNode, cost::WIRELESS_RATE_FRACTION};
 use layerpool_types::{LinkEstimate, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,9 +26,11 @@ impl PoolNode {
         self.downlink.unwrap_or(PRIOR)
     }
 
-    /// The bits per second at which the node fetches shards.
+    /// The bits per second at which the node fetches shards. A probe has the channel to itself, whereas the stations of
+    /// one cell fetch at the same time.
     pub(crate) fn estimate_download_rate(&self) -> f64 {
-        self.get_downlink().bits_per_second.max(1) as f64
+        let link = self.get_downlink();
+        link.bits_per_second.max(1) as f64 * if link.is_wired() { 1.0 } else { WIRELESS_RATE_FRACTION }
     }
 }
 
