@@ -1,5 +1,9 @@
 //! Splits a message into datagram-sized pieces with Reed-Solomon redundancy, and restores it from any sufficient subset.
+//!
+//! The library's other engines allocate a table of 8 MB, which a node's fixed overhead cannot hold.
 
+use reed_solomon_simd::engine::Naive;
+use reed_solomon_simd::rate::{DefaultRateDecoder, DefaultRateEncoder, RateDecoder, RateEncoder};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -41,8 +45,10 @@ pub fn split_message(mut message: Vec<u8>) -> Option<Vec<Piece>> {
     let message_bytes = message.len();
     let Layout { original_count, recovery_count, piece_bytes } = Layout::new(message_bytes)?;
     message.resize(original_count * piece_bytes, 0);
-    let recovery = reed_solomon_simd::encode(original_count, recovery_count, message.chunks(piece_bytes)).ok()?;
-    let pieces = message.chunks(piece_bytes).map(<[u8]>::to_vec).chain(recovery);
+    let mut encoder = DefaultRateEncoder::new(original_count, recovery_count, piece_bytes, Naive::new(), None).ok()?;
+    message.chunks(piece_bytes).try_for_each(|piece| encoder.add_original_shard(piece)).ok()?;
+    let recovery = encoder.encode().ok()?;
+    let pieces = message.chunks(piece_bytes).chain(recovery.recovery_iter()).map(<[u8]>::to_vec);
     Some(pieces.enumerate().map(|(index, bytes)| Piece { message_bytes, index, bytes }).collect())
 }
 
@@ -68,9 +74,15 @@ impl Assembly {
         let mut originals = std::mem::take(&mut self.pieces);
         let recovery = originals.split_off(&original_count);
         if !recovery.is_empty() {
-            let recovery = recovery.iter().map(|(index, bytes)| (index - original_count, bytes));
-            let known = originals.iter().map(|(&index, bytes)| (index, bytes));
-            originals.extend(reed_solomon_simd::decode(original_count, recovery_count, known, recovery).ok()?);
+            let mut decoder =
+                DefaultRateDecoder::new(original_count, recovery_count, piece_bytes, Naive::new(), None).ok()?;
+            originals.iter().try_for_each(|(&index, bytes)| decoder.add_original_shard(index, bytes)).ok()?;
+            recovery
+                .iter()
+                .try_for_each(|(index, bytes)| decoder.add_recovery_shard(index - original_count, bytes))
+                .ok()?;
+            originals
+                .extend(decoder.decode().ok()?.restored_original_iter().map(|(index, bytes)| (index, bytes.to_vec())));
         }
         let mut message = originals.into_values().collect::<Vec<_>>().concat();
         message.truncate(message_bytes);
