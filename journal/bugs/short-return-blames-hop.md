@@ -1,6 +1,6 @@
 # A short return between two outages was taken for a failed hop
 
-Id: s3-history 2. Status: fixed for answers whose plan lists a standby. Open for the others, as described under Cost.
+Id: s3-history 2. Status: fixed. A node that keeps returning briefly can still earn its hop a penalty, but ends no answer sooner.
 
 **Found by** a model-run test of recorded histories.
 
@@ -22,7 +22,9 @@ and without the chain linking for 5 s, can still be taken for a failed hop.
 **An attempt at the remainder.** Starting the record anew after 3 s of silence, instead of 6, passes the three freezes and the rest of the simulator's tests. It was not kept:
 a node behind a saturated link is silent and back in the same rhythm, its repair must start within 30 s, and the `slow-path` fault case was not run with it.
 
-**Test.** `answers_outlast_two_freezes_with_a_short_return_between_them` in the simulator. The expected failure
-`answers_outlast_three_freezes_with_short_returns_between_them` shows the remainder.
+**The remainder's fix.** The two causes cannot be told apart in time, so the doubt no longer decides anything costly. Where a replacement would end answers, the 10 s
+for a failed hop count from the latest return of a silent node, or from the start of the current fault. A saturated link under such answers is then awaited for up to
+35 s. With a [standby](../standby-chains.md), the wait is short in either case.
 
-**With [standby chains](../standby-chains.md).** A wrongly blamed hop now costs a penalty and a takeover, but no answer, wherever a standby can continue it. The expected failure runs without one.
+**Tests.** `answers_outlast_two_freezes_with_a_short_return_between_them` and `answers_outlast_three_freezes_with_short_returns_between_them` in the simulator.
+The simulator has no hop that its own stage reports as degraded after three breaks in 20 s.

@@ -1,6 +1,6 @@
 # A stage kept its shards beyond a lowered `--disk`, without a warning
 
-Id: a lead of s3-operator. Status: fixed if other machines can take all of its layers.
+Id: a lead of s3-operator. Status: fixed wherever a placement with all slots fits the disk budgets.
 
 **Found by** a model-run test of the operator's commands.
 
@@ -13,10 +13,10 @@ the others can take all of its layers without losing slots. The shards are then 
 
 **Rejected.** Declaring the node as draining would also exclude it from repairs and changes of model, for as long as no other placement exists.
 
-**Cost.** A new field in each node's gossip. If the pool needs the node, even for fewer layers, or has a forced placement, the node keeps serving above its `--disk`, with the warning.
+**Cost.** A new field in each node's gossip. If the pool needs those layers on the node, or has a forced placement, the node keeps serving above its `--disk`, with the warning.
 
-**What remains.** If no placement fits the budgets, the node must either exceed `--disk` or stop the service, and it keeps serving. If one fits in which the node has
-fewer layers, it is not found, because the planner counts the shards of a node's present stages as free. That was not attempted: every repair relies on the same rule.
+**A needed node.** The planner counts the shards of a node's present stages as free, and every repair relies on that. So if no drain is possible, the leader plans as if the node had
+lowered its memory budget to the layers that its disk holds, and accepts the result only if it fits that disk.
 
-**Tests.** `needed_stage_gives_up_the_layers_that_exceed_its_disk_budget` in the simulator is expected to fail. The fix has
+**Tests.** `needed_stage_gives_up_the_layers_that_exceed_its_disk_budget` in the simulator was an expected failure. The first fix has
 `stage_whose_shards_exceed_a_lowered_disk_budget_is_reported_and_replaced` in crates/layerpool/tests/disks/copies.rs.

@@ -8,7 +8,13 @@ use crate::{
 };
 use layerpool_types::PAGE_TOKENS;
 use parking_lot::Mutex;
-use std::{cmp::Reverse, io, ops::Range, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    io,
+    ops::Range,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
 use tokio::{
     task::JoinSet,
     time::{Instant, timeout_at},
@@ -74,14 +80,16 @@ impl PageService {
         found
     }
 
-    /// Fastest link first.
+    /// Those that have answered come first, and then faster links.
     fn list_serving_sources(&self) -> Vec<Arc<Follower>> {
         let mut sources: Vec<_> = self.followers.lock().iter().map(|(follower, _)| follower.clone()).collect();
         sources.retain(|source| {
             source.purpose == CopyPurpose::Serving && *source.state.lock() != SourceState::Unreachable
         });
-        sources
-            .sort_by_cached_key(|source| Reverse((self.estimate_link)(source.node).map(|link| link.bits_per_second)));
+        sources.sort_by_cached_key(|source| {
+            let rate = (self.estimate_link)(source.node).map(|link| link.bits_per_second);
+            Reverse((source.has_answered.load(Relaxed), rate))
+        });
         sources
     }
 }

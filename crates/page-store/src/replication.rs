@@ -16,7 +16,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
     io,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 use tokio::time::{Instant, sleep, sleep_until};
@@ -47,6 +50,7 @@ pub(crate) struct Follower {
     pub layers: BTreeSet<u32>,
     format: PageFormat,
     pub state: Mutex<SourceState>,
+    pub has_answered: AtomicBool,
     /// The source's segments when a request last needed them.
     pub segment_listing: tokio::sync::Mutex<Option<(Instant, Listing)>>,
 }
@@ -74,6 +78,7 @@ impl PageService {
                 layers,
                 format,
                 state: SourceState::Ahead.into(),
+                has_answered: false.into(),
                 segment_listing: None.into(),
             });
             followers.push((follower.clone(), self.spawn_task(self.clone().follow_source(follower))));
@@ -126,6 +131,7 @@ impl PageService {
         let (mut is_complete, mut segments) = (true, SegmentCopies::default());
         loop {
             let listing: Listing = client.send_request(&request).await?;
+            follower.has_answered.store(true, Relaxed);
             is_complete &= listing.len() < MAX_LISTED_FILE_COUNT;
             for file in self.find_missing_files(listing, layers).await? {
                 *follower.state.lock() = SourceState::Ahead;

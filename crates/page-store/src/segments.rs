@@ -8,14 +8,16 @@ use crate::{
     protocol::{ListedFile, Listing, PageBuffer, PeerClient, Request},
     reader::RemoteSource,
 };
-use futures::future::join_all;
-use std::{cmp::Reverse, collections::BTreeSet, io, time::Duration};
+use futures::{StreamExt, stream::FuturesUnordered};
+use std::{cmp::Reverse, collections::BTreeSet, io, sync::atomic::Ordering::Relaxed, time::Duration};
 use tokio::time::{Instant, timeout};
 
 /// The newest of a listing: 16 for each of 64 streams. Older ones are left from streams that a fault has ended.
 const MAX_LISTED_SEGMENT_COUNT: usize = 1024;
-/// How long a read waits for other nodes' listings. One of them is usually the node that was lost.
-const LISTING_TIMEOUT: Duration = Duration::from_millis(500);
+/// Covers a handshake with retransmissions on lossy Wi-Fi.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for a node that has not answered since it became a source. It is usually the one that was lost.
+const FIRST_LISTING_TIMEOUT: Duration = Duration::from_millis(500);
 const LISTING_LIFETIME: Duration = Duration::from_secs(2);
 
 /// Where the segments of one page are.
@@ -45,10 +47,20 @@ impl PageReader {
         let names = BTreeSet::from_iter(keys.iter().map(PageKey::derive_name));
         let Some(&PageName { format_tag, .. }) = names.first() else { return SegmentLocations::default() };
         let local = self.service.store.list_segments(format_tag, &self.layers.clone().collect());
-        let is_local =
-            |layer| local.iter().any(|file| names.contains(&file.id.name) && file.id.get_layers().contains(&layer));
-        let sources = if self.layers.clone().all(is_local) { &[] } else { &self.sources[..] };
-        let remote = join_all(sources.iter().map(|source| self.fetch_segment_listing(source, format_tag))).await;
+        let has_layer = |listing: &Listing, layer: &u32| {
+            listing.iter().any(|file| names.contains(&file.id.name) && file.id.get_layers().contains(layer))
+        };
+        let mut missing_layers = Vec::from_iter(self.layers.clone().filter(|layer| !has_layer(&local, layer)));
+        let fetch_listing =
+            async |index: usize| (index, self.fetch_segment_listing(&self.sources[index], format_tag).await);
+        let mut answers = FuturesUnordered::from_iter((0..self.sources.len()).map(fetch_listing));
+        let mut remote = vec![Listing::new(); self.sources.len()];
+        while !missing_layers.is_empty()
+            && let Some((index, listing)) = answers.next().await
+        {
+            missing_layers.retain(|layer| !has_layer(&listing, layer));
+            remote[index] = listing;
+        }
         SegmentLocations { local, remote }
     }
 
@@ -64,7 +76,8 @@ impl PageReader {
             source.keep_client(client);
             io::Result::Ok(listing)
         };
-        let listing = timeout(LISTING_TIMEOUT, fetch_listing).await.into_iter().flatten().next();
+        let duration = if source.follower.has_answered.load(Relaxed) { LISTING_TIMEOUT } else { FIRST_LISTING_TIMEOUT };
+        let listing = timeout(duration, fetch_listing).await.into_iter().flatten().next();
         recent.insert((Instant::now(), listing.unwrap_or_default())).1.clone()
     }
 

@@ -51,6 +51,8 @@ const MAX_WRITE_BUFFER_COUNT: usize = 24;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 /// Added to the time that a restore may take, for connections and for a disk to spin up.
 const RESTORE_GRACE_PERIOD: Duration = Duration::from_secs(2);
+/// The same for an interrupted stream. All streams read at once, and a new chain has not timed its prefill yet.
+const RESUMPTION_GRACE_PERIOD: Duration = Duration::from_secs(8);
 const RESTORE_TICK_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_PAGE_TIMEOUT: Duration = Duration::from_millis(10);
 
@@ -244,7 +246,7 @@ impl PageMemory {
         let mut result = RestoreResult { slot, ..RestoreResult::default() };
         let mut ticks = interval(RESTORE_TICK_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut remaining_time = RESTORE_GRACE_PERIOD;
+        let mut remaining_time = if segment_keys.is_empty() { RESTORE_GRACE_PERIOD } else { RESUMPTION_GRACE_PERIOD };
         for batch in pages.chunks(self.batch_page_count) {
             remaining_time += page_timeout.max(MIN_PAGE_TIMEOUT) * batch.len() as u32;
             let is_remote = loop {
@@ -297,7 +299,8 @@ impl PageMemory {
         keys: &[PageKey],
     ) -> (Vec<u8>, usize) {
         let (mut page, mut row_count) = (vec![0; self.get_page_bytes()], 0);
-        let (row_bytes, deadline) = (self.row_layout.get_row_bytes(page.len()), Instant::now() + RESTORE_GRACE_PERIOD);
+        let (row_bytes, deadline) =
+            (self.row_layout.get_row_bytes(page.len()), Instant::now() + RESUMPTION_GRACE_PERIOD);
         for (&key, end) in keys.iter().zip(1..PAGE_TOKENS as usize) {
             let Ok(packed) = timeout_at(deadline, reader.read_segment(locations, key, end * row_bytes)).await else {
                 break;

@@ -5,7 +5,7 @@ use crate::faults::harness::{HANG_TIMEOUT, RECOVERY_TIMEOUT};
 use crate::faults::{FaultKind, Harness};
 use crate::load::{ChatClient, RequestRecord, get_unix_time};
 use crate::status::ClusterStatus;
-use crate::wait_until;
+use crate::{Endpoint, wait_until};
 use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Link;
 use std::time::{Duration, Instant};
@@ -70,8 +70,9 @@ impl Harness {
 
     async fn wait_until_covered(&mut self) -> Result<ClusterStatus> {
         let is_covered = |status: &ClusterStatus| {
-            let mut losses = status.coverage.iter().chain(&status.wireless_coverage);
-            !status.coverage.is_empty() && losses.all(|loss| loss.slot_count > 0 && loss.missing_bytes == 0)
+            !status.coverage.is_empty()
+                && status.coverage.iter().all(|loss| loss.slot_count > 0 && loss.missing_bytes == 0)
+                && status.wireless_coverage.iter().all(|loss| loss.missing_bytes == 0)
         };
         self.cluster.wait_for_status("every loss has a ready standby", 2 * RECOVERY_TIMEOUT, is_covered).await
     }
@@ -172,8 +173,11 @@ pub async fn drop_large_packets_during_copies(harness: &mut Harness) -> Result<S
 pub async fn retry_on_another_node(harness: &mut Harness) -> Result<String> {
     let status = form_pair_with_spare(harness).await?;
     let target = harness.list_stage_nodes(&status.chains)?[0];
+    // Without a key, each node's callers have their own cache scope, and so their own drafts.
+    let key = harness.cluster.nodes[target].run_cli(&["keys", "create", "client"])?;
     let [client, other_client] = [target, harness.list_other_nodes(&[target])[0]]
-        .map(|index| ChatClient::new(&harness.cluster.nodes[index].endpoint, HANG_TIMEOUT));
+        .map(|index| Endpoint { api_key: Some(key.trim().to_owned()), ..harness.cluster.nodes[index].endpoint.clone() })
+        .map(|endpoint| ChatClient::new(&endpoint, HANG_TIMEOUT));
     let request = harness.create_request(20, OUTPUT_TOKENS);
     let kill_node = |record: &RequestRecord| {
         if record.chunk_times.len() == RETRIED_CHUNK_COUNT {
