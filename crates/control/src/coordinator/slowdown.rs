@@ -8,9 +8,10 @@ use crate::{Slowdown, SlowdownState};
 use layerpool_types::{ChainReport, NodeId};
 use std::{collections::BTreeMap, time::Duration};
 
-/// A slow node has at most this percentage of its planned speed, and this fraction of the other nodes' percentage.
-const MAX_SLOW_PERCENT: u16 = 60;
+/// A slow node has on average at most this fraction of the other nodes' percentage of the planned speed.
 const MAX_SLOW_FRACTION: f64 = 0.4;
+/// Each of its samples has at most this fraction of theirs, and of its own planned or usual speed, whichever is higher.
+const MAX_SAMPLE_FRACTION: f64 = 0.65;
 /// How fast evidence shrinks at normal speed, and without work, relative to its growth while the node is slow.
 const RECOVERY_RATE: f64 = 3.0;
 const IDLE_RECOVERY_RATE: f64 = 0.1;
@@ -31,6 +32,8 @@ struct NodeSpeed {
     evidence: Duration,
     /// A moving average of its fraction while it was slow.
     fraction: f64,
+    /// A moving average of its percentage otherwise. Layers that fit the processor's cache exceed 100.
+    usual_percent: f64,
     /// The confirmed slowdowns that have ended under this leader.
     ended_count: u32,
     /// The start id and `NodeFacts::resume_count` at the previous step.
@@ -58,8 +61,13 @@ impl Slowdowns {
             let is_resumed = std::mem::replace(&mut node.resume_id, resume_id)
                 .zip(resume_id)
                 .is_some_and(|(known, current)| known != current && current.1 > 0);
-            let record = records.remove(id).filter(|_| !is_resumed);
-            records.extend(node.update_record(record, step.clock_ms).map(|record| (*id, record)));
+            let previous = records.remove(id).filter(|_| !is_resumed);
+            if let Some(record) = node.update_record(previous, step.clock_ms) {
+                if previous != Some(record) {
+                    tracing::info!(?record, "{} has been slow", step.draft.get_node_name(id));
+                }
+                records.insert(*id, record);
+            }
         }
         step.draft.update_summary(|summary| summary.slowdowns = records);
     }
@@ -108,13 +116,17 @@ impl NodeSpeed {
         let Some((percent, reference)) = percentages else {
             return self.evidence = self.evidence.saturating_sub(elapsed.mul_f64(IDLE_RECOVERY_RATE));
         };
-        let fraction = f64::from(percent) / f64::from(reference.max(1));
-        if percent > MAX_SLOW_PERCENT || fraction > MAX_SLOW_FRACTION {
-            self.evidence = self.evidence.saturating_sub(elapsed.mul_f64(RECOVERY_RATE));
-        } else if !elapsed.is_zero() {
-            let averaged_duration = self.evidence.min(Timer::SlowdownNotice.get_duration()) + elapsed;
-            self.fraction += (fraction - self.fraction) * elapsed.div_duration_f64(averaged_duration);
+        let compute_weight = |past: Duration| elapsed.div_duration_f64(past + elapsed.max(Duration::from_nanos(1)));
+        let (percent, period) = (f64::from(percent), Timer::SlowdownNotice.get_duration());
+        let fraction = percent / f64::from(reference.max(1));
+        let mean_fraction = self.fraction + (fraction - self.fraction) * compute_weight(self.evidence.min(period));
+        let own_fraction = percent / self.usual_percent.max(100.0);
+        if fraction.max(own_fraction) <= MAX_SAMPLE_FRACTION && mean_fraction <= MAX_SLOW_FRACTION {
+            self.fraction = mean_fraction;
             self.evidence = Timer::SlowdownConfirmation.get_duration().min(self.evidence + elapsed);
+        } else {
+            self.usual_percent += (percent - self.usual_percent) * compute_weight(period);
+            self.evidence = self.evidence.saturating_sub(elapsed.mul_f64(RECOVERY_RATE));
         }
     }
 

@@ -38,6 +38,26 @@ fn slow_stage_is_named_within_twenty_seconds_and_its_answer_moves_within_a_minut
 }
 
 #[test]
+fn varying_slowdown_is_found_among_stages_that_exceed_their_planned_speed() {
+    let mut world = start_answer(1, &WIRED_FLEET);
+    let target = world.find_target();
+    world.machines.iter_mut().for_each(|machine| machine.speed_percent = 300);
+    world.run_seconds(30);
+    for speed_percent in [45, 70, 45, 150].repeat(4) {
+        world.machines[target].speed_percent = speed_percent;
+        world.run_seconds(3);
+    }
+    world.wait_until(5 + LOAD_SECONDS, |world| world.has_replaced_machine(target));
+}
+
+#[test]
+fn stage_with_its_planned_speed_is_not_slow_beside_underestimated_ones() {
+    let mut world = start_answer(1, &WIRED_FLEET);
+    world.machines[1..].iter_mut().for_each(|machine| machine.speed_percent = 500);
+    world.assert_throughout(100, |world| world.names_slow_machines(&[]));
+}
+
+#[test]
 fn bursts_of_thirty_seconds_move_no_layers() {
     let mut world = start_answer(1, &WIRED_FLEET);
     let target = world.find_target();

@@ -67,13 +67,15 @@ pub async fn replace_slow_stage(harness: &mut Harness, slowdown: Slowdown) -> Re
         ensure!(is_replaced, "{}", later.describe_state());
         Ok(get_unix_time() - fault_time)
     };
-    let (notice_seconds, replacement_seconds) = tokio::select! {
+    let result = tokio::select! {
         Err(error) = slowdown.slow_node(harness, 1) => return Err(error),
         result = futures::future::try_join(
             wait_until("status names the slow stage", NOTICE_TIMEOUT, check_warning),
             wait_until("another chain serves", REPLACEMENT_TIMEOUT, check_replaced),
-        ) => result?,
+        ) => result,
     };
+    harness.cluster.nodes[1].resume_process()?;
+    let (notice_seconds, replacement_seconds) = result?;
     if let Ok(Err(error)) = tokio::time::timeout(MEASUREMENT_DURATION, slowdown.slow_node(harness, 1)).await {
         return Err(error);
     }
