@@ -104,8 +104,9 @@ impl PageService {
     }
 
     async fn follow_source(self: Arc<Self>, follower: Arc<Follower>) {
+        let mut segments = SegmentCopies::default();
         loop {
-            let Err(error) = self.copy_over_best_path(&follower).await;
+            let Err(error) = self.copy_over_best_path(&follower, &mut segments).await;
             tracing::trace!(node = ?follower.node, "cannot copy KV pages: {error}");
             *follower.state.lock() = SourceState::Unreachable;
             sleep(RETRY_DELAY).await;
@@ -113,22 +114,27 @@ impl PageService {
     }
 
     /// Copies are paced by the rate of the best path, so they would saturate any other.
-    async fn copy_over_best_path(&self, follower: &Follower) -> io::Result<Infallible> {
+    async fn copy_over_best_path(&self, follower: &Follower, segments: &mut SegmentCopies) -> io::Result<Infallible> {
         let mut client = self.connect_peer(follower.node).await?;
         loop {
             let replacement = self.connect_better_path(&client);
             client = tokio::select! {
-                Err(error) = self.copy_changes(client, follower) => return Err(error),
+                Err(error) = self.copy_changes(client, follower, segments) => return Err(error),
                 result = replacement => result?,
             };
         }
     }
 
-    async fn copy_changes(&self, mut client: PeerClient, follower: &Follower) -> io::Result<Infallible> {
+    async fn copy_changes(
+        &self,
+        mut client: PeerClient,
+        follower: &Follower,
+        segments: &mut SegmentCopies,
+    ) -> io::Result<Infallible> {
         let Follower { format, layers, purpose, .. } = follower;
         let request =
             Request::ListChanges { format_tag: format.compute_tag(), layers: layers.clone(), purpose: *purpose };
-        let (mut is_complete, mut segments) = (true, SegmentCopies::default());
+        let mut is_complete = true;
         loop {
             let listing: Listing = client.send_request(&request).await?;
             follower.has_answered.store(true, Relaxed);

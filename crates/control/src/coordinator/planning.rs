@@ -408,6 +408,10 @@ impl Planning {
         let loses_slots = change.added.iter().map(|layout| layout.slot_count).sum::<u32>() < old_slot_count;
         let listed =
             Vec::from_iter(change.added.iter().filter_map(|layout| find_reserve_chain(reserve_chains, layout)));
+        let drain_epoch = self.inputs.preconditions.faulty_drains.values().max();
+        if listed.iter().any(|chain| Some(&chain.epoch) <= drain_epoch) {
+            return Duration::ZERO;
+        }
         let cold_timer =
             if change.transfer_bytes > 0 || loses_slots { Timer::ColdGrace } else { Timer::ColdTakeoverGrace };
         let compute_chain_grace = |id: &ChainId| {

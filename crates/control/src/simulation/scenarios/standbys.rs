@@ -165,6 +165,17 @@ fn answer_of_a_draining_chain_outlasts_the_loss_of_a_stage() {
 }
 
 #[test]
+fn idle_successor_is_not_awaited_while_the_answer_of_a_draining_chain_needs_a_standby() {
+    let mut world = World::start_serving(1, &[(8, WIRED_LINK); 4], false);
+    (world.request_time, world.answer_start_time) = (Duration::from_secs(10_000), Some(world.now));
+    world.run_seconds(1);
+    world.set_availability(1, Availability::Draining);
+    world.wait_until(30, |world| world.has_phase(ChainPhase::Draining));
+    world.kill_processes([2]);
+    world.wait_until(8, |world| world.streams.move_count == 1 && world.is_answer_running());
+}
+
+#[test]
 fn answer_that_delays_a_change_of_context_outlasts_the_loss_of_a_stage() {
     assert_seeds_pass(12, |seed| {
         let mut world = start_answer(seed, &[(5, WIRED_LINK), (5, WIRED_LINK), (1, WIRED_LINK), (1, WIRED_LINK)]);

@@ -46,7 +46,7 @@ pub async fn replace_slow_stage(harness: &mut Harness, slowdown: Slowdown) -> Re
     let cores = [0, 1, 2].map(|index| harness.testbed.get_cores(index).get_indices());
     ensure!(
         cores[0] != cores[1] && cores[1] != cores[2] && cores[0] != cores[2],
-        "the case needs a core for each of three nodes"
+        "the case needs four cores, so that each node has its own"
     );
     let status = form_pair_with_spare(harness).await?;
     let (endpoint, name) = (harness.cluster.nodes[0].endpoint.clone(), harness.cluster.nodes[1].name.clone());
