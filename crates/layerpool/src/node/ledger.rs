@@ -73,6 +73,7 @@ impl Charge {
 
 impl Drop for Charge {
     fn drop(&mut self) {
+        layerpool_platform::release_free_heap();
         self.charged_bytes.send_modify(|bytes| *bytes -= self.byte_count);
     }
 }
