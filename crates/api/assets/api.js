@@ -74,7 +74,7 @@ export async function fetchJson(...requestArguments) {
  */
 export function describeError(error) {
   if (!(error instanceof ApiError)) return "The machine that serves this page cannot be reached.";
-  return KEY_ERRORS.get(error.body.code) ?? formatSentence(error.message.replace(/^[a-z_]+: /, ""));
+  return KEY_ERRORS.get(error.body.code) ?? formatSentence(error.message.replace(/^[a-z_][\w.[\]]*: /, ""));
 }
 
 /**

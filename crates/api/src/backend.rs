@@ -3,7 +3,7 @@
 use crate::{AdminCommand, AdminError, ClusterStatus, PlanRecord};
 use layerpool_chat::ChatTemplate;
 use layerpool_grammar::GrammarCompiler;
-use layerpool_model::{ModelError, ModelMetadata, SamplingDefaults};
+use layerpool_model::{ModelError, ModelMetadata, SamplingDefaults, VisionConfig};
 use layerpool_tokenizer::Tokenizer;
 use layerpool_types::{CacheScope, ContentHash, GenerationEvent, GenerationRequest, SamplingParameters};
 use std::sync::Arc;
@@ -57,6 +57,7 @@ pub struct ServedModel {
     pub(crate) tokenizer: Arc<Tokenizer>,
     pub(crate) grammar_compiler: GrammarCompiler,
     pub(crate) sampling_defaults: SamplingDefaults,
+    pub(crate) vision: Option<VisionConfig>,
     /// The error explains why chat requests are refused; raw completions still work.
     pub(crate) template: Result<ChatTemplate, String>,
 }
@@ -76,6 +77,7 @@ impl ServedModel {
             context_tokens,
             grammar_compiler: GrammarCompiler::new(tokenizer.clone()),
             sampling_defaults: metadata.sampling,
+            vision: metadata.header.config.vision,
             tokenizer,
             template,
         })

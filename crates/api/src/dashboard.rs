@@ -7,8 +7,7 @@ use axum::routing::get;
 
 /// Even if markup from a node name or a model got into a page, it could run no script and load nothing from another
 /// host. The page's own scripts may connect elsewhere, since they fail over to machines that start sharing later.
-const CONTENT_SECURITY_POLICY: &str =
-    "default-src 'self'; connect-src 'self' http:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; connect-src 'self' http:; img-src 'self' data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 #[derive(rust_embed::Embed)]
 #[folder = "assets"]

@@ -6,6 +6,7 @@
 mod access;
 mod activity;
 mod admin;
+mod attachments;
 mod backend;
 mod caller;
 mod capacity;

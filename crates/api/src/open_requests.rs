@@ -163,20 +163,28 @@ impl OpenRequests {
         byte_count: u64,
         max_bytes: u64,
     ) -> Result<(), ApiError> {
-        let mut requests = self.requests.lock();
-        request.progress.lock().charged_bytes = 0;
-        check_share(
-            &mut requests,
-            &request.caller,
-            OpenRequest::count_bytes,
-            byte_count,
-            max_bytes,
-            "bytes for open requests",
-        )?;
+        self.charge_bytes(request, byte_count, max_bytes)?;
         let state = Some(RequestState::Waiting);
         *request.progress.lock() =
             RequestProgress { state, prompt_tokens, charged_bytes: byte_count, ..Default::default() };
         self.arrivals.notify_one();
+        Ok(())
+    }
+
+    /// Replaces the request's earlier charge. Only a higher one can fail.
+    pub(crate) fn charge_bytes(&self, request: &OpenRequest, byte_count: u64, max_bytes: u64) -> Result<(), ApiError> {
+        let mut requests = self.requests.lock();
+        if std::mem::take(&mut request.progress.lock().charged_bytes) < byte_count {
+            check_share(
+                &mut requests,
+                &request.caller,
+                OpenRequest::count_bytes,
+                byte_count,
+                max_bytes,
+                "bytes for open requests",
+            )?;
+        }
+        request.progress.lock().charged_bytes = byte_count;
         Ok(())
     }
 

@@ -68,6 +68,7 @@ async fn start_server(
         item_cache: ItemCache::default(),
         capacity,
         body_queues: BodyQueues::default(),
+        file_reader: Arc::default(),
         grammar_queue: Arc::default(),
         connections: Arc::new(ConnectionTable::new(capacity.connection_count)),
         shutdown: CancellationToken::new(),

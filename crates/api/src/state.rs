@@ -1,6 +1,7 @@
 //! The state that all listeners and handlers share.
 
 use crate::activity::Activity;
+use crate::attachments::FileReader;
 use crate::capacity::Capacity;
 use crate::files::ApiFiles;
 use crate::intake::{BodyQueues, GrammarQueue};
@@ -25,6 +26,7 @@ pub struct ApiState {
     pub open_requests: Arc<OpenRequests>,
     pub capacity: Capacity,
     pub body_queues: BodyQueues,
+    pub file_reader: Arc<FileReader>,
     pub grammar_queue: Arc<GrammarQueue>,
     pub connections: Arc<ConnectionTable>,
     pub shutdown: CancellationToken,

@@ -23,7 +23,9 @@ const DIGIT_COUNT: usize = 6;
 const TOKEN_MARK: char = '\u{fdd1}';
 /// Encloses a number that passes through the template as a string, to keep its digits.
 const NUMBER_MARK: char = '\u{fdd2}';
-pub const RESERVED_CHARACTERS: [char; 3] = [ESCAPE, TOKEN_MARK, NUMBER_MARK];
+/// Encloses the index of an image.
+pub const IMAGE_MARK: char = '\u{fdd3}';
+pub const RESERVED_CHARACTERS: [char; 4] = [ESCAPE, TOKEN_MARK, NUMBER_MARK, IMAGE_MARK];
 /// serde_json decodes the string under a key with this prefix a second time.
 const PRIVATE_KEY_PREFIX: &str = "$serde_json::";
 

@@ -10,6 +10,7 @@ mod escape;
 mod free_syntax;
 mod harmony;
 mod history;
+mod images;
 mod jinja;
 mod jinja_filters;
 mod jinja_modulo;
@@ -28,6 +29,7 @@ mod syntax;
 mod tagged_arguments;
 mod tool_parser;
 
+pub use images::ImageTexts;
 pub use json_text::has_inexact_number;
 pub use output_parser::{OutputEvent, OutputParser};
 pub use renderer::THINKING_VARIABLES;
@@ -66,6 +68,7 @@ impl From<minijinja::Error> for ChatError {
 pub struct ChatInput {
     /// Objects in OpenAI's form: `role`, `content` as a string, and perhaps `reasoning_content` and `tool_calls`.
     pub messages: Vec<Value>,
+    pub images: Option<ImageTexts>,
     /// Whether the output continues the last message, which is the assistant's, instead of starting a new one.
     pub continues_final_message: bool,
     /// In OpenAI's form. If any function is `strict`, all calls are constrained to their schemas.
@@ -131,6 +134,8 @@ pub struct ResponseSchema {
 
 pub struct ChatPrompt {
     pub tokens: Vec<u32>,
+    /// Indexes of `ImageTexts::expansions`, in the order of the prompt.
+    pub image_indexes: Vec<usize>,
     /// Set up for the template's output format, the tools and the reasoning state at the end of the prompt.
     pub output_parser: OutputParser,
     /// For [`layerpool_grammar::GrammarCompiler`]. `None` if the output is free.
@@ -170,7 +175,9 @@ impl ChatTemplate {
     pub fn encode_chat(&self, tokenizer: &Tokenizer, input: &ChatInput) -> Result<ChatPrompt, ChatError> {
         let has_tools = !input.tools.is_empty();
         let renderer = self.tool_renderer.as_ref().filter(|_| has_tools).unwrap_or(&self.default_renderer);
-        let RenderedPrompt { text, state, continued_text } = render_prompt(renderer, tokenizer, input)?;
+        let RenderedPrompt { mut text, state, continued_text } = render_prompt(renderer, tokenizer, input)?;
+        let image_indexes =
+            input.images.as_ref().map_or(Ok(Vec::new()), |images| images.expand_placeholders(&mut text))?;
         let encode_prompt = || tokenizer.encode_with_control_tokens(&text, escape::unescape_text);
         let reasoning = match state {
             PromptState::Markers(reasoning) => reasoning,
@@ -178,7 +185,7 @@ impl ChatTemplate {
                 let build_grammar = || harmony::build_grammar(input, start, &escape::unescape_text(&continued_text));
                 let grammar = input.is_constrained().then(build_grammar).transpose()?;
                 let output_parser = OutputParser::Harmony(HarmonyParser::new(start, has_tools));
-                return Ok(ChatPrompt { tokens: encode_prompt(), output_parser, grammar });
+                return Ok(ChatPrompt { tokens: encode_prompt(), image_indexes, output_parser, grammar });
             }
         };
         let format = renderer.tool_format;
@@ -196,6 +203,7 @@ impl ChatTemplate {
         }
         Ok(ChatPrompt {
             tokens: encode_prompt(),
+            image_indexes,
             output_parser: OutputParser::Markers(Box::new(output_parser)),
             grammar,
         })
@@ -221,6 +229,9 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
     let original_messages = history::remove_continued_calls(&input.messages, renderer.tool_format);
     let mut messages: Vec<Value> =
         original_messages.iter().map(|message| escape::escape_message(tokenizer, message)).collect();
+    if let Some(images) = &input.images {
+        messages.iter_mut().for_each(|message| images.mark_images(message));
+    }
     call_order::align_results_with_calls(&mut messages);
     let tools = if input.tools.is_empty() { Value::Null } else { input.tools.iter().map(escape).collect() };
     // Templates drop or close the reasoning of a message, so unfinished reasoning follows a generation prompt instead.

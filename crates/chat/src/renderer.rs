@@ -2,13 +2,14 @@
 
 use super::history::{self, CallEncoding};
 use super::jinja_modulo::replace_modulo_operators;
-use super::{ChatError, escape, harmony, jinja};
+use super::{ChatError, escape, harmony, images, jinja};
 use layerpool_grammar::tool_format::{HERMES, ToolFormat};
 use layerpool_grammar::{THINK_END, THINK_START};
 use layerpool_tokenizer::Tokenizer;
 use minijinja::Environment;
 use minijinja::value::Serde;
 use serde_json::{Map, Value, json};
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 const TEMPLATE_NAME: &str = "chat_template";
@@ -28,6 +29,8 @@ pub struct Renderer {
     pub uses_harmony: bool,
     /// Whether a reply may start with a reasoning block.
     pub has_reasoning: bool,
+    /// Whether it omits a content that is a string, as those of some vision models do.
+    needs_content_parts: bool,
     pub capabilities: Capabilities,
 }
 
@@ -61,8 +64,15 @@ impl Renderer {
             tool_format: native_format.unwrap_or(&HERMES),
             uses_harmony,
             has_reasoning: uses_harmony || source.contains(THINK_START) || source.contains(THINK_END),
+            needs_content_parts: false,
             capabilities: Capabilities::default(),
         };
+        let renders_probe = |message| {
+            let text = renderer.render_template(&[message], &Value::Null, &build_common_variables(["", ""], 0, None));
+            text.is_ok_and(|text| text.contains(PROBE_TEXT))
+        };
+        let probe = json!({"role": "user", "content": PROBE_TEXT});
+        renderer.needs_content_parts = renders_probe(images::split_content(&probe)) && !renders_probe(probe);
         renderer.capabilities =
             renderer.probe_capabilities(uses_harmony || native_format.is_some(), source.contains(QWEN3_VARIABLE));
         Ok(renderer)
@@ -232,9 +242,14 @@ impl Renderer {
         struct Context<'a> {
             #[serde(flatten)]
             variables: &'a Map<String, Value>,
-            messages: &'a [Value],
+            messages: Vec<Cow<'a, Value>>,
             tools: &'a Value,
         }
+        let convert_message = |message| match self.needs_content_parts || images::has_images(message) {
+            true => Cow::Owned(images::split_content(message)),
+            false => Cow::Borrowed(message),
+        };
+        let messages = messages.iter().map(convert_message).collect();
         Ok(self.environment.get_template(TEMPLATE_NAME)?.render(Serde(Context { variables, messages, tools }))?)
     }
 }

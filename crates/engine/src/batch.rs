@@ -141,7 +141,7 @@ impl<'a> Batch<'a> {
         self.get_bits(row)[self.residual_width]
     }
 
-    fn get_bits(&self, row: usize) -> &[u32] {
+    pub fn get_bits(&self, row: usize) -> &[u32] {
         // SAFETY: as in `RowParts::take_row`. No `RowParts` exists while the batch is shared.
         bytemuck::cast_slice(unsafe { std::slice::from_raw_parts(self.rows[row].activations, self.row_width) })
     }

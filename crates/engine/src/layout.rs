@@ -130,7 +130,7 @@ impl ShardLayout {
         let mut offset = 0;
         for (info, storage) in &mut memory_order {
             let byte_count = match *info.shape {
-                [_, _] if key == ShardKey::Embedding => info.byte_count as usize,
+                [_, _] if info.name == "token_embd.weight" => info.byte_count as usize,
                 _ if info.shape.len() == 1 || VECTOR_SUFFIXES.iter().any(|suffix| info.name.ends_with(suffix)) => {
                     let length = info.shape.iter().product();
                     *storage = Storage::Vector(Vector { offset, length });

@@ -5,6 +5,7 @@
 
 mod arena;
 mod batch;
+mod encoder;
 mod error;
 mod head;
 mod kv_cache;
@@ -25,6 +26,7 @@ mod streaming_reference;
 mod workspace;
 
 pub use batch::Segment;
+pub use encoder::{EncoderPass, vision::ImageEncoder};
 pub use error::EngineError;
 pub use kv_cache::PageAccess;
 pub use kv_rows::KvRowLayout;
@@ -36,5 +38,5 @@ pub use reference::{Reference, load_all_shards};
 pub use sampler::Sampler;
 pub use shard::{LoadedShard, load_shard};
 pub use speed::{SpeedMeasurement, combine_measured_speeds, measure_speed};
-pub use stage::{DraftState, OwnedSegment, StageModel};
+pub use stage::{DraftState, ImageRows, OwnedSegment, StageModel};
 pub use streaming_reference::{RecordedAnswer, StreamingReference, divide_answers};

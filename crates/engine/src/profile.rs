@@ -1,6 +1,7 @@
 //! The memory and the work of a model, computed from its header with the code that later allocates them.
 
 use crate::arena::count_resident_bytes;
+use crate::encoder::vision::add_image_memory;
 use crate::head::Head;
 use crate::kv_cache::KvGeometry;
 use crate::layer::Layer;
@@ -107,7 +108,7 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
     };
     let prediction = prediction.map(profile_prediction).transpose()?;
     let head_arena_bytes = sizes.0[0].arena_bytes - arena_bytes;
-    Ok(ModelProfile {
+    let profile = ModelProfile {
         name: header.name.clone(),
         embedding: profile_weights(header, &ShardLayout::new(header, ShardKey::Embedding)?),
         layers,
@@ -125,7 +126,8 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
         tokenizer_bytes: count_budgeted_bytes(TOKENIZER_BYTES_PER_METADATA_BYTE * header.metadata_bytes),
         grammar_worker_bytes: count_budgeted_bytes(count_grammar_worker_bytes(config.vocabulary_size)),
         context_limit: config.context_limit,
-    })
+    };
+    add_image_memory(header, profile)
 }
 
 /// The process's fixed overhead holds what a byte-level vocabulary needs.

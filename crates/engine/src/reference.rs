@@ -87,13 +87,19 @@ impl Reference {
             "the prompt has {prompt_length} tokens and max_tokens is {max_tokens}; expected at least 1 each and at most {} together",
             self.context_tokens
         );
-        let chunk_rows = self.stage.get_max_batch_rows();
-        for (chunk, start_position) in request.prompt.chunks(chunk_rows).zip((0..).step_by(chunk_rows)) {
-            self.run_chunk(chunk, start_position)?;
+        let (chunk_rows, row_width, mut position) = (self.stage.get_max_batch_rows(), self.stage.get_row_width(), 0);
+        while position < prompt_length {
+            let positions = position..prompt_length.min(position + chunk_rows);
+            let rows = self.stage.embed_span(&mut self.pool, (&request.prompt, &request.images), positions)?;
+            for chunk in rows.chunks(chunk_rows * row_width) {
+                chunk.clone_into(&mut self.activations);
+                self.run_activations(position)?;
+                position += chunk.len() / row_width;
+            }
         }
         let mut sampler = self.stage.create_sampler(request.sampling.clone());
         let mut is_open = emit(GenerationEvent::Started { epoch: 0, cached_tokens: 0 });
-        let mut position = prompt_length;
+        let mut tokens = request.prompt.clone();
         while is_open {
             let last_row = &self.activations[self.activations.len() - self.stage.get_row_width()..];
             let mut id = 0;
@@ -111,7 +117,10 @@ impl Reference {
                 }));
                 break;
             }
-            self.run_chunk(&[id], position)?;
+            tokens.push(id);
+            self.activations =
+                self.stage.embed_span(&mut self.pool, (&tokens, &request.images), position..position + 1)?;
+            self.run_activations(position)?;
             position += 1;
         }
         Ok(())
@@ -121,6 +130,10 @@ impl Reference {
     fn run_chunk(&mut self, tokens: &[u32], start_position: usize) -> Result<(), EngineError> {
         self.activations.resize(tokens.len() * self.stage.get_row_width(), 0.0);
         self.stage.embed_tokens(tokens, &mut self.activations)?;
+        self.run_activations(start_position)
+    }
+
+    fn run_activations(&mut self, start_position: usize) -> Result<(), EngineError> {
         let segment = Segment {
             activations: &mut self.activations,
             start_position: start_position as u32,

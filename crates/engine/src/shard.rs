@@ -1,18 +1,24 @@
 //! Loading a shard into the kernels' packed format.
 
 use crate::EngineError;
-use crate::arena::allocate_buffer;
+use crate::arena::{allocate_buffer, reserve_buffer};
+use crate::encoder::vision::VisionTower;
 use crate::layout::{ShardLayout, Storage};
 use layerpool_kernels::{GROUP_ROWS, Isa};
 use layerpool_model::ModelHeader;
 use layerpool_platform::HugePageBuffer;
 use layerpool_types::ShardKey;
+use parking_lot::Mutex;
 use std::io::{self, Read};
+use std::sync::Arc;
 
 /// The weights of one shard in memory. They are immutable and valid for every instruction set.
 pub struct LoadedShard {
     pub(crate) layout: ShardLayout,
     pub(crate) weights: HugePageBuffer,
+    pub(crate) tower: Option<Arc<VisionTower>>,
+    /// Shared and charged like the weights. `None` while a pass has it.
+    pub(crate) encoder_workspace: Mutex<Option<HugePageBuffer>>,
 }
 
 impl LoadedShard {
@@ -31,7 +37,9 @@ pub fn load_shard(
     let layout = ShardLayout::new(header, key)?;
     let mut weights = allocate_buffer(layout.byte_count)?;
     read_tensors(&layout, isa, reader, &mut weights).map_err(|source| EngineError::ShardRead { key, source })?;
-    Ok(LoadedShard { layout, weights })
+    let tower = VisionTower::find_in_shard(&header.config, &layout)?.map(Arc::new);
+    let workspace = tower.as_ref().map(|tower| reserve_buffer(tower.count_workspace_bytes())).transpose()?;
+    Ok(LoadedShard { layout, weights, tower, encoder_workspace: Mutex::new(workspace) })
 }
 
 fn read_tensors(layout: &ShardLayout, isa: Isa, reader: &mut dyn Read, weights: &mut [u8]) -> io::Result<()> {

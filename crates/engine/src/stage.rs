@@ -1,10 +1,12 @@
 //! A range of layers with their cache and scratch memory.
 
 mod background;
+mod images;
 mod prediction;
 mod states;
 
 pub use background::OwnedSegment;
+pub use images::ImageRows;
 pub use prediction::DraftState;
 pub(crate) use prediction::PredictionWeights;
 
@@ -225,6 +227,7 @@ fn embed_rows(
         if let Some(column) = config.get_token_column() {
             row[column] = f32::from_bits(token);
         }
+        row[config.get_rope_columns()].fill(0.0);
         let (row, other_streams) = row[..config.get_residual_width()].split_at_mut(hidden_size);
         table.tensor_type.dequantize_row(&shard.weights[token as usize * row_bytes..][..row_bytes], row);
         row.iter_mut().for_each(|value| *value *= embedding_scale);

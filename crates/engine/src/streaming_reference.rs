@@ -117,7 +117,7 @@ impl StreamingReference<'_> {
         );
         let mut samples = vec![Vec::new(); answers.len()];
         for (pass_index, sequences) in passes.iter().enumerate() {
-            let mut activations = self.embed_sequences(sequences)?;
+            let mut activations = self.embed_sequences(answers, sequences)?;
             for layer in 0..config.layer_count {
                 self.run_layer(layer as u32, sequences, &mut activations)?;
                 report_progress(
@@ -134,11 +134,20 @@ impl StreamingReference<'_> {
         Ok(samples)
     }
 
-    fn embed_sequences(&self, sequences: &[Sequence]) -> Result<Vec<Vec<f32>>, EngineError> {
+    fn embed_sequences(
+        &mut self,
+        answers: &[&RecordedAnswer],
+        sequences: &[Sequence],
+    ) -> Result<Vec<Vec<f32>>, EngineError> {
         let stage = self.load_stage(ShardKey::Embedding, 1)?;
         let embed_sequence = |sequence: &Sequence| {
-            let mut rows = vec![0.0; sequence.get_new_tokens().len() * stage.get_row_width()];
-            stage.embed_tokens(sequence.get_new_tokens(), &mut rows).map(|()| rows)
+            let (mut rows, input) =
+                (Vec::new(), (&sequence.tokens[..], &answers[sequence.answer_index].request.images));
+            while rows.len() < sequence.get_new_tokens().len() * stage.get_row_width() {
+                let position = sequence.start_position + rows.len() / stage.get_row_width();
+                rows.extend(stage.embed_span(&mut self.pool, input, position..sequence.tokens.len())?);
+            }
+            Ok(rows)
         };
         sequences.iter().map(embed_sequence).collect()
     }

@@ -81,7 +81,7 @@ impl Workspace {
             batch.check_selections()?;
         }
         cache.states.check_batch(&batch)?;
-        self.rope.update_rows(pool.get_isa(), batch.get_rows());
+        self.rope.update_rows(pool.get_isa(), config, &batch);
         let mut attention_plan = AttentionPlan::new(cache.geometry);
         attention_plan.skips_first_position = layers[layer_index].1.get_key() == ShardKey::Prediction;
         if matches!(cache_kind, CacheKind::Full | CacheKind::Indexed | CacheKind::Selected) {

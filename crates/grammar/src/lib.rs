@@ -19,6 +19,7 @@ mod worker_table;
 
 pub use output_text::{StreamDecoder, THINK_END, THINK_START, get_hidden_text};
 pub use worker::run_grammar_worker;
+pub use worker_client::lend_worker_memory;
 pub use worker_memory::count_grammar_worker_bytes;
 pub use worker_table::{count_grammar_budget_bytes, set_grammar_budget};
 

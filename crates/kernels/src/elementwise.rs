@@ -155,6 +155,43 @@ pub(crate) fn apply_silu<S: Simd>(simd: S, values: &mut [f32]) {
     );
 }
 
+/// `x * P(X <= x)` for a standard normal `X`, by formula 26.2.17 of Abramowitz and Stegun, whose error is below 1e-7.
+pub fn apply_gelu(isa: Isa, values: &mut [f32]) {
+    const TAIL_SERIES: [f32; 5] = [0.530_702_7, -0.726_576, 0.710_706_9, -0.142_248_36, 0.127_414_8];
+    dispatch!(isa, |simd| update_vectors(
+        simd,
+        values,
+        #[inline(always)]
+        |x| {
+            let (zero, one) = (simd.splat_floats(0.0), simd.splat_floats(1.0));
+            let magnitude = simd.select_maximum(x, simd.subtract_floats(zero, x));
+            let ratio = simd.divide_floats(one, simd.multiply_add(magnitude, simd.splat_floats(0.231_641_9), one));
+            let mut series = zero;
+            for coefficient in TAIL_SERIES {
+                series = simd.multiply_add(series, ratio, simd.splat_floats(coefficient));
+            }
+            let exponent = simd.multiply_floats(simd.multiply_floats(x, x), simd.splat_floats(-0.5));
+            let tail = simd.multiply_floats(simd.multiply_floats(series, ratio), math::compute_exp(simd, exponent));
+            simd.subtract_floats(simd.select_maximum(x, zero), simd.multiply_floats(magnitude, tail))
+        },
+    ))
+}
+
+/// `x / 2 * (1 + tanh(sqrt(2 / pi) * (x + 0.044715 * x^3)))`.
+pub fn apply_tanh_gelu(isa: Isa, values: &mut [f32]) {
+    const GAIN: f32 = 1.595_769_2;
+    dispatch!(isa, |simd| update_vectors(
+        simd,
+        values,
+        #[inline(always)]
+        |x| {
+            let (square, cubic_gain) = (simd.multiply_floats(x, x), simd.splat_floats(GAIN * 0.044_715));
+            let gain = simd.multiply_add(square, cubic_gain, simd.splat_floats(GAIN));
+            multiply_by_sigmoid(simd, x, simd.multiply_floats(x, gain))
+        },
+    ))
+}
+
 #[inline(always)]
 fn multiply_by_sigmoid<S: Simd>(simd: S, values: S::Floats, arguments: S::Floats) -> S::Floats {
     let exponential = math::compute_exp(simd, simd.subtract_floats(simd.splat_floats(0.0), arguments));

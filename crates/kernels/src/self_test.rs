@@ -40,6 +40,7 @@ const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
 ];
 const DELTA_RULE_HASH: u64 = 0x23ef6228720b320d;
 const ATTENTION_HASH: u64 = 0x7dd095724a0c826f;
+const GELU_HASH: u64 = 0xeaf64ef9e36f8c83;
 const ELEMENTWISE_HASH: u64 = 0xba26a434db53b611;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,13 +74,19 @@ pub fn run_self_test(isa: Isa) -> Result<(), SelfTestError> {
     }
     check_results("the delta rule", &run_delta_kernels(isa), DELTA_RULE_HASH)?;
     check_results("attention", &run_attention_kernels(isa), ATTENTION_HASH)?;
+    check_results("GELU", &run_gelu_kernels(isa), GELU_HASH)?;
     check_results("elementwise functions", &run_elementwise_kernels(isa), ELEMENTWISE_HASH)
 }
 
 /// Differs between releases whose results differ, even if only the known hashes were updated.
 pub fn compute_numerics_fingerprint() -> u32 {
-    let hashes =
-        MATRIX_HASHES.into_iter().chain([ATTENTION_HASH, DELTA_RULE_HASH, ELEMENTWISE_HASH, NUMERICS_VERSION.into()]);
+    let hashes = MATRIX_HASHES.into_iter().chain([
+        ATTENTION_HASH,
+        DELTA_RULE_HASH,
+        ELEMENTWISE_HASH,
+        GELU_HASH,
+        NUMERICS_VERSION.into(),
+    ]);
     hash_words(hashes) as u32
 }
 
@@ -188,6 +195,13 @@ fn run_delta_kernels(isa: Isa) -> Vec<f32> {
     let mut state = generator.generate_values(key_size * 2 * DELTA_TILE_COLUMNS, 1.0);
     apply_delta_rule(isa, key_size, &mut state, &mut rows);
     state.into_iter().chain(rows.iter().flat_map(|row| row.values)).collect()
+}
+
+fn run_gelu_kernels(isa: Isa) -> Vec<f32> {
+    let mut values = SampleGenerator::new(110).generate_values(150, 6.0);
+    apply_gelu(isa, &mut values[..75]);
+    apply_tanh_gelu(isa, &mut values[75..]);
+    values
 }
 
 fn run_elementwise_kernels(isa: Isa) -> Vec<f32> {

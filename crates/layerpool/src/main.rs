@@ -37,6 +37,7 @@ fn main() -> ExitCode {
     layerpool_platform::fix_mmap_threshold();
     abort_on_panic();
     layerpool_grammar::enable_grammar_workers(commands::GRAMMAR_WORKER_COMMAND);
+    layerpool_media::enable_media_workers();
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) if error.use_stderr() => error.exit(),

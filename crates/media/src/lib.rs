@@ -5,13 +5,15 @@ mod decoder;
 mod document;
 mod pdf;
 mod resample;
+#[cfg(test)]
+mod tests;
 mod tiling;
 mod worker;
 
 pub use decoder::PIXEL_VERSION;
 pub use document::normalize_text;
 pub use tiling::TilePlan;
-pub use worker::{MEDIA_WORKER_COMMAND, MediaWorker, run_media_worker};
+pub use worker::{MEDIA_WORKER_COMMAND, MediaWorker, enable_media_workers, run_media_worker};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum MediaError {

@@ -1,6 +1,6 @@
 //! The text of a PDF, in the order in which it is drawn. Spaces and line breaks follow from the glyphs' positions.
 
-use hayro_interpret::font::{Glyph, GlyphRun};
+use hayro_interpret::font::{Glyph, GlyphRun, PositionedGlyph};
 use hayro_interpret::hayro_cmap::BfString;
 use hayro_interpret::hayro_syntax::{LoadPdfError, Pdf};
 use hayro_interpret::kurbo::{Affine, BezPath, Point};
@@ -13,6 +13,7 @@ use unicode_normalization::char::decompose_compatible;
 
 /// Distances from the end of the previous glyph, in thousandths of its font size.
 const KERNING_RANGE: RangeInclusive<f64> = -1000.0..=150.0;
+const MAX_LETTER_SPACING: f64 = 200.0;
 const MAX_BASELINE_SHIFT: f64 = 700.0;
 const MAX_LINE_SPACING: f64 = 2000.0;
 const LIGATURES: RangeInclusive<char> = '\u{fb00}'..='\u{fb06}';
@@ -79,16 +80,20 @@ impl Device<'_> for TextDevice {
         if std::mem::replace(&mut self.previous_run, identity) == identity {
             return;
         }
-        for glyph in run.glyphs() {
+        let measure_gap = |glyph: &PositionedGlyph| {
             let transform = properties.transform * glyph.transform();
             let advance_width = match &**glyph {
                 Glyph::Outline(glyph) => glyph.advance_width(),
                 Glyph::Type3(glyph) => glyph.advance_width(),
             };
             let end = transform * Affine::translate((f64::from(advance_width.unwrap_or(0.0)), 0.0));
-            if let Some(space) = self.previous_space.replace(end.inverse()) {
-                self.append_separator(space * transform * Point::ZERO);
-            }
+            self.previous_space.replace(end.inverse()).map_or(Point::ZERO, |space| space * transform * Point::ZERO)
+        };
+        let gaps = Vec::from_iter(run.glyphs().iter().map(measure_gap));
+        // A gap between all glyphs of a run separates no words.
+        let letter_spacing = gaps.iter().skip(1).map(|gap| gap.x).reduce(f64::min).unwrap_or(0.0);
+        for (glyph, gap) in run.glyphs().iter().zip(gaps) {
+            self.append_separator(gap - (letter_spacing.clamp(0.0, MAX_LETTER_SPACING), 0.0));
             match glyph.as_unicode().unwrap_or(BfString::Char(char::REPLACEMENT_CHARACTER)) {
                 BfString::Char(character) => self.append_character(character),
                 BfString::String(text) => text.chars().for_each(|character| self.append_character(character)),

@@ -11,6 +11,7 @@ use layerpool_types::GridSize;
 use serde::{Deserialize, Serialize};
 use std::io::{self, Read, Write};
 use std::process::{Output, Stdio, exit};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 /// When this program is started with this argument, it must call [`run_media_worker`].
@@ -19,6 +20,13 @@ const MAX_CPU_TIME: Duration = Duration::from_secs(10);
 const WATCHDOG_INTERVAL: Duration = Duration::from_millis(100);
 /// Standard error then has the reason.
 const INVALID_FILE_EXIT_CODE: i32 = 87;
+
+static ARE_WORKERS_ENABLED: AtomicBool = AtomicBool::new(false);
+
+/// A program that accepts files from clients must call this. Otherwise they are decoded in its own process, without limits.
+pub fn enable_media_workers() {
+    ARE_WORKERS_ENABLED.store(true, Relaxed);
+}
 
 #[derive(Serialize, Deserialize)]
 enum Task {
@@ -52,6 +60,9 @@ impl MediaWorker<'_> {
     }
 
     fn run_task(self, task: Task) -> Result<Vec<u8>, MediaError> {
+        if !ARE_WORKERS_ENABLED.load(Relaxed) {
+            return perform_task(task, self.base64_file.to_vec()).map_err(MediaError::Invalid);
+        }
         let output = self.run_process(task).map_err(|error| MediaError::WorkerUnavailable(error.to_string()))?;
         match output.status.code() {
             Some(0) => Ok(output.stdout),

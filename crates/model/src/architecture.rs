@@ -285,6 +285,7 @@ impl Architecture {
         let attention_scale = read_scale("attention.scale")?.unwrap_or(default_scale);
         let norm_epsilon = properties.get_required::<f64>("attention.layer_norm_rms_epsilon")? as f32;
         let mut config = ModelConfig {
+            vision: None,
             architecture: self.name.to_owned(),
             layer_count,
             hidden_size,

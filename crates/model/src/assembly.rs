@@ -8,6 +8,7 @@ use crate::expert_table::{is_expert_table, restrict_entries};
 use crate::fused_tensors::split_fused_tensors;
 use crate::properties::Properties;
 use crate::tensor_list::{ExpectedTensor, list_tensors, list_weight_shards, qualify_name};
+use crate::vision::StoredTower;
 use crate::{
     ModelConfig, ModelError, ModelFile, ModelHeader, ModelMetadata, Result, RopeLayout, SamplingDefaults, TensorInfo,
 };
@@ -41,6 +42,7 @@ pub struct StoredModel {
     /// By name. The usual one is [`DEFAULT_TEMPLATE_NAME`].
     pub chat_templates: BTreeMap<String, String>,
     pub sampling: SamplingDefaults,
+    pub tower: Option<StoredTower>,
 }
 
 /// The size of the tensor `name`. Fails for an empty or oversized shape, and for a partial block.
@@ -64,6 +66,7 @@ pub fn assemble_model(model: StoredModel) -> Result<ModelFile> {
         mut vocabulary,
         mut chat_templates,
         sampling,
+        mut tower,
     } = model;
     let embedding =
         tensors.get("token_embd.weight").ok_or_else(|| invalid!("tensor \"token_embd.weight\" is missing"))?.clone();
@@ -78,8 +81,13 @@ pub fn assemble_model(model: StoredModel) -> Result<ModelFile> {
     }
 
     let (mut shards, mut extents) = (BTreeMap::new(), BTreeMap::new());
-    for key in list_weight_shards(&config) {
-        let (infos, extent) = take_shard(&config, key, list_tensors(architecture, &config, key), &mut tensors)?;
+    for key in Vec::from_iter(list_weight_shards(&config)) {
+        let (mut infos, mut extent) = take_shard(&config, key, list_tensors(architecture, &config, key), &mut tensors)?;
+        if let Some(tower) = tower.take_if(|_| key == ShardKey::Embedding) {
+            let (tower_infos, tower_parts) = tower.assemble_tower(&mut config)?;
+            infos.extend(tower_infos);
+            extent = Extent::concatenate_parts([extent].into_iter().chain(tower_parts));
+        }
         shards.insert(key, infos);
         extents.insert(key, extent);
     }

@@ -72,6 +72,8 @@ pub struct ModelConfig {
     pub embedding_scale: f32,
     pub residual_scale: f32,
     pub logit_scale: f32,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub vision: Option<crate::VisionConfig>,
     pub experts: Option<ExpertConfig>,
     pub latent_attention: Option<LatentAttentionConfig>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -177,9 +179,16 @@ impl ModelConfig {
         self.experts.as_ref().filter(|experts| experts.hashed_layer_count > 0).map(|_| self.get_residual_width())
     }
 
+    /// For each section of RoPE, the amount by which images have made it lag behind the row's position.
+    pub fn get_rope_columns(&self) -> std::ops::Range<usize> {
+        let first_column = self.get_residual_width() + self.get_token_column().iter().len();
+        let sections = self.vision.as_ref().and_then(|vision| vision.rope_sections);
+        first_column..first_column + sections.map_or(0, |sections| sections.len())
+    }
+
     /// The index of the selection in a row.
     pub fn get_selection_column(&self) -> usize {
-        self.get_residual_width() + self.get_token_column().iter().len()
+        self.get_rope_columns().end
     }
 
     /// The 32-bit values that a position passes from one layer to the next: its residual streams, token and selection.

@@ -85,7 +85,7 @@ impl FileSet {
     pub fn read_model(&self, quantization: Option<&str>, opener: FileOpener) -> Result<ModelFile> {
         assemble_model(match self.select_model_file(quantization)? {
             None => safetensors::read_model(&self.name, &self.file_names, opener)?,
-            Some(file_name) => gguf::read_model(file_name, opener)?,
+            Some(file_name) => gguf::add_tower(gguf::read_model(file_name, opener)?, &self.file_names, opener)?,
         })
     }
 

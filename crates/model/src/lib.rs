@@ -10,6 +10,7 @@ pub mod cache_file;
 mod compressed_attention;
 mod config;
 mod delta_net;
+mod encoder;
 pub mod error;
 mod expert_groups;
 mod expert_table;
@@ -32,9 +33,11 @@ mod tensor_list;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod vision;
 
 pub use assembly::StoredTensor;
 pub use config::*;
+pub use encoder::EncoderConfig;
 pub use error::{ModelError, Result};
 pub use header::*;
 pub use metadata::{MetadataEncoding, ModelMetadata};
@@ -42,3 +45,4 @@ pub use model_file::ModelFile;
 pub use progress::{Activity, Progress, ProgressCallback};
 pub use sampling::SamplingDefaults;
 pub use synthetic::{LatentShape, Preset, PresetVariant, SyntheticSpec, write_generated_file};
+pub use vision::VisionConfig;

@@ -1,6 +1,7 @@
 //! Runs one stage's work, at most one layer at a time, so that decode rows never wait for a whole prompt chunk.
 
 pub mod compute;
+pub mod encoder_queue;
 mod flush;
 mod prediction;
 mod queue;
@@ -208,7 +209,7 @@ impl Executor {
     }
 
     fn enqueue_job(&mut self, submission: Submission, wake_time: Duration) -> Result<(), Violation> {
-        let Submission { work, input, received_at } = submission;
+        let Submission { mut work, input, received_at } = submission;
         if work.next_layer != self.layers.start {
             return Err(Violation::WrongLayer { next_layer: work.next_layer, layers: self.layers.clone() });
         }
@@ -245,6 +246,9 @@ impl Executor {
             WorkInput::Tokens(tokens) => {
                 let mut activations = vec![0.0; tokens.len() * self.resources.model.get_row_width()];
                 self.resources.model.embed_tokens(&tokens, &mut activations)?;
+                if let Some(images) = work.images.take() {
+                    self.resources.model.embed_images(&images, work.start_position as usize, &mut activations)?;
+                }
                 activations
             }
         };

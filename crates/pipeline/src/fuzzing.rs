@@ -40,6 +40,7 @@ fn list_streams() -> Vec<Vec<u8>> {
         page_timeout: Default::default(),
     });
     let work = Work {
+        images: None,
         slot: 1,
         id: WorkId { branch: 9, sequence: 1 },
         start_position: 32,

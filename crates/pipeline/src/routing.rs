@@ -7,3 +7,4 @@ pub mod request_server;
 pub mod retry_drafts;
 pub mod router;
 pub mod table;
+pub mod tile_transfer;

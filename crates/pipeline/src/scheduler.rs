@@ -21,11 +21,13 @@ mod snapshot_cache;
 mod snapshot_reuse;
 mod snapshots;
 mod storage;
+mod tiles;
 mod verdicts;
 
 pub use drafting::{AcceptanceRates, Draft, DraftCosts, DraftDemand, DraftRun, Drafter};
 pub use progress::PromptCost;
 pub use session::{EarlierOutput, find_finish_reason};
+pub use tiles::TileId;
 
 use crate::{
     draft_model::DraftCommand,
@@ -208,6 +210,7 @@ pub struct Scheduler {
     ring_times: RingTimes,
     drafter_factories: Vec<DrafterFactory>,
     calibration: Calibration,
+    tile_ends: tiles::TileEnds,
     draft_link: Option<DraftLink>,
     outputs: VecDeque<Output>,
 }
@@ -231,6 +234,7 @@ impl Scheduler {
             ring_times: RingTimes::default(),
             drafter_factories: Vec::new(),
             calibration: Calibration::default(),
+            tile_ends: VecDeque::new(),
             draft_link: None,
             outputs: VecDeque::new(),
         };

@@ -10,5 +10,6 @@ pub mod request_table;
 mod simulation;
 mod stage_pages;
 pub mod statistics;
+mod tile_encoder;
 
 pub use driver::StageCommand;

@@ -174,7 +174,7 @@ impl Vocabulary {
         );
         // A pattern that cannot be compiled is refused here, before any weights move.
         Splitter::new(&options.split_patterns)?;
-        let mut table = TokenTable::default();
+        let mut kinds = Vec::with_capacity(tokens.len());
         let mut ids = TokenIndex { tokens, ids: HashTable::with_capacity(tokens.len()) };
         let is_harmony = HARMONY_STOP_TEXTS.iter().all(|stop_text| tokens.iter().any(|(text, _)| text == stop_text));
         for (id, &(text, mut kind)) in (0u32..).zip(tokens) {
@@ -197,7 +197,7 @@ impl Vocabulary {
             if matches!(kind, TokenKind::Normal | TokenKind::Added) {
                 ids.insert_id(id);
             }
-            table.push_token(text, kind, options.alphabet);
+            kinds.push(kind);
         }
         options.stop_tokens.extend(options.eos_token);
         options.stop_tokens.sort_unstable();
@@ -225,6 +225,10 @@ impl Vocabulary {
                 derive_merges(&scores, &ids)
             }
         };
+        // Built last, which lowers the peak of memory.
+        drop(ids);
+        let mut table = TokenTable::default();
+        tokens.iter().zip(kinds).for_each(|((text, _), kind)| table.push_token(text, kind, options.alphabet));
         Ok(Self { tables: VocabularyTables { tokens: table.into(), merges: merges.into() }, options })
     }
 

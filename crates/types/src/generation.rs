@@ -1,6 +1,6 @@
 //! A validated, tokenized request and the events that answer it.
 
-use crate::ChainId;
+use crate::{ChainId, PromptImages};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -65,8 +65,9 @@ impl fmt::Debug for CacheScope {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct GenerationRequest {
-    /// Not empty.
+    /// Not empty. Apply `get_token_id` to a token before it enters a model.
     pub prompt: Vec<u32>,
+    pub images: PromptImages,
     /// At least one, and `prompt.len() + max_tokens` is within the context.
     pub max_tokens: u32,
     /// Sampling one of these ends the stream. That token is delivered and counted.
@@ -88,6 +89,7 @@ impl GenerationRequest {
     pub fn new(prompt: Vec<u32>, max_tokens: u32) -> Self {
         Self {
             prompt,
+            images: PromptImages::default(),
             max_tokens,
             stop_tokens: Vec::new(),
             sampling: SamplingParameters::default(),

@@ -8,18 +8,22 @@ use crate::{ContentHash, GenerationError};
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops::Range, sync::Arc};
 
-const TOKEN_ID_BITS: u32 = 19;
-pub const MAX_VOCABULARY_SIZE: usize = 1 << TOKEN_ID_BITS;
+const TAG_FLAG: u32 = 1 << 31;
+const TOKEN_ID_BITS: u32 = 18;
+/// Of a model that reads images.
+pub const MAX_TAGGED_VOCABULARY_SIZE: usize = 1 << TOKEN_ID_BITS;
 /// With these, a prefix that includes any row of an image includes at least 65 bits of its hash.
 const TAGGED_LEADING_TOKENS: usize = 4;
 /// Red, green and blue.
 pub const PIXEL_BYTES: usize = 3;
 /// The tiles that a first stage fetches, encodes or holds at a time.
 pub const MAX_OPEN_TILE_COUNT: usize = 3;
+/// The tiles of which a first stage keeps the last page of encoded rows.
+pub const TILE_END_COUNT: usize = 16;
 
 /// The vocabulary index of a token of `GenerationRequest::prompt`.
 pub fn get_token_id(token: u32) -> u32 {
-    token % MAX_VOCABULARY_SIZE as u32
+    if token < TAG_FLAG { token } else { token % MAX_TAGGED_VOCABULARY_SIZE as u32 }
 }
 
 /// Adds the hash of an image to `prompt`.
@@ -27,7 +31,7 @@ pub fn tag_image_tokens(prompt: &mut [u32], first_tile: ImageTile, hash: Content
     let positions = first_tile.get_positions();
     let tokens = &mut prompt[positions.start.saturating_sub(TAGGED_LEADING_TOKENS)..positions.end];
     for (token, &bytes) in tokens.iter_mut().zip(hash.0.as_chunks().0) {
-        *token ^= u32::from(u16::from_le_bytes(bytes)) << TOKEN_ID_BITS;
+        *token = TAG_FLAG | (*token ^ (u32::from(u16::from_le_bytes(bytes)) << TOKEN_ID_BITS));
     }
 }
 

@@ -49,7 +49,7 @@ export function testPage(name, usePage, contextOptions = {}) {
     try {
       await usePage(page);
       assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth));
-      assert.equal(await page.locator("main img").count(), 0);
+      assert.equal(await page.locator("main img:not(.preview)").count(), 0);
       assert.deepEqual(problems, []);
     } finally {
       const directory = process.env.SCREENSHOT_DIRECTORY;

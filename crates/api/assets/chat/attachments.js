@@ -1,27 +1,91 @@
-// Reads a text file that the user attaches.
+// Reads a text file, a PDF or an image that the user attaches.
 
+import { describeError, fetchJson } from "../api.js";
+import { createElement } from "../dom.js";
 import { formatQuantity } from "../format.js";
+import { fetchModel } from "./model.js";
 
 /** @import {Attachment} from "./conversation.js" */
 
 /** About 500,000 tokens. */
-const MAX_FILE_BYTES = 2_000_000;
+const MAX_TEXT_BYTES = 2_000_000;
+const MAX_PDF_BYTES = 50_000_000;
+const PDF_TIMEOUT_MILLISECONDS = 90_000;
+/** An image is stored and sent with every turn, so a larger file is scaled to `MAX_IMAGE_EDGE` and compressed. */
+const MAX_ORIGINAL_IMAGE_BYTES = 500_000;
+const MAX_IMAGE_EDGE = 2048;
+const JPEG_QUALITY = 0.9;
+const SUPPORTED_IMAGE_TYPES = ["image/png", "image/jpeg", "image/webp"];
 
 /**
  * @param {File} file
  * @returns {Promise<Attachment>} Rejects with a message for the user.
  */
 export async function readAttachment(file) {
-  const { name, size } = file;
-  if (size > MAX_FILE_BYTES) {
-    throw new Error(`“${name}” has ${formatQuantity(size, "B")}, and a file may have ${formatQuantity(MAX_FILE_BYTES, "B")}.`);
+  const { name, size, type } = file;
+  if (type.startsWith("image/") && type !== "image/svg+xml") return { name, text: "", imageUrl: await readImage(file) };
+  const maxBytes = type === "application/pdf" ? MAX_PDF_BYTES : MAX_TEXT_BYTES;
+  if (size > maxBytes) {
+    throw new Error(`“${name}” has ${formatQuantity(size, "B")}, and a file may have ${formatQuantity(maxBytes, "B")}.`);
   }
+  if (type === "application/pdf") return { name, text: await fetchPdfText(file) };
   const buffer = await file.arrayBuffer().catch(() => Promise.reject(new Error(`“${name}” cannot be read.`)));
   const text = decodeText(buffer);
   if (text === null || text.includes("\0")) {
     throw new Error(`“${name}” is not plain text. Save it as plain text (UTF-8), or paste its text.`);
   }
   return { name, text: text.replace(/\r\n?/g, "\n") };
+}
+
+/**
+ * @param {Attachment} attachment
+ * @returns {HTMLElement | undefined} Undefined unless it is an image.
+ */
+export function createPreview({ name, imageUrl }) {
+  return imageUrl ? Object.assign(createElement("img", "preview"), { src: imageUrl, alt: name }) : undefined;
+}
+
+/**
+ * @param {File} file
+ * @returns {Promise<string>} A data URL.
+ */
+async function readImage(file) {
+  const model = await fetchModel().catch(() => undefined);
+  if (model && !model.supports_images) throw new Error(`“${file.name}” is an image, and ${model.id} reads only text.`);
+  const bitmap = await createImageBitmap(file).catch(() => Promise.reject(new Error(`“${file.name}” cannot be read. Save it as PNG or JPEG.`)));
+  if (SUPPORTED_IMAGE_TYPES.includes(file.type) && file.size <= MAX_ORIGINAL_IMAGE_BYTES) return readDataUrl(file);
+  const scale = Math.min(1, MAX_IMAGE_EDGE / Math.max(bitmap.width, bitmap.height));
+  const canvas = new OffscreenCanvas(Math.ceil(bitmap.width * scale), Math.ceil(bitmap.height * scale));
+  const context = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext("2d"));
+  Object.assign(context, { fillStyle: "white", imageSmoothingQuality: "high" }).fillRect(0, 0, canvas.width, canvas.height);
+  context.drawImage(bitmap, 0, 0, canvas.width, canvas.height);
+  return readDataUrl(await canvas.convertToBlob({ type: "image/jpeg", quality: JPEG_QUALITY }));
+}
+
+/**
+ * @param {File} file
+ * @returns {Promise<string>}
+ */
+async function fetchPdfText(file) {
+  const input = [{ role: "user", content: [{ type: "input_file", file_data: await readDataUrl(file) }] }];
+  try {
+    return (await fetchJson("/chat/document", { input }, AbortSignal.timeout(PDF_TIMEOUT_MILLISECONDS))).text;
+  } catch (error) {
+    throw new Error(`“${file.name}” cannot be read. ${describeError(error)}`, { cause: error });
+  }
+}
+
+/**
+ * @param {Blob} blob
+ * @returns {Promise<string>}
+ */
+function readDataUrl(blob) {
+  return new Promise((resolve, reject) => {
+    const reader = new FileReader();
+    reader.onload = () => resolve(String(reader.result));
+    reader.onerror = () => reject(reader.error);
+    reader.readAsDataURL(blob);
+  });
 }
 
 /**

@@ -1,7 +1,7 @@
 // A conversation is a tree of messages. An edit or a new answer adds a sibling, so no operation removes text.
 
 /**
- * @typedef {{name: string, text: string}} Attachment
+ * @typedef {{name: string, text: string, imageUrl?: string}} Attachment An image has no text.
  * @typedef {{content: string, attachments: Attachment[]}} Draft
  * @typedef {Draft & {id: string, parentId: ?string, role: "user", isStandalone?: boolean}} Question Without
  *   `isStandalone`, as an earlier release stored it, it is joined to the unanswered questions directly before it.
@@ -174,18 +174,23 @@ export function isTurnOmitted(path, index) {
 
 /**
  * @param {Message[]} path Ends with a question.
- * @returns {{role: string, content: string}[]}
+ * @returns {{role: string, content: string | object[]}[]}
  */
 export function buildRequestMessages(path) {
-  /** @type {{role: string, content: string}[]} */
-  const messages = [];
+  /** @type {{role: string, texts: string[], images: object[]}[]} */
+  const turns = [];
   for (const [index, message] of path.entries()) {
-    const [content, previousMessage] = [message.role === "user" ? formatQuestion(message) : message.content, messages.at(-1)];
-    if (!content || isTurnOmitted(path, index)) continue;
-    if (previousMessage?.role === message.role) previousMessage.content += `\n\n${content}`;
-    else messages.push({ role: message.role, content });
+    const [text, attachments] = message.role === "user" ? [formatQuestion(message), message.attachments] : [message.content, []];
+    const images = attachments.flatMap(({ imageUrl }) => (imageUrl ? { type: "image_url", image_url: { url: imageUrl } } : []));
+    if ((!text && images.length === 0) || isTurnOmitted(path, index)) continue;
+    if (turns.at(-1)?.role !== message.role) turns.push({ role: message.role, texts: [], images: [] });
+    turns[turns.length - 1].texts.push(text);
+    turns[turns.length - 1].images.push(...images);
   }
-  return messages;
+  return turns.map(({ role, texts, images }) => {
+    const text = texts.filter(Boolean).join("\n\n");
+    return { role, content: images.length ? [...images, { type: "text", text }] : text };
+  });
 }
 
 /**
@@ -193,6 +198,6 @@ export function buildRequestMessages(path) {
  * @returns {string}
  */
 export function formatQuestion({ content, attachments }) {
-  const files = attachments.map(({ name, text }) => `<file name=${JSON.stringify(name)}>\n${text}\n</file>`);
+  const files = attachments.map(({ name, text, imageUrl }) => !imageUrl && `<file name=${JSON.stringify(name)}>\n${text}\n</file>`);
   return [...files, content].filter(Boolean).join("\n\n");
 }

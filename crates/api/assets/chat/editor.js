@@ -2,7 +2,7 @@
 
 import { createButton, createElement } from "../dom.js";
 import { formatCount } from "../format.js";
-import { readAttachment } from "./attachments.js";
+import { createPreview, readAttachment } from "./attachments.js";
 import { deleteDraft, loadDraft, saveDraft } from "./drafts.js";
 
 /** @import {Draft} from "./conversation.js" */
@@ -15,6 +15,8 @@ export class Editor {
   #draftId;
   #draft;
   #handleSubmit;
+  /** @type {Promise<unknown>} Of the files that are being read. */
+  #pendingFiles = Promise.resolve();
 
   /**
    * @param {string} draftId
@@ -29,7 +31,7 @@ export class Editor {
     const { field, element } = this;
     const fileInput = Object.assign(createElement("input"), { type: "file", multiple: true, hidden: true });
     fileInput.onchange = () => this.attachFiles([...(fileInput.files ?? [])]).then(() => (fileInput.value = ""));
-    const attachButton = Object.assign(createButton("quiet", "Attach file", () => fileInput.click()), { title: "A plain text file" });
+    const attachButton = Object.assign(createButton("quiet", "Attach file", () => fileInput.click()), { title: "Text, a PDF or an image" });
     element.append(this.#attachmentList, field, this.#problem, createElement("footer", "", fileInput, attachButton, controls));
     element.onsubmit = (event) => {
       event.preventDefault();
@@ -37,6 +39,13 @@ export class Editor {
     };
     Object.assign(field, { ariaLabel: label, value: this.#draft.content });
     field.oninput = () => this.#changeDraft({ content: field.value });
+    field.onpaste = (event) => {
+      // Office programs add a picture of the text that was copied.
+      const files = event.clipboardData?.types.includes("text/rtf") ? [] : [...(event.clipboardData?.files ?? [])];
+      if (files.length === 0) return;
+      event.preventDefault();
+      this.attachFiles(files);
+    };
     field.onkeydown = (event) => {
       // A touch keyboard has no Shift+Enter, so there Enter breaks the line.
       if (event.key !== "Enter" || event.shiftKey || event.isComposing || matchMedia("(pointer: coarse)").matches) return;
@@ -51,6 +60,14 @@ export class Editor {
    * @returns {Promise<void>}
    */
   async attachFiles(files) {
+    await (this.#pendingFiles = this.#pendingFiles.then(() => this.#readFiles(files)));
+  }
+
+  /**
+   * @param {File[]} files
+   * @returns {Promise<void>}
+   */
+  async #readFiles(files) {
     const results = await Promise.allSettled(files.map(readAttachment));
     this.#problem.textContent = results.flatMap((result) => (result.status === "rejected" ? result.reason.message : [])).join(" ");
     const attachments = results.flatMap((result) => (result.status === "fulfilled" ? result.value : []));
@@ -67,6 +84,7 @@ export class Editor {
   async #submitDraft() {
     if (this.field.readOnly || this.isEmpty()) return;
     this.field.readOnly = true;
+    await this.#pendingFiles;
     if (await this.#handleSubmit(this.#draft)) {
       deleteDraft(this.#draftId, true);
       this.field.value = this.#problem.textContent = "";
@@ -89,10 +107,11 @@ export class Editor {
   /** @returns {void} */
   #renderAttachments() {
     const { attachments } = this.#draft;
-    const items = attachments.map(({ name, text }, index) => {
+    const items = attachments.map((attachment, index) => {
+      const { name, text } = attachment;
       const removeButton = createButton("quiet", "×", () => this.#changeDraft({ attachments: attachments.toSpliced(index, 1) }));
       const size = createElement("span", "muted", formatCount(text.length, "character"));
-      return createElement("li", "", name, size, Object.assign(removeButton, { ariaLabel: `Remove ${name}` }));
+      return createElement("li", "", name, createPreview(attachment) ?? size, Object.assign(removeButton, { ariaLabel: `Remove ${name}` }));
     });
     this.#attachmentList.replaceChildren(...items);
   }

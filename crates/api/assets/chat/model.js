@@ -2,7 +2,7 @@
 
 import { fetchJson } from "../api.js";
 
-/** @typedef {{id: string, context_length: number, supports_thinking: boolean, thinks_by_default: boolean}} Model */
+/** @typedef {{id: string, context_length: number, supports_images: boolean, supports_thinking: boolean, thinks_by_default: boolean}} Model */
 
 /** @type {Model | undefined} */
 let model;

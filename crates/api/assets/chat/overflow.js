@@ -2,10 +2,10 @@
 
 import { ApiError, fetchJson } from "../api.js";
 import { formatCount } from "../format.js";
-import { buildRequestMessages } from "./conversation.js";
+import { buildRequestMessages, formatQuestion } from "./conversation.js";
 import { fetchModel } from "./model.js";
 
-/** @import {Answer, Message} from "./conversation.js" */
+/** @import {Answer, Message, Question} from "./conversation.js" */
 
 /** A trimmed prompt has at most this part of the former one, or of the context, which leaves room for several turns. */
 const TRIMMED_FRACTION = 0.6;
@@ -27,7 +27,7 @@ export async function explainOverflow(path, firstSentIndex) {
   const contextCount = (await fetchModel())?.context_length ?? 0;
   const limit = `the model holds ${formatCount(contextCount, "token")}, including its answer`;
   if (questionCount === promptCount || questionCount > MAX_QUESTION_FRACTION * contextCount) {
-    const characters = formatCount(buildRequestMessages(path.slice(-1))[0].content.length, "character");
+    const characters = formatCount(formatQuestion(/** @type {Question} */ (path[questionIndex])).length, "character");
     const size = Number.isFinite(questionCount) ? `${formatCount(questionCount, "token")} (${characters})` : characters;
     return { notice: `Your message has ${size}, and ${limit}. ${suggestReduction(questionCount, contextCount)}`, remedies: null };
   }

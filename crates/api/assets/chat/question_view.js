@@ -3,6 +3,7 @@
 import { createButton, createCopyButton, createElement, updateChildren } from "../dom.js";
 import { formatCount } from "../format.js";
 import { sendQuestion, stopAnswer } from "./actions.js";
+import { createPreview } from "./attachments.js";
 import { formatQuestion } from "./conversation.js";
 import { deleteDraft, loadDraft, saveDraft } from "./drafts.js";
 import { Editor } from "./editor.js";
@@ -46,9 +47,10 @@ export class QuestionView {
 
   /** @returns {void} */
   #showQuestion() {
-    const files = this.#question.attachments.map(({ name, text }) =>
-      createElement("details", "", createElement("summary", "", `${name} · ${formatCount(text.length, "character")}`), text),
-    );
+    const files = this.#question.attachments.map((attachment) => {
+      const summary = createElement("summary", "", `${attachment.name} · ${formatCount(attachment.text.length, "character")}`);
+      return createPreview(attachment) ?? createElement("details", "", summary, attachment.text);
+    });
     this.element.replaceChildren(createElement("div", "message user", files, this.#question.content), this.#actions);
   }
 

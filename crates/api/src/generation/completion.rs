@@ -219,7 +219,9 @@ impl Completion {
             GenerationEvent::Started { epoch, cached_tokens } if !is_started => {
                 (self.epoch, self.cached_token_count) = (Some(epoch), cached_tokens);
                 self.plan_hash = self.backend.find_plan_hash(epoch);
-                self.charge.request.release_charge(self.resubmission.take().map_or(0, |each| each.body.len()));
+                // Images keep the body, since another chain may need their pixels.
+                let resubmission = self.resubmission.take().filter(|_| self.request.generation.images.tiles.is_empty());
+                self.charge.request.release_charge(resubmission.map_or(0, |each| each.body.len()));
                 self.tracker.record_prompt(self.request.generation.prompt.len(), cached_tokens);
                 Ok(Update::Started)
             }

@@ -1,11 +1,12 @@
 //! The request into which every protocol is translated, and its tokenization.
 
 use crate::ServedModel;
+use crate::attachments::RequestImages;
 use crate::caller::Caller;
 use crate::error::ApiError;
 use layerpool_chat::{ChatError, ChatInput, OutputParser};
 use layerpool_types::{ContentHash, GenerationRequest, SamplingParameters};
-use serde_json::Number;
+use serde_json::{Number, json};
 use std::sync::Arc;
 
 /// A raw prompt belongs to the conversation that its first tokens identify.
@@ -57,8 +58,10 @@ pub struct ValidRequest {
     pub schema_parameter_name: &'static str,
 }
 
+#[derive(Default)]
 struct Prompt {
     tokens: Vec<u32>,
+    image_indexes: Vec<usize>,
     conversation_key: u64,
     is_follow_up: bool,
     output_parser: Option<OutputParser>,
@@ -67,12 +70,17 @@ struct Prompt {
 
 /// These methods block while they tokenize.
 impl Request {
-    pub fn count_prompt_tokens(&self, model: &ServedModel) -> Result<usize, ApiError> {
-        Ok(self.encode_prompt(model)?.tokens.len())
+    pub fn count_prompt_tokens(mut self, images: &RequestImages, model: &ServedModel) -> Result<usize, ApiError> {
+        Ok(self.encode_prompt(images, model)?.tokens.len())
     }
 
-    pub fn validate_request(self, model: Arc<ServedModel>, caller: &Caller) -> Result<ValidRequest, ApiError> {
-        let prompt = self.encode_prompt(&model)?;
+    pub fn validate_request(
+        mut self,
+        images: &RequestImages,
+        model: Arc<ServedModel>,
+        caller: &Caller,
+    ) -> Result<ValidRequest, ApiError> {
+        let mut prompt = self.encode_prompt(images, &model)?;
         let (prompt_token_count, context_tokens) = (prompt.tokens.len(), model.context_tokens);
         if prompt_token_count == 0 {
             return Err(ApiError::from_parameter(self.parameter_names.input, "the prompt has no tokens"));
@@ -94,8 +102,10 @@ impl Request {
                 prompt.tokens[prompt_token_count.saturating_sub(penalty.window_tokens as usize)..].to_vec();
         }
         let cache_labels = vec![self.user, self.safety_identifier, self.cache_salt];
+        let images = images.tag_prompt(&mut prompt.tokens, &prompt.image_indexes, &model.tokenizer);
         let generation = GenerationRequest {
             prompt: prompt.tokens,
+            images: images.map_err(|error| ApiError::from_parameter(self.parameter_names.input, error))?,
             max_tokens: self.max_tokens.clamp(1, u64::from(context_tokens) - prompt_token_count as u64) as u32,
             stop_tokens: if self.ignores_eos { Vec::new() } else { model.tokenizer.get_stop_tokens().to_vec() },
             sampling,
@@ -120,17 +130,25 @@ impl Request {
         })
     }
 
-    fn encode_prompt(&self, model: &ServedModel) -> Result<Prompt, ApiError> {
+    fn encode_prompt(&mut self, images: &RequestImages, model: &ServedModel) -> Result<Prompt, ApiError> {
+        if let Input::Chat(input) = &mut self.input {
+            input.images = images.build_texts();
+        }
         let tokens = match &self.input {
-            Input::Chat(input) => return self.encode_chat_prompt(input, model),
+            Input::Chat(input) => return self.encode_chat_prompt(input, images, model),
             Input::Text(text) => model.tokenizer.encode_prompt(text),
             Input::Tokens(tokens) => tokens.clone(),
         };
         let conversation_key = compute_key(&&tokens[..tokens.len().min(CONVERSATION_PREFIX_TOKENS)]);
-        Ok(Prompt { tokens, conversation_key, is_follow_up: false, output_parser: None, grammar: None })
+        Ok(Prompt { tokens, conversation_key, ..Prompt::default() })
     }
 
-    fn encode_chat_prompt(&self, input: &ChatInput, model: &ServedModel) -> Result<Prompt, ApiError> {
+    fn encode_chat_prompt(
+        &self,
+        input: &ChatInput,
+        images: &RequestImages,
+        model: &ServedModel,
+    ) -> Result<Prompt, ApiError> {
         let input_name = self.parameter_names.input;
         let template = model.template.as_ref().map_err(|reason| ApiError::from_parameter(input_name, reason))?;
         let prompt = template.encode_chat(&model.tokenizer, input).map_err(|error| match error {
@@ -138,9 +156,13 @@ impl Request {
             ChatError::Schema(_) => build_schema_error(self.get_schema_parameter_name(), error),
         })?;
         let first_user_index = input.messages.iter().position(|message| message["role"] == "user").unwrap_or(0);
+        let first_messages = &input.messages[..=first_user_index];
+        let text_with_images =
+            input.images.as_ref().and_then(|_| images.replace_delimiter(&json!(first_messages).to_string()));
         Ok(Prompt {
             tokens: prompt.tokens,
-            conversation_key: compute_key(&&input.messages[..=first_user_index]),
+            image_indexes: prompt.image_indexes,
+            conversation_key: text_with_images.as_ref().map_or_else(|| compute_key(&first_messages), compute_key),
             is_follow_up: input.messages.len() > first_user_index + 1,
             output_parser: Some(prompt.output_parser),
             grammar: prompt.grammar,

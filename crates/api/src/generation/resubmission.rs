@@ -2,11 +2,13 @@
 
 use super::request::{Input, Request, ValidRequest};
 use crate::ServedModel;
+use crate::attachments::ResolvedBody;
 use crate::caller::Caller;
 use crate::error::ApiError;
-use crate::intake::RequestSize;
+use crate::intake::{RequestSize, resolve_and_parse_body};
 use crate::open_requests::OpenRequest;
 use crate::state::ApiState;
+use axum::body::Bytes;
 use layerpool_types::{GenerationError, GenerationEvent};
 use serde_json::Number;
 use std::sync::Arc;
@@ -25,7 +27,7 @@ pub type BodyParser = Arc<dyn Fn(&[u8], &ServedModel, &Caller) -> Result<Request
 pub struct Resubmission {
     pub state: Arc<ApiState>,
     pub caller: Caller,
-    pub body: Vec<u8>,
+    pub body: Bytes,
     pub parse_body: BodyParser,
     pub encoder_bytes: usize,
     pub attempt_count: u32,
@@ -62,19 +64,19 @@ impl Resubmission {
         let model = self.wait_for_new_model(&earlier.model).await?;
         let (parse_body, caller) = (self.parse_body.clone(), self.caller.clone());
         let permit = state.body_queues.acquire_permit(caller.get_queue_key(), Some(body_bytes as u64)).await?;
-        let validate_body = move |body: &[u8]| {
-            let earlier_request = parse_body(body, &earlier.model, &caller)?;
+        let validate_body = move |body: &ResolvedBody, model: Arc<ServedModel>, caller: &Caller| {
+            let earlier_request = parse_body(&body.json, &earlier.model, caller)?;
             let has_token_ids =
                 matches!(earlier_request.input, Input::Tokens(_)) || !earlier_request.sampling.logit_bias.is_empty();
             if has_token_ids && model.hash != earlier.model.hash {
                 return Err(GenerationError::ModelChanged.into());
             }
             drop(earlier_request);
-            let mut request = parse_body(body, &model, &caller)?;
+            let mut request = parse_body(&body.json, &model, caller)?;
             (request.seed, request.sampling.seed) = earlier.seed;
-            request.validate_request(model, &caller)
+            request.validate_request(&body.images, model, caller)
         };
-        let request = permit.run_parser(self.body.clone(), usize::MAX, validate_body).await?;
+        let request = resolve_and_parse_body(&state, &caller, permit, self.body.clone(), model, validate_body).await?;
         RequestSize::new(&request, self.encoder_bytes + body_bytes)?.charge_request(&state, open_request)?;
         state.grammar_queue.clone().check_grammar(&request).await?;
         let events = state.backend.start_generation(request.model.hash, request.generation.clone());

@@ -1,7 +1,7 @@
 //! Bounds the memory of request bodies. Only a few are read at a time, and the others wait in their sockets.
 
 use crate::error::{ApiError, convert_failure};
-use axum::body::Body;
+use axum::body::{Body, Bytes, HttpBody};
 use axum::http::StatusCode;
 use futures::{TryStreamExt, executor::ThreadPool, task::SpawnExt};
 use layerpool_types::GenerationError;
@@ -37,10 +37,11 @@ struct BodyQueue {
 }
 
 /// Allows one body to be in memory.
+#[derive(Clone)]
 pub struct BodyPermit<'a> {
     queue: &'a BodyQueue,
     large_queue: &'a BodyQueue,
-    permits: [OwnedSemaphorePermit; 2],
+    permits: Arc<[OwnedSemaphorePermit; 2]>,
 }
 
 impl Default for BodyQueues {
@@ -58,16 +59,20 @@ impl BodyQueues {
         let is_small = byte_count.is_some_and(|byte_count| byte_count <= MAX_SMALL_BODY_BYTES as u64);
         let queue = if is_small { &self.small } else { &self.large };
         let permits = timeout(BODY_TIMEOUT, queue.semaphore.acquire_permits(queue_key)).await;
-        Ok(BodyPermit { queue, large_queue: &self.large, permits: permits.map_err(|_| GenerationError::QueueFull)? })
+        Ok(BodyPermit {
+            queue,
+            large_queue: &self.large,
+            permits: permits.map_err(|_| GenerationError::QueueFull)?.into(),
+        })
     }
 }
 
 impl BodyPermit<'_> {
     pub async fn run_parser<T: Send + 'static>(
         self,
-        body: Vec<u8>,
+        body: Bytes,
         max_value_count: usize,
-        parse_body: impl FnOnce(&[u8]) -> Result<T, ApiError> + Send + 'static,
+        parse_body: impl FnOnce(&Bytes) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let Self { queue, large_queue, permits } = self;
         let is_large = body.len() > MAX_SMALL_BODY_BYTES || count_values(&body) > MAX_SMALL_VALUE_COUNT;
@@ -140,15 +145,25 @@ impl FairSemaphore {
 
 /// The excess of an oversized body is read and discarded: a client that writes all before it reads would otherwise see
 /// a broken pipe instead of the 413.
-pub async fn read_body(body: Body, limit_bytes: usize) -> Result<Vec<u8>, ApiError> {
+pub async fn read_body(body: Body, limit_bytes: usize) -> Result<Bytes, ApiError> {
+    read_charged_body(body, limit_bytes, |_| Ok(())).await
+}
+
+/// Calls `charge_bytes` with the size that the body is about to have. A body for which that fails is discarded too.
+pub async fn read_charged_body(
+    body: Body,
+    limit_bytes: usize,
+    charge_bytes: impl Fn(usize) -> Result<(), ApiError>,
+) -> Result<Bytes, ApiError> {
+    let (announced_bytes, mut charge) = (body.size_hint().lower() as usize, Ok(()));
     let (mut chunks, mut bytes, mut byte_count) = (body.into_data_stream(), Vec::new(), 0);
     let read_chunks = async {
         while byte_count <= limit_bytes + MAX_DISCARDED_BYTES
             && let Some(chunk) = chunks.try_next().await?
         {
             byte_count += chunk.len();
-            if byte_count <= limit_bytes {
-                bytes.extend_from_slice(&chunk);
+            if byte_count.max(announced_bytes) <= limit_bytes && charge.is_ok() {
+                charge = charge_bytes(byte_count.max(announced_bytes)).map(|()| bytes.extend_from_slice(&chunk));
             }
         }
         Ok::<_, axum::Error>(())
@@ -157,7 +172,7 @@ pub async fn read_body(body: Body, limit_bytes: usize) -> Result<Vec<u8>, ApiErr
         _ if byte_count > limit_bytes => {
             (StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", format!("is larger than {limit_bytes} bytes"))
         }
-        Ok(Ok(())) => return Ok(bytes),
+        Ok(Ok(())) => return charge.map(|()| bytes.into_boxed_slice().into()),
         Ok(Err(error)) => (StatusCode::BAD_REQUEST, "invalid_request", format!("cannot be read: {error}")),
         Err(_) => (StatusCode::REQUEST_TIMEOUT, "body_timeout", format!("did not arrive within {BODY_TIMEOUT:?}")),
     };

@@ -4,21 +4,22 @@ mod body;
 mod grammar_queue;
 mod middleware;
 
-pub use body::{BodyQueues, count_values};
+pub use body::{BodyQueues, FairSemaphore, count_values};
 pub use grammar_queue::GrammarQueue;
 pub use middleware::{admit_chat_body, receive_admin_body};
 
 use crate::ServedModel;
 use crate::access::confirm_key;
 use crate::activity::RequestTracker;
+use crate::attachments::{AttachmentList, ResolvedBody, find_attachments, may_have_attachments};
 use crate::caller::Caller;
 use crate::error::{ApiError, convert_failure};
 use crate::generation::ValidRequest;
 use crate::listener::Connection;
 use crate::open_requests::OpenRequest;
 use crate::state::ApiState;
-use axum::body::{Body, HttpBody};
-use body::{BodyPermit, discard_body, read_body};
+use axum::body::{Body, Bytes, HttpBody};
+use body::{BodyPermit, discard_body, read_charged_body};
 use layerpool_chat::OutputParser;
 use layerpool_types::GenerationError;
 use std::sync::Arc;
@@ -27,6 +28,8 @@ use std::time::Duration;
 /// A body may have this many bytes for each token of the context, and at least `MIN_BODY_LIMIT_BYTES`.
 const BODY_BYTES_PER_TOKEN: usize = 64;
 const MIN_BODY_LIMIT_BYTES: usize = 2 << 20;
+/// For images and documents, beyond that. A node with less memory for open requests allows only that much.
+const MAX_ATTACHMENT_BYTES: u64 = 64 << 20;
 /// A body may have this many JSON values, or a prompt of token ids that fills the context beside `PARAMETER_VALUE_COUNT`.
 const MIN_VALUE_LIMIT: usize = 131_072;
 const PARAMETER_VALUE_COUNT: usize = 4096;
@@ -37,8 +40,8 @@ const REQUEST_COPY_COUNT: usize = 3;
 /// What a parsed request keeps in memory.
 #[derive(Default)]
 pub struct RequestSize {
-    prompt_tokens: u32,
-    byte_count: u64,
+    pub prompt_tokens: u32,
+    pub byte_count: u64,
 }
 
 impl RequestSize {
@@ -62,7 +65,7 @@ pub async fn receive_request<T: Send + 'static>(
     caller: &Caller,
     connection: &Connection,
     body: Body,
-    parse_body: impl FnOnce(&[u8], Arc<ServedModel>, &Caller) -> Result<(T, RequestSize), ApiError> + Send + 'static,
+    parse_body: impl FnOnce(&ResolvedBody, Arc<ServedModel>, &Caller) -> Result<(T, RequestSize), ApiError> + Send + 'static,
 ) -> Result<(T, RequestTracker), ApiError> {
     let (mut tracker, permit) = match admit_request(state, caller, connection, body.size_hint().exact()).await {
         Ok(admission) => admission,
@@ -73,19 +76,46 @@ pub async fn receive_request<T: Send + 'static>(
     };
     let read_request = async {
         let model = state.backend.get_model();
-        let context_tokens = model.as_ref().map_or(0, |model| model.context_tokens as usize);
-        let limit_bytes = MIN_BODY_LIMIT_BYTES.max(context_tokens * BODY_BYTES_PER_TOKEN);
+        let max_text_bytes = get_max_text_bytes(model.as_ref().map_or(0, |model| model.context_tokens));
+        // The permit covers only a body of text.
+        let charge_bytes = |byte_count| match byte_count > max_text_bytes {
+            true => state.open_requests.charge_bytes(&tracker.request, byte_count as u64, state.capacity.prompt_bytes),
+            false => Ok(()),
+        };
+        let limit_bytes = max_text_bytes + MAX_ATTACHMENT_BYTES.min(state.capacity.prompt_bytes) as usize;
         // The body is read even without a model, since a client that is still sending would miss the 503.
-        let body = read_body(body, limit_bytes).await?;
-        let (model, caller) = (model.map_err(GenerationError::Unavailable)?, caller.clone());
-        let max_value_count = MIN_VALUE_LIMIT.max(context_tokens + PARAMETER_VALUE_COUNT);
-        let (request, size) =
-            permit.run_parser(body, max_value_count, move |body| parse_body(body, model, &caller)).await?;
+        let body = read_charged_body(body, limit_bytes, charge_bytes).await?;
+        let model = model.map_err(GenerationError::Unavailable)?;
+        let (request, size) = resolve_and_parse_body(state, caller, permit, body, model, parse_body).await?;
         size.charge_request(state, &tracker.request)?;
         Ok::<_, ApiError>(request)
     };
     let request = read_request.await.inspect_err(|error| tracker.outcome = error.code)?;
     Ok((request, tracker))
+}
+
+fn get_max_text_bytes(context_tokens: u32) -> usize {
+    MIN_BODY_LIMIT_BYTES.max(context_tokens as usize * BODY_BYTES_PER_TOKEN)
+}
+
+/// No parser thread waits while the attachments are decoded.
+pub async fn resolve_and_parse_body<T: Send + 'static>(
+    state: &ApiState,
+    caller: &Caller,
+    permit: BodyPermit<'_>,
+    body: Bytes,
+    model: Arc<ServedModel>,
+    parse_body: impl FnOnce(&ResolvedBody, Arc<ServedModel>, &Caller) -> Result<T, ApiError> + Send + 'static,
+) -> Result<T, ApiError> {
+    let max_value_count = MIN_VALUE_LIMIT.max(model.context_tokens as usize + PARAMETER_VALUE_COUNT);
+    let attachments = match may_have_attachments(&body) {
+        true => permit.clone().run_parser(body.clone(), max_value_count, find_attachments).await?,
+        false => AttachmentList::default(),
+    };
+    let max_text_bytes = get_max_text_bytes(model.context_tokens);
+    let (body, caller) =
+        (attachments.resolve_body(body, max_text_bytes, &state.file_reader, &model, caller).await?, caller.clone());
+    permit.run_parser(body.json.clone(), max_value_count, move |_| parse_body(&body, model, &caller)).await
 }
 
 /// Opens the request, and waits for the permit to read a body of `body_bytes`.

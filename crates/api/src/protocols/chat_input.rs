@@ -70,6 +70,7 @@ impl Conversation {
         let today_unix_seconds = (crate::get_unix_seconds() / SECONDS_PER_DAY * SECONDS_PER_DAY) as i64;
         let mut input = ChatInput {
             messages: self.messages,
+            images: None,
             continues_final_message: false,
             tools: if self.tool_selection.choice.is_some() { self.tools } else { Vec::new() },
             tool_choice: self.tool_selection.choice.unwrap_or_default(),

@@ -14,6 +14,7 @@ mod parameters;
 mod responses;
 mod result_parts;
 
+pub(crate) use body::parse_body;
 use responses::Responses;
 
 use crate::ServedModel;
@@ -55,6 +56,7 @@ pub fn build_router(state: &ApiState) -> Router<Arc<ApiState>> {
         .route("/v1/responses", serve_protocol(Responses { item_cache: state.item_cache.clone() }))
         .route("/v1/messages", serve_protocol(messages::Messages))
         .route("/v1/messages/count_tokens", post(count_message_tokens))
+        .route("/chat/document", post(crate::attachments::extract_document_text))
 }
 
 pub fn build_model_router() -> Router<Arc<ApiState>> {
@@ -90,11 +92,11 @@ async fn generate_response(
         Ok(later_protocol.parse_request(body::parse_body(bytes)?, model, caller)?.0)
     });
     let ((request, encoder, body), tracker) =
-        receive_request(state, caller, connection, body, move |bytes, model, caller| {
-            let (request, encoder) = protocol.parse_request(body::parse_body(bytes)?, &model, caller)?;
-            let request = request.validate_request(model, caller)?;
-            let size = RequestSize::new(&request, encoder.count_retained_bytes() + bytes.len())?;
-            Ok(((request, encoder, bytes.to_vec()), size))
+        receive_request(state, caller, connection, body, move |body, model, caller| {
+            let (request, encoder) = protocol.parse_request(body::parse_body(&body.json)?, &model, caller)?;
+            let request = request.validate_request(&body.images, model, caller)?;
+            let size = RequestSize::new(&request, encoder.count_retained_bytes() + body.original.len())?;
+            Ok(((request, encoder, body.original.clone()), size))
         })
         .await?;
     // The check is part of the response, so that a stream sends keep-alives while it waits.
@@ -114,9 +116,9 @@ async fn count_message_tokens(
     Extension(connection): Extension<Arc<Connection>>,
     body: Body,
 ) -> Response {
-    let result = receive_request(&state, &caller, &connection, body, |bytes, model, caller| {
-        let (request, _) = messages::Messages.parse_request(body::parse_body(bytes)?, &model, caller)?;
-        Ok((request.count_prompt_tokens(&model)?, RequestSize::default()))
+    let result = receive_request(&state, &caller, &connection, body, |body, model, caller| {
+        let (request, _) = messages::Messages.parse_request(body::parse_body(&body.json)?, &model, caller)?;
+        Ok((request.count_prompt_tokens(&body.images, &model)?, RequestSize::default()))
     });
     match result.await {
         Ok((token_count, mut tracker)) => {

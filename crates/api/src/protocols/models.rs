@@ -30,6 +30,7 @@ pub struct ModelDescription {
     lifecycle: &'static str,
     max_input_tokens: u32,
     context_length: u32,
+    supports_images: bool,
     supports_thinking: bool,
     thinks_by_default: bool,
     /// Whether the model's files recommend any sampling settings.
@@ -73,6 +74,7 @@ fn describe_model(model: &ServedModel) -> ModelDescription {
         lifecycle: "active",
         max_input_tokens: model.context_tokens,
         context_length: model.context_tokens,
+        supports_images: model.vision.is_some(),
         supports_thinking: model.template.as_ref().is_ok_and(ChatTemplate::supports_thinking),
         thinks_by_default: model.template.as_ref().is_ok_and(ChatTemplate::thinks_by_default),
         has_sampling_settings: model.sampling_defaults != SamplingDefaults::default(),

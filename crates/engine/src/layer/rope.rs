@@ -1,8 +1,8 @@
 //! The rotation of each row of a batch, kept from one layer to the next.
 
-use crate::batch::BatchRow;
+use crate::batch::Batch;
 use layerpool_kernels::{Isa, RopeStyle, apply_rope, fill_rope_table};
-use layerpool_model::{RopeConfig, RopeLayout};
+use layerpool_model::{ModelConfig, RopeConfig, RopeLayout};
 
 pub(crate) struct RopeTables {
     config: RopeConfig,
@@ -27,12 +27,22 @@ impl RopeTables {
     }
 
     /// Computes the tables of the rows whose position differs from the previous batch's.
-    pub fn update_rows(&mut self, isa: Isa, rows: &[BatchRow]) {
-        let width = self.get_width();
-        for (table_index, row) in rows.iter().enumerate() {
-            if self.positions[table_index].replace(row.position) != Some(row.position) {
-                let table = &mut self.tables[table_index * width..][..width];
-                fill_rope_table(isa, row.position, &self.config.frequencies, self.config.magnitude, table);
+    pub fn update_rows(&mut self, isa: Isa, config: &ModelConfig, batch: &Batch) {
+        let (width, &RopeConfig { ref frequencies, magnitude, .. }) = (self.get_width(), &self.config);
+        let sections = config.vision.and_then(|vision| vision.rope_sections).unwrap_or_default();
+        for (index, row) in batch.get_rows().iter().enumerate() {
+            let lags = &batch.get_bits(index)[config.get_rope_columns()];
+            let positions = [0, 1, 2].map(|section| row.position.saturating_sub(*lags.get(section).unwrap_or(&0)));
+            let table = &mut self.tables[index * width..][..width];
+            if positions != [positions[0]; 3] {
+                self.positions[index] = None;
+                for (pair, &frequency) in frequencies.iter().enumerate() {
+                    let (section, mut rotation) = (if pair / 3 < sections[pair % 3] { pair % 3 } else { 0 }, [0.0; 2]);
+                    fill_rope_table(isa, positions[section], &[frequency], magnitude, &mut rotation);
+                    [table[pair], table[width / 2 + pair]] = rotation;
+                }
+            } else if self.positions[index].replace(positions[0]) != Some(positions[0]) {
+                fill_rope_table(isa, positions[0], frequencies, magnitude, table);
             }
         }
     }

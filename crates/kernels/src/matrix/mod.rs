@@ -83,6 +83,12 @@ impl MatrixShape {
         self.get_group_count() * self.get_group_bytes()
     }
 
+    /// The index of an element among the packed values of a floating-point matrix.
+    #[inline]
+    pub fn locate_packed_value(&self, row: usize, column: usize) -> usize {
+        (row / GROUP_ROWS * self.column_count + column) * GROUP_ROWS + row % GROUP_ROWS
+    }
+
     /// Packs 1 to `GROUP_ROWS` rows in the file format into `group`, which has `get_group_bytes` bytes.
     pub fn pack_group(&self, isa: Isa, source_rows: &[u8], group: &mut [u8]) {
         let row_bytes = self.get_source_row_bytes();

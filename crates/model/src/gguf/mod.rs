@@ -3,11 +3,13 @@
 mod defaults;
 mod reader;
 mod tensors;
+mod vision;
 mod vocabulary;
 mod writer;
 
 pub use defaults::KIMI_K2_EXPERT_COUNT;
 pub use reader::read_file;
+pub use vision::add_tower;
 pub use writer::{build_compact_file, build_file};
 
 use crate::architecture::find_architecture;
@@ -82,6 +84,7 @@ pub fn read_model(file_name: &str, opener: FileOpener) -> Result<StoredModel> {
         chat_templates: read_templates(&properties, &vocabulary)?,
         vocabulary,
         sampling: SamplingDefaults::from_gguf(&properties),
+        tower: None,
     })
 }
 

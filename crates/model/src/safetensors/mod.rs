@@ -9,6 +9,7 @@ mod packed_experts;
 mod reader;
 mod special_tokens;
 mod tensor_names;
+mod vision;
 mod vocabulary;
 
 use crate::architecture::ARCHITECTURES;
@@ -26,6 +27,7 @@ const WEIGHTS_NAME: &str = "model.safetensors";
 const INDEX_NAME: &str = "model.safetensors.index.json";
 pub const TEMPLATE_DIRECTORY: &str = "additional_chat_templates/";
 pub const TOKEN_MAP_NAME: &str = "special_tokens_map.json";
+const PROCESSOR_TEMPLATE_NAME: &str = "chat_template.json";
 const TEMPLATE_NAME: &str = "chat_template.jinja";
 /// The largest real `tokenizer.json` has about 35 MB.
 const MAX_JSON_BYTES: u64 = 128 << 20;
@@ -44,6 +46,7 @@ pub fn contains_model(file_names: &BTreeSet<String>) -> bool {
 
 pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener) -> Result<StoredModel> {
     let mut config: Value = read_json("config.json", opener)?;
+    let mut tower = vision::read_tower(&mut config, file_names, opener)?;
     let model_type = config["model_type"].as_str().ok_or_else(|| invalid!("config.json has no model_type"))?.to_owned();
     let architecture = ARCHITECTURES.iter().find(|architecture| architecture.model_types.contains(&&*model_type));
     let architecture = architecture.ok_or_else(|| ModelError::refuse_feature("architecture", &model_type))?;
@@ -70,10 +73,15 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
         config["vocab_size"].as_u64().map_or(usize::MAX, |size| size as usize),
         generation_config.get("eos_token_id").filter(|ids| !ids.is_null()).unwrap_or(&config["eos_token_id"]),
     )?;
-    let mut chat_templates = read_templates(&tokenizer_config["chat_template"], file_names, opener)?;
+    // A processor's template, which has the images, replaces the tokenizer's.
+    let has_processor_template = tower.is_some() && file_names.contains(PROCESSOR_TEMPLATE_NAME);
+    let processor_config = has_processor_template.then(|| read_json(PROCESSOR_TEMPLATE_NAME, opener)).transpose()?;
+    let template_config: &Value = processor_config.as_ref().unwrap_or(&tokenizer_config);
+    let mut chat_templates = read_templates(&template_config["chat_template"], file_names, opener)?;
     chat_templates.values_mut().for_each(|source| special_tokens::define_token_variables(source, &tokenizer_config));
 
-    let mut tensors = encodings::convert_tensors(read_weights(file_names, opener)?)?;
+    let mut tensors =
+        vision::separate_tensors(encodings::convert_tensors(read_weights(file_names, opener)?)?, &mut tower);
     if architecture.is_multimodal {
         tensors = multimodal::select_text_tensors(tensors)?;
     }
@@ -102,6 +110,7 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
         vocabulary,
         chat_templates,
         sampling: SamplingDefaults::from_generation_config(&generation_config),
+        tower,
     })
 }
 

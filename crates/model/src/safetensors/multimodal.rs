@@ -6,7 +6,6 @@ use crate::error::require;
 use serde_json::Value;
 
 const TEXT_PREFIX: &str = "model.language_model.";
-const VISION_PREFIX: &str = "model.visual.";
 
 /// Moves the settings of `text_config` to the top level, whose model type and tying of the output head stay.
 pub fn flatten_config(config: &mut Value) {
@@ -23,10 +22,8 @@ pub fn flatten_config(config: &mut Value) {
 pub fn select_text_tensors(tensors: StoredTensors) -> Result<StoredTensors> {
     let mut selected = StoredTensors::new();
     for (name, tensor) in tensors {
-        if !name.starts_with(VISION_PREFIX) {
-            let text_name = name.strip_prefix(TEXT_PREFIX).map_or(name.clone(), |rest| format!("model.{rest}"));
-            require!(selected.insert(text_name, tensor).is_none(), "tensor {name:?} is stored under two names");
-        }
+        let text_name = name.strip_prefix(TEXT_PREFIX).map_or(name.clone(), |rest| format!("model.{rest}"));
+        require!(selected.insert(text_name, tensor).is_none(), "tensor {name:?} is stored under two names");
     }
     Ok(selected)
 }

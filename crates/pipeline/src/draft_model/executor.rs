@@ -102,7 +102,10 @@ impl DraftExecutor {
                 let last_token = model.get_vocabulary_size() as u32 - 1;
                 let tokens = self.scheduler.get_tokens(id).0[positions.clone()].iter();
                 *activations = vec![0.0; positions.len() * model.get_row_width()];
-                model.embed_tokens(&Vec::from_iter(tokens.map(|&token| token.min(last_token))), activations)?;
+                model.embed_tokens(
+                    &Vec::from_iter(tokens.map(|&token| layerpool_types::get_token_id(token).min(last_token))),
+                    activations,
+                )?;
             }
             let (start_position, page_table) = (positions.start as u32, self.scheduler.get_pages(id));
             segments.push(Segment { activations, start_position, page_table, state: Default::default() });

@@ -2,9 +2,13 @@
 
 use crate::{
     draft_model::executor::{DraftExecutor, DraftTask},
-    executor::{Executor, ExecutorCommand, stall_detector::StallDetector},
+    executor::{
+        Executor, ExecutorCommand,
+        encoder_queue::{EncoderJob, EncoderQueue},
+        stall_detector::StallDetector,
+    },
 };
-use layerpool_engine::{ComputePool, DEFAULT_SPIN_DURATION, EngineError, Isa, StageModel};
+use layerpool_engine::{ComputePool, DEFAULT_SPIN_DURATION, EncoderPass, EngineError, Isa, StageModel};
 use layerpool_platform::ComputeThrottle;
 use std::{
     collections::BTreeMap,
@@ -27,6 +31,7 @@ pub enum Command {
     AccessPages(ExecutorId, Box<dyn FnOnce(&mut StageModel) + Send>),
     SetDrafter(Option<Box<DraftExecutor>>),
     Draft(DraftTask),
+    Encode(Box<EncoderJob>),
     Run(Box<dyn FnOnce(&mut ComputePool) + Send>),
 }
 
@@ -64,6 +69,13 @@ impl ComputeThread {
         receiver.await.expect("the compute thread outlives its handles")
     }
 
+    /// Runs `pass` between the steps of stages, and keeps `reservation` meanwhile. Dropping the future cancels the pass.
+    pub async fn run_encoder_pass(&self, pass: EncoderPass, reservation: Arc<dyn Send + Sync>) -> Vec<f32> {
+        let (output, receiver) = oneshot::channel();
+        self.send_command(Command::Encode(Box::new(EncoderJob { pass, output, _reservation: reservation })));
+        receiver.await.expect("the compute thread outlives its handles")
+    }
+
     pub(crate) fn send_command(&self, command: Command) {
         _ = self.commands.send(command);
     }
@@ -77,6 +89,7 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
     let mut executors: BTreeMap<ExecutorId, Box<Executor>> = BTreeMap::new();
     let mut drafter: Option<Box<DraftExecutor>> = None;
     let mut throttle = ComputeThrottle::new(pool.get_thread_count());
+    let mut encoder_queue = EncoderQueue::default();
     let mut previous_step_time = Duration::ZERO;
     loop {
         if throttle.is_limiting() {
@@ -89,7 +102,8 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
         if let Some(pause) = pause_start.and_then(|start| start.elapsed().checked_div(executors.len() as u32)) {
             executors.values().for_each(|executor| executor.speed_meter.lock().record_time(pause));
         }
-        let is_idle = !executors.values().any(|executor| executor.has_work())
+        let is_idle = encoder_queue.jobs.is_empty()
+            && !executors.values().any(|executor| executor.has_work())
             && !drafter.as_deref().is_some_and(DraftExecutor::has_work);
         let (mut first_command, idle_start) = (None, is_idle.then(Instant::now));
         if is_idle {
@@ -115,6 +129,7 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
                 }
                 Command::SetDrafter(executor) => drafter = executor,
                 Command::Draft(task) => _ = drafter.as_mut().map(|drafter| drafter.handle_task(task)),
+                Command::Encode(job) => encoder_queue.jobs.push_back(*job),
                 Command::Run(task) => {
                     pool.reserve_threads(usize::MAX);
                     throttle.run_without_pause(|_| task(&mut pool))
@@ -133,13 +148,15 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
                 continue;
             }
         }
-        let has_several_stages = executors.len() > 1;
+        let (has_several_stages, round_start) = (executors.len() > 1, Instant::now());
         for executor in executors.values_mut() {
             let started_at = Instant::now();
             stall_detector.start_step(started_at);
             executor.run_step(&mut pool, if has_several_stages { previous_step_time } else { Duration::ZERO });
             previous_step_time = started_at.elapsed();
         }
+        let has_work = executors.values().any(|executor| executor.has_work());
+        encoder_queue.run_steps(&mut pool, has_work.then(|| round_start.elapsed()));
     }
 }
 

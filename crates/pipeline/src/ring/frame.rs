@@ -133,6 +133,9 @@ pub struct Work {
     pub prediction: Option<Box<PredictionRequest>>,
     /// The layer that these rows enter next. Only running a layer increments it.
     pub next_layer: u32,
+    /// Only on the way from the scheduler to the first stage's executor.
+    #[serde(skip)]
+    pub images: Option<Box<layerpool_engine::ImageRows>>,
     pub timing: Timing,
 }
 

@@ -6,7 +6,10 @@ use crate::{
         heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
         link::StageAddress,
     },
-    routing::retry_drafts::OutputRecorder,
+    routing::{
+        retry_drafts::OutputRecorder,
+        tile_transfer::{RemotePixels, TileRecipients, TileRequests},
+    },
     scheduler::{ChainEstimate, EarlierOutput},
     stage::{StageCommand, host::StageHost, leases::StreamId, request_table::SubmittedRequest},
 };
@@ -55,6 +58,9 @@ pub enum RouterMessage<'a> {
     CopyOutputs(OutputUpdates),
     /// The stream has finished or was cancelled, so the router will not resume it.
     ReleaseLease,
+    /// These two answer `StreamMessage::FetchTile`.
+    TilePart(serde_bytes::ByteBuf),
+    TileEnd,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +71,7 @@ pub enum StreamMessage {
         index: u64,
         event: GenerationEvent,
     },
+    FetchTile(usize),
 }
 
 /// A scheduler knows no conversation from before its own start, as after a restart or in a new chain. The disk does.
@@ -95,7 +102,10 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
     let mut copies = OutputCopies::default();
     loop {
         match read_within(&mut reader, ROUTER_TIMEOUT).await? {
-            RouterMessage::Heartbeat | RouterMessage::ReleaseLease => {}
+            RouterMessage::Heartbeat
+            | RouterMessage::ReleaseLease
+            | RouterMessage::TilePart(_)
+            | RouterMessage::TileEnd => {}
             RouterMessage::EstimateRequest { chain, scope, prompt, conversation_key, is_follow_up } => {
                 let (prompt, (reply, result)) = (Arc::<[u32]>::from(prompt), oneshot::channel());
                 send_command(
@@ -120,14 +130,15 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                 output.tokens.clone_from(&earlier.delivered_tokens);
                 earlier.draft_tokens = std::cmp::max_by_key(earlier.draft_tokens, output.find_draft(), Vec::len);
                 let stream = StreamId { router, number: stream_number };
-                let request = SubmittedRequest { id, stream, plan_epoch, request: request.into_owned(), earlier };
+                let mut request = SubmittedRequest { id, stream, plan_epoch, request: request.into_owned(), earlier };
+                let (tile_requests, tile_recipients) = RemotePixels::attach_source(&mut request.request.images);
                 send_command(chain, StageCommand::Submit(Box::new(request), sender));
                 // The router closes first: closing over unread heartbeats would reset the connection and discard
                 // events that are still in the socket's buffer.
                 let result = tokio::select! {
                     biased;
-                    result = read_heartbeats(&mut reader) => result,
-                    Err(error) = write_events(&mut writer, events, output) => Err(error),
+                    result = read_router_messages(&mut reader, tile_recipients) => result,
+                    Err(error) = write_events(&mut writer, events, tile_requests, output) => Err(error),
                 };
                 send_command(chain, StageCommand::Disconnect { id, is_released: result.is_ok() });
                 return result;
@@ -137,10 +148,18 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
 }
 
 /// Succeeds once the router has released the stream's lease.
-async fn read_heartbeats(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
+async fn read_router_messages(
+    reader: &mut (impl AsyncRead + Unpin),
+    mut tile_recipients: TileRecipients,
+) -> io::Result<()> {
+    let mut pixels = Vec::new();
     loop {
         match read_within(reader, ROUTER_TIMEOUT).await? {
             RouterMessage::Heartbeat => {}
+            RouterMessage::TilePart(part) => pixels.extend_from_slice(&part),
+            RouterMessage::TileEnd => {
+                _ = tile_recipients.try_recv().map_err(io::Error::other)?.send(std::mem::take(&mut pixels))
+            }
             RouterMessage::ReleaseLease => return Ok(()),
             _ => return Err(io::Error::other("a connection carries one request")),
         }
@@ -150,11 +169,19 @@ async fn read_heartbeats(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<()
 async fn write_events(
     writer: &mut (impl AsyncWrite + Unpin),
     mut events: mpsc::UnboundedReceiver<GenerationEvent>,
+    mut tile_requests: TileRequests,
     mut output: OutputRecorder<'_>,
 ) -> io::Result<()> {
     let mut index = 0;
     loop {
-        let Ok(event) = timeout(HEARTBEAT_INTERVAL, events.recv()).await else {
+        let event = tokio::select! {
+            event = timeout(HEARTBEAT_INTERVAL, events.recv()) => event,
+            Some(tile_index) = tile_requests.recv() => {
+                write_message(writer, &StreamMessage::FetchTile(tile_index)).await?;
+                continue;
+            }
+        };
+        let Ok(event) = event else {
             write_message(writer, &StreamMessage::Heartbeat).await?;
             continue;
         };

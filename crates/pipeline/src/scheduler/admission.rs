@@ -9,7 +9,7 @@ use super::{
     session::{EarlierOutput, ExitReason, RESERVED_TOKENS, Session, WaitingRequest, count_session_pages, get_owner},
 };
 use crate::ring::frame::PageMessage;
-use layerpool_types::{CacheScope, GenerationError, GenerationEvent, GenerationRequest, WaitReason};
+use layerpool_types::{CacheScope, GenerationError, GenerationEvent, GenerationRequest, WaitReason, get_token_id};
 use std::time::Instant;
 
 /// Part of the process's fixed overhead. It holds `QUEUE_CAPACITY` prompts of 40,000 tokens.
@@ -192,7 +192,7 @@ impl Scheduler {
         if prompt_length + max_tokens > u64::from(context_tokens) {
             return Err(GenerationError::ModelChanged);
         }
-        if let Some(token) = request.prompt.iter().find(|&&token| token >= vocabulary_size) {
+        if let Some(token) = request.prompt.iter().find(|&&token| get_token_id(token) >= vocabulary_size) {
             return Err(GenerationError::Invalid(format!(
                 "token {token} is outside the vocabulary of {vocabulary_size}"
             )));

@@ -13,7 +13,7 @@ use super::{
     session::{Session, WorkInFlight},
 };
 use crate::ring::frame::{BatchPolicy, PredictionRequest, SessionSetup, Timing, Work, WorkId, WorkKind};
-use layerpool_types::{ChainLoad, MAX_TENTATIVE_ROWS};
+use layerpool_types::{ChainLoad, MAX_TENTATIVE_ROWS, get_token_id};
 use std::time::Instant;
 
 /// With the known token, the drafts of a decode step fill one pass over the output head.
@@ -40,6 +40,7 @@ impl Scheduler {
                 self.issue_work(slot, plan, now);
             }
         }
+        self.open_tiles();
         while let Some(slot) = self.select_prompt()
             && let Some(plan) = self.plan_work(slot)
         {
@@ -48,10 +49,12 @@ impl Scheduler {
             }
             self.issue_work(slot, plan, now);
         }
+        self.open_tiles();
     }
 
     fn can_issue(&self, session: &Session) -> bool {
         session.is_running()
+            && session.count_encoded_rows() > 0
             && session.request.prompt.len() <= session.reserved_page_count as usize * PAGE_LENGTH
             && session.in_flight.len() < self.config.session_chunk_count
     }
@@ -86,7 +89,7 @@ impl Scheduler {
     fn plan_prompt_chunk(&self, session: &Session) -> Option<WorkPlan> {
         let (positions, unissued_rows) = (session.cached_tokens..session.prompt_length, session.count_unissued_rows());
         let row_limit = choose_chunk_limit(&self.config, positions, self.measure_load(session));
-        let known_row_count = choose_chunk_rows(unissued_rows, row_limit);
+        let known_row_count = choose_chunk_rows(unissued_rows.min(session.count_encoded_rows()), row_limit);
         let kind = WorkKind::Prompt { remaining_rows: unissued_rows - known_row_count };
         (known_row_count <= self.count_free_window_rows(session, unissued_rows)).then_some(WorkPlan {
             kind,
@@ -143,6 +146,8 @@ impl Scheduler {
             .stream
             .drafts
             .list_drafts(tokens)
+            // A drafter can copy a token with an image's hash from the prompt.
+            .take_while(|draft| get_token_id(draft.token) == draft.token)
             .take(end_position.saturating_sub(session.issued_count.max(tokens.len())))
     }
 
@@ -153,7 +158,7 @@ impl Scheduler {
         let (start_position, draft_tokens) =
             (session.issued_count, Vec::from_iter(drafts.iter().map(|draft| draft.token)));
         let known_tokens = session.request.prompt.iter().skip(start_position).take(known_row_count as usize);
-        let tokens = Vec::from_iter(known_tokens.chain(&draft_tokens).copied());
+        let tokens = Vec::from_iter(known_tokens.chain(&draft_tokens).copied().map(get_token_id));
         if session.in_flight.is_empty() {
             self.branch_count += 1;
             (session.next_work_id, session.surprisal) = (WorkId { branch: self.branch_count, sequence: 0 }, 0.0);
@@ -187,6 +192,7 @@ impl Scheduler {
             state: session.build_state_access(slot, start_position, &mut self.snapshot_cache),
             prediction: draft_costs.map(|costs| Box::new(PredictionRequest { tokens: tokens.clone(), costs })),
             next_layer: 0,
+            images: session.build_image_rows(),
             timing: Timing::default(),
         };
         session.announced_page_count = session.table.pages.len();

@@ -57,7 +57,8 @@ impl Scheduler {
         let operation_count = cost.count_operations(source.cached_tokens..position).max(1.0);
         let rate =
             PrefillRate { cost, seconds_per_operation: (now - source.running_since).as_secs_f64() / operation_count };
-        let is_timed = position >= source.cached_tokens + MIN_TIMED_TOKENS;
+        let has_only_text = source.request.images.find_next_tile(source.cached_tokens).is_none();
+        let is_timed = has_only_text && position >= source.cached_tokens + MIN_TIMED_TOKENS;
         if now - source.progress_reported_at >= REPORT_INTERVAL {
             source.progress_reported_at = now;
             for session in self.slots.iter().flatten().filter(|session| session.accepts_tokens()) {

@@ -95,6 +95,7 @@ impl Scheduler {
 
     /// Forgets every conversation that is not running.
     pub fn clear_cache(&mut self) {
+        self.tile_ends.clear();
         self.cache.evict_idle_pages();
         self.snapshot_cache.evict_idle_snapshots();
         self.recent_conversations = RecentConversations::default();

@@ -6,6 +6,7 @@ use super::{
     ranking::Turn,
     snapshots::SessionSnapshots,
     storage::StoredPrefix,
+    tiles::OpenTile,
 };
 use crate::{
     ring::frame::{Work, WorkId, WorkKind},
@@ -215,6 +216,7 @@ pub(super) struct Session {
     pub deleted_segments: Vec<(usize, PageKey)>,
     /// Prompt rows that other sessions have issued since this one's admission or latest work.
     pub overtaking_row_count: u32,
+    pub open_tile: Option<OpenTile>,
     pub in_flight: VecDeque<WorkInFlight>,
     pub running_since: Instant,
     pub progress_reported_at: Instant,
@@ -244,6 +246,7 @@ impl Session {
             stores_segments: !config.has_state(),
             deleted_segments: Vec::new(),
             overtaking_row_count: 0,
+            open_tile: None,
             in_flight: VecDeque::new(),
             running_since: now,
             progress_reported_at: now,

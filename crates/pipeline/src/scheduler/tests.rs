@@ -7,6 +7,7 @@ mod durability;
 mod resumption;
 mod reuse;
 mod snapshots;
+mod tiles;
 
 use super::*;
 use crate::{

@@ -6,6 +6,7 @@ use super::{
     request_table::SubmittedRequest,
     stage_pages::{PageWriter, StagePages},
     statistics::Statistics,
+    tile_encoder::TileEncoder,
 };
 use crate::{
     draft_model::DraftCommand,
@@ -19,13 +20,13 @@ use crate::{
         link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
     },
     routing::open_streams::fetch_stream_numbers,
-    scheduler::{ChainEstimate, DraftRun, Output, RequestId},
+    scheduler::{ChainEstimate, DraftRun, Output, RequestId, TileId},
     stage::leases::LeaseQuery,
 };
 use layerpool_engine::StageModel;
 use layerpool_page_store::{PageFormat, PageKey};
 use layerpool_transport::Connection;
-use layerpool_types::{CacheScope, ChainPhase, GenerationEvent};
+use layerpool_types::{CacheScope, ChainPhase, GenerationError, GenerationEvent};
 use std::{collections::HashMap, sync::Arc, time::Instant};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -51,6 +52,7 @@ pub enum StageCommand {
         is_released: bool,
     },
     AcceptLeaseReply(LeaseQuery, Vec<u64>),
+    AcceptTile(TileId, Result<Vec<f32>, GenerationError>),
     StorePrefix(CacheScope, Vec<u32>),
     SetDrafterLink(Option<mpsc::UnboundedSender<(RequestId, DraftCommand)>>),
     AcceptDrafts(RequestId, DraftRun),
@@ -69,6 +71,7 @@ pub struct StageDriver {
     pub inbound: Option<InboundLink>,
     pub pages: StagePages,
     pub drafter: Option<mpsc::UnboundedSender<(RequestId, DraftCommand)>>,
+    pub tile_encoder: Option<TileEncoder>,
     pub clients: HashMap<RequestId, mpsc::UnboundedSender<GenerationEvent>>,
     pub commands: mpsc::UnboundedSender<StageCommand>,
     pub status: watch::Sender<StageStatus>,
@@ -110,6 +113,9 @@ impl StageDriver {
             while let Some(action) = self.protocol.poll_action(now) {
                 self.perform_action(action);
             }
+            if let Some((encoder, scheduler)) = self.tile_encoder.as_mut().zip(self.protocol.get_scheduler_mut()) {
+                encoder.update_tasks(scheduler, &self.commands);
+            }
             let status = self.protocol.get_status();
             self.status.send_if_modified(|current| std::mem::replace(current, status) != status);
         }
@@ -147,6 +153,12 @@ impl StageDriver {
                 self.protocol.handle_disconnection(id, is_released, now);
             }
             StageCommand::AcceptLeaseReply(query, numbers) => self.protocol.handle_lease_reply(query, &numbers),
+            StageCommand::AcceptTile(id, result) => {
+                if let Some((encoder, scheduler)) = self.tile_encoder.as_mut().zip(self.protocol.get_scheduler_mut()) {
+                    encoder.remove_task(id);
+                    scheduler.handle_encoded_tile(id, result, now);
+                }
+            }
             StageCommand::StorePrefix(scope, tokens) => self
                 .protocol
                 .get_scheduler_mut()

@@ -24,6 +24,7 @@ use crate::{
         protocol::{StageConfig, StageProtocol, StageStatus},
         stage_pages::StagePages,
         statistics::Statistics,
+        tile_encoder::TileEncoder,
     },
 };
 use futures::future::join_all;
@@ -217,6 +218,7 @@ impl StageHost {
             (&chain, &chain.stages[stage_index]),
             (&resources.model, profile),
         );
+        let tile_encoder = TileEncoder::from_resources(&resources, &self.compute);
         let context = ExecutorDriver {
             outbound: outbound.clone(),
             page_writer: pages.writer.clone(),
@@ -250,6 +252,7 @@ impl StageHost {
             inbound: None,
             pages,
             drafter: None,
+            tile_encoder,
             clients: HashMap::new(),
             commands: command_sender.clone(),
             status: status_sender,

@@ -1,22 +1,23 @@
 //! One request's connections to first stages, and what its client has seen.
 
 use crate::{
-    ring::heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
+    ring::heartbeat::{SILENCE_TIMEOUT, read_within},
     routing::{
         open_streams::OpenStream,
         request_server::{RouterMessage, StreamMessage},
         retry_drafts::OutputRecorder,
+        tile_transfer::serve_tiles,
     },
     scheduler::EarlierOutput,
 };
 use futures::FutureExt;
 use layerpool_transport::{Connection, write_message};
 use layerpool_types::{ChainId, GenerationError, GenerationEvent, GenerationRequest, WaitReason};
-use std::{borrow::Cow, convert::Infallible, io};
+use std::{borrow::Cow, io};
 use tokio::{
-    io::{AsyncRead, AsyncWrite},
+    io::AsyncRead,
     sync::{mpsc, watch},
-    time::{Instant, sleep},
+    time::Instant,
 };
 
 /// A request that keeps breaking chains is given up after this many outages without progress.
@@ -99,11 +100,16 @@ impl<'a> Relay<'a> {
             request: Cow::Borrowed(self.request),
             earlier,
         };
-        let client = self.client.clone();
+        let (client, request, (tile_sender, tile_requests)) =
+            (self.client.clone(), self.request, mpsc::unbounded_channel());
+        let write_messages = async {
+            write_message(&mut writer, &message).await?;
+            serve_tiles(&mut writer, &request.images, tile_requests).await
+        };
         let result = tokio::select! {
             () = client.closed() => Ok(Ok(())),
-            Err(error) = write_request(&mut writer, message) => Err(error),
-            result = self.relay_events(chain, &mut reader) => result,
+            result = write_messages => result.map(Err),
+            result = self.relay_events(chain, &mut reader, tile_sender) => result,
         };
         if matches!(result, Ok(Ok(()))) {
             // No await may follow the final event. Without this message, the first stage has to ask.
@@ -134,6 +140,7 @@ impl<'a> Relay<'a> {
         &mut self,
         chain: ChainId,
         reader: &mut (impl AsyncRead + Unpin),
+        tile_requests: mpsc::UnboundedSender<usize>,
     ) -> io::Result<Result<(), GenerationError>> {
         let (mut expected_index, mut start_event) = (0, None);
         let client = self.client.clone();
@@ -141,6 +148,10 @@ impl<'a> Relay<'a> {
             let (index, event) = match read_within(reader, SILENCE_TIMEOUT).await? {
                 StreamMessage::Event { index, event } => (index, event),
                 StreamMessage::Heartbeat => continue,
+                StreamMessage::FetchTile(tile_index) => {
+                    _ = tile_requests.send(tile_index);
+                    continue;
+                }
             };
             if index != expected_index {
                 return Err(io::Error::other(format!("event {index} arrived in place of event {expected_index}")));
@@ -202,17 +213,10 @@ impl<'a> Relay<'a> {
     }
 }
 
-async fn write_request(writer: &mut (impl AsyncWrite + Unpin), message: RouterMessage<'_>) -> io::Result<Infallible> {
-    write_message(writer, &message).await?;
-    loop {
-        sleep(HEARTBEAT_INTERVAL).await;
-        write_message(writer, &RouterMessage::Heartbeat).await?;
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::ring::heartbeat::HEARTBEAT_INTERVAL;
     use crate::routing::{open_streams::OpenStreams, retry_drafts::RetryDrafts};
     use layerpool_types::{ContentHash, SampledToken};
 
@@ -231,7 +235,14 @@ mod tests {
             let mut relay =
                 Relay::new(&request, client, drafts.start_recording(&request), OpenStreams::default().open_stream());
             let (chain, mut reader) = (ChainId { epoch: 1, hash: ContentHash([0; 32]) }, &bytes[..]);
-            assert!(tokio::time::timeout(HEARTBEAT_INTERVAL, relay.relay_events(chain, &mut reader)).await.is_err());
+            assert!(
+                tokio::time::timeout(
+                    HEARTBEAT_INTERVAL,
+                    relay.relay_events(chain, &mut reader, mpsc::unbounded_channel().0)
+                )
+                .await
+                .is_err()
+            );
             let (mut delivered_ids, mut is_started) = (Vec::new(), false);
             while let Ok(event) = events.try_recv() {
                 is_started |= matches!(event, GenerationEvent::Started { .. });

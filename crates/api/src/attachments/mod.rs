@@ -1,0 +1,97 @@
+//! Replaces the images and documents of a request body by text parts, before a protocol parses it. A document becomes
+//! its text, and an image a reference. The files stay in the body, of which no copy is made.
+
+mod images;
+mod page_route;
+mod parts;
+mod reader;
+
+pub use images::RequestImages;
+pub use page_route::extract_document_text;
+pub use parts::{AttachmentList, find_attachments, may_have_attachments};
+pub use reader::FileReader;
+
+use crate::ServedModel;
+use crate::caller::Caller;
+use crate::error::ApiError;
+use axum::body::Bytes;
+use axum::http::StatusCode;
+use parts::{Attachment, Content};
+use serde_json::json;
+use std::sync::Arc;
+
+/// A request body in which every content part is text.
+pub struct ResolvedBody {
+    pub original: Bytes,
+    pub json: Bytes,
+    pub images: RequestImages,
+}
+
+impl AttachmentList {
+    /// `max_text_bytes` limits the resulting JSON.
+    pub async fn resolve_body(
+        self,
+        original: Bytes,
+        max_text_bytes: usize,
+        reader: &Arc<FileReader>,
+        model: &ServedModel,
+        caller: &Caller,
+    ) -> Result<ResolvedBody, ApiError> {
+        let (mut images, reader) =
+            (RequestImages::new(reader.clone()), reader.select_scope(caller, &self.cache_labels));
+        let (mut json, mut offset) = (Vec::new(), 0);
+        let mut byte_count = original.len() - self.attachments.iter().map(|part| part.range.len()).sum::<usize>();
+        check_text_size(byte_count, max_text_bytes)?;
+        for Attachment { range, path, type_name, is_in_result, content } in self.attachments {
+            let build_text_part = |text| json!({"type": "text", "text": text});
+            let part = match (content, model.vision) {
+                (Content::Image { .. }, None) if is_in_result => Ok(json!({"type": type_name})),
+                (Content::Image { .. }, None) => {
+                    let reason = format!("the model {:?} reads only text, and cannot read images", model.name);
+                    return Err(ApiError::from_parameter(&format!("{path}.type"), reason));
+                }
+                (Content::Image { file, is_low_detail }, Some(vision)) => {
+                    async {
+                        let file = file?;
+                        let size = reader.measure_image(&file).await?;
+                        Ok(build_text_part(images.add_image(file, size, &vision, is_low_detail)))
+                    }
+                    .await
+                }
+                (Content::Document { file, header }, _) => {
+                    async {
+                        let text = reader.extract_text(&file?, max_text_bytes).await?;
+                        Ok(build_text_part(parts::format_document(&header, &text)))
+                    }
+                    .await
+                }
+                (Content::Text(text), _) => Ok(build_text_part(text)),
+            };
+            let part = part.or_else(|error| match error {
+                reader::FileError::Refused(reason) if is_in_result => {
+                    Ok(build_text_part(format!("[Content of type {type_name:?} is omitted: {reason}.]")))
+                }
+                error => Err(error.into_api_error(&path)),
+            })?;
+            let part = part.to_string();
+            byte_count += part.len();
+            check_text_size(byte_count, max_text_bytes)?;
+            // Several parts can replace one.
+            json.extend(
+                [if range.is_empty() { b"," } else { &original[offset..range.start] }, part.as_bytes()].concat(),
+            );
+            offset = range.end;
+        }
+        let json = if offset == 0 { original.clone() } else { [&json, &original[offset..]].concat().into() };
+        Ok(ResolvedBody { original, json, images })
+    }
+}
+
+fn check_text_size(byte_count: usize, max_text_bytes: usize) -> Result<(), ApiError> {
+    if byte_count > max_text_bytes {
+        let message =
+            format!("the request body is larger than {max_text_bytes} bytes, with only the text of its attachments");
+        return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message));
+    }
+    Ok(())
+}

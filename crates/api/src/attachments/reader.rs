@@ -1,0 +1,167 @@
+//! Runs media workers within the node's memory budget, and remembers their results, since each follow-up repeats the files.
+
+use crate::caller::Caller;
+use crate::error::ApiError;
+use crate::intake::FairSemaphore;
+use axum::body::Bytes;
+use axum::http::StatusCode;
+use layerpool_grammar::lend_worker_memory;
+use layerpool_media::{MediaError, MediaWorker};
+use layerpool_types::{CacheScope, ContentHash, GridSize, MAX_OPEN_TILE_COUNT};
+use parking_lot::Mutex;
+use std::collections::VecDeque;
+use std::io::Read;
+use std::sync::Arc;
+
+/// A worker that exceeds one of these heap limits is replaced by one with the next, if the budget has that much.
+const HEAP_LIMITS: [usize; 3] = [64 << 20, 256 << 20, 768 << 20];
+const MAX_CACHED_SIZE_COUNT: usize = 4096;
+const MAX_CACHED_TEXT_BYTES: usize = 4 << 20;
+const TEXT_ENTRY_BYTES: usize = 1024;
+
+/// Base64, as the inside of a JSON string.
+#[derive(Clone)]
+pub(super) struct EncodedFile {
+    json: Bytes,
+    pub hash: ContentHash,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub(super) enum FileError {
+    #[error("{0}")]
+    Refused(String),
+    /// Retrying later can help.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl FileError {
+    pub fn into_api_error(self, parameter: &str) -> ApiError {
+        let error = ApiError::from_parameter(parameter, &self);
+        match self {
+            Self::Refused(_) => error,
+            Self::Unavailable(_) => ApiError { status: StatusCode::SERVICE_UNAVAILABLE, code: "unavailable", ..error },
+        }
+    }
+}
+
+impl EncodedFile {
+    pub fn new(json: Bytes) -> Self {
+        Self { hash: ContentHash::hash_bytes(&json), json }
+    }
+
+    /// Blocks.
+    pub fn run_worker<T>(&self, run_task: impl Fn(MediaWorker) -> Result<T, MediaError>) -> Result<T, FileError> {
+        let unescape_json = || serde_json::from_reader::<_, String>(b"\"".chain(&self.json[..]).chain(&b"\""[..]));
+        let unescaped = self.json.contains(&b'\\').then(unescape_json).transpose();
+        let unescaped = unescaped.map_err(|error| FileError::Refused(format!("the data is not base64: {error}")))?;
+        let base64_file = unescaped.as_ref().map_or(&self.json[..], String::as_bytes);
+        let run_with_heap = |bytes| {
+            lend_worker_memory(bytes, |heap_limit_bytes| run_task(MediaWorker { base64_file, heap_limit_bytes }))
+        };
+        let mut result = run_with_heap(HEAP_LIMITS[0]);
+        for limits in HEAP_LIMITS.windows(2) {
+            if matches!(result, Err(MediaError::HeapLimit(bytes)) if bytes == limits[0]) {
+                result = run_with_heap(limits[1]);
+            }
+        }
+        result.map_err(|error| match error {
+            MediaError::Invalid(reason) => FileError::Refused(reason),
+            MediaError::HeapLimit(_) => FileError::Refused(format!("{error}, which is all that this node can give it")),
+            MediaError::WorkerUnavailable(_) => FileError::Unavailable(error.to_string()),
+        })
+    }
+}
+
+pub(super) struct RecentValues<T> {
+    /// Least recently used first.
+    entries: Mutex<VecDeque<(ContentHash, T)>>,
+    max_size: usize,
+    get_size: fn(&T) -> usize,
+}
+
+impl<T: Clone> RecentValues<T> {
+    fn new(max_size: usize, get_size: fn(&T) -> usize) -> Self {
+        Self { entries: Mutex::default(), max_size, get_size }
+    }
+
+    pub fn remove_value(&self, key: ContentHash) {
+        self.entries.lock().retain(|entry| entry.0 != key);
+    }
+
+    pub fn find_value(&self, key: ContentHash) -> Option<T> {
+        let mut entries = self.entries.lock();
+        let entry = entries.iter().rposition(|entry| entry.0 == key).and_then(|index| entries.remove(index))?;
+        entries.push_back(entry.clone());
+        Some(entry.1)
+    }
+
+    pub fn insert_value(&self, key: ContentHash, value: T) {
+        let mut entries = self.entries.lock();
+        entries.push_back((key, value));
+        let mut size: usize = entries.iter().map(|(_, value)| (self.get_size)(value)).sum();
+        while let Some((_, value)) = entries.pop_front_if(|_| size > self.max_size) {
+            size -= (self.get_size)(&value);
+        }
+    }
+}
+
+pub struct FileReader {
+    semaphore: FairSemaphore,
+    sizes: RecentValues<GridSize>,
+    texts: RecentValues<Arc<str>>,
+    /// Of the images whose tiles a first stage is fetching.
+    pub(super) pixels: RecentValues<Bytes>,
+}
+
+impl Default for FileReader {
+    fn default() -> Self {
+        Self {
+            semaphore: FairSemaphore::new(2, 1),
+            sizes: RecentValues::new(MAX_CACHED_SIZE_COUNT, |_| 1),
+            texts: RecentValues::new(MAX_CACHED_TEXT_BYTES, |text| TEXT_ENTRY_BYTES + text.len()),
+            pixels: RecentValues::new(MAX_OPEN_TILE_COUNT, |_| 1),
+        }
+    }
+}
+
+impl FileReader {
+    pub(super) fn select_scope(&self, caller: &Caller, cache_labels: &[Option<String>]) -> ScopedReader<'_> {
+        ScopedReader { reader: self, queue_key: caller.get_queue_key(), scope: caller.derive_cache_scope(cache_labels) }
+    }
+}
+
+/// Shares no result with other scopes, since the response time would reveal their files.
+pub(super) struct ScopedReader<'a> {
+    reader: &'a FileReader,
+    queue_key: u64,
+    scope: CacheScope,
+}
+
+impl ScopedReader<'_> {
+    pub async fn measure_image(&self, file: &EncodedFile) -> Result<GridSize, FileError> {
+        self.read_file(file, &self.reader.sizes, |worker| worker.measure_image()).await
+    }
+
+    pub async fn extract_text(&self, file: &EncodedFile, max_text_bytes: usize) -> Result<Arc<str>, FileError> {
+        let run_task = move |worker: MediaWorker| worker.extract_text(max_text_bytes).map(Arc::from);
+        self.read_file(file, &self.reader.texts, run_task).await
+    }
+
+    async fn read_file<T: Clone + Send + 'static>(
+        &self,
+        file: &EncodedFile,
+        cache: &RecentValues<T>,
+        run_task: impl Fn(MediaWorker) -> Result<T, MediaError> + Send + 'static,
+    ) -> Result<T, FileError> {
+        let (key, file) = (ContentHash::hash_value(&(self.scope, file.hash)), file.clone());
+        if let Some(value) = cache.find_value(key) {
+            return Ok(value);
+        }
+        let permits = self.reader.semaphore.acquire_permits(self.queue_key).await;
+        let task = tokio::task::spawn_blocking(move || (file.run_worker(run_task), permits).0);
+        let value = task.await.map_err(|error| FileError::Unavailable(error.to_string()))??;
+        cache.insert_value(key, value.clone());
+        Ok(value)
+    }
+}

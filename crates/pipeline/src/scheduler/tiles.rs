@@ -1,0 +1,110 @@
+//! A session issues the rows of an image's tile only once that is encoded. Cached tiles are never opened, so their pixels
+//! stay on the client's node.
+
+use super::{RequestId, Scheduler, prefix_cache::PAGE_LENGTH, session::Session};
+use layerpool_engine::ImageRows;
+use layerpool_types::{
+    ContentHash, GenerationError, GenerationEvent, MAX_OPEN_TILE_COUNT, PromptImages, TILE_END_COUNT,
+};
+use std::{collections::VecDeque, sync::Arc, time::Instant};
+
+/// A request, and the index of one of its tiles.
+pub type TileId = (RequestId, usize);
+
+/// The next tile of a session.
+pub(super) struct OpenTile {
+    index: usize,
+    /// `None` until it is encoded.
+    rows: Option<Arc<Vec<f32>>>,
+}
+
+/// The last rows of recent prompts' last tiles, oldest first. A cached prefix can end at a page boundary shortly before
+/// the end of an image, as it always does for a model with state, and a follow-up would then encode that tile again.
+pub(super) type TileEnds = VecDeque<(ContentHash, Arc<Vec<f32>>)>;
+
+impl Session {
+    fn hash_tile(&self, index: usize) -> ContentHash {
+        let end_position = self.request.images.tiles[index].get_positions().end;
+        ContentHash::hash_value(&(self.request.cache_scope, &self.request.prompt[..end_position]))
+    }
+
+    fn get_encoded_tile(&self) -> Option<(usize, Arc<Vec<f32>>)> {
+        self.open_tile.as_ref().and_then(|tile| Some((tile.index, tile.rows.clone()?)))
+    }
+
+    /// The rows between the issued ones and the first that is not encoded.
+    pub(super) fn count_encoded_rows(&self) -> u32 {
+        let Some(index) = self.request.images.find_next_tile(self.issued_count) else { return u32::MAX };
+        let is_encoded = self.get_encoded_tile().is_some_and(|(encoded_index, _)| encoded_index == index);
+        let tile = self.request.images.tiles.get(index + usize::from(is_encoded));
+        tile.map_or(u32::MAX, |tile| tile.start_position.saturating_sub(self.issued_count) as u32)
+    }
+
+    pub(super) fn build_image_rows(&self) -> Option<Box<ImageRows>> {
+        let tiles = &self.request.images.tiles;
+        (!tiles.is_empty()).then(|| Box::new(ImageRows { tiles: tiles.clone(), encoded_tile: self.get_encoded_tile() }))
+    }
+}
+
+impl Scheduler {
+    /// The tiles for which `handle_encoded_tile` is expected.
+    pub fn list_awaited_tiles(&self) -> impl Iterator<Item = (TileId, &PromptImages)> + Clone {
+        self.slots.iter().flatten().filter_map(|session| {
+            let tile = session.open_tile.as_ref().filter(|tile| tile.rows.is_none())?;
+            Some(((session.stream.id, tile.index), &session.request.images))
+        })
+    }
+
+    pub fn handle_encoded_tile(
+        &mut self,
+        (id, index): TileId,
+        result: Result<Vec<f32>, GenerationError>,
+        now: Instant,
+    ) {
+        let awaits_tile = |session: &&mut Session| {
+            session.stream.id == id && session.open_tile.as_ref().is_some_and(|tile| tile.index == index)
+        };
+        let Some(session) = self.slots.iter_mut().flatten().find(awaits_tile) else { return };
+        match result {
+            Ok(rows) => {
+                if let [last_tile] = session.request.images.tiles[index..] {
+                    let end_length = rows.len() / last_tile.size.get_area() * PAGE_LENGTH;
+                    let end = Arc::new(rows[rows.len().saturating_sub(end_length)..].to_vec());
+                    self.tile_ends.drain(..self.tile_ends.len().saturating_sub(TILE_END_COUNT - 1));
+                    self.tile_ends.push_back((session.hash_tile(index), end));
+                }
+                session.open_tile = Some(OpenTile { index, rows: Some(Arc::new(rows)) });
+                self.issue_rows(now);
+            }
+            Err(error) => {
+                self.emit_event(id, GenerationEvent::Failed(error));
+                self.handle_cancellation(id, now);
+            }
+        }
+    }
+
+    /// Closes the tiles that are issued, and opens the next ones. Older sessions go first, so that the clients' nodes
+    /// keep few images decoded.
+    pub(super) fn open_tiles(&mut self) {
+        let (mut waiting, mut free_count) = (Vec::new(), MAX_OPEN_TILE_COUNT);
+        for session in self.slots.iter_mut().flatten() {
+            let (images, max_position) =
+                (&session.request.images, session.issued_count + self.config.window_rows as usize);
+            let is_due = |&index: &usize| session.is_running() && images.tiles[index].start_position <= max_position;
+            let next_index = images.find_next_tile(session.issued_count).filter(is_due);
+            session.open_tile.take_if(|tile| Some(tile.index) != next_index);
+            match session.open_tile {
+                Some(_) => free_count -= 1,
+                None => waiting.extend(next_index.map(|index| (session, index))),
+            }
+        }
+        waiting.sort_by_key(|(session, _)| session.stream.start_time);
+        for (session, index) in waiting.into_iter().take(free_count) {
+            let needs_only_end =
+                session.request.images.tiles[index].get_positions().end <= session.issued_count + PAGE_LENGTH;
+            let hash = needs_only_end.then(|| session.hash_tile(index));
+            let rows = self.tile_ends.iter().find(|end| Some(end.0) == hash).map(|(_, rows)| rows.clone());
+            session.open_tile = Some(OpenTile { index, rows });
+        }
+    }
+}

@@ -1,0 +1,59 @@
+# Images and documents in chats
+
+An image or a PDF in a chat got a 400. Three properties had to survive: cached KV is named by content, decode rows never
+wait long, and a node's memory is bounded. Times are from a busy 32-core AMD EPYC (Zen 5) machine, on exclusive cores.
+
+## An image's identity
+
+The prefix cache, page keys, snapshots, retry drafts and routing estimates are all functions of the prompt's tokens, and
+two images have the same tokens.
+
+| Option | Outcome |
+| --- | --- |
+| A list of hashes beside the tokens | Not built. Every cache must remember to use it, and one that forgets gives a wrong answer silently |
+| 31 bits of the hash as each image token | Not built. A prefix can end after the image's first row, which then rests on 31 bits. Captioning 100,000 images against 200 cached ones would share a wrong row with a probability of 1% |
+| **13 bits above the id, from four tokens before the image** | The first row rests on 65 bits. No cache changed. Code that forgets the mask gets a token outside the vocabulary, which is an error |
+
+The first version gave every model's tokens 19 bits. An existing test serves a vocabulary of 720,896, so a flag now marks the tagged tokens, and only vision models have a limit.
+
+The hash covers the file, the plan of its tiles and `PIXEL_VERSION`, so a follow-up needs no decoding. A golden test says when that version must change.
+
+A model with state resumes only at page boundaries, and after a short question the last boundary is inside the image.
+The first stage therefore keeps the last 64 encoded rows of 16 recent tiles.
+
+## Getting pixels to the first stage
+
+SmolVLM makes 13 tiles of a photograph: 10 MB of pixels, against 4 MB for a message and 20 MB for a chain's whole queue.
+Sending files with the request would repeat every image in every turn. Instead the first stage asks for one tile when its rows are due,
+over the request's connection. That also serves preemption and standby chains with no further code. The cost is a second decoding, after the one that validates the file.
+
+## The encoder
+
+- The tower's tensors are in the embedding shard, so the planner, the store and standbys needed no change. A last stage with a prediction layer
+  holds that shard too, and wastes the tower's memory.
+- A background coroutine, as for prompts, was rejected: those form a stack, so a tile would suspend other prompts for seconds. A pass is instead
+  a cursor over (layer, phase, 48 rows per thread), and gets as much time as the stages' steps took.
+- Keys and transposed values are packed as `f32` matrices, so attention uses the weights' kernel. The decoder's kernels need head widths that are multiples of 16, and Qwen's is 72.
+- Qwen's three RoPE positions travel in each activation row as lags behind its index, so frames and pages are unchanged.
+
+The largest error among the ten most likely tokens' log-probabilities, over 12 greedy tokens, against Transformers 5.27 in `f32`
+(`crates/model/tools/compare_encoders.py`; one run each, four cores):
+
+| Model | Prompt tokens | Error | Reference | Transformers |
+| --- | --- | --- | --- | --- |
+| SmolVLM-256M, real weights | 344 | 0.0046 | 5.2 s | 9.5 s |
+| SmolVLM-256M, real weights | 874 | 0.0035 | 12.6 s | 26.3 s |
+| Idefics3, random, eight orientations | 122 to 514 | 0.0091 | | |
+| Qwen3.5, random, safetensors and `mmproj` | 111 to 1,053 | 0.0001 | | |
+
+Qwen3.5's real weights were not available and are untested. The comparison found one defect: the reference applied the lags to
+prompt rows only. Its first token had an error of 0.0001, and later ones up to 1.0.
+
+## Decoders
+
+- `image` decodes PNG and WebP. Its JPEG path selects SIMD code by CPU and fills in a truncated file, so `zune-jpeg` is called directly, scalar and strict.
+- Its filters call the platform's sine, so scaling is our own 80 lines, with Pillow's fixed-point arithmetic.
+- For PDFs, `pdf-extract` is one call, but has 100 lines that panic or unwrap. `hayro-interpret` is actively maintained and handles Type 3 and
+  CJK fonts, but yields only positioned glyphs, which 60 lines join. Only PDFs from Chromium, Pillow and a test's own writer were tried.
+- The decoders grew the debug executable from 46 to 60 MB, and a test of the fixed overhead began to fail at 68.4 to 73 MB, because half of
+  that peak is mapped code. Building a vocabulary's table after its merges lowers the other half.
