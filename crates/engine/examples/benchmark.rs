@@ -13,6 +13,9 @@ use rand_chacha::ChaCha8Rng;
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
+/// Of the consecutive batches of a round, the one that ends after this time counts.
+const WARM_UP_DURATION: Duration = Duration::from_millis(40);
+
 #[derive(Parser)]
 struct Options {
     /// A GGUF file, a safetensors directory, hf:OWNER/REPO[:QUANT] or synthetic:PRESET.
@@ -131,14 +134,19 @@ impl Case {
     }
 }
 
-/// Calls `measure_round` for `seconds` and at least three times, and returns the median of its results.
-fn measure_median(seconds: f64, mut measure_round: impl FnMut() -> Result<f64>) -> Result<f64> {
-    let (start_time, mut results) = (Instant::now(), Vec::new());
-    while results.len() < 3 || start_time.elapsed().as_secs_f64() < seconds {
-        results.push(measure_round()?);
+/// Calls `measure_round` for `seconds` and at least three times, and returns the median of each of its results.
+fn measure_medians<const N: usize>(
+    seconds: f64,
+    mut measure_round: impl FnMut() -> Result<[f64; N]>,
+) -> Result<[f64; N]> {
+    let (start_time, mut rounds) = (Instant::now(), Vec::new());
+    while rounds.len() < 3 || start_time.elapsed().as_secs_f64() < seconds {
+        rounds.push(measure_round()?);
     }
-    results.sort_by(f64::total_cmp);
-    Ok(results[results.len() / 2])
+    Ok(std::array::from_fn(|index| {
+        rounds.sort_by(|left, right| left[index].total_cmp(&right[index]));
+        rounds[rounds.len() / 2][index]
+    }))
 }
 
 fn report_sampler(vocabulary_size: usize, random: &mut ChaCha8Rng) -> Result<()> {
@@ -154,10 +162,10 @@ fn report_sampler(vocabulary_size: usize, random: &mut ChaCha8Rng) -> Result<()>
         ("20 logprobs", SamplingParameters { top_logprob_count: Some(20), ..base }),
     ] {
         let mut sampler = Sampler::new(parameters, None);
-        let seconds = measure_median(0.02, || {
+        let [seconds] = measure_medians(0.02, || {
             let start_time = Instant::now();
             black_box(sampler.sample_token(&logits, random.random()));
-            Ok(start_time.elapsed().as_secs_f64())
+            Ok([start_time.elapsed().as_secs_f64()])
         })?;
         print!(" {name} {:.0} us;", seconds * 1e6);
     }
@@ -194,6 +202,14 @@ fn main() -> Result<()> {
     (1..page_count).try_for_each(|page| stage.copy_page(0, page))?;
     let cold_memory = ColdMemory::allocate_memory()?;
 
+    // Two new threads may otherwise share a core for a whole sample. macOS cannot pin a thread.
+    let cores = core_affinity::get_core_ids().unwrap_or_default();
+    let pin_thread = |index| {
+        if let Some(&core) = cores.iter().cycle().nth(index) {
+            core_affinity::set_for_current(core);
+        }
+        Ok(())
+    };
     for &thread_count in &options.threads {
         let create_pool = if options.lowest_priority { ComputePool::with_lowest_priority } else { ComputePool::new };
         let mut pool = create_pool(thread_count, options.kernels)?;
@@ -201,7 +217,7 @@ fn main() -> Result<()> {
             pool.set_spin_duration(Duration::from_micros(microseconds));
         }
         let threads =
-            ThreadGroup { thread_count, sample_duration: Duration::from_millis(10), prepare_thread: &|_| Ok(()) };
+            ThreadGroup { thread_count, sample_duration: Duration::from_millis(10), prepare_thread: &pin_thread };
         let speed = measure_speed(&mut pool, u64::MAX, &[])?.speed;
         println!("{}, {}, {thread_count} threads: {speed:?}", profile.name, options.kernels);
         println!(
@@ -209,16 +225,19 @@ fn main() -> Result<()> {
         );
         for case in &cases {
             let byte_count = case.count_weight_bytes(&profile) + case.count_cache_bytes(&profile);
-            // Other tenants change the bandwidth from second to second, so the best sample beside any batch counts.
-            let (mut bandwidth, mut arithmetic_seconds) = (0.0f64, f64::NAN);
-            let seconds = measure_median(options.seconds, || {
-                bandwidth = bandwidth.max(cold_memory.measure_bandwidth(&threads)?);
-                if options.kernels != Isa::Scalar {
-                    arithmetic_seconds =
-                        arithmetic_seconds.min(case.measure_arithmetic_seconds(&profile, options.kernels, &threads)?);
+            // Other tenants change the limits from second to second, so each round has its own samples of them.
+            let [seconds, memory_share, arithmetic_share] = measure_medians(options.seconds, || {
+                let memory_seconds = byte_count / cold_memory.measure_bandwidth(&threads)?;
+                let arithmetic_seconds = match options.kernels {
+                    Isa::Scalar => f64::NAN,
+                    isa => case.measure_arithmetic_seconds(&profile, isa, &threads)?,
+                };
+                // The first batch also wakes the workers.
+                let (start_time, mut seconds) = (Instant::now(), f64::NAN);
+                while seconds.is_nan() || start_time.elapsed() < WARM_UP_DURATION {
+                    seconds = case.run_batch(&mut stage, &mut pool, random)?;
                 }
-                pool.wake_workers();
-                case.run_batch(&mut stage, &mut pool, random)
+                Ok([seconds, memory_seconds / seconds, arithmetic_seconds / seconds])
             })?;
             println!(
                 "{:8} {:5} {:6} {:9.1} {:9.1} {:6.1} {:9.0}% {:6.0} {:13.0}%  {:.2}",
@@ -228,9 +247,9 @@ fn main() -> Result<()> {
                 (case.session_count * case.row_count) as f64 / seconds,
                 seconds * 1e6 / profile.layers.len() as f64,
                 byte_count / seconds / 1e9,
-                100.0 * byte_count / seconds / bandwidth,
+                100.0 * memory_share,
                 (case.count_matrix_operations(&profile) + case.count_attention_operations(&profile)) / seconds / 1e9,
-                100.0 * arithmetic_seconds / seconds,
+                100.0 * arithmetic_share,
                 case.predict_seconds(&profile, &speed) / seconds,
             );
         }
