@@ -235,7 +235,8 @@ def convert_to_gguf(converter_path: Path, directory: Path) -> Path:
     )
     output_path = directory / "model.gguf"
     arguments = [str(converter_path), str(directory), "--outtype", "f32", "--outfile", str(output_path)]
-    if "qwen3_5" in (directory / "config.json").read_text():
+    config_text = (directory / "config.json").read_text()
+    if "qwen3_5" in config_text and "mtp_num_hidden_layers" not in config_text:
         # Transformers saves no prediction layer, which the converter otherwise requires.
         arguments.append("--no-mtp")
     subprocess.run([sys.executable, "-c", script, *arguments], check=True)

@@ -7,6 +7,7 @@ use crate::{
     forced::{build_forced_layout, check_budgets},
     improvement::ImprovementSearch,
     is_over_budget, list_hops,
+    prediction::decide_prediction_layer,
     repair::RepairGoal,
     replicas::{refine_replicas, search_plan},
     restoration::propose_restoration,
@@ -86,7 +87,8 @@ impl Planner {
             (self.cache, self.incomplete_since_ms) = (None, None);
             return match check_sources(inputs) {
                 Err(error) => Decision { error: Some(error), ..Decision::default() },
-                Ok(()) => self.improvement.decide_improvement(state, now_ms, inputs),
+                Ok(()) => decide_prediction_layer(state, now_ms, inputs)
+                    .unwrap_or_else(|| self.improvement.decide_improvement(state, now_ms, inputs)),
             };
         }
         self.improvement.discard_candidate();

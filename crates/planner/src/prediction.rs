@@ -1,6 +1,9 @@
 //! Whether a chain gets the model's prediction layer. It only adds speed, so no slot or repair is given up for it.
 
-use crate::{ChainLayout, Pool, compute_prediction_memory, context::Context, sum_assigned_bytes};
+use crate::{
+    ChainLayout, ChangeKind, CurrentChain, Decision, Inputs, PolicyState, Pool, compute_prediction_memory,
+    context::Context, get_usable_bytes, penalty::IMPROVEMENT_PENALTY_LIMIT, policy::Proposal, sum_assigned_bytes,
+};
 use layerpool_types::ShardKey;
 
 /// A plan without room for the layer must be this much faster, which it is where that room takes a slow machine.
@@ -50,4 +53,27 @@ impl Context<'_> {
         context.reserves_prediction_layer = true;
         search(&context).filter(|layouts| self.sum_throughput(layouts) >= min_throughput).or(plain)
     }
+}
+
+/// Gives the layer to an intact chain that has room for it where it is, as after the shard's first announcement.
+pub(crate) fn decide_prediction_layer(state: &PolicyState, now_ms: u64, inputs: Inputs) -> Option<Decision> {
+    let propose_change = |(index, CurrentChain { chain, .. }): (usize, &CurrentChain)| {
+        let stage = chain.stages.last().filter(|stage| !stage.has_prediction_layer)?;
+        let added = compute_prediction_memory(
+            &inputs.workload.profile,
+            stage.first_layer,
+            chain.slot_count,
+            chain.context_tokens,
+        )?;
+        let needed_bytes = sum_assigned_bytes(&chain.stages, stage.node) + added.get_total_bytes();
+        // These conditions are far cheaper than a context.
+        let may_fit = needed_bytes <= get_usable_bytes(inputs.pool.nodes.get(&stage.node)?.budget_bytes)
+            && state.get_node_penalty(stage.node, now_ms) < IMPROVEMENT_PENALTY_LIMIT
+            && inputs.pool.has_prediction_shard();
+        let context = may_fit.then(|| Context::new(state, now_ms, inputs))?;
+        let (added, reason) =
+            (vec![context.add_prediction_layer(&chain.into())?], "added the prediction layer".to_owned());
+        Some(Proposal { kind: ChangeKind::Improvement, replaced: vec![index], added, reason }.into_change(&context))
+    };
+    Some(Decision { changes: vec![inputs.chains.iter().enumerate().find_map(propose_change)?], ..Decision::default() })
 }

@@ -26,11 +26,15 @@ fn layer_is_planned_wherever_room_can_be_made_and_no_slot_is_given_up_for_it() {
 }
 
 #[test]
-fn pending_chain_continues_without_the_layer_once_its_last_copy_is_lost() {
+fn chain_does_without_the_layer_exactly_while_no_machine_has_it() {
     let mut simulation = build_pair([1 << 30, 8 << 30]);
     simulation.run_seconds(10);
     assert!(simulation.chains[0].chain.has_prediction_layer() && simulation.chains[0].phase == ChainPhase::Pending);
     simulation.pool.nodes.values_mut().for_each(|node| _ = node.shards.remove(&ShardKey::Prediction));
     simulation.run_until_active();
     assert!(!simulation.chains[0].chain.has_prediction_layer());
+    simulation.get_node_mut("fast-0").shards.insert(ShardKey::Prediction);
+    simulation.run_seconds(1000);
+    assert!(simulation.chains[0].chain.has_prediction_layer());
+    assert_eq!(simulation.history.len(), 3);
 }
