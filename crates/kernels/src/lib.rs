@@ -48,7 +48,7 @@ pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, choose_block_strid
 pub use isa::{Isa, IsaError};
 pub use matrix::{GROUP_ROWS, MatrixShape, multiply_matrix};
 pub use output::OutputRows;
-pub use prefetch::{CACHE_LINE_BYTES, prefetch_lines};
+pub use prefetch::{CACHE_LINE_BYTES, CacheLevel, prefetch_lines};
 pub use rope::{RopeStyle, apply_rope, fill_rope_table};
 pub use self_test::{SelfTestError, compute_numerics_fingerprint, run_self_test};
 pub use tensor_type::TensorType;

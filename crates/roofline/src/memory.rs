@@ -2,7 +2,7 @@
 
 use crate::ThreadGroup;
 use anyhow::Result;
-use layerpool_kernels::{CACHE_LINE_BYTES, prefetch_lines};
+use layerpool_kernels::{CACHE_LINE_BYTES, CacheLevel, prefetch_lines};
 use layerpool_platform::HugePageBuffer;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -24,11 +24,11 @@ fn read_lines<const STREAM_COUNT: usize, const PREFETCH_BYTES: usize>(bytes: &[u
     let lines = bytes.as_chunks::<CACHE_LINE_BYTES>().0;
     let stream_length = lines.len() / STREAM_COUNT;
     let streams: [_; STREAM_COUNT] = std::array::from_fn(|index| &lines[index * stream_length..][..stream_length]);
-    let mut checksum = 0;
+    let (mut checksum, level) = (0, CacheLevel::get_fastest());
     for index in 0..stream_length {
         for stream in streams {
             let line = &stream[index];
-            prefetch_lines(line.as_ptr().wrapping_add(PREFETCH_BYTES), 0..usize::from(PREFETCH_BYTES > 0));
+            prefetch_lines(level, line.as_ptr().wrapping_add(PREFETCH_BYTES), 0..usize::from(PREFETCH_BYTES > 0));
             checksum ^= line[0];
         }
     }

@@ -3,7 +3,7 @@
 //! Between two phases, completion, the caller's serial step and the new tasks each cross between cores, which takes
 //! microseconds in all. Prefetching keeps the memory bus busy meanwhile (`journal/engine-decode.md`).
 
-use layerpool_kernels::{CACHE_LINE_BYTES, prefetch_lines};
+use layerpool_kernels::{CACHE_LINE_BYTES, CacheLevel, prefetch_lines};
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 const MAX_LOOKAHEAD_RANGES: usize = 6;
@@ -56,7 +56,7 @@ impl LookaheadCursor {
         match self.0.iter_mut().find(|range| range.prefetched_bytes < range.length) {
             Some(range) => {
                 let start = std::ptr::without_provenance(range.address + range.prefetched_bytes);
-                prefetch_lines(start, 0..LINES_PER_POLL);
+                prefetch_lines(CacheLevel::get_fastest(), start, 0..LINES_PER_POLL);
                 range.prefetched_bytes += LINES_PER_POLL * CACHE_LINE_BYTES;
             }
             None => std::hint::spin_loop(),

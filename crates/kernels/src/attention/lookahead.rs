@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::page::SCALE_BYTES;
 use super::scratch::Scratch;
 use super::{CHUNK_PAGES, CHUNK_POSITIONS, KvPages, PAGE_POSITIONS};
-use crate::prefetch::{CACHE_LINE_BYTES, Prefetcher, prefetch_lines};
+use crate::prefetch::{CACHE_LINE_BYTES, CacheLevel, Prefetcher, prefetch_lines};
 
 /// Prefetched at once at the start. A longer burst is slower.
 const START_BYTES: usize = 4096;
@@ -85,7 +85,7 @@ impl<'a> Lookahead<'a> {
             lookahead.queue_chunk(stream, chunk, 1);
         } else {
             for page in stream.list_pages(chunk) {
-                prefetch_lines(page.as_ptr(), 0..SCALE_BYTES / CACHE_LINE_BYTES);
+                prefetch_lines(CacheLevel::get_fastest(), page.as_ptr(), 0..SCALE_BYTES / CACHE_LINE_BYTES);
                 lookahead.queue_region(&page[SCALE_BYTES..shape.get_value_offset(0)]);
             }
             stream.list_pages(chunk).for_each(|page| lookahead.queue_region(&page[shape.get_value_offset(0)..]));
@@ -174,5 +174,9 @@ impl<'a> Lookahead<'a> {
 
 #[inline(always)]
 fn prefetch_addresses(addresses: Range<usize>) {
-    prefetch_lines(std::ptr::without_provenance(addresses.start), 0..addresses.len().div_ceil(CACHE_LINE_BYTES));
+    prefetch_lines(
+        CacheLevel::get_fastest(),
+        std::ptr::without_provenance(addresses.start),
+        0..addresses.len().div_ceil(CACHE_LINE_BYTES),
+    );
 }

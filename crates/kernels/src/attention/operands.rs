@@ -38,11 +38,15 @@ impl<S: Simd> Operands<S> for KeyOperands<'_> {
     ) -> [[S::Floats; VECTORS]; ROWS] {
         assert!(!self.steps.is_empty() && tile.first_row <= TILE_QUERIES - ROWS);
         let (keys, mut sums) = (self.panels[tile.product - self.first_slot], [[Zeroable::zeroed(); VECTORS]; ROWS]);
-        let prefetcher = &mut lookahead.take_steps(self.steps.len(), count_step_lines::<S, VECTORS>());
-        for (step, lines) in self.steps.iter().zip(tile.list_steps(keys, self.steps.len())) {
-            let rows = &step[tile.first_row..][..ROWS];
-            tile.add_step(simd, |row| &rows[row], lines, prefetcher, &mut sums);
-        }
+        lookahead.take_steps(self.steps.len(), count_step_lines::<S, VECTORS>()).run_at_fastest_level(
+            #[inline(always)]
+            |prefetcher| {
+                for (step, lines) in self.steps.iter().zip(tile.list_steps(keys, self.steps.len())) {
+                    let rows = &step[tile.first_row..][..ROWS];
+                    tile.add_step(simd, |row| &rows[row], lines, prefetcher, &mut sums);
+                }
+            },
+        );
         finish_sums(simd, sums)
     }
 }
@@ -71,10 +75,14 @@ impl<S: Simd> Operands<S> for ValueOperands<'_> {
     ) -> [[S::Floats; VECTORS]; ROWS] {
         let (rows, mut sums) = (&self.weights[tile.first_row..][..ROWS], [[Zeroable::zeroed(); VECTORS]; ROWS]);
         for (slot, panel) in (0..CHUNK_PAGES).zip(self.panels) {
-            let prefetcher = &mut lookahead.take_steps(PAGE_STEPS, count_step_lines::<S, VECTORS>());
-            for (step, lines) in (0..PAGE_STEPS).zip(tile.list_steps(panel, PAGE_STEPS)) {
-                tile.add_step(simd, |row| &rows[row][slot][step], lines, prefetcher, &mut sums);
-            }
+            lookahead.take_steps(PAGE_STEPS, count_step_lines::<S, VECTORS>()).run_at_fastest_level(
+                #[inline(always)]
+                |prefetcher| {
+                    for (step, lines) in (0..PAGE_STEPS).zip(tile.list_steps(panel, PAGE_STEPS)) {
+                        tile.add_step(simd, |row| &rows[row][slot][step], lines, prefetcher, &mut sums);
+                    }
+                },
+            );
         }
         finish_sums(simd, sums)
     }

@@ -11,7 +11,7 @@ use super::segment::{UnpackedSegment, visit_segments};
 use super::tiles::{Product, RowSums, TileKernel};
 use crate::block_format::{BlockFormat, MAX_BLOCK_COLUMNS};
 use crate::input::InputRows;
-use crate::prefetch::{Prefetcher, prefetch_lines};
+use crate::prefetch::{CacheLevel, Prefetcher, prefetch_lines};
 use crate::simd::{MAX_LANES, Simd};
 use crate::tiling::{Aligned, split_evenly, with_constant_rows, zero_prefix};
 use crate::{INPUT_BLOCK_COLUMNS, InputBlock};
@@ -147,7 +147,7 @@ impl Strip<'_> {
         simd.call_compiled(
             #[inline(always)]
             move || {
-                let (mut prefetcher, mut blocks) = (*shared_prefetcher, [&[][..]; ROWS]);
+                let (mut prefetcher, mut blocks) = (shared_prefetcher.with_level(CacheLevel::First), [&[][..]; ROWS]);
                 for row in 0..ROWS {
                     blocks[row] = &rows[row][self.first_segment..][..self.segments.len()];
                 }
@@ -156,7 +156,11 @@ impl Strip<'_> {
                     for row in 0..ROWS {
                         inputs[row] = &blocks[row][index];
                         // A pass has more rows than the CPU prefetches by itself.
-                        prefetch_lines(std::ptr::from_ref(inputs[row]).wrapping_add(STRIP_SEGMENTS).cast(), 0..1);
+                        prefetch_lines(
+                            CacheLevel::First,
+                            std::ptr::from_ref(inputs[row]).wrapping_add(STRIP_SEGMENTS).cast(),
+                            0..1,
+                        );
                     }
                     add_segment::<S, TYPE, ROWS, MIN_UNPACKED_TILE_COUNT>(simd, segment, inputs, sums, &mut prefetcher);
                 }

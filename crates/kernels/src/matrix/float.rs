@@ -5,7 +5,7 @@ use super::GROUP_ROWS;
 use super::tiles::{RowSums, TileKernel};
 use crate::TensorType;
 use crate::block_format::load_floats;
-use crate::prefetch::Prefetcher;
+use crate::prefetch::{CacheLevel, Prefetcher};
 use crate::simd::Simd;
 use crate::tiling::REGISTER_TILE_ROWS;
 
@@ -67,7 +67,7 @@ fn add_products<S: Simd, const TYPE: u32, const ROWS: usize, const VECTORS: usiz
             let value_bytes = const { get_value_bytes(TYPE) };
             let (column_bytes, tile_width) = (GROUP_ROWS * value_bytes, VECTORS * S::LANES);
             let strip_columns = if tile_width == GROUP_ROWS { group.len() / column_bytes } else { STRIP_COLUMNS };
-            let mut prefetcher = *shared_prefetcher;
+            let mut prefetcher = shared_prefetcher.with_level(CacheLevel::First);
             for (strip_index, strip) in group.chunks(strip_columns * column_bytes).enumerate() {
                 let column_count = strip.len() / column_bytes;
                 let mut inputs = rows;

@@ -18,7 +18,7 @@ use super::GROUP_ROWS;
 use super::segment::{Factor, Segment, visit_segments};
 use super::tiles::{RowSums, TileKernel};
 use crate::block_format::BlockFormat;
-use crate::prefetch::Prefetcher;
+use crate::prefetch::{CacheLevel, Prefetcher};
 use crate::simd::{MAX_LANES, Simd, read_prefix, unroll_eight};
 use crate::tiling::{Aligned, REGISTER_TILE_ROWS};
 use crate::{INPUT_BLOCK_COLUMNS, InputBlock};
@@ -32,6 +32,10 @@ pub const NARROW_TILE_ROWS: usize = 5;
 struct PartScales<S: Simd> {
     scale: S::Floats,
     minimum: S::Floats,
+}
+
+pub const fn has_byte_codes(type_id: u32) -> bool {
+    BlockFormat::from_ggml_id(type_id).stored_bits == 8
 }
 
 pub struct QuantizedKernel<const TYPE: u32>;
@@ -51,7 +55,27 @@ impl<S: Simd, const TYPE: u32> TileKernel<S> for QuantizedKernel<TYPE> {
         rows: [&[InputBlock]; ROWS],
         prefetcher: &mut Prefetcher,
     ) -> [RowSums; ROWS] {
-        add_blocks::<S, TYPE, ROWS, 1>(simd, group, rows, [[0.0; GROUP_ROWS]; ROWS], prefetcher)
+        /// Reduces the prefetches of a segment to one.
+        const SPARSE: usize = INPUT_BLOCK_COLUMNS;
+        let sums = [[0.0; GROUP_ROWS]; ROWS];
+        // Arithmetic limits the other tiles, or no CPU with their instruction set needs another level.
+        if const { S::LANES < MAX_LANES && !(S::HAS_NARROW_PRODUCTS && (ROWS <= 2 || has_byte_codes(TYPE))) } {
+            return prefetcher.run_at_level(
+                CacheLevel::First,
+                #[inline(always)]
+                |prefetcher| add_blocks::<S, TYPE, ROWS, 1>(simd, group, rows, sums, prefetcher),
+            );
+        }
+        prefetcher.run_at_fastest_level(
+            #[inline(always)]
+            |prefetcher| {
+                // So short a loop reads faster through the CPU's own prefetcher.
+                if const { ROWS == 1 && has_byte_codes(TYPE) } && prefetcher.get_level() == CacheLevel::Second {
+                    return add_blocks::<S, TYPE, ROWS, SPARSE>(simd, group, rows, sums, prefetcher);
+                }
+                add_blocks::<S, TYPE, ROWS, 1>(simd, group, rows, sums, prefetcher)
+            },
+        )
     }
 }
 

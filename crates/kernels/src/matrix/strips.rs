@@ -6,7 +6,7 @@
 use std::mem::MaybeUninit;
 use std::ops::Range;
 
-use super::quantized::{QuantizedKernel, add_blocks};
+use super::quantized::{QuantizedKernel, add_blocks, has_byte_codes};
 use super::tiles::{Group, Product, RowSums, TileKernel};
 use super::{GROUP_ROWS, MatrixShape};
 use crate::block_format::BlockFormat;
@@ -24,7 +24,7 @@ const SHORT_STRIP_BLOCKS: usize = 16;
 const LONG_STRIP_BLOCKS: usize = 96;
 
 pub const fn supports_type<S: Simd, const TYPE: u32>() -> bool {
-    S::LANES == MAX_LANES && BlockFormat::from_ggml_id(TYPE).stored_bits == 8
+    S::LANES == MAX_LANES && has_byte_codes(TYPE)
 }
 
 /// A narrower group stays in the first-level cache as a whole.
@@ -91,7 +91,12 @@ impl GroupProduct<'_, '_> {
                     tile_sums.copy_from_slice(&sums[first_row..][..ROWS]);
                 }
                 let (weights, prefetcher) = (&group.bytes[bytes], &mut group.prefetcher);
-                let tile_sums = add_blocks::<S, TYPE, ROWS, MIN_TILE_COUNT>(simd, weights, rows, tile_sums, prefetcher);
+                let tile_sums = prefetcher.run_at_fastest_level(
+                    #[inline(always)]
+                    |prefetcher| {
+                        add_blocks::<S, TYPE, ROWS, MIN_TILE_COUNT>(simd, weights, rows, tile_sums, prefetcher)
+                    },
+                );
                 if is_last {
                     group.write_tile(output, first_row, tile_sums);
                 } else {
