@@ -1,6 +1,6 @@
 //! The draft model in `/cluster/status`.
 
-use layerpool_types::format_size;
+use layerpool_types::{StageMemory, format_size};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -19,7 +19,8 @@ pub struct DraftStatus {
 pub struct DrafterStatus {
     pub node: String,
     pub state: DrafterState,
-    /// Weights, cache and scratch.
+    pub memory: StageMemory,
+    /// The sum of `memory`.
     pub memory_bytes: u64,
     /// For all of its conversations together.
     pub cache_tokens: u32,

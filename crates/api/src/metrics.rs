@@ -8,8 +8,12 @@ use axum::Extension;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use layerpool_types::CacheStatus;
-use prometheus_client::metrics::{counter::ConstCounter, gauge::ConstGauge};
+use layerpool_types::{ByDrafter, CacheStatus, DrafterKind, PredictionCounts};
+use prometheus_client::metrics::{
+    counter::{ConstCounter, Counter},
+    family::Family,
+    gauge::ConstGauge,
+};
 use prometheus_client::registry::Registry;
 use std::sync::Arc;
 
@@ -55,6 +59,8 @@ pub async fn get_metrics(
         ("cache_damaged_files", "Page files that failed verification", cache.damaged_file_count),
         ("busy_nanoseconds", "Time that this node has computed", pipeline.busy_nanoseconds),
         ("draft_model_nanoseconds", "The part of it in the draft model", pipeline.draft_model_nanoseconds),
+        ("accepted_work_nanoseconds", "The part in accepted speculative works", pipeline.accepted_work_nanoseconds),
+        ("dropped_work_nanoseconds", "The part in dropped speculative works", pipeline.dropped_work_nanoseconds),
         ("decode_tokens", "Tokens decoded by chains whose first stage is this node", pipeline.decode_token_count),
         ("decode_compute_nanoseconds", "Their time in layers", pipeline.decode_compute_nanoseconds),
         ("decode_queue_nanoseconds", "Their time in queues", pipeline.decode_queue_nanoseconds),
@@ -66,6 +72,7 @@ pub async fn get_metrics(
     for (name, help, value) in counters {
         registry.register(name, help, ConstCounter::new(value));
     }
+    register_predictions(&mut registry, pipeline.drafters);
     if permission.allows_prompt_totals() {
         register_prompt_totals(&mut registry, activity, cache);
     }
@@ -73,6 +80,16 @@ pub async fn get_metrics(
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a String cannot fail");
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
+}
+
+fn register_predictions(registry: &mut Registry, mut drafters: ByDrafter<PredictionCounts>) {
+    let [predicted, matched]: [Family<[(&str, &str); 1], Counter>; 2] = Default::default();
+    for (kind, name) in DrafterKind::ALL {
+        predicted.get_or_create(&[("drafter", name)]).inc_by(drafters.get_value_mut(kind).predicted_tokens);
+        matched.get_or_create(&[("drafter", name)]).inc_by(drafters.get_value_mut(kind).matched_tokens);
+    }
+    registry.register("predicted_tokens", "Decoded tokens for which a drafter had a prediction", predicted);
+    registry.register("matched_tokens", "Those that equalled it", matched);
 }
 
 fn register_prompt_totals(registry: &mut Registry, activity: &Activity, cache: CacheStatus) {

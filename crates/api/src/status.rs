@@ -22,6 +22,8 @@ pub struct ClusterStatus {
     pub voters: Vec<String>,
     pub model: Option<ModelStatus>,
     pub draft: Option<crate::DraftStatus>,
+    /// The share of the last week's predictions, by a draft model or a prediction layer, that were right.
+    pub draft_acceptance: Option<f64>,
     /// Present while some node downloads or hashes a model source.
     pub model_preparation: Option<PreparationStatus>,
     pub members: Vec<MemberStatus>,

@@ -7,6 +7,7 @@ mod prediction;
 mod queue;
 mod sampling;
 mod selection;
+mod speculative_time;
 pub mod speed_meter;
 mod stall_detector;
 #[cfg(test)]
@@ -18,6 +19,7 @@ pub use queue::{Job, JobQueue};
 #[cfg(test)]
 pub use sampling::SAMPLES_REJECTED_WORKS;
 pub use selection::{Batch, BatchLimits, RowCapacity, Step};
+pub use speculative_time::SpeculativeTimes;
 
 use crate::ring::frame::{Audit, Fence, Frame, SessionSetup, Verdict, Work};
 use layerpool_engine::{ComputePool, EngineError, OwnedSegment, Segment, StageModel};
@@ -74,6 +76,7 @@ pub trait ExecutorContext: Send + Sync {
     fn store_work(&self, model: &mut StageModel, fence: Fence, work: &Work);
     fn report_violation(&self, fence: Fence, reason: String);
     fn record_busy_time(&self, duration: Duration);
+    fn record_speculative_times(&self, _times: SpeculativeTimes) {}
 }
 
 /// Work that a correct ring never delivers. It ends the incarnation.
@@ -169,7 +172,10 @@ impl Executor {
                 self.enqueue_job(submission, wake_time).unwrap_or_else(|error| self.report_violation(pool, &error));
             }
             ExecutorCommand::Audit(fence, audit) => self.forward_audit(fence, audit),
-            ExecutorCommand::ApplyVerdict(verdict) => self.queue.apply_verdict(verdict, self.context.get_time()),
+            ExecutorCommand::ApplyVerdict(verdict) => {
+                self.queue.apply_verdict(verdict, self.context.get_time());
+                self.context.record_speculative_times(std::mem::take(&mut self.queue.speculative_times.resolved));
+            }
             ExecutorCommand::Flush(slot) => self.start_flush(slot),
         }
     }

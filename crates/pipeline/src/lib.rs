@@ -24,7 +24,11 @@ pub use stage::protocol::StageStatus;
 
 /// A chain's decisions, which perform no I/O and read no clock, for callers that run them in virtual time.
 pub mod scheduling {
+    pub use crate::draft_model::{
+        DraftCommand,
+        scheduler::{DraftScheduler, DraftStep},
+    };
     pub use crate::executor::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step};
     pub use crate::ring::frame::{Completion, Verdict, Work};
-    pub use crate::scheduler::{Draft, DraftRun, Drafter, Output, RequestId, Scheduler, SchedulerConfig};
+    pub use crate::scheduler::{Draft, DraftRun, Output, RequestId, Scheduler, SchedulerConfig};
 }

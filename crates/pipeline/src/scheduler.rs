@@ -6,6 +6,7 @@ mod admission;
 pub mod batch_sizing;
 mod chunking;
 mod draft_link;
+mod draft_wait;
 mod drafting;
 pub mod fair_queue;
 mod issue;
@@ -24,7 +25,7 @@ mod storage;
 mod tiles;
 mod verdicts;
 
-pub use drafting::{AcceptanceRates, Draft, DraftCosts, DraftDemand, DraftRun, Drafter};
+pub use drafting::{AcceptanceRates, Draft, DraftCosts, DraftDemand, DraftRun};
 pub use progress::PromptCost;
 pub use session::{EarlierOutput, find_finish_reason};
 pub use tiles::TileId;
@@ -37,7 +38,7 @@ use crate::{
         fair_queue::FairQueue,
         prefix_cache::PrefixCache,
     },
-    stage::statistics::DecodeStep,
+    stage::statistics::{DecodeStep, TokenOutcome},
 };
 use chunking::ChunkCost;
 use draft_link::DraftLink;
@@ -171,6 +172,7 @@ pub enum Output {
     /// For the draft model.
     Drafter(RequestId, DraftCommand),
     DecodeStep(DecodeStep),
+    TokenOutcome(TokenOutcome),
     CacheHits(CacheHits),
 }
 
@@ -248,7 +250,7 @@ impl Scheduler {
     }
 
     /// Each later request gets a drafter from `create_drafter`.
-    pub fn add_drafter(&mut self, create_drafter: DrafterFactory) {
+    fn add_drafter(&mut self, create_drafter: DrafterFactory) {
         self.drafter_factories.push(create_drafter);
     }
 
@@ -260,6 +262,7 @@ impl Scheduler {
         run.drafts.truncate(run.drafts.iter().take_while(is_valid).count());
         // Only a retry's drafts are certain.
         run.drafts.iter_mut().for_each(|draft| draft.confidence = draft.confidence.min(1.0_f32.next_down()));
+        session.draft_wait.end_wait(now);
         session.stream.drafts.receive_drafts(kind, &session.request.prompt, run);
         self.issue_rows(now);
     }

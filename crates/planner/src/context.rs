@@ -28,6 +28,8 @@ pub(crate) struct Context<'a> {
     pub is_failure_hypothetical: bool,
     /// The search leaves room for the prediction layer. Otherwise a chain has it only where it happens to fit.
     pub reserves_prediction_layer: bool,
+    /// A chain that leaves no room for the draft model is predicted without drafts. A repair must not weigh that.
+    checks_drafter_room: bool,
     /// Present nodes that the search must do without.
     pub lost_nodes: BTreeSet<NodeId>,
     /// For the choice between whole plans.
@@ -84,6 +86,7 @@ impl<'a> Context<'a> {
             movement_surcharge: DEFAULT_MOVEMENT_SURCHARGE,
             is_failure_hypothetical: false,
             reserves_prediction_layer: false,
+            checks_drafter_room: false,
             lost_nodes: BTreeSet::new(),
             horizon: Horizon::PLAN,
             traffic: Traffic::from_pool(workload, pool),
@@ -103,6 +106,10 @@ impl<'a> Context<'a> {
 
     pub fn with_node_penalty_limit(self, node_penalty_limit: f64) -> Self {
         Self { node_penalty_limit, ..self }
+    }
+
+    pub fn with_drafter_room_check(self) -> Self {
+        Self { checks_drafter_room: true, ..self }
     }
 
     /// For the repairs of all the failures that could happen.
@@ -210,8 +217,10 @@ impl<'a> Context<'a> {
 
     /// Output tokens per second of all sessions of a chain whose slots are all in use.
     pub fn predict_throughput(&self, slot_count: u32, stages: &[Stage]) -> f64 {
-        f64::from(slot_count)
-            * self.build_cost_model(slot_count).predict_tokens_per_second(self.pool, &self.links, stages)
+        let has_draft_model = self.pool.draft.is_some() && (!self.checks_drafter_room || self.has_drafter_room(stages));
+        let cost_model =
+            CostModel::new(&self.workload.profile, self.traffic.adapt_to_chain(stages, has_draft_model), slot_count);
+        f64::from(slot_count) * cost_model.predict_tokens_per_second(self.pool, &self.links, stages)
     }
 
     pub fn sum_throughput(&self, layouts: &[ChainLayout]) -> f64 {

@@ -30,13 +30,22 @@ const HIDDEN_TRANSFER_FRACTION: f64 = 0.5;
 const TOKEN_FRAME_BYTES: f64 = 100.0;
 /// A thread's matrix rate over its read rate. A node with a higher ratio has more threads than saturate its memory.
 const THREAD_OPERATIONS_PER_BYTE: f64 = 12.0;
+/// How far an accepted speculative work is behind its predecessor, in stages.
+const DRAFT_STAGE_DISTANCE: f64 = 1.0;
+/// What an accepted row inside a work costs beyond its own time, in trips: rejected rows, and the wait for the drafter.
+const DRAFT_ROW_OVERHEAD: f64 = 0.25;
+/// The share of a stage's time with prompts in which speculative works gain nothing.
+const PROMPT_BLOCKING_FRACTION: f64 = 0.4;
+/// How suddenly drafts lose their gain as a stage runs out of idle time.
+const SATURATION_EXPONENT: i32 = 5;
 /// Keeps an overloaded server's residence time finite, so that the search can still compare such chains.
 const MIN_IDLE_FRACTION: f64 = 1e-6;
 
 /// Output tokens per second that each of `session_count` sessions sees on one chain, counting queueing and prefill.
 /// Zero if a node of `stages` has no measured speed or a hop is unreachable.
 pub fn predict_tokens_per_second(workload: &Workload, pool: &Pool, stages: &[Stage], session_count: u32) -> f64 {
-    let cost_model = CostModel::new(&workload.profile, Traffic::from_pool(workload, pool), session_count);
+    let traffic = Traffic::from_pool(workload, pool).adapt_to_chain(stages, pool.draft.is_some());
+    let cost_model = CostModel::new(&workload.profile, traffic, session_count);
     cost_model.predict_tokens_per_second(pool, &Links::new(pool, 0), stages)
 }
 
@@ -59,6 +68,8 @@ pub(crate) struct Load {
     pub layer_fraction: f64,
     /// Equal for all layers, and so not summed: the rows that join a decode batch at a fully loaded node.
     pub joining_row_count: f64,
+    /// Likewise not summed: `Traffic::draft_acceptance`.
+    pub draft_acceptance: f64,
 }
 
 impl Load {
@@ -86,8 +97,27 @@ impl Load {
             self.prompt_seconds * (compute_queue_factor(prompt_busy_fraction + own_busy_fraction) - 1.0);
         let serial_seconds = self.prompt_seconds - self.parallel_seconds;
         // Decode rows take nearly equal times, which halves their wait.
-        decode_seconds * decode_stretch * (1.0 + compute_queue_factor(row_busy_fraction)) / 2.0
+        self.compute_draft_factor(arrival_rate, prompt_busy_fraction)
+            * decode_seconds
+            * decode_stretch
+            * (1.0 + compute_queue_factor(row_busy_fraction))
+            / 2.0
             + prompt_stretch * (serial_seconds + self.layer_fraction * (self.parallel_seconds + queue_seconds))
+    }
+
+    /// The share of a decode row's time at this node that a token has to wait. An accepted draft follows its predecessor
+    /// by one stage or joins its work, unless other rows take the time for it. `journal/draft-models.md` has the fit.
+    #[inline]
+    fn compute_draft_factor(self, arrival_rate: f64, prompt_busy_fraction: f64) -> f64 {
+        if self.draft_acceptance == 0.0 {
+            return 1.0;
+        }
+        let row_cost = DRAFT_ROW_OVERHEAD + self.row_seconds / (self.batch_seconds + self.row_seconds);
+        let busy_fraction = arrival_rate * (self.unshared_seconds + self.row_seconds + self.prompt_seconds);
+        let draft_cost = row_cost.min(DRAFT_STAGE_DISTANCE * self.layer_fraction)
+            + PROMPT_BLOCKING_FRACTION * prompt_busy_fraction
+            + busy_fraction.powi(SATURATION_EXPONENT);
+        1.0 - self.draft_acceptance * (1.0 - draft_cost).max(0.0)
     }
 
     #[inline]
@@ -101,6 +131,7 @@ impl Load {
             parallel_seconds: operation(self.parallel_seconds, other.parallel_seconds),
             layer_fraction: operation(self.layer_fraction, other.layer_fraction),
             joining_row_count: self.joining_row_count.max(other.joining_row_count),
+            draft_acceptance: self.draft_acceptance.max(other.draft_acceptance),
         }
     }
 }
@@ -258,7 +289,7 @@ impl<'a> CostModel<'a> {
         HopCost {
             transfer_seconds: cost.transfer_seconds + prompt_seconds,
             parallel_seconds: self.parallel_fraction * prompt_seconds,
-            ..cost
+            delay_seconds: cost.delay_seconds * (1.0 - self.traffic.draft_acceptance),
         }
     }
 
@@ -311,6 +342,7 @@ impl<'a> CostModel<'a> {
             parallel_seconds: self.parallel_fraction * prompt_seconds,
             layer_fraction: 0.0,
             joining_row_count: self.decode.row_count - 1.0,
+            draft_acceptance: self.traffic.draft_acceptance,
         }
     }
 }

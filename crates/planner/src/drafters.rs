@@ -1,12 +1,15 @@
 //! Where the draft model runs: in the memory that the chains leave, once for each chain if that is possible.
 
 use crate::{
-    Pool, PoolNode, Workload, compute_node_bytes, compute_stage_memory, get_shard_disk_bytes, get_usable_bytes,
-    list_weight_shards, pass_time::Batch, sum_assigned_bytes,
+    ChainLayout, Pool, PoolNode, Workload, compute_node_bytes, compute_stage_memory,
+    context::{Context, Host, list_nodes},
+    get_shard_disk_bytes, get_usable_bytes, list_weight_shards,
+    pass_time::Batch,
+    sum_assigned_bytes,
 };
 use layerpool_types::{
-    Availability, Chain, ComputeSpeed, DraftModel, DrafterAssignment, ModelProfile, NodeId, PAGE_TOKENS, StageMemory,
-    count_pages,
+    Availability, Chain, ComputeSpeed, DraftModel, DrafterAssignment, ModelProfile, NodeId, PAGE_TOKENS, Stage,
+    StageMemory, count_pages,
 };
 use std::collections::BTreeMap;
 
@@ -17,12 +20,16 @@ const MOVE_FACTOR: f64 = 2.0;
 /// The cache holds at least this part of one context. Streams that do not fit get no drafts.
 const MIN_CONTEXT_DIVISOR: u32 = 4;
 
+/// Drafts that are computed for each token, with the rejected ones and the equivalent of the prompt.
+const DRAFTS_PER_TOKEN: f64 = 3.0;
+/// Predictions omit the drafter's time, so a plan that makes room for it may seem this much slower.
+const MAX_DRAFTER_SLOWDOWN: f64 = 1.1;
+
 pub type DrafterAssignments = BTreeMap<NodeId, DrafterAssignment>;
 
 pub struct DrafterInputs<'a> {
-    pub draft: &'a DraftModel,
     pub workload: &'a Workload,
-    /// Its shards are those of `draft`, and `other_model_disk_bytes` counts those of the chains and their standbys.
+    /// Its shards are those of its `draft`, and `other_model_disk_bytes` counts those of the chains and their standbys.
     pub pool: &'a Pool,
     /// All that hold memory. Those of `workload` get drafts.
     pub chains: &'a [&'a Chain],
@@ -43,7 +50,7 @@ pub fn count_min_drafter_pages(context_tokens: u32) -> u32 {
 }
 
 /// The time of one draft in a context of `position` tokens.
-pub(crate) fn estimate_draft_seconds(profile: &ModelProfile, speed: &ComputeSpeed, position: f64) -> f64 {
+fn estimate_draft_seconds(profile: &ModelProfile, speed: &ComputeSpeed, position: f64) -> f64 {
     let (batch, shards) = (Batch::new(profile, 1), profile.layers.iter().chain([&profile.head]));
     shards
         .map(|shard| {
@@ -54,7 +61,8 @@ pub(crate) fn estimate_draft_seconds(profile: &ModelProfile, speed: &ComputeSpee
 
 /// The best nodes run the model. With a single drafter, the next best keeps a backup.
 pub fn plan_drafters(inputs: &DrafterInputs) -> DrafterAssignments {
-    let DrafterInputs { draft, workload, current, .. } = *inputs;
+    let DrafterInputs { workload, pool, current, .. } = *inputs;
+    let Some(draft) = &pool.draft else { return DrafterAssignments::new() };
     let mut candidates = inputs.list_candidates();
     candidates.sort_by(|a, b| a.cost.total_cmp(&b.cost));
     let drafter_count = inputs.drafter_count.min(candidates.partition_point(|candidate| candidate.page_count > 0));
@@ -81,6 +89,69 @@ pub fn plan_drafters(inputs: &DrafterInputs) -> DrafterAssignments {
         }
     }
     assignments
+}
+
+/// The drafters of a new plan of `layouts`, without a backup. The disks are not checked.
+pub fn predict_drafters(workload: &Workload, pool: &Pool, layouts: &[ChainLayout]) -> DrafterAssignments {
+    let chains = Vec::from_iter(layouts.iter().map(|layout| layout.clone().into_chain(0, workload)));
+    let (chains, current) = (&Vec::from_iter(&chains), &DrafterAssignments::new());
+    let mut assignments =
+        plan_drafters(&DrafterInputs { workload, pool, chains, drafter_count: layouts.len(), current });
+    assignments.retain(|_, assignment| assignment.page_count > 0);
+    assignments
+}
+
+impl<'a> Context<'a> {
+    pub fn has_drafter_room(&self, stages: &[Stage]) -> bool {
+        let Some(DraftModel { profile, .. }) = &self.pool.draft else { return false };
+        let memory = compute_drafter_memory(profile, count_min_drafter_pages(self.workload.context_tokens));
+        self.pool.nodes.iter().any(|(&id, node)| {
+            node.can_draft()
+                && sum_assigned_bytes(stages, id) + memory.get_total_bytes() <= get_usable_bytes(node.budget_bytes)
+        })
+    }
+
+    /// Repeats `search` if its plan leaves the draft model no idle node, without the memory and the time that the drafter
+    /// takes from one host. No slot is given up for that.
+    pub fn search_with_drafter(
+        &self,
+        hosts: &[Host<'a>],
+        search: impl Fn(&[Host<'a>]) -> Option<Vec<ChainLayout>>,
+    ) -> Option<Vec<ChainLayout>> {
+        let layouts = search(hosts)?;
+        let Some(DraftModel { profile, .. }) = &self.pool.draft else { return Some(layouts) };
+        let drafters = predict_drafters(self.workload, self.pool, &layouts);
+        if drafters.keys().any(|&drafter| list_nodes(&layouts).all(|node| node != drafter)) {
+            return Some(layouts);
+        }
+        let context_tokens = self.workload.context_tokens;
+        let search_with_pages = |page_count: u32| {
+            let (memory_bytes, mut hosts) =
+                (compute_drafter_memory(profile, page_count).get_total_bytes(), hosts.to_vec());
+            let candidates = hosts.iter_mut().filter(|host| host.memory_bytes >= memory_bytes && host.node.can_draft());
+            let host = candidates.max_by_key(|host| {
+                (drafters.contains_key(&host.id), host.node.get_downlink().is_wired(), host.speed.read_bytes_per_second)
+            })?;
+            let draft_seconds = estimate_draft_seconds(profile, &host.speed, self.traffic.mean_context_tokens);
+            let busy_fraction = DRAFTS_PER_TOKEN * draft_seconds * self.sum_throughput(&layouts);
+            host.speed = host.speed.apply_cpu_share(Some((100.0 * (1.0 - busy_fraction)) as u8));
+            host.memory_bytes -= memory_bytes;
+            search(&hosts)
+        };
+        // Few conversations fill their context.
+        let page_counts =
+            [count_pages(layouts[0].slot_count, context_tokens / 2), count_min_drafter_pages(context_tokens)];
+        let context = self.clone().with_drafter_room_check();
+        let min_throughput = context.sum_throughput(&layouts) / MAX_DRAFTER_SLOWDOWN;
+        let mut results = page_counts.into_iter().filter_map(search_with_pages);
+        results.find(|result| context.sum_throughput(result) >= min_throughput).or(Some(layouts.clone()))
+    }
+}
+
+impl PoolNode {
+    fn can_draft(&self) -> bool {
+        self.can_hold_layers() && self.availability == Availability::Available
+    }
 }
 
 struct Candidate {
@@ -111,8 +182,8 @@ impl DrafterInputs<'_> {
         chains: &[&Chain],
         max_page_count: u32,
     ) -> Option<Candidate> {
-        let (profile, workload) = (&*self.draft.profile, self.workload);
-        let speed = node.speed.filter(|_| node.is_present && node.availability == Availability::Available)?;
+        let (DraftModel { hash, profile }, workload) = (self.pool.draft.as_ref()?, self.workload);
+        let speed = node.speed.filter(|_| node.can_draft())?;
         let missing_keys = list_weight_shards(profile).filter(|key| !node.shards.contains(key));
         let missing_bytes: u64 = missing_keys.map(|key| get_shard_disk_bytes(profile, key)).sum();
         if missing_bytes > node.disk_budget_bytes.saturating_sub(node.other_model_disk_bytes) {
@@ -129,7 +200,7 @@ impl DrafterInputs<'_> {
         if fitting_count < count_min_drafter_pages(workload.context_tokens) {
             return Some(Candidate { node: id, page_count: 0, cost: f64::INFINITY });
         }
-        let current = self.current.get(&id).filter(|current| current.model == self.draft.hash);
+        let current = self.current.get(&id).filter(|current| current.model == *hash);
         let current_count = current.map(|current| current.page_count);
         // Another page count empties the cache.
         let page_count =

@@ -74,7 +74,9 @@ impl ImprovementSearch {
 
     /// Requires intact chains that have all slots.
     pub fn decide_improvement(&mut self, state: &PolicyState, now_ms: u64, inputs: Inputs) -> Decision {
-        let build_context = || Context::new(state, now_ms, inputs).with_penalty_limit(IMPROVEMENT_PENALTY_LIMIT);
+        let build_context = || {
+            Context::new(state, now_ms, inputs).with_drafter_room_check().with_penalty_limit(IMPROVEMENT_PENALTY_LIMIT)
+        };
         let chain_ids: Vec<ChainId> = inputs.chains.iter().map(|current| current.chain.compute_id()).collect();
         if chain_ids != self.chain_ids {
             let mut known_nodes = list_measured_nodes(&build_context());

@@ -1,8 +1,8 @@
 //! What the planner is given: the workload, the pool of nodes and the committed chains.
 
 use layerpool_types::{
-    Availability, Chain, ChainPhase, ComputeSpeed, ContentHash, LinkEstimate, ModelProfile, NodeFacts, NodeId,
-    ShardSet, TrafficTotals,
+    Availability, Chain, ChainPhase, ComputeSpeed, ContentHash, DraftModel, LinkEstimate, ModelProfile, NodeFacts,
+    NodeId, ShardSet, TrafficTotals,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -101,6 +101,8 @@ pub struct Pool {
     pub exclusions: BTreeMap<NodeId, String>,
     /// Other models whose weight shards are those of the workload's model.
     pub equivalent_models: BTreeSet<ContentHash>,
+    /// The draft model that is selected with the workload.
+    pub draft: Option<DraftModel>,
 }
 
 impl Pool {

@@ -28,7 +28,9 @@ pub(crate) fn search_plan<'a>(
     hosts: &[Host<'a>],
     session_count: u32,
 ) -> Option<Vec<ChainLayout>> {
-    context.search_with_prediction_layer(|context| search_chains(context, hosts, session_count))
+    context.search_with_prediction_layer(|context| {
+        context.search_with_drafter(hosts, |hosts| search_chains(context, hosts, session_count))
+    })
 }
 
 fn search_chains<'a>(context: &Context<'a>, hosts: &[Host<'a>], session_count: u32) -> Option<Vec<ChainLayout>> {

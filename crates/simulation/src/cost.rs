@@ -1,7 +1,6 @@
 //! The time that a machine takes for one layer or the head. `journal/chain-simulation.md` compares it with measurements.
 
 use layerpool_fleet::Machine;
-use layerpool_pipeline::scheduling::Work;
 use layerpool_types::{ComputeSpeed, ModelProfile};
 
 /// Reads and arithmetic that overlap.
@@ -22,6 +21,15 @@ pub struct PassCost {
 impl PassCost {
     pub fn count_bytes(&self) -> f64 {
         self.phases.iter().map(|phase| phase.bytes).sum()
+    }
+}
+
+impl std::ops::AddAssign for PassCost {
+    fn add_assign(&mut self, other: Self) {
+        for (phase, other) in self.phases.iter_mut().zip(other.phases) {
+            phase.bytes += other.bytes;
+            phase.arithmetic_seconds += other.arithmetic_seconds;
+        }
     }
 }
 
@@ -47,17 +55,17 @@ impl MachineCosts {
         self.speed.read_bytes_per_second as f64
     }
 
-    /// Each row selects its experts uniformly and independently.
-    pub fn compute_layer_cost<'a>(
+    /// Each row selects its experts uniformly and independently. `segments` are row counts and end positions.
+    pub fn compute_layer_cost(
         &self,
         profile: &ModelProfile,
         layer: u32,
-        works: impl Iterator<Item = &'a Work>,
+        segments: impl Iterator<Item = (u32, u32)>,
     ) -> PassCost {
         let shard = &profile.layers[layer as usize];
         let (mut row_count, mut attention) = (0.0, Phase::default());
-        for work in works {
-            let (rows, end) = (f64::from(work.row_count), f64::from(work.get_end_position()));
+        for (rows, end) in segments {
+            let (rows, end) = (f64::from(rows), f64::from(end));
             let operations = rows * shard.count_attention_operations(end - rows / 2.0);
             attention.arithmetic_seconds += operations / self.speed.attention_operations_per_second as f64;
             attention.bytes += shard.count_attention_bytes(end);

@@ -1,16 +1,19 @@
 //! The chain that the product's planner forms on a fleet.
 
 use crate::cost::MachineCosts;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Fleet;
 use layerpool_hub::{ModelCache, ModelSource, read_header};
 use layerpool_planner::{
-    ForcedStage, Pool, Workload, build_node_id, get_node_index, plan_formation, predict_first_token_seconds,
-    predict_tokens_per_second, scale_fleet,
+    ForcedStage, Pool, Workload, build_node_id, get_node_index, plan_formation, predict_drafters,
+    predict_first_token_seconds, predict_tokens_per_second, scale_fleet,
 };
 use layerpool_testbed::bench::scale_to_model;
-use layerpool_types::{Chain, ContentHash, LinkEstimate, ModelProfile, TrafficTotals};
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc};
+use layerpool_types::{Chain, ContentHash, DraftModel, LinkEstimate, ModelProfile, TrafficTotals};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
+
+/// Of the matrix rate, as nodes with AVX2 measure it.
+const ATTENTION_RATE_FRACTION: f64 = 0.62;
 
 #[derive(clap::Args)]
 pub struct LayoutOptions {
@@ -38,9 +41,15 @@ pub struct LayoutOptions {
     /// The rate at which one thread reads memory
     #[arg(long, value_name = "RATE", default_value_t = 27.0)]
     thread_gb_per_second: f64,
-    /// Add a drafter that costs nothing, and predicts this share of the tokens
-    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..100))]
-    draft_acceptance: Option<u8>,
+    /// The rate at which one thread multiplies. Each machine then has the rates of its threads, in place of the fleet's
+    #[arg(long, value_name = "RATE")]
+    thread_gop_per_second: Option<f64>,
+    /// A draft model, like --model. Its vocabulary does not matter
+    #[arg(long, value_name = "SOURCE")]
+    draft: Option<ModelSource>,
+    /// The share of the tokens that it predicts
+    #[arg(long, value_name = "PERCENT", requires = "draft", default_value_t = 75, value_parser = clap::value_parser!(u8).range(1..100))]
+    draft_acceptance: u8,
 }
 
 fn parse_stage(text: &str) -> Result<ForcedStage> {
@@ -55,13 +64,30 @@ pub struct StageHost {
     pub link: Option<LinkEstimate>,
 }
 
+impl StageHost {
+    /// Of a short message on `link`.
+    pub fn get_delay(&self) -> Duration {
+        self.link.map_or(Duration::ZERO, |link| Duration::from_micros(link.round_trip_microseconds.into()) / 2)
+    }
+}
+
+pub struct DraftLayout {
+    pub model: DraftModel,
+    pub acceptance: f32,
+    pub page_count: u32,
+    /// Its link leads to the first stage.
+    pub host: StageHost,
+    /// Of the stage on that machine, or else the stage count.
+    pub stage_index: usize,
+}
+
 pub struct Layout {
     pub profile: Arc<ModelProfile>,
     pub workspace_rows: Vec<u32>,
     pub chain: Chain,
     /// One for each of `chain.stages`.
     pub hosts: Vec<StageHost>,
-    pub draft_acceptance: Option<f32>,
+    pub draft: Option<DraftLayout>,
     workload: Workload,
     pool: Pool,
 }
@@ -84,7 +110,13 @@ impl Layout {
 
 impl LayoutOptions {
     pub fn plan_layout(&self) -> Result<Layout> {
-        let header = read_header(&self.model, &ModelCache::new(std::env::temp_dir().join("simulate-chain")))?;
+        let cache = ModelCache::new(std::env::temp_dir().join("simulate-chain"));
+        let header = read_header(&self.model, &cache)?;
+        let read_draft = |source| -> Result<_> {
+            let profile = Arc::new(layerpool_engine::build_profile(&read_header(source, &cache)?)?);
+            Ok(DraftModel { hash: ContentHash::hash_value(&profile), profile })
+        };
+        let draft = self.draft.as_ref().map(read_draft).transpose()?;
         let profile = Arc::new(layerpool_engine::build_profile(&header)?);
         let mut fleet: Fleet = std::fs::read_to_string(&self.fleet)?.parse()?;
         if self.scale {
@@ -97,7 +129,15 @@ impl LayoutOptions {
         if self.is_on_one_machine {
             scale_to_model(&mut fleet, &profile, session_count, context_tokens);
         }
-        let mut pool = Pool::from_fleet(&fleet);
+        if let Some(gop_per_second) = self.thread_gop_per_second {
+            for machine in &mut fleet.machines {
+                let scale_rate = |thread_rate: f64| (1e9 * thread_rate * f64::from(machine.core_count)) as u64;
+                machine.speed.read_bytes_per_second = scale_rate(self.thread_gb_per_second);
+                machine.speed.matrix_operations_per_second = scale_rate(gop_per_second);
+                machine.speed.attention_operations_per_second = scale_rate(ATTENTION_RATE_FRACTION * gop_per_second);
+            }
+        }
+        let mut pool = Pool { draft: draft.clone(), ..Pool::from_fleet(&fleet) };
         pool.set_source(build_node_id(0), &workload);
         let estimate_hop = |(from, to)| Some(fleet.estimate_path(get_node_index(from), get_node_index(to)));
         let mut layouts = plan_formation(&workload, &mut pool, estimate_hop)?.added;
@@ -110,15 +150,27 @@ impl LayoutOptions {
             machine: MachineCosts::new(&fleet.machines[index], self.thread_gb_per_second * 1e9),
             link: (index != next_index).then(|| fleet.estimate_path(index, next_index)),
         };
+        let chain = Chain { epoch: 1, model, slot_count: layout.slot_count, context_tokens, stages: layout.stages };
+        let place_draft = |model: DraftModel| -> Result<_> {
+            let drafter = predict_drafters(&workload, &pool, &[(&chain).into()]).pop_first();
+            let (node, assignment) = drafter.context("no machine has room for the draft model")?;
+            Ok(DraftLayout {
+                model,
+                acceptance: f32::from(self.draft_acceptance) / 100.0,
+                page_count: assignment.page_count,
+                host: create_host((&get_node_index(node), &indexes[0])),
+                stage_index: chain.stages.iter().position(|stage| stage.node == node).unwrap_or(indexes.len()),
+            })
+        };
         Ok(Layout {
+            draft: draft.map(place_draft).transpose()?,
             profile,
             workspace_rows: layerpool_engine::list_workspace_rows(&header)
                 .into_iter()
                 .map(|rows| rows as u32)
                 .collect(),
-            chain: Chain { epoch: 1, model, slot_count: layout.slot_count, context_tokens, stages: layout.stages },
+            chain,
             hosts: indexes.iter().zip(indexes.iter().cycle().skip(1)).map(create_host).collect(),
-            draft_acceptance: self.draft_acceptance.map(|percent| f32::from(percent) / 100.0),
             workload,
             pool,
         })

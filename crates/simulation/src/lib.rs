@@ -67,6 +67,10 @@ fn print_chat(layout: &Layout, runs: &Runs) {
         let busy_percent = runs.compute_mean(|_, run| 100.0 * run.busy_fractions[index]);
         println!("stage {}: {} layers, {busy_percent:.0}% busy in chat", host.name, stage.layer_count);
     }
+    if let Some(draft) = &layout.draft {
+        let busy_percent = runs.compute_mean(|_, run| 100.0 * run.busy_fractions[draft.stage_index]);
+        println!("drafter {}: {} pages, {busy_percent:.0}% busy in chat", draft.host.name, draft.page_count);
+    }
     let get_seconds = |record: &RequestRecord| record.end_time - record.start_time;
     println!(
         "chat: {:.3} tokens/s per session; gap p50 {:.0} ms, p99 {:.0} ms; first token p50 {:.2} s, p95 {:.2} s; \

@@ -14,15 +14,19 @@ use std::{
 
 pub const VOCABULARY_SIZE: u32 = 1 << 16;
 
+/// The receiver index of the scheduler.
+const SCHEDULER_INDEX: usize = usize::MAX;
+
 pub struct Ring<'a> {
     layout: &'a Layout,
     scheduler: Scheduler,
+    /// Those of the chain, and then the drafter's machine if it is a spare.
     stages: Vec<SimulatedStage<'a>>,
     /// When each stage must be advanced next.
     wake_times: Vec<Option<Instant>>,
     /// When each link has sent the prompt chunks that it was given, and when the last of them arrives.
     bulk_times: Vec<(Instant, Instant)>,
-    /// By arrival time and serial number, with the index of the receiver. The index after the last is the scheduler.
+    /// By arrival time and serial number, with the index of the receiver.
     frames: BTreeMap<(Instant, u64), (usize, Frame)>,
     frame_count: u64,
     /// By sender and slot, the latest.
@@ -41,22 +45,26 @@ impl<'a> Ring<'a> {
         // Only the origin of the virtual clock.
         let now = Instant::now();
         let mut random = SmallRng::seed_from_u64(seed);
-        let mut scheduler = Scheduler::new(SchedulerConfig::new(chain, profile, VOCABULARY_SIZE));
+        let config = SchedulerConfig::new(chain, profile, VOCABULARY_SIZE);
+        let mut scheduler =
+            Scheduler::new(SchedulerConfig { is_speculation_enabled: layout.draft.is_some(), ..config });
         scheduler.handle_linked(0, now);
-        if let Some(acceptance) = layout.draft_acceptance {
-            scheduler.add_drafter(Box::new(move |request| {
-                Box::new(SimulatedDrafter { seed: request.sampling.seed, acceptance })
-            }));
-        }
+        scheduler.handle_drafter_link(layout.draft.is_some(), now);
         let create_stage = |(index, host): (usize, &StageHost)| {
             let random = SmallRng::from_rng(&mut random);
             SimulatedStage::new((profile, workspace_rows), (chain, index), host.machine, random, now)
         };
+        let spare_host =
+            layout.draft.iter().filter(|draft| draft.stage_index == hosts.len()).map(|draft| (0, &draft.host));
+        let mut stages = Vec::from_iter(hosts.iter().enumerate().chain(spare_host).map(create_stage));
+        if let Some(draft) = &layout.draft {
+            stages[draft.stage_index].drafter = Some(SimulatedDrafter::new(draft));
+        }
         Self {
             layout,
             scheduler,
-            stages: hosts.iter().enumerate().map(create_stage).collect(),
-            wake_times: vec![None; hosts.len()],
+            wake_times: vec![None; stages.len()],
+            stages,
             bulk_times: vec![(now, now); hosts.len()],
             frames: BTreeMap::new(),
             frame_count: 0,
@@ -97,6 +105,15 @@ impl<'a> Ring<'a> {
                     }
                 }
                 Some(Output::Flush { slot }) => self.schedule_frame(self.now, 0, Frame::Flush(slot)),
+                Some(Output::Drafter(id, command)) => {
+                    let draft = self.layout.draft.as_ref().expect("the scheduler has a drafter");
+                    self.schedule_frame(
+                        self.now + draft.host.get_delay(),
+                        draft.stage_index,
+                        Frame::DraftCommand(id, command),
+                    );
+                }
+                Some(Output::TokenOutcome(outcome)) => outcome.add_to_traffic(&mut self.traffic),
                 // Only pages in memory are reused.
                 Some(Output::FindSnapshots { slot, .. }) => self.scheduler.handle_found_snapshots(slot, &[], self.now),
                 Some(Output::FindPages { slot, .. }) => self.scheduler.handle_found_pages(slot, 0, self.now),
@@ -109,6 +126,14 @@ impl<'a> Ring<'a> {
     fn advance_clock(&mut self) -> Result<()> {
         let wake = self.wake_times.iter().zip(0..).filter_map(|(time, index)| Some(((*time)?, index))).min();
         let frame = self.frames.first_entry().filter(|entry| wake.is_none_or(|(time, _)| entry.key().0 < time));
+        let next_time = frame.as_ref().map(|entry| entry.key().0).or(wake.map(|(time, _)| time));
+        if let Some(deadline) =
+            self.scheduler.poll_timeout().filter(|&deadline| next_time.is_none_or(|time| deadline < time))
+        {
+            self.now = self.now.max(deadline);
+            self.scheduler.handle_timeout(self.now);
+            return Ok(());
+        }
         let index;
         if let Some(entry) = frame {
             let frame;
@@ -120,31 +145,39 @@ impl<'a> Ring<'a> {
                     self.scheduler.handle_flushed_slot(slot, self.now);
                     return Ok(());
                 }
-                (None, Frame::Verdict(_)) => unreachable!("a verdict ends at the last stage"),
+                (None, Frame::Drafts(id, run)) => {
+                    self.scheduler.handle_model_drafts(id, run, self.now);
+                    return Ok(());
+                }
+                (None, Frame::Verdict(_) | Frame::DraftCommand(..)) => unreachable!("the scheduler only sends these"),
             }
         } else {
             (self.now, index) = wake.context("the chain is idle although a request is unfinished")?;
         }
         self.wake_times[index] = self.stages[index].advance_to(self.now);
+        let next_index = if index + 1 == self.layout.hosts.len() { SCHEDULER_INDEX } else { index + 1 };
+        for (id, run) in std::mem::take(&mut self.stages[index].finished_drafts) {
+            let delay = self.layout.draft.as_ref().map_or(Duration::ZERO, |draft| draft.host.get_delay());
+            self.schedule_frame(self.now + delay, SCHEDULER_INDEX, Frame::Drafts(id, run));
+        }
         // The rows of one batch stay together, which is what makes batching costly.
         let delay_factor = draw_noise_factor(&mut self.random);
         for work in std::mem::take(&mut self.stages[index].finished_works) {
             let arrival_time = self.transmit_work(index, &work, delay_factor);
             let arrival_time = self.order_arrival(index, work.slot, arrival_time);
-            self.schedule_frame(arrival_time, index + 1, Frame::Work(Box::new(work)));
+            self.schedule_frame(arrival_time, next_index, Frame::Work(Box::new(work)));
         }
         for slot in std::mem::take(&mut self.stages[index].flushed_slots) {
             let arrival_time =
                 self.order_arrival(index, slot, self.now + self.sum_delays(index + 1) - self.sum_delays(index));
-            self.schedule_frame(arrival_time, index + 1, Frame::Flush(slot));
+            self.schedule_frame(arrival_time, next_index, Frame::Flush(slot));
         }
         Ok(())
     }
 
     /// Of the first `link_count` links.
     fn sum_delays(&self, link_count: usize) -> Duration {
-        let links = self.layout.hosts[..link_count].iter().filter_map(|host| host.link);
-        links.map(|link| Duration::from_micros(link.round_trip_microseconds.into()) / 2).sum()
+        self.layout.hosts[..link_count].iter().map(StageHost::get_delay).sum()
     }
 
     /// A stage takes no frame of `slot` before the previous one.
@@ -157,7 +190,7 @@ impl<'a> Ring<'a> {
     /// Returns the arrival time. Decode rows overtake prompt chunks, which stay in order.
     fn transmit_work(&mut self, sender_index: usize, work: &Work, delay_factor: f64) -> Instant {
         let Some(link) = self.layout.hosts[sender_index].link else { return self.now };
-        let row_count = if sender_index + 1 == self.stages.len() { 0 } else { u64::from(work.row_count) };
+        let row_count = if sender_index + 1 == self.layout.hosts.len() { 0 } else { u64::from(work.row_count) };
         let bit_count = 8 * row_count * self.layout.profile.activation_bytes_per_token;
         let transmission_time = Duration::from_secs_f64(bit_count as f64 / link.bits_per_second as f64);
         let round_trip = Duration::from_micros(link.round_trip_microseconds.into());

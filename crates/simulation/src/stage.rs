@@ -1,7 +1,10 @@
 //! A stage's executor: the product's `JobQueue`, on threads whose passes take a calculated time.
 
 use crate::cost::{MachineCosts, PassCost};
-use layerpool_pipeline::scheduling::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step, Verdict, Work};
+use crate::drafter::SimulatedDrafter;
+use layerpool_pipeline::scheduling::{
+    Batch, BatchLimits, DraftCommand, DraftRun, DraftStep, Job, JobQueue, RequestId, RowCapacity, Step, Verdict, Work,
+};
 use layerpool_types::{Chain, ModelProfile};
 use rand::{Rng, rngs::SmallRng};
 use std::time::{Duration, Instant};
@@ -23,6 +26,8 @@ pub enum Frame {
     Work(Box<Work>),
     Verdict(Verdict),
     Flush(u32),
+    DraftCommand(RequestId, DraftCommand),
+    Drafts(RequestId, DraftRun),
 }
 
 struct Pass {
@@ -39,6 +44,7 @@ enum Activity {
     Waking(Instant),
     Layer(Batch, Pass),
     Head(Vec<Job>, Pass),
+    Draft(DraftStep, Pass),
     /// Runs background tasks until the pass ends, or until `poll_time`.
     Background {
         poll_time: Option<Instant>,
@@ -60,6 +66,8 @@ pub struct SimulatedStage<'a> {
     flushing_slots: Vec<u32>,
     updated_at: Instant,
     random: SmallRng,
+    pub drafter: Option<SimulatedDrafter<'a>>,
+    pub finished_drafts: Vec<(RequestId, DraftRun)>,
     pub finished_works: Vec<Work>,
     pub flushed_slots: Vec<u32>,
     pub busy_time: Duration,
@@ -86,6 +94,8 @@ impl<'a> SimulatedStage<'a> {
             flushing_slots: Vec::new(),
             updated_at: now,
             random,
+            drafter: None,
+            finished_drafts: Vec::new(),
             finished_works: Vec::new(),
             flushed_slots: Vec::new(),
             busy_time: Duration::ZERO,
@@ -117,7 +127,9 @@ impl<'a> SimulatedStage<'a> {
         let has_ended = match &self.activity {
             Activity::Idle => false,
             Activity::Waking(wake_time) => *wake_time == now,
-            Activity::Layer(_, pass) | Activity::Head(_, pass) => pass.remaining_fraction <= 0.0,
+            Activity::Layer(_, pass) | Activity::Head(_, pass) | Activity::Draft(_, pass) => {
+                pass.remaining_fraction <= 0.0
+            }
             Activity::Background { poll_time } => self.has_background_ended() || *poll_time == Some(now),
         };
         if has_ended {
@@ -138,7 +150,7 @@ impl<'a> SimulatedStage<'a> {
     /// The foreground and the background pass.
     fn get_running_passes(&mut self) -> [Option<&mut Pass>; 2] {
         let foreground = match &mut self.activity {
-            Activity::Layer(_, pass) | Activity::Head(_, pass) => Some(pass),
+            Activity::Layer(_, pass) | Activity::Head(_, pass) | Activity::Draft(_, pass) => Some(pass),
             _ => None,
         };
         let background = self.background_passes.last_mut().map(|(pass, _)| pass);
@@ -180,6 +192,10 @@ impl<'a> SimulatedStage<'a> {
                 Frame::Work(work) => self.queue.push_job(Job::new(*work, Vec::new(), arrival_time, wake_time)),
                 Frame::Verdict(verdict) => self.queue.apply_verdict(verdict, now),
                 Frame::Flush(slot) => self.flushing_slots.push(slot),
+                Frame::DraftCommand(id, command) => {
+                    self.drafter.as_mut().expect("commands go to the drafter").handle_command(id, command)
+                }
+                Frame::Drafts(..) => unreachable!("drafts go to the scheduler"),
             }
         }
         self.flushed_slots
@@ -188,6 +204,13 @@ impl<'a> SimulatedStage<'a> {
             self.workspace_rows.extend(self.background_passes.pop().map(|(_, row_count)| row_count));
             let batch = self.queue.background_batches.pop().expect("each background pass has a batch");
             self.finish_layer(&batch, now);
+            return true;
+        }
+        let other_priority = self.queue.compute_max_priority();
+        if let Some((step, cost)) =
+            self.drafter.as_ref().and_then(|drafter| drafter.select_step(&self.machine, other_priority))
+        {
+            self.activity = Activity::Draft(step, self.create_pass(cost));
             return true;
         }
         let background_rows = self.workspace_rows[1..].iter().copied().max().unwrap_or(0);
@@ -215,7 +238,8 @@ impl<'a> SimulatedStage<'a> {
 
     fn create_layer_pass(&mut self, batch: &Batch) -> Pass {
         let works = batch.slots.iter().map(|&slot| &self.queue.slots[slot][0].work);
-        self.create_pass(self.machine.compute_layer_cost(self.profile, batch.layer, works))
+        let segments = works.map(|work| (work.row_count, work.get_end_position()));
+        self.create_pass(self.machine.compute_layer_cost(self.profile, batch.layer, segments))
     }
 
     fn create_pass(&mut self, cost: PassCost) -> Pass {
@@ -229,6 +253,9 @@ impl<'a> SimulatedStage<'a> {
             Activity::Layer(batch, _) => {
                 self.queue.record_batch_time(&batch, elapsed);
                 self.finish_layer(&batch, now);
+            }
+            Activity::Draft(step, _) => {
+                self.finished_drafts.extend(self.drafter.iter_mut().flat_map(|drafter| drafter.finish_step(&step)))
             }
             Activity::Head(jobs, _) => self.emit_jobs(jobs, elapsed, now),
             Activity::Background { .. } => self.queue.record_prompt_time(elapsed.as_secs_f32()),

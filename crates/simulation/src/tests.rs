@@ -46,3 +46,34 @@ fn the_planner_predicts_chat_and_first_tokens_from_the_counted_traffic() {
     }
     assert!(ratios.iter().all(|ratio| (ratio - 1.0).abs() <= 0.2), "predicted over simulated: {ratios:?}");
 }
+
+/// With a draft model of `acceptance` percent and without one: the ratio of the rates, and the predicted over the first.
+fn compare_drafts(arguments: &str, draft: &str, acceptance: u8) -> (f64, f64) {
+    let fleet = concat!("--fleet=", env!("CARGO_MANIFEST_DIR"), "/../../fleets/twenty-machines.toml");
+    let [(rate, predicted_rate), (plain_rate, _)] =
+        [format!("{arguments} --draft={draft} --draft-acceptance={acceptance}"), arguments.into()].map(|arguments| {
+            let options = Options::parse_from(["simulate-chain", fleet].into_iter().chain(arguments.split(' ')));
+            let layout = options.layout.plan_layout().unwrap();
+            let run = simulate_chat(&layout, &options.schedule, 1).unwrap();
+            let rate = LoadSummary::from_records(&run.records, 1).tokens_per_session_second;
+            (rate, layout.predict_tokens_per_second(run.traffic))
+        });
+    (rate / plain_rate, predicted_rate / rate)
+}
+
+#[test]
+fn draft_model_speeds_up_a_long_chain_as_predicted_and_a_useless_one_costs_nothing() {
+    let arguments = "--model=synthetic:studio --sessions=1 --requests=4 --context=8192";
+    let (gain, predicted_ratio) = compare_drafts(arguments, "synthetic:dense,layers=2", 75);
+    assert!(gain > 2.3 && (predicted_ratio - 1.0).abs() <= 0.2, "{gain}, {predicted_ratio}");
+    assert!(compare_drafts(arguments, "synthetic:dense,layers=2", 1).0 > 0.99);
+}
+
+#[test]
+fn only_stage_of_a_dense_model_waits_for_its_drafter_unless_that_is_slow_or_useless() {
+    let arguments = "--model=synthetic:dense,layers=48 --stages=slow-0=48 --sessions=1 --context=8192 --prompt-ratio=1";
+    let gains = [(1, 75), (96, 75), (1, 1)].map(|(layer_count, acceptance)| {
+        compare_drafts(arguments, &format!("synthetic:dense,layers={layer_count}"), acceptance).0
+    });
+    assert!(gains[0] > 1.2 && gains[1] > 0.85 && gains[2] > 0.97, "{gains:?}");
+}

@@ -1,6 +1,6 @@
 //! Counters that show where a node's time goes.
 
-use crate::TrafficTotals;
+use crate::{ByDrafter, PredictionCounts, TrafficTotals};
 use serde::{Deserialize, Serialize};
 
 /// Totals since the node started. Tokens and their times cover the chains whose first stage is on this node.
@@ -11,6 +11,9 @@ pub struct PipelineCounters {
     pub busy_nanoseconds: u64,
     /// The part of it that this node's draft model took.
     pub draft_model_nanoseconds: u64,
+    /// The parts of it in the layers of speculative works that were then accepted, and of those that were dropped.
+    pub accepted_work_nanoseconds: u64,
+    pub dropped_work_nanoseconds: u64,
     pub decode_token_count: u64,
     pub decode_compute_nanoseconds: u64,
     pub decode_queue_nanoseconds: u64,
@@ -20,6 +23,7 @@ pub struct PipelineCounters {
     /// Tokens that speculative decoding predicted and computed.
     pub draft_token_count: u64,
     pub accepted_draft_token_count: u64,
+    pub drafters: ByDrafter<PredictionCounts>,
     pub traffic: TrafficTotals,
 }
 

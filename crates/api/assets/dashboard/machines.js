@@ -64,6 +64,7 @@ function createRow(member, status, largestBudget) {
     member.name === status.leader ? "leader" : status.voters.includes(member.name) && "voter",
     status.indispensable_nodes.includes(member.name) && "indispensable",
     describeCoverage(member, status),
+    status.draft?.drafters.some(({ node, state }) => node === member.name && state === "serving") && "drafter",
     member.version && member.version !== localVersion && `version ${member.version}`,
   ];
   const badges = roles.map((role) => role && createElement("span", "badge role", role));
@@ -92,11 +93,12 @@ function createMemoryBar(member, status, largestBudget) {
   const findStages = (chains) => chains.flatMap((chain) => chain.stages.filter((stage) => stage.node === member.name));
   const activeStages = findStages(status.chains);
   const stages = activeStages.length ? activeStages : findStages(status.pending_chains);
+  const drafter = status.draft?.drafters.find(({ node }) => node === member.name);
   /** @type {[string, "weight_bytes" | "cache_bytes" | "scratch_bytes"][]} */
   const parts = [["weights", "weight_bytes"], ["cache", "cache_bytes"], ["scratch", "scratch_bytes"]];
   const bar = createElement("div", "memory");
   const descriptions = parts.map(([label, field]) => {
-    const byteCount = stages.reduce((sum, stage) => sum + stage[field], 0);
+    const byteCount = stages.reduce((sum, stage) => sum + stage[field], drafter?.memory[field] ?? 0);
     bar.appendChild(createElement("i", label)).style.width = `${(100 * byteCount) / Math.max(1, member.budget_bytes)}%`;
     return `${formatQuantity(byteCount, "B")} of ${label}`;
   });

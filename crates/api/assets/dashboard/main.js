@@ -103,6 +103,8 @@ function showOverview(status) {
     ["Paused", pausedCount ? String(pausedCount) : null],
     ["Pooled memory", formatQuantity(status.pooled_bytes, "B")],
     ["Model", model && formatQuantity(model.weight_bytes, "B")],
+    ["Draft model", status.draft && formatQuantity(status.draft.weight_bytes, "B")],
+    ["Drafts accepted", status.draft_acceptance === null ? null : `${Math.round(100 * status.draft_acceptance)}%`],
     ["Session slots", model && `${slotCount} of ${model.sessions}`],
     ["Context", model && formatCount(model.context_tokens)],
   ];
@@ -131,6 +133,7 @@ function showNotices(status) {
   const progress = status.local.progress ?? status.model_preparation?.progress;
   updateChildren("notices", [
     status.shortfall_bytes > 0 && createNotice(shortfall),
+    status.draft?.problem && createNotice(`The draft model is idle: ${status.draft.problem}.`),
     ...status.warnings.map((warning) => createNotice(warning)),
     status.wireless_coverage && createNotice(describeWirelessLoss(status.wireless_coverage), "info"),
     ...status.pairing_requests.map((name) =>

@@ -31,6 +31,8 @@ import { formatQuantity } from "../format.js";
  * @property {?string} leader
  * @property {string[]} voters
  * @property {?{name: string, weight_bytes: number, sessions: number, context_tokens: number}} model
+ * @property {?{name: string, problem: ?string, drafters: {node: string, state: string, memory: Memory}[]}} draft
+ * @property {?number} draft_acceptance
  * @property {Member[]} members
  * @property {Chain[]} chains
  * @property {Chain[]} pending_chains

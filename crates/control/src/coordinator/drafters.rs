@@ -29,12 +29,12 @@ fn plan_assignments(step: &Step, health: &Health, current: &DrafterAssignments) 
         let other_model_disk_bytes = sum_shard_disk_bytes(&workload.profile, keys.into_iter().flatten());
         (id, PoolNode { other_model_disk_bytes, ..PoolNode::from_facts(&member.facts, draft.hash, is_present, links) })
     });
-    let pool = &Pool { nodes: nodes.collect(), ..Pool::default() };
+    let pool = &Pool { nodes: nodes.collect(), draft: Some(draft.clone()), ..Pool::default() };
     let chains = &Vec::from_iter(state.chains.iter_rows().map(|(_, chain)| &**chain));
     let targets = state.list_chains().filter(|(_, chain, status)| chain.model == workload.model && status.is_target());
     // Chains that another model replaces have drafts until they stop serving.
     let drafter_count = targets.count().max(1);
-    Some(plan_drafters(&DrafterInputs { draft, workload, pool, chains, drafter_count, current }))
+    Some(plan_drafters(&DrafterInputs { workload, pool, chains, drafter_count, current }))
 }
 
 /// The shards of each node's stages and backups.

@@ -242,6 +242,9 @@ impl PlanJob {
         self.apply_slowdowns(&mut pool);
         pool.exclusions.clone_from(&self.exclusions);
         pool.equivalent_models = equivalent_models;
+        let mut selections = self.state.get_model().into_iter().flat_map(|model| model.iter_selections());
+        let selection = selections.find(|selection| selection.workload.model == workload.model);
+        pool.draft = selection.and_then(|selection| Some(selection.draft.as_ref()?.model.clone()));
         for other in self.preconditions.workloads.iter().filter(|other| other.model != workload.model) {
             self.charge_pinned_shards(state, &mut pool, other);
         }

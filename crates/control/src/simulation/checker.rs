@@ -118,7 +118,7 @@ fn check_layers(chain: &Chain) -> Result<(), String> {
 /// Counts weights and cache from the model itself, without the planner's accounting.
 fn check_budget(state: &State, node: NodeId) -> Result<(), String> {
     let profile = build_workload(0).profile;
-    let mut assigned_bytes = 0;
+    let mut assigned_bytes = state.drafters.get_row(&node).map_or(0, |drafter| drafter.memory.get_total_bytes());
     for (_, chain, status) in state.list_chains() {
         for stage in chain.stages.iter().filter(|stage| status.is_target() && stage.node == node) {
             assigned_bytes +=

@@ -52,6 +52,17 @@ impl World {
         (selection.clone(), Request::ChangeSelection(SelectionChange::Select { selection, replaced, is_provisional }))
     }
 
+    /// Selects model 0 with `model` as its draft model.
+    #[cfg(test)]
+    pub fn select_draft(&mut self, model: layerpool_types::DraftModel) {
+        let (_, mut request) = self.build_selection(0, super::build_workload(0), false);
+        if let Request::ChangeSelection(SelectionChange::Select { selection, .. }) = &mut request {
+            selection.draft = Some(crate::DraftSelection { model, source: selection.source.clone().unwrap() }.into());
+            self.checker.selections.0.push(selection.clone());
+        }
+        self.run_request(0, request).unwrap();
+    }
+
     /// Returns once the command is committed.
     #[cfg(test)]
     pub fn select_workload(&mut self, index: usize, workload: Workload) {

@@ -97,6 +97,10 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
         add_fact("Sessions", format!("{} of up to {} tokens", model.sessions, model.context_tokens));
     }
     add_fact("Draft model", status.draft.as_ref().map(ToString::to_string).unwrap_or_default());
+    add_fact(
+        "Drafts",
+        status.draft_acceptance.map(|share| format!("{:.0}% accepted", 100.0 * share)).unwrap_or_default(),
+    );
     add_fact("Leader", status.leader.clone().unwrap_or("none".to_owned()));
     add_fact("Voters", status.voters.join(", "));
     add_fact("Indispensable", status.indispensable_nodes.join(", "));

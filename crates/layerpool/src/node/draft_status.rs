@@ -31,6 +31,7 @@ pub fn build_draft_status(view: &ControlView, members: &MemberMap, names: &Displ
         DrafterStatus {
             node: names.get_name(id),
             state,
+            memory: assignment.memory,
             memory_bytes: assignment.memory.get_total_bytes(),
             cache_tokens: assignment.page_count * PAGE_TOKENS,
             chains: assignment.chains.iter().map(ToString::to_string).collect(),
@@ -43,6 +44,13 @@ pub fn build_draft_status(view: &ControlView, members: &MemberMap, names: &Displ
         problem: if is_serving { None } else { describe_problem(draft, view, members, names) },
         drafters,
     })
+}
+
+/// `None` until a draft model or a prediction layer has predicted a token.
+pub fn compute_draft_acceptance(members: &MemberMap) -> Option<f64> {
+    let totals =
+        members.values().map(|member| member.facts.traffic).reduce(|a, b| a.combine_fields(b, u64::saturating_add))?;
+    (totals.predicted_tokens > 0).then(|| totals.matched_tokens as f64 / totals.predicted_tokens as f64)
 }
 
 /// Waits until a drafter serves or cannot, and describes the draft model. `None` if there is none.

@@ -77,6 +77,7 @@ impl StatusBuilder {
                 context_tokens: workload.context_tokens,
             }),
             draft: super::draft_status::build_draft_status(&view, &members, &names),
+            draft_acceptance: super::draft_status::compute_draft_acceptance(&members),
             model_preparation,
             members: member_statuses,
             chains,

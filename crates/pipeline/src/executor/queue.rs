@@ -2,6 +2,7 @@
 
 use super::{
     selection::{Batch, BatchLimits},
+    speculative_time::SpeculativeTimeTable,
     thread_share::ThreadShare,
     utilization::Utilization,
 };
@@ -62,6 +63,7 @@ pub struct JobQueue {
     solo_layer_seconds: f32,
     pub(super) utilization: Utilization,
     thread_share: ThreadShare,
+    pub(super) speculative_times: SpeculativeTimeTable,
 }
 
 impl JobQueue {
@@ -76,6 +78,7 @@ impl JobQueue {
             largest_prompt_seconds: 0.0,
             solo_layer_seconds: 0.0,
             utilization: Utilization::new(now),
+            speculative_times: SpeculativeTimeTable::default(),
             thread_share: ThreadShare::new(limits.thread_count),
         }
     }
@@ -84,6 +87,7 @@ impl JobQueue {
         self.slots.iter_mut().for_each(VecDeque::clear);
         self.verdicts.fill(Verdict::default());
         self.background_batches.clear();
+        self.speculative_times.unresolved.clear();
     }
 
     /// The jobs of one slot must come in the order of their ids.
@@ -99,6 +103,7 @@ impl JobQueue {
         let slot = verdict.slot as usize;
         let Some(latest) = self.verdicts.get_mut(slot) else { return };
         *latest = std::cmp::max_by_key(*latest, verdict, |verdict| verdict.next_id);
+        self.speculative_times.apply_verdict(Verdict { slot: verdict.slot, ..*latest });
         let mut is_running = self.background_batches.iter().any(|batch| batch.slots.contains(&slot));
         self.slots[slot].retain_mut(|job| {
             job.needed_since = job.needed_since.or((job.work.id == latest.next_id).then_some(now));
@@ -132,6 +137,13 @@ impl JobQueue {
         for &slot in &batch.slots {
             let job = &mut self.slots[slot][0];
             job.compute_time += elapsed;
+            if job.work.is_decode() && job.work.is_speculative() {
+                let total = match job.needed_since {
+                    Some(_) => &mut self.speculative_times.resolved.accepted,
+                    None => self.speculative_times.unresolved.entry((job.work.slot, job.work.id)).or_default(),
+                };
+                *total += elapsed / batch.slots.len() as u32;
+            }
             if let WorkKind::Decode { policy, .. } = job.work.kind {
                 (decode_policy, decode_row_count) = (Some(policy), decode_row_count + job.work.row_count);
             }

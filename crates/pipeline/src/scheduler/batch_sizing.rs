@@ -71,6 +71,11 @@ impl RingTimes {
         update_average(&mut self.transit_times_draft_rows, transit * draft_rows);
     }
 
+    /// Of one row in an otherwise idle chain.
+    pub fn get_solo_trip(&self) -> f32 {
+        self.solo_compute + self.transit
+    }
+
     pub fn select_policy(&self, cost: DecodeCost, session_count: u32, mean_position: f32) -> BatchPolicy {
         let row_cost = cost.per_row + cost.per_row_and_position * mean_position;
         let marginal_cost = row_cost / (cost.per_batch + row_cost);
@@ -83,9 +88,10 @@ impl RingTimes {
     pub fn estimate_draft_costs(&self, policy: BatchPolicy, session_count: u32) -> DraftCosts {
         let [plain, drafted] = [0, 1].map(|draft_rows| self.estimate_cycle(policy, session_count, draft_rows));
         let (trip, bottleneck) = self.estimate_bounds(policy, session_count, 0);
+        let per_work = (bottleneck / trip).min(1.0);
         match plain > 0.0 {
-            true => DraftCosts { per_row: drafted / plain - 1.0, per_work: (bottleneck / trip).min(1.0) },
-            false => DraftCosts { per_row: 1.0, per_work: 1.0 },
+            true => DraftCosts { per_row: drafted / plain - 1.0, per_work, blocking_share: 1.0 - per_work },
+            false => DraftCosts { per_row: 1.0, per_work: 1.0, blocking_share: 0.0 },
         }
     }
 

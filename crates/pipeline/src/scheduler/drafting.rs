@@ -13,7 +13,7 @@ pub use ngram::NgramDrafter;
 pub use remote::{DraftRun, RemoteDrafter};
 pub use retry::RetryDrafter;
 
-use layerpool_types::{DrafterKind, GenerationRequest};
+use layerpool_types::{ByDrafter, DrafterKind, GenerationRequest};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 
@@ -23,6 +23,8 @@ const CLASS_COUNT: usize = 11;
 /// The weight of one token in the moving averages of a stream, and in those of the chain.
 const STREAM_SAMPLE_WEIGHT: f32 = 0.05;
 const CHAIN_SAMPLE_WEIGHT: f32 = 0.02;
+/// A drafter that computes only while works wait for it gets another chance with each stream.
+const MIN_INITIAL_ACCEPTANCE: f32 = 0.5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Draft {
@@ -55,13 +57,15 @@ pub type DrafterFactory = Box<dyn Fn(&GenerationRequest) -> Box<dyn Drafter> + S
 pub struct AcceptanceRates {
     /// By class of confidence, the share of a drafter's predictions that equalled the sampled token.
     by_class: [f32; CLASS_COUNT],
+    /// The same over all classes.
+    mean: f32,
     /// The share of all sampled tokens that it had predicted.
     overall: f32,
 }
 
 impl Default for AcceptanceRates {
     fn default() -> Self {
-        Self { by_class: std::array::from_fn(|class| class as f32 / (CLASS_COUNT - 1) as f32), overall: 0.0 }
+        Self { by_class: std::array::from_fn(|class| class as f32 / (CLASS_COUNT - 1) as f32), mean: 0.0, overall: 0.0 }
     }
 }
 
@@ -76,8 +80,12 @@ impl AcceptanceRates {
 
     pub fn record_outcome(&mut self, draft: Option<Draft>, sampled_token: u32, weight: f32) {
         let outcome = f32::from(draft.is_some_and(|draft| draft.token == sampled_token));
-        let class_rate = draft.map(|draft| &mut self.by_class[Self::get_class(draft)]);
-        class_rate.into_iter().chain([&mut self.overall]).for_each(|rate| *rate += weight * (outcome - *rate));
+        let draft_rates = draft.map(|draft| [&mut self.by_class[Self::get_class(draft)], &mut self.mean]);
+        draft_rates
+            .into_iter()
+            .flatten()
+            .chain([&mut self.overall])
+            .for_each(|rate| *rate += weight * (outcome - *rate));
     }
 }
 
@@ -90,6 +98,15 @@ pub struct DraftDemand {
 }
 
 impl DraftDemand {
+    #[cfg(test)]
+    pub fn from_count(max_count: usize) -> Self {
+        Self {
+            rates: AcceptanceRates { by_class: [0.9; CLASS_COUNT], ..Default::default() },
+            min_probability: 0.0,
+            max_count,
+        }
+    }
+
     /// The probability that all of `drafts` are accepted, or `None` if the chain has no use for a further one.
     pub fn compute_probability(&self, drafts: &[Draft]) -> Option<f32> {
         let probability = drafts.iter().map(|&draft| self.rates.calibrate_draft(draft).confidence).product();
@@ -112,7 +129,7 @@ pub struct StreamDrafts {
 impl StreamDrafts {
     pub fn add_drafter(&mut self, drafter: Box<dyn Drafter>, calibration: &Calibration) {
         let rates = calibration.0.get(&drafter.get_kind()).copied().unwrap_or_default();
-        self.drafters.push((drafter, rates));
+        self.drafters.push((drafter, AcceptanceRates { mean: rates.mean.max(MIN_INITIAL_ACCEPTANCE), ..rates }));
     }
 
     pub fn receive_drafts(&mut self, kind: DrafterKind, tokens: &[u32], run: DraftRun) {
@@ -121,9 +138,19 @@ impl StreamDrafts {
         }
     }
 
+    fn get_rates(&self, kind: DrafterKind) -> AcceptanceRates {
+        self.drafters
+            .iter()
+            .find_map(|(drafter, rates)| (drafter.get_kind() == kind).then_some(*rates))
+            .unwrap_or_default()
+    }
+
+    pub fn get_mean_acceptance(&self, kind: DrafterKind) -> f32 {
+        self.get_rates(kind).mean
+    }
+
     pub fn build_demand(&self, kind: DrafterKind, costs: DraftCosts, max_count: usize) -> DraftDemand {
-        let rates = self.drafters.iter().find_map(|(drafter, rates)| (drafter.get_kind() == kind).then_some(*rates));
-        DraftDemand { rates: rates.unwrap_or_default(), min_probability: costs.get_min_probability(), max_count }
+        DraftDemand { rates: self.get_rates(kind), min_probability: costs.get_min_probability(), max_count }
     }
 
     /// Whether a drafter is certain of the `token_count` tokens that follow `tokens`.
@@ -163,6 +190,15 @@ impl StreamDrafts {
 
     pub fn clear_issued_drafts(&mut self) {
         self.issued_drafts.clear();
+    }
+
+    /// Whether each drafter has predicted that `token` follows `tokens`.
+    pub fn compare_predictions(&self, tokens: &[u32], token: u32) -> ByDrafter<Option<bool>> {
+        let mut matches = ByDrafter::default();
+        for (drafter, _) in &self.drafters {
+            *matches.get_value_mut(drafter.get_kind()) = drafter.get_draft(tokens, 0).map(|draft| draft.token == token);
+        }
+        matches
     }
 
     /// Call this after each token that is appended to `tokens`. Returns whether it was issued as a draft.

@@ -13,8 +13,8 @@ use super::{
     session::{Session, WorkInFlight},
 };
 use crate::ring::frame::{BatchPolicy, PredictionRequest, SessionSetup, Timing, Work, WorkId, WorkKind};
-use layerpool_types::{ChainLoad, MAX_TENTATIVE_ROWS, get_token_id};
-use std::time::Instant;
+use layerpool_types::{ChainLoad, DrafterKind, MAX_TENTATIVE_ROWS, get_token_id};
+use std::time::{Duration, Instant};
 
 /// With the known token, the drafts of a decode step fill one pass over the output head.
 pub const MAX_DRAFT_ROWS: u32 = 11;
@@ -36,6 +36,7 @@ impl Scheduler {
         for slot in 0..self.slots.len() {
             while self.slots[slot].as_ref().is_some_and(|session| self.can_issue(session) && session.is_generating())
                 && let Some(plan) = self.plan_work(slot)
+                && !self.wait_for_draft(slot, &plan, now)
             {
                 self.issue_work(slot, plan, now);
             }
@@ -50,6 +51,20 @@ impl Scheduler {
             self.issue_work(slot, plan, now);
         }
         self.open_tiles();
+    }
+
+    /// Returns whether the work of `plan` waits for a further row.
+    fn wait_for_draft(&mut self, slot: usize, plan: &WorkPlan, now: Instant) -> bool {
+        let Some(session) = self.slots[slot].as_ref().filter(|_| self.draft_link.is_some()) else { return false };
+        let later_drafts = &plan.drafts[usize::from(plan.known_row_count == 0)..];
+        let can_grow = matches!(plan.kind, WorkKind::Decode { .. })
+            && later_drafts.len() < MAX_DRAFT_ROWS as usize
+            && self.list_drafts(session).nth(plan.drafts.len()).is_none();
+        let confidence =
+            if can_grow { session.stream.drafts.get_mean_acceptance(DrafterKind::DraftModel) } else { 0.0 };
+        let trip_count = self.select_batch_policy().1.estimate_saving(later_drafts, confidence);
+        let max_duration = Duration::from_secs_f32(trip_count * self.ring_times.get_solo_trip());
+        self.slots[slot].as_mut().is_some_and(|session| session.draft_wait.continue_wait(max_duration, now))
     }
 
     fn can_issue(&self, session: &Session) -> bool {
@@ -197,6 +212,7 @@ impl Scheduler {
         };
         session.announced_page_count = session.table.pages.len();
         session.overtaking_row_count = 0;
+        session.draft_wait.end_wait(now);
         let in_flight = WorkInFlight::new(&work, now);
         self.window_row_count += in_flight.window_row_count;
         session.next_work_id.sequence += 1;
@@ -225,6 +241,9 @@ impl Scheduler {
             decoding.fold((0, 0), |(count, sum), session| (count + 1, sum + session.issued_count));
         let count = count.max(1);
         let policy = self.ring_times.select_policy(self.config.decode_cost, count, position_sum as f32 / count as f32);
-        (policy, self.ring_times.estimate_draft_costs(policy, count))
+        let costs = self.ring_times.estimate_draft_costs(policy, count);
+        // These drafters have rows for every step, which would lengthen every gap of the other sessions.
+        let delays_others = count > 1 && (self.draft_link.is_some() || self.config.has_prediction_layer);
+        (policy, DraftCosts { blocking_share: if delays_others { 1.0 } else { costs.blocking_share }, ..costs })
     }
 }

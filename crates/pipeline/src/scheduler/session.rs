@@ -2,6 +2,7 @@
 
 use super::{
     Output, RequestId, SchedulerConfig,
+    draft_wait::DraftWait,
     drafting::{Calibration, RetryDrafter, StreamDrafts},
     ranking::Turn,
     snapshots::SessionSnapshots,
@@ -11,6 +12,7 @@ use super::{
 use crate::{
     ring::frame::{Work, WorkId, WorkKind},
     scheduler::prefix_cache::PageTable,
+    stage::statistics::TokenOutcome,
 };
 use layerpool_page_store::PageKey;
 use layerpool_types::{
@@ -200,6 +202,7 @@ pub(super) struct Session {
     pub next_work_id: WorkId,
     /// Of all drafts of that branch together.
     pub surprisal: f32,
+    pub draft_wait: DraftWait,
     pub cached_tokens: usize,
     /// Of `cached_tokens`, those read from the stages' own disks and those read from other nodes.
     pub restored_tokens: (usize, usize),
@@ -238,6 +241,7 @@ impl Session {
             is_flushing: false,
             next_work_id: WorkId::default(),
             surprisal: 0.0,
+            draft_wait: DraftWait::default(),
             cached_tokens: 0,
             restored_tokens: (0, 0),
             issued_count: 0,
@@ -319,6 +323,10 @@ impl Session {
         calibration: &mut Calibration,
         outputs: &mut VecDeque<Output>,
     ) {
+        if self.is_generating() {
+            let matches = self.stream.drafts.compare_predictions(&self.request.prompt, token.id);
+            outputs.push_back(Output::TokenOutcome(TokenOutcome { position: self.request.prompt.len() - 1, matches }));
+        }
         let mut emit_event = |event| outputs.push_back(Output::Event(self.stream.id, event));
         if !self.has_output() {
             emit_event(GenerationEvent::Started { epoch, cached_tokens: self.cached_tokens as u32 });

@@ -257,6 +257,7 @@ impl MockChain {
                 Output::Pages(_) | Output::FindPages { .. } | Output::FindSnapshots { .. } => {
                     self.pending_reads.push_back(output)
                 }
+                Output::TokenOutcome(_) => {}
                 Output::CacheHits(hits) => self.hits.push(hits),
             }
         }

@@ -13,7 +13,7 @@ use crate::{
     stage::statistics::DecodeStep,
 };
 use layerpool_types::{DrafterKind, GenerationRequest};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// The ring delivered a completion that matches no work in flight. The incarnation must end.
 #[derive(Debug, thiserror::Error)]
@@ -48,7 +48,10 @@ impl Scheduler {
             if !is_speculative {
                 self.ring_times.record_step(&step);
             }
+            session.draft_wait.record_step(Duration::from_secs_f32(self.ring_times.round_trip), token_count);
             self.outputs.push_back(Output::DecodeStep(step));
+        } else {
+            session.draft_wait.record_prompt(now - session.running_since);
         }
         for token in tokens {
             if session.accepts_tokens() {

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     draft_model::DraftCommand,
     executor::{
-        ExecutorCommand, ExecutorContext,
+        ExecutorCommand, ExecutorContext, SpeculativeTimes,
         compute::{Command, ExecutorId},
     },
     ring::{
@@ -225,6 +225,7 @@ impl StageDriver {
             Output::Pages(PageMessage::StoreSnapshot(request)) => self.pages.store_snapshot(request),
             Output::Pages(PageMessage::RestoreSnapshot(request)) => self.pages.start_snapshot_restore(request),
             Output::DecodeStep(step) => self.host.statistics.record_decode(step),
+            Output::TokenOutcome(outcome) => self.host.statistics.record_token(outcome),
             Output::CacheHits(hits) => self.host.page_service.record_hits(hits),
             Output::Work(..) | Output::Verdict(_) | Output::Flush { .. } => {
                 unreachable!("the protocol turns these into commands")
@@ -270,6 +271,10 @@ impl ExecutorContext for ExecutorDriver {
 
     fn report_violation(&self, fence: Fence, reason: String) {
         _ = self.commands.send(StageCommand::ReportViolation(fence, reason));
+    }
+
+    fn record_speculative_times(&self, times: SpeculativeTimes) {
+        self.statistics.record_speculative_times(times);
     }
 
     fn record_busy_time(&self, duration: std::time::Duration) {

@@ -178,10 +178,12 @@ impl StageProtocol {
 
     /// When to call `handle_timeout`.
     pub fn poll_timeout(&self) -> Option<Instant> {
-        self.timers.values().copied().chain(self.leases.poll_timeout()).min()
+        let scheduler_deadline = self.requests.as_ref().and_then(|requests| requests.scheduler.poll_timeout());
+        self.timers.values().copied().chain(self.leases.poll_timeout()).chain(scheduler_deadline).min()
     }
 
     pub fn handle_timeout(&mut self, now: Instant) {
+        self.get_scheduler_mut().into_iter().for_each(|scheduler| scheduler.handle_timeout(now));
         if self.timers.get(&Timer::Audit).is_some_and(|deadline| now >= *deadline) {
             self.timers.insert(Timer::Audit, now + AUDIT_INTERVAL);
             let overdue_work = self.find_oldest_work().filter(|(issued_at, _)| now - *issued_at > AUDIT_INTERVAL);

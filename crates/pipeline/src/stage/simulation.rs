@@ -5,6 +5,7 @@
 //! models. The model is dense and no request has a grammar, because background layers and grammars use real threads.
 
 mod client;
+mod drafter;
 mod hop;
 mod machine;
 
@@ -74,6 +75,7 @@ struct Coverage {
     /// Verdicts that have dropped works.
     rejection_count: u32,
     lease_query_count: u64,
+    model_predictions: layerpool_types::PredictionCounts,
     duration: Duration,
 }
 
@@ -85,6 +87,7 @@ struct World<'a> {
     /// Hop `index` leaves stage `index`.
     hops: Vec<Hop>,
     clients: Vec<Client>,
+    drafter: Option<drafter::Drafter>,
     /// This later stage, or first stage of several, loses its lease file at each restart.
     volatile_index: Option<usize>,
     next_request_id: RequestId,
@@ -125,6 +128,7 @@ impl<'a> World<'a> {
             fixture,
             random,
             now,
+            drafter: None,
             next_request_id: 0,
             coverage: Coverage::default(),
         }
@@ -147,6 +151,11 @@ impl<'a> World<'a> {
             let was_linked = self.machines[0].protocol.get_status().is_linked;
             self.run_step();
             self.perform_actions();
+            if let Some((drafter, scheduler)) = self.drafter.as_mut().zip(self.machines[0].protocol.get_scheduler_mut())
+            {
+                drafter.run_step(scheduler, &mut self.fixture.pool, &mut self.random, self.now);
+                self.perform_actions();
+            }
             self.coverage.link_count += u64::from(!was_linked && self.machines[0].protocol.get_status().is_linked);
             self.check_leases();
         }
@@ -230,6 +239,12 @@ impl<'a> World<'a> {
                         self.coverage.rejected_draft_count += step.draft_row_count - accepted_count;
                         self.coverage.accepted_work_count += u32::from(step.is_speculative);
                     }
+                    Some(Action::Output(Output::Drafter(id, command))) => {
+                        self.drafter.as_mut().unwrap().commands.push_back((id, command))
+                    }
+                    Some(Action::Output(Output::TokenOutcome(outcome))) => {
+                        self.coverage.model_predictions.record_outcome(outcome.matches.draft_model)
+                    }
                     Some(action) => machine.enqueue_action(action),
                     None if machine.protocol.poll_timeout().is_some_and(|deadline| self.now >= deadline) => {
                         machine.protocol.handle_timeout(self.now)
@@ -256,16 +271,17 @@ impl<'a> World<'a> {
     }
 }
 
-/// Runs the seeds of `LAYERPOOL_SEEDS`, or else `default_seeds`.
-fn run_seeds(mut fixture: Fixture, default_seeds: Range<u64>, has_outages: bool) -> impl Iterator<Item = Coverage> {
+/// The seeds of `LAYERPOOL_SEEDS`, or else `default_seeds`.
+fn list_seeds(default_seeds: Range<u64>) -> impl Iterator<Item = u64> {
     let parse_range = |text: String| {
         let (start, end) = text.split_once("..").expect("LAYERPOOL_SEEDS is START..END");
         start.parse().unwrap()..end.parse().unwrap()
     };
-    std::env::var("LAYERPOOL_SEEDS").map_or(default_seeds, parse_range).map(move |seed| {
-        println!("seed {seed}");
-        World::new(&mut fixture, seed).run_to_completion(has_outages)
-    })
+    std::env::var("LAYERPOOL_SEEDS").map_or(default_seeds, parse_range).inspect(|seed| println!("seed {seed}"))
+}
+
+fn run_seeds(mut fixture: Fixture, default_seeds: Range<u64>, has_outages: bool) -> impl Iterator<Item = Coverage> {
+    list_seeds(default_seeds).map(move |seed| World::new(&mut fixture, seed).run_to_completion(has_outages))
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! Accumulates a node's `PipelineCounters`.
 
+use crate::executor::SpeculativeTimes;
 use crate::ring::frame::{Timing, Work};
-use layerpool_types::{PipelineCounters, TrafficTotals};
+use layerpool_types::{ByDrafter, DrafterKind, PipelineCounters, TrafficTotals};
 use parking_lot::Mutex;
 use std::time::Duration;
 
@@ -16,18 +17,30 @@ pub struct DecodeStep {
     pub is_speculative: bool,
 }
 
+/// A token after the first of a session.
+#[derive(Clone, Copy, Debug)]
+pub struct TokenOutcome {
+    pub position: usize,
+    /// Whether it equals the drafter's prediction, if there was one.
+    pub matches: ByDrafter<Option<bool>>,
+}
+
+impl TokenOutcome {
+    pub fn add_to_traffic(&self, totals: &mut TrafficTotals) {
+        let is_match = self.matches.draft_model.max(self.matches.prediction_layer);
+        totals.output_tokens += 1;
+        totals.output_position_sum += self.position as u64;
+        totals.predicted_tokens += u64::from(is_match.is_some());
+        totals.matched_tokens += u64::from(is_match == Some(true));
+    }
+}
+
 impl Work {
-    /// Counts work that the scheduler has issued, without the drafts of decode steps.
+    /// Counts the request and the prompt rows of a work that the scheduler has issued.
     pub fn add_to_traffic(&self, totals: &mut TrafficTotals) {
         let (row_count, position) = (u64::from(self.row_count), u64::from(self.start_position));
         totals.request_count += u64::from(self.session_setup.is_some());
-        if self.is_decode() {
-            if self.is_speculative() {
-                return;
-            }
-            totals.output_tokens += 1;
-            totals.output_position_sum += position;
-        } else {
+        if !self.is_decode() {
             totals.prompt_tokens += row_count;
             totals.prompt_position_sum += row_count * (position + row_count / 2);
         }
@@ -59,6 +72,20 @@ impl Statistics {
         if work.is_decode() {
             counters.draft_token_count += work.draft_tokens.len() as u64;
         }
+    }
+
+    pub fn record_token(&self, mut outcome: TokenOutcome) {
+        let mut counters = self.counters.lock();
+        outcome.add_to_traffic(&mut counters.traffic);
+        for (kind, _) in DrafterKind::ALL {
+            counters.drafters.get_value_mut(kind).record_outcome(*outcome.matches.get_value_mut(kind));
+        }
+    }
+
+    pub fn record_speculative_times(&self, SpeculativeTimes { accepted, dropped }: SpeculativeTimes) {
+        let mut counters = self.counters.lock();
+        counters.accepted_work_nanoseconds += accepted.as_nanos() as u64;
+        counters.dropped_work_nanoseconds += dropped.as_nanos() as u64;
     }
 
     pub fn record_decode(&self, step: DecodeStep) {

@@ -1,5 +1,6 @@
 //! The planner on fleet files and the profiles of the synthetic models.
 
+mod drafters;
 mod placement;
 mod prediction_layer;
 mod predictions;

@@ -13,6 +13,7 @@ fn build_traffic(request_count: u64, prompt_ratio: u64, mean_position: u64) -> T
         prompt_position_sum: prompt_ratio * output_tokens * mean_position,
         output_tokens,
         output_position_sum: output_tokens * mean_position,
+        ..TrafficTotals::default()
     }
 }
 

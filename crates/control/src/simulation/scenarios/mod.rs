@@ -3,6 +3,7 @@
 mod change_faults;
 mod commands;
 mod disk_budgets;
+mod drafters;
 mod forks;
 mod interrupted_changes;
 mod lasting_faults;

@@ -27,7 +27,7 @@ pub(super) fn start_answer(seed: u64, fleet: &[(u32, LinkEstimate)]) -> World {
 
 /// Requires that the answer runs on another chain in time, while no transfer is possible.
 #[track_caller]
-fn assert_takeover(world: &mut World) {
+pub(super) fn assert_takeover(world: &mut World) {
     let move_count = world.streams.move_count;
     world.ticks_per_shard = u32::MAX;
     world.wait_until(MAX_GAP_SECONDS, |world| world.streams.move_count > move_count && world.is_answer_running());

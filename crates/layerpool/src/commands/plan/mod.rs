@@ -19,7 +19,7 @@ use layerpool_planner::{
     ChainLayout, Hop, HopMeasurement, Pool, PoolNode, Workload, build_node_id, get_node_index, plan_formation,
     scale_fleet,
 };
-use layerpool_types::{ContentHash, NodeFacts, NodeId, Stage};
+use layerpool_types::{ContentHash, DraftModel, NodeFacts, NodeId, Stage};
 use report::{PlanReport, Prediction};
 use std::{collections::BTreeMap, path::PathBuf};
 
@@ -28,6 +28,9 @@ pub struct PlanOptions {
     /// The model: a GGUF file, a safetensors directory, hf:OWNER/REPO[:QUANT] or synthetic:PRESET
     #[arg(long, value_name = "SOURCE")]
     model: ModelSource,
+    /// A draft model, as for `up`
+    #[arg(long, value_name = "SOURCE")]
+    draft: Option<ModelSource>,
     /// Plan for the machines of this TOML file instead of the running cluster; the first one has the model's file
     #[arg(long, value_name = "FILE")]
     fleet: Option<PathBuf>,
@@ -51,12 +54,18 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
     let request = ModelRequest {
         source: options.model.to_string(),
         options: ModelOptions {
-            draft: None,
+            draft: options.draft.as_ref().map(ToString::to_string),
             session_count: Some(options.sessions),
             context_tokens: options.context,
             forced_placement: None,
         },
     };
+    let mut draft = None;
+    if let Some(source) = request.options.draft.clone() {
+        let (Workload { profile, .. }, _) =
+            ModelRequest { source, options: ModelOptions::default() }.read_workload().await?;
+        draft = Some(DraftModel { hash: ContentHash::hash_value(&profile), profile });
+    }
     let (mut workload, _) = request.read_workload().await?;
     workload.model = ContentHash::hash_value(&workload.profile);
     let (mut serving, mut coverage) = (None, String::new());
@@ -66,12 +75,12 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
             if options.scale {
                 scale_fleet(&mut fleet, &workload.profile);
             }
-            (Pool::from_fleet(&fleet), 0, Some(fleet))
+            (Pool { draft, ..Pool::from_fleet(&fleet) }, 0, Some(fleet))
         }
         None => {
             let status = options.client.build_client()?.fetch_status().await?;
             let local_index = status.members.iter().position(|member| member.name == status.local.name);
-            let mut pool = build_live_pool(&status, workload.model);
+            let mut pool = Pool { draft, ..build_live_pool(&status, workload.model) };
             coverage = super::coverage::format_coverage(&status);
             serving = predict_serving_chains(&workload, &mut pool, &status);
             (pool, local_index.context("the node is not a member of its cluster yet")?, None)

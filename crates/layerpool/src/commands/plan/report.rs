@@ -2,12 +2,14 @@
 
 use crate::commands::terminal::{format_layers, format_table, sanitize_line};
 use layerpool_planner::{
-    ChainLayout, Change, CurrentChain, FailureOutcome, Inputs, PlacementError, PolicyState, Pool, Traffic, Workload,
-    assess_failure, assess_wireless_loss, assign_backups, explain_nodes, get_shard_disk_bytes, plan_standbys,
-    predict_first_token_seconds, predict_tokens_per_second, sum_assigned_bytes, sum_model_disk_bytes,
+    ChainLayout, Change, CurrentChain, DrafterAssignments, FailureOutcome, Inputs, PlacementError, PolicyState, Pool,
+    Traffic, Workload, assess_failure, assess_wireless_loss, assign_backups, explain_nodes, get_shard_disk_bytes,
+    plan_standbys, predict_drafters, predict_first_token_seconds, predict_tokens_per_second, sum_assigned_bytes,
+    sum_model_disk_bytes,
 };
 use layerpool_types::{
-    ChainPhase, LinkEstimate, ModelProfile, NodeId, Stage, StageMemory, format_bit_rate, format_size,
+    ChainPhase, DrafterAssignment, LinkEstimate, ModelProfile, NodeId, PAGE_TOKENS, Stage, StageMemory,
+    format_bit_rate, format_size,
 };
 use serde::Serialize;
 use std::{
@@ -40,6 +42,8 @@ pub struct PlanReport {
     transfer_bytes: u64,
     transfer_seconds: f64,
     chains: Vec<ChainReport>,
+    /// `None` without `--draft`.
+    drafters: Option<Vec<DrafterReport>>,
     nodes: Vec<NodeReport>,
     profile: Arc<ModelProfile>,
 }
@@ -63,6 +67,8 @@ struct FirstTokenPrediction {
 
 impl Prediction {
     pub fn from_layouts(workload: &Workload, pool: &Pool, layouts: &[ChainLayout]) -> Self {
+        let has_drafter = !predict_drafters(workload, pool, layouts).is_empty();
+        let pool = &Pool { draft: pool.draft.clone().filter(|_| has_drafter), ..pool.clone() };
         let predict = |layout: &ChainLayout, count| predict_tokens_per_second(workload, pool, &layout.stages, count);
         let throughputs =
             layouts.iter().map(|layout| f64::from(layout.slot_count) * predict(layout, layout.slot_count));
@@ -111,6 +117,13 @@ struct StageReport {
 }
 
 #[derive(Serialize)]
+struct DrafterReport {
+    node: String,
+    memory_bytes: u64,
+    cache_tokens: u32,
+}
+
+#[derive(Serialize)]
 struct NodeReport {
     name: String,
     budget_bytes: u64,
@@ -133,7 +146,13 @@ impl PlanReport {
         for (standbys, current) in plan_standbys(inputs, &indexes, &BTreeSet::new()).into_iter().zip(&mut chains) {
             current.standbys.extend(standbys.into_iter().map(|layout| layout.into_chain(1, workload)));
         }
-        let (nodes, after_wireless_loss) = describe_nodes(Inputs { workload, pool, chains: &chains });
+        let drafters = predict_drafters(workload, pool, layouts);
+        let describe_drafter = |(id, drafter): (&NodeId, &DrafterAssignment)| DrafterReport {
+            node: pool.nodes[id].name.clone(),
+            memory_bytes: drafter.memory.get_total_bytes(),
+            cache_tokens: drafter.page_count * PAGE_TOKENS,
+        };
+        let (nodes, after_wireless_loss) = describe_nodes(Inputs { workload, pool, chains: &chains }, &drafters);
         Self {
             problem: error.map(ToString::to_string),
             shortfall_bytes: match error {
@@ -150,6 +169,7 @@ impl PlanReport {
             transfer_bytes: change.map_or(0, |change| change.transfer_bytes),
             transfer_seconds: change.map_or(0.0, |change| change.transfer_seconds),
             chains: chains.iter().map(|current| describe_chain(pool, current)).collect(),
+            drafters: pool.draft.as_ref().map(|_| drafters.iter().map(describe_drafter).collect()),
             nodes,
             profile: workload.profile.clone(),
         }
@@ -175,6 +195,16 @@ impl PlanReport {
                 self.prediction.format_text(),
                 format_size(self.transfer_bytes),
                 format_seconds(self.transfer_seconds)
+            );
+        }
+        if self.drafters.as_ref().is_some_and(Vec::is_empty) && self.problem.is_none() {
+            text += "Draft model: no machine has room for it\n";
+        }
+        for DrafterReport { node, memory_bytes, cache_tokens } in self.drafters.iter().flatten() {
+            let (node, size, percent) =
+                (sanitize_line(node), format_size(*memory_bytes), 100.0 * self.traffic.draft_acceptance);
+            text += &format!(
+                "Draft model: {size} on {node}, with a cache of {cache_tokens} tokens; {percent:.0}% acceptance assumed\n"
             );
         }
         if let Some(serving) = &self.serving {
@@ -256,7 +286,7 @@ fn describe_chain(pool: &Pool, current: &CurrentChain) -> ChainReport {
 }
 
 /// Also returns `PlanReport::after_wireless_loss`.
-fn describe_nodes(inputs: Inputs) -> (Vec<NodeReport>, Option<FailureOutcome>) {
+fn describe_nodes(inputs: Inputs, drafters: &DrafterAssignments) -> (Vec<NodeReport>, Option<FailureOutcome>) {
     let profile = &inputs.workload.profile;
     let mut stages: BTreeMap<NodeId, (usize, Vec<&Stage>)> = BTreeMap::new();
     let mut loaded_pool = inputs.pool.clone();
@@ -278,7 +308,8 @@ fn describe_nodes(inputs: Inputs) -> (Vec<NodeReport>, Option<FailureOutcome>) {
         NodeReport {
             name: node.name.clone(),
             budget_bytes: node.budget_bytes,
-            assigned_bytes: sum_assigned_bytes(own_stages().copied(), id),
+            assigned_bytes: sum_assigned_bytes(own_stages().copied(), id)
+                + drafters.get(&id).map_or(0, |drafter| drafter.memory.get_total_bytes()),
             shard_disk_bytes: own_stages()
                 .flat_map(|stage| stage.list_shards(profile.layers.len() as u32))
                 .map(get_copied_bytes)

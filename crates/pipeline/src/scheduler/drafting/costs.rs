@@ -16,6 +16,8 @@ pub struct DraftCosts {
     pub per_row: f32,
     /// How much later a further work completes than the one before it. This is 1 if the chain has no idle time.
     pub per_work: f32,
+    /// From 0 to 1, how much a further row also counts for the works that it delays.
+    pub blocking_share: f32,
 }
 
 impl DraftCosts {
@@ -32,13 +34,10 @@ impl DraftCosts {
     /// Those of the first `row_limit` `drafts` after a work's first row that maximize its expected tokens per time.
     pub fn select_drafts(&self, mut drafts: impl Iterator<Item = Draft>, row_limit: usize) -> Vec<Draft> {
         let (mut selected, mut probability, mut token_count, mut best_rate) = (Vec::new(), 1.0, 1.0, 0.0);
-        let exponent = 1.0 + BLOCKING_WEIGHT * (1.0 - self.per_work) * self.per_row;
         loop {
             let next_draft = drafts.next();
             probability *= next_draft.map_or(0.0, |draft| draft.confidence);
-            // If a further work begins with that draft and is accepted, this one takes only `per_work` of its trip.
-            let saving = if self.is_work_profitable(probability) { probability * (1.0 - self.per_work) } else { 0.0 };
-            let rate = token_count / ((1.0 + self.per_row * selected.len() as f32).powf(exponent) * (1.0 - saving));
+            let rate = token_count / self.estimate_time(selected.len(), probability);
             if rate <= best_rate {
                 selected.pop();
                 return selected;
@@ -50,6 +49,26 @@ impl DraftCosts {
             }
         }
     }
+
+    /// The time that a work with `drafts` after its first row saves if it gets a further one of `confidence`.
+    pub fn estimate_saving(&self, drafts: &[Draft], confidence: f32) -> f32 {
+        let (probability, token_count) = drafts.iter().fold((1.0, 1.0), |(probability, token_count), draft| {
+            (probability * draft.confidence, token_count + probability * draft.confidence)
+        });
+        let next_probability = probability * confidence;
+        let token_time = self.estimate_time(drafts.len(), next_probability) / token_count;
+        let longer_time = self.estimate_time(drafts.len() + 1, next_probability * confidence);
+        ((token_count + next_probability) * token_time - longer_time).max(0.0)
+    }
+
+    /// Of a work with `draft_count` rows after its first. The draft after those is accepted with `next_probability`.
+    fn estimate_time(&self, draft_count: usize, next_probability: f32) -> f32 {
+        let exponent = 1.0 + BLOCKING_WEIGHT * self.blocking_share * self.per_row;
+        // If a further work begins with that draft and is accepted, this one takes only `per_work` of its trip.
+        let saving =
+            if self.is_work_profitable(next_probability) { next_probability * (1.0 - self.per_work) } else { 0.0 };
+        (1.0 + self.per_row * draft_count as f32).powf(exponent) * (1.0 - saving)
+    }
 }
 
 #[cfg(test)]
@@ -59,8 +78,10 @@ mod tests {
     #[test]
     fn drafts_share_a_work_where_rows_are_cheap_or_no_stage_is_idle() {
         let plan_drafts = |per_row, per_work| {
-            let (costs, drafts) =
-                (DraftCosts { per_row, per_work }, std::iter::repeat(Draft { token: 0, confidence: 0.8 }));
+            let (costs, drafts) = (
+                DraftCosts { per_row, per_work, blocking_share: 1.0 - per_work },
+                std::iter::repeat(Draft { token: 0, confidence: 0.8 }),
+            );
             (costs.select_drafts(drafts, 11).len(), costs.is_work_profitable(0.8))
         };
         assert_eq!([plan_drafts(0.6, 0.1), plan_drafts(0.6, 1.0)], [(0, true), (1, false)]);

@@ -1,0 +1,37 @@
+//! The draft model beside the chains. The checker counts its memory whenever a chain is committed.
+
+use super::standbys::{assert_takeover, start_answer};
+use crate::simulation::{
+    WIRED_LINK, World, build_workload,
+    machine::{WIRELESS_LINK, get_machine_index},
+    steps::FAULTS,
+};
+use layerpool_types::{ContentHash, DraftModel, ModelProfile};
+
+fn find_drafter(world: &World) -> Option<usize> {
+    let mut drafters = world.checker.newest.drafters.iter_rows();
+    drafters.find(|(_, drafter)| !drafter.chains.is_empty()).map(|(node, _)| get_machine_index(node))
+}
+
+#[test]
+fn drafter_changes_no_plan_is_replaced_and_yields_to_a_standby() {
+    for fault in FAULTS {
+        let mut world =
+            start_answer(1, &[WIRED_LINK, WIRED_LINK, WIRED_LINK, WIRELESS_LINK, WIRELESS_LINK].map(|link| (4, link)));
+        let (epoch, stages) = (world.get_epoch(), world.list_stage_machines());
+        let mut profile = ModelProfile::clone(&build_workload(0).profile);
+        profile.layers.truncate(4);
+        world.select_draft(DraftModel { hash: ContentHash([9; 32]), profile: profile.into() });
+        world.wait_until(2, |world| find_drafter(world).is_some());
+        let drafter = find_drafter(&world).unwrap();
+        assert!(!stages.contains(&drafter) && world.get_epoch() == epoch);
+
+        world.start_fault(fault, drafter);
+        world.wait_until(30, |world| find_drafter(world).is_some_and(|other| other != drafter));
+        assert!(world.is_answer_running() && world.streams.move_count == 0);
+        world.run_seconds(120);
+        world.start_fault(fault, stages[1]);
+        assert_takeover(&mut world);
+        assert_eq!(find_drafter(&world), None);
+    }
+}

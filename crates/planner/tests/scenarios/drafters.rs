@@ -1,0 +1,72 @@
+//! Where the draft model runs.
+
+use crate::{placement::build_simulation, simulation::*};
+use layerpool_planner::*;
+use layerpool_types::*;
+
+/// Each machine holds `layer_count` of twelve layers, and the draft model takes about as much memory as two.
+fn build_pool(machines: &[&str], layer_count: u32, session_count: u32) -> (Simulation, DraftModel) {
+    let workload = build_workload("studio,layers=12", session_count, 4096);
+    let memory = compute_stage_memory(&workload.profile, 12 - layer_count..12, session_count, 4096);
+    let mut simulation = Simulation::new(build_simulation(machines).fleet, workload);
+    for node in simulation.pool.nodes.values_mut() {
+        node.budget_bytes = get_required_budget_bytes(memory.get_total_bytes());
+    }
+    let profile = build_workload("studio,layers=1", 1, 4096).profile;
+    (simulation, DraftModel { hash: ContentHash([9; 32]), profile })
+}
+
+fn assign_drafters(simulation: &Simulation, current: &DrafterAssignments) -> DrafterAssignments {
+    let Simulation { workload, pool, .. } = simulation;
+    let chains = &Vec::from_iter(simulation.chains.iter().map(|current| &current.chain));
+    let assignments = plan_drafters(&DrafterInputs { workload, pool, chains, drafter_count: chains.len(), current });
+    for (&node, assignment) in &assignments {
+        let byte_count = compute_node_bytes(&workload.profile, chains, node) + assignment.memory.get_total_bytes();
+        assert!(byte_count <= get_usable_bytes(pool.nodes[&node].budget_bytes));
+    }
+    assignments
+}
+
+#[test]
+fn chain_is_replaced_for_a_draft_model_only_if_it_leaves_no_room() {
+    for (layer_count, has_room) in [(5, false), (7, true)] {
+        let (mut simulation, draft) = build_pool(&["equal 3 1 50 CABLE"], layer_count, 2);
+        simulation.run_until_active();
+        let chain = simulation.chains[0].chain.clone();
+        simulation.pool.draft = Some(draft);
+        assert_eq!(!assign_drafters(&simulation, &Default::default()).is_empty(), has_room);
+        simulation.run_seconds(900);
+        assert_eq!(simulation.chains[0].chain == chain, has_room);
+        assert!(!assign_drafters(&simulation, &Default::default()).is_empty());
+    }
+}
+
+#[test]
+fn drafter_takes_a_spare_and_yields_it_to_a_repair() {
+    let (mut simulation, draft) = build_pool(&["fast 3 1 50 CABLE", "spare 1 1 5 CABLE"], 4, 2);
+    simulation.pool.draft = Some(draft);
+    simulation.run_until_active();
+    let before = assign_drafters(&simulation, &Default::default());
+    assert_eq!((before.len(), before[&build_node_id(3)].chains.len()), (2, 1), "a drafter and its backup");
+    simulation.pool.nodes.get_mut(&build_node_id(1)).unwrap().is_present = false;
+    simulation.run_seconds(3600);
+    let chain = &simulation.chains[0].chain;
+    assert!(chain.slot_count == 2 && chain.stages.iter().any(|stage| stage.node == build_node_id(3)));
+    assert_eq!(assign_drafters(&simulation, &before), DrafterAssignments::new());
+}
+
+#[test]
+fn every_chain_has_one_drafter_and_keeps_it() {
+    let (mut simulation, draft) = build_pool(&["large 2 1 50 CABLE", "spare 2 1 50 CABLE"], 12, 2);
+    let memory = compute_stage_memory(&simulation.workload.profile, 0..12, 2, 4096);
+    simulation.chains.extend([0, 1].map(build_node_id).map(|node| {
+        let stages = vec![Stage { node, first_layer: 0, layer_count: 12, memory, has_prediction_layer: false }];
+        CurrentChain::new(ChainLayout { slot_count: 2, stages }.into_chain(1, &simulation.workload), ChainPhase::Active)
+    }));
+    simulation.pool.draft = Some(draft);
+    let before = assign_drafters(&simulation, &Default::default());
+    assert_eq!([2, 3].map(|index| before[&build_node_id(index)].chains.len()), [1, 1]);
+    assert_eq!(assign_drafters(&simulation, &before), before);
+    simulation.pool.nodes.get_mut(&build_node_id(3)).unwrap().availability = Availability::Paused;
+    assert_eq!(assign_drafters(&simulation, &before)[&build_node_id(2)].chains.len(), 2);
+}
