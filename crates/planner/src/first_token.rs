@@ -24,7 +24,10 @@ pub fn predict_first_token_seconds(
     };
     let hops: Vec<HopCost> = (0..stages.len()).map(compute_hop).collect::<Option<_>>()?;
     let max_rows = profile.get_max_prompt_rows(slot_count);
-    let row_limit = ChunkCost::from_profile(profile).choose_row_limit(
+    let speeds = Vec::from_iter(
+        stages.iter().filter_map(|stage| Some((stage.layer_count, pool.nodes.get(&stage.node)?.speed?))),
+    );
+    let row_limit = ChunkCost::from_profile(profile).adapt_to_speeds(&speeds).choose_row_limit(
         0..prompt_tokens as usize,
         max_rows,
         stages.len(),

@@ -36,7 +36,7 @@ impl std::ops::AddAssign for PassCost {
 #[derive(Clone, Copy)]
 pub struct MachineCosts {
     pub thread_count: usize,
-    speed: ComputeSpeed,
+    pub speed: ComputeSpeed,
     thread_bytes_per_second: f64,
 }
 

@@ -3,10 +3,10 @@
 //! Each chunk reads the weights anew, so long chunks take the least time of the stages. Short chunks run on more stages
 //! at once, and each of them selects fewer experts. See `journal/chain-simulation.md`.
 
-use crate::ModelProfile;
+use crate::{ComputeSpeed, ModelProfile};
 use std::ops::Range;
 
-/// Operations that a CPU performs while it reads one byte from memory. No choice is sensitive to this ratio.
+/// Operations that a typical CPU performs while it reads one byte from memory.
 pub const OPERATIONS_PER_BYTE: f32 = 25.0;
 
 const MIN_CHUNK_ROWS: u32 = 4;
@@ -54,6 +54,18 @@ impl ChunkCost {
             window_rows: crate::WINDOW_BATCH_COUNT * profile.max_batch_rows,
             per_row_and_position: attention_operations as f32 / profile.layers.len() as f32 / OPERATIONS_PER_BYTE,
         }
+    }
+
+    /// Replaces `OPERATIONS_PER_BYTE` in the result of `from_profile` by the ratio of `stages`, which are layer counts and
+    /// speeds. Where arithmetic is slow, long chunks save little and keep the later stages waiting.
+    pub fn adapt_to_speeds(self, stages: &[(u32, ComputeSpeed)]) -> Self {
+        let sum_times = |get_rate: fn(&ComputeSpeed) -> u64| {
+            stages.iter().map(|(layer_count, speed)| *layer_count as f32 / get_rate(speed).max(1) as f32).sum::<f32>()
+        };
+        let factor = OPERATIONS_PER_BYTE * sum_times(|speed| speed.matrix_operations_per_second)
+            / sum_times(|speed| speed.read_bytes_per_second);
+        let factor = if stages.is_empty() { 1.0 } else { factor };
+        Self { per_row: factor * self.per_row, per_row_and_position: factor * self.per_row_and_position, ..self }
     }
 
     fn estimate_time(&self, row_count: f32, position: f32) -> f32 {

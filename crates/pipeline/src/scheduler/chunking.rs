@@ -1,9 +1,15 @@
 //! The length of a prompt's chunks.
 
-use super::SchedulerConfig;
+use super::{Scheduler, SchedulerConfig};
 use layerpool_types::ChainLoad;
 pub use layerpool_types::ChunkCost;
 use std::ops::Range;
+
+impl Scheduler {
+    pub fn set_chunk_cost(&mut self, chunk_cost: ChunkCost) {
+        self.config.chunk_cost = chunk_cost;
+    }
+}
 
 /// The most rows in a chunk of a prompt whose uncached part is `positions`.
 pub fn choose_chunk_limit(config: &SchedulerConfig, positions: Range<usize>, others: ChainLoad) -> u32 {

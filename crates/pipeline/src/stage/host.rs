@@ -30,7 +30,9 @@ use crate::{
 use futures::future::join_all;
 use layerpool_page_store::{PageFormat, PageService};
 use layerpool_transport::{Connection, Service, Transport, write_message};
-use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, HopFault, ModelProfile, NodeId, PipelineCounters};
+use layerpool_types::{
+    Chain, ChainId, ChainPhase, ChunkCost, ContentHash, HopFault, ModelProfile, NodeId, PipelineCounters,
+};
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
@@ -312,6 +314,10 @@ impl RunningStage {
     /// New requests belong to the plan `epoch`, or to the chain's first plan if that is later.
     pub fn set_plan_epoch(&self, epoch: u64) {
         _ = self.commands.send(StageCommand::SetPlanEpoch(epoch));
+    }
+
+    pub fn set_chunk_cost(&self, chunk_cost: ChunkCost) {
+        _ = self.commands.send(StageCommand::SetChunkCost(chunk_cost));
     }
 
     /// Only the first stage connects to it.
