@@ -1,5 +1,5 @@
 //! Which of a stage's jobs run next. Decode rows go first, and prompt rows get a share of the time beside them.
-//! Speculative jobs run only while no other job waits, the most probable first.
+//! Speculative jobs follow, the most probable first. Unless they are nearly certain, they run only while no other job waits.
 //!
 //! A prompt chunk of a dense model joins decode rows at its layer, and shares their reads of the weights. A chunk of a
 //! mixture of experts shares almost none and takes as long as twenty decode rows, so it runs in the background.
@@ -21,6 +21,10 @@ const SHORT_PROMPT_ROWS: u32 = 256;
 const BACKLOG_TIME_SHARE: f32 = 2.0;
 /// Speculative jobs count too. They pile up behind a prompt, whose larger share then offsets the decode rows that drafts add.
 const BACKLOG_JOB_COUNT: usize = 3;
+
+/// A speculative job that cannot overtake a background chunk stays behind it on every stage, and so gains nothing. Above 1, six chats
+/// get about 9% fewer tokens, and their first tokens about 10% sooner: see `journal/draft-models.md`.
+const MIN_SHARING_PROBABILITY: f32 = 0.9;
 
 /// A chunk delays the background batch that it joins, so its prompt may be at most this many times as long as the
 /// batch's first. Prompts below `MIN_JOINED_ROWS` count as that long.
@@ -74,9 +78,16 @@ impl JobQueue {
         self.slots.iter().enumerate().filter_map(|(slot, jobs)| Some((slot, jobs.front()?)))
     }
 
-    /// Without speculative jobs.
+    /// Whether `job` is a decode job that shares the time with prompts. Other speculative jobs wait for them.
+    fn is_probable_decode(&self, job: &Job) -> bool {
+        let is_nearly_certain =
+            self.limits.runs_prompts_in_background && self.get_probability(job) >= MIN_SHARING_PROBABILITY;
+        job.work.is_decode() && (job.needed_since.is_some() || is_nearly_certain)
+    }
+
+    /// Without improbable speculative jobs.
     pub fn has_decode_work(&self) -> bool {
-        self.list_front_jobs().any(|(_, job)| job.work.is_decode() && job.needed_since.is_some())
+        self.list_front_jobs().any(|(_, job)| self.is_probable_decode(job))
     }
 
     /// The probability of the most probable job. A needed job has infinity, so that it precedes every draft.
@@ -91,7 +102,7 @@ impl JobQueue {
         }
         let admits_prompts = self.prompt_credit_seconds > 0.0 || !self.has_decode_work();
         if !self.limits.runs_prompts_in_background {
-            let is_eligible = |job: &Job| job.needed_since.is_some() && (admits_prompts || job.work.is_decode());
+            let is_eligible = |job: &Job| self.is_probable_decode(job) || admits_prompts && !job.work.is_decode();
             return self.gather_batch(capacity.foreground_rows, is_eligible).map(Step::RunBatch);
         }
         if let Some(batch) = self.gather_background_batch(capacity.background_rows) {
@@ -101,8 +112,7 @@ impl JobQueue {
         if admits_prompts && !self.background_batches.is_empty() {
             return Some(Step::ContinueBackground);
         }
-        self.gather_batch(capacity.foreground_rows, |job| job.work.is_decode() && job.needed_since.is_some())
-            .map(Step::RunBatch)
+        self.gather_batch(capacity.foreground_rows, |job| self.is_probable_decode(job)).map(Step::RunBatch)
     }
 
     /// A running batch is suspended only for prompts that precede all of its own.
@@ -131,7 +141,7 @@ impl JobQueue {
         candidates.sort_by_key(|(_, job)| {
             // The bits of non-negative floats order like the floats.
             let probability = job.needed_since.is_none().then(|| self.get_probability(job).to_bits());
-            ((!job.work.is_decode()).then(|| self.get_priority(job)), job.needed_since, Reverse(probability))
+            ((!job.work.is_decode()).then(|| self.get_priority(job)), probability.map(Reverse), job.needed_since)
         });
         let leader = &candidates.first()?.1.work;
         let mut layer = leader.next_layer;

@@ -333,10 +333,21 @@ fn drafts_yield_to_decode_rows_and_prompts_and_run_by_their_probability_after_th
 fn dropped_background_job_stays_until_its_layer_ends_and_is_not_passed_on() {
     let mut stage = TestStage::new(1, EXPERTS);
     (0..2).for_each(|_| stage.push_chunk(0, 10, 10));
-    stage.push_drafts(1, &[0.9]);
+    stage.push_drafts(1, &[0.85]);
     assert_eq!([stage.select_step(), stage.select_step()], [create_start_step(&[0]), Step::ContinueBackground]);
     stage.queue.apply_verdict(Verdict { next_id: WorkId { branch: 1, sequence: 0 }, ..Verdict::default() }, stage.now);
     assert_eq!(stage.queue.slots[0].len(), 1);
     let batch = stage.queue.background_batches.pop().unwrap();
     assert!(stage.queue.finish_layer(&batch).is_empty() && stage.queue.slots[0].is_empty());
+}
+
+#[test]
+fn nearly_certain_draft_overtakes_a_background_chunk_but_no_decode_row() {
+    let mut stage = TestStage::new(1, EXPERTS);
+    stage.push_chunk(0, 10, 10);
+    stage.push_drafts(1, &[0.95]);
+    let create_run_step = |slot| Step::RunBatch(Batch { layer: 0, slots: vec![slot] });
+    assert_eq!([stage.select_step(), stage.select_step()], [create_start_step(&[0]), create_run_step(1)]);
+    stage.push_decode_rows(&[2], 1);
+    assert_eq!(stage.select_step(), create_run_step(2));
 }

@@ -16,6 +16,11 @@ fn build_pool(machines: &[&str], layer_count: u32, session_count: u32) -> (Simul
     (simulation, DraftModel { hash: ContentHash([9; 32]), profile })
 }
 
+fn build_stage(simulation: &Simulation, node_index: usize, first_layer: u32, layer_count: u32) -> Stage {
+    let memory = compute_stage_memory(&simulation.workload.profile, first_layer..first_layer + layer_count, 2, 4096);
+    Stage { node: build_node_id(node_index), first_layer, layer_count, memory, has_prediction_layer: false }
+}
+
 fn assign_drafters(simulation: &Simulation, current: &DrafterAssignments) -> DrafterAssignments {
     let Simulation { workload, pool, .. } = simulation;
     let chains = &Vec::from_iter(simulation.chains.iter().map(|current| &current.chain));
@@ -32,7 +37,10 @@ fn chain_is_replaced_for_a_draft_model_only_if_it_leaves_no_room() {
     for (layer_count, has_room) in [(5, false), (7, true)] {
         let (mut simulation, draft) = build_pool(&["equal 3 1 50 CABLE"], layer_count, 2);
         simulation.run_until_active();
-        let chain = simulation.chains[0].chain.clone();
+        let stages = Vec::from_iter([0, 1, 2].map(|index| build_stage(&simulation, index, 4 * index as u32, 4)));
+        let chain = ChainLayout { slot_count: 2, stages }.into_chain(1, &simulation.workload);
+        simulation.chains[0].chain = chain.clone();
+        simulation.pool.add_chain_shards(&simulation.chains);
         simulation.pool.draft = Some(draft);
         assert_eq!(!assign_drafters(&simulation, &Default::default()).is_empty(), has_room);
         simulation.run_seconds(900);
@@ -58,11 +66,10 @@ fn drafter_takes_a_spare_and_yields_it_to_a_repair() {
 #[test]
 fn every_chain_has_one_drafter_and_keeps_it() {
     let (mut simulation, draft) = build_pool(&["large 2 1 50 CABLE", "spare 2 1 50 CABLE"], 12, 2);
-    let memory = compute_stage_memory(&simulation.workload.profile, 0..12, 2, 4096);
-    simulation.chains.extend([0, 1].map(build_node_id).map(|node| {
-        let stages = vec![Stage { node, first_layer: 0, layer_count: 12, memory, has_prediction_layer: false }];
-        CurrentChain::new(ChainLayout { slot_count: 2, stages }.into_chain(1, &simulation.workload), ChainPhase::Active)
-    }));
+    for index in 0..2 {
+        let layout = ChainLayout { slot_count: 2, stages: vec![build_stage(&simulation, index, 0, 12)] };
+        simulation.chains.push(CurrentChain::new(layout.into_chain(1, &simulation.workload), ChainPhase::Active));
+    }
     simulation.pool.draft = Some(draft);
     let before = assign_drafters(&simulation, &Default::default());
     assert_eq!([2, 3].map(|index| before[&build_node_id(index)].chains.len()), [1, 1]);
