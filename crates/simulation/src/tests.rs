@@ -1,4 +1,5 @@
 use super::*;
+use layerpool_types::{GenerationEvent, GenerationRequest};
 
 /// `stages` refers to the machines of `fleets/six-machines.toml`.
 fn plan_studio(layer_count: u32, stages: &str) -> (Layout, ScheduleOptions) {
@@ -76,4 +77,31 @@ fn only_stage_of_a_dense_model_waits_for_its_drafter_unless_that_is_slow_or_usel
         compare_drafts(arguments, &format!("synthetic:dense,layers={layer_count}"), acceptance).0
     });
     assert!(gains[0] > 1.2 && gains[1] > 0.85 && gains[2] > 0.97, "{gains:?}");
+}
+
+#[test]
+fn dropped_works_of_an_ended_answer_do_not_delay_the_next_first_token() {
+    let fleet = concat!("--fleet=", env!("CARGO_MANIFEST_DIR"), "/../../fleets/twenty-machines.toml");
+    let options = Options::parse_from([
+        "simulate-chain",
+        fleet,
+        "--model=synthetic:studio",
+        "--draft=synthetic:micro,layers=1",
+        "--draft-acceptance=99",
+    ]);
+    let layout = options.layout.plan_layout().unwrap();
+    let mut ring = ring::Ring::new(&layout, 0);
+    let [first_seconds, second_seconds] = [1, 2].map(|id| {
+        let (start_seconds, mut token_seconds) = (ring.get_elapsed_seconds(), None);
+        let stop_tokens = vec![drafter::sample_token(0, 60)];
+        ring.submit_request(id, GenerationRequest { stop_tokens, ..GenerationRequest::new(vec![id as u32; 28], 100) });
+        loop {
+            match ring.run_until_event().unwrap().1 {
+                GenerationEvent::Token(_) => _ = token_seconds.get_or_insert(ring.get_elapsed_seconds()),
+                GenerationEvent::Finished(_) => break token_seconds.unwrap() - start_seconds,
+                _ => {}
+            }
+        }
+    });
+    assert!(second_seconds < 1.1 * first_seconds, "{second_seconds} s after {first_seconds} s");
 }

@@ -228,8 +228,10 @@ impl Scheduler {
         self.config.window_rows.saturating_sub(self.window_row_count + reserved_rows)
     }
 
+    /// A session that has ended may keep its slot for a trip, until its dropped works are flushed.
     fn measure_load(&self, session: &Session) -> ChainLoad {
-        let others = self.slots.iter().flatten().filter(|&other| !std::ptr::eq(other, session));
+        let others =
+            self.slots.iter().flatten().filter(|&other| !std::ptr::eq(other, session) && other.exit_reason.is_none());
         let prompts = others.clone().filter(|other| !other.is_generating());
         ChainLoad { session_count: others.count(), prompt_count: prompts.count() }
     }
