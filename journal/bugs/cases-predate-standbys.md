@@ -22,7 +22,7 @@ The first guess, a plan that only lists standbys, was wrong: no recorded run had
 | `short-pause-beside-spare` and its variants | New, since those three lost the election and the ready spare | Three voters. The spare joins during the outage, with the model file, so a repair could serve at once but would end the streams. The leader's stage fails, and then another |
 | `quick-restart` | The late spare caused a plan that only lists standbys | It awaits that plan first |
 
-Each replacement passed its first run, with four clusters on four cores.
+Each replacement passed its first run, with four clusters on four cores. A model-run second reading found them as strict or stricter. `cut-off-stage` passes unchanged.
 
 The script for [a restart during a drain](restart-during-drain-deadlocks.md) changed the number of sessions, which no longer drains a chain. With a change of context instead, the chain drains, and
 all eight restarts made progress.

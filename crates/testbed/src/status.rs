@@ -16,6 +16,7 @@ pub struct ClusterStatus {
     pub leader: Option<String>,
     pub voters: Vec<String>,
     pub model: Option<ModelStatus>,
+    pub draft: Option<DraftStatus>,
     pub members: Vec<MemberStatus>,
     pub chains: Vec<ChainStatus>,
     pub pending_chains: Vec<ChainStatus>,
@@ -39,6 +40,18 @@ pub struct LossCoverage {
 pub struct ModelStatus {
     pub layer_count: u32,
     pub weight_bytes: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DraftStatus {
+    pub drafters: Vec<DrafterStatus>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DrafterStatus {
+    pub node: String,
+    /// `loading`, `serving`, `backup` or `dead`.
+    pub state: String,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -111,6 +124,10 @@ impl ClusterStatus {
 
     pub fn count_serving_slots(&self) -> u32 {
         self.list_serving_chains().map(|chain| chain.slot_count).sum()
+    }
+
+    pub fn find_serving_drafter(&self) -> Option<&DrafterStatus> {
+        self.draft.as_ref()?.drafters.iter().find(|drafter| drafter.state == "serving")
     }
 
     pub fn count_alive_members(&self) -> usize {

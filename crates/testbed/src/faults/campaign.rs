@@ -22,6 +22,8 @@ const LONG_FAULT_MINIMUM: Duration = Duration::from_secs(6);
 const SHORT_FAULT_SECONDS: std::ops::Range<f64> = 0.0..3.0;
 /// This share of the faults comes with a burst of twice as many requests as there are slots.
 const BURST_SHARE: f64 = 0.3;
+/// While a draft model serves, this share of the faults is aimed at its node.
+const DRAFTER_SHARE: f64 = 0.25;
 const ELECTION_LIMIT: Duration = Duration::from_secs(15);
 const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
@@ -46,6 +48,7 @@ enum Role {
     Leader,
     ClientNode,
     ModelSource,
+    Drafter,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,7 +86,10 @@ pub async fn run_campaign(
             }
         }
         let kind = *kinds.choose(&mut harness.random).expect("not empty");
-        let role = *ROLES.choose(&mut harness.random).expect("not empty");
+        let role = match status.find_serving_drafter() {
+            Some(_) if harness.random.random_bool(DRAFTER_SHARE) => Role::Drafter,
+            _ => *ROLES.choose(&mut harness.random).expect("not empty"),
+        };
         let phase = *PHASES.choose(&mut harness.random).expect("not empty");
         let change = match options.is_during_changes {
             true => Some(RunningChange::start_change(harness, &status).await?),
@@ -235,6 +241,9 @@ fn select_nodes(
         (Role::Leader, Some(name)) => harness.find_node(name)?,
         (Role::ClientNode | Role::Leader, _) => client_index,
         (Role::ModelSource, _) => 0,
+        (Role::Drafter, _) => {
+            status.find_serving_drafter().map_or(Ok(client_index), |drafter| harness.find_node(&drafter.node))?
+        }
     };
     let node_index = if harness.cluster.nodes[node_index].is_started() { node_index } else { client_index };
     let next_position = stage_nodes.iter().position(|&index| index == node_index).map_or(0, |position| position + 1);

@@ -44,6 +44,9 @@ pub struct HarnessOptions {
     /// The synthetic model that the clusters serve
     #[arg(long, default_value = "sparse", value_parser = ["sparse", "indexed", "windowed", "compressed"])]
     pub preset: String,
+    /// The draft model of the clusters, such as synthetic:sparse,layers=4
+    #[arg(long, value_name = "SOURCE")]
+    pub draft: Option<String>,
     #[command(flatten)]
     pub testbed: TestbedOptions,
 }
@@ -75,6 +78,7 @@ impl Harness {
             Testbed::create_for_fleet(topology.build_fleet(&cluster_options, &options.preset)?, &options.testbed)?;
         cluster_options.model = testbed.get_directory().join("model.gguf").display().to_string();
         cluster_options.node_arguments.push(format!("--disk={DISK_BUDGET_BYTES}"));
+        cluster_options.creator_arguments.extend(options.draft.iter().map(|source| format!("--draft={source}")));
         std::fs::rename(staged_model, &cluster_options.model)?;
         let machines = &testbed.fleet.machines;
         let disks = machines.iter().map(|machine| {
