@@ -1,6 +1,6 @@
 //! What the API of one node needs from the rest of its cluster: keys, sharing, and the other nodes' requests.
 
-use crate::{AdminError, OpenRequests, RequestSummary};
+use crate::{AdminError, CacheUsage, OpenRequests, RequestSummary, UsageByKey};
 use layerpool_types::{KeyId, LinkListener};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
@@ -31,6 +31,11 @@ pub trait Cluster: Send + Sync + 'static {
     /// The other nodes' requests, by node name. `None` if they cannot be obtained.
     async fn list_peer_requests(&self) -> Option<Vec<(String, Vec<RequestSummary>)>>;
 
+    async fn fetch_cache_usage(&self) -> Option<CacheUsage>;
+
+    /// The totals of all nodes that answer, and whether all have.
+    async fn fetch_key_usage(&self) -> (UsageByKey, bool);
+
     /// The part of this node's memory budget that no plan may assign.
     fn get_headroom_bytes(&self) -> u64;
 }
@@ -51,7 +56,6 @@ pub struct AccessPolicy {
     pub sharing: SharingStatus,
 }
 
-/// One entry of `GET /admin/keys`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyStatus {
     pub id: String,

@@ -3,7 +3,7 @@
 use crate::error::{ApiError, convert_rejection};
 use crate::key_format::generate_key;
 use crate::state::ApiState;
-use crate::{KeyStatus, SharingStatus};
+use crate::{KeyStatus, KeyUsage, SharingStatus};
 use axum::Json;
 use axum::extract::{State, rejection::JsonRejection};
 use layerpool_types::KeyId;
@@ -34,9 +34,30 @@ pub async fn create_key(
     Ok(Json(CreateKeyReply { name, key, sharing: state.policy.borrow().sharing.clone() }))
 }
 
+/// One entry of `GET /admin/keys`.
+#[derive(Serialize, Deserialize)]
+pub struct KeyListEntry {
+    #[serde(flatten)]
+    pub key: KeyStatus,
+    #[serde(flatten)]
+    pub usage: KeyUsage,
+    /// `false` if `usage` lacks the requests that entered through a machine that does not answer.
+    pub is_usage_complete: bool,
+}
+
 /// The valid keys, oldest first.
-pub async fn list_keys(State(state): State<Arc<ApiState>>) -> Json<Vec<KeyStatus>> {
-    let mut keys: Vec<_> = state.policy.borrow().keys.values().filter(|key| !key.is_revoked).cloned().collect();
-    keys.sort_by_key(|key| key.created_unix_seconds);
-    Json(keys)
+pub async fn list_keys(State(state): State<Arc<ApiState>>) -> Json<Vec<KeyListEntry>> {
+    let (totals, is_usage_complete) = match &state.cluster {
+        Some(cluster) => cluster.fetch_key_usage().await,
+        None => (state.open_requests.key_usage.get_totals(), true),
+    };
+    let policy = state.policy.borrow();
+    let describe_key = |(id, key): (&KeyId, &KeyStatus)| KeyListEntry {
+        key: key.clone(),
+        usage: totals.get(id).copied().unwrap_or_default(),
+        is_usage_complete,
+    };
+    let mut entries = Vec::from_iter(policy.keys.iter().filter(|(_, key)| !key.is_revoked).map(describe_key));
+    entries.sort_by_key(|entry| entry.key.created_unix_seconds);
+    Json(entries)
 }

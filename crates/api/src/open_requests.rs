@@ -2,6 +2,7 @@
 
 use crate::caller::Caller;
 use crate::error::ApiError;
+use crate::key_usage::{KeyUsage, KeyUsageTable};
 use axum::http::StatusCode;
 use layerpool_types::{GenerationError, GenerationEvent};
 use parking_lot::Mutex;
@@ -27,6 +28,8 @@ pub struct OpenRequests {
     /// Oldest first.
     requests: Mutex<Vec<Weak<OpenRequest>>>,
     arrivals: Notify,
+    /// Of the requests that have entered through this node.
+    pub key_usage: Arc<KeyUsageTable>,
     /// The number of `AdmissionBlock`s.
     block_count: AtomicUsize,
 }
@@ -44,6 +47,7 @@ impl Drop for AdmissionBlock {
 pub(crate) struct OpenRequest {
     id: u64,
     caller: Caller,
+    key_usage: Arc<KeyUsageTable>,
     start_time: Instant,
     progress: Mutex<RequestProgress>,
     cancellation: SetOnce<ApiError>,
@@ -146,6 +150,7 @@ impl OpenRequests {
         let request = Arc::new(OpenRequest {
             id: rand::random(),
             caller: caller.clone(),
+            key_usage: self.key_usage.clone(),
             start_time: Instant::now(),
             progress: Mutex::default(),
             cancellation: SetOnce::new(),
@@ -310,6 +315,14 @@ impl OpenRequest {
 
     pub fn record_event(&self, event: &GenerationEvent) {
         let progress = &mut *self.progress.lock();
+        let usage = match event {
+            GenerationEvent::Started { .. } => {
+                Some(KeyUsage { request_count: 1, prompt_tokens: progress.prompt_tokens.into(), output_tokens: 0 })
+            }
+            GenerationEvent::Token(_) => Some(KeyUsage { output_tokens: 1, ..KeyUsage::default() }),
+            _ => None,
+        };
+        self.key_usage.add_usage(self.caller.key_id.zip(usage));
         progress.queue_position = None;
         progress.state = match *event {
             GenerationEvent::Prefill(_) => Some(RequestState::Prefilling),

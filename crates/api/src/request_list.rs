@@ -16,8 +16,17 @@ pub struct RequestList {
     pub tokens_per_second: f32,
     /// `false` if only the answering node's requests are known.
     pub is_complete: bool,
+    /// It reveals the lengths of prompts, so other users do not get it.
+    pub cache: Option<CacheUsage>,
     /// Running requests first, then by age.
     pub requests: Vec<RequestStatus>,
+}
+
+/// The KV cache of all loaded chains. Finished conversations stay in the part that is not in use.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CacheUsage {
+    pub used_tokens: u64,
+    pub capacity_tokens: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -45,6 +54,10 @@ pub async fn list_requests(
     let peer_requests = match &state.cluster {
         Some(cluster) => cluster.list_peer_requests().await,
         None => Some(Vec::new()),
+    };
+    let cache = match state.cluster.as_ref().filter(|_| permission.allows_prompt_totals()) {
+        Some(cluster) => cluster.fetch_cache_usage().await,
+        None => None,
     };
     let (is_complete, is_administrator) = (peer_requests.is_some(), matches!(permission, Permission::Administer));
     let describe_request = |node: &String, summary: RequestSummary| RequestStatus {
@@ -79,6 +92,7 @@ pub async fn list_requests(
             .filter_map(|request| request.tokens_per_second)
             .fold(0.0, |sum, each| sum + each),
         is_complete,
+        cache,
         requests,
     })
 }

@@ -191,6 +191,9 @@ pub struct LocalStatus {
     pub gossip_bytes_sent: u64,
     pub shard_bytes_received: u64,
     pub shard_bytes_sent: u64,
+    /// Committed states, and the messages between the leader and the members.
+    #[serde(default)]
+    pub control_bytes_received: u64,
     #[serde(default)]
     pub cache: layerpool_types::CacheStatus,
     pub pipeline: layerpool_types::PipelineCounters,

@@ -49,7 +49,8 @@ pub struct Driver {
     has_write_failed: bool,
     tasks: JoinSet<Completion>,
     /// `None` until this node first leads.
-    planner_jobs: Option<JobSender>,
+    /// For the jobs that changes wait for, and for pool reports, which take seconds in a large cluster.
+    planner_jobs: [Option<JobSender>; 2],
     replies: BTreeMap<u64, ReplySender>,
     request_count: u64,
     view: watch::Sender<Arc<ControlView>>,
@@ -67,7 +68,7 @@ impl Driver {
             storage: Some(storage),
             has_write_failed: false,
             tasks: JoinSet::new(),
-            planner_jobs: None,
+            planner_jobs: [None, None],
             replies: BTreeMap::new(),
             request_count: 0,
             view: watch::Sender::default(),
@@ -137,7 +138,7 @@ impl Driver {
         }
         for job in plan_jobs {
             let (reply, outcome) = oneshot::channel();
-            let jobs = self.planner_jobs.get_or_insert_with(spawn_planner_thread);
+            let jobs = self.planner_jobs[usize::from(job.is_pool_report())].get_or_insert_with(spawn_planner_thread);
             jobs.send((job, reply)).expect("the planner thread has panicked");
             self.tasks.spawn(async { Completion::Plan(outcome.await.expect("the planner thread has panicked")) });
         }
@@ -192,9 +193,17 @@ pub fn get_unix_seconds() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
 }
 
-/// All jobs run on one thread, because the allocator keeps the peak memory of each thread that has run one.
 fn spawn_planner_thread() -> JobSender {
     let (sender, jobs): (JobSender, _) = std::sync::mpsc::channel();
-    std::thread::spawn(move || jobs.into_iter().for_each(|(job, reply)| _ = reply.send(job.run_planner())));
+    std::thread::spawn(move || {
+        for (job, reply) in jobs {
+            let is_pool_report = job.is_pool_report();
+            _ = reply.send(job.run_planner());
+            // One follows every change, and the allocator would keep the peak memory of both threads.
+            if is_pool_report {
+                layerpool_platform::release_free_heap();
+            }
+        }
+    });
     sender
 }

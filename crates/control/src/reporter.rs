@@ -91,7 +91,7 @@ impl Reporter {
             return;
         }
         let select_delay = |(old, new): (&ChainReport, &ChainReport)| match new {
-            _ if old.omit_speed() == new.omit_speed() => REPORT_INTERVAL,
+            _ if old.omit_samples() == new.omit_samples() => REPORT_INTERVAL,
             ChainReport::Fetching { .. } | ChainReport::Loading { .. } if discriminant(old) == discriminant(new) => {
                 PROGRESS_INTERVAL
             }

@@ -48,6 +48,8 @@ pub struct ControlView {
     pub shortfall_bytes: u64,
     /// The leader delays a repair, for a limited time, because a stage may return.
     pub is_awaiting_stage: bool,
+    /// Chains may have been added for queued requests, so that more slots serve than `workload` has sessions.
+    pub allows_extra_slots: bool,
     /// Chain members without which the remaining nodes could not hold the model.
     pub indispensable_nodes: Vec<NodeId>,
     /// The nodes that compute, or recently computed, far below their planned speed.
@@ -300,6 +302,7 @@ pub(crate) fn build_view(
         placement_problem: Some(summary.problem.clone()).filter(|problem| !problem.is_empty()),
         shortfall_bytes: summary.shortfall_bytes,
         is_awaiting_stage: leader.is_some() && !summary.awaited_nodes.is_empty(),
+        allows_extra_slots: state.policy.get_row(&()).is_some_and(|policy| policy.demand.is_some()),
         indispensable_nodes: summary.indispensable_nodes.clone(),
         slowdowns: summary.slowdowns.clone(),
         nodes: state.nodes.iter_rows().map(|(id, record)| (id, record.clone())).collect(),
@@ -366,7 +369,13 @@ fn describe_activity(view: &ControlView, state: &State, members: &Members) -> (C
         (Some(workload), _) if slot_count > 0 && view.is_confirmed => {
             let loading = pending_epoch.map(|epoch| format!(", and loading plan {epoch}")).unwrap_or_default();
             let (name, session_count) = (&workload.profile.name, workload.session_count);
-            (ClusterCondition::Serving, format!("Serving {name} with {slot_count} of {session_count} slots{loading}"))
+            let slots = match slot_count.saturating_sub(session_count) {
+                count @ 1.. if view.allows_extra_slots => {
+                    format!("{session_count} of {session_count} slots, and {count} more for the demand")
+                }
+                _ => format!("{slot_count} of {session_count} slots"),
+            };
+            (ClusterCondition::Serving, format!("Serving {name} with {slots}{loading}"))
         }
         _ if view.leader.is_none() => (ClusterCondition::Waiting, "Waiting for a leader".into()),
         (None, _) => (ClusterCondition::Waiting, "Waiting for a model".into()),

@@ -49,6 +49,12 @@ impl Fleet {
         path
     }
 
+    /// The indexes of the segments from that of the machine at `machine_index` to the first one.
+    pub fn list_segment_path(&self, machine_index: usize) -> impl Iterator<Item = usize> {
+        let get_parent = |index: &usize| Some(self.segments[*index].uplink?.segment_index);
+        std::iter::successors(Some(self.get_fastest_link(machine_index).segment_index), get_parent)
+    }
+
     fn get_fastest_link(&self, machine_index: usize) -> &Link {
         let get_rate = |link: &&Link| self.extend_path(IDEAL_PATH, link, Direction::Upload).bits_per_second;
         self.machines[machine_index].links.iter().max_by_key(get_rate).expect("every machine has a link")

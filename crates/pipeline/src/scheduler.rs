@@ -71,6 +71,8 @@ pub struct SchedulerConfig {
     pub max_session_count: u32,
     /// Zero for a model without state.
     pub snapshot_count: u32,
+    /// The owner has set `SchedulerOptions::extra_session_count`.
+    pub has_session_limit: bool,
     pub context_tokens: u32,
     pub vocabulary_size: u32,
     /// The most prompt rows in one work.
@@ -99,6 +101,7 @@ impl SchedulerConfig {
             slot_count: chain.slot_count,
             max_session_count,
             snapshot_count: states.map_or(0, |states| states.snapshot_count),
+            has_session_limit: false,
             context_tokens: chain.context_tokens,
             vocabulary_size,
             chunk_rows,
@@ -119,6 +122,7 @@ impl SchedulerConfig {
         Self {
             is_speculation_enabled: options.is_speculation_enabled,
             max_session_count: self.max_session_count.min(session_count),
+            has_session_limit: options.extra_session_count.is_some(),
             ..self
         }
     }

@@ -31,6 +31,10 @@ pub enum ChangeKind {
     Restoration,
     /// A voluntary replan for speed.
     Improvement,
+    /// Adds chains on spares, since requests queue.
+    Expansion,
+    /// Ends a chain that the workload's slots do not need.
+    Release,
 }
 
 /// A proposal. The changes of one decision use different nodes, so any subset of them can be committed.

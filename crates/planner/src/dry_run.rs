@@ -1,11 +1,13 @@
 //! The plan that a cluster would form, without a cluster.
 
 use crate::{
-    Change, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool, PoolNode, Workload,
+    ChainLayout, Change, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool, PoolNode, Workload,
     compute_head_overhead_bytes, compute_stage_overhead_bytes, list_weight_shards, sum_model_disk_bytes,
+    sum_shard_disk_bytes,
 };
 use layerpool_fleet::Fleet;
 use layerpool_types::{Availability, LinkEstimate, ModelProfile, NodeId, ShardKey, ShardSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Each round measures the new hops of the best plan so far.
 const MAX_ROUND_COUNT: usize = 32;
@@ -28,6 +30,25 @@ pub fn scale_fleet(fleet: &mut Fleet, profile: &ModelProfile) {
         sum_model_disk_bytes(profile),
         compute_stage_overhead_bytes(profile) + compute_head_overhead_bytes(profile),
     );
+}
+
+/// The time of the busiest uplink or Wi-Fi cell, if each shard that `layouts` need beyond it crosses it once. The first
+/// machine of `fleet` is the source.
+pub fn estimate_uplink_seconds(fleet: &Fleet, profile: &ModelProfile, layouts: &[ChainLayout]) -> f64 {
+    let source_segments = BTreeSet::from_iter(fleet.list_segment_path(0));
+    let mut crossing_keys = BTreeMap::<usize, ShardSet>::new();
+    for stage in layouts.iter().flat_map(|layout| &layout.stages) {
+        for index in &source_segments ^ &fleet.list_segment_path(get_node_index(stage.node)).collect() {
+            crossing_keys.entry(index).or_default().extend(stage.list_shards(profile.layers.len() as u32));
+        }
+    }
+    let estimate_seconds = |(index, keys): (usize, ShardSet)| {
+        let (uplink, airtime) = (fleet.segments[index].uplink?, fleet.segments[index].airtime_bits_per_second);
+        let is_upload = source_segments.contains(&index);
+        let rate = if is_upload { uplink.upload_bits_per_second } else { uplink.download_bits_per_second };
+        Some(8.0 * sum_shard_disk_bytes(profile, keys) as f64 / rate.min(airtime.unwrap_or(u64::MAX)) as f64)
+    };
+    crossing_keys.into_iter().filter_map(estimate_seconds).fold(0.0, f64::max)
 }
 
 impl Pool {

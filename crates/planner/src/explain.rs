@@ -80,7 +80,7 @@ fn explain_spare(capacity: &Capacity, host: &Host, slowest_member_seconds: Optio
     let slowdown = (compute_seconds + hop_seconds) / member_seconds;
     let (uplink, downlink) = (node.get_uplink(), node.get_downlink());
     if host.penalty >= RESTORATION_PENALTY_LIMIT {
-        "spare: it failed recently and repeatedly, and is used only for a repair until it has been stable".to_owned()
+        "spare: it failed recently and repeatedly, and is used only for a repair or for waiting requests until it has been stable".to_owned()
     } else if host.penalty >= IMPROVEMENT_PENALTY_LIMIT {
         "spare: it failed recently, and is not used merely for speed until it has been stable".to_owned()
     } else if node.uplink.is_none() {

@@ -1,19 +1,22 @@
 //! Voluntary replans. A faster plan becomes a candidate, and is proposed only if its worst prediction over `EVALUATION_MS`
 //! beats the best prediction of the current plan by a margin. `journal/replan-policy.md` compares other rules.
+//!
+//! Each of several chains can have its own candidate, which outlasts the changes of the other chains.
 
 use crate::{
-    ChainLayout, ChangeKind, Decision, Hop, Inputs, PolicyState, Pool,
+    ChainLayout, Change, ChangeKind, Decision, Hop, Inputs, PolicyState, Pool,
     context::{Context, count_slots, list_nodes},
+    demand::rank_chains,
     list_hops,
     penalty::IMPROVEMENT_PENALTY_LIMIT,
-    policy::Proposal,
+    policy::{Health, Proposal},
     repair::build_shifting_hosts,
     replicas::search_plan,
     search_trigger::SearchTrigger,
     sum_model_disk_bytes,
 };
 use layerpool_types::{ChainId, ChainPhase, NodeId, Stage};
-use std::collections::BTreeSet;
+use std::{cell::LazyCell, collections::BTreeSet};
 
 /// Longer than two of the one-minute swings of shaky Wi-Fi, and short enough to react within five minutes.
 const EVALUATION_MS: u64 = 150_000;
@@ -51,11 +54,13 @@ pub(crate) struct ImprovementSearch {
     next_search_ms: u64,
     search_count: usize,
     trigger: SearchTrigger,
-    candidate: Option<Candidate>,
+    /// No two share a chain or a node.
+    candidates: Vec<Candidate>,
 }
 
 #[derive(Clone, Debug)]
 struct Candidate {
+    /// Indexes into `ImprovementSearch::chain_ids`.
     replaced: Vec<usize>,
     added: Vec<ChainLayout>,
     started_ms: u64,
@@ -68,38 +73,49 @@ struct Candidate {
 }
 
 impl ImprovementSearch {
-    pub fn discard_candidate(&mut self) {
-        self.candidate = None;
+    pub fn discard_candidates(&mut self) {
+        self.candidates.clear();
     }
 
-    /// Requires intact chains that have all slots.
-    pub fn decide_improvement(&mut self, state: &PolicyState, now_ms: u64, inputs: Inputs) -> Decision {
+    /// Improves the intact chains, without the nodes that `other_changes` need.
+    pub fn decide_improvement(
+        &mut self,
+        state: &PolicyState,
+        now_ms: u64,
+        (inputs, healths): (Inputs, &[Health]),
+        other_changes: &[Change],
+    ) -> Decision {
         let build_context = || {
             Context::new(state, now_ms, inputs).with_drafter_room_check().with_penalty_limit(IMPROVEMENT_PENALTY_LIMIT)
         };
+        let context = LazyCell::new(build_context);
         let chain_ids: Vec<ChainId> = inputs.chains.iter().map(|current| current.chain.compute_id()).collect();
         if chain_ids != self.chain_ids {
-            let mut known_nodes = list_measured_nodes(&build_context());
-            if self.chain_ids.is_empty() && is_plan_pending(inputs) {
-                known_nodes.retain(|id| estimate_fill_seconds(inputs, id) < MIN_DEFERRED_FILL_SECONDS);
-            }
-            let next_search_ms = now_ms + SAMPLE_INTERVAL_MS;
-            *self = Self { chain_ids, known_nodes, next_search_ms, search_count: self.search_count, ..Self::default() };
+            self.update_chains(&context, now_ms, inputs, chain_ids);
         }
-        if now_ms >= self.next_sample_ms || self.candidate.as_ref().is_some_and(|candidate| candidate.is_passed) {
+        let mut indexes = Vec::from_iter((0..healths.len()).filter(|&index| healths[index] == Health::Intact));
+        indexes.retain(|index| other_changes.iter().all(|change| !change.replaced.contains(index)));
+        let mut used = inputs.list_members();
+        used.extend(other_changes.iter().flat_map(|change| list_nodes(&change.added)));
+        self.candidates.retain(|Candidate { replaced, added, .. }| {
+            let own_nodes = BTreeSet::from_iter(list_nodes(&list_layouts(inputs, replaced)));
+            replaced.iter().all(|index| indexes.contains(index))
+                && list_nodes(added).all(|id| own_nodes.contains(&id) || !used.contains(&id))
+        });
+        if now_ms >= self.next_sample_ms || self.candidates.iter().any(|candidate| candidate.is_passed) {
             self.next_sample_ms = now_ms + SAMPLE_INTERVAL_MS;
-            if self.candidate.take_if(|candidate| !candidate.record_sample(&build_context(), now_ms, inputs)).is_some()
-            {
+            let failed = self.candidates.extract_if(.., |candidate| !candidate.record_sample(&context, now_ms, inputs));
+            if failed.count() > 0 {
                 self.next_search_ms = self.next_search_ms.min(now_ms + CANDIDATE_HOP_AGE_MS);
             }
         }
-        if now_ms >= self.next_search_ms {
+        // A search would delay the other changes, so it first waits for a decision without any.
+        if now_ms >= self.next_search_ms + SEARCH_INTERVAL_MS * u64::from(!other_changes.is_empty()) {
             self.next_search_ms = now_ms + SEARCH_INTERVAL_MS;
-            self.search_layouts(
-                &mut build_context().with_measurements_since(now_ms.saturating_sub(HOP_LIFETIME_MS)),
-                now_ms,
-                inputs,
-            );
+            let context = &mut build_context().with_measurements_since(now_ms.saturating_sub(HOP_LIFETIME_MS));
+            if let Some(replaced) = self.select_chains(context, inputs, indexes) {
+                self.search_layouts(context, now_ms, (inputs, replaced), used);
+            }
         }
         let is_small = inputs.chains.len() <= MAX_WATCHED_CHAIN_COUNT;
         let watched = list_layouts(inputs, &Vec::from_iter(is_small.then(|| self.search_count % inputs.chains.len())));
@@ -108,13 +124,13 @@ impl ImprovementSearch {
         let contradicted = current_hops.filter(|&hop| inputs.pool.is_hop_contradicted(hop));
         stale_hops.extend(contradicted.filter(|&hop| is_stale(inputs.pool, hop, now_ms, CONTRADICTED_HOP_AGE_MS)));
         let mut changes = Vec::new();
-        if let Some(candidate) = &self.candidate {
+        for candidate in &self.candidates {
             if candidate.replaced.len() == 1 {
                 let compared = [list_layouts(inputs, &candidate.replaced), candidate.added.clone()].concat();
                 let max_age_ms = if is_small { CANDIDATE_HOP_AGE_MS } else { EVALUATION_MS };
                 stale_hops.extend(list_stale_hops(inputs.pool, &compared, now_ms, max_age_ms));
             }
-            changes.extend(candidate.is_passed.then(|| candidate.build_proposal(inputs).into_change(&build_context())));
+            changes.extend(candidate.is_passed.then(|| candidate.build_proposal(inputs).into_change(&context)));
         }
         stale_hops.extend(inputs.pool.list_exploratory_hops());
         stale_hops.sort();
@@ -122,28 +138,65 @@ impl ImprovementSearch {
         Decision { changes, stale_hops, error: None }
     }
 
-    fn search_layouts(&mut self, context: &mut Context, now_ms: u64, inputs: Inputs) {
-        let considered_nodes = list_measured_nodes(context);
-        let replaced = match &self.candidate {
-            // Only a node that arrived during the evaluation can displace it. Machines that are switched on one after
-            // another thus cause one replan after the last, not one each.
-            Some(candidate) if considered_nodes.is_subset(&candidate.considered_nodes) => return,
-            Some(candidate) => candidate.replaced.clone(),
-            None if self.search_count.is_multiple_of(WHOLE_PLAN_SEARCH_RATIO) => (0..inputs.chains.len()).collect(),
-            None if self.search_count % 2 == 1 => vec![find_slowest_chain(context, inputs)],
-            None => vec![self.search_count / 2 % inputs.chains.len()],
+    /// Keeps the candidates whose chains remain.
+    fn update_chains(&mut self, context: &Context, now_ms: u64, inputs: Inputs, chain_ids: Vec<ChainId>) {
+        let old_ids = std::mem::replace(&mut self.chain_ids, chain_ids);
+        (self.known_nodes, self.trigger) = (list_measured_nodes(context), SearchTrigger::default());
+        if old_ids.is_empty() && is_plan_pending(inputs) {
+            self.known_nodes.retain(|id| estimate_fill_seconds(inputs, id) < MIN_DEFERRED_FILL_SECONDS);
+        }
+        if !old_ids.iter().any(|id| self.chain_ids.contains(id)) {
+            self.next_search_ms = now_ms + SAMPLE_INTERVAL_MS;
+        }
+        let find_index = |old_index: &usize| self.chain_ids.iter().position(|id| *id == old_ids[*old_index]);
+        let reindex = |candidate: Candidate| {
+            Some(Candidate { replaced: candidate.replaced.iter().map(find_index).collect::<Option<_>>()?, ..candidate })
         };
+        self.candidates = std::mem::take(&mut self.candidates).into_iter().filter_map(reindex).collect();
+    }
+
+    /// The chains of the next search, out of those at `indexes`.
+    fn select_chains(&self, context: &Context, inputs: Inputs, mut indexes: Vec<usize>) -> Option<Vec<usize>> {
+        indexes.retain(|index| self.candidates.iter().all(|candidate| !candidate.replaced.contains(index)));
+        if indexes.is_empty() {
+            // Only a node that arrived during an evaluation can displace its candidate. Machines that are switched on
+            // one after another thus cause one replan after the last, not one each.
+            let nodes = list_measured_nodes(context);
+            let outdated = self.candidates.iter().find(|candidate| !nodes.is_subset(&candidate.considered_nodes));
+            outdated.map(|candidate| candidate.replaced.clone())
+        } else if indexes.len() == inputs.chains.len() && self.search_count.is_multiple_of(WHOLE_PLAN_SEARCH_RATIO) {
+            Some(indexes)
+        } else if self.search_count % 2 == 1 {
+            rank_chains(context, inputs)
+                .iter()
+                .find(|(_, index)| indexes.contains(index))
+                .map(|&(_, index)| vec![index])
+        } else {
+            Some(vec![indexes[self.search_count / 2 % indexes.len()]])
+        }
+    }
+
+    fn search_layouts(
+        &mut self,
+        context: &mut Context,
+        now_ms: u64,
+        (inputs, replaced): (Inputs, Vec<usize>),
+        mut used: BTreeSet<NodeId>,
+    ) {
+        let considered_nodes = list_measured_nodes(context);
+        let others = self.candidates.iter().filter(|candidate| candidate.replaced != replaced);
+        used.extend(others.flat_map(|candidate| list_nodes(&candidate.added)));
+        let candidate = self.candidates.iter_mut().find(|candidate| candidate.replaced == replaced);
         self.search_count += 1;
         let all_layouts = list_layouts(inputs, &Vec::from_iter(0..inputs.chains.len()));
         let round_search_count = match all_layouts.len() {
             1 => 1,
             chain_count => WHOLE_PLAN_SEARCH_RATIO.max(2 * chain_count),
         };
-        if self.candidate.is_none() && !self.trigger.poll_search(context, now_ms, &all_layouts, round_search_count) {
+        if candidate.is_none() && !self.trigger.poll_search(context, now_ms, &all_layouts, round_search_count) {
             return;
         }
         let current = list_layouts(inputs, &replaced);
-        let used: BTreeSet<NodeId> = list_nodes(&all_layouts).collect();
         let stages: Vec<_> = current.iter().flat_map(|layout| &layout.stages).collect();
         let mut hosts = build_shifting_hosts(context, &stages, &context.list_hosts(|id| !used.contains(&id)));
         if current.len() > 1 {
@@ -160,7 +213,7 @@ impl ImprovementSearch {
             return;
         }
         let (current_throughput, added_throughput) = (context.sum_throughput(&current), context.sum_throughput(&added));
-        if let Some(candidate) = &mut self.candidate
+        if let Some(candidate) = candidate
             && added_throughput < context.sum_throughput(&candidate.added) * MIN_NEW_NODE_GAIN.sqrt()
         {
             candidate.considered_nodes = considered_nodes;
@@ -192,7 +245,8 @@ impl ImprovementSearch {
         // A gain is searched for again even if it is not evaluated now, or fails its evaluation.
         self.trigger = SearchTrigger::default();
         if has_new_node || loads_sooner || !is_pending {
-            self.candidate = Some(Candidate {
+            self.candidates.retain(|candidate| candidate.replaced != replaced);
+            self.candidates.push(Candidate {
                 replaced,
                 added,
                 started_ms: now_ms,
@@ -267,14 +321,4 @@ fn list_stale_hops(pool: &Pool, layouts: &[ChainLayout], now_ms: u64, max_age_ms
 
 fn is_stale(pool: &Pool, hop: Hop, now_ms: u64, max_age_ms: u64) -> bool {
     pool.hops.get(&hop).is_none_or(|measured| now_ms.saturating_sub(measured.measured_at_ms) >= max_age_ms)
-}
-
-/// The index of the chain whose sessions are slowest.
-fn find_slowest_chain(context: &Context, inputs: Inputs) -> usize {
-    let predict_speed = |index: usize| {
-        let chain = &inputs.chains[index].chain;
-        context.predict_throughput(chain.slot_count, &chain.stages) / f64::from(chain.slot_count)
-    };
-    let speeds = (0..inputs.chains.len()).map(|index| (predict_speed(index), index));
-    speeds.min_by(|a, b| a.0.total_cmp(&b.0)).map_or(0, |(_, index)| index)
 }

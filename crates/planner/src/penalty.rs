@@ -1,6 +1,6 @@
 //! Decaying penalties of nodes and hops that failed: the part of the replan policy that survives a change of leader.
 
-use crate::Hop;
+use crate::{ChainLayout, Hop, SlotDemand, Workload, context::list_nodes, list_hops};
 use layerpool_types::NodeId;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -16,14 +16,16 @@ const NEGLIGIBLE_PENALTY: f64 = 0.05;
 
 /// At or above this penalty a node joins no chain for the sake of speed. One failure exceeds it for 154 s.
 pub(crate) const IMPROVEMENT_PENALTY_LIMIT: f64 = 0.7;
-/// At or above this penalty a node joins no chain for the sake of more slots. One failure stays below it.
+/// At or above this penalty a node joins no chain for the sake of slots that no request awaits. One failure stays below it.
 pub(crate) const RESTORATION_PENALTY_LIMIT: f64 = 1.05;
 
-/// Changes only when a failure is recorded or cleared.
+/// Changes only when a failure is recorded or cleared, or the demand has changed.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PolicyState {
     node_penalties: BTreeMap<NodeId, Penalty>,
     hop_penalties: BTreeMap<Hop, Penalty>,
+    /// `None` until requests have queued.
+    pub demand: Option<SlotDemand>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +35,20 @@ struct Penalty {
 }
 
 impl PolicyState {
+    pub fn find_demand(&self, workload: &Workload) -> Option<SlotDemand> {
+        self.demand.filter(|demand| demand.session_count == workload.session_count)
+    }
+
+    /// Whether each node and hop of `layouts` has worked for its penalty times `outage_seconds` since its last failure.
+    /// One that keeps failing then interrupts a chain for at most 1/`MAX_PENALTY` of the time.
+    pub(crate) fn has_outlasted_penalties(&self, layouts: &[ChainLayout], now_ms: u64, outage_seconds: f64) -> bool {
+        let hops = layouts.iter().flat_map(|layout| list_hops(&layout.stages));
+        let node_penalties = list_nodes(layouts).filter_map(|id| self.node_penalties.get(&id));
+        node_penalties
+            .chain(hops.filter_map(|hop| self.hop_penalties.get(&hop)))
+            .all(|penalty| now_ms.saturating_sub(penalty.failed_at_ms) as f64 / 1e3 >= penalty.value * outage_seconds)
+    }
+
     /// Records a death, a restart, a refusal or memory pressure, of a spare too. A pause is no failure.
     pub fn record_node_failure(&mut self, node: NodeId, now_ms: u64) {
         record_failure(&mut self.node_penalties, node, now_ms);

@@ -1,9 +1,11 @@
-//! When to change the plan: formation, repair and `restoration` of slots. `improvement` has the voluntary replans.
+//! When to change the plan: formation, repair and `restoration` of slots. `improvement` and `demand` have the
+//! voluntary replans.
 
 use crate::{
     ChainLayout, Change, ChangeKind, CurrentChain, Decision, Hop, Inputs, PlacementError, PolicyState, PoolNode,
     Workload, compute_stage_memory, compute_wait_seconds,
     context::{Context, Host, list_nodes},
+    demand::{DemandSearch, propose_reclamation, propose_release},
     forced::{build_forced_layout, check_budgets},
     improvement::ImprovementSearch,
     is_over_budget, list_hops,
@@ -14,7 +16,7 @@ use crate::{
     shortfall::{check_sources, find_shortfall},
     standby::choose_replacement,
 };
-use layerpool_types::{Availability, Chain, ChainId, ContentHash, NodeId, Stage};
+use layerpool_types::{Availability, Chain, ChainId, ChainPhase, ContentHash, NodeId, Stage};
 use std::{
     collections::{BTreeMap, BTreeSet},
     slice::from_ref,
@@ -32,12 +34,13 @@ const CHANGED_NODE_RATIO: usize = 20;
 /// A first plan that loads for longer than this, or uses a slow node, waits for the exploratory hops too.
 const MIN_EXPLORED_TRANSFER_SECONDS: f64 = 60.0;
 
-/// The leader's working state: caches and the candidate improvement. A new leader starts with a new one.
+/// The leader's working state: caches and the candidate improvements. A new leader starts with a new one.
 #[derive(Clone, Debug, Default)]
 pub struct Planner {
     cache: Option<Cache>,
     improvement: ImprovementSearch,
     pub slowdown: crate::SlowdownSearch,
+    demand: DemandSearch,
     /// Since when the plan has been incomplete.
     incomplete_since_ms: Option<u64>,
 }
@@ -81,21 +84,45 @@ impl Planner {
     pub fn decide_changes(&mut self, state: &PolicyState, now_ms: u64, inputs: Inputs) -> Decision {
         let Inputs { workload, chains, .. } = inputs;
         let healths: Vec<Health> = chains.iter().map(|current| get_health(inputs, current)).collect();
-        let is_intact = healths.iter().all(|&health| health == Health::Intact);
-        let is_complete = is_intact && !is_outdated(inputs) && sum_slots(chains.iter()) == workload.session_count;
-        if is_complete && workload.forced_placement.is_none() {
+        let is_outdated = is_outdated(state, inputs);
+        let is_complete = healths.iter().all(|&health| health == Health::Intact)
+            && !is_outdated
+            && sum_slots(chains.iter()) >= workload.session_count;
+        let mut decision = if is_complete && workload.forced_placement.is_none() {
             (self.cache, self.incomplete_since_ms) = (None, None);
-            return match check_sources(inputs) {
-                Err(error) => Decision { error: Some(error), ..Decision::default() },
-                Ok(()) => decide_prediction_layer(state, now_ms, inputs)
-                    .unwrap_or_else(|| self.improvement.decide_improvement(state, now_ms, inputs)),
-            };
+            Decision { error: check_sources(inputs).err(), ..Decision::default() }
+        } else {
+            self.decide_necessary_changes(state, now_ms, (inputs, &healths), is_complete)
+        };
+        if is_complete
+            && workload.forced_placement.is_none()
+            && decision.error.is_none()
+            && let Some(decision) = decide_prediction_layer(state, now_ms, inputs)
+        {
+            return decision;
         }
-        self.improvement.discard_candidate();
+        if is_outdated || workload.forced_placement.is_some() || !is_complete && chains.len() == 1 {
+            self.improvement.discard_candidates();
+        } else if !matches!(decision.error, Some(PlacementError::NoSource { .. })) {
+            self.demand.add_changes(state, now_ms, (inputs, &healths), &mut decision.changes);
+            let improvement = self.improvement.decide_improvement(state, now_ms, (inputs, &healths), &decision.changes);
+            decision.changes.extend(improvement.changes);
+            decision.stale_hops = improvement.stale_hops;
+        }
+        decision
+    }
+
+    fn decide_necessary_changes(
+        &mut self,
+        state: &PolicyState,
+        now_ms: u64,
+        (inputs, healths): (Inputs, &[Health]),
+        is_complete: bool,
+    ) -> Decision {
         let context = Context::new(state, now_ms, inputs);
-        let result = check_sources(inputs).and_then(|()| match &workload.forced_placement {
+        let result = check_sources(inputs).and_then(|()| match &inputs.workload.forced_placement {
             Some(forced) => Ok((propose_forced(inputs, build_forced_layout(&context, forced)?, is_complete), None)),
-            None => Ok(self.propose_cached(&context, state, now_ms, inputs, &healths)),
+            None => Ok(self.propose_cached(&context, state, now_ms, inputs, healths)),
         });
         let (proposals, error) = result.unwrap_or_else(|error| (Vec::new(), Some(error)));
         let waited_seconds = now_ms.saturating_sub(*self.incomplete_since_ms.get_or_insert(now_ms)) as f64 / 1e3;
@@ -266,11 +293,12 @@ pub(crate) fn is_undercounted(workload: &Workload, chain: &Chain, stage: &Stage)
 }
 
 /// Whether the chains are missing or were made for another workload.
-fn is_outdated(Inputs { workload, chains, .. }: Inputs) -> bool {
+fn is_outdated(state: &PolicyState, Inputs { workload, chains, .. }: Inputs) -> bool {
     let differs = |current: &CurrentChain| {
         current.chain.model != workload.model || current.chain.context_tokens != workload.context_tokens
     };
-    chains.is_empty() || chains.iter().any(differs) || sum_slots(chains.iter()) > workload.session_count
+    let has_excess_slots = sum_slots(chains.iter()) > workload.session_count && state.find_demand(workload).is_none();
+    chains.is_empty() || chains.iter().any(differs) || has_excess_slots
 }
 
 pub(crate) fn sum_slots<'a>(chains: impl Iterator<Item = &'a CurrentChain>) -> u32 {
@@ -296,11 +324,18 @@ fn propose_changes(
     inputs: Inputs,
     healths: &[Health],
 ) -> Result<Vec<Proposal>, PlacementError> {
-    if is_outdated(inputs) {
-        let proposal = propose_reload(context, inputs).or_else(|| propose_formation(context, inputs));
+    if is_outdated(state, inputs) {
+        let proposal = propose_reload(context, state, inputs).or_else(|| propose_formation(context, inputs));
         return proposal.map(|plan| vec![plan]).ok_or_else(|| find_shortfall(context));
     }
+    let (intact, faulty): (Vec<_>, Vec<_>) = (0..healths.len()).partition(|&index| healths[index] == Health::Intact);
+    let has_all_slots = sum_slots(intact.iter().map(|&index| &inputs.chains[index])) >= inputs.workload.session_count;
+    let release_chain = |index: usize| {
+        let cause = describe_repair_cause(context, &inputs.chains[index].chain);
+        propose_release(index, format!("{cause}; released its chain, since the others have all slots"))
+    };
     match propose_repairs(context, inputs, healths) {
+        repairs if repairs.is_empty() && has_all_slots => Ok(faulty.into_iter().map(release_chain).collect()),
         repairs if repairs.is_empty() => propose_restoration(state, now_ms, inputs, healths).map(|plan| vec![plan]),
         repairs => Ok(repairs),
     }
@@ -308,7 +343,11 @@ fn propose_changes(
 
 /// Keeps the placement if only the model's metadata has changed and the stages still fit, so that no weights move.
 /// Missing slots stay missing until a restoration.
-fn propose_reload(context: &Context, Inputs { workload, pool, chains }: Inputs) -> Option<Proposal> {
+fn propose_reload(
+    context: &Context,
+    state: &PolicyState,
+    Inputs { workload, pool, chains }: Inputs,
+) -> Option<Proposal> {
     let rebuild_layout = |CurrentChain { chain, .. }: &CurrentChain| {
         if !pool.equivalent_models.contains(&chain.model) || chain.context_tokens != workload.context_tokens {
             return None;
@@ -321,9 +360,9 @@ fn propose_reload(context: &Context, Inputs { workload, pool, chains }: Inputs) 
     };
     let added: Vec<ChainLayout> = chains.iter().map(rebuild_layout).collect::<Option<_>>()?;
     let reason = format!("reloaded {} with changed metadata", workload.profile.name);
-    ((1..=workload.session_count).contains(&sum_slots(chains.iter()))
-        && !list_nodes(&added).any(|id| context.is_contested(id)))
-    .then(|| Proposal { kind: ChangeKind::Formation, replaced: (0..chains.len()).collect(), added, reason })
+    let max_slot_count = state.find_demand(workload).map_or(workload.session_count, |_| u32::MAX);
+    ((1..=max_slot_count).contains(&sum_slots(chains.iter())) && !list_nodes(&added).any(|id| context.is_contested(id)))
+        .then(|| Proposal { kind: ChangeKind::Formation, replaced: (0..chains.len()).collect(), added, reason })
 }
 
 fn propose_formation(context: &Context, inputs: Inputs) -> Option<Proposal> {
@@ -349,6 +388,9 @@ fn list_spares<'a>(context: &Context<'a>, inputs: Inputs, taken: impl Iterator<I
 }
 
 fn propose_repairs(context: &Context, inputs: Inputs, healths: &[Health]) -> Vec<Proposal> {
+    if let Some(proposal) = (0..healths.len()).find_map(|index| propose_reclamation(context, inputs, healths, index)) {
+        return vec![proposal];
+    }
     let mut spares = list_spares(context, inputs, std::iter::empty());
     let repair_and_reserve = |index: usize| {
         let proposal = propose_repair(context, inputs, index, &spares)?;
@@ -362,7 +404,11 @@ fn propose_repair<'a>(context: &Context<'a>, inputs: Inputs, index: usize, spare
     let layout = ChainLayout::from(&inputs.chains[index].chain);
 
     let is_draining = get_health(inputs, &inputs.chains[index]) == Health::Draining;
-    let goal = if is_draining { RepairGoal::KeepSlots } else { RepairGoal::EndOutage };
+    // Requests use the other chains meanwhile, and a restoration would interrupt this one a second time.
+    let is_serving =
+        |other: &CurrentChain| other.phase == ChainPhase::Active && get_health(inputs, other) != Health::Broken;
+    let goal =
+        if is_draining || inputs.chains.iter().any(is_serving) { RepairGoal::KeepSlots } else { RepairGoal::EndOutage };
     let repaired = choose_replacement(context, (inputs, index), spares, goal)?;
     let mut reason = describe_repair_cause(context, &inputs.chains[index].chain);
     if repaired.slot_count < layout.slot_count {
@@ -372,7 +418,7 @@ fn propose_repair<'a>(context: &Context<'a>, inputs: Inputs, index: usize, spare
     Some(Proposal { kind, replaced: vec![index], added: vec![repaired], reason })
 }
 
-fn describe_repair_cause(context: &Context, chain: &Chain) -> String {
+pub(crate) fn describe_repair_cause(context: &Context, chain: &Chain) -> String {
     let describe_node = |id: NodeId| match context.pool.nodes.get(&id) {
         None => Some(format!("{id:?} left the cluster")),
         Some(node) if node.is_present && is_over_budget(&chain.stages, id, node.budget_bytes) => {

@@ -77,7 +77,7 @@ pub fn assess_failure(inputs: Inputs, node: NodeId) -> FailureOutcome {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum RepairGoal {
     EndOutage,
-    /// The chain still serves, so transfers delay nobody, and it gets as many slots as fit.
+    /// The chain or a replica still serves, so transfers delay nobody, and it gets as many slots as fit.
     KeepSlots,
     /// The same for a standby. Its shards are copied before the failure, so that time counts little, and
     /// `MAX_MOVEMENT_RATIO` does not apply.

@@ -10,9 +10,9 @@ use layerpool_types::NodeId;
 use std::collections::{BTreeSet, VecDeque};
 
 /// Smaller replicas would fragment the prefix cache, and a follow-up turn would often find its chain full.
-const MIN_REPLICA_SLOT_COUNT: u32 = 4;
+pub(crate) const MIN_REPLICA_SLOT_COUNT: u32 = 4;
 /// The share of nodes that replicas leave as spares, unless the sessions fit in no other way.
-const SPARE_PERCENT: usize = 15;
+pub(crate) const SPARE_PERCENT: usize = 15;
 /// More chains must be this much faster than fewer.
 const MIN_REPLICA_GAIN: f64 = 1.05;
 /// Spares that are offered to each chain of a plan with several.
@@ -136,7 +136,7 @@ pub(crate) fn divide_slots(session_count: u32, chain_count: u32) -> impl Iterato
 }
 
 /// Gives each chain in turn the shortest run of the best remaining hosts that holds it.
-fn pack_replicas<'a>(
+pub(crate) fn pack_replicas<'a>(
     context: &Context<'a>,
     hosts: &[Host<'a>],
     session_count: u32,

@@ -17,6 +17,8 @@ use std::collections::BTreeSet;
 
 /// A restoration completes a repair, so it too avoids moving layers.
 const MOVEMENT_SURCHARGE: f64 = 0.5;
+/// From a machine's silence until its standby serves, without the reload.
+const TAKEOVER_SECONDS: f64 = 15.0;
 
 /// Returns the plan with the most slots that the stable nodes and hops allow, or why no plan has more than `inputs`.
 pub(crate) fn propose_restoration(
@@ -33,7 +35,12 @@ pub(crate) fn propose_restoration(
     let unrestricted = Context::new(state, now_ms, inputs);
     if let Some(proposal) = search_more_slots(&unrestricted, inputs, healths) {
         let mut nodes = list_unstable_nodes(&stable, &proposal.added);
-        if nodes.is_empty() {
+        let intact = partition_chains(inputs, healths).1.into_iter().map(|index| &inputs.chains[index]);
+        let has_queue =
+            state.find_demand(inputs.workload).is_some_and(|demand| demand.min_slot_count > sum_slots(intact));
+        // This change reloads once, and so does the repair after the next failure.
+        let outage_seconds = TAKEOVER_SECONDS + 2.0 * unrestricted.estimate_reload_seconds(&proposal.added);
+        if nodes.is_empty() || has_queue && state.has_outlasted_penalties(&proposal.added, now_ms, outage_seconds) {
             return check_gain(&unrestricted, inputs, proposal);
         }
         // Other plans may need other excluded nodes, or only excluded hops.
@@ -123,7 +130,7 @@ fn replace_chains(context: &Context, inputs: Inputs, broken: &[usize], serving: 
     let used: BTreeSet<NodeId> = kept().flat_map(|current| &current.chain.stages).map(|stage| stage.node).collect();
     let current = Vec::from_iter(serving.iter().map(|&index| ChainLayout::from(&inputs.chains[index].chain)));
     let (min_slot_count, max_slot_count) =
-        (count_slots(&current) + 1, inputs.workload.session_count - sum_slots(kept()));
+        (count_slots(&current) + 1, inputs.workload.session_count.saturating_sub(sum_slots(kept())));
     if min_slot_count > max_slot_count {
         return None;
     }

@@ -106,8 +106,9 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
             context.lost_nodes.clone_from(&loss.members);
             spares.sort_by_key(|host| use_counts.get(&host.id).copied());
             let hosts = Vec::from_iter(spares.iter().filter(|host| !loss.contains_node(&host.id)).cloned());
-            let search_hosts =
-                |hosts| search_standby(&context, &layout, hosts, covered_count + 1, needs_wireless_spares);
+            // Streams can continue on a replica, so a standby with fewer slots would only postpone the full repair.
+            let min_slot_count = if inputs.chains.len() > 1 { layout.slot_count } else { covered_count + 1 };
+            let search_hosts = |hosts| search_standby(&context, &layout, hosts, min_slot_count, needs_wireless_spares);
             let shortlist = hosts.get(..SHORTLIST_SPARE_COUNT).filter(|_| inputs.chains.len() > 1);
             let complete = shortlist.and_then(search_hosts).filter(|standby| standby.slot_count == layout.slot_count);
             let standby = complete.or_else(|| search_hosts(&hosts));

@@ -6,10 +6,10 @@ use crate::{
     partial::{PartialShard, Reservation, ReservationOutcome},
     protocol::{IO_TIMEOUT, MAX_REJECTED_COUNT, Request, Response, get_redirect_timeout, run_blocking},
     store::Shard,
+    swarm::ShardQueue,
 };
 use layerpool_transport::Connection;
 use layerpool_types::{ContentHash, MAX_DOWNLOAD_COUNT, NodeId, ShardKey};
-use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use std::{
     io,
@@ -56,6 +56,10 @@ pub(crate) struct Downloader {
 /// The state of the search for a peer that sends one shard.
 #[derive(Default)]
 struct Route {
+    /// The peer that has offered the shard, until it is asked.
+    offering_peer: Option<NodeId>,
+    /// That peer had no free upload after all, so another shard may be available sooner.
+    is_deferred: bool,
     /// A redirect's target, and when it is given up if it stays busy.
     target: Option<(NodeId, Instant)>,
     /// The nodes that redirected since the last holder was selected.
@@ -77,11 +81,15 @@ impl Route {
 
 impl Downloader {
     /// A received shard is synced to disk while the next one arrives.
-    pub async fn fetch_queue(mut self, queue: Arc<Mutex<Vec<Shard>>>) -> Result<(), StoreError> {
-        let take_shard = || queue.lock().pop();
+    pub async fn fetch_queue(mut self, queue: Arc<ShardQueue>) -> Result<(), StoreError> {
         let mut sync_tasks = JoinSet::new();
-        while let Some(shard) = take_shard() {
-            let received = self.fetch_shard(&shard).await?;
+        while let Some((shard, offering_peer)) = queue.take_shard(&self.exchange, &self.slow_peers).await {
+            let mut route = Route { offering_peer, ..Route::default() };
+            let received = self.fetch_shard(&shard, &mut route).await?;
+            if route.is_deferred {
+                queue.return_shard(shard);
+                continue;
+            }
             wait_for_sync(&mut sync_tasks).await?;
             if let Some(partial) = received {
                 sync_tasks.spawn_blocking(|| partial.finish_download());
@@ -90,10 +98,10 @@ impl Downloader {
         wait_for_sync(&mut sync_tasks).await
     }
 
-    /// Returns the complete but unsynced file, or `None` if the store got the shard otherwise.
-    async fn fetch_shard(&mut self, shard: &Shard) -> Result<Option<PartialShard>, StoreError> {
-        let (exchange, mut route, mut received) = (&self.exchange.clone(), Route::default(), None);
-        self.reset_rejections(&mut route);
+    /// Returns the complete but unsynced file, or `None` if the store got the shard otherwise or `route` is deferred.
+    async fn fetch_shard(&mut self, shard: &Shard, route: &mut Route) -> Result<Option<PartialShard>, StoreError> {
+        let (exchange, mut received) = (&self.exchange.clone(), None);
+        self.reset_rejections(route);
         while received.is_none() && !exchange.store.lock_index().is_fetched(shard, self.priority) {
             if self.priority == Priority::Background
                 && exchange.download_permits.available_permits() < MAX_DOWNLOAD_COUNT
@@ -109,9 +117,7 @@ impl Downloader {
             }
             let permit = exchange.download_permits.acquire().await.expect("the semaphore is never closed");
             received = match Reservation::reserve_space(&exchange.store, shard) {
-                ReservationOutcome::Reserved(reservation) => {
-                    self.download_shard(shard, reservation, &mut route).await?
-                }
+                ReservationOutcome::Reserved(reservation) => self.download_shard(shard, reservation, route).await?,
                 ReservationOutcome::Taken => None,
                 ReservationOutcome::OverBudget { missing_bytes } => {
                     exchange.evict_shard(&self.requested, &mut self.connections, missing_bytes).await?;
@@ -119,7 +125,9 @@ impl Downloader {
                 }
             };
             drop(permit);
-            if received.is_none() {
+            if route.is_deferred {
+                return Ok(None);
+            } else if received.is_none() {
                 sleep(RETRY_INTERVAL).await;
             }
         }
@@ -147,14 +155,19 @@ impl Downloader {
             if target.is_none() {
                 route.visited.clear();
             }
-            let selected =
-                target.map(|(peer, _)| peer).or_else(|| self.exchange.select_holder(model, key, &route.rejected));
+            let offering_peer = route.offering_peer.take();
+            let selected = offering_peer
+                .or(target.map(|(peer, _)| peer))
+                .or_else(|| self.exchange.select_holder(model, key, &route.rejected));
             let Some(peer) = selected else {
                 route.rejected.clear();
                 return Ok(None);
             };
             let (offset, rejected) = (partial.get_offset(), route.rejected.clone());
-            let request = Request::Shard { model, key, offset, priority: self.priority, rejected };
+            let request = match offering_peer {
+                Some(_) => Request::OfferedShard { model, key, offset },
+                None => Request::Shard { model, key, offset, priority: self.priority, rejected },
+            };
             let answer = self.connections.ask_peer(&self.exchange, peer, &request, IO_TIMEOUT);
             match run_unless_stalled(&self.exchange, peer, (model, key), answer).await {
                 Ok((Response::Bytes, connection)) => {
@@ -171,7 +184,9 @@ impl Downloader {
                 Ok((Response::Busy, connection)) => {
                     self.connections.keep_connection(connection);
                     self.exchange.history.lock().busy_time = Some(Instant::now());
+                    route.is_deferred = offering_peer.is_some();
                     match target {
+                        _ if route.is_deferred => return Ok(None),
                         Some((_, deadline)) if Instant::now() > deadline => route.reject_peer(peer),
                         Some(_) => route.target = target,
                         // A holder without a free upload sends no second copy, so its first recipient is tried again.
@@ -258,6 +273,9 @@ impl Downloader {
                 return Ok((partial, Err(error)));
             }
             exchange.store.count_received_bytes(byte_count as u64);
+            if self.priority == Priority::Foreground {
+                exchange.swarm.record_arrival(shard);
+            }
             let result;
             (result, partial) = run_blocking(move || (partial.append_buffer(byte_count), partial)).await?;
             if let Err(error) = result? {

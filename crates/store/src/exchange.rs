@@ -6,6 +6,7 @@ use crate::{
     peer_history::PeerHistory,
     protocol::{IO_TIMEOUT, Request, Response, run_blocking, send_request},
     store::{Model, Shard},
+    swarm::{ShardQueue, SwarmService},
     upload::Uploader,
 };
 use layerpool_transport::{Connection, Service, Transport};
@@ -23,10 +24,10 @@ use std::{
 };
 use tokio::{sync::Semaphore, task::JoinSet};
 
-/// A further connection pays for its handshake only with at least this much to fetch.
+/// A further connection, or a search for near peers, pays only with at least this much to fetch.
 const MIN_CONNECTION_BYTES: u64 = 4 << 20;
 /// A holder is passed over while another one is this many times faster.
-const SLOW_HOLDER_RATIO: u64 = 4;
+pub(crate) const SLOW_HOLDER_RATIO: u64 = 4;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 
@@ -36,6 +37,10 @@ pub trait PeerDirectory: Send + Sync {
     fn list_holders(&self, model: ContentHash, key: ShardKey) -> Vec<NodeId>;
     /// The estimated bits per second from `peer` to this node, or `None` if `peer` is not alive.
     fn estimate_download_rate(&self, peer: NodeId) -> Option<u64>;
+    /// While several chains load `model`, the other nodes that are to hold any of `keys`.
+    fn list_swarm_peers(&self, model: ContentHash, keys: &ShardSet) -> Vec<NodeId>;
+    /// Whether most nodes download several times as fast as this one.
+    fn has_slow_link(&self) -> bool;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,6 +59,7 @@ pub struct ShardExchange {
     pub(crate) download_permits: Arc<Semaphore>,
     pub(crate) history: Arc<Mutex<PeerHistory>>,
     pub(crate) transport: Transport,
+    pub(crate) swarm: Arc<SwarmService>,
     _server: Arc<JoinSet<()>>,
 }
 
@@ -62,10 +68,12 @@ impl ShardExchange {
     pub fn start_service(store: Store, transport: Transport, peers: Arc<dyn PeerDirectory>) -> Self {
         let download_permits = Arc::new(Semaphore::new(MAX_DOWNLOAD_COUNT));
         let mut server = JoinSet::new();
-        server.spawn(Uploader::new(store.clone()).serve_connections(transport.listen_for_service(Service::Shards)));
+        let (uploader, swarm) = (Uploader::new(store.clone()), SwarmService::new());
+        server.spawn(swarm.clone().serve_datagrams(transport.clone(), store.clone(), uploader.clone()));
+        server.spawn(uploader.serve_connections(transport.listen_for_service(Service::Shards)));
         let monitor = store.clone().monitor_copies(transport.get_clock());
         server.spawn(async { _ = monitor.await });
-        Self { store, peers, download_permits, history: Arc::default(), transport, _server: Arc::new(server) }
+        Self { store, peers, download_permits, history: Arc::default(), transport, swarm, _server: Arc::new(server) }
     }
 
     /// Fetches the manifest and those of `keys` that the store lacks, calling `progress(done_bytes, total_bytes)`.
@@ -115,7 +123,11 @@ impl ShardExchange {
             Priority::Foreground => (missing_bytes / MIN_CONNECTION_BYTES).clamp(1, MAX_DOWNLOAD_COUNT as u64),
             Priority::Background => 1,
         };
-        let queue = Arc::new(Mutex::new(missing));
+        let peers = match priority == Priority::Foreground && missing_bytes >= MIN_CONNECTION_BYTES {
+            true => self.peers.list_swarm_peers(model.hash, &missing.iter().map(Shard::get_key).collect()),
+            false => Vec::new(),
+        };
+        let queue = Arc::new(ShardQueue::new(missing, peers));
         // Separate tasks let several threads decrypt.
         let mut downloads = JoinSet::new();
         for _ in 0..downloader_count {

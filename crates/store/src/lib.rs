@@ -17,6 +17,7 @@ mod protocol;
 mod removal;
 mod sources;
 mod store;
+mod swarm;
 mod upload;
 mod verify;
 

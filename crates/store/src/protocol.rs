@@ -24,6 +24,12 @@ pub(crate) enum Request {
         /// Nodes that failed the requester or are too slow for it, so that a redirect to them is useless.
         rejected: Vec<NodeId>,
     },
+    /// A shard that the peer has offered. It is sent at once or refused with `Busy`, and never redirected.
+    OfferedShard {
+        model: ContentHash,
+        key: ShardKey,
+        offset: u64,
+    },
     /// Asks the peer to verify its whole copy, which it drops if that fails, and to say whether it keeps it.
     Confirm {
         model: ContentHash,

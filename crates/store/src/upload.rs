@@ -8,6 +8,7 @@ use crate::{
     Priority, Store,
     protocol::{IO_TIMEOUT, MAX_REQUEST_BYTES, Request, Response, run_blocking},
     store::{FileState, Shard},
+    swarm::MAX_SWARM_UPLOAD_COUNT,
 };
 use layerpool_transport::{Connection, read_message, write_message};
 use layerpool_types::{ContentHash, MAX_UPLOAD_COUNT, NodeId};
@@ -46,6 +47,10 @@ impl Uploader {
         Arc::new(Self { store, permits: Semaphore::new(MAX_UPLOAD_COUNT), recipients: Mutex::default() })
     }
 
+    pub fn count_uploads(&self) -> usize {
+        MAX_UPLOAD_COUNT - self.permits.available_permits()
+    }
+
     pub async fn serve_connections(self: Arc<Self>, mut connections: mpsc::Receiver<Connection>) {
         let mut tasks = JoinSet::new();
         loop {
@@ -73,6 +78,15 @@ impl Uploader {
                     Some(shard) if offset <= shard.get_manifest().byte_count => {
                         self.serve_shard(&mut connection, &shard, offset, priority, &rejected).await?
                     }
+                    _ => Some(Response::Missing),
+                },
+                Request::OfferedShard { model, key, offset } => match self.store.find_shard(model, key) {
+                    Some(shard) if offset <= shard.get_manifest().byte_count => match self.permits.try_acquire() {
+                        Ok(_permit) if self.count_uploads() <= MAX_SWARM_UPLOAD_COUNT => {
+                            self.send_bytes(&mut connection, &shard, offset).await.map(|()| None)?
+                        }
+                        _ => Some(Response::Busy),
+                    },
                     _ => Some(Response::Missing),
                 },
                 Request::Confirm { model, key, departing_node } => {

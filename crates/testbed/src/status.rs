@@ -105,6 +105,8 @@ pub struct LocalStatus {
     pub shard_bytes_received: u64,
     pub shard_bytes_sent: u64,
     #[serde(default)]
+    pub control_bytes_received: u64,
+    #[serde(default)]
     pub cache: layerpool_types::CacheStatus,
     pub pipeline: PipelineCounters,
 }

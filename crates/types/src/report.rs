@@ -30,6 +30,8 @@ pub enum ChainReport {
         streams: Option<StreamSummary>,
         /// The layers' speed in the last seconds, relative to the planned one. `None` without enough work.
         speed_percent: Option<u16>,
+        /// Zero except on the node of the first stage.
+        load: ChainUsage,
     },
     /// This node cannot hold its part: a lower budget, a full disk, a paused node.
     Refused {
@@ -39,13 +41,25 @@ pub enum ChainReport {
 
 impl ChainReport {
     /// The report without what changes all the time while the chain serves.
-    pub fn omit_speed(&self) -> Self {
+    pub fn omit_samples(&self) -> Self {
         let mut report = self.clone();
-        if let Self::Loaded { speed_percent, .. } = &mut report {
-            *speed_percent = None;
+        if let Self::Loaded { speed_percent, load, .. } = &mut report {
+            (*speed_percent, *load) = (None, ChainUsage::default());
         }
         report
     }
+}
+
+/// The requests that a first stage has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainUsage {
+    pub running_count: u32,
+    /// Includes preempted requests, but none of the flex tier.
+    pub queued_count: u32,
+    /// The KV pages of the running sessions.
+    pub used_page_count: u32,
+    /// `--extra-sessions` limits the concurrency, so no chain is added for the queue.
+    pub has_session_limit: bool,
 }
 
 /// The streams that have a lease on a chain: those that are queued, running, interrupted or not yet delivered.

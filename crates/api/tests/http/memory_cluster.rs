@@ -56,6 +56,14 @@ impl Cluster for MemoryCluster {
         Some(Vec::new())
     }
 
+    async fn fetch_cache_usage(&self) -> Option<layerpool_api::CacheUsage> {
+        None
+    }
+
+    async fn fetch_key_usage(&self) -> (layerpool_api::UsageByKey, bool) {
+        (Default::default(), true)
+    }
+
     fn get_headroom_bytes(&self) -> u64 {
         u64::MAX
     }

@@ -4,7 +4,7 @@
 use super::{
     Step,
     health::Health,
-    preconditions::Preconditions,
+    preconditions::{Preconditions, adds_slots},
     succession::{Replacement, list_target_chains},
     timer::Timer,
 };
@@ -58,17 +58,16 @@ impl Candidate {
                 parts.insert(node, Part { memory_bytes, disk_bytes, reply: None });
             }
         }
-        let is_independent = replacements
-            .iter()
-            .all(|Replacement { replaced, added, .. }| preconditions.is_independent(&step.draft, replaced, added));
+        let is_independent = replacements.iter().all(|replacement| preconditions.is_independent(&replacement.replaced));
         let deadline = step.now + Timer::BudgetReplyTimeout * step.draft.get_timeout_factor();
         Self { id, workload, replacements, is_independent, preconditions, parts, deadline, retry_due: step.now }
     }
 
-    /// Whether `other` needs a chain or a node of this candidate.
-    pub fn overlaps_replacement(&self, other: &Replacement) -> bool {
+    /// Whether `other` needs a chain or a node of this candidate, or both would add the missing slots.
+    pub fn overlaps_replacement(&self, state: &State, other: &Replacement) -> bool {
         self.replacements.iter().any(|own| {
             own.replaced.iter().any(|id| other.replaced.contains(id))
+                || [own, other].iter().all(|replacement| adds_slots(state, &replacement.replaced, &replacement.added))
                 || list_stages(own).any(|stage| list_stages(other).any(|other_stage| other_stage.node == stage.node))
         })
     }

@@ -73,7 +73,7 @@ fn get_declaration(facts: &NodeFacts) -> Declaration {
 /// Streams start and end all the time in a large cluster.
 fn differs_only_in_streams(old: &WorkerReport, new: &WorkerReport) -> bool {
     let omit_streams = |(id, report): (&ChainId, &ChainReport)| {
-        let mut report = report.omit_speed();
+        let mut report = report.omit_samples();
         if let ChainReport::Loaded { streams, .. } = &mut report {
             *streams = None;
         }

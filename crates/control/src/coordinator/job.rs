@@ -101,6 +101,10 @@ impl Proposal {
 }
 
 impl PlanJob {
+    pub fn is_pool_report(&self) -> bool {
+        matches!(self.task, Task::PoolReport)
+    }
+
     pub fn run_planner(mut self) -> PlanOutcome {
         let policy = self.state.policy.get_row(&()).cloned().unwrap_or_default();
         let chains = self.list_current_chains(&self.preconditions.chains);

@@ -7,6 +7,7 @@
 
 mod barriers;
 mod candidate;
+mod demand;
 mod drafters;
 mod grace;
 mod health;
@@ -41,6 +42,7 @@ use crate::{
     state::State,
 };
 use barriers::Barriers;
+use demand::DemandMeter;
 use health::Health;
 use layerpool_membership::HopError;
 use layerpool_planner::{Hop, PolicyState};
@@ -104,6 +106,7 @@ pub struct Coordinator {
     removals: BTreeMap<NodeId, (Duration, bool, Option<usize>)>,
     access_changes: Vec<AccessChange>,
     barriers: Barriers,
+    demand: DemandMeter,
     health: Health,
     merges: Merges,
     verdicts: Verdicts,
@@ -126,6 +129,7 @@ impl Coordinator {
             removals: BTreeMap::new(),
             access_changes: Vec::new(),
             barriers: Barriers::default(),
+            demand: DemandMeter::new(now),
             health: Health::default(),
             merges: Merges::default(),
             verdicts: Verdicts::default(),
@@ -226,6 +230,7 @@ impl Coordinator {
         self.verdicts.update_chains(&mut step, &mut self.health, &self.planning.paths);
         self.slowdowns.update_nodes(&mut step, &self.verdicts);
         transition::advance_chains(&mut step, &self.verdicts);
+        self.demand.update_demand(&mut step, &self.verdicts);
         self.planning.advance_planning(&mut step, &mut self.health, &self.verdicts, effects);
         drafters::update_drafters(&mut step, &self.health);
 

@@ -362,10 +362,10 @@ impl Planning {
         });
         // The next decision repeats what has to wait for a candidate.
         replacements.retain(|replacement| {
-            let is_independent = preconditions.is_independent(&step.draft, &replacement.replaced, &replacement.added);
-            self.candidates
-                .iter()
-                .all(|other| is_independent && other.is_independent && !other.overlaps_replacement(replacement))
+            let is_independent = preconditions.is_independent(&replacement.replaced);
+            self.candidates.iter().all(|other| {
+                is_independent && other.is_independent && !other.overlaps_replacement(&step.draft, replacement)
+            })
         });
         if !replacements.is_empty() && !conflicting_chains.is_empty() {
             // The next decision proposes the repair again, and a later one the aborted change.

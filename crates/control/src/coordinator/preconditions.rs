@@ -20,7 +20,9 @@ pub(super) struct Preconditions {
     pub workloads: Vec<Arc<Workload>>,
     /// The target chains.
     pub chains: BTreeMap<ChainId, ChainCondition>,
-    /// The same without planned changes. It is empty unless one of those chains needs a repair or is one.
+    /// Of the target chains.
+    pub slot_count: u32,
+    /// `chains` without planned changes. It is empty unless one of those chains needs a repair or is one.
     pub served_chains: BTreeMap<ChainId, ChainCondition>,
     /// The draining chains whose streams need a standby, each with the oldest plan among those.
     pub faulty_drains: BTreeMap<ChainId, u64>,
@@ -58,12 +60,14 @@ impl Preconditions {
             faulty_drains: faulty_drains.collect(),
             workloads: step.draft.iter_current_workloads().cloned().collect(),
             chains: list_conditions(&step.draft),
+            slot_count: list_target_chains(&step.draft).map(|(_, chain, _)| chain.slot_count).sum(),
             served_chains: if has_outage { list_conditions(&served_state) } else { BTreeMap::new() },
         }
     }
 
     /// Whether a change that was decided under `self` may commit in `state`, whose preconditions are `current`.
-    /// An independent one only needs its own chain to be as it was, and its nodes to be free.
+    /// An independent one only needs its own chain to be as it was, its nodes to be free, and any slots that it adds
+    /// to be still missing.
     pub fn allows_change(&self, current: &Self, state: &State, replaced: &[ChainId], added: &[ChainLayout]) -> bool {
         let has_free_nodes = || {
             let nodes =
@@ -72,17 +76,20 @@ impl Preconditions {
             others.flat_map(|(_, chain, _)| &chain.stages).all(|stage| !nodes.contains(&stage.node))
         };
         self == current
-            || self.is_independent(state, replaced, added)
+            || self.is_independent(replaced)
                 && self.workloads == current.workloads
                 && replaced.iter().all(|id| self.chains.get(id) == current.chains.get(id))
+                && (current.slot_count <= self.slot_count || !adds_slots(state, replaced, added))
                 && has_free_nodes()
     }
 
-    /// Whether a change only repairs one of several chains, within that chain's slots.
-    pub fn is_independent(&self, state: &State, replaced: &[ChainId], added: &[ChainLayout]) -> bool {
-        let ([id], [layout]) = (replaced, added) else { return false };
-        self.chains.len() > 1
-            && self.chains.get(id).is_some_and(|condition| condition.is_faulty)
-            && state.chains.get_row(id).is_some_and(|chain| layout.slot_count <= chain.slot_count)
+    /// Whether a change concerns at most one of several chains.
+    pub fn is_independent(&self, replaced: &[ChainId]) -> bool {
+        self.chains.len() > 1 && replaced.len() <= 1 && replaced.iter().all(|id| self.chains.contains_key(id))
     }
+}
+
+pub(super) fn adds_slots(state: &State, replaced: &[ChainId], added: &[ChainLayout]) -> bool {
+    let old_count: u32 = replaced.iter().filter_map(|id| state.chains.get_row(id)).map(|chain| chain.slot_count).sum();
+    added.iter().map(|layout| layout.slot_count).sum::<u32>() > old_count
 }

@@ -71,10 +71,14 @@ pub(super) fn commit_plan(
         0 => {}
         other_count => reason += &format!("; and {other_count} more changes"),
     }
-    let reserve_chains = list_reserve_chains(&step.draft, workload);
+    let (reserve_chains, clock_ms) = (list_reserve_chains(&step.draft, workload), step.clock_ms);
     add_plan(step, verdicts, reason, |state, epoch| {
         let mut all_ids = Vec::new();
         for Replacement { replaced, added, standbys, .. } in replacements {
+            if added.is_empty() {
+                replaced.into_iter().for_each(|id| release_chain(state, id, clock_ms));
+                continue;
+            }
             let is_repair = state.list_chains().filter(|(id, _, _)| replaced.contains(id)).any(|(_, chain, status)| {
                 status.is_broken() || status.is_pending_repair() && is_chain_for(chain, workload)
             });
@@ -118,8 +122,18 @@ pub(super) fn commit_plan(
             }
             all_ids.extend(ids);
         }
+        if all_ids.is_empty() {
+            state.header.active_epoch = epoch;
+            all_ids.extend(list_target_chains(state).map(|(id, _, _)| id));
+        }
         all_ids
     });
+}
+
+/// Ends the chain `id` without a successor, once its streams have finished.
+fn release_chain(state: &mut State, id: ChainId, clock_ms: u64) {
+    remove_pending_chain(state, id, &[]);
+    state.statuses.update_row(id, |status| status.state = ChainState::Draining { start_ms: clock_ms, is_final: true });
 }
 
 /// Adds a plan that keeps every chain and lists more standbys. It needs no loading, so it is active at once.

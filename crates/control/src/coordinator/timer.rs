@@ -151,6 +151,10 @@ define_timers! {
     BudgetReplyTimeout = 1_000,
     /// A node that refuses a budget check gets no layers for this long.
     BudgetExclusion = 5_000,
+    /// Chains are added once requests have queued for most of this time.
+    DemandPeriod = 20_000,
+    /// They are released once they have not been needed for this long.
+    ReleaseDelay = 30 * 60_000,
 
     // Voters.
     /// A voter or learner that has not synced the committed state for this long is dead, cut off or out of disk space.

@@ -4,8 +4,8 @@ use super::{build_workload, world::World};
 use crate::{ChainView, coordinator::list_hops};
 use layerpool_planner::{compute_node_bytes, get_usable_bytes};
 use layerpool_types::{
-    Availability, Chain, ChainId, ChainPhase, ChainReport, ContentHash, HopFault, NodeId, ShardKey, StreamSummary,
-    WorkerReport,
+    Availability, Chain, ChainId, ChainPhase, ChainReport, ChainUsage, ContentHash, HopFault, NodeId, ShardKey,
+    StreamSummary, WorkerReport,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -156,6 +156,11 @@ impl World {
         let (request_time, speed_percent) = (self.request_time, self.machines[index].speed_percent);
         let is_ring_closed = !chain.chain.stages.iter().all(|stage| is_loaded(stage.node));
         let first_node = chain.chain.stages[0].node;
+        let serving_count = self.checker.newest.statuses.iter_rows().filter(|(_, status)| status.is_serving()).count();
+        let takes_requests = id == first_node && chain.phase == ChainPhase::Active;
+        let request_count = u32::from(takes_requests) * self.request_count / serving_count.max(1) as u32;
+        let running_count = request_count.min(chain.chain.slot_count);
+        let load = ChainUsage { running_count, queued_count: request_count - running_count, ..ChainUsage::default() };
         let first_streams =
             self.find_process(first_node).and_then(|process| process.worker.tasks.get(&chain.id)?.streams);
         let task = self.machines[index]
@@ -185,6 +190,7 @@ impl World {
             hop_fault: hop_fault.filter(|_| task.hop_time.is_none()),
             has_requests,
             streams: task.streams,
+            load,
             speed_percent: task.streams.is_some_and(|streams| streams.has_streams).then_some(speed_percent),
         })
     }

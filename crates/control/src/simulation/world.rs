@@ -69,6 +69,8 @@ pub struct World {
     /// When the oldest answer of every serving chain started; `None` while none runs.
     pub answer_start_time: Option<Duration>,
     pub streams: Streams,
+    /// Open requests, which the serving chains share equally. Those beyond a chain's slots queue.
+    pub request_count: u32,
     /// The wall clock of every machine.
     pub unix_seconds: u64,
     pub defect: Option<Defect>,
@@ -99,6 +101,7 @@ impl World {
             request_time: Duration::from_secs(1),
             answer_start_time: None,
             streams: Streams::default(),
+            request_count: 0,
             unix_seconds: 0,
             defect,
             checker: Checker::default(),
@@ -231,6 +234,7 @@ impl World {
                     hop_fault: None,
                     has_requests: true,
                     streams: None,
+                    load: Default::default(),
                     speed_percent: None,
                 };
                 report.values_mut().for_each(|state| *state = loaded.clone());

@@ -4,7 +4,7 @@ use super::admin::send_command;
 use super::client::ClientOptions;
 use super::share::format_addresses;
 use super::terminal::{format_table, sanitize_line, write_notice, write_output};
-use layerpool_api::{AdminCommand, CreateKeyReply, CreateKeyRequest, KeyStatus};
+use layerpool_api::{AdminCommand, CreateKeyReply, CreateKeyRequest, KeyListEntry};
 use std::time::{Duration, UNIX_EPOCH};
 
 #[derive(clap::Subcommand)]
@@ -17,7 +17,7 @@ pub enum KeysCommand {
         #[command(flatten)]
         client: ClientOptions,
     },
-    /// List the valid keys
+    /// List the valid keys, with their requests and tokens on all machines
     List(ClientOptions),
     /// Make a key invalid, and end its requests
     Revoke {
@@ -61,13 +61,17 @@ async fn create_keys(names: &[String], client: &ClientOptions) -> anyhow::Result
 }
 
 async fn list_keys(client: &ClientOptions) -> anyhow::Result<()> {
-    let keys: Vec<KeyStatus> = client.build_client()?.fetch_json("/admin/keys").await?;
-    let rows = keys.into_iter().map(|key| {
+    let entries: Vec<KeyListEntry> = client.build_client()?.fetch_json("/admin/keys").await?;
+    let rows = entries.iter().map(|KeyListEntry { key, usage, .. }| {
         let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(key.created_unix_seconds));
-        [format!("{:.8}", key.id), key.name, time.to_string()]
+        let [requests, prompt, output] =
+            [usage.request_count, usage.prompt_tokens, usage.output_tokens].map(|count| count.to_string());
+        [format!("{:.8}", key.id), key.name.clone(), time.to_string(), requests, prompt, output]
     });
-    write_output(&format_table(&Vec::from_iter(
-        [["ID", "NAME", "CREATED"].map(str::to_owned)].into_iter().chain(rows),
-    )));
+    let heading = ["ID", "NAME", "CREATED", "REQUESTS", "PROMPT TOKENS", "OUTPUT TOKENS"].map(str::to_owned);
+    write_output(&format_table(&Vec::from_iter([heading].into_iter().chain(rows))));
+    if entries.iter().any(|entry| !entry.is_usage_complete) {
+        write_notice("The counts lack the requests that were sent to machines that do not answer now.\n");
+    }
     Ok(())
 }

@@ -40,10 +40,14 @@ pub async fn run_status(options: StatusOptions) -> anyhow::Result<()> {
 }
 
 fn format_requests(list: &RequestList, lists_all: bool) -> String {
-    let RequestList { running_count, waiting_count, tokens_per_second, is_complete, requests } = list;
+    let RequestList { running_count, waiting_count, tokens_per_second, is_complete, cache, requests } = list;
     let scope = if *is_complete { "Requests" } else { "Requests on this machine (the others cannot be listed)" };
     let title = format!("{scope}: {running_count} running, {waiting_count} waiting, {tokens_per_second:.1} tokens/s");
     let mut text = format!("\n{}\n", style(title).bold());
+    if let Some(cache) = cache.filter(|cache| cache.capacity_tokens > 0) {
+        let percent = 100 * cache.used_tokens / cache.capacity_tokens;
+        text += &format!("Cache in use: {} of {} tokens ({percent}%)\n", cache.used_tokens, cache.capacity_tokens);
+    }
     let row_count = if lists_all { requests.len() } else { requests.len().min(MAX_REQUEST_ROW_COUNT) };
     if row_count > 0 {
         let heading = ["REQUEST", "USER", "MACHINE", "STATE", "AGE", "PROMPT", "OUTPUT", "TOKENS/S"].map(str::to_owned);

@@ -150,6 +150,14 @@ impl Cluster for Node {
         Some(requests.into_iter().map(|(node, summaries)| (names.get_name(&node), summaries)).collect())
     }
 
+    async fn fetch_cache_usage(&self) -> Option<layerpool_api::CacheUsage> {
+        self.requests.fetch_cache_usage().await
+    }
+
+    async fn fetch_key_usage(&self) -> (layerpool_api::UsageByKey, bool) {
+        self.requests.fetch_key_usage().await
+    }
+
     fn get_headroom_bytes(&self) -> u64 {
         let budget_bytes = self.owner.watch_limits().borrow().budget_bytes;
         budget_bytes - layerpool_planner::get_usable_bytes(budget_bytes)

@@ -19,8 +19,8 @@ use layerpool_planner::{
 use layerpool_store::Priority;
 use layerpool_tokenizer::Vocabulary;
 use layerpool_types::{
-    Availability, Chain, ChainId, ChainPhase, ChainReport, ChunkCost, ContentHash, MIN_PATH_BITS_PER_SECOND,
-    ModelProfile, ShardKey, ShardSet, format_size,
+    Availability, Chain, ChainId, ChainPhase, ChainReport, ChainUsage, ChunkCost, ContentHash,
+    MIN_PATH_BITS_PER_SECOND, ModelProfile, ShardKey, ShardSet, format_size,
 };
 use std::{
     convert::Infallible,
@@ -279,6 +279,7 @@ impl ChainWorker {
         let mut views = self.worker.context.control.watch_view();
         let (mut speed_ticks, mut speed_percent) = (tokio::time::interval(SPEED_SAMPLE_INTERVAL), None);
         speed_ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut load = ChainUsage::default();
         self.phases.mark_changed();
         views.mark_changed();
         loop {
@@ -301,7 +302,7 @@ impl ChainWorker {
                     result?;
                     stages.iter().for_each(|(_, stage)| stage.set_phase(*self.phases.borrow()));
                 }
-                _ = speed_ticks.tick() => speed_percent = self.sample_speed(stages),
+                _ = speed_ticks.tick() => (speed_percent, load) = (self.sample_speed(stages), stages[0].1.watch_status().borrow().load),
                 (result, ..) = select_all(statuses.iter_mut().map(|status| status.changed().boxed())) => result?,
                 (result, ..) = select_all(faults.iter_mut().map(|fault| fault.changed().boxed())) => result?,
             }
@@ -315,6 +316,7 @@ impl ChainWorker {
                 has_requests: current.iter().any(|(index, status)| *index == 0 && !status.is_drained),
                 streams: current.first().and_then(|(_, status)| status.streams),
                 speed_percent,
+                load,
             });
         }
     }

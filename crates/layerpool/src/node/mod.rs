@@ -12,6 +12,7 @@ mod doctor;
 mod draft_status;
 mod draft_worker;
 mod fetch_check;
+mod key_usage;
 mod ledger;
 mod metadata;
 pub mod models;
@@ -122,8 +123,11 @@ impl Node {
         let context = NodeContext::connect_to_cluster(data_directory, credentials, facts, reports.subscribe()).await?;
 
         let transport = &context.transport;
-        let directory =
-            Arc::new(peers::GossipDirectory { node_id: context.get_id(), members: context.membership.watch_members() });
+        let directory = Arc::new(peers::GossipDirectory {
+            node_id: context.get_id(),
+            members: context.membership.watch_members(),
+            views: context.control.watch_view(),
+        });
         let loss_directory = directory.clone();
         // On a fast link, packet processing in user space would cost more than the losses.
         transport.set_loss_predicate(move |peer| {
@@ -172,7 +176,7 @@ impl Node {
         if let Some(speed_monitor) = speed_monitor {
             tokio::spawn(speed_monitor.repeat_measurements(worker.clone()));
         }
-        let requests = RequestDirectory::start_service(context.clone());
+        let requests = RequestDirectory::start_service(context.clone(), worker.reports.subscribe());
         Ok(Arc::new(Self {
             access: AccessManager::start_service(context.clone()),
             served_model: metadata::follow_served_model(context.clone(), shards.clone()),

@@ -1,17 +1,21 @@
 //! Tells the store and the pipeline what gossip knows about other nodes.
 
+use layerpool_control::ControlView;
 use layerpool_membership::{MemberMap, MemberState};
 use layerpool_store::PeerDirectory;
-use layerpool_types::{ContentHash, LinkEstimate, NodeId, ShardKey};
+use layerpool_types::{ChainPhase, ContentHash, LinkEstimate, NodeId, ShardKey, ShardSet};
 use std::sync::Arc;
 use tokio::sync::watch;
 
 /// Assumed for a link that has not been measured.
 const DEFAULT_BITS_PER_SECOND: u64 = 100_000_000;
+/// A link is slow if the median one is this many times faster.
+const SLOW_LINK_RATIO: u64 = 4;
 
 pub struct GossipDirectory {
     pub node_id: NodeId,
     pub members: watch::Receiver<Arc<MemberMap>>,
+    pub views: watch::Receiver<Arc<ControlView>>,
 }
 
 impl PeerDirectory for GossipDirectory {
@@ -30,6 +34,25 @@ impl PeerDirectory for GossipDirectory {
             .map(|link| link.map_or(DEFAULT_BITS_PER_SECOND, |link| link.bits_per_second))
             .into_iter()
             .min()
+    }
+
+    fn list_swarm_peers(&self, model: ContentHash, keys: &ShardSet) -> Vec<NodeId> {
+        let view = self.views.borrow().clone();
+        let chains = view.chains.iter().filter(|chain| chain.chain.model == model);
+        let is_swarm = chains.clone().filter(|chain| chain.phase == ChainPhase::Pending).count() > 1;
+        let stages = chains.filter(|_| is_swarm).flat_map(|view| {
+            let layer_count = view.chain.get_layer_count();
+            view.chain.stages.iter().filter(move |stage| stage.list_shards(layer_count).any(|key| keys.contains(&key)))
+        });
+        stages.map(|stage| stage.node).filter(|&node| node != self.node_id).collect()
+    }
+
+    fn has_slow_link(&self) -> bool {
+        let members = self.members.borrow().clone();
+        let Some(own_link) = members.get(&self.node_id).and_then(|member| member.link.downlink) else { return false };
+        let links = members.values().filter_map(|member| member.link.downlink);
+        2 * links.filter(|link| link.bits_per_second / SLOW_LINK_RATIO > own_link.bits_per_second).count()
+            > members.len()
     }
 }
 

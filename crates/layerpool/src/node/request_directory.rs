@@ -1,18 +1,22 @@
 //! Makes every node's open requests visible, and cancellable, from every other node.
 //!
-//! A node that has requests sends their summaries to one collector each second. A node that is asked for the list
-//! fetches it from the collector. The cost follows the number of requests and viewers, and an idle cluster has none.
+//! A node that has requests, or the first stage of a busy chain, reports to one collector each second. A node that is asked
+//! for the list fetches it from the collector. The cost follows the number of requests and viewers, and an idle cluster has none.
 
-use super::context::NodeContext;
+use super::{context::NodeContext, key_usage::persist_usage};
 use anyhow::{Context, ensure};
-use layerpool_api::{OpenRequests, RequestSummary};
+use futures::StreamExt;
+use layerpool_api::{CacheUsage, KeyUsageTable, OpenRequests, RequestSummary, UsageByKey};
 use layerpool_membership::MemberState;
 use layerpool_transport::{Connection, Service, read_message, write_message};
-use layerpool_types::NodeId;
+use layerpool_types::{ChainPhase, ChainReport, NodeId, PAGE_TOKENS, WorkerReport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// Covers two lost datagrams.
@@ -25,23 +29,34 @@ const MIN_CACHE_TIME: Duration = Duration::from_millis(500);
 const CACHE_TIME_PER_MEMBER: Duration = Duration::from_millis(5);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
+const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
 
 pub type RequestsByNode = BTreeMap<NodeId, Vec<RequestSummary>>;
+
+#[derive(Clone, Serialize, Deserialize)]
+struct ClusterRequests {
+    requests: RequestsByNode,
+    used_page_count: u64,
+}
 
 /// One datagram with a part of the sender's requests.
 #[derive(Serialize, Deserialize)]
 struct Report {
     part_index: usize,
     part_count: usize,
+    /// Of the chains whose first stage is the sender.
+    used_page_count: u32,
     summaries: Vec<RequestSummary>,
 }
 
 #[derive(Serialize, Deserialize)]
 enum Query {
-    /// To the collector, which answers with `RequestsByNode`.
+    /// To the collector, which answers with `ClusterRequests`.
     List,
     /// To the request's node, which answers whether it was open.
     Cancel(u64),
+    /// To any node, which answers with its `UsageByKey`.
+    KeyUsage,
 }
 
 /// The latest reports, by sender and part index.
@@ -51,15 +66,17 @@ struct CollectedReports(BTreeMap<NodeId, BTreeMap<usize, (Instant, Report)>>);
 pub struct RequestDirectory {
     pub open_requests: Arc<OpenRequests>,
     context: NodeContext,
+    chain_reports: watch::Receiver<WorkerReport>,
     collected: Mutex<CollectedReports>,
     /// Locked during a fetch, so that concurrent viewers share it.
-    cached_list: tokio::sync::Mutex<Option<(Instant, Option<RequestsByNode>)>>,
+    cached_list: tokio::sync::Mutex<Option<(Instant, Option<Arc<ClusterRequests>>)>>,
 }
 
 impl RequestDirectory {
-    pub fn start_service(context: NodeContext) -> Arc<Self> {
+    pub fn start_service(context: NodeContext, chain_reports: watch::Receiver<WorkerReport>) -> Arc<Self> {
         let (open_requests, collected, cached_list) = Default::default();
-        let directory = Arc::new(Self { open_requests, context, collected, cached_list });
+        let directory = Arc::new(Self { open_requests, context, chain_reports, collected, cached_list });
+        persist_usage(directory.open_requests.key_usage.clone(), directory.context.data_directory.get_path());
         tokio::spawn(directory.clone().send_reports());
         tokio::spawn(directory.clone().serve_peers());
         directory
@@ -67,6 +84,36 @@ impl RequestDirectory {
 
     /// `None` if the collector does not answer.
     pub async fn list_peer_requests(&self) -> Option<RequestsByNode> {
+        let mut list = self.fetch_list().await?.requests.clone();
+        list.remove(&self.context.get_id());
+        Some(list)
+    }
+
+    pub async fn fetch_cache_usage(&self) -> Option<CacheUsage> {
+        let (list, view) = (self.fetch_list().await?, self.context.get_view());
+        let chains = view.chains.iter().filter(|chain| chain.phase != ChainPhase::Pending);
+        let page_count: u64 = chains.map(|chain| u64::from(chain.chain.get_page_count())).sum();
+        let [used_tokens, capacity_tokens] =
+            [list.used_page_count.min(page_count), page_count].map(|count| count * u64::from(PAGE_TOKENS));
+        Some(CacheUsage { used_tokens, capacity_tokens })
+    }
+
+    /// The totals of the members that answer, and whether all do.
+    pub async fn fetch_key_usage(&self) -> (UsageByKey, bool) {
+        let (view, members, table) = (self.context.get_view(), self.context.get_members(), KeyUsageTable::default());
+        table.add_usage(self.open_requests.key_usage.get_totals());
+        let peers = view.nodes.iter().filter(|(id, record)| !record.is_removed && **id != self.context.get_id());
+        let is_running = |id: &NodeId| members.get(id).is_some_and(|member| member.state != MemberState::Dead);
+        let (running, absent): (Vec<_>, Vec<_>) = peers.map(|(id, _)| *id).partition(is_running);
+        let queries = futures::stream::iter(running).map(|id| self.send_query::<UsageByKey>(id, Query::KeyUsage));
+        let (mut results, mut is_complete) = (queries.buffer_unordered(MAX_CONCURRENT_QUERY_COUNT), absent.is_empty());
+        while let Some(result) = results.next().await {
+            is_complete &= result.map(|totals| table.add_usage(totals)).is_ok();
+        }
+        (table.get_totals(), is_complete)
+    }
+
+    async fn fetch_list(&self) -> Option<Arc<ClusterRequests>> {
         let member_count = self.context.get_members().len() as u32;
         let cache_time = MIN_CACHE_TIME + CACHE_TIME_PER_MEMBER * member_count;
         let mut cached_list = self.cached_list.lock().await;
@@ -75,11 +122,9 @@ impl RequestDirectory {
                 collector if collector == self.context.get_id() => Some(self.list_collected_requests()),
                 collector => self.send_query(collector, Query::List).await.ok(),
             };
-            *cached_list = Some((Instant::now(), list));
+            *cached_list = Some((Instant::now(), list.map(Arc::new)));
         }
-        let mut list = cached_list.as_ref()?.1.clone()?;
-        list.remove(&self.context.get_id());
-        Some(list)
+        cached_list.as_ref()?.1.clone()
     }
 
     pub async fn cancel_request(&self, id_text: &str) -> anyhow::Result<String> {
@@ -104,21 +149,29 @@ impl RequestDirectory {
         view.voters.iter().chain(members.keys()).find(is_reachable).copied().unwrap_or(self.context.get_id())
     }
 
-    fn list_collected_requests(&self) -> RequestsByNode {
-        let mut list = self.collected.lock().list_requests();
-        list.insert(self.context.get_id(), self.open_requests.list_summaries());
-        list
+    fn list_collected_requests(&self) -> ClusterRequests {
+        let mut collected = self.collected.lock();
+        let mut requests = collected.list_requests();
+        requests.insert(self.context.get_id(), self.open_requests.list_summaries());
+        let page_counts = collected.0.values().filter_map(|parts| Some(parts.values().next()?.1.used_page_count));
+        let used_page_count = page_counts.chain([count_used_pages(&self.chain_reports.borrow())]).map(u64::from).sum();
+        ClusterRequests { requests, used_page_count }
     }
 
     async fn send_reports(self: Arc<Self>) {
         loop {
-            self.open_requests.wait_for_arrival().await;
+            let mut chain_reports = self.chain_reports.clone();
+            tokio::select! {
+                () = self.open_requests.wait_for_arrival() => {}
+                Ok(_) = chain_reports.wait_for(|reports| count_used_pages(reports) > 0) => {}
+            }
             let mut has_requests = true;
             while has_requests {
                 let (summaries, collector) = (self.open_requests.list_summaries(), self.select_collector());
-                has_requests = !summaries.is_empty();
+                let used_page_count = count_used_pages(&self.chain_reports.borrow());
+                has_requests = !summaries.is_empty() || used_page_count > 0;
                 if collector != self.context.get_id() {
-                    encode_reports(&summaries).for_each(|bytes| {
+                    encode_reports(&summaries, used_page_count).for_each(|bytes| {
                         self.context.transport.send_datagram(collector, Service::RequestList, &bytes)
                     });
                 }
@@ -144,6 +197,7 @@ impl RequestDirectory {
     async fn answer_query(self: Arc<Self>, mut connection: Connection) -> io::Result<()> {
         match read_message(&mut connection, MAX_MESSAGE_BYTES).await? {
             Query::List => write_message(&mut connection, &self.list_collected_requests()).await,
+            Query::KeyUsage => write_message(&mut connection, &self.open_requests.key_usage.get_totals()).await,
             Query::Cancel(id) => write_message(&mut connection, &self.open_requests.cancel_request(id)).await,
         }
     }
@@ -158,12 +212,21 @@ impl RequestDirectory {
     }
 }
 
+fn count_used_pages(reports: &WorkerReport) -> u32 {
+    let count_pages = |report: &ChainReport| match report {
+        ChainReport::Loaded { load, .. } => load.used_page_count,
+        _ => 0,
+    };
+    reports.values().map(count_pages).sum()
+}
+
 /// Yields at least one datagram, so that the collector learns of the last request's end.
-fn encode_reports(summaries: &[RequestSummary]) -> impl Iterator<Item = Vec<u8>> {
+fn encode_reports(summaries: &[RequestSummary], used_page_count: u32) -> impl Iterator<Item = Vec<u8>> {
     let mut parts = summaries.chunks(SUMMARIES_PER_REPORT);
     let part_count = parts.len().max(1);
     (0..part_count).map(move |part_index| {
-        let report = Report { part_index, part_count, summaries: parts.next().unwrap_or_default().to_vec() };
+        let report =
+            Report { part_index, part_count, used_page_count, summaries: parts.next().unwrap_or_default().to_vec() };
         postcard::to_stdvec(&report).expect("plain data always serializes")
     })
 }
@@ -217,7 +280,7 @@ mod tests {
         let (node, summaries) = (NodeId([1; 32]), Vec::from_iter((0..20).map(build_largest_summary)));
         let mut collected = CollectedReports::default();
         let mut send_reports = |summaries, delivered_count| {
-            for bytes in encode_reports(summaries).take(delivered_count) {
+            for bytes in encode_reports(summaries, u32::MAX).take(delivered_count) {
                 assert!(bytes.len() <= MAX_DATAGRAM_PAYLOAD_BYTES);
                 collected.handle_report(node, &bytes);
             }

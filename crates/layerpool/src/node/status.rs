@@ -106,6 +106,11 @@ impl StatusBuilder {
                 gossip_bytes_sent: counters.gossip_bytes_sent,
                 shard_bytes_received: self.shards.store.get_received_bytes(),
                 shard_bytes_sent: self.context.transport.get_traffic(layerpool_transport::Service::Shards).sent_bytes,
+                control_bytes_received: self
+                    .context
+                    .transport
+                    .get_traffic(layerpool_transport::Service::Control)
+                    .received_bytes,
                 progress: self.shards.get_source_progress(),
                 cache: self.page_cache.pages.get_status(),
                 pipeline: self.host.get_counters(),

@@ -9,7 +9,9 @@ use super::{
     session::{EarlierOutput, ExitReason, RESERVED_TOKENS, Session, WaitingRequest, count_session_pages, get_owner},
 };
 use crate::ring::frame::PageMessage;
-use layerpool_types::{CacheScope, GenerationError, GenerationEvent, GenerationRequest, WaitReason, get_token_id};
+use layerpool_types::{
+    CacheScope, ChainUsage, GenerationError, GenerationEvent, GenerationRequest, WaitReason, get_token_id,
+};
 use std::time::Instant;
 
 /// Part of the process's fixed overhead. It holds `QUEUE_CAPACITY` prompts of 40,000 tokens.
@@ -48,6 +50,17 @@ impl Scheduler {
         }
         self.admit_requests(now);
         self.advance_sessions(now);
+    }
+
+    pub fn get_load(&self) -> ChainUsage {
+        let count_request = |waiting: &WaitingRequest| usize::from(!waiting.request.is_flex);
+        let suspended_count: usize = self.suspended_requests.iter().map(count_request).sum();
+        ChainUsage {
+            running_count: self.count_running() as u32,
+            queued_count: (suspended_count + self.queue.sum_weights(count_request)) as u32,
+            used_page_count: self.cache.count_used_pages() as u32,
+            has_session_limit: self.config.has_session_limit,
+        }
     }
 
     /// Whether a request with `prompt_length` tokens would start without waiting or preempting.

@@ -183,6 +183,11 @@ impl PrefixCache {
         }
     }
 
+    /// Those that a session references.
+    pub fn count_used_pages(&self) -> usize {
+        self.pages.len() - self.empty_pages.len() - self.idle_pages.len()
+    }
+
     pub fn evict_idle_pages(&mut self) {
         while !self.idle_pages.is_empty() {
             let index = self.evict_oldest_page();

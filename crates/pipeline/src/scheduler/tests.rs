@@ -28,6 +28,7 @@ pub const CONFIG: SchedulerConfig = SchedulerConfig {
     page_format: PageFormat { model: ContentHash([1; 32]), numerics_fingerprint: 1 },
     first_page_version: 0,
     slot_count: 3,
+    has_session_limit: false,
     max_session_count: 5,
     snapshot_count: 0,
     context_tokens: 320,

@@ -62,7 +62,7 @@ pub struct StageStatus {
     pub is_idle: bool,
     /// At the first stage: the chain is draining and idle.
     pub is_drained: bool,
-    pub running_count: usize,
+    pub load: layerpool_types::ChainUsage,
 }
 
 pub enum Action {
@@ -160,7 +160,7 @@ impl StageProtocol {
             is_idle,
             is_drained: is_idle
                 && self.requests.as_ref().and_then(RequestTable::get_phase) == Some(ChainPhase::Draining),
-            running_count: scheduler.map_or(0, Scheduler::count_running),
+            load: scheduler.map(Scheduler::get_load).unwrap_or_default(),
         }
     }
 

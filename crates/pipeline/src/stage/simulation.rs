@@ -139,7 +139,7 @@ impl<'a> World<'a> {
         let start_time = self.now;
         while self.clients.iter().any(Client::is_open)
             || self.machines.iter().any(|machine| !machine.stored_leases.is_empty())
-            || self.machines[0].protocol.get_status().running_count > 0
+            || self.machines[0].protocol.get_status().load.running_count > 0
         {
             self.now += self.random.random_range(Duration::ZERO..MAX_STEP_DURATION);
             self.coverage.duration = self.now - start_time;

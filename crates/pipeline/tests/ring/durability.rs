@@ -372,7 +372,7 @@ async fn drain_lasts_until_the_router_has_read_the_end_of_a_finished_stream() {
     let outcome = Outcome::default().read_until(&mut events, 1).await;
     stages[0].set_phase(ChainPhase::Draining);
     let mut status = stages[0].watch_status();
-    status.wait_for(|status| status.running_count == 0).await.unwrap();
+    status.wait_for(|status| status.load.running_count == 0).await.unwrap();
     let drain = tokio::time::timeout(Duration::from_millis(300), status.wait_for(|status| status.is_drained));
     assert!(drain.await.is_err(), "the chain has drained before its last token was delivered");
     assert_eq!(outcome.read_until(&mut events, usize::MAX).await.tokens, expected);

@@ -83,7 +83,8 @@ async fn stream_awaits_its_own_chain_while_a_replica_would_take_longer_and_moves
     let replica_stages = cluster.start_chain(&replica);
     let rest = tokio::spawn(async move { outcome.read_until(&mut events, usize::MAX).await });
     let mut status = replica_stages[0].watch_status();
-    let move_time = tokio::time::timeout(Duration::from_secs(4), status.wait_for(|status| status.running_count > 0));
+    let move_time =
+        tokio::time::timeout(Duration::from_secs(4), status.wait_for(|status| status.load.running_count > 0));
     assert!(move_time.await.is_err(), "the stream has left a chain that may return");
     cluster.remove_chain(&chain);
     cluster.check_moved_stream(&request, &rest.await.unwrap(), 1, &[&chain, &replica]);
@@ -170,10 +171,11 @@ async fn stream_that_waits_on_a_full_chain_moves_to_a_listed_one_that_gets_room(
     let rests = outcomes.into_iter().zip(&mut streams).map(|(outcome, events)| outcome.read_until(events, usize::MAX));
     let add_replica = async {
         let standby_stages = cluster.load_standby(&standby).await;
-        standby_stages[0].watch_status().wait_for(|status| status.running_count == 1).await.unwrap();
+        standby_stages[0].watch_status().wait_for(|status| status.load.running_count == 1).await.unwrap();
         let replica_stages = cluster.load_standby(&replica).await;
         let mut status = replica_stages[0].watch_status();
-        let arrival = tokio::time::timeout(Duration::from_secs(30), status.wait_for(|status| status.running_count > 0));
+        let arrival =
+            tokio::time::timeout(Duration::from_secs(30), status.wait_for(|status| status.load.running_count > 0));
         assert!(arrival.await.is_ok(), "no stream has left the full chain");
         drop(blockade);
         (standby_stages, replica_stages)

@@ -238,19 +238,6 @@ fn changed_metadata_keeps_the_placement() {
     assert_eq!((&decision.changes[0].added, decision.changes[0].transfer_bytes), (&layouts, 0));
 }
 
-/// The slots do not all fit without the unreliable machine, which is down for the first minute of each five.
-fn simulate_failures(failure_count: usize) -> Simulation {
-    let mut simulation = build_simulation(&["member 3 1.6 50 CABLE", "unreliable 1 3 200 CABLE"]);
-    simulation.run_seconds(100);
-    for _ in 0..failure_count {
-        simulation.fail_node("unreliable-0");
-        simulation.run_seconds(60);
-        simulation.set_presence("unreliable", true);
-        simulation.run_seconds(240);
-    }
-    simulation
-}
-
 #[test]
 fn missing_slots_name_every_machine_that_is_left_out_for_its_failures() {
     // The best plan needs only the fast one.
@@ -268,15 +255,20 @@ fn missing_slots_name_every_machine_that_is_left_out_for_its_failures() {
 }
 
 #[test]
-#[should_panic(expected = "known bug failure-penalty")]
-fn slots_return_with_a_machine_that_has_failed_twice() {
-    let [once, twice] = [1, 2].map(simulate_failures);
-    assert_eq!(once.count_slots(), once.workload.session_count);
-    assert_eq!(twice.count_slots(), twice.workload.session_count, "known bug failure-penalty");
-}
-
-#[test]
-#[should_panic(expected = "known bug failure-penalty")]
-fn needed_machine_that_is_down_one_minute_in_five_causes_one_replan() {
-    assert_eq!(simulate_failures(12).history.len() - 1, 1, "known bug failure-penalty");
+fn slots_that_requests_await_return_with_a_machine_that_has_failed_repeatedly() {
+    for failure_count in [1, 2, 12] {
+        let mut simulation = build_simulation(&["member 3 1.6 50 CABLE", "unreliable 1 3 200 CABLE"]);
+        let session_count = simulation.workload.session_count;
+        simulation.state.demand =
+            Some(SlotDemand { session_count, min_slot_count: session_count, retained_slot_count: session_count });
+        simulation.run_seconds(100);
+        for _ in 0..failure_count {
+            simulation.fail_node("unreliable-0");
+            simulation.run_seconds(60);
+            assert!(simulation.count_slots() < session_count);
+            simulation.set_presence("unreliable", true);
+            simulation.run_seconds(240);
+        }
+        assert_eq!(simulation.count_slots(), session_count, "after {failure_count} failures");
+    }
 }

@@ -95,6 +95,9 @@ impl ShardSource for TestModel {
 /// The nodes whose holdings "gossip" has announced.
 type Announced = Arc<Mutex<Vec<(NodeId, Store)>>>;
 
+/// The nodes that load each model together.
+static SWARMS: Mutex<BTreeMap<ContentHash, Vec<NodeId>>> = Mutex::new(BTreeMap::new());
+
 struct TestDirectory(NodeId, Announced);
 
 impl PeerDirectory for TestDirectory {
@@ -106,6 +109,14 @@ impl PeerDirectory for TestDirectory {
 
     fn estimate_download_rate(&self, _: NodeId) -> Option<u64> {
         Some(1_000_000_000)
+    }
+
+    fn list_swarm_peers(&self, model: ContentHash, _: &ShardSet) -> Vec<NodeId> {
+        SWARMS.lock().get(&model).into_iter().flatten().copied().filter(|id| *id != self.0).collect()
+    }
+
+    fn has_slow_link(&self) -> bool {
+        false
     }
 }
 
@@ -334,6 +345,22 @@ async fn the_source_sends_each_shard_twice_to_forty_nodes_without_gossip() {
     }
     let sent_bytes = nodes[0].transport.get_traffic(Service::Shards).sent_bytes;
     assert!((6 * LAYER_BYTES..7 * LAYER_BYTES).contains(&sent_bytes), "the source sent {sent_bytes} bytes");
+}
+
+#[tokio::test]
+async fn a_swarm_needs_few_copies_from_its_source_and_outlasts_a_silent_member() {
+    let (model, layers) = (TestModel::generate_sized(21, 24, 200_000), Vec::from_iter(0..24));
+    let mut nodes = start_nodes(10, &model).await;
+    SWARMS.lock().insert(model.get_hash(), nodes[1..].iter().map(|node| node.transport.get_node_id()).collect());
+    drop(nodes.pop());
+    *model.read_delay.lock() = Duration::from_millis(5);
+    join_all(nodes[1..].iter().map(|node| node.fetch_layers(&model, &layers)))
+        .await
+        .into_iter()
+        .for_each(Result::unwrap);
+    assert!(nodes[1..].iter().all(|node| node.store.get_received_bytes() == 24 * 200_000));
+    let copy_count = nodes[0].transport.get_traffic(Service::Shards).sent_bytes as f64 / (24.0 * 200_000.0);
+    assert!(copy_count < 4.0, "the source sent {copy_count} of the 8 copies");
 }
 
 #[tokio::test]

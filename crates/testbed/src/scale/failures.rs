@@ -74,7 +74,7 @@ pub async fn run_failure_phase(
     let failed_count =
         records.iter().filter(|record| record.has_failed() && !run.touched.contains(&record.node)).count();
     println!(
-        "  all back and serving after {seconds:.1} s; {failed_count} of {} requests failed; {} live nodes evicted so far",
+        "  all back and serving after {seconds:.1} s; {failed_count} of {} requests failed (target 0); {} live nodes evicted so far",
         records.len(),
         death_log.evicted.len()
     );
@@ -205,7 +205,7 @@ impl FailureRun<'_> {
         let slot_count = self.count_intact_slots(before);
         let seconds = self.wait_for_recovery().await?.1;
         println!(
-            "{} deaths with the leader: {slot_count} slots left; all serve after {seconds:.1} s",
+            "{} deaths with the leader: {slot_count} slots left; all serve after {seconds:.1} s (target 25)",
             self.absent.len()
         );
         Ok(())

@@ -17,7 +17,7 @@ const START_SPACING: Duration = Duration::from_millis(9);
 const MAX_RESOLVED_BITS_PER_SECOND: u64 = 1_000_000_000;
 
 /// Polls `endpoint` until `is_expected` holds.
-async fn poll_status(
+pub async fn poll_status(
     endpoint: &Endpoint,
     description: &str,
     is_expected: impl Fn(&ClusterStatus) -> bool,
@@ -106,6 +106,11 @@ pub async fn form_cluster(cluster: &mut Cluster) -> Result<()> {
         counters.iter().map(|local| local.probe_count).sum::<u64>(),
         counters.iter().map(|local| local.probe_bytes_sent).sum::<u64>() as f64 / 1e6,
         counters.iter().map(|local| local.gossip_bytes_sent).sum::<u64>() as f64 / 1e3 / node_count as f64,
+    );
+    let control_bytes: Distribution = counters.iter().map(|local| local.control_bytes_received as f64).collect();
+    println!(
+        "control traffic, with the plan and its standbys: the median node received {:.0} kB",
+        control_bytes.p50 / 1e3
     );
     report_link_accuracy(&testbed.fleet, &status);
     let model_bytes = status.model.context("the status has no model")?.weight_bytes as f64;

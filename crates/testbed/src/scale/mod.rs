@@ -1,15 +1,19 @@
 //! Large clusters on the campus fleet. Each phase prints its figures, and fails only if a promise is broken or the
 //! cluster does not recover.
 
+mod costs;
 mod death_log;
 mod failures;
+mod first_load;
 mod fleet;
 mod formation;
 mod interfaces;
 mod power_losses;
+mod slow_machine;
 mod steady;
 mod traffic;
 
+pub use first_load::run_first_load;
 pub use fleet::build_campus_fleet;
 
 use crate::load::{Outcome, RequestRecord};

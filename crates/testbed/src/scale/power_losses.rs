@@ -1,7 +1,9 @@
 //! One power loss after another, with four users for each slot.
 
 use super::TIMEOUT;
+use super::costs::CostMeter;
 use super::failures::FailureRun;
+use super::slow_machine::SlowMachine;
 use crate::load::{Distribution, LoadOptions, RequestRecord, RunningLoad, get_unix_time};
 use anyhow::{Context, Result};
 use futures::future::join_all;
@@ -32,9 +34,14 @@ impl FailureRun<'_> {
     pub async fn repeat_power_losses(&mut self, loss_count: usize) -> Result<Vec<RequestRecord>> {
         let loads = USER_GROUPS.map(|group| self.start_user_group(group, loss_count));
         self.observe_until(Instant::now() + CALM_TIME).await?;
+        let mut status = self.observe_cluster().await?;
+        let mut costs = CostMeter::start_measurement(self.cluster, &status).await?;
+        let mut slow_machine = SlowMachine::start_throttling(self.cluster, &status)?;
         let (start_time, mut outages, mut slot_counts) = (get_unix_time(), Vec::<Outage>::new(), Vec::new());
         loop {
-            let status = self.observe_cluster().await?;
+            status = self.observe_cluster().await?;
+            costs.sample_nodes(self.cluster, &status)?;
+            slow_machine.record_status(&status);
             slot_counts.push(self.count_intact_slots(&status).min(self.cluster.options.session_count));
             let is_due = |outage: &&mut Outage| {
                 outage.end_time.is_none() && get_unix_time() >= outage.start_time + OUTAGE_SECONDS
@@ -48,12 +55,17 @@ impl FailureRun<'_> {
                 if outages.len() == loss_count {
                     break;
                 }
-                outages.push(self.cut_power(&status.voters)?);
+                outages.push(self.cut_power(&status.voters, &slow_machine.name)?);
             }
         }
+        let slow_machine_result = slow_machine.end_throttling();
         let records = join_all(loads.map(RunningLoad::drain_requests)).await.concat();
         let mean_slot_count = slot_counts.iter().copied().map(f64::from).sum::<f64>() / slot_counts.len() as f64;
         self.print_results(&records, &outages, start_time, mean_slot_count);
+        println!("  {slow_machine_result}");
+        costs
+            .print_costs(self.cluster, status.epoch, &outages.iter().map(|outage| outage.node_index).collect())
+            .await?;
         outages.iter().try_for_each(|outage| self.set_cables(outage.node_index, true))?;
         Ok(records)
     }
@@ -75,10 +87,11 @@ impl FailureRun<'_> {
     }
 
     /// Ends a random node without a packet that tells its peers. Its unsynced writes survive.
-    fn cut_power(&mut self, voters: &[String]) -> Result<Outage> {
+    fn cut_power(&mut self, voters: &[String], slow_name: &str) -> Result<Outage> {
         let (nodes, start_time) = (&self.cluster.nodes, get_unix_time());
         let present_voter_count = voters.iter().filter(|name| !self.absent.contains(*name)).count();
-        let is_needed = |name| voters.contains(name) && present_voter_count <= voters.len() / 2 + 1;
+        let is_needed =
+            |name: &String| name == slow_name || voters.contains(name) && present_voter_count <= voters.len() / 2 + 1;
         // The last node remains as an observer.
         let candidates =
             (0..nodes.len() - 1).filter(|&index| nodes[index].is_started() && !is_needed(&nodes[index].name));
@@ -110,15 +123,23 @@ impl FailureRun<'_> {
         let longest_gaps: Distribution =
             disturbed.iter().filter_map(|record| record.list_gaps().reduce(f64::max)).collect();
         println!(
-            "{} power losses: {} of {} requests to live gateways failed or were refused; {:.1}% of the slots served",
+            "{} power losses: {} of {} requests to live gateways failed or were refused (target 0); {:.1}% of the slots served (target 97)",
             outages.len(),
             disturbed.iter().filter(|record| record.has_failed()).count(),
             disturbed.len(),
             100.0 * mean_slot_count / f64::from(self.cluster.options.session_count),
         );
         println!(
-            "  p95 first token {:.2} s, and {:.2} s without faults; a stream's longest gap: p99 {:.1} s, at most {:.1} s",
+            "  p95 first token {:.2} s, and {:.2} s without faults (target: twice that); a stream's longest gap: p99 {:.1} s (target 15), at most {:.1} s",
             first_token.p95, calm_first_token.p95, longest_gaps.p99, longest_gaps.max,
         );
+        for record in disturbed.iter().filter(|record| record.has_failed()).take(10) {
+            println!(
+                "  after {:.0} s, a request to {} ended with {:?}",
+                record.end_time - start_time,
+                record.node,
+                record.outcome
+            );
+        }
     }
 }

@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 const SETTLE_TIME: Duration = Duration::from_secs(20);
 const IDLE_TIME: Duration = Duration::from_secs(30);
 const IDLE_BYTES_PER_SECOND: f64 = 2000.0;
+/// (role, kB/s sent, percent of a core).
+const IDLE_TARGETS: [(&str, f64, f64); 3] = [("spare", 0.38, 0.12), ("stage", 1.19, 0.17), ("leader", 84.0, 10.2)];
 const LOAD_SECONDS: u64 = 20;
 
 struct NodeSample {
@@ -75,7 +77,7 @@ pub async fn measure_idle(cluster: &mut Cluster) -> Result<()> {
         Some(1..) => "stage",
         _ => "spare",
     };
-    for role in ["spare", "stage", "leader"] {
+    for (role, max_rate, max_percent) in IDLE_TARGETS {
         let indices: Vec<_> =
             (0..cluster.nodes.len()).filter(|&index| get_role(&cluster.nodes[index].name) == role).collect();
         let format_figure = |name: &str, compute: &dyn Fn(&NodeSample, &NodeSample, f64) -> f64| {
@@ -100,6 +102,7 @@ pub async fn measure_idle(cluster: &mut Cluster) -> Result<()> {
             format_figure("descriptors", &|_, new, _| new.usage.descriptor_count as f64),
         ];
         println!("idle {role}, mean (max) of {}: {}", indices.len(), figures.join(", "));
+        println!("  targets for the mean with 1,000 nodes: {max_rate} kB/s sent, {max_percent}% CPU");
     }
     Ok(())
 }

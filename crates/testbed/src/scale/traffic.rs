@@ -18,7 +18,7 @@ pub fn count_multicast_packets(namespace: &Namespace) -> Result<u64> {
 }
 
 /// For each direction of each uplink and for each Wi-Fi cell, the seconds that its bytes so far take at its full rate.
-fn read_busy_seconds(testbed: &Testbed) -> Result<Vec<(bool, f64)>> {
+pub fn read_busy_seconds(testbed: &Testbed) -> Result<Vec<(bool, f64)>> {
     let counts: HashMap<_, _> = testbed.get_network()?.get_fabric().read_device_byte_counts()?.into_iter().collect();
     let mut links = Vec::new();
     for (index, segment) in testbed.fleet.segments.iter().enumerate() {

@@ -1,7 +1,10 @@
 //! Puts the repair of a broken chain before a planned change, whose transfer may take hours.
 
 use super::{PlanJob, Proposal, is_chain_for};
-use crate::coordinator::succession::abort_planned_changes;
+use crate::{
+    coordinator::{preconditions::Preconditions, succession::abort_planned_changes},
+    state::State,
+};
 use layerpool_planner::{
     ChainLayout, ChangeKind, Decision, Inputs, PlacementError, Planner, PolicyState, Workload,
     estimate_transfer_seconds,
@@ -28,7 +31,9 @@ impl PlanJob {
         let requested = &self.preconditions.workloads[0];
         let change_seconds = match formation {
             Some(formation) => formation.transfer_seconds,
-            None if conflicting_chains.is_empty() => return None,
+            None if conflicting_chains.is_empty() || self.has_independent_repairs(&state, requested_decision) => {
+                return None;
+            }
             None if conflicting_chains
                 .iter()
                 .any(|id| self.preconditions.chains.get(id).is_some_and(|chain| chain.is_faulty)) =>
@@ -79,6 +84,20 @@ impl PlanJob {
             conflicting_chains,
             problem: String::new(),
             shortfall_bytes: 0,
+        })
+    }
+
+    /// Whether `decision` repairs every faulty chain of `served_state` beside the planned changes of other chains.
+    fn has_independent_repairs(&self, served_state: &State, decision: &Decision) -> bool {
+        let Preconditions { chains, served_chains, .. } = &self.preconditions;
+        let repairs = decision.changes.iter().filter(|change| change.kind == ChangeKind::Repair);
+        let ids = Vec::from_iter(chains.keys());
+        let repaired = BTreeSet::from_iter(repairs.flat_map(|change| &change.replaced).map(|index| ids[*index]));
+        served_chains.iter().all(|(id, condition)| match condition.is_faulty {
+            true => repaired.contains(id),
+            false => {
+                chains.contains_key(id) || served_state.statuses.get_row(id).is_some_and(|status| !status.is_pending())
+            }
         })
     }
 

@@ -1,7 +1,9 @@
 //! The tests that run on the simulator, by subject.
 
 mod change_faults;
+mod churn;
 mod commands;
+mod demand;
 mod disk_budgets;
 mod drafters;
 mod forks;

@@ -92,7 +92,11 @@ pub async fn run_plan(options: PlanOptions) -> anyhow::Result<()> {
         Some(fleet) => Some(fleet.estimate_path(get_node_index(from), get_node_index(to))),
         None => access_links.estimate_hop(hop),
     };
-    let result = plan_formation(&workload, &mut pool, estimate_hop);
+    let mut result = plan_formation(&workload, &mut pool, estimate_hop);
+    if let (Ok(change), Some(fleet)) = (&mut result, &fleet) {
+        let uplink_seconds = layerpool_planner::estimate_uplink_seconds(fleet, &workload.profile, &change.added);
+        change.transfer_seconds = change.transfer_seconds.max(uplink_seconds);
+    }
     let mut report = PlanReport::new(&workload, &pool, result);
     report.coverage = Some(coverage).filter(|_| serving.is_some());
     report.serving = serving;

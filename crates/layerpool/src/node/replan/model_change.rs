@@ -104,7 +104,10 @@ impl PlanCommands {
         let is_served = |view: &ControlView| {
             view.model.as_ref().and_then(|model| model.get_served()).is_some_and(|served| served.revision == *revision)
         };
-        let is_complete = |view: &ControlView| is_served(view) && view.count_serving_slots() == workload.session_count;
+        let is_complete = |view: &ControlView| {
+            let extra_slot_count = view.count_serving_slots().checked_sub(workload.session_count);
+            is_served(view) && extra_slot_count.is_some_and(|count| count == 0 || view.allows_extra_slots)
+        };
         let problem = self.wait_for_plan(|view| is_replaced(view) || is_complete(view)).await.err();
         let mut view = self.context.get_view();
         if let Some(problem) = problem.as_ref().filter(|_| is_provisional && !is_served(&view) && !is_replaced(&view)) {

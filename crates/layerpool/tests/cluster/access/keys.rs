@@ -55,9 +55,12 @@ async fn administrator_sees_cancels_and_revokes_from_another_node() -> Result<()
         let list = wait_for_requests(&attach_key(&node.endpoint, &ben_key), is_full).await?;
         assert_eq!(list.requests.iter().filter(|request| request.is_own).count(), 2);
         assert!(list.requests.iter().all(|request| request.user.is_none() && request.node.is_none()));
+        assert_eq!(list.cache, None);
     }
 
+    wait_for_requests(&observer.endpoint, |list| list.cache.is_some_and(|cache| cache.used_tokens > 0)).await?;
     let status = observer.run_cli(&["status"])?;
+    assert!(status.contains("\nCache in use: ") && !status.contains("in use: 0 of"), "{status}");
     let row = status.lines().find(|line| line.contains(" Ana ") && line.contains("node-0")).context(status.clone())?;
     observer.run_cli(&["cancel", &row[..16]])?;
     let outcome = ana_requests.join_next().await.unwrap()?.outcome;
@@ -69,6 +72,8 @@ async fn administrator_sees_cancels_and_revokes_from_another_node() -> Result<()
         assert!(matches!(&outcome, Outcome::ErrorEvent(message) if message.contains("revoked")), "{outcome:?}");
     }
     wait_for_requests(&cluster.nodes[2].endpoint, |list| list.requests.is_empty()).await?;
+    wait_for_requests(&cluster.nodes[2].endpoint, |list| list.cache.is_some_and(|cache| cache.used_tokens == 0))
+        .await?;
     request_answer(&attach_key(&cluster.nodes[2].endpoint, &ana_key)).await?;
 
     cluster.nodes.iter_mut().for_each(Node::kill_process);
@@ -79,6 +84,44 @@ async fn administrator_sees_cancels_and_revokes_from_another_node() -> Result<()
         assert!(keys.contains("Ana") && !keys.contains("Ben"), "{keys}");
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn key_list_sums_the_usage_of_all_machines_and_keeps_it_across_a_restart() -> Result<()> {
+    let mut cluster = start_loopback_cluster(3).await?;
+    let (ana_key, _) = (create_key(&cluster.nodes[0], "Ana")?, create_key(&cluster.nodes[0], "Ben")?);
+    let mut expected = [0; 3];
+    for node in &cluster.nodes[..2] {
+        let client = ChatClient::new(&attach_key(&node.endpoint, &ana_key), TIMEOUT);
+        let record = client.complete_request(create_chat_request(&[create_message("user", &node.name)], 7, 1)).await?;
+        let usage = record.usage.context("the stream has no usage")?;
+        expected = [expected[0] + 1, expected[1] + usage.prompt_tokens, expected[2] + usage.completion_tokens];
+    }
+    let read_counts = |cluster: &Cluster, name: &str| -> Result<Vec<u64>> {
+        let text = cluster.nodes[2].run_cli(&["keys", "list"])?;
+        let row = text.lines().find(|line| line.contains(name)).context(text.clone())?;
+        row.split_whitespace().skip(3).map(|cell| Ok(cell.parse()?)).collect()
+    };
+    let wait_for_counts = async |cluster: &Cluster| {
+        wait_until("the list has the counts", TIMEOUT, async || {
+            let counts = [read_counts(cluster, "Ana")?, read_counts(cluster, "Ben")?];
+            anyhow::ensure!(counts == [expected, [0; 3]], "the counts are {counts:?}, expected {expected:?} and zeros");
+            Ok(())
+        })
+        .await
+    };
+    wait_for_counts(&cluster).await?;
+
+    let path = cluster.nodes[1].data_directory.join("key-usage");
+    wait_until("the counts are stored", TIMEOUT, async || {
+        let totals: layerpool_api::UsageByKey = layerpool_transport::read_state_file(&path)?.unwrap_or_default();
+        totals.into_values().find(|usage| 2 * usage.output_tokens == expected[2]).context("the file is outdated")
+    })
+    .await?;
+    cluster.nodes[1].kill_process();
+    assert_eq!(read_counts(&cluster, "Ana")?[0], 1);
+    cluster.start_remaining_nodes()?;
+    wait_for_counts(&cluster).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -135,7 +135,7 @@ fn restarted_first_stage_of_a_draining_chain_awaits_a_router_that_is_cut_off_for
         ring.restart_first_stage(&[Draining]);
         assert_eq!(ring.wait_until_drained(14), None);
         ring.submit_request(1, create_earlier_output());
-        assert_eq!(ring.stages[0].get_status().running_count, 1);
+        assert_eq!(ring.stages[0].get_status().load.running_count, 1);
         ring.stages[0].handle_disconnection(1, true, ring.now);
         assert_eq!(ring.wait_until_drained(0), Some(0));
     }
@@ -171,7 +171,7 @@ fn first_stage_refuses_a_stream_whose_plan_does_not_list_its_chain() {
             SubmittedRequest { id: 0, stream: STREAM, plan_epoch: Some(epoch), request, earlier },
             ring.now,
         );
-        assert_eq!(ring.stages[0].get_status().running_count, expected_count, "epoch {epoch}");
+        assert_eq!(ring.stages[0].get_status().load.running_count, expected_count, "epoch {epoch}");
     }
 }
 

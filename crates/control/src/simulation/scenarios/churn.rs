@@ -1,0 +1,65 @@
+//! Clusters of several chains, of which one or another is always being repaired.
+
+use super::demand::{build_long_workload, start_expanded};
+use crate::simulation::{World, machine::get_machine_index};
+use layerpool_types::{Availability, ChainPhase};
+use std::time::Duration;
+
+/// Four chains of three machines with running answers, and `spare_count` spares.
+fn start_replicas(seed: u64, spare_count: usize) -> World {
+    let mut world = start_expanded(seed, 12 + spare_count, 4);
+    world.select_workload(0, build_long_workload(4));
+    world.request_time = Duration::from_secs(1);
+    world.run_seconds(15);
+    world.answer_start_time = Some(world.now);
+    world.run_seconds(1);
+    world
+}
+
+/// Kills a stage of the newest active chain without the machine `kept_index`, and restarts it after ten seconds.
+fn fail_other_chain(world: &mut World, kept_index: usize) {
+    let chains = world.checker.newest.list_chains().filter(|(_, _, status)| status.is_serving());
+    let indexes =
+        chains.map(|(_, chain, _)| Vec::from_iter(chain.stages.iter().map(|stage| get_machine_index(stage.node))));
+    let (stages, voters) =
+        (indexes.filter(|indexes| !indexes.contains(&kept_index)).flatten(), world.list_voter_machines());
+    let target = stages.filter(|index| !voters.contains(index)).last().unwrap();
+    world.kill_processes([target]);
+    world.run_seconds(10);
+    world.start_process(target);
+}
+
+#[test]
+fn slow_machine_is_replaced_while_other_chains_keep_failing() {
+    let mut world = start_replicas(1, 24);
+    let slow_index = world.find_target();
+    world.set_cpu_share(slow_index, Some(10));
+    let start_time = world.now;
+    while world.list_stage_machines().contains(&slow_index) {
+        assert!(world.now < start_time + Duration::from_secs(400), "{}", world.describe_plans());
+        world.answer_start_time = Some(world.now);
+        world.run_seconds(1);
+        fail_other_chain(&mut world, slow_index);
+    }
+    assert_eq!(world.streams.failure_count, 0);
+}
+
+#[test]
+fn long_load_of_a_drain_outlasts_the_repairs_of_other_chains() {
+    let mut world = start_replicas(1, 6);
+    let draining_index = world.find_target();
+    world.load_time = Duration::from_secs(100);
+    world.set_availability(draining_index, Availability::Draining);
+    world.wait_until(20, |world| world.has_phase(ChainPhase::Pending));
+    world.run_seconds(2);
+    let (id, status) = world.checker.newest.statuses.iter_rows().find(|(_, status)| status.is_pending()).unwrap();
+    let epoch = status.epoch;
+    world.load_time = Duration::from_secs(1);
+    for _ in 0..3 {
+        fail_other_chain(&mut world, draining_index);
+        let status = world.checker.newest.statuses.get_row(&id);
+        assert_eq!(status.map(|status| status.epoch), Some(epoch), "{}", world.describe_plans());
+        assert!(world.count_serving_slots() >= 3, "{}", world.describe_plans());
+    }
+    assert_eq!(world.streams.failure_count, 0);
+}
