@@ -26,6 +26,7 @@ the day; `docs/` has the current ones.
 - [Sampling by Gumbel-max](gumbel-max.md)
 - [Sparse attention for GLM-5.3](sparse-attention.md)
 - [gpt-oss: windows, sinks and Harmony](gpt-oss.md)
+- [Session state and snapshots](session-state.md)
 
 ## Models
 

@@ -32,14 +32,3 @@ We first supported only MXFP4 safetensors, and the comparison failed with 7 to 1
 2% limit, while the MXFP4 case has a limit of 20% and checks only the layout. Float experts are transposed through small reads, whose speed at real size was not measured.
 
 Not run: real weights, the real vocabulary, the fault campaign, and any timing. There is no preset of the real shape, because the generator cannot write MXFP4.
-
-## What recurrent layers will need
-
-This is a design for Qwen3.5's gated delta net, and none of it is built.
-
-- `CacheKind::Recurrent`, with no head groups in `KvGeometry::list_head_groups`, and a pool of states beside the pages. A segment names its state, and optionally a snapshot to write after one of its rows.
-- Rows of one sequence update the state in order, with value columns in the lanes, so that chunking changes no bit. Threads divide the heads.
-- A fixed size for each session in `ShardProfile`, and stored layers of different sizes: padding to the largest would quadruple the stored pages.
-- Snapshots at the end of each prompt and answer, and the inputs of unconfirmed rows, from which accepted drafts are replayed.
-
-The same separate allocation would let windowed layers free their old pages.

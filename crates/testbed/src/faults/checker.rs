@@ -11,6 +11,16 @@ pub const KV_BYTES_PER_TOKEN_AND_LAYER: u64 = 64 * 2 * 2;
 /// The anonymous part of the documented 64 MiB beyond a budget, with the byte-level vocabulary of a synthetic model.
 const FIXED_OVERHEAD_BYTES: u64 = 30_000_000;
 
+/// The least that `layer` needs for the sessions of `chain`.
+fn count_cache_bytes(preset: &str, chain: &ChainStatus, layer: u32) -> u64 {
+    let slot_count = u64::from(chain.slot_count);
+    if preset == "recurrent" && layer % 4 != 3 {
+        let (state_bytes, snapshot_bytes) = (44_000, 18_000);
+        return 3 * slot_count * state_bytes + 4 * (slot_count + 1) * snapshot_bytes;
+    }
+    KV_BYTES_PER_TOKEN_AND_LAYER * slot_count * u64::from(chain.context_tokens)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     /// Each request is computed under one committed epoch, by chains that its plan listed.
@@ -132,8 +142,8 @@ impl Checker<'_> {
                 )
             });
             for stage in &chain.stages {
-                let position_count = u64::from(chain.slot_count) * u64::from(chain.context_tokens);
-                let needed_bytes = KV_BYTES_PER_TOKEN_AND_LAYER * position_count * u64::from(stage.layer_count);
+                let layers = stage.first_layer..stage.first_layer + stage.layer_count;
+                let needed_bytes: u64 = layers.map(|layer| count_cache_bytes(&self.history.preset, chain, layer)).sum();
                 self.check_promise(stage.cache_bytes >= needed_bytes, Promise::MemoryBudget, || {
                     format!(
                         "epoch {} counts {} of {needed_bytes} bytes of cache on {}",

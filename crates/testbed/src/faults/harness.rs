@@ -42,7 +42,7 @@ pub struct HarnessOptions {
     #[arg(long, value_name = "FILE", default_value_os_t = find_sibling_binary(), hide_default_value = true)]
     pub binary: PathBuf,
     /// The synthetic model that the clusters serve
-    #[arg(long, default_value = "sparse", value_parser = ["sparse", "indexed", "windowed", "compressed"])]
+    #[arg(long, default_value = "sparse", value_parser = ["sparse", "indexed", "windowed", "compressed", "recurrent"])]
     pub preset: String,
     /// The draft model of the clusters, such as synthetic:sparse,layers=4
     #[arg(long, value_name = "SOURCE")]
@@ -85,10 +85,11 @@ impl Harness {
             Disk::mount_new_image(&testbed.get_directory().join(&machine.name).join("disk"), DISK_BYTES)
         });
         let budgets = machines.iter().map(|machine| (machine.name.clone(), machine.budget_bytes)).collect();
+        let history = History { preset: options.preset.clone(), session_count, budgets, ..Default::default() };
         Ok(Self {
             disks: disks.collect::<Result<_>>()?,
             cluster: Cluster::prepare_nodes(&testbed, &cluster_options, 0..machines.len() - 1)?,
-            recorder: Arc::new(History { session_count, budgets, ..Default::default() }.into()),
+            recorder: Arc::new(history.into()),
             join_code: String::new(),
             random: ChaCha8Rng::seed_from_u64(testbed.seed),
             loads: Vec::new(),

@@ -11,6 +11,9 @@ pub type Recorder = Arc<Mutex<History>>;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct History {
+    /// Of the synthetic model, or empty.
+    #[serde(default)]
+    pub preset: String,
     pub session_count: u32,
     /// The largest `--memory` that each host was given.
     pub budgets: BTreeMap<String, u64>,
