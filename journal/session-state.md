@@ -44,16 +44,27 @@ backups, encryption and eviction needed no change. A restore tries the first, se
 A stored page lists only the layers that have KV: padding the others would have quadrupled it.
 Snapshots do not share a pool with pages, which would need compaction of blocks of two sizes that differ on each stage.
 
+## GLM-5.3-Flash
+
+It composes the delta rule with hyper-connections and sparse latent attention, which has no RoPE here. Its indexer keeps one key for four positions, through
+the pooling of DeepSeek V4. Unlike there, a row then attends to the positions of its pools and of its unfinished pool. The indexer expands pools to
+positions in place, so attention only had to learn that a selection's length depends on the position. No pool crosses a page boundary, so these layers have a state and no snapshot.
+We refuse a decay without a lower bound, and an indexer that drops the unfinished pool, whose first rows would attend to nothing. The prediction layer is not used.
+
 ## What the checks found
 
 - llama.cpp's current converter fuses `attn_qkv` with `attn_gate`, and `ssm_beta` with `ssm_alpha`. We had read its code and missed that; running it showed it.
   It also reorders the value heads, which is now a setting of the model instead of a permutation of quantized columns.
 - The mock chain found a snapshot that stayed referenced if the chain broke during its read, and stored snapshots that interruptions left behind.
+- With 4 of 16 experts, a second indexer's selections differed from Transformers' in over 1% of the rows, by 0.06 deviations. With all experts active they agree. We
+  attribute that to near-ties between experts, which a recurrent layer carries into every later row.
 
 | Against | Result |
 | --- | --- |
 | Transformers: dense and sparse, text-only and multimodal layouts | logit errors of 0.01 to 0.03% |
 | The multimodal two, through llama.cpp's converter | 0.01% |
 | llama.cpp 9222, F32 | a median divergence of 3e-9 |
+| GLM-5.3-Flash: Transformers; through the converter. llama.cpp 9222 cannot run it | 0.01 to 0.08%; 0.05% |
+| Three templates of each model, from `trl` and llama.cpp | every case of `compare_templates.py` |
 
 Not run: real weights and the real vocabulary, which the model cache refused.

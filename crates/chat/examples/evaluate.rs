@@ -143,13 +143,14 @@ fn list_draft_logits(model: &ModelFile, tokens: &[u32], draft_count: usize) -> a
     Ok(results)
 }
 
-/// For each layer with an indexer and each token that cannot attend to all earlier ones, the selected positions.
+/// For each layer with an indexer and each token that cannot attend to all earlier ones, the selected positions or pools.
 fn list_selections(model: &ModelFile, tokens: &[u32]) -> anyhow::Result<Vec<Vec<Vec<u32>>>> {
     let (header, pool) = (model.get_header(), &mut ComputePool::new(1, Isa::detect_best())?);
     let Some(indexer) = &header.config.indexer else { return Ok(Vec::new()) };
     let page_count = (tokens.len() as u32).div_ceil(layerpool_types::PAGE_TOKENS);
     let mut stage =
-        StageModel::new(header, 0..header.config.layer_count as u32, load_all_shards(model, pool)?, page_count)?;
+        StageModel::new(header, 0..header.config.layer_count as u32, load_all_shards(model, pool)?, page_count)?
+            .with_slots(1)?;
     let (page_table, mut selections) = (&Vec::from_iter(0..page_count), vec![Vec::new(); indexer.layers.len()]);
     let activations = &mut vec![0.0; stage.get_row_width()];
     for (start_position, &token) in (0..).zip(tokens) {
@@ -163,9 +164,10 @@ fn list_selections(model: &ModelFile, tokens: &[u32]) -> anyhow::Result<Vec<Vec<
             if let Ok(index) = indexer.layers.binary_search(&(layer as usize))
                 && start_position as usize >= indexer.selected_count
             {
-                selections[index].push(
-                    activations[header.config.get_selection_column()..].iter().map(|value| value.to_bits()).collect(),
-                );
+                let pool_size = indexer.pool_size.unwrap_or(1);
+                let pools = activations[header.config.get_selection_column()..][..indexer.selected_count]
+                    .chunks_exact(pool_size);
+                selections[index].push(pools.map(|positions| positions[0].to_bits() / pool_size as u32).collect());
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use crate::EngineError;
 use crate::error::ensure_argument;
+use crate::kv_cache::KvGeometry;
 use crate::rows::RowSet;
 use layerpool_kernels::PAGE_POSITIONS;
 use layerpool_model::ModelConfig;
@@ -147,12 +148,12 @@ impl<'a> Batch<'a> {
     }
 
     /// Requires that an earlier layer has written each defined selection.
-    pub fn check_selections(&self) -> Result<(), EngineError> {
+    pub fn check_selections(&self, geometry: &KvGeometry) -> Result<(), EngineError> {
         for (row, &BatchRow { position, .. }) in self.rows.iter().enumerate() {
-            let selection = self.get_selection(row);
+            let selection = &self.get_selection(row)[..geometry.count_selected_positions(position as usize)];
             let is_valid = || selection.is_sorted_by(|left, right| left < right) && selection.last() <= Some(&position);
             ensure_argument!(
-                (position as usize) < selection.len() || is_valid(),
+                (position as usize) < geometry.max_attended_count || is_valid(),
                 "the selection of position {position} does not ascend to at most that position"
             );
         }

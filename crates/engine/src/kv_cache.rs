@@ -33,6 +33,7 @@ pub(crate) struct KvGeometry {
 impl KvGeometry {
     pub fn from_config(config: &ModelConfig) -> Result<Self, EngineError> {
         let shape = match &config.latent_attention {
+            Some(latent) if config.rope.frequencies.is_empty() => KvShape::with_pooled_keys(latent.kv_rank, 1)?,
             Some(latent) => KvShape::with_latent_keys(latent.kv_rank, 2 * config.rope.frequencies.len())?,
             None if config.compressed_attention.is_some() => {
                 KvShape::with_pooled_keys(config.key_size, INDEXED_POOL_SIZE)?
@@ -41,7 +42,10 @@ impl KvGeometry {
         };
         let index_shape = match &config.compressed_attention {
             Some(attention) => Some(KvShape::with_pooled_keys(attention.index_key_size, INDEXED_POOL_SIZE)),
-            None => config.indexer.as_ref().map(|indexer| KvShape::without_values(indexer.key_size)),
+            None => config.indexer.as_ref().map(|indexer| match indexer.pool_size {
+                Some(pool_size) => KvShape::with_pooled_keys(indexer.key_size, pool_size),
+                None => KvShape::without_values(indexer.key_size),
+            }),
         };
         Ok(Self {
             shape,
@@ -52,6 +56,12 @@ impl KvGeometry {
             index_shape: index_shape.transpose()?,
             max_attended_count: config.indexer.as_ref().map_or(usize::MAX, |indexer| indexer.selected_count),
         })
+    }
+
+    /// For a row that sees more than `max_attended_count` positions: its selected pools, and its unfinished one.
+    pub fn count_selected_positions(&self, position: usize) -> usize {
+        let pool_size = self.index_shape.map_or(1, |shape| shape.get_pool_size());
+        self.max_attended_count - (pool_size - 1) + (position + 1) % pool_size
     }
 
     pub fn count_heads(&self) -> usize {

@@ -18,6 +18,10 @@ const MATRIX_ORDER: &[&str] = &[
     "ssm_beta",
     "ssm_alpha",
     "attn_gate",
+    "ssm_f_a",
+    "ssm_g_a",
+    "ssm_f_b",
+    "ssm_g_b",
     "attn_kv_a_mqa",
     "attn_kv",
     "attn_compressor_kv",
@@ -50,7 +54,16 @@ const MATRIX_ORDER: &[&str] = &[
 ];
 
 /// The tensors that are vectors although they have several dimensions.
-const VECTOR_SUFFIXES: &[&str] = &[".bias", "_tid2eid.weight", "_conv1d.weight", "_ape.weight", "_inp_shexp.weight"];
+const VECTOR_SUFFIXES: &[&str] = &[
+    ".bias",
+    "_tid2eid.weight",
+    "_conv1d.weight",
+    "_conv1d_q.weight",
+    "_conv1d_k.weight",
+    "_conv1d_v.weight",
+    "_ape.weight",
+    "_inp_shexp.weight",
+];
 
 /// A vector, converted to `f32`.
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -5,7 +5,7 @@ use crate::arena::{ALIGNMENT_BYTES, reserve_buffer};
 use crate::batch::{Batch, Span};
 use crate::error::ensure_argument;
 use crate::kv_cache::KvGeometry;
-use crate::layer::{compressed, delta_net, window};
+use crate::layer::{compressed, delta_net, indexer, window};
 use arrayvec::ArrayVec;
 use layerpool_model::{CacheKind, ModelConfig};
 use layerpool_platform::HugePageBuffer;
@@ -26,6 +26,7 @@ pub(crate) fn measure_state(config: &ModelConfig, layer: usize) -> StateSize {
         (Some(delta_net), ..) => delta_net::measure_state(delta_net),
         (_, Some(attention), _) => compressed::measure_state(attention, geometry, layer),
         (.., CacheKind::Windowed { position_count }) => window::measure_state(geometry, position_count),
+        (.., CacheKind::Indexed) if let Some(size) = config.indexer.as_ref().and_then(indexer::measure_state) => size,
         _ => return StateSize::default(),
     };
     StateSize {
@@ -217,9 +218,9 @@ impl StateCache {
         self.layers.get(layer_index).cloned().unwrap_or_default()
     }
 
-    /// The snapshot `index` in one layer. `part` counts the stage's layers that have state.
+    /// The snapshot `index` in one layer. `part` counts the stage's layers that have snapshots.
     fn locate_snapshot(&self, index: u32, part: usize, buffer_bytes: usize) -> Result<*mut [u8], EngineError> {
-        let layer = self.layers.iter().filter(|layer| layer.states.buffer_bytes > 0).nth(part);
+        let layer = self.layers.iter().filter(|layer| layer.snapshots.buffer_bytes > 0).nth(part);
         let layer = layer.filter(|layer| layer.snapshots.buffer_bytes <= buffer_bytes).ok_or_else(|| {
             EngineError::InvalidArgument(format!("a snapshot has no part {part} of at most {buffer_bytes} bytes"))
         })?;

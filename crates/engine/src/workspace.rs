@@ -78,7 +78,7 @@ impl Workspace {
         }
         let cache_kind = layers[layer_index].0.cache_kind;
         if cache_kind == CacheKind::Selected {
-            batch.check_selections()?;
+            batch.check_selections(&cache.geometry)?;
         }
         cache.states.check_batch(&batch)?;
         self.rope.update_rows(pool.get_isa(), config, &batch);

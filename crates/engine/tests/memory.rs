@@ -36,7 +36,8 @@ fn read_anonymous_bytes() -> u64 {
 fn a_stage_stays_within_its_profile_and_runs_without_allocating() {
     const PAGE_COUNT: u32 = 40;
     let mut pool = ComputePool::new(1, Isa::detect_best()).unwrap();
-    for architecture in ["llama", "qwen3moe", "deepseek2", "glm-dsa", "gpt-oss", "qwen35moe", "deepseek4"] {
+    for architecture in ["llama", "qwen3moe", "deepseek2", "glm-dsa", "gpt-oss", "qwen35moe", "deepseek4", "glm5-next"]
+    {
         let base = SyntheticSpec::build_small(architecture);
         let spec = SyntheticSpec { hidden_size: 512, feed_forward_size: 768, vocabulary_size: 20_000, ..base };
         let model = spec.open_model().unwrap();

@@ -129,6 +129,19 @@ pub fn apply_sigmoid_gate(isa: Isa, values: &mut [f32], gates: &[f32]) {
     })
 }
 
+/// `values = exp(bound * sigmoid(gain * values))`.
+pub fn compute_bounded_decays(isa: Isa, values: &mut [f32], gain: f32, bound: f32) {
+    dispatch!(isa, |simd| {
+        let [gain, bound] = [simd.splat_floats(gain), simd.splat_floats(bound)];
+        update_vectors(
+            simd,
+            values,
+            #[inline(always)]
+            |x| math::compute_exp(simd, multiply_by_sigmoid(simd, bound, simd.multiply_floats(gain, x))),
+        );
+    })
+}
+
 /// The sum of `left * right`.
 pub fn compute_dot_product(isa: Isa, left: &[f32], right: &[f32]) -> f32 {
     assert_eq!(left.len(), right.len(), "left and right differ in length");

@@ -40,8 +40,8 @@ pub use delta_rule::{
 };
 pub use elementwise::{
     PoolInput, add_scaled, apply_clamped_gate, apply_gelu, apply_layer_norm, apply_rms_norm, apply_sigmoid_gate,
-    apply_silu_gate, apply_softmax, apply_tanh_gelu, compute_dot_product, compute_exp, compute_rms_factor,
-    compute_sigmoid, compute_softplus, find_maximum, normalize_heads, pool_rows,
+    apply_silu_gate, apply_softmax, apply_tanh_gelu, compute_bounded_decays, compute_dot_product, compute_exp,
+    compute_rms_factor, compute_sigmoid, compute_softplus, find_maximum, normalize_heads, pool_rows,
 };
 pub use gumbel::GumbelNoise;
 pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, choose_block_stride, quantize_input};

@@ -38,7 +38,7 @@ const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
     0xc27186e401db8064,
     0x0748e3071d296532,
 ];
-const DELTA_RULE_HASH: u64 = 0x23ef6228720b320d;
+const DELTA_RULE_HASH: u64 = 0x505f93311d96b5fb;
 const ATTENTION_HASH: u64 = 0x7dd095724a0c826f;
 const GELU_HASH: u64 = 0xeaf64ef9e36f8c83;
 const ELEMENTWISE_HASH: u64 = 0xba26a434db53b611;
@@ -190,6 +190,7 @@ fn run_delta_kernels(isa: Isa) -> Vec<f32> {
             convolve_channels(isa, inputs.each_ref().map(Vec::as_slice), weights.as_chunks().0, output);
         }
         apply_sigmoid_gate(isa, &mut row.values, &row.query);
+        crate::compute_bounded_decays(isa, &mut row.decays, 1.5, -5.0);
         row.update_rate = compute_dot_product(isa, &row.query[..100], &row.key[..100]);
     }
     let mut state = generator.generate_values(key_size * 2 * DELTA_TILE_COLUMNS, 1.0);

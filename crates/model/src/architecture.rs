@@ -5,7 +5,7 @@
 use crate::compressed_attention::add_compressed_attention;
 use crate::delta_net::read_delta_net;
 use crate::error::require;
-use crate::indexer::read_indexer;
+use crate::indexer::{POOL_SIZE_KEY, read_indexer};
 use crate::properties::Properties;
 use crate::rope::compute_rope;
 use crate::{
@@ -34,10 +34,14 @@ pub struct Architecture {
     pub has_experts: bool,
     pub has_latent_attention: bool,
     pub has_indexer: bool,
+    pub has_index_pools: bool,
+    pub has_rope: bool,
     pub has_compressed_attention: bool,
     pub has_sliding_window: bool,
     pub has_attention_sinks: bool,
     pub has_delta_net: bool,
+    /// Whether the delta net is Kimi delta attention.
+    pub has_channel_decays: bool,
     /// Whether the results of attention and of the shared experts have sigmoid gates.
     pub has_output_gates: bool,
     /// Whether safetensors files store the weights of norms less one.
@@ -83,10 +87,13 @@ const LLAMA: Architecture = Architecture {
     has_experts: false,
     has_latent_attention: false,
     has_indexer: false,
+    has_index_pools: false,
+    has_rope: true,
     has_compressed_attention: false,
     has_sliding_window: false,
     has_attention_sinks: false,
     has_delta_net: false,
+    has_channel_decays: false,
     has_output_gates: false,
     has_zero_centered_norms: false,
     is_multimodal: false,
@@ -183,6 +190,22 @@ pub const ARCHITECTURES: &[Architecture] = &[
         ..LLAMA
     },
     Architecture {
+        name: "glm5-next",
+        model_types: &["glm5_next", "glm5_next_text"],
+        has_experts: true,
+        has_latent_attention: true,
+        has_indexer: true,
+        has_index_pools: true,
+        has_rope: false,
+        has_delta_net: true,
+        has_channel_decays: true,
+        has_gate_limit: true,
+        has_hyper_connections: true,
+        is_multimodal: true,
+        expert_gating: ExpertGating::Sigmoid,
+        ..LLAMA
+    },
+    Architecture {
         name: "gpt-oss",
         model_types: &["gpt_oss"],
         gguf_rope_layout: RopeLayout::Halves,
@@ -214,11 +237,10 @@ pub const ARCHITECTURES: &[Architecture] = &[
 ];
 
 /// Keys that change the forward pass in ways that are not implemented.
-const UNSUPPORTED_KEYS: [&str; 6] = [
+const UNSUPPORTED_KEYS: [&str; 5] = [
     "attention.temperature_scale",
     "attention.clamp_kqv",
     "rope.freq_base_swa",
-    "attention.indexer.kpool",
     "attn_logit_softcapping",
     "final_logit_softcapping",
 ];
@@ -248,7 +270,7 @@ impl Architecture {
         rope_layout: RopeLayout,
         rope_divisors: Option<&[f32]>,
     ) -> Result<ModelConfig> {
-        for key in UNSUPPORTED_KEYS {
+        for key in UNSUPPORTED_KEYS.into_iter().chain((!self.has_index_pools).then_some(POOL_SIZE_KEY)) {
             if properties.get_factor(key)?.is_some() {
                 return Err(ModelError::refuse_feature("hyperparameter", key));
             }
@@ -263,8 +285,9 @@ impl Architecture {
         let key_size = read_head_size(properties, "attention.key_length")?;
         let value_size = read_head_size(properties, "attention.value_length")?;
         let rotary_size = properties.get_optional("rope.dimension_count")?.unwrap_or(key_size);
+        require!(self.has_rope || rotary_size == 0, "rope.dimension_count is {rotary_size}; expected 0");
         require!(
-            rotary_size > 0 && rotary_size % 2 == 0 && rotary_size <= key_size.min(MAX_ROTARY_SIZE),
+            !self.has_rope || rotary_size > 0 && rotary_size % 2 == 0 && rotary_size <= key_size.min(MAX_ROTARY_SIZE),
             "rope.dimension_count is {rotary_size}; expected an even number up to {MAX_ROTARY_SIZE} and the key \
              length {key_size}"
         );
@@ -297,7 +320,8 @@ impl Architecture {
             value_size,
             feed_forward_size: properties.get_size("feed_forward_length")?,
             norm_epsilon,
-            latent_norm_epsilon: select_latent_epsilon(self.has_latent_attention, norm_epsilon),
+            latent_norm_epsilon: select_latent_epsilon(self.has_latent_attention, norm_epsilon)
+                .filter(|_| self.name != "glm5-next"),
             rope,
             unrotated_layers: self.list_unrotated_layers(properties, layer_count)?,
             attention_scale: (attention_scale * yarn_attention_factor) as f32,
@@ -305,9 +329,9 @@ impl Architecture {
             residual_scale: read_scale("residual_scale")?.unwrap_or(1.0) as f32,
             logit_scale: (1.0 / read_scale("logit_scale")?.unwrap_or(1.0)) as f32,
             experts: self.has_experts.then(|| self.read_experts(properties)).transpose()?,
-            delta_net: self.has_delta_net.then(|| read_delta_net(properties, layer_count)).transpose()?,
+            delta_net: self.has_delta_net.then(|| read_delta_net(self, properties, layer_count)).transpose()?,
             latent_attention,
-            indexer: self.has_indexer.then(|| read_indexer(properties, layer_count, rotary_size)).transpose()?,
+            indexer: None,
             sliding_window: self
                 .has_sliding_window
                 .then(|| read_sliding_window(properties, layer_count))
@@ -316,6 +340,7 @@ impl Architecture {
             gate_limit: if self.has_gate_limit { read_gate_limit(properties)? } else { None },
             compressed_attention: None,
         };
+        config.indexer = self.has_indexer.then(|| read_indexer(self, properties, &config)).transpose()?;
         if self.has_compressed_attention {
             add_compressed_attention(properties, &mut config)?;
         }

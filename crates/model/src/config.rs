@@ -271,6 +271,12 @@ pub enum ExpertGating {
 ///   `ssm_conv1d` `[positions, elements]`, and passes SiLU. Queries and keys are then normalized.
 /// - The update rate is `sigmoid(ssm_beta(x))`, and the decay `exp(ssm_a * softplus(ssm_alpha(x) + ssm_dt.bias))`.
 /// - The result is `ssm_out(norm(output, ssm_norm) * silu(attn_gate(x)))`.
+///
+/// Kimi delta attention has a `log_decay_bound`, and a decay for each key channel:
+///
+/// - Queries, keys and values have their own matrices and convolutions.
+/// - The decay is `exp(log_decay_bound * sigmoid(-ssm_a * (ssm_f_b(ssm_f_a(x)) + ssm_dt.bias)))`.
+/// - The result is `attn_output(norm(output, ssm_norm) * sigmoid(ssm_g_b(ssm_g_a(x))))`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct DeltaNetConfig {
@@ -280,6 +286,8 @@ pub struct DeltaNetConfig {
     pub value_size: usize,
     /// Whether value head `h` uses key head `h % key_head_count`, and not `h / group size`.
     pub has_tiled_heads: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub log_decay_bound: Option<f32>,
     /// The recurrent layers.
     pub layers: Vec<usize>,
 }
@@ -305,6 +313,10 @@ pub struct LatentAttentionConfig {
 /// - The queries are `indexer.attn_q_b` of the normalized compressed query, and their weights are `indexer.proj(x)`.
 /// - The cached key of all heads is the layer norm `indexer.k_norm` of `indexer.attn_k(x)`.
 /// - The start of each query and key is rotated.
+///
+/// With a `pool_size`, the cached key is the mean of so many, weighted in each column by the softmax of
+/// `indexer_compressor_gate(x) + indexer_compressor_ape`. A row selects whole pools, and also attends to its unfinished
+/// one, for which `selected_count` includes `pool_size - 1` positions.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct IndexerConfig {
@@ -312,7 +324,9 @@ pub struct IndexerConfig {
     pub key_size: usize,
     pub norm_epsilon: f32,
     pub selected_count: usize,
-    /// The layers that have an indexer, starting with layer 0.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub pool_size: Option<usize>,
+    /// The layers that have an indexer, starting with the first that is not recurrent.
     pub layers: Vec<usize>,
 }
 

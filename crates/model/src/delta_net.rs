@@ -1,14 +1,40 @@
 //! The hyperparameters of recurrent layers.
 
+use crate::architecture::Architecture;
 use crate::error::require;
-use crate::properties::Properties;
+use crate::properties::{Properties, Property};
 use crate::{DeltaNetConfig, ModelError, Result};
 use layerpool_kernels::{CONVOLUTION_LENGTH, DELTA_TILE_COLUMNS, MAX_DELTA_HEAD_SIZE};
 
 /// For each layer, whether it is recurrent.
 pub const RECURRENT_FLAGS_KEY: &str = "attention.recurrent_layers";
+pub const DECAY_BOUND_KEY: &str = "kda.gate_lower_bound";
 
-pub fn read_delta_net(properties: &Properties, layer_count: usize) -> Result<DeltaNetConfig> {
+/// Describes Kimi delta attention by the keys of other delta nets.
+pub fn set_equal_heads(properties: &mut Properties, head_count: usize) -> Result<()> {
+    let head_size = properties.get_size("kda.head_dim")?;
+    properties.set_value("ssm.group_count", head_count);
+    properties.set_value("ssm.time_step_rank", head_count);
+    properties.set_value("ssm.state_size", head_size);
+    properties.set_value("ssm.inner_size", head_count * head_size);
+    Ok(())
+}
+
+fn read_decay_bound(properties: &Properties) -> Result<f32> {
+    let bound = match properties.0.get(DECAY_BOUND_KEY) {
+        Some(&Property::Float(bound)) => bound as f32,
+        Some(&Property::Integer(bound)) => bound as f32,
+        _ => return Err(ModelError::refuse_feature("hyperparameter", format!("{DECAY_BOUND_KEY} without a number"))),
+    };
+    require!(bound.is_finite() && bound < 0.0, "{DECAY_BOUND_KEY} is {bound}; expected a finite negative number");
+    Ok(bound)
+}
+
+pub fn read_delta_net(
+    architecture: &Architecture,
+    properties: &Properties,
+    layer_count: usize,
+) -> Result<DeltaNetConfig> {
     let interval = properties.get_optional("full_attention_interval")?.unwrap_or(4);
     let flags: Vec<i64> = properties
         .get_optional(RECURRENT_FLAGS_KEY)?
@@ -39,6 +65,7 @@ pub fn read_delta_net(properties: &Properties, layer_count: usize) -> Result<Del
         value_size,
         // GGUF files do not have this key.
         has_tiled_heads: properties.get_optional("ssm.has_tiled_heads")?.unwrap_or(true),
+        log_decay_bound: architecture.has_channel_decays.then(|| read_decay_bound(properties)).transpose()?,
         layers: (0..layer_count).filter(|&layer| flags[layer] != 0).collect(),
     })
 }

@@ -125,12 +125,25 @@ impl TensorList {
         let &DeltaNetConfig { key_head_count, value_head_count, key_size, value_size, .. } = config;
         let inner_size = value_head_count * value_size;
         let convolved_size = 2 * key_head_count * key_size + inner_size;
-        self.add_weight("attn_qkv", &[hidden_size, convolved_size]);
-        self.add_weight("ssm_conv1d", &[CONVOLUTION_LENGTH, convolved_size]);
-        self.add_weight("ssm_alpha", &[hidden_size, value_head_count]);
-        self.add_bias("ssm_dt", value_head_count, true);
-        self.add_weight("attn_gate", &[hidden_size, inner_size]);
-        self.add_weight("ssm_out", &[inner_size, hidden_size]);
+        if config.log_decay_bound.is_some() {
+            for role in ["q", "k", "v"] {
+                self.add_weight(&format!("attn_{role}"), &[hidden_size, inner_size]);
+                self.add_weight(&format!("ssm_conv1d_{role}"), &[CONVOLUTION_LENGTH, 1, inner_size, 1]);
+            }
+            for stem in ["ssm_f", "ssm_g"] {
+                self.add_weight(&format!("{stem}_a"), &[hidden_size, key_size]);
+                self.add_weight(&format!("{stem}_b"), &[key_size, inner_size]);
+            }
+            self.add_bias("ssm_dt", inner_size, true);
+            self.add_weight("attn_output", &[inner_size, hidden_size]);
+        } else {
+            self.add_weight("attn_qkv", &[hidden_size, convolved_size]);
+            self.add_weight("ssm_conv1d", &[CONVOLUTION_LENGTH, convolved_size]);
+            self.add_weight("ssm_alpha", &[hidden_size, value_head_count]);
+            self.add_bias("ssm_dt", value_head_count, true);
+            self.add_weight("attn_gate", &[hidden_size, inner_size]);
+            self.add_weight("ssm_out", &[inner_size, hidden_size]);
+        }
         self.add_weight("ssm_beta", &[hidden_size, value_head_count]);
         self.0.push(ExpectedTensor { name: "ssm_a".to_owned(), shape: vec![value_head_count], is_required: true });
         self.add_weight("ssm_norm", &[value_size]);
@@ -174,6 +187,10 @@ impl TensorList {
             self.add_weight("indexer.k_norm", &[indexer.key_size]);
             self.add_bias("indexer.k_norm", indexer.key_size, true);
             self.add_weight("indexer.proj", &[config.hidden_size, indexer.head_count]);
+            if let Some(pool_size) = indexer.pool_size {
+                self.add_weight("indexer_compressor_gate", &[config.hidden_size, indexer.key_size]);
+                self.add_weight("indexer_compressor_ape", &[indexer.key_size, pool_size]);
+            }
         }
     }
 

@@ -40,6 +40,7 @@ fn output_is_printable_varied_and_depends_on_distant_context() {
         "glm-dsa",
         "gpt-oss",
         "deepseek4",
+        "glm5-next",
         "qwen35moe",
     ]
     .map(SyntheticSpec::build_small);

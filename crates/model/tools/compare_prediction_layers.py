@@ -131,7 +131,7 @@ def compare_case(model_type: str, directory: Path, converter_path: Path | None) 
     if "error" in answer:
         yield model_type, answer["error"]
         return
-    with follow_selections(model_answer["selections"], []):
+    with follow_selections(model.config.model_type, model_answer["selections"], []):
         states, actual = model.model(tokens).last_hidden_state, torch.tensor(answer["logits"])
     for positions in POSITION_RANGES:
         rows = [compute_draft_logits(predictor, states[:, : index + 1], tokens, DRAFT_COUNT) for index in positions]

@@ -5,6 +5,7 @@ Needs `transformers` and `jinja2`, and `torch` for `logits`. Exits with status 1
 """
 
 import argparse
+import importlib
 import itertools
 import json
 import random
@@ -88,6 +89,16 @@ QWEN35 = {
     "linear_num_value_heads": 6,
 }
 QWEN35_MOE = {**QWEN35, "num_experts": 8, "moe_intermediate_size": 64, "shared_expert_intermediate_size": 96}
+GLM5_NEXT = {
+    **{key: value for key, value in GLM_DSA.items() if key != "rope_parameters"},
+    "qk_rope_head_dim": 0,
+    "mla_use_nope": True,
+    "mlp_layer_types": ["dense", "sparse", "sparse", "sparse"],
+    "linear_attn_config": {"head_dim": 64, "num_heads": 4, "short_conv_kernel_size": 4, "gate_lower_bound": -3.0},
+    "index_kpool": 4,
+    "swiglu_limit": 1.5,
+    "rms_norm_eps": 0.01,
+}
 # The cases whose name ends with "multimodal" have the published layout, with this tower beside the text model.
 VISION_TOWER = {"depth": 1, "hidden_size": 32, "intermediate_size": 32, "num_heads": 2, "out_hidden_size": 256}
 # The first word of a name is the model type.
@@ -119,6 +130,19 @@ MODELS: dict[str, Json] = {
         "num_experts_per_tok": 16,
         "rope_parameters": DEEPSEEK["rope_parameters"],
         "index_topk": 400,
+    },
+    # All experts are active, because a recurrent layer carries one row's other expert into all later selections.
+    "glm5_next multimodal": {
+        **GLM5_NEXT,
+        "layer_types": ["linear_attention", "indexed_attention"] * 2,
+        "n_routed_experts": 4,
+    },
+    "glm5_next shared selection multimodal": {
+        **GLM5_NEXT,
+        "layer_types": ["linear_attention", "full_attention", "full_attention", "linear_attention"],
+        "indexer_types": ["full", "full", "shared", "full"],
+        "index_kpool": 32,
+        "index_topk": 288,
     },
     "gpt_oss": {
         "num_local_experts": 8,
@@ -156,6 +180,7 @@ MINIMAL_MODELS: dict[str, Json] = {
     "qwen3_5_text": {},
     "qwen3_5_moe_text": {"num_experts": 8},
     "glm_moe_dsa": {**MINIMAL_DEEPSEEK, "index_topk": 300, "index_topk_freq": 2},
+    "glm5_next": {**MINIMAL_DEEPSEEK, "n_routed_experts": 8, "index_topk": 160},
     "glm_moe_dsa pattern": {**MINIMAL_DEEPSEEK, "index_topk": 300, "index_topk_pattern": "FSSF"},
 }
 SIZES = {
@@ -244,7 +269,7 @@ def convert_to_gguf(converter_path: Path, directory: Path) -> Path:
 
 
 def follow_selections(
-    selections: list[list[list[int]]], shortfalls: list[list[float]]
+    model_type: str, selections: list[list[list[int]]], shortfalls: list[list[float]]
 ) -> AbstractContextManager[object]:
     """Replaces the selections of Transformers' indexers with `selections`, which has the last rows of each indexer.
 
@@ -253,8 +278,9 @@ def follow_selections(
     each of those rows, how far its lowest selected score is below Transformers' own, in deviations.
     """
     import torch
-    from transformers.models.glm_moe_dsa import modeling_glm_moe_dsa as modeling
 
+    name = "glm5_next" if model_type == "glm5_next" else "glm_moe_dsa"
+    modeling = importlib.import_module(f"transformers.models.{name}.modeling_{name}")
     select_indices, layers = modeling.select_topk_indices, iter(selections)
 
     def replace_indices(scores: Any, budget: int) -> Any:
@@ -303,7 +329,8 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
         if "rope_parameters" in settings:
             rope = {"rope_theta": 10000.0, "original_max_position_embeddings": 128, **settings["rope_parameters"]}
             settings = {**settings, "rope_parameters": rope}
-        model = create_model(model_type, SIZES | settings, is_multimodal=case_name.endswith("multimodal"))
+        is_multimodal = case_name.endswith("multimodal") or model_type == "glm5_next"
+        model = create_model(model_type, SIZES | settings, is_multimodal=is_multimodal)
         config = model.config
         tokens = torch.randint(256, (1, SHORT_POSITIONS.stop))
         with torch.no_grad(), tempfile.TemporaryDirectory() as directory:
@@ -336,7 +363,7 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
             model_path = convert_to_gguf(options.converter, Path(directory)) if options.converter else Path(directory)
             [answer] = evaluate_requests(model_path, [{"tokens": tokens[0].tolist()}])
             shortfalls: list[list[float]] = []
-            with follow_selections(answer.get("selections", []), shortfalls):
+            with follow_selections(model_type, answer.get("selections", []), shortfalls):
                 expected = None if "error" in answer else model(tokens).logits[0]
         if expected is None:
             yield case_name, answer["error"]

@@ -123,7 +123,7 @@ impl ModelProfile {
 
     /// The page store's numbers for the snapshots of `layers`, which follow all those of KV.
     pub fn locate_snapshot_layers(&self, layers: Range<u32>) -> Range<u32> {
-        self.rank_layers(layers, 2 * self.layers.len() as u32, |layer| layer.state_bytes > 0)
+        self.rank_layers(layers, 2 * self.layers.len() as u32, |layer| layer.snapshot_bytes > 0)
     }
 
     fn rank_layers(&self, layers: Range<u32>, first_rank: u32, is_counted: fn(&&ShardProfile) -> bool) -> Range<u32> {

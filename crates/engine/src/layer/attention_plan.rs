@@ -80,10 +80,12 @@ pub(crate) struct Task<'a> {
 impl Span<'_> {
     /// The rows that attend to all earlier positions, then each other row as the last of its selection. Gives
     /// `Job::is_selected` with each.
-    fn split_selected_rows(self, selected_count: usize) -> impl Iterator<Item = (Self, bool)> + Clone {
-        let row_count = selected_count.saturating_sub(self.start_position).min(self.row_count);
-        let selected_rows = (self.first_row + row_count..self.first_row + self.row_count)
-            .map(move |first_row| (Span { first_row, row_count: 1, start_position: selected_count - 1, ..self }, true));
+    fn split_selected_rows(self, geometry: KvGeometry) -> impl Iterator<Item = (Self, bool)> + Clone {
+        let row_count = geometry.max_attended_count.saturating_sub(self.start_position).min(self.row_count);
+        let selected_rows = (row_count..self.row_count).map(move |index| {
+            let start_position = geometry.count_selected_positions(self.start_position + index) - 1;
+            (Span { first_row: self.first_row + index, row_count: 1, start_position, ..self }, true)
+        });
         (row_count > 0).then_some((Span { row_count, ..self }, false)).into_iter().chain(selected_rows)
     }
 
@@ -109,8 +111,8 @@ impl<'a> AttentionPlan<'a> {
         thread_count: usize,
         max_partial_length: usize,
     ) {
-        let KvGeometry { kv_head_count, heads_per_kv_head, max_attended_count, .. } = self.geometry;
-        let spans = spans.flat_map(|span| span.split_selected_rows(max_attended_count));
+        let geometry @ KvGeometry { kv_head_count, heads_per_kv_head, .. } = self.geometry;
+        let spans = spans.flat_map(|span| span.split_selected_rows(geometry));
         let thread_pairs =
             spans.clone().map(|(span, _)| span.count_pairs()).sum::<usize>() * kv_head_count / thread_count;
         let min_pairs = MIN_TASK_PAIRS.div_ceil(heads_per_kv_head);

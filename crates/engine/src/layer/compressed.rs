@@ -6,6 +6,7 @@ mod compressor;
 mod rotation;
 
 use super::LayerContext;
+use super::key_pools::KeyPools;
 use super::row_history::{HistoryView, RowHistory};
 use super::selector::Selector;
 use crate::EngineError;
@@ -57,11 +58,14 @@ fn create_histories(
     config: &CompressedAttentionConfig,
     geometry: &KvGeometry,
     layer: usize,
-) -> (RowHistory, [Option<RowHistory>; 2], StateSize) {
+) -> (RowHistory, [Option<KeyPools>; 2], StateSize) {
     let (mut size, pool_size, earlier_count) =
         (StateSize::default(), config.pool_sizes[layer], config.window_positions - 1);
-    let pools = [(pool_size > 0, geometry.key_width), (pool_size == INDEXED_POOL_SIZE, config.index_key_size)]
-        .map(|(is_present, width)| is_present.then(|| Compressor::create_history(&mut size, width, pool_size)));
+    let pools = [(pool_size > 0, geometry.key_width), (pool_size == INDEXED_POOL_SIZE, config.index_key_size)].map(
+        |(is_present, width)| {
+            is_present.then(|| KeyPools::new(&mut size, width, pool_size, pool_size == INDEXED_POOL_SIZE))
+        },
+    );
     (RowHistory::new(&mut size, geometry.shape.get_record_bytes(), earlier_count, earlier_count), pools, size)
 }
 
@@ -79,7 +83,7 @@ impl CompressedAttention {
         let (window, [key_history, index_history], _) =
             create_histories(config, &KvGeometry::from_config(model)?, layer);
         let pool_size = config.pool_sizes[layer];
-        let create_compressor = |stem, history| Compressor::new(layout, stem, pool_size, history);
+        let create_compressor = |stem, history| Compressor::new(layout, stem, history);
         let create_indexer = |history| {
             let selector = Selector::new(layout, config.selected_count, pool_size)?;
             create_compressor("indexer_compressor", history).map(|compressor| (compressor, selector))

@@ -10,7 +10,7 @@ use crate::EngineError;
 use crate::arena::Arena;
 use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::pool::Share;
-use crate::product::{InputRows, locate_share, multiply_side_by_side};
+use crate::product::{InputRows, locate_share, multiply_matrices, multiply_side_by_side};
 use crate::rows::Rows;
 use arrayvec::ArrayVec;
 use layerpool_model::DeltaNetConfig;
@@ -25,7 +25,11 @@ pub(super) struct DeltaNet {
     columns: Columns,
     /// In the order of `columns`.
     projections: [Matrix; 4],
-    convolution: Vector,
+    /// The first factors of the decays and the gates, and then their second ones, if `projections` omits those.
+    low_rank_factors: Option<[Matrix; 4]>,
+    log_decay_bound: Option<f32>,
+    /// For equal parts of the convolved columns.
+    convolutions: Vec<Vector>,
     decay_bias: Vector,
     decay_scale: Vector,
     output_norm: Vector,
@@ -38,6 +42,7 @@ struct Columns {
     value_head_count: usize,
     key_size: usize,
     value_size: usize,
+    decay_size: usize,
     has_tiled_heads: bool,
 }
 
@@ -45,7 +50,8 @@ struct Columns {
 impl Columns {
     fn new(config: &DeltaNetConfig) -> Self {
         let &DeltaNetConfig { key_head_count, value_head_count, key_size, value_size, has_tiled_heads, .. } = config;
-        Self { key_head_count, value_head_count, key_size, value_size, has_tiled_heads }
+        let decay_size = if config.log_decay_bound.is_some() { key_size } else { 1 };
+        Self { key_head_count, value_head_count, key_size, value_size, decay_size, has_tiled_heads }
     }
 
     fn locate_query(&self, key_head: usize) -> Range<usize> {
@@ -65,7 +71,7 @@ impl Columns {
     }
 
     fn locate_decays(&self, head: usize) -> Range<usize> {
-        locate_head(self.locate_update_rate(self.value_head_count).start, 1, head)
+        locate_head(self.locate_update_rate(self.value_head_count).start, self.decay_size, head)
     }
 
     fn locate_gates(&self, head: usize) -> Range<usize> {
@@ -93,20 +99,35 @@ fn locate_head(first_column: usize, head_size: usize, head: usize) -> Range<usiz
 
 impl DeltaNet {
     pub fn new(config: &DeltaNetConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
-        let [inputs, update_rates, decays, gates] = ["attn_qkv", "ssm_beta", "ssm_alpha", "attn_gate"]
-            .map(|name| layout.require_matrix(&format!("{name}.weight")));
+        let require_matrices = |stems: [&str; 4]| {
+            let [first, second, third, fourth] = stems.map(|stem| layout.require_matrix(&format!("{stem}.weight")));
+            Ok::<_, EngineError>([first?, second?, third?, fourth?])
+        };
+        let (projections, convolutions) = match config.log_decay_bound {
+            Some(_) => (["attn_q", "attn_k", "attn_v", "ssm_beta"], &["_q", "_k", "_v"][..]),
+            None => (["attn_qkv", "ssm_beta", "ssm_alpha", "attn_gate"], &[""][..]),
+        };
+        let convolutions = convolutions.iter().map(|role| layout.require_vector(&format!("ssm_conv1d{role}.weight")));
+        let factors = config.log_decay_bound.map(|_| require_matrices(["ssm_f_a", "ssm_g_a", "ssm_f_b", "ssm_g_b"]));
         Ok(Self {
             columns: Columns::new(config),
-            projections: [inputs?, update_rates?, decays?, gates?],
-            convolution: layout.require_vector("ssm_conv1d.weight")?,
+            projections: require_matrices(projections)?,
+            low_rank_factors: factors.transpose()?,
+            log_decay_bound: config.log_decay_bound,
+            convolutions: convolutions.collect::<Result<_, _>>()?,
             decay_bias: layout.require_vector("ssm_dt.bias")?,
             decay_scale: layout.require_vector("ssm_a")?,
             output_norm: layout.require_vector("ssm_norm.weight")?,
         })
     }
 
-    pub fn take_projected<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> Rows<'a, f32> {
-        arena.take_rows(row_count, self.columns.locate_gates(self.columns.value_head_count).start)
+    /// The projected rows, and the inputs of the second low-rank factors.
+    pub fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> (Rows<'a, f32>, [InputRows<'a>; 2]) {
+        let rank = self.low_rank_factors.map_or(0, |factors| factors[0].shape.get_row_count());
+        (
+            arena.take_rows(row_count, self.columns.locate_gates(self.columns.value_head_count).start),
+            [(); 2].map(|()| InputRows::take_from_arena(arena, row_count, rank)),
+        )
     }
 
     pub fn locate_start<'a>(&self, weights: &'a [u8], share: Share) -> &'a [u8] {
@@ -122,9 +143,20 @@ impl DeltaNet {
         locate_next: LocateNext,
     ) {
         let (isa, weights, epsilon) = (context.pool.get_isa(), context.weights, context.config.norm_epsilon);
-        let mut projected = self.take_projected(&mut arena, output.get_row_count());
+        let (mut projected, [mut decays, mut gates]) = self.take_buffers(&mut arena, output.get_row_count());
         context.pool.set_lookahead(locate_next);
         multiply_side_by_side(context.pool, weights, input, self.projections.each_ref(), &mut projected, 0);
+        if let Some([decay_reduction, gate_reduction, decay_expansion, gate_expansion]) = &self.low_rank_factors {
+            let products = [(decay_reduction, &mut decays.values), (gate_reduction, &mut gates.values)];
+            multiply_matrices(context.pool, weights, input, products);
+            for (mut input, expansion, columns) in [
+                (decays, decay_expansion, self.columns.locate_decays(0)),
+                (gates, gate_expansion, self.columns.locate_gates(0)),
+            ] {
+                input.quantize_rows(context.pool);
+                multiply_side_by_side(context.pool, weights, &input, [expansion], &mut projected, columns.start);
+            }
+        }
         let (projected, output, head_count) = (&projected, &*output, self.columns.key_head_count);
         let mut span_states = context.cache.states.list_span_states(context.batch).peekable();
         while span_states.peek().is_some() {

@@ -10,7 +10,8 @@ pub(crate) mod delta_net;
 mod experts;
 mod feed_forward;
 mod grouped_query;
-mod indexer;
+pub(crate) mod indexer;
+mod key_pools;
 mod latent;
 pub(crate) mod rope;
 mod routing;
@@ -154,7 +155,7 @@ impl Layer {
         });
         let block_bytes = match &self.attention {
             Attention::Compressed(block) => block.count_scratch_bytes(geometry, row_count),
-            Attention::DeltaNet(block) => Arena::measure_bytes(|arena| block.take_projected(arena, row_count)),
+            Attention::DeltaNet(block) => Arena::measure_bytes(|arena| block.take_buffers(arena, row_count)),
             Attention::GroupedQuery(block) => {
                 Arena::measure_bytes(|arena| block.take_buffers(arena, row_count)) + partial_bytes
             }

@@ -54,6 +54,8 @@ impl RopeTables {
             RopeLayout::Halves => RopeStyle::Halves,
         };
         let width = self.get_width();
-        apply_rope(isa, style, &self.tables[row_index * width..][..width], head_width, heads);
+        if width > 0 {
+            apply_rope(isa, style, &self.tables[row_index * width..][..width], head_width, heads);
+        }
     }
 }

@@ -20,7 +20,7 @@ pub(super) struct Selector {
     head_weights: Matrix,
     pub selected_count: usize,
     /// The positions that share an index key.
-    pool_size: usize,
+    pub pool_size: usize,
 }
 
 pub(super) struct SelectorBuffers<'a> {
@@ -110,7 +110,7 @@ impl Scores<'_> {
         let candidates = &mut Rows::new(&mut self.candidates.as_mut_slice()[..row_count * width], row_count, width);
         pool.map_rows(row_count, (candidates, selections), |row, (candidates, selection)| {
             if self.selector.count_competing_keys(&self.rows[row]).is_some() {
-                select_positions(candidates, bytemuck::cast_slice_mut(selection));
+                select_positions(candidates, bytemuck::cast_slice_mut(&mut selection[..self.selector.selected_count]));
             }
         });
     }

@@ -20,14 +20,14 @@ impl StageModel {
         self.with_states(StateCapacity::from_slot_count(slot_count))
     }
 
-    /// An exported snapshot has one part of this size for each layer with state. A part is valid for its layer in any
+    /// An exported snapshot has one part of this size for each layer with snapshots. A part is valid for its layer in any
     /// stage of the same model and numerics version.
     pub fn get_snapshot_part_bytes(&self) -> usize {
         let config = &self.layers.config;
         (0..config.layer_count).map(|layer| measure_state(config, layer).snapshot_bytes).max().unwrap_or(0)
     }
 
-    /// Copies consecutive parts of snapshot `index`. `first_part` counts from the stage's first layer with state.
+    /// Copies consecutive parts of snapshot `index`. `first_part` counts from the stage's first layer with a part.
     pub fn export_snapshot(&self, index: u32, first_part: usize, bytes: &mut [u8]) -> Result<(), EngineError> {
         let (mut parts, cache) =
             (bytes.chunks_mut(self.get_snapshot_part_bytes()).zip(first_part..), self.cache.lock());

@@ -114,6 +114,13 @@ fn layers_with_state_are_exact_under_random_rewinds_and_snapshots() {
 }
 
 #[test]
+fn channel_decays_and_pooled_index_keys_are_exact_under_random_rewinds_and_snapshots() {
+    let spec = SyntheticSpec::build_small("glm5-next");
+    assert_random_rewinds_are_exact(&SyntheticSpec { layer_count: 8, ..spec.clone() }, 5, 16);
+    assert_random_rewinds_are_exact(&SyntheticSpec { tensor_type: TensorType::BF16, head_size: 128, ..spec }, 5, 17);
+}
+
+#[test]
 fn windows_and_sinks_are_exact_in_long_contexts() {
     assert_random_rewinds_are_exact(
         &SyntheticSpec { kv_head_count: 4, ..SyntheticSpec::build_small("gpt-oss") },

@@ -49,7 +49,8 @@ async fn large_model_architectures_equal_the_reference() -> Result<()> {
         compare_with_reference(&start_cluster(&build_spec(architecture), &model_path).await?).await
     };
     futures::future::try_join_all(
-        ["deepseek2", "deepseek4", "glm-dsa", "gpt-oss", "glm4moe", "minimax-m2", "smollm3"].map(serve_model),
+        ["deepseek2", "deepseek4", "glm5-next", "qwen35moe", "glm-dsa", "gpt-oss", "glm4moe", "minimax-m2", "smollm3"]
+            .map(serve_model),
     )
     .await?;
     Ok(())

@@ -2,6 +2,7 @@
 
 use crate::architecture::{Architecture, read_head_size};
 use crate::assembly::StoredTensors;
+use crate::delta_net::{RECURRENT_FLAGS_KEY, set_equal_heads};
 use crate::indexer::{LAYER_FLAGS_KEY, build_layer_flags};
 use crate::properties::Properties;
 use crate::{ExpertGating, Result};
@@ -33,6 +34,13 @@ pub fn add_defaults(architecture: &Architecture, tensors: &StoredTensors, proper
             let interval = if properties.get_size("context_length")? < GLM_5_2_CONTEXT_LENGTH { 1 } else { 4 };
             properties
                 .set_default(LAYER_FLAGS_KEY, build_layer_flags(properties.get_size("block_count")?, 3, interval));
+        }
+        "glm5-next" => {
+            let kv_head_counts: Vec<i64> = properties.get_required("attention.head_count_kv")?;
+            properties.set_default(LAYER_FLAGS_KEY, vec![1; kv_head_counts.len()]);
+            let flags = kv_head_counts.into_iter().map(|count| i64::from(count == 0));
+            properties.set_value(RECURRENT_FLAGS_KEY, Vec::from_iter(flags));
+            set_equal_heads(properties, properties.get_size("attention.head_count")?)?;
         }
         "qwen35moe" => {
             properties.set_default("feed_forward_length", properties.get_size("expert_feed_forward_length")?)

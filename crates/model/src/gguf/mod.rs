@@ -1,6 +1,6 @@
 //! The GGUF format, versions 2 and 3, in one file or split into several.
 
-mod defaults;
+pub(crate) mod defaults;
 mod reader;
 mod tensors;
 mod vision;

@@ -5,7 +5,7 @@ use super::encodings::FP8_TILE_SIZE;
 use crate::architecture::{Architecture, read_head_size};
 use crate::assembly::StoredTensors;
 use crate::compressed_attention::POOL_SIZES_KEY;
-use crate::indexer::{LAYER_FLAGS_KEY, build_layer_flags};
+use crate::indexer::{LAYER_FLAGS_KEY, POOL_SIZE_KEY, TAIL_KEY, build_layer_flags};
 use crate::properties::{Properties, Property};
 use crate::rope::compute_yarn_gain;
 use crate::{ModelError, Result};
@@ -55,6 +55,8 @@ const CONFIG_KEYS: &[(&str, &str)] = &[
     ("index_n_heads", "attention.indexer.head_count"),
     ("index_head_dim", "attention.indexer.key_length"),
     ("index_topk", "attention.indexer.top_k"),
+    ("index_kpool", POOL_SIZE_KEY),
+    ("index_kpool_always_select_tail", TAIL_KEY),
     ("index_topk_freq", "attention.indexer.layer_interval"),
     ("index_skip_topk_offset", "attention.indexer.leading_layer_count"),
     ("attention_multiplier", "attention.scale"),
@@ -67,7 +69,8 @@ const CONFIG_KEYS: &[(&str, &str)] = &[
 const FACTOR_KEYS: [&str; 5] =
     ["routed_scaling_factor", "attention_multiplier", "embedding_multiplier", "residual_multiplier", "logits_scaling"];
 
-const LATENT_ATTENTION_TYPES: &[&str] = &["deepseek_v2", "deepseek_v3", "kimi_k2", "glm_moe_dsa"];
+const LATENT_ATTENTION_TYPES: &[&str] =
+    &["deepseek_v2", "deepseek_v3", "kimi_k2", "glm_moe_dsa", "glm5_next", "glm5_next_text"];
 
 /// Whether the Transformers class of `model_type` reads `key` of `CONFIG_KEYS`. It ignores those of other classes.
 fn is_key_used(model_type: &str, key: &str) -> bool {
@@ -76,6 +79,7 @@ fn is_key_used(model_type: &str, key: &str) -> bool {
     match key {
         _ if model_type == "deepseek_v4" => true,
         "num_hash_layers" => false,
+        "first_k_dense_replace" if model_type.starts_with("glm5_next") => false,
         "q_lora_rank" | "kv_lora_rank" | "qk_rope_head_dim" | "v_head_dim" => has_latent_attention,
         "n_routed_experts" | "n_shared_experts" | "first_k_dense_replace" => has_shared_experts,
         "routed_scaling_factor" | "n_group" | "topk_group" => has_shared_experts,
@@ -133,6 +137,14 @@ pub fn add_defaults(config: &mut Value, model_type: &str) {
             "routed_scaling_factor": 2.5, "topk_group": 1, "index_n_heads": 32, "index_head_dim": 128,
             "index_topk": 2048, "index_topk_freq": 1, "index_skip_topk_offset": 2,
         }),
+        "glm5_next" | "glm5_next_text" => json!({
+            "q_lora_rank": 1536, "kv_lora_rank": 512, "qk_nope_head_dim": 256, "qk_rope_head_dim": 0, "v_head_dim": 256,
+            "rms_norm_eps": 1e-5, "n_shared_experts": 1, "moe_intermediate_size": 2048, "routed_scaling_factor": 2.5,
+            "topk_group": 1, "index_n_heads": 32, "index_head_dim": 128, "index_topk": 2048, "index_kpool": 16,
+            "index_topk_freq": 1, "index_skip_topk_offset": 2, "swiglu_limit": 10.0, "linear_head_dim": 128,
+            "linear_num_heads": 64, "linear_conv_kernel_dim": 4, "linear_lower_bound": -5.0, "hc_mult": 4,
+            "hc_eps": 1e-6, "hc_sinkhorn_iters": 20,
+        }),
         "gpt_oss" => json!({
             "num_key_value_heads": 8, "head_dim": 64, "sliding_window": 128, "rms_norm_eps": 1e-5, "attention_bias": true,
             "rope_parameters": {
@@ -169,6 +181,9 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
         "mistral" => &["full_attention", "sliding_attention"],
         "glm_moe_dsa" => &["indexed_attention", "deepseek_sparse_attention"],
         "gpt_oss" => &["full_attention", "sliding_attention"],
+        "glm5_next" | "glm5_next_text" => {
+            &["linear_attention", "indexed_attention", "deepseek_sparse_attention", "full_attention"]
+        }
         _ if architecture.has_delta_net => &["full_attention", "linear_attention"],
         _ => &["full_attention"],
     };
@@ -182,12 +197,14 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
     let mut properties = Properties::default();
     let keys = Vec::from_iter(CONFIG_KEYS.iter().copied().filter(|(key, _)| is_key_used(model_type, key)));
     copy_keys(config, &keys, &mut properties);
-    translate_rope(config, architecture, &mut properties)?;
+    if architecture.has_rope {
+        translate_rope(config, architecture, &mut properties)?;
+    }
     if architecture.has_latent_attention {
         let plain_size = config["qk_nope_head_dim"].as_u64().unwrap_or(128) as usize;
         properties.set_default("rope.dimension_count", 64);
         properties.set_default("attention.value_length_mla", 128);
-        let key_size = plain_size.saturating_add(properties.get_size("rope.dimension_count")?);
+        let key_size = plain_size.saturating_add(properties.get_required("rope.dimension_count")?);
         properties.set_value("attention.key_length_mla", key_size);
     }
     if let Some(kinds) = config["layer_types"].as_array() {
@@ -195,7 +212,7 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
         properties.set_value("attention.sliding_window_flags", Vec::from_iter(flags));
     }
     if architecture.has_delta_net {
-        translate_delta_net(config, &mut properties)?;
+        translate_delta_net(config, architecture, &mut properties)?;
     }
     if architecture.has_indexer {
         translate_indexer_layers(config, &mut properties)?;
@@ -207,6 +224,7 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
             let window = config["sliding_window"].as_u64().map_or(usize::MAX, |window| window as usize);
             properties.set_value("context_length", properties.get_size("context_length")?.min(window));
         }
+        Some("glm5_next" | "glm5_next_text") => properties.set_default("leading_dense_block_count", 3),
         Some("deepseek_v2") => {
             require_supported(config, "topk_method", &[json!("greedy"), json!("group_limited_greedy")])?;
             require_supported(config, "scoring_func", &[json!("softmax")])?;

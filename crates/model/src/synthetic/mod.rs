@@ -16,7 +16,8 @@ use crate::assembly::{StoredTensor, assemble_model};
 use crate::bytes::Extent;
 use crate::cache_file::{create_parent_directory, get_partial_path};
 use crate::compressed_attention::POOL_SIZES_KEY;
-use crate::indexer::{LAYER_FLAGS_KEY, build_layer_flags};
+use crate::delta_net::DECAY_BOUND_KEY;
+use crate::indexer::{LAYER_FLAGS_KEY, POOL_SIZE_KEY, build_layer_flags};
 use crate::progress::{ProgressCounter, map_in_parallel};
 use crate::properties::{Properties, Property};
 use crate::tensor_list::{ExpectedTensor, list_tensors, list_weight_shards, qualify_name};
@@ -151,8 +152,14 @@ impl SyntheticSpec {
             _ => (Vec::new(), include_str!("chat_template.jinja")),
         };
         let vocabulary_size = self.vocabulary_size.max(MIN_VOCABULARY_SIZE + format_tokens.len());
-        let config =
-            architecture.read_config(&hyperparameters, vocabulary_size, architecture.gguf_rope_layout, None)?;
+        let mut complete_hyperparameters = hyperparameters.clone();
+        gguf::defaults::add_defaults(architecture, &Default::default(), &mut complete_hyperparameters)?;
+        let config = architecture.read_config(
+            &complete_hyperparameters,
+            vocabulary_size,
+            architecture.gguf_rope_layout,
+            None,
+        )?;
 
         // GLM-4.5 has the optional biases and norms of queries, keys and values, and gpt-oss the output's bias.
         let is_generated = |tensor: &ExpectedTensor| {
@@ -215,7 +222,7 @@ impl SyntheticSpec {
                 ("attention.scale", 0.0625),
             ]);
         }
-        if self.has_rope_scaling && architecture.name != "llama" {
+        if self.has_rope_scaling && architecture.has_rope && architecture.name != "llama" {
             properties.set_value("rope.scaling.type", "yarn".to_owned());
             sizes.push(("rope.scaling.original_context_length", self.context_limit as usize / 4));
             factors.push(("rope.scaling.factor", 4.0));
@@ -231,7 +238,7 @@ impl SyntheticSpec {
         if architecture.has_latent_attention {
             // The routing is that of DeepSeek V3.
             let shape = self.get_latent_shape();
-            let (kv_rank, rotary_size) = (shape.kv_rank, shape.rotary_size);
+            let (kv_rank, rotary_size) = (shape.kv_rank, if architecture.has_rope { shape.rotary_size } else { 0 });
             sizes.extend([
                 ("attention.head_count_kv", 1),
                 ("attention.key_length", kv_rank + rotary_size),
@@ -251,7 +258,10 @@ impl SyntheticSpec {
             factors.extend([("expert_weights_scale", 2.5), ("rope.scaling.yarn_log_multiplier", 0.1)]);
             properties.set_value("expert_weights_norm", true);
         }
-        if architecture.has_delta_net {
+        if architecture.has_channel_decays {
+            sizes.extend([("ssm.conv_kernel", 4), ("kda.head_dim", self.head_size / 2)]);
+            factors.extend([(DECAY_BOUND_KEY, -5.0), ("attention.layer_norm_epsilon", 1e-6)]);
+        } else if architecture.has_delta_net {
             // The proportions are those of Qwen3.5-397B.
             sizes.extend([
                 ("ssm.conv_kernel", 4),
@@ -283,13 +293,19 @@ impl SyntheticSpec {
                 ("attention.indexer.key_length", 2 * shape.rotary_size),
                 ("attention.indexer.top_k", shape.selected_position_count),
             ]);
-            if architecture.has_indexer {
+            if architecture.has_index_pools {
+                let top_k = shape.selected_position_count.next_multiple_of(4);
+                sizes.extend([(POOL_SIZE_KEY, 4), ("attention.indexer.top_k", top_k)]);
+            } else if architecture.has_indexer {
                 let flags = build_layer_flags(self.layer_count, shape.dense_layer_count.max(1), shape.indexer_interval);
                 properties.set_value(LAYER_FLAGS_KEY, flags);
             }
         }
         sizes.into_iter().for_each(|(key, size)| properties.set_value(key, size));
         factors.into_iter().for_each(|(key, factor)| properties.set_value(key, factor));
+        if architecture.has_channel_decays {
+            properties.set_value("attention.head_count_kv", build_layer_flags(self.layer_count, 0, 4));
+        }
         if architecture.has_compressed_attention {
             self.add_compressed_attention(&mut properties);
         }

@@ -38,10 +38,14 @@ pub enum Preset {
     DeepSeek4,
     /// `Sparse` with the attention, the residual streams and the routing of DeepSeek V4.
     Compressed,
+    /// Q4_K_M in 45 layers, the shape of GLM-5.3-Flash.
+    GlmFlash,
+    /// `Sparse` with the recurrent layers, the attention and the residual streams of GLM-5.3-Flash.
+    Hybrid,
 }
 
 impl Preset {
-    const ALL: [Self; 15] = [
+    const ALL: [Self; 17] = [
         Self::Micro,
         Self::Sparse,
         Self::Tiny,
@@ -57,6 +61,8 @@ impl Preset {
         Self::Windowed,
         Self::DeepSeek4,
         Self::Compressed,
+        Self::GlmFlash,
+        Self::Hybrid,
     ];
 
     pub fn get_name(self) -> &'static str {
@@ -76,6 +82,8 @@ impl Preset {
             Self::Windowed => "windowed",
             Self::DeepSeek4 => "deepseek4",
             Self::Compressed => "compressed",
+            Self::GlmFlash => "glm-flash",
+            Self::Hybrid => "hybrid",
         }
     }
 
@@ -90,6 +98,8 @@ impl Preset {
             Self::GptOss => ("gpt-oss", 2880, 64, 2880, 4, 128),
             Self::Compressed => ("deepseek4", 64, 2, 128, 2, 44),
             Self::DeepSeek4 => ("deepseek4", 4096, 64, 2048, 6, 256),
+            Self::Hybrid => ("glm5-next", 128, 2, 64, 2, 42),
+            Self::GlmFlash => ("glm5-next", 4096, 64, 2048, 8, 288),
             Self::Tiny => ("llama", 512, 8, 2304, 0, 0),
             Self::Dense => ("llama", 2048, 16, 5888, 0, 0),
             Self::Moe => ("qwen3moe", 768, 12, 256, 4, 68),
@@ -101,6 +111,7 @@ impl Preset {
             Self::Studio => (96, 8, 128, 151_936),
             Self::DeepSeek => (61, 1, 128, 129_280),
             Self::Glm => (78, 1, 192, 154_880),
+            Self::GlmFlash => (45, 1, 256, 154_880),
             Self::Qwen => (60, 2, 256, 248_320),
             Self::GptOss => (36, 8, 64, 201_088),
             Self::DeepSeek4 => (43, 1, 512, 129_280),
@@ -127,6 +138,7 @@ impl Preset {
                 ..glm_shape
             }),
             Self::Glm => Some(glm_shape),
+            Self::GlmFlash => Some(LatentShape { query_rank: 1536, ..glm_shape }),
             Self::DeepSeek4 => Some(LatentShape {
                 query_rank: 1024,
                 value_size: 1024,
@@ -144,9 +156,9 @@ impl Preset {
                 selected_position_count: 16,
                 ..glm_shape
             }),
-            Self::Indexed => Some(LatentShape {
+            Self::Indexed | Self::Hybrid => Some(LatentShape {
                 query_rank: 64,
-                kv_rank: 96,
+                kv_rank: if self == Self::Hybrid { 128 } else { 96 },
                 rotary_size: 32,
                 value_size: 64,
                 dense_feed_forward_size: 2880,
@@ -161,7 +173,7 @@ impl Preset {
             architecture: architecture.to_owned(),
             seed: 0,
             tensor_type: match self {
-                Self::Glm | Self::Qwen => TensorType::Q4_K,
+                Self::Glm | Self::GlmFlash | Self::Qwen => TensorType::Q4_K,
                 Self::GptOss | Self::DeepSeek4 => TensorType::MXFP4,
                 _ => TensorType::Q8_0,
             },

@@ -165,6 +165,26 @@ fn omitted_keys_of_glm_5_have_the_published_values() {
 }
 
 #[test]
+fn unsupported_pools_and_channel_decays_are_named() {
+    for (key, value, expected_text) in [
+        (
+            "attention.indexer.kpool",
+            Property::Integer(8),
+            "kpool is 8; expected a power of two from 2 to 64 that divides top_k 52",
+        ),
+        ("attention.indexer.kpool", Property::Integer(13), "kpool is 13"),
+        ("attention.indexer.kpool_select_tail", Property::Boolean(false), "kpool_select_tail = false"),
+        ("attention.indexer.types", Property::Integers(vec![1, 1, 1, 0]), "gives layer 3 no indexer"),
+        ("attention.head_count_kv", Property::Integers(vec![0, 1]), "has 2 entries for 4 layers"),
+        ("kda.gate_lower_bound", Property::Float(1.0), "expected a finite negative number"),
+        ("rope.dimension_count", Property::Integer(32), "rope.dimension_count is 32; expected 0"),
+    ] {
+        let key = format!("glm5-next.{key}");
+        assert_error(open_edited("glm5-next", |keys, _| drop(keys.0.insert(key, value))), expected_text);
+    }
+}
+
+#[test]
 fn invalid_indexers_are_named() {
     for (key, value, expected_text) in [
         ("types", Property::Integers(vec![1, 0]), "has 2 entries for 4 layers"),

@@ -14,8 +14,8 @@ const FIXED_OVERHEAD_BYTES: u64 = 30_000_000;
 /// The least that `layer` needs for the sessions of `chain`.
 fn count_cache_bytes(preset: &str, chain: &ChainStatus, layer: u32) -> u64 {
     let slot_count = u64::from(chain.slot_count);
-    if preset == "recurrent" && layer % 4 != 3 {
-        let (state_bytes, snapshot_bytes) = (44_000, 18_000);
+    if matches!(preset, "recurrent" | "hybrid") && layer % 4 != 3 {
+        let (state_bytes, snapshot_bytes) = (44_000, if preset == "hybrid" { 11_000 } else { 18_000 });
         return 3 * slot_count * state_bytes + 4 * (slot_count + 1) * snapshot_bytes;
     }
     KV_BYTES_PER_TOKEN_AND_LAYER * slot_count * u64::from(chain.context_tokens)

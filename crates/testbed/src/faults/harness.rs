@@ -42,7 +42,7 @@ pub struct HarnessOptions {
     #[arg(long, value_name = "FILE", default_value_os_t = find_sibling_binary(), hide_default_value = true)]
     pub binary: PathBuf,
     /// The synthetic model that the clusters serve
-    #[arg(long, default_value = "sparse", value_parser = ["sparse", "indexed", "windowed", "compressed", "recurrent"])]
+    #[arg(long, default_value = "sparse", value_parser = ["sparse", "indexed", "windowed", "compressed", "recurrent", "hybrid"])]
     pub preset: String,
     /// The draft model of the clusters, such as synthetic:sparse,layers=4
     #[arg(long, value_name = "SOURCE")]

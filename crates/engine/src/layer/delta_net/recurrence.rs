@@ -6,8 +6,9 @@ use crate::rows::Rows;
 use arrayvec::ArrayVec;
 use bytemuck::Zeroable;
 use layerpool_kernels::{
-    CONVOLUTION_LENGTH, DeltaRow, Isa, MAX_DELTA_HEAD_SIZE, apply_delta_rule, apply_silu_gate, compute_delta_outputs,
-    compute_exp, compute_sigmoid, compute_softplus, convolve_channels, normalize_heads,
+    CONVOLUTION_LENGTH, DeltaRow, Isa, MAX_DELTA_HEAD_SIZE, add_scaled, apply_delta_rule, apply_sigmoid_gate,
+    apply_silu_gate, compute_bounded_decays, compute_delta_outputs, compute_exp, compute_sigmoid, compute_softplus,
+    convolve_channels, normalize_heads,
 };
 use layerpool_types::MAX_TENTATIVE_ROWS;
 use std::ops::Range;
@@ -128,15 +129,22 @@ impl<'a> HeadTask<'a> {
             Some(position) => self.get_projected(position, columns.clone()),
             None => &[0.0; MAX_DELTA_HEAD_SIZE],
         });
-        let taps = &self.layer.convolution.get_values(self.weights).as_chunks().0[columns];
+        let part_width = self.layer.convolutions[0].length / CONVOLUTION_LENGTH;
+        let taps = self.layer.convolutions[columns.start / part_width].get_values(self.weights).as_chunks().0;
+        let taps = &taps[columns.start % part_width..][..columns.len()];
         convolve_channels(self.isa, inputs, taps, output);
     }
 
     fn compute_decays(&self, position: usize, head: usize, decays: &mut [f32]) {
         let DeltaNet { columns, decay_bias, decay_scale, .. } = self.layer;
         let (biases, scale) = (decay_bias.get_values(self.weights), decay_scale.get_values(self.weights)[head]);
-        let input = self.get_projected(position, columns.locate_decays(head))[0] + biases[head];
-        decays.fill(compute_exp(scale * compute_softplus(input)));
+        let inputs = self.get_projected(position, columns.locate_decays(head));
+        let Some(bound) = self.layer.log_decay_bound else {
+            return decays.fill(compute_exp(scale * compute_softplus(inputs[0] + biases[head])));
+        };
+        decays.copy_from_slice(inputs);
+        add_scaled(self.isa, decays, &biases[locate_head(0, inputs.len(), head)], 1.0);
+        compute_bounded_decays(self.isa, decays, -scale, bound);
     }
 
     fn write_output(&self, position: usize, head: usize, values: &mut [f32]) {
@@ -144,7 +152,13 @@ impl<'a> HeadTask<'a> {
         normalize_heads(self.isa, values, self.layer.output_norm.get_values(self.weights), self.epsilon);
         // SAFETY: the row and the head belong to this task.
         let output = unsafe { self.output.get_part(row, locate_head(0, values.len(), head)) };
-        output.copy_from_slice(&self.projected.get_row(row)[self.layer.columns.locate_gates(head)]);
-        apply_silu_gate(self.isa, output, values);
+        let gates = &self.projected.get_row(row)[self.layer.columns.locate_gates(head)];
+        if self.layer.log_decay_bound.is_some() {
+            output.copy_from_slice(values);
+            apply_sigmoid_gate(self.isa, output, gates);
+        } else {
+            output.copy_from_slice(gates);
+            apply_silu_gate(self.isa, output, values);
+        }
     }
 }
