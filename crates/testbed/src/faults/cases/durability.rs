@@ -6,6 +6,11 @@ use crate::faults::{FaultKind, Harness, list_page_files};
 use crate::load::ChatClient;
 use crate::wait_until;
 use anyhow::{Context, Result, ensure};
+use layerpool_types::PAGE_TOKENS;
+
+const ANSWER_TOKENS: usize = 8;
+/// A model with state has a snapshot at least this many tokens before the end of a prompt.
+const PROMPT_SNAPSHOT_MARGIN: u64 = 8;
 
 /// One conversation continues through faults, each of which must keep or lose its pages as stated.
 pub async fn follow_stored_pages(harness: &mut Harness) -> Result<String> {
@@ -64,7 +69,7 @@ pub async fn follow_stored_pages(harness: &mut Harness) -> Result<String> {
 async fn send_turn(harness: &mut Harness, conversation: &mut Conversation, byte_count: usize) -> Result<()> {
     harness.wait_until_recovered().await?;
     conversation
-        .send_message(&ChatClient::new(&harness.cluster.nodes[0].endpoint, HANG_TIMEOUT), byte_count, 8)
+        .send_message(&ChatClient::new(&harness.cluster.nodes[0].endpoint, HANG_TIMEOUT), byte_count, ANSWER_TOKENS)
         .await?;
     harness.recorder.lock().requests.extend(conversation.turns.last().cloned());
     Ok(())
@@ -78,10 +83,20 @@ async fn check_follow_up(
 ) -> Result<()> {
     send_turn(harness, conversation, 20).await?;
     let (cached_count, computed_count) = conversation.list_hits().next_back().context("the answer has no usage")?;
-    let expected_count = if is_hit { computed_count } else { 0 };
+    let expected_counts = if !is_hit {
+        vec![0]
+    } else if matches!(&*harness.recorder.lock().preset, "sparse" | "indexed") {
+        vec![computed_count]
+    } else {
+        // The stored snapshot of the previous prompt, or that of its answer, which only memory has.
+        let prompt_count = computed_count + 1 - ANSWER_TOKENS as u64;
+        [prompt_count - PROMPT_SNAPSHOT_MARGIN, computed_count]
+            .map(|count| count - count % u64::from(PAGE_TOKENS))
+            .into()
+    };
     ensure!(
-        cached_count == expected_count,
-        "after {event}, {cached_count} tokens were cached, expected {expected_count}"
+        expected_counts.contains(&cached_count),
+        "after {event}, {cached_count} tokens were cached, expected one of {expected_counts:?}"
     );
     Ok(())
 }
