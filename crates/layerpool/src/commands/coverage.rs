@@ -46,7 +46,7 @@ mod tests {
             ..ClusterStatus::default()
         };
         let expected = "ready for the loss of a, all wireless machines (4 of 6 slots); \
-                        not fully copied for the loss of b (44.0 MB left); none for the loss of c";
+                        not fully copied for the loss of b (44 MB left); none for the loss of c";
         assert_eq!(format_coverage(&status), expected);
     }
 }
