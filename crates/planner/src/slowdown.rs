@@ -1,8 +1,9 @@
 //! Replaces a chain whose stage has become slow. The leader has observed that for a while, so no trial follows.
 
 use crate::{
-    ChainLayout, Change, ChangeKind, Inputs, PolicyState,
+    ChainLayout, ChangeKind, Decision, Hop, Inputs, PolicyState,
     context::{Context, count_slots, list_nodes},
+    list_hops,
     objective::Horizon,
     penalty::IMPROVEMENT_PENALTY_LIMIT,
     policy::Proposal,
@@ -10,11 +11,12 @@ use crate::{
     replicas::search_plan,
     standby::list_usable_standbys,
 };
-use layerpool_types::{ChainId, ChainPhase, NodeId};
+use layerpool_types::{Chain, ChainId, ChainPhase, NodeId};
 use std::collections::BTreeSet;
 
 /// Also keeps a proposal stable while its hops are measured.
 const SEARCH_INTERVAL_MS: u64 = 10_000;
+const MAX_HOP_AGE_MS: u64 = 300_000;
 /// The expected rest of a slowdown.
 const HORIZON_SECONDS: f64 = 900.0;
 /// In expected tokens. It is above the errors of link estimates, which no trial averages here.
@@ -24,8 +26,8 @@ const MIN_STANDBY_FRACTION: f64 = 0.7;
 
 #[derive(Clone, Debug, Default)]
 pub struct SlowdownSearch {
-    /// The chains and the slow nodes of the last search.
-    key: (Vec<ChainId>, BTreeSet<NodeId>),
+    /// The chains, the slow nodes and the stale hops of the last search.
+    key: (Vec<ChainId>, BTreeSet<NodeId>, BTreeSet<Hop>),
     next_search_ms: u64,
     proposals: Vec<Proposal>,
 }
@@ -38,9 +40,10 @@ impl SlowdownSearch {
         now_ms: u64,
         inputs: Inputs,
         slow_nodes: BTreeSet<NodeId>,
-    ) -> Vec<Change> {
+    ) -> Decision {
         let mut context = Context::new(state, now_ms, inputs).with_penalty_limit(IMPROVEMENT_PENALTY_LIMIT);
-        let key = (inputs.chains.iter().map(|current| current.chain.compute_id()).collect(), slow_nodes);
+        let stale_hops = list_stale_hops(inputs, &slow_nodes, now_ms);
+        let key = (inputs.chains.iter().map(|current| current.chain.compute_id()).collect(), slow_nodes, stale_hops);
         let has_hosts = |proposal: &Proposal| list_nodes(&proposal.added).all(|id| context.build_host(id).is_some());
         if key != self.key || now_ms >= self.next_search_ms || !self.proposals.iter().all(has_hosts) {
             let (mut used_nodes, mut proposals) = (inputs.list_members(), Vec::new());
@@ -50,8 +53,21 @@ impl SlowdownSearch {
             }
             *self = Self { key, next_search_ms: now_ms + SEARCH_INTERVAL_MS, proposals };
         }
-        self.proposals.iter().map(|proposal| proposal.clone().into_change(&context)).collect()
+        let changes = self.proposals.iter().map(|proposal| proposal.clone().into_change(&context)).collect();
+        // A proposal has hops of its own, which must not wait for these.
+        let stale_hops = self.key.2.iter().copied().filter(|_| self.proposals.is_empty()).collect();
+        Decision { changes, stale_hops, ..Decision::default() }
     }
+}
+
+/// The hops of the standbys without a slow node that lack a recent measurement. Access links cannot stand in for them,
+/// since other nodes measure those against the slow one too.
+fn list_stale_hops(inputs: Inputs, slow_nodes: &BTreeSet<NodeId>, now_ms: u64) -> BTreeSet<Hop> {
+    let is_slow = |chain: &Chain| chain.stages.iter().any(|stage| slow_nodes.contains(&stage.node));
+    let standbys = inputs.chains.iter().filter(|current| is_slow(&current.chain)).flat_map(|current| &current.standbys);
+    let hops = standbys.filter(|standby| !is_slow(standby)).flat_map(|standby| list_hops(&standby.stages));
+    hops.filter(|hop| inputs.pool.hops.get(hop).is_none_or(|known| now_ms >= known.measured_at_ms + MAX_HOP_AGE_MS))
+        .collect()
 }
 
 fn propose_replacement(

@@ -202,7 +202,10 @@ impl PlanJob {
             decision.changes = self.plan_disk_drains(&mut planners[1], policy, workload, chains);
         }
         if decision.changes.is_empty() {
-            decision.changes = self.plan_slowdown_changes(&mut planners[0], policy, workload, chains);
+            let Decision { changes, stale_hops, .. } =
+                self.plan_slowdown_changes(&mut planners[0], policy, workload, chains);
+            decision.changes = changes;
+            decision.stale_hops.splice(..0, stale_hops);
         }
         Proposal {
             preconditions: self.preconditions.clone(),

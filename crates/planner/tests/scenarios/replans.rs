@@ -272,3 +272,28 @@ fn slots_that_requests_await_return_with_a_machine_that_has_failed_repeatedly() 
         assert_eq!(simulation.count_slots(), session_count, "after {failure_count} failures");
     }
 }
+
+#[test]
+fn slow_stage_is_replaced_although_probes_against_it_have_spoiled_the_access_link_of_the_spare() {
+    let mut simulation = build_simulation(&["member 2 3 50 CABLE", "spare 1 3 50 CABLE"]);
+    simulation.set_presence("spare", false);
+    simulation.run_until_active();
+    simulation.set_presence("spare", true);
+    simulation.add_standbys();
+    fetch_backups(&mut simulation);
+    simulation.chains[0].stream_epoch = Some(u64::MAX);
+    let (slow_nodes, node) = ([simulation.find_node("member-1")], simulation.get_node_mut("member-1"));
+    node.speed = node.speed.map(|speed| speed.apply_cpu_share(Some(20)));
+    simulation.get_node_mut("spare-0").uplink.as_mut().unwrap().round_trip_microseconds = 2_000_000;
+    // No layer can move between the members.
+    let assigned_bytes = sum_assigned_bytes(simulation.list_stages(), simulation.find_node("member-0"));
+    simulation.get_node_mut("member-0").budget_bytes = get_required_budget_bytes(assigned_bytes);
+    let mut search = SlowdownSearch::default();
+    let decision = search.decide_changes(&simulation.state, 0, simulation.get_inputs(), slow_nodes.into());
+    assert_eq!(decision.changes, []);
+    for hop in decision.stale_hops {
+        simulation.pool.hops.insert(hop, simulation.measure_hop(hop));
+    }
+    let decision = search.decide_changes(&simulation.state, 1000, simulation.get_inputs(), slow_nodes.into());
+    assert!(decision.changes[0].added[0].stages.iter().all(|stage| stage.node != slow_nodes[0]));
+}

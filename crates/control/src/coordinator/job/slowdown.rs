@@ -2,7 +2,7 @@
 
 use super::PlanJob;
 use crate::{Slowdown, SlowdownState};
-use layerpool_planner::{Change, CurrentChain, Inputs, Planner, PolicyState, Pool, Workload};
+use layerpool_planner::{CurrentChain, Decision, Inputs, Planner, PolicyState, Pool, Workload};
 use layerpool_types::NodeId;
 use std::collections::BTreeSet;
 
@@ -22,11 +22,11 @@ impl PlanJob {
         policy: &PolicyState,
         workload: &Workload,
         chains: &[CurrentChain],
-    ) -> Vec<Change> {
+    ) -> Decision {
         let confirmed = self.iter_slowdowns().filter(|(_, slowdown)| slowdown.state == SlowdownState::Confirmed);
         let slow_nodes = BTreeSet::from_iter(confirmed.map(|(id, _)| *id));
         if slow_nodes.is_empty() || workload.forced_placement.is_some() {
-            return Vec::new();
+            return Decision::default();
         }
         let mut chains = chains.to_vec();
         for (current, id) in chains.iter_mut().zip(self.preconditions.chains.keys()) {
