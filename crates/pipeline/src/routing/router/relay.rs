@@ -46,7 +46,7 @@ pub struct Relay<'a> {
     /// The chain that computed the latest token.
     output_chain: Option<ChainId>,
     pub outage: watch::Sender<Option<Outage>>,
-    /// Present while a stream with output waits for room on its chain.
+    /// Present while a stream waits for room on a chain to which it has moved, and which has computed nothing for it.
     pub preemption: watch::Sender<Option<Outage>>,
     /// Zero unless the request is in a queue.
     pub queue_position: watch::Sender<u32>,
@@ -164,7 +164,9 @@ impl<'a> Relay<'a> {
             } else {
                 0
             });
-            let preemption = (event == GenerationEvent::Waiting(WaitReason::Preempted)).then(|| self.build_outage());
+            let is_new_here = self.output_chain != Some(chain);
+            let preemption =
+                (is_new_here && event == GenerationEvent::Waiting(WaitReason::Preempted)).then(|| self.build_outage());
             self.preemption
                 .send_if_modified(|current| std::mem::replace(current, preemption).is_some() || current.is_some());
             let mut chain_event = None;

@@ -27,8 +27,13 @@ const RETRIED_CHUNK_COUNT: usize = 400;
 impl Harness {
     /// Keeps a long answer running in every slot. None starts once the result is dropped.
     pub(super) fn repeat_answers(&mut self, node_indices: &[usize]) -> DropGuard {
+        self.repeat_answers_in_slots(node_indices, self.get_session_count())
+    }
+
+    /// For a standby with `slot_count` slots, beyond which streams may wait for room.
+    fn repeat_answers_in_slots(&mut self, node_indices: &[usize], slot_count: u32) -> DropGuard {
         let cancellation = CancellationToken::new();
-        for (slot, &index) in (0..self.get_session_count()).zip(node_indices.iter().cycle()) {
+        for (slot, &index) in (0..slot_count).zip(node_indices.iter().cycle()) {
             let client = ChatClient::new(&self.cluster.nodes[index].endpoint, HANG_TIMEOUT);
             let requests = Vec::from_iter((0..MAX_ANSWER_COUNT).map(|_| self.create_request(20, OUTPUT_TOKENS)));
             let (recorder, cancellation) = (self.recorder.clone(), cancellation.clone());
@@ -106,10 +111,7 @@ pub async fn remove_wireless_stages(harness: &mut Harness) -> Result<String> {
     let slot_count =
         status.wireless_coverage.as_ref().context("status has no row for the wireless machines")?.slot_count;
     let (wired, wireless) = split_wired_nodes(harness);
-    // Streams beyond the standby's slots may wait for room.
-    harness.cluster.options.session_count = slot_count;
-    let (start_time, answers) = (get_unix_time(), harness.repeat_answers(&wired));
-    harness.cluster.options.session_count = status.count_serving_slots();
+    let (start_time, answers) = (get_unix_time(), harness.repeat_answers_in_slots(&wired, slot_count));
     harness.monitor_nodes(WARM_UP_DURATION).await?;
     wireless.iter().try_for_each(|&index| harness.pause_node(index))?;
     harness.wait_until_replaced(&wireless).await?;
@@ -201,9 +203,10 @@ pub async fn retry_on_another_node(harness: &mut Harness) -> Result<String> {
 /// The stage that a draining chain shares with its successor is killed.
 pub async fn lose_stage_during_drain(harness: &mut Harness) -> Result<String> {
     let status = harness.form_settled_cluster().await?;
-    harness.wait_until_covered().await?;
+    let slot_count =
+        harness.wait_until_covered().await?.coverage.iter().map(|loss| loss.slot_count).fold(u32::MAX, u32::min);
     let stages = harness.list_stage_nodes(&status.chains)?;
-    let (start_time, answers) = (get_unix_time(), harness.repeat_answers(&stages[..1]));
+    let (start_time, answers) = (get_unix_time(), harness.repeat_answers_in_slots(&stages[..1], slot_count));
     harness.monitor_nodes(WARM_UP_DURATION).await?;
     let mut command = harness.cluster.nodes[stages[0]].create_cli_command(&["drain"]);
     let drain = tokio::task::spawn_blocking(move || command.output());
