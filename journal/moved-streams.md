@@ -54,8 +54,6 @@ and `-cut-off` had longest gaps of 1.6, 3.1 and 6.5 s, with a model of 127 MB.
 
 ## What remains
 
-- **No takeover was timed at real size.** Standbys get whole pages only, so each moved stream computes up to 63 tokens again, plus the pages that were not copied yet. Copying segments would remove the first part.
-- **A moved stream reports no progress** while it computes its conversation again, since `Prefill` events precede the first token. Allowing them later needs a change in the API's event order and the chat page.
-- **A stream that waits on a full chain stays there,** even if another listed chain gets room. `find_free_slot` does this for queued requests, and could take `preempted` streams that have no token on that chain yet.
+- **No takeover was timed at real size.** [takeover-gap.md](takeover-gap.md) has the later work on the gap.
 - **About 4.5 s of the gap after a cut are the links' silence timeout.** Shortening it needs measurements on Wi-Fi first.
 - **The router is not in the seeded simulation.** Its decisions in `continuation.rs` would have to be handed the time, like the stage's.

@@ -36,6 +36,13 @@ A node without layers shows no speed, and a thermal limit disappears on an idle 
 The first version took the fastest standby. In the simulator that was one from a later plan than the running answer, which then kept the slow chain alive. Only standbys that every stream's plan lists count now.
 A standby with fewer slots would be undone by the next restoration, so a needed machine instead gets fewer layers, once the earlier answers have ended.
 
+## A failure on the running cluster
+
+The first run of `throttled-stage` named the stage after 14 s and never replaced it. Two guesses were wrong: that single fast samples kept erasing the evidence, and that a model within the processor's cache
+stayed above the absolute threshold. Both can happen, so the rule now uses the average and the node's usual speed, but a trace showed neither. The spare had measured its access link against the
+throttled node, and reported a round trip of 12 ms, so its standby was predicted to gain too little. The leader now measures the standbys' own hops when it finds no replacement.
+The case's next run passed before that fix, so only a planner test shows its effect.
+
 ## Results
 
 Three equal machines with a core each, of which any two hold the model, under six chats. One run each; all checked answers equalled the reference.
@@ -45,4 +52,5 @@ Three equal machines with a core each, of which any two hold the model, under si
 | Stopped for 40 ms in every 50 | Yes, at 21% | 118, 44, 109 | 45 s | 0.53 s |
 | A busy loop on its core | Yes | 119, 35, 105 | 46 s | 0.59 s |
 
+`testbed cases throttled-stage`, one run: named after 15.5 s, replaced after 49.5 s with gaps of up to 1.1 s, and 96% of the earlier speed.
 `testbed placement noise`, on two cores: no replan in 15 minutes, and none of 542 requests failed.

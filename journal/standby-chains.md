@@ -96,10 +96,8 @@ One run of `planned-changes` on that build failed no request, but sampled a node
 
 ## What remains
 
-- **A standby that is nearly copied** should not get `CostlyGrace` while streams wait. Use `SilenceGrace` or `RestartGrace` as the least wait, since a transfer can be cancelled.
-- **Slow stages and busy owners** still take the improvement's 150 s. Report each stage's time per row against its prediction, let `verdict.rs` name a node that stays several times slower for 20 s, and give the planner that node as
-  draining. `choose_replacement` then picks its standby. Remove a draining chain as soon as its active successor is listed for all its streams; today that happens only if its memory is needed.
 - **Improvements under churn:** keep one candidate per chain, instead of discarding it whenever any chain breaks. Chains added for demand need the same.
-- **A draining chain** gets no standby, so its older streams fail if it loses a stage for 35 s. A forced placement has none either.
+- **A draining chain** gets no standby once a chain of another model or context serves. A forced placement has none either.
 - **Copies** could shrink if one standby's search preferred the shards of another's. The 1,000-node figure suggests copying only where a replica's recomputation would be slow.
-- `objective.rs` still charges 35 s and the lost work for each departure, so it undervalues laptops. Status has no row for the loss of all wireless machines.
+
+[takeover-gap.md](takeover-gap.md) continues these measurements, and [observed-speed.md](observed-speed.md) covers slow stages.

@@ -1,0 +1,68 @@
+# The gap of a takeover
+
+## Problem
+
+With [standby chains](standby-chains.md) no stream failed, but the studio at 1/1000 had gaps of 20 to 38 s. The goal is 8 s plus the reading from local disks. **It is still missed wherever the standby needs laptops.**
+
+## Profile
+
+Six answers of 450 tokens, and a power loss 80 s after the first plan serves unless noted. All 14 nodes, the link emulation and the clients share the named cores of a heavily loaded host.
+Each row is one run, and adds one change to the row above. No stream failed, and all checked answers equalled the reference.
+
+| Change | Loss | Cores | Committed, serving | Tokens computed after the loss | Gaps |
+| --- | --- | --- | --- | --- | --- |
+| None | Desktop | 1 | 15, 17 s | | 20 to 23 s |
+| | Workstation | 1 | 15, 16 s | | 20 to 23 s |
+| No wait for incomplete copies | Desktop | 1 | 5.0, 9.3 s | 246 | 12 to 15 s |
+| | Workstation | 1 | 5.2, 9.5 s | 262 | 13 to 19 s |
+| | The leader, a workstation | 1 | 5.3, 11.4 s | 271 | 16 to 23 s |
+| | The first stage, a laptop, three times | 1 | 5.2, 5.7 s | About 290 each | 7.4 to 10.7 s |
+| Segments are copied | Workstation, after 130 s | 1 | 5.2, 9.3 s | 157 | 15 to 18 s |
+| | The same with all copies | 1 | 4.5, 5.9 s | 283 | 11 to 16 s |
+| One listing for all streams | The same | 4 | 5.2, 6.3 s | 313 | 8.6 to 18 s |
+| Longer timeouts for the pages | The same | 1 | 5.3, 8.4 s | 188 | 15 to 23 s |
+| The tunnel for lossy paths | Workstation | 3 | 4.5, 4.9 s | 164 | 8.1 to 10.0 s |
+| | Workstation, under a profiler | 2 | 5.5, 7.0 s | 30 | 10.8 to 12.7 s |
+| | Workstation | 1 | serving at 10.4 s | 300 | Over 30 s |
+
+The token counts include about 55 for each request that started afterwards. In the last run, the core was saturated before the fault: streams had a fifth of their usual tokens.
+So one core measures the emulation more than the takeover, and the gains of the single changes are within its noise. The desktop, the leader and the lids were not timed again.
+
+- **The wait.** A standby that lacked one shard waited 10 s before its transfer. A pending repair is cancelled if the old chain recovers, so waiting saved only bandwidth. It now starts at once while streams wait.
+- **The unfinished page.** Each stream computed up to 63 tokens again, which took 3 to 10 s through eight lossy hops. A stage whose range changed could not read even its own segments.
+  Wired backups now mirror segments, and a stage assembles them by layer from any node, which leaves 0 to 7 tokens. That sends each decoded row to a wired backup twice.
+  Laptops do not copy them, since their share of 5% did not even keep up with the pages.
+- **Timeouts.** A restore gave up after 2 s, on the assumption that computing is faster. A new chain has not timed its prefill, and over Wi-Fi it was far slower. A moved stream now gets 8 s.
+- **The lost node as a source.** Gossip still lists it, and its link ranks first. Sources that have answered now come first.
+
+A ready standby with four slots would often have served 3 s sooner than the six-slot one that was chosen. It was not preferred, since two streams would then wait for whole answers.
+
+Of the remaining 8 to 10 s, 4.5 are the links' silence timeout and 0.4 the commit and load. Restores took 1 to 4.5 s even on stages with local pages, in steps of about 1 s that were not explained.
+A profile of those seconds had 30% idle time, and 43% in the nodes' network threads.
+
+## Draining chains
+
+A draining chain is no input of the planner, so its streams failed when it lost a stage. A repair of its own would rarely fit beside its successor. Instead a standby of the streams' plan replaces the successor, whose
+streams can use it too, and the change is planned again. The first version waited 10 s, because the idle successor was judged to be in no hurry. If the successor has not activated, the draining chain simply becomes active again.
+
+## Retries
+
+A retry drafts from the output that its router or first stage recorded. That failed in two cases: a request stayed open for 9 s after its node lost power, and one node was often both.
+Open outputs are now visible, and a router copies them each second to the first stages of its own standbys. `retry-after-node-loss` regained 2.41 s of text in 0.18 s.
+
+## What standbys cost
+
+In three runs, the studio's nodes had received 0.75 to 0.88 GB of shards after 80 s, for a model of 0.42 GB of which they needed 0.30 GB to serve. Before the tunnel, the laptops' copies took 160 to 270 s.
+In one minute of six answers, before segments were copied, all nodes wrote 183 to 196 MB of pages, a fifth of it on laptops. The effect on decoding speed, and a takeover at real size, were not measured.
+
+## Scripted cases
+
+One run each, on two to four cores of that host.
+
+| Case | Result |
+| --- | --- |
+| `pause-command` | Memory free after 0.13 s; longest wait 2.6 s |
+| `change-under-answers` | Longest wait 1.4 s, first tokens included |
+| `large-packet-loss-during-copies` | Longest wait 15.5 s |
+| `repeated-lids`, `wireless-stages-leave` | [Failed](bugs/wireless-takeover-too-slow.md) |
+| `soak` | [Failed](bugs/soak-memory-growth.md) |
