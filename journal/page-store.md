@@ -67,3 +67,16 @@ Measured as CPU time by thread, with two real-size layers, one backup of each an
 | Six streams with [segments](resumed-streams.md), release build | 141.1 s | 1.00 s | 0.38 s | 1.0% |
 
 This leaves out the compute thread's own zeroing and copying of each page, and the kernel's writeback. `--disk 1KB` on nodes that have the model file turns the writes off, for a comparison.
+
+## Further measurements
+
+With the command in [the manual](../docs/cache.md#measurements):
+
+| Event | Result |
+| --- | --- |
+| A drain during a 25-minute answer (`synthetic:sparse`, slow links) | It completes |
+| A retry regains 240 tokens | 5.0 to 5.6 times faster |
+| Median first token with one slot free; none | 2.2 s; 1.6 to 2.8 s |
+
+On separate machines with eight real-size layers, the cold 30,000 tokens took 79 s. A follow-up took 2.4% of that after a power cut, 3.4% after a drain
+and 4.4% after the loss of a stage (one run each). Chat on six machines ran at 0.99, 1.03 and 1.04 times its rate without a disk budget; those answers were not checked.

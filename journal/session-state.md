@@ -44,12 +44,27 @@ backups, encryption and eviction needed no change. A restore tries the first, se
 A stored page lists only the layers that have KV: padding the others would have quadrupled it.
 Snapshots do not share a pool with pages, which would need compaction of blocks of two sizes that differ on each stage.
 
+With `testbed durability follow-ups --model synthetic:qwen,layers=4,experts=32` on three one-core hosts, 30,000 tokens took 218 s. A follow-up took 1.0% of that from memory, 1.3% after eviction,
+1.2 and 0.9% after restarts, 1.1% after a drain and 1.0% after the loss of a stage (one run; every answer equalled the reference).
+
 ## GLM-5.3-Flash
 
 It composes the delta rule with hyper-connections and sparse latent attention, which has no RoPE here. Its indexer keeps one key for four positions, through
 the pooling of DeepSeek V4. Unlike there, a row then attends to the positions of its pools and of its unfinished pool. The indexer expands pools to
 positions in place, so attention only had to learn that a selection's length depends on the position. No pool crosses a page boundary, so these layers have a state and no snapshot.
 We refuse a decay without a lower bound, and an indexer that drops the unfinished pool, whose first rows would attend to nothing. The prediction layer is not used.
+
+## Speed
+
+The engine's benchmark with `--layers-only --prefill 512`, on three cores of a busy VM, one run each. The layers have half their experts, so each gets twice its rows.
+
+| Shape | Decode, of the memory roofline: AVX-512; AVX2 | Prefill, of the arithmetic one |
+| --- | --- | --- |
+| Qwen3.5-397B | 83%; 83% | 51%; 48% |
+| GLM-5.3-Flash | 80%; 80% | 48%; 52% |
+| GLM-5.3, which has no state | 84%; 80% | 55%; 43% |
+
+Prefill misses its target of 60%, as it does without recurrent layers. We did not profile it.
 
 ## What the checks found
 
@@ -66,5 +81,8 @@ We refuse a decay without a lower bound, and an indexer that drops the unfinishe
 | llama.cpp 9222, F32 | a median divergence of 3e-9 |
 | GLM-5.3-Flash: Transformers; through the converter. llama.cpp 9222 cannot run it | 0.01 to 0.08%; 0.05% |
 | Three templates of each model, from `trl` and llama.cpp | every case of `compare_templates.py` |
+
+`testbed faults` with eight faults and the case `stored-pages` pass with both small presets. `killed-stage` failed in its one complete run with `recurrent`, on four cores: a stream that had moved
+paused again and moved to the other chain, which the case does not allow. All 134 answers were complete and equalled the reference.
 
 Not run: real weights and the real vocabulary, which the model cache refused.
