@@ -16,8 +16,10 @@ fn find_drafter(world: &World) -> Option<usize> {
 #[test]
 fn drafter_changes_no_plan_is_replaced_and_yields_to_a_standby() {
     for fault in FAULTS {
-        let mut world =
-            start_answer(1, &[WIRED_LINK, WIRED_LINK, WIRED_LINK, WIRELESS_LINK, WIRELESS_LINK].map(|link| (4, link)));
+        let mut world = start_answer(
+            1,
+            &[WIRED_LINK, WIRED_LINK, WIRED_LINK, WIRED_LINK, WIRELESS_LINK, WIRELESS_LINK].map(|link| (4, link)),
+        );
         let (epoch, stages) = (world.get_epoch(), world.list_stage_machines());
         let mut profile = ModelProfile::clone(&build_workload(0).profile);
         profile.layers.truncate(4);
@@ -32,6 +34,7 @@ fn drafter_changes_no_plan_is_replaced_and_yields_to_a_standby() {
         world.run_seconds(120);
         world.start_fault(fault, stages[1]);
         assert_takeover(&mut world);
+        world.wait_until(600, World::has_all_slots);
         assert_eq!(find_drafter(&world), None);
     }
 }
