@@ -56,7 +56,7 @@ The row with 1.75 was rejected for its first tokens. The variants were temporary
 
 ## On real processes
 
-`testbed speculation` with n-grams, Granite 1B and four one-core stages gave the table in [docs/workloads.md](../docs/workloads.md#speculative-decoding), and all 90 answers equalled the reference.
+`testbed speculation` with n-grams, Granite 1B and four one-core stages gave 1.89, 1.19 and 0.98 for one session's quotation, code edits and free chat, and 1.26, 0.95 and 0.98 for six (medians of three runs), and all 90 answers equalled the reference.
 The stages shared one memory bus with other programs, so idle time was not free. One session's free chat accepted 196 of 1,573 drafts and ran at 0.98, where the
 simulation expects a small gain. A higher `MIN_EXPECTED_SAVING` should help there, and was not tried. No dense model was measured.
 
@@ -70,21 +70,9 @@ So one session gains, and six sessions' code edits may have lost. The builds did
 - We expected direct verdicts to matter. Dropped works have the lowest priority anyway.
 - Queued speculative jobs trigger the larger share that was meant for a backlog of chunks. That was an accident; it helps first tokens, so it stays.
 
-## What is left
+## Later changes
 
-- The median first token is up to 8% later with three to six chats. The likely cause is that the same chats send more prompts and decode rows each second.
-- A saturated chain still puts drafts inside works, as before. With a drafter for every token, that gains nothing on the studio's shape and lengthens the p99 gap by 70%.
-  It is kept because real quotations gain from it. Decide again with a real drafter.
-- Both drafters answer at once. One that computes elsewhere also needs an input that makes the scheduler issue rows when drafts arrive.
-
-## A design for draft models, not built
-
-1. Control: the selection gets an optional second manifest. `model set` refuses it unless its token bytes equal the served model's, and names the first difference.
-2. Planner: the drafter is a one-stage chain of the draft model with the same slots and context, costed by `compute_stage_memory`, on a spare or else the stage with the most free memory. List it beside the chain and outside the chain's hash, so that its loss or move breaks nothing. Its KV is the main cost (49 kB a token for Granite): allow a shorter context, and no drafts beyond it.
-3. Drafter node: reuse `Executor` and `PrefixCache`. Messages: `Open{stream, scope, tokens, sampling}`, `Advance{stream, position, token}`, `Close`; replies `{stream, start_position, previous_token, drafts}`. It samples with the request's seed and position (shared Gumbel noise), without the grammar; confidence is its probability of the token. It runs ahead until the product of confidences is below 0.05, and rewinds on a mismatch. Prefill the prompt at admission, not at submission.
-4. First stage: `Scheduler::add_drafter` takes a factory; the `Drafter` is a deque that `record_token` pops or clears. Add `Scheduler::handle_drafts(stream, …, now)` to fill it and call `issue_rows`, and an `Output` for the three messages. The factory needs the stream id. A reply is dropped unless it continues the deque. Today's calibration scores only drafts that have arrived before their token.
-5. Prediction layers: the last stage returns drafts in `Completion`, into the same deque. They exist only after a trip, so it must draft several positions at once.
-6. Then refit `MIN_EXPECTED_SAVING` and `BLOCKING_WEIGHT` (drafting/costs.rs), charge the drafter in `simulate-chain`, and export acceptance by `Drafter::get_name`.
+[Draft models](draft-models.md) let nearly certain drafts overtake prompts, and keep their drafts out of a saturated chain's works.
 
 ## Tests
 

@@ -108,3 +108,13 @@ and the leader, which was no stage, 0.33 and 0.32%. The goal is 0.5%.
 No search of the planner fell into those windows. One takes up to 0.45 s on the leader, at least every 10 minutes and more often where estimates are noisy:
 over 11 minutes with all 14 nodes on two busy cores, **the leader took 0.78%**, and every other node under 0.3%. In the first minute, measuring speeds and
 links takes up to 0.8%, and 1.1% on the leader.
+
+## Real models on a chain
+
+```sh
+testbed bench --model MODEL.gguf --fleet fleets/four-desktops.toml --extra-budget 400M --bytes-per-token 5.5 \
+  --scenarios chat,decode-one,decode-all,prefill --tokens 900 --decode-tokens 64 --prefill-tokens 1024
+```
+
+On four stages of one core, each of six chats got 32 tokens/s from SmolLM2 and 23 to 27 from Granite, in three runs with 0.6 to 0.7 uncached prompt
+tokens per output token. Prefill reached 1,125 to 1,383 and 897 to 1,104 tokens/s.

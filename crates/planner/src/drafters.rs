@@ -15,6 +15,8 @@ use std::collections::BTreeMap;
 
 /// A drafter beside a stage gets only that stage's idle time, and takes it from speculative works.
 const SHARED_NODE_FACTOR: f64 = 4.0;
+/// Measured round trips swing by more than `MOVE_FACTOR`, and each move copies the model.
+const WIRELESS_ROUND_TRIP_SECONDS: f64 = 0.015;
 /// A drafter moves only to a node that is this many times better.
 const MOVE_FACTOR: f64 = 2.0;
 /// The cache holds at least this part of one context. Streams that do not fit get no drafts.
@@ -119,7 +121,10 @@ impl<'a> Context<'a> {
         search: impl Fn(&[Host<'a>]) -> Option<Vec<ChainLayout>>,
     ) -> Option<Vec<ChainLayout>> {
         let layouts = search(hosts)?;
-        let Some(DraftModel { profile, .. }) = &self.pool.draft else { return Some(layouts) };
+        let Some(DraftModel { profile, .. }) = self.pool.draft.as_ref().filter(|_| !self.is_failure_hypothetical)
+        else {
+            return Some(layouts);
+        };
         let drafters = predict_drafters(self.workload, self.pool, &layouts);
         if drafters.keys().any(|&drafter| list_nodes(&layouts).all(|node| node != drafter)) {
             return Some(layouts);
@@ -205,10 +210,9 @@ impl DrafterInputs<'_> {
         // Another page count empties the cache.
         let page_count =
             current_count.filter(|&count| count <= fitting_count && count > fitting_count / 2).unwrap_or(fitting_count);
-        let link = Some(node.get_downlink()).filter(|link| !link.is_wired() && self.pool.nodes.len() > 1);
         let seconds = estimate_draft_seconds(profile, &speed, f64::from(workload.context_tokens) / 4.0)
             * if chains.is_empty() { 1.0 } else { SHARED_NODE_FACTOR }
-            + link.map_or(0.0, |link| f64::from(link.round_trip_microseconds) * 1e-6);
+            + if node.get_downlink().is_wired() { 0.0 } else { WIRELESS_ROUND_TRIP_SECONDS };
         let move_factor = match current_count {
             Some(1..) => 1.0,
             Some(0) => MOVE_FACTOR,

@@ -43,11 +43,11 @@ impl<'a> SimulatedDrafter<'a> {
         Self { layout, scheduler, seeds: BTreeMap::new() }
     }
 
-    pub fn handle_command(&mut self, id: RequestId, command: DraftCommand) {
+    pub fn handle_command(&mut self, id: RequestId, command: DraftCommand) -> Option<(RequestId, DraftRun)> {
         if let DraftCommand::Open(stream) = &command {
             self.seeds.insert(id, stream.sampling.seed);
         }
-        self.scheduler.handle_command((0, id), command);
+        Some((id, self.scheduler.handle_command((0, id), command)?))
     }
 
     /// The counterpart of the product's `DraftExecutor::run_step`.

@@ -192,9 +192,9 @@ impl<'a> SimulatedStage<'a> {
                 Frame::Work(work) => self.queue.push_job(Job::new(*work, Vec::new(), arrival_time, wake_time)),
                 Frame::Verdict(verdict) => self.queue.apply_verdict(verdict, now),
                 Frame::Flush(slot) => self.flushing_slots.push(slot),
-                Frame::DraftCommand(id, command) => {
-                    self.drafter.as_mut().expect("commands go to the drafter").handle_command(id, command)
-                }
+                Frame::DraftCommand(id, command) => self
+                    .finished_drafts
+                    .extend(self.drafter.as_mut().and_then(|drafter| drafter.handle_command(id, command))),
                 Frame::Drafts(..) => unreachable!("drafts go to the scheduler"),
             }
         }

@@ -48,14 +48,18 @@ fn the_planner_predicts_chat_and_first_tokens_from_the_counted_traffic() {
     assert!(ratios.iter().all(|ratio| (ratio - 1.0).abs() <= 0.2), "predicted over simulated: {ratios:?}");
 }
 
+fn plan_twenty(arguments: &str) -> (Layout, ScheduleOptions) {
+    let fleet = concat!("--fleet=", env!("CARGO_MANIFEST_DIR"), "/../../fleets/twenty-machines.toml");
+    let options = Options::parse_from(["simulate-chain", fleet].into_iter().chain(arguments.split(' ')));
+    (options.layout.plan_layout().unwrap(), options.schedule)
+}
+
 /// With a draft model of `acceptance` percent and without one: the ratio of the rates, and the predicted over the first.
 fn compare_drafts(arguments: &str, draft: &str, acceptance: u8) -> (f64, f64) {
-    let fleet = concat!("--fleet=", env!("CARGO_MANIFEST_DIR"), "/../../fleets/twenty-machines.toml");
     let [(rate, predicted_rate), (plain_rate, _)] =
         [format!("{arguments} --draft={draft} --draft-acceptance={acceptance}"), arguments.into()].map(|arguments| {
-            let options = Options::parse_from(["simulate-chain", fleet].into_iter().chain(arguments.split(' ')));
-            let layout = options.layout.plan_layout().unwrap();
-            let run = simulate_chat(&layout, &options.schedule, 1).unwrap();
+            let (layout, schedule) = plan_twenty(&arguments);
+            let run = simulate_chat(&layout, &schedule, 1).unwrap();
             let rate = LoadSummary::from_records(&run.records, 1).tokens_per_session_second;
             (rate, layout.predict_tokens_per_second(run.traffic))
         });
@@ -81,15 +85,7 @@ fn only_stage_of_a_dense_model_waits_for_its_drafter_unless_that_is_slow_or_usel
 
 #[test]
 fn dropped_works_of_an_ended_answer_do_not_delay_the_next_first_token() {
-    let fleet = concat!("--fleet=", env!("CARGO_MANIFEST_DIR"), "/../../fleets/twenty-machines.toml");
-    let options = Options::parse_from([
-        "simulate-chain",
-        fleet,
-        "--model=synthetic:studio",
-        "--draft=synthetic:micro,layers=1",
-        "--draft-acceptance=99",
-    ]);
-    let layout = options.layout.plan_layout().unwrap();
+    let (layout, _) = plan_twenty("--model=synthetic:studio --draft=synthetic:micro,layers=1 --draft-acceptance=99");
     let mut ring = ring::Ring::new(&layout, 0);
     let [first_seconds, second_seconds] = [1, 2].map(|id| {
         let (start_seconds, mut token_seconds) = (ring.get_elapsed_seconds(), None);
@@ -104,4 +100,17 @@ fn dropped_works_of_an_ended_answer_do_not_delay_the_next_first_token() {
         }
     });
     assert!(second_seconds < 1.1 * first_seconds, "{second_seconds} s after {first_seconds} s");
+}
+
+#[test]
+fn stream_that_exceeds_the_cache_of_the_drafter_does_not_wait_for_it() {
+    let mut layout =
+        plan_twenty("--model=synthetic:dense,layers=48 --stages=slow-0=48 --context=8192 --draft=synthetic:micro").0;
+    layout.draft.as_mut().unwrap().page_count = 1;
+    let measure_seconds =
+        |layout: &Layout| simulate_burst(layout, 1, (4000, 100), 0).unwrap().records[0].list_gaps().sum::<f64>();
+    let seconds = measure_seconds(&layout);
+    layout.draft = None;
+    let plain_seconds = measure_seconds(&layout);
+    assert!(seconds < 1.03 * plain_seconds, "{seconds} s, against {plain_seconds} s");
 }

@@ -76,7 +76,7 @@ fn describe_problem(
     let live_members = members.iter().filter(|(_, member)| member.state != MemberState::Dead);
     for (id, member) in live_members.clone() {
         if let Some(DrafterOutcome::Failed(reason)) = member.facts.find_drafter_outcome(draft.hash) {
-            return Some(format!("{} cannot load it: {reason}", names.get_name(id)));
+            return Some(format!("{} cannot run it: {reason}", names.get_name(id)));
         }
     }
     let has_source = |key| live_members.clone().any(|(_, member)| member.facts.can_send_shard(draft.hash, key));

@@ -12,11 +12,12 @@ use layerpool_model::ModelHeader;
 use layerpool_pipeline::StageResources;
 use layerpool_planner::{compute_drafter_memory, get_usable_bytes};
 use layerpool_store::Priority;
-use layerpool_types::{ContentHash, DraftModel, DrafterOutcome, ModelProfile, NodeId, ShardKey, ShardSet};
+use layerpool_types::{ChainPhase, ContentHash, DraftModel, DrafterOutcome, ModelProfile, NodeId, ShardKey, ShardSet};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 /// A failure keeps the draft model off this node for this long.
 const FAILURE_PERIOD: Duration = Duration::from_secs(120);
+const LINK_TIMEOUT_SECONDS: u32 = 20;
 
 /// The draft model that `node` should have, and its page count.
 pub fn find_assignment(view: &ControlView, node: NodeId) -> Option<(DraftModel, u32)> {
@@ -43,10 +44,12 @@ impl Worker {
                 Err(error) = self.run_assignment(&draft, page_count) => error,
                 _ = views.wait_for(|view| find_assignment(view, id) != assignment) => continue,
             };
-            tracing::warn!("cannot load the draft model: {error:#}");
+            tracing::warn!("cannot run the draft model: {error:#}");
             if !is_corrupt_shard(&error) {
                 let _outcome = self.publish_outcome(draft.hash, DrafterOutcome::Failed(format!("{error:#}")));
-                tokio::time::sleep(FAILURE_PERIOD).await;
+                let has_other_model =
+                    |view: &Arc<_>| find_assignment(view, id).is_some_and(|(other, _)| other.hash != draft.hash);
+                _ = tokio::time::timeout(FAILURE_PERIOD, views.wait_for(has_other_model)).await.is_ok();
             }
         }
     }
@@ -96,9 +99,23 @@ impl Worker {
             let model = StageModel::new(&header, 0..header.config.layer_count as u32, shards, page_count)?;
             Ok(StageResources { model, reservation })
         });
-        let _drafter = self.host.drafts.start_drafter((model, profile), page_count, resources.await?);
+        let drafter = self.host.drafts.start_drafter((model, profile), page_count, resources.await?);
         let _outcome = self.publish_outcome(model, DrafterOutcome::Loaded);
-        std::future::pending().await
+        let mut unlinked_seconds = 0;
+        while unlinked_seconds < LINK_TIMEOUT_SECONDS {
+            self.context.transport.get_clock().sleep_until_tick(Duration::from_secs(1)).await;
+            unlinked_seconds =
+                if self.expects_drafter_link() && !drafter.has_link() { unlinked_seconds + 1 } else { 0 };
+        }
+        anyhow::bail!("no chain has reached it for {LINK_TIMEOUT_SECONDS} s: run `layerpool doctor`")
+    }
+
+    /// Whether this node drafts for a serving chain, and a leader could assign that to another.
+    fn expects_drafter_link(&self) -> bool {
+        let view = self.context.get_view();
+        let mut chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
+        let assignment = view.drafters.get(&self.context.get_id()).filter(|_| view.leader.is_some());
+        assignment.is_some_and(|assignment| chains.any(|chain| assignment.chains.contains(&chain.id)))
     }
 
     fn publish_outcome(&self, model: ContentHash, outcome: DrafterOutcome) -> PublishedOutcome<'_> {

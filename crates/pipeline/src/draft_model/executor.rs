@@ -90,7 +90,9 @@ impl DraftExecutor {
         if let Some(stream) = self.streams.get_mut(&id) {
             output_tokens.iter().for_each(|&token| stream.sampler.accept_token(token));
         }
-        self.scheduler.handle_command(id, command);
+        if let Some(run) = self.scheduler.handle_command(id, command) {
+            _ = self.links[&id.0].send((id.1, run));
+        }
     }
 
     fn run_layer(&mut self, pool: &mut ComputePool, step: &DraftStep) -> Result<(), EngineError> {

@@ -61,6 +61,13 @@ impl DraftHost {
     }
 }
 
+impl RunningDrafter<'_> {
+    pub fn has_link(&self) -> bool {
+        // The listener holds one receiver, and each link another.
+        self.0.loaded_model.receiver_count() > 1
+    }
+}
+
 impl Drop for RunningDrafter<'_> {
     fn drop(&mut self) {
         self.0.loaded_model.send_replace(None);

@@ -124,7 +124,8 @@ impl DraftScheduler {
         }
     }
 
-    pub fn handle_command(&mut self, id: DraftStreamId, command: DraftCommand) {
+    /// Returns an empty run for the first stage, if the stream waits for pages.
+    pub fn handle_command(&mut self, id: DraftStreamId, command: DraftCommand) -> Option<DraftRun> {
         match command {
             DraftCommand::Open(stream) if !stream.tokens.is_empty() => {
                 let DraftStream { cache_scope, tokens, end_position, stop_tokens, demand, .. } = *stream;
@@ -143,7 +144,7 @@ impl DraftScheduler {
                 self.streams.insert(id, stream);
             }
             DraftCommand::Advance(tokens, demand) => {
-                let Some(stream) = self.streams.get_mut(&id) else { return };
+                let stream = self.streams.get_mut(&id)?;
                 stream.demand = demand;
                 tokens.into_iter().for_each(|token| stream.accept_token(token));
                 stream.confirm_tokens(&mut self.cache);
@@ -151,6 +152,7 @@ impl DraftScheduler {
             DraftCommand::Open(_) | DraftCommand::Close => self.remove_stream(id),
         }
         self.assign_pages();
+        self.streams.get(&id).filter(|stream| !stream.has_pages).map(|_| DraftRun::default())
     }
 
     pub fn clear_cache(&mut self) {

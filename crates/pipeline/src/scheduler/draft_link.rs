@@ -15,9 +15,13 @@ impl Scheduler {
         self.advance_sessions(now);
     }
 
+    /// An empty `run` says that the drafter has no room for the stream, which then does not wait for drafts.
     pub fn handle_model_drafts(&mut self, id: RequestId, run: DraftRun, now: Instant) {
         let slot = self.list_sessions().find_map(|(slot, session)| (session.stream.id == id).then_some(slot));
         if let Some(slot) = slot {
+            if let Some(session) = self.slots[slot].as_mut().filter(|_| run.drafts.is_empty()) {
+                session.draft_wait = Default::default();
+            }
             self.handle_drafts(slot as u32, DrafterKind::DraftModel, run, now);
         }
     }

@@ -32,9 +32,16 @@ fn drafter_changes_no_plan_is_replaced_and_yields_to_a_standby() {
         world.wait_until(30, |world| find_drafter(world).is_some_and(|other| other != drafter));
         assert!(world.is_answer_running() && world.streams.move_count == 0);
         world.run_seconds(120);
+        let drafter = find_drafter(&world).unwrap();
         world.start_fault(fault, stages[1]);
         assert_takeover(&mut world);
-        world.wait_until(600, World::has_all_slots);
-        assert_eq!(find_drafter(&world), None);
+        assert_eq!(find_drafter(&world), Some(drafter), "three machines hold the model");
+
+        world.answer_start_time = None;
+        world.run_seconds(600);
+        world.start_fault(fault, stages[2]);
+        world.wait_until(600, |world| world.list_stage_machines().contains(&drafter));
+        assert_eq!(find_drafter(&world), None, "{fault:?}: {}", world.describe_plans());
+        world.wait_until(600, |world| world.list_chain_ids().into_iter().all(|id| world.is_chain_linked(id)));
     }
 }

@@ -5,7 +5,7 @@ use layerpool_types::DrafterKind;
 use serde::{Deserialize, Serialize};
 
 /// Consecutive drafts from `start_position` on, which assume `previous_token` at the position before it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DraftRun {
     pub start_position: u32,
     pub previous_token: u32,

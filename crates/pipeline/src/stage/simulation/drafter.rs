@@ -74,8 +74,8 @@ impl Drafter {
         };
         if let Some((id, mut run)) = run.filter(|_| random.random_bool(0.95)) {
             match random.random_range(0..60) {
-                0 => run.drafts[0].token = u32::MAX,
-                1 => run.drafts[0].confidence = f32::NAN,
+                0 => run.drafts.iter_mut().for_each(|draft| draft.token = u32::MAX),
+                1 => run.drafts.iter_mut().for_each(|draft| draft.confidence = f32::NAN),
                 _ => {}
             }
             scheduler.handle_model_drafts(id, run, now);
@@ -142,7 +142,9 @@ fn drafts_equal_the_reference_after_rewinds_evictions_and_reuse() {
             .into_iter()
             .for_each(|(id, command)| drafter.executor.handle_task(DraftTask::HandleCommand((0, id), command)));
         drafter.executor.run_step(&mut fixture.pool, 0.0);
-        while let Ok((id, run)) = drafter.new_runs.try_recv() {
+        for (id, run) in
+            std::iter::from_fn(|| drafter.new_runs.try_recv().ok()).filter(|(_, run)| !run.drafts.is_empty())
+        {
             let (tokens, drafts) = streams.get_mut(&id).unwrap();
             let request = GenerationRequest::new(tokens.iter().chain(&*drafts).copied().collect(), 1);
             assert_eq!(run.start_position as usize, request.prompt.len());
