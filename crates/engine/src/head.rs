@@ -12,9 +12,14 @@ use layerpool_model::ModelConfig;
 const MAX_LOGIT_ROWS: usize = 12;
 
 pub(crate) struct Head {
+    pub input: HeadInput,
+    output: Matrix,
+}
+
+/// What precedes the output matrix. A prediction layer has its own.
+pub(crate) struct HeadInput {
     streams: Streams,
     pub norm: Vector,
-    output: Matrix,
 }
 
 /// How the head combines the residual streams.
@@ -24,32 +29,14 @@ enum Streams {
     Weighted(StreamMixer),
 }
 
-impl Head {
-    pub fn new(config: &ModelConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
+impl HeadInput {
+    pub fn new(config: &ModelConfig, layout: &ShardLayout, norm_name: &str) -> Result<Self, EngineError> {
         let streams = match (StreamMixer::new(config, layout, "output_hc")?, config.hyper_connections) {
             (Some(mixer), _) => Streams::Weighted(mixer),
             (None, Some(connections)) => Streams::Averaged { stream_count: connections.stream_count },
             (None, None) => Streams::Single,
         };
-        Ok(Self {
-            streams,
-            norm: layout.require_vector("output_norm.weight")?,
-            output: layout.require_matrix("output.weight")?,
-        })
-    }
-
-    fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> (InputRows<'a>, Rows<'a, f32>) {
-        let input = InputRows::take_from_arena(arena, row_count, self.norm.length);
-        (input, arena.take_rows(row_count, self.output.shape.get_row_count()))
-    }
-
-    pub fn count_scratch_bytes(&self) -> usize {
-        let stream_bytes = Arena::measure_bytes(|arena| match &self.streams {
-            Streams::Single => {}
-            Streams::Averaged { .. } => _ = arena.take_rows::<f32>(MAX_LOGIT_ROWS, self.norm.length),
-            Streams::Weighted(mixer) => _ = mixer.take_buffers(arena, MAX_LOGIT_ROWS),
-        });
-        stream_bytes + Arena::measure_bytes(|arena| self.take_buffers(arena, MAX_LOGIT_ROWS))
+        Ok(Self { streams, norm: layout.require_vector(norm_name)? })
     }
 
     /// `None` if each of `rows` starts with its only stream.
@@ -72,22 +59,45 @@ impl Head {
             Streams::Weighted(ref mixer) => Some(mixer.sum_rows(pool, weights, arena, rows)),
         }
     }
+}
 
-    /// `norm` is that of `self`, or a prediction layer's.
+impl Head {
+    pub fn new(config: &ModelConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
+        Ok(Self {
+            input: HeadInput::new(config, layout, "output_norm.weight")?,
+            output: layout.require_matrix("output.weight")?,
+        })
+    }
+
+    fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> (InputRows<'a>, Rows<'a, f32>) {
+        let input = InputRows::take_from_arena(arena, row_count, self.input.norm.length);
+        (input, arena.take_rows(row_count, self.output.shape.get_row_count()))
+    }
+
+    pub fn count_scratch_bytes(&self) -> usize {
+        let stream_bytes = Arena::measure_bytes(|arena| match &self.input.streams {
+            Streams::Single => {}
+            Streams::Averaged { .. } => _ = arena.take_rows::<f32>(MAX_LOGIT_ROWS, self.input.norm.length),
+            Streams::Weighted(mixer) => _ = mixer.take_buffers(arena, MAX_LOGIT_ROWS),
+        });
+        stream_bytes + Arena::measure_bytes(|arena| self.take_buffers(arena, MAX_LOGIT_ROWS))
+    }
+
+    /// `head_input` is that of `self` or of a prediction layer, and `input_weights` is its shard.
     pub fn compute_logits(
         &self,
         pool: &mut ComputePool,
         config: &ModelConfig,
-        (weights, norm): (&[u8], &[f32]),
+        (weights, head_input, input_weights): (&[u8], &HeadInput, &[u8]),
         mut arena: Arena,
         rows: &[&[f32]],
         mut receive_logits: impl FnMut(usize, &[f32]),
     ) {
-        let isa = pool.get_isa();
+        let (isa, norm) = (pool.get_isa(), head_input.norm.get_values(input_weights));
         for (pass_index, rows) in rows.chunks(MAX_LOGIT_ROWS).enumerate() {
             let arena = &mut arena.open_scope();
             let (mut input, mut logits) = self.take_buffers(arena, rows.len());
-            let combined = self.combine_streams(pool, weights, arena, rows);
+            let combined = head_input.combine_streams(pool, input_weights, arena, rows);
             pool.map_rows(rows.len(), &mut input, |row_index, mut row| {
                 row.store_normalized(
                     isa,

@@ -102,9 +102,11 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
     sizes.include_head(&Head::new(config, &head_layout)?);
     let profile_prediction = |layout: ShardLayout| {
         let (layer, size) = (Layer::new(config, &layout)?, &mut sizes.0[0]);
-        size.arena_bytes = size.arena_bytes.max(PredictionWeights::new(&layout)?.count_arena_bytes(config, &layer)?)
-            + PredictionWeights::count_row_values(config) * size_of::<f32>();
-        Ok::<_, EngineError>(add_attention_costs(profile_weights(header, &layout), config, &geometry, layer.cache_kind))
+        size.arena_bytes =
+            size.arena_bytes.max(PredictionWeights::new(config, &layout)?.count_arena_bytes(config, &layer)?)
+                + PredictionWeights::count_row_values(config) * size_of::<f32>();
+        let profile = add_state_costs(profile_weights(header, &layout), config, config.layer_count);
+        Ok::<_, EngineError>(add_attention_costs(profile, config, &geometry, layer.cache_kind))
     };
     let prediction = prediction.map(profile_prediction).transpose()?;
     let head_arena_bytes = sizes.0[0].arena_bytes - arena_bytes;

@@ -188,7 +188,7 @@ impl StageModel {
             ensure_argument!(row.len() == row_width, "a row has {} values; expected row_width {row_width}", row.len());
         }
         let arena = self.workspaces[0].open_arena();
-        let weights = (&shard.weights[..], head.norm.get_values(&shard.weights));
+        let weights = (&shard.weights[..], &head.input, &shard.weights[..]);
         head.compute_logits(pool, &self.layers.config, weights, arena, rows, receive_logits);
         Ok(())
     }

@@ -218,6 +218,16 @@ impl StateCache {
         self.layers.get(layer_index).cloned().unwrap_or_default()
     }
 
+    pub fn copy_state(&mut self, source_index: u32, destination_index: u32) {
+        assert_ne!(source_index, destination_index);
+        for LayerStates { states, .. } in &self.layers {
+            // SAFETY: the two states differ, and the caller copies none that a background layer uses.
+            unsafe {
+                (&mut *states.locate_buffer(destination_index)).copy_from_slice(&*states.locate_buffer(source_index))
+            };
+        }
+    }
+
     /// The snapshot `index` in one layer. `part` counts the stage's layers that have snapshots.
     fn locate_snapshot(&self, index: u32, part: usize, buffer_bytes: usize) -> Result<*mut [u8], EngineError> {
         let layer = self.layers.iter().filter(|layer| layer.snapshots.buffer_bytes > 0).nth(part);

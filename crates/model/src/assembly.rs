@@ -147,10 +147,10 @@ fn take_prediction_layer(
     let prefix = qualify_name(key, "");
     let mut tensors = StoredTensors::from_iter(tensors.extract_if(.., |name, _| name.starts_with(&prefix)));
     tensors.first_key_value()?;
-    if config.hyper_connections.is_some() {
+    if config.hyper_connections.is_some() && !architecture.has_stream_head {
         report_unused_prediction_layer(&ModelError::refuse_feature(
             "prediction layer",
-            "with several residual streams",
+            "after averaged residual streams",
         ));
         return None;
     }

@@ -64,3 +64,10 @@ pub fn add_compressed_attention(properties: &Properties, config: &mut ModelConfi
     });
     Ok(())
 }
+
+impl CompressedAttentionConfig {
+    /// The prediction layer has only the window.
+    pub fn get_pool_size(&self, layer: usize) -> usize {
+        self.pool_sizes.get(layer).copied().unwrap_or(0)
+    }
+}

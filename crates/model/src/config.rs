@@ -38,6 +38,9 @@
 //! one layer as above, which does not attend to position 0
 //! logits = output(norm(x, nextn.shared_head_norm))
 //! ```
+//!
+//! With several streams, `h` is each stream without the final norm, `nextn.e_proj` and `nextn.h_proj` are the halves of
+//! the projection, and the layer has its own `output_hc_*`.
 
 use layerpool_types::ShardKey;
 use serde::{Deserialize, Serialize};
@@ -153,7 +156,7 @@ impl ModelConfig {
 
     pub fn get_cache_kind(&self, layer: usize) -> CacheKind {
         if let Some(attention) = &self.compressed_attention {
-            return match attention.pool_sizes[layer] {
+            return match attention.get_pool_size(layer) {
                 0 => CacheKind::Windowed { position_count: attention.window_positions },
                 pool_size => CacheKind::Pooled { pool_size },
             };

@@ -41,7 +41,13 @@ pub fn list_tensors(architecture: &Architecture, config: &ModelConfig, key: Shar
             for stem in ["nextn.enorm", "nextn.hnorm", "nextn.shared_head_norm"] {
                 list.add_weight(stem, &[config.hidden_size]);
             }
-            list.add_weight("nextn.eh_proj", &[2 * config.hidden_size, config.hidden_size]);
+            if let Some(connections) = config.hyper_connections {
+                list.add_weight("nextn.e_proj", &[config.hidden_size; 2]);
+                list.add_weight("nextn.h_proj", &[config.hidden_size; 2]);
+                list.add_stream_weights(config, "output_hc", &[connections.stream_count]);
+            } else {
+                list.add_weight("nextn.eh_proj", &[2 * config.hidden_size, config.hidden_size]);
+            }
         }
         ShardKey::Layer(layer) => {
             list.add_weight("attn_norm", &[config.hidden_size]);
@@ -153,7 +159,7 @@ impl TensorList {
         let &ModelConfig { hidden_size, head_count, key_size, .. } = config;
         let &CompressedAttentionConfig { query_rank, output_group_count, index_head_count, index_key_size, .. } =
             attention;
-        let (output_width, pool_size) = (output_group_count * attention.output_rank, attention.pool_sizes[layer]);
+        let (output_width, pool_size) = (output_group_count * attention.output_rank, attention.get_pool_size(layer));
         self.add_weight("attn_q_a", &[hidden_size, query_rank]);
         self.add_weight("attn_q_a_norm", &[query_rank]);
         self.add_weight("attn_q_b", &[query_rank, head_count * key_size]);

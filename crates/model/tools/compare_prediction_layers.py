@@ -5,6 +5,7 @@ Exits with status 1 if any case differs.
 """
 
 import argparse
+import copy
 import json
 import sys
 import tempfile
@@ -39,6 +40,7 @@ ALL_EXPERTS = {"num_experts": 16, "num_experts_per_tok": 16, "n_group": 1, "topk
 # A list has an entry for the prediction layer too.
 CASES: dict[str, Json] = {
     "deepseek_v3": MODELS["deepseek_v3"],
+    "deepseek_v4": {**MODELS["deepseek_v4"], "n_routed_experts": 16, "compress_ratios": [0, 4, 128, 4, 0]},
     "glm4_moe": MODELS["glm4_moe"],
     "glm_moe_dsa": {**GLM_DSA, "index_topk": 120, "indexer_types": ["full", "shared", "shared", "shared", "full"]},
     "qwen3_5_moe_text": {
@@ -54,7 +56,11 @@ def build_model(model_type: str, settings: Json) -> Any:
     model = transformers.AutoModelForCausalLM.from_config(config)
     layer, size, create_norm = model.model.layers[-1], config.hidden_size, type(model.model.norm)
     layer.enorm, layer.hnorm = create_norm(size), create_norm(size)
-    layer.eh_proj = torch.nn.Linear(2 * size, size, bias=False)
+    if model_type == "deepseek_v4":
+        layer.e_proj, layer.h_proj = (torch.nn.Linear(size, size, bias=False) for _ in range(2))
+        layer.own_head = type(model.model.hc_head)(config)
+    else:
+        layer.eh_proj = torch.nn.Linear(2 * size, size, bias=False)
     layer.shared_head = torch.nn.ModuleDict({"norm": create_norm(size)})
     return model
 
@@ -83,6 +89,36 @@ def rename_like_qwen(directory: Path) -> None:
         tensors[f"mtp.{stems.get(stem, 'layers.0.' + stem)}.{suffix}"] = tensors.pop(name)
     path.unlink()
     safetensors.torch.save_file(tensors, path)
+
+
+def rename_like_deepseek_v4(directory: Path) -> None:
+    path, prefix = directory / "model.safetensors", f"layers.{LAYER_COUNT}."
+    tensors = safetensors.torch.load(path.read_bytes())
+    for name in [name for name in tensors if prefix in name]:
+        suffix = name.split(prefix)[1].removeprefix("shared_head.").replace("own_head.hc_", "hc_head_")
+        tensors[f"mtp.0.{suffix}"] = tensors.pop(name)
+    path.unlink()
+    safetensors.torch.save_file(tensors, path)
+
+
+class StreamPredictor:
+    """DeepSeek V4's prediction layer, which `MtpModel` lacks: Transformers' modules, connected as in llama.cpp."""
+
+    def __init__(self, model: Any) -> None:
+        """Takes the last layer out of `model`, which then returns its residual streams."""
+        model.model.norm = model.model.hc_head = torch.nn.Identity()
+        self.decoder, self.output = copy.deepcopy(model.model), model.lm_head
+        del model.model.layers[LAYER_COUNT:], self.decoder.layers[:LAYER_COUNT]
+        self.layer = self.decoder.layers[0]
+
+    def forward_layer(self, _index: int, states: Any, _positions: Any, _cache: None, input_ids: Any) -> Any:
+        embedded = self.layer.e_proj(self.layer.enorm(self.decoder.embed_tokens(input_ids)))
+        streams = embedded[:, :, None] + self.layer.h_proj(self.layer.hnorm(states))
+        with self.layer.register_forward_pre_hook(lambda _module, _inputs: (streams,)):
+            return self.decoder(input_ids, use_cache=False).last_hidden_state
+
+    def shared_head(self, states: Any) -> Any:
+        return self.output(self.layer.shared_head.norm(self.layer.own_head(states[None])))[0]
 
 
 def load_models(directory: Path) -> tuple[Any, Any]:
@@ -117,11 +153,18 @@ def compare_case(model_type: str, directory: Path, converter_path: Path | None) 
         settings["rope_parameters"] |= {"rope_theta": 10000.0, "original_max_position_embeddings": 128}
     model = build_model(model_type, settings)
     for name, tensor in model.state_dict().items():
+        if name.endswith(".tid2eid"):
+            tensor.random_(settings["n_routed_experts"])
+            continue
         # Norms differ strongly, so that applying a wrong one shows.
         deviation = 1.28 / tensor.shape[-1] ** 0.5 if tensor.dim() > 1 else 0.3 if "norm" in name else 0.08
-        tensor.normal_(float("norm" in name), deviation)
+        tensor.normal_(float("norm" in name or name.endswith("scale")), deviation)
     save_model(model, directory)
-    model, predictor = load_models(directory)
+    if model_type == "deepseek_v4":
+        rename_like_deepseek_v4(directory)
+        predictor = StreamPredictor(model.eval())
+    else:
+        model, predictor = load_models(directory)
     if model_type.startswith("qwen"):
         rename_like_qwen(directory)
     tokens = torch.randint(256, (1, TOKEN_COUNT))

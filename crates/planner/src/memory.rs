@@ -54,9 +54,13 @@ pub fn compute_prediction_memory(
     let (layer, session_count) = (profile.prediction.as_ref()?, count_max_sessions(slot_count));
     let page_count = count_pages(slot_count, context_tokens) + DRAFT_PAGE_COUNT * session_count;
     let row_bytes = u64::from(ROWS_PER_SESSION * session_count) * profile.activation_bytes_per_token;
+    // Drafts extend a copy of the session's state.
+    let state_bytes = u64::from(2 * session_count) * layer.state_bytes;
     Some(StageMemory {
         weight_bytes: layer.resident_bytes + if first_layer == 0 { 0 } else { profile.embedding.resident_bytes },
-        cache_bytes: u64::from(page_count) * u64::from(PAGE_TOKENS) * layer.kv_bytes_per_token + row_bytes,
+        cache_bytes: u64::from(page_count) * u64::from(PAGE_TOKENS) * layer.kv_bytes_per_token
+            + state_bytes
+            + row_bytes,
         scratch_bytes: 0,
     })
 }

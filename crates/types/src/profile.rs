@@ -116,6 +116,10 @@ impl ModelProfile {
         self.layers.iter().any(|layer| layer.state_bytes > 0)
     }
 
+    pub fn has_prediction_pages(&self) -> bool {
+        self.prediction.as_ref().is_some_and(|layer| layer.kv_bytes_per_token > 0)
+    }
+
     /// The page store's numbers for the KV of `layers`. It counts only the layers that have KV.
     pub fn locate_page_layers(&self, layers: Range<u32>) -> Range<u32> {
         self.rank_layers(layers, 0, |layer| layer.kv_bytes_per_token > 0)

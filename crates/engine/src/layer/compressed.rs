@@ -60,7 +60,7 @@ fn create_histories(
     layer: usize,
 ) -> (RowHistory, [Option<KeyPools>; 2], StateSize) {
     let (mut size, pool_size, earlier_count) =
-        (StateSize::default(), config.pool_sizes[layer], config.window_positions - 1);
+        (StateSize::default(), config.get_pool_size(layer), config.window_positions - 1);
     let pools = [(pool_size > 0, geometry.key_width), (pool_size == INDEXED_POOL_SIZE, config.index_key_size)].map(
         |(is_present, width)| {
             is_present.then(|| KeyPools::new(&mut size, width, pool_size, pool_size == INDEXED_POOL_SIZE))
@@ -82,7 +82,7 @@ impl CompressedAttention {
     ) -> Result<Self, EngineError> {
         let (window, [key_history, index_history], _) =
             create_histories(config, &KvGeometry::from_config(model)?, layer);
-        let pool_size = config.pool_sizes[layer];
+        let pool_size = config.get_pool_size(layer);
         let create_compressor = |stem, history| Compressor::new(layout, stem, history);
         let create_indexer = |history| {
             let selector = Selector::new(layout, config.selected_count, pool_size)?;
@@ -158,6 +158,10 @@ impl CompressedAttention {
             Rotation::new(isa, &self.rope, rows[row].position as usize).rotate_end(key);
             store_record(isa, geometry.shape, key, record);
         });
+        if context.only_stores {
+            let records = buffers.records.as_slice();
+            return self.window.extend_sequences(&mut context.cache.states, context.batch, records, |_| {});
+        }
         if let Some(compressor) = &self.compressor {
             let keys = compressor.compute_keys(context, arena.open_scope(), &self.rope, input);
             context.cache.attention.store_rows(context.pool, rows, &keys, &keys);

@@ -1,21 +1,27 @@
 //! A model's own prediction layer, which drafts tokens on the last stage. See `journal/prediction-layers.md`.
 //!
 //! Its key and value for a position depend only on the tokens up to that position, so they share the other layers' page
-//! tables. Drafts write only to further pages, which belong to one session each.
+//! tables. Drafts write only to further pages, which belong to one session each. A layer with a sliding window
+//! instead has two states for each session: one for the model's rows, and a copy for the drafts.
 
 use super::StageModel;
 use crate::arena::Arena;
 use crate::error::ensure_argument;
+use crate::head::HeadInput;
 use crate::kv_cache::{KvCache, KvGeometry};
 use crate::layer::Layer;
 use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::product::{InputRows, multiply_matrices};
 use crate::rows::Rows;
+use crate::state_cache::StateCache;
 use crate::workspace::StageLayers;
 use crate::{ComputePool, EngineError, LoadedShard, PageAccess, Segment};
-use layerpool_kernels::{apply_rms_norm, normalize_heads};
-use layerpool_model::ModelConfig;
-use layerpool_types::{DRAFT_PAGE_COUNT, INTERLEAVED_ROWS, PAGE_TOKENS, ShardKey};
+use layerpool_kernels::{add_scaled, apply_rms_norm, normalize_heads};
+use layerpool_model::{CacheKind, ModelConfig};
+use layerpool_types::{
+    DRAFT_PAGE_COUNT, INTERLEAVED_ROWS, MAX_TENTATIVE_ROWS, PAGE_TOKENS, ShardKey, StateAccess, StateCapacity,
+};
+use std::ops::Range;
 use std::sync::Arc;
 
 /// The first workspace of every model holds this many rows.
@@ -25,14 +31,40 @@ const MAX_ROWS: usize = INTERLEAVED_ROWS;
 pub(crate) struct PredictionWeights {
     embedding_norm: Vector,
     state_norm: Vector,
+    /// Reads the embedding too, unless that has its own matrix.
     projection: Matrix,
-    output_norm: Vector,
+    /// With several residual streams. Its output is added to each.
+    embedding_projection: Option<Matrix>,
+    head_input: HeadInput,
+}
+
+/// A session's sliding window. No snapshot has it, so it starts empty after a cached prefix.
+#[derive(Clone, Default)]
+struct Window {
+    /// The layer counts positions from here, which RoPE permits.
+    origin: u32,
+    valid_starts: Range<u32>,
+}
+
+impl Window {
+    /// Returns the origin, which follows the first of `positions` if those do not continue the window.
+    fn add_positions(&mut self, positions: Range<u32>, has_previous_row: bool) -> u32 {
+        let is_new_session = !has_previous_row && positions.start.is_multiple_of(PAGE_TOKENS);
+        if is_new_session || !self.valid_starts.contains(&positions.start) {
+            (self.origin, self.valid_starts.start) = (positions.start + 1, positions.start + 1);
+        }
+        self.valid_starts =
+            self.valid_starts.start.max(positions.end.saturating_sub(MAX_TENTATIVE_ROWS))..positions.end + 1;
+        self.origin
+    }
 }
 
 pub(super) struct PredictionLayer {
     weights: PredictionWeights,
     stage: StageLayers,
     pub cache: KvCache,
+    /// One for each session, or none if the layer has pages.
+    windows: Vec<Window>,
     /// `MAX_ROWS` rows of activations.
     rows: Vec<f32>,
 }
@@ -44,6 +76,7 @@ pub struct DraftState {
     position: u32,
     depth: usize,
     page_table: Vec<u32>,
+    state_index: u32,
 }
 
 impl DraftState {
@@ -64,23 +97,63 @@ struct Input<'a> {
 }
 
 impl PredictionWeights {
-    pub fn new(layout: &ShardLayout) -> Result<Self, EngineError> {
+    pub fn new(config: &ModelConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
         Ok(Self {
             embedding_norm: layout.require_vector("nextn.enorm.weight")?,
             state_norm: layout.require_vector("nextn.hnorm.weight")?,
-            projection: layout.require_matrix("nextn.eh_proj.weight")?,
-            output_norm: layout.require_vector("nextn.shared_head_norm.weight")?,
+            projection: layout
+                .require_matrix("nextn.eh_proj.weight")
+                .or_else(|_| layout.require_matrix("nextn.h_proj.weight"))?,
+            embedding_projection: layout.find_matrix("nextn.e_proj.weight"),
+            head_input: HeadInput::new(config, layout, "nextn.shared_head_norm.weight")?,
         })
     }
 
     fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> (InputRows<'a>, Rows<'a, f32>) {
-        let hidden_size = self.state_norm.length;
-        (InputRows::take_from_arena(arena, row_count, 2 * hidden_size), arena.take_rows(row_count, hidden_size))
+        let input = InputRows::take_from_arena(arena, row_count, self.projection.shape.get_column_count());
+        (input, arena.take_rows(row_count, self.state_norm.length))
+    }
+
+    /// Replaces the embeddings in `rows` with the layer's input streams. `matrix` is the `embedding_projection`.
+    fn project_streams(
+        &self,
+        pool: &mut ComputePool,
+        config: &ModelConfig,
+        (bytes, matrix): (&[u8], &Matrix),
+        arena: &mut Arena,
+        inputs: &[Input],
+        rows: &mut [f32],
+    ) {
+        let &ModelConfig { hidden_size, norm_epsilon, .. } = config;
+        let (isa, row_width, stream_count) =
+            (pool.get_isa(), config.get_row_width(), config.get_residual_width() / hidden_size);
+        let locate_stream = |index: usize| index / stream_count * row_width + index % stream_count * hidden_size;
+        let (mut embedded, mut projected) = self.take_buffers(&mut arena.open_scope(), inputs.len());
+        pool.map_rows(inputs.len(), &mut embedded, |index, mut row| {
+            let norm = self.embedding_norm.get_values(bytes);
+            row.store_normalized(isa, &rows[index * row_width..][..hidden_size], norm, norm_epsilon);
+        });
+        multiply_matrices(pool, bytes, &embedded, [(matrix, &mut projected)]);
+        let total_count = inputs.len() * stream_count;
+        for index in 0..total_count {
+            rows[locate_stream(index)..][..hidden_size].copy_from_slice(projected.get_row(index / stream_count));
+        }
+        // The streams have passed no final norm.
+        let (mut streams, mut projected) = self.take_buffers(arena, total_count);
+        pool.map_rows(total_count, &mut streams, |index, mut row| {
+            let stream = &inputs[index / stream_count].previous_row[index % stream_count * hidden_size..];
+            row.store_normalized(isa, &stream[..hidden_size], self.state_norm.get_values(bytes), norm_epsilon);
+        });
+        multiply_matrices(pool, bytes, &streams, [(&self.projection, &mut projected)]);
+        for index in 0..total_count {
+            add_scaled(isa, &mut rows[locate_stream(index)..][..hidden_size], projected.get_row(index), 1.0);
+        }
     }
 
     pub fn count_arena_bytes(&self, config: &ModelConfig, layer: &Layer) -> Result<usize, EngineError> {
         let layer_bytes = layer.count_scratch_bytes(config, &KvGeometry::from_config(config)?, MAX_ROWS);
-        Ok(layer_bytes.max(Arena::measure_bytes(|arena| self.take_buffers(arena, MAX_ROWS))))
+        let row_count = MAX_ROWS * config.get_residual_width() / config.hidden_size;
+        Ok(layer_bytes.max(Arena::measure_bytes(|arena| self.take_buffers(arena, row_count))))
     }
 
     pub fn count_row_values(config: &ModelConfig) -> usize {
@@ -91,7 +164,7 @@ impl PredictionWeights {
 impl PredictionLayer {
     /// Applies the end of `access`, and returns the part for the stage's other layers.
     pub fn access_page<'a>(&mut self, page: u32, access: PageAccess<'a>) -> Result<PageAccess<'a>, EngineError> {
-        let layer_bytes = self.cache.geometry.count_exported_bytes();
+        let layer_bytes = if self.windows.is_empty() { self.cache.geometry.count_exported_bytes() } else { 0 };
         let (others, own) = match access {
             PageAccess::Clear => (PageAccess::Clear, PageAccess::Clear),
             PageAccess::Export(bytes) => {
@@ -121,18 +194,23 @@ impl StageModel {
         let shard = shards.iter().find(|shard| shard.get_key() == ShardKey::Prediction).cloned();
         let shard = shard.ok_or(EngineError::MissingShard(ShardKey::Prediction))?;
         let config = self.layers.config.clone();
-        let (weights, layer) = (PredictionWeights::new(&shard.layout)?, Layer::new(&config, &shard.layout)?);
+        let (weights, layer) = (PredictionWeights::new(&config, &shard.layout)?, Layer::new(&config, &shard.layout)?);
         self.workspaces[0].reserve_arena(weights.count_arena_bytes(&config, &layer)?)?;
         let page_count = self.layers.page_count + DRAFT_PAGE_COUNT * session_count;
-        let cache = KvCache::new(KvGeometry::from_config(&config)?, &[layer.cache_kind], page_count as usize)?;
+        let mut cache = KvCache::new(KvGeometry::from_config(&config)?, &[layer.cache_kind], page_count as usize)?;
+        let window_count = if matches!(layer.cache_kind, CacheKind::Windowed { .. }) { session_count } else { 0 };
+        let (index, windows) = (config.layer_count as u32, vec![Window::default(); window_count as usize]);
+        let capacity = StateCapacity { state_count: 2 * window_count, snapshot_count: 0 };
+        cache.states = StateCache::new(&config, index..index + 1, capacity)?;
         let rows = vec![0.0; PredictionWeights::count_row_values(&config)];
         let stage = StageLayers { config, layers: vec![(layer, shard)], page_count, only_stores: false };
-        self.prediction = Some(PredictionLayer { weights, stage, cache, rows });
+        self.prediction = Some(PredictionLayer { weights, stage, cache, windows, rows });
         Ok(self)
     }
 
     /// Stores the prediction layer's keys and values for `segment`, which has passed the model's last layer and has a
     /// row for each of `tokens`. `previous_row` is the row before those. Without it, the first row stands in for it.
+    /// The segment's `state_index` is the session.
     pub fn store_prediction_rows(
         &mut self,
         pool: &mut ComputePool,
@@ -146,9 +224,15 @@ impl StageModel {
             "the segment has {length} activations; expected {} rows and a previous_row of row_width {row_width}",
             tokens.len()
         );
-        let rows = segment.activations.chunks_exact(row_width);
-        let mut previous_rows = previous_row.or(rows.clone().next()).into_iter().chain(rows);
-        for (tokens, start_position) in tokens.chunks(MAX_ROWS).zip((segment.start_position..).step_by(MAX_ROWS)) {
+        let (rows, start, session) =
+            (segment.activations.chunks_exact(row_width), segment.start_position, segment.state.state_index);
+        let window = require_layer(&mut self.prediction)?.windows.get_mut(session as usize);
+        let origin =
+            window.map_or(0, |window| window.add_positions(start..start + tokens.len() as u32, previous_row.is_some()));
+        let skipped_count = origin.saturating_sub(start) as usize;
+        let mut previous_rows = previous_row.or(rows.clone().next()).into_iter().chain(rows).skip(skipped_count);
+        let chunks = tokens.get(skipped_count..).unwrap_or_default().chunks(MAX_ROWS);
+        for (tokens, start_position) in chunks.zip((start.saturating_sub(origin)..).step_by(MAX_ROWS)) {
             let pairs = tokens.iter().zip(&mut previous_rows);
             let inputs = pairs.map(|(&token, previous_row)| Input { token, previous_row, is_drafted: false });
             self.project_inputs(pool, &Vec::from_iter(inputs))?;
@@ -157,7 +241,11 @@ impl StageModel {
                 activations: &mut rows[..tokens.len() * row_width],
                 start_position,
                 page_table: segment.page_table,
-                state: Default::default(),
+                state: StateAccess {
+                    state_index: 2 * session,
+                    tentative_count: MAX_TENTATIVE_ROWS,
+                    ..Default::default()
+                },
             };
             stage.only_stores = true;
             self.workspaces[0].run_layer(pool, stage, 0, cache.get_layer(0), &mut [part])?;
@@ -183,7 +271,16 @@ impl StageModel {
         );
         layer.cache.copy_page(last_page as usize, own_pages.start as usize);
         let page_table = page_table[..full_count].iter().copied().chain(own_pages).collect();
-        Ok(DraftState { row: row.to_vec(), position: position + 1, depth: 0, page_table })
+        let (mut position, state_index) = (position + 1, 2 * session + 1);
+        if let Some(Window { origin, valid_starts }) = layer.windows.get(session as usize) {
+            ensure_argument!(
+                valid_starts.contains(&position),
+                "drafts start at position {position}; expected {valid_starts:?}"
+            );
+            layer.cache.states.copy_state(2 * session, state_index);
+            position -= origin;
+        }
+        Ok(DraftState { row: row.to_vec(), position, depth: 0, page_table, state_index })
     }
 
     /// Adds one of `tokens` to each of `states`: first the sampled token, and then each draft.
@@ -207,7 +304,7 @@ impl StageModel {
                 activations: &mut state.row,
                 start_position: state.position - 1,
                 page_table: &state.page_table,
-                state: Default::default(),
+                state: StateAccess { state_index: state.state_index, ..Default::default() },
             }
         });
         stage.only_stores = false;
@@ -223,7 +320,7 @@ impl StageModel {
     ) -> Result<(), EngineError> {
         let (head, shard) = self.head.as_ref().ok_or(EngineError::MissingShard(ShardKey::Head))?;
         let PredictionLayer { weights, stage, .. } = require_layer(&mut self.prediction)?;
-        let weights = (&shard.weights[..], weights.output_norm.get_values(&stage.layers[0].1.weights));
+        let weights = (&shard.weights[..], &weights.head_input, &stage.layers[0].1.weights[..]);
         let rows = Vec::from_iter(states.iter().map(|state| &state.row[..]));
         head.compute_logits(pool, &stage.config, weights, self.workspaces[0].open_arena(), &rows, receive_logits);
         Ok(())
@@ -238,7 +335,18 @@ impl StageModel {
         let ModelConfig { hidden_size, norm_epsilon, .. } = stage.config;
         let rows = &mut rows[..inputs.len() * row_width];
         super::embed_rows(&stage.config, embedding, &Vec::from_iter(inputs.iter().map(|input| input.token)), rows)?;
-        let final_norms = [head.norm.get_values(&head_shard.weights), weights.output_norm.get_values(bytes)];
+        if let Some(matrix) = &weights.embedding_projection {
+            weights.project_streams(
+                pool,
+                &stage.config,
+                (bytes, matrix),
+                &mut self.workspaces[0].open_arena(),
+                inputs,
+                rows,
+            );
+            return Ok(());
+        }
+        let final_norms = [head.input.norm.get_values(&head_shard.weights), weights.head_input.norm.get_values(bytes)];
         let (mut joined, mut projected) = weights.take_buffers(&mut self.workspaces[0].open_arena(), inputs.len());
         pool.map_rows(inputs.len(), &mut joined, |index, mut row| {
             let Input { previous_row, is_drafted, .. } = inputs[index];

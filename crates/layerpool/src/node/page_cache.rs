@@ -127,7 +127,7 @@ impl PageCache {
                 continue;
             };
             let mut page_layers = profile.locate_page_layers(layer..layer + 1);
-            page_layers.end += u32::from(profile.prediction.is_some() && layer as usize + 1 == profile.layers.len());
+            page_layers.end += u32::from(profile.has_prediction_pages() && layer as usize + 1 == profile.layers.len());
             let snapshot_layers = profile.locate_snapshot_layers(layer..layer + 1);
             context_bytes += page_layers.len() as u64 * token_bytes * u64::from(workload.context_tokens)
                 + snapshot_layers.len() as u64 * snapshot_bytes * SNAPSHOTS_PER_CONTEXT;

@@ -24,6 +24,9 @@ const GLOBAL_NAMES: [(&str, &str); 5] = [
     ("hc_head_scale", "model.hc_head.hc_scale"),
 ];
 
+/// A prediction layer's copies of the model's tensors.
+const SHARED_NAMES: [&str; 3] = ["embed.weight", "emb.tok_emb.weight", "head.weight"];
+
 /// Replaces the keys that Transformers writes with the published ones, and adds its defaults.
 pub fn normalize_config(config: &mut Value) -> Result<()> {
     let rates = json!({LAYER_TYPES[1].0: INDEXED_POOL_SIZE, LAYER_TYPES[2].0: MAX_POOL_SIZE});
@@ -106,14 +109,19 @@ fn normalize_rope(config: &mut Value) -> Result<()> {
     Ok(())
 }
 
-/// Gives the tensors the usual prefixes, and removes those of the prediction layers.
-pub fn normalize_names(tensors: StoredTensors) -> Result<StoredTensors> {
+/// Gives the tensors the usual prefixes. Of the prediction layers, which follow `layer_count`, keeps the first.
+pub fn normalize_names(tensors: StoredTensors, layer_count: usize) -> Result<StoredTensors> {
     let mut renamed = StoredTensors::new();
     for (name, tensor) in tensors {
         let local_name = name.trim_start_matches("model.");
         let global_name = GLOBAL_NAMES.iter().find(|(source_name, _)| *source_name == local_name);
         let new_name = global_name.map_or_else(|| format!("model.{local_name}"), |&(_, name)| name.to_owned());
-        if !local_name.starts_with("mtp.") {
+        if let Some(suffix) = local_name.strip_prefix("mtp.0.") {
+            let module = if suffix == "norm.weight" { "shared_head." } else { "" };
+            if !SHARED_NAMES.contains(&suffix) {
+                renamed.insert(format!("model.layers.{layer_count}.{module}{suffix}"), tensor);
+            }
+        } else if !local_name.starts_with("mtp.") {
             require!(renamed.insert(new_name, tensor).is_none(), "tensor {name:?} is also stored under another name");
         }
     }

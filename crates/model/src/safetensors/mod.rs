@@ -85,8 +85,9 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     if architecture.is_multimodal {
         tensors = multimodal::select_text_tensors(tensors)?;
     }
+    let layer_count = hyperparameters.get_size("block_count")?;
     if architecture.has_compressed_attention {
-        tensors = deepseek_v4::normalize_names(tensors)?;
+        tensors = deepseek_v4::normalize_names(tensors, layer_count)?;
         chat_templates.entry(DEFAULT_TEMPLATE_NAME.into()).or_insert(deepseek_v4::CHAT_TEMPLATE.into());
     }
     hyperparameters::check_optional_tensors(&config, &tensors)?;
@@ -95,7 +96,6 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
         is_tied || tensors.contains_key("lm_head.weight"),
         "tensor \"lm_head.weight\" is missing, and tie_word_embeddings is not true"
     );
-    let layer_count = hyperparameters.get_size("block_count")?;
     let experts =
         architecture.has_clamped_experts.then(|| packed_experts::take_packed_experts(&mut tensors, layer_count));
     let experts = experts.transpose()?.unwrap_or_default();

@@ -116,6 +116,9 @@ const LAYER_NAMES: &[(&str, &str)] = &[
     ("hc_ffn_fn", "hc_ffn_fn.weight"),
     ("hc_ffn_base", "hc_ffn_base.weight"),
     ("hc_ffn_scale", "hc_ffn_scale.weight"),
+    ("hc_head_fn", "output_hc_fn.weight"),
+    ("hc_head_base", "output_hc_base.weight"),
+    ("hc_head_scale", "output_hc_scale.weight"),
 ];
 
 /// Each is followed by an expert's index and one of `EXPERT_NAMES`.
@@ -130,10 +133,12 @@ const EXPERT_NAMES: [(&str, &str); 6] = [
 ];
 
 /// Like `LAYER_STEMS`, for what only a prediction layer has.
-const PREDICTION_STEMS: [(&str, &str); 4] = [
+const PREDICTION_STEMS: [(&str, &str); 6] = [
     ("enorm", "nextn.enorm"),
     ("hnorm", "nextn.hnorm"),
     ("eh_proj", "nextn.eh_proj"),
+    ("e_proj", "nextn.e_proj"),
+    ("h_proj", "nextn.h_proj"),
     ("shared_head.norm", "nextn.shared_head_norm"),
 ];
 

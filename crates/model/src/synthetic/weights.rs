@@ -69,7 +69,9 @@ pub fn generate_tensor(
         TensorType::MXFP4 if tensor.name.ends_with("_exps.weight") => TensorType::MXFP4,
         TensorType::MXFP4 if tensor.name.contains("_compressor_") => TensorType::BF16,
         TensorType::MXFP4 => TensorType::Q8_0,
-        TensorType::Q4_K if tensor.name == "nextn.eh_proj.weight" => TensorType::Q8_0,
+        TensorType::Q4_K if ["nextn.eh_proj.weight", "nextn.e_proj.weight"].contains(&tensor.name.as_str()) => {
+            TensorType::Q8_0
+        }
         TensorType::Q4_K => k_quants::choose_mixed_type(key, &tensor.name, tensor.shape[0], config.layer_count),
         TensorType::Q8_0 | TensorType::F16 | TensorType::BF16 | TensorType::F32 => spec.tensor_type,
         other => return Err(ModelError::refuse_feature("synthetic tensor type", other.to_string())),
@@ -111,7 +113,8 @@ fn choose_distribution(config: &ModelConfig, tensor: &ExpectedTensor, key: u64) 
             Structure::FixedFirstColumn(CONSTANT_CHANNEL_VALUE / config.embedding_scale),
         ),
         "output" => (0.0, LOGIT_DEVIATION * unit_deviation / config.logit_scale, Structure::OutputHead),
-        "nextn.eh_proj" => (0.0, 0.5 * unit_deviation, Structure::Diagonal),
+        "nextn.h_proj" => (0.0, 0.5 * unit_deviation, Structure::ZeroFirstRow(config.hidden_size)),
+        "nextn.eh_proj" | "nextn.e_proj" => (0.0, 0.5 * unit_deviation, Structure::Diagonal),
         "output_norm" | "nextn.shared_head_norm" => {
             (1.0, NORM_DEVIATION, Structure::FixedFirstColumn(1.0 / config.logit_scale))
         }

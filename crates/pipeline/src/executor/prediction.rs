@@ -9,7 +9,7 @@ use crate::{
     scheduler::{AcceptanceRates, Draft, DraftCosts, DraftRun},
 };
 use layerpool_engine::{ComputePool, DraftState, EngineError, Sampler, Segment};
-use layerpool_types::SamplingParameters;
+use layerpool_types::{SamplingParameters, StateAccess};
 use std::time::{Duration, Instant};
 
 /// The most drafts beyond the latest sample.
@@ -120,8 +120,8 @@ impl Executor {
             return Ok(());
         };
         let previous = predictor.rows.iter().flatten().find(|(position, _)| position + 1 == work.start_position);
-        let segment =
-            Segment { activations, start_position: work.start_position, page_table, state: Default::default() };
+        let state = StateAccess { state_index: work.slot, ..Default::default() };
+        let segment = Segment { activations, start_position: work.start_position, page_table, state };
         pool.reserve_threads(self.queue.get_foreground_thread_count());
         model.store_prediction_rows(pool, &segment, &request.tokens, previous.map(|(_, row)| &row[..]))?;
         let last_row = activations[activations.len() - model.get_row_width()..].to_vec();

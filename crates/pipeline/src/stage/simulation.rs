@@ -336,6 +336,12 @@ fn prediction_layer_changes_no_output_under_loss_reordering_and_restarts() {
 }
 
 #[test]
+fn prediction_layer_with_a_sliding_window_changes_no_output_under_faults() {
+    let spec = SyntheticSpec { layer_count: 8, has_prediction_layer: true, ..SyntheticSpec::build_small("deepseek4") };
+    assert!(run_seeds(Fixture::from_spec(spec), 0..5, true).map(|run| run.accepted_draft_count).sum::<u32>() > 0);
+}
+
+#[test]
 #[should_panic(expected = "failed: token")]
 fn planted_defect_that_samples_a_rejected_work_is_caught() {
     SAMPLES_REJECTED_WORKS.set(true);

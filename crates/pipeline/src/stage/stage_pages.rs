@@ -93,8 +93,8 @@ impl StagePages {
         (model, profile): (&StageModel, &ModelProfile),
     ) -> Self {
         let mut layers = profile.locate_page_layers(stage.get_layers());
-        let prediction_layer = stage.has_prediction_layer.then_some(layers.end);
-        layers.end += u32::from(stage.has_prediction_layer);
+        let prediction_layer = (stage.has_prediction_layer && profile.has_prediction_pages()).then_some(layers.end);
+        layers.end += u32::from(prediction_layer.is_some());
         let layer_bytes = model.get_layer_page_bytes();
         let buffer_bytes = (stage.memory.get_total_bytes() / BUFFER_MEMORY_DIVISOR).min(MAX_BUFFER_BYTES) as usize;
         let total_count = buffer_bytes / (layers.len().max(1) * layer_bytes);

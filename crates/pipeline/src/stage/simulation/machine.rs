@@ -94,7 +94,9 @@ impl Machine {
         let layers = model.get_layer_range();
         let page_bytes = model.get_layer_page_bytes()
             * (fixture.profile.locate_page_layers(layers.clone()).len()
-                + usize::from(chain.stages[stage_index].has_prediction_layer));
+                + usize::from(
+                    chain.stages[stage_index].has_prediction_layer && fixture.profile.has_prediction_pages(),
+                ));
         let snapshot_bytes = model.get_snapshot_part_bytes() * fixture.profile.locate_snapshot_layers(layers).len();
         let resources = StageResources { model, reservation: Arc::new(()) };
         let limits = BatchLimits::from_profile(&fixture.profile, chain, 1);
@@ -113,7 +115,9 @@ impl Machine {
     }
 
     /// Keeps `stored_leases`, and usually the stored pages.
-    pub fn restart_process(&mut self, fixture: &Fixture, random: &mut impl Rng, now: Instant) {
+    pub fn restart_process(&mut self, fixture: &mut Fixture, random: &mut impl Rng, now: Instant) {
+        // All machines share one pool, where the old process's background passes would block the others'.
+        self.executor.get_model_mut().discard_background_layers(&mut fixture.pool);
         let disk = std::mem::take(&mut self.context.lock().disk);
         let stage = (self.stage_index, std::mem::take(&mut self.stored_leases));
         *self = Self::start_process(fixture, (&self.chain, self.config), stage, random, now);
