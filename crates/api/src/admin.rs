@@ -20,6 +20,10 @@ pub enum AdminCommand {
         #[serde(default)]
         handover: bool,
     },
+    /// Serves a further model, and replies once it serves or has to wait for room.
+    AddModel { source: String, name: Option<String>, sessions: Option<u32>, context_tokens: Option<u32> },
+    /// Stops serving an added model.
+    RemoveModel { name: String },
     /// Ends a pause or a drain.
     Resume,
     /// Changes this node's memory budget.

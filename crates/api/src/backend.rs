@@ -1,11 +1,13 @@
 //! What the HTTP layer needs from the node behind it.
 
-use crate::{AdminCommand, AdminError, ClusterStatus, PlanRecord};
+use crate::{AdminCommand, AdminError, ClusterStatus, ModelUse, PlanRecord};
 use layerpool_chat::ChatTemplate;
 use layerpool_grammar::GrammarCompiler;
 use layerpool_model::{ModelError, ModelMetadata, SamplingDefaults, VisionConfig};
-use layerpool_tokenizer::Tokenizer;
-use layerpool_types::{CacheScope, ContentHash, GenerationEvent, GenerationRequest, SamplingParameters};
+use layerpool_tokenizer::{Tokenizer, WordPieceTokenizer};
+use layerpool_types::{
+    CacheScope, ContentHash, GenerationError, GenerationEvent, GenerationRequest, SamplingParameters,
+};
 use std::sync::Arc;
 use tokio::sync::mpsc;
 
@@ -17,6 +19,25 @@ pub trait Backend: Send + Sync + 'static {
 
     /// Waits for a limited time if a chain serves a model that `get_model` cannot return yet.
     async fn wait_for_model(&self) {}
+
+    /// The models beside that of `get_model`.
+    fn list_added_models(&self) -> Vec<Arc<ServedModel>> {
+        Vec::new()
+    }
+
+    /// The added model `name`, or else for embeddings the first such model. The error explains why it takes no request.
+    async fn find_added_model(&self, _name: &str, _use_case: ModelUse) -> Option<Result<Arc<ServedModel>, String>> {
+        None
+    }
+
+    /// One vector for each of `sequences`, from the embedding model whose manifest hash is `model`.
+    async fn compute_embeddings(
+        &self,
+        _model: ContentHash,
+        _sequences: &[Vec<u32>],
+    ) -> Result<Vec<Vec<f32>>, GenerationError> {
+        Err(GenerationError::Invalid("only a cluster serves embedding models".into()))
+    }
 
     /// Starts a request that was tokenized for the model whose manifest hash is `model`.
     ///
@@ -57,6 +78,8 @@ pub struct ServedModel {
     pub(crate) tokenizer: Arc<Tokenizer>,
     pub(crate) grammar_compiler: GrammarCompiler,
     pub(crate) sampling_defaults: SamplingDefaults,
+    /// For an embedding model: its tokenizer, and the length of its vectors.
+    pub(crate) embedding: Option<(WordPieceTokenizer, usize)>,
     pub(crate) vision: Option<VisionConfig>,
     /// The error explains why chat requests are refused; raw completions still work.
     pub(crate) template: Result<ChatTemplate, String>,
@@ -71,7 +94,11 @@ impl ServedModel {
             None => Err("the model has no chat template; use /v1/completions".to_owned()),
         };
         let tokenizer = Tokenizer::get_shared_instance(&metadata.vocabulary)?;
+        let config = &metadata.header.config;
+        let word_piece =
+            config.text_encoder.map(|encoder| WordPieceTokenizer::new(&metadata.vocabulary, encoder.word_piece));
         Ok(Self {
+            embedding: word_piece.transpose()?.map(|tokenizer| (tokenizer, config.hidden_size)),
             hash,
             name: metadata.header.name.clone(),
             context_tokens,

@@ -5,6 +5,7 @@
 
 mod access;
 mod activity;
+mod added_models;
 mod admin;
 mod attachments;
 mod backend;
@@ -35,6 +36,7 @@ mod state;
 mod status;
 mod tls;
 
+pub use added_models::{AddedModelStatus, ModelUse};
 pub use admin::*;
 pub use async_trait::async_trait;
 pub use backend::*;

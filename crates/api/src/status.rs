@@ -26,6 +26,8 @@ pub struct ClusterStatus {
     pub draft_acceptance: Option<f64>,
     /// Present while some node downloads or hashes a model source.
     pub model_preparation: Option<PreparationStatus>,
+    #[serde(default)]
+    pub added_models: Vec<crate::AddedModelStatus>,
     pub members: Vec<MemberStatus>,
     /// Chains that have activated.
     pub chains: Vec<ChainStatus>,

@@ -3,6 +3,7 @@
 //! `node` is the state machine without I/O, and `driver` runs it. This crate knows nothing about tokens.
 
 mod access;
+mod added_models;
 mod chain_status;
 mod cluster_clock;
 mod commands;
@@ -29,6 +30,7 @@ mod table;
 mod view;
 
 pub use access::{AccessView, Link};
+pub use added_models::{AddedModel, AddedModelView, FIRST_ADDED_EPOCH};
 pub use layerpool_planner::Workload;
 pub use listing::ListingView;
 pub use selection::{DraftSelection, ModelSelection, ModelState, Revision, SelectedSource, SelectionChange};

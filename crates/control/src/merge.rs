@@ -7,7 +7,7 @@
 //! decides which model remains.
 
 use crate::{
-    DiscardedHistory, ModelState, NodeRecord, Revision, SelectionChange,
+    AddedModel, DiscardedHistory, ModelState, NodeRecord, Revision, SelectionChange,
     access::{AccessChange, build_revoked_record, get_cache_generation, lacks_key},
     message::Command,
     state::State,
@@ -33,6 +33,7 @@ pub struct UnmergedChanges {
     pub discarded_histories: BTreeMap<u64, String>,
     /// By the revision of their confirmed selection.
     pub models: BTreeMap<Revision, Arc<ModelState>>,
+    pub added_models: BTreeMap<Revision, Arc<AddedModel>>,
 }
 
 impl UnmergedChanges {
@@ -68,12 +69,15 @@ impl UnmergedChanges {
         self.discarded_histories.extend(describe_discarded_plans(replaced, adopted));
         let model = replaced.get_model().filter(|model| lacks_selection(adopted, model.confirmed.revision));
         self.models.extend(model.map(|model| (model.confirmed.revision, model.clone())));
+        let added_models = replaced.added_models.iter_rows().filter(|(_, model)| !model.is_applied(adopted));
+        self.added_models.extend(added_models.map(|(_, model)| (model.revision, model.clone())));
     }
 
     /// The commands that make the leader commit these changes.
     pub fn build_commands(&self) -> impl Iterator<Item = Command> {
-        let merges = self.models.values().map(|model| Command::ChangeSelection(SelectionChange::Merge(model.clone())));
-        merges.chain([Command::MergeChanges(self.clone().into())])
+        let merges = self.models.values().cloned().map(SelectionChange::Merge);
+        let changes = merges.chain(self.added_models.values().cloned().map(SelectionChange::SetAddedModel));
+        changes.map(Command::ChangeSelection).chain([Command::MergeChanges(self.clone().into())])
     }
 
     /// Drops what the committed state `adopted` has.
@@ -86,6 +90,7 @@ impl UnmergedChanges {
         self.rotated_secret.take_if(|_| !has_removal && adopted.header.rotated_secret.is_some());
         self.discarded_histories.retain(|epoch, _| adopted.discarded_histories.get_row(epoch).is_none());
         self.models.retain(|revision, _| lacks_selection(adopted, *revision));
+        self.added_models.retain(|_, model| !model.is_applied(adopted));
     }
 
     /// Returns whether any of `ids` was not revoked before.
@@ -198,6 +203,26 @@ mod tests {
         let mut draft = State::clone(entry);
         change(&mut draft);
         entry.build_successor(draft, 1)
+    }
+
+    #[test]
+    fn later_command_about_an_added_model_survives_a_merge() {
+        let remove_model = |entry: Entry, (name, unix_milliseconds): (&str, u64)| {
+            let model =
+                AddedModel { name: name.into(), revision: Revision { unix_milliseconds, nonce: 0 }, selection: None };
+            commit_change(&entry, |state| SelectionChange::SetAddedModel(model.into()).apply_to_state(state, 0))
+        };
+        let [replaced, adopted] = [[("a", 1), ("b", 4)], [("A", 2), ("B", 3)]]
+            .map(|commands| commands.into_iter().fold(Entry::default(), remove_model));
+        let (mut changes, mut merged) = (UnmergedChanges::default(), State::clone(&adopted));
+        changes.collect_changes(&replaced, &adopted);
+        for command in changes.build_commands() {
+            if let Command::ChangeSelection(change) = command {
+                change.apply_to_state(&mut merged, 0);
+            }
+        }
+        let names = BTreeSet::from_iter(merged.added_models.iter_rows().map(|(_, model)| model.name.as_str()));
+        assert_eq!(names, ["A", "b"].into());
     }
 
     #[test]

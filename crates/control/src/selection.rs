@@ -3,7 +3,7 @@
 //! Only a user's command creates a [`ModelSelection`], and no later event alters its content. Of two confirmed
 //! selections the one with the higher revision remains, within one history and in a merge.
 
-use crate::{DiscardedHistory, state::State};
+use crate::{AddedModel, DiscardedHistory, state::State};
 use layerpool_planner::Workload;
 use layerpool_types::{ContentHash, DraftModel, ModelProfile, NodeId};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,11 @@ pub struct Revision {
 impl Revision {
     pub fn get_time(self) -> SystemTime {
         UNIX_EPOCH + Duration::from_millis(self.unix_milliseconds)
+    }
+
+    /// The revision of a command that is issued now, and follows this one.
+    pub fn create_successor(self) -> Self {
+        self.build_successor(UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64, rand::random())
     }
 
     /// The result exceeds `self` whatever the clock says, so `unix_milliseconds` orders only forked histories.
@@ -59,13 +64,7 @@ impl ModelSelection {
 
     /// The selection of a command that is issued now, in a state whose latest revision is `replaced`.
     pub fn new(replaced: Revision, workload: Workload, source: Option<SelectedSource>) -> Self {
-        let unix_milliseconds = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        Self {
-            revision: replaced.build_successor(unix_milliseconds, rand::random()),
-            workload: workload.into(),
-            source,
-            draft: None,
-        }
+        Self { revision: replaced.create_successor(), workload: workload.into(), source, draft: None }
     }
 }
 
@@ -181,17 +180,25 @@ impl ModelState {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum SelectionChange {
     /// Is refused unless `replaced` is still the latest revision.
-    Select { selection: ModelSelection, replaced: Revision, is_provisional: bool },
+    Select {
+        selection: ModelSelection,
+        replaced: Revision,
+        is_provisional: bool,
+    },
     /// Returns to the confirmed selection, if this revision is the provisional one.
     Withdraw(Revision),
     /// Replaces the profile of each selection that has this model.
     UpdateProfile(ContentHash, Arc<ModelProfile>),
     /// Adds the selections of a discarded history.
     Merge(Arc<ModelState>),
+    SetAddedModel(Arc<AddedModel>),
 }
 
 impl SelectionChange {
     pub(crate) fn is_applied(&self, state: &State) -> bool {
+        if let Self::SetAddedModel(model) = self {
+            return model.is_applied(state);
+        }
         let Some(model) = state.get_model() else { return matches!(self, Self::Withdraw(_) | Self::UpdateProfile(..)) };
         let provisional_revision = model.provisional.as_ref().map(|selection| selection.revision);
         match self {
@@ -202,6 +209,7 @@ impl SelectionChange {
             Self::UpdateProfile(hash, profile) => (model.iter_selections())
                 .all(|ModelSelection { workload, .. }| workload.model != *hash || workload.profile == *profile),
             Self::Merge(other) => model.knows_revision(other.confirmed.revision),
+            Self::SetAddedModel(_) => unreachable!("it needs no default model"),
         }
     }
 
@@ -216,6 +224,9 @@ impl SelectionChange {
             return;
         }
         let mut model = match (state.get_model(), self) {
+            (_, Self::SetAddedModel(model)) => {
+                return state.added_models.insert_row(model.compute_key(), model.clone());
+            }
             (Some(model), _) => ModelState::clone(model),
             (None, Self::Select { selection, .. }) => {
                 return state.models.insert_row((), ModelState::new(selection.clone()));
@@ -230,6 +241,7 @@ impl SelectionChange {
                 (model.latest_revision, model.provisional) = (selection.revision, Some(selection.clone()));
             }
             Self::Withdraw(_) => model.provisional = None,
+            Self::SetAddedModel(_) => unreachable!("it needs no default model"),
             Self::UpdateProfile(hash, profile) => {
                 let selections = model.provisional.iter_mut().chain(&mut model.served).chain([&mut model.confirmed]);
                 for selection in selections.filter(|selection| selection.workload.model == *hash) {

@@ -2,6 +2,7 @@
 
 use crate::{
     DiscardedHistory, ModelState, NodeRecord, PlanRecord, Revision, Slowdown,
+    added_models::{AddedModel, AddedPlacement},
     chain_status::ChainStatus,
     listing::{Listing, ListingId},
     table::{Table, TableDelta},
@@ -193,6 +194,9 @@ define_state! {
     listings: ListingId => Listing,
     backups: NodeId => ShardSet,
     drafters: NodeId => DrafterAssignment,
+    /// By `AddedModel::compute_key`.
+    added_models: ContentHash => AddedModel,
+    added_placements: ContentHash => AddedPlacement,
     plans: u64 => PlanRecord,
     policy: () => PolicyState,
     summary: () => Summary,

@@ -37,6 +37,9 @@ pub struct ControlView {
     pub listings: Vec<ListingView>,
     /// The nodes that have the draft model of `ModelState::get_current`.
     pub drafters: BTreeMap<NodeId, Arc<DrafterAssignment>>,
+    pub added_models: Vec<crate::AddedModelView>,
+    /// That of the latest `model add` or `model remove`.
+    pub added_revision: Revision,
     /// `listings` is complete for the plans from this one on.
     pub complete_epoch: u64,
     pub condition: ClusterCondition,
@@ -99,6 +102,14 @@ impl ControlView {
             .iter()
             .find(|(_, drafter)| drafter.chains.contains(&id))
             .map(|(&node, drafter)| (node, drafter.model))
+    }
+
+    pub fn find_added_model(&self, name: &str) -> Option<&crate::AddedModelView> {
+        self.added_models.iter().find(|model| model.name.eq_ignore_ascii_case(name.trim()))
+    }
+
+    pub fn list_added_chains(&self) -> impl Iterator<Item = &ChainView> {
+        self.added_models.iter().flat_map(|model| &model.chains)
     }
 
     pub fn count_serving_slots(&self) -> u32 {
@@ -297,6 +308,8 @@ pub(crate) fn build_view(
         model: state.get_model().cloned(),
         chains,
         listings: state.iter_listings().collect(),
+        added_models: if is_removed { Vec::new() } else { crate::added_models::build_views(state) },
+        added_revision: state.added_models.iter_rows().map(|(_, model)| model.revision).max().unwrap_or_default(),
         drafters: state.drafters.iter_rows().filter(|_| !is_removed).map(|(id, row)| (id, row.clone())).collect(),
         complete_epoch: state.header.complete_epoch,
         placement_problem: Some(summary.problem.clone()).filter(|problem| !problem.is_empty()),

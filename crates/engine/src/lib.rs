@@ -26,7 +26,7 @@ mod streaming_reference;
 mod workspace;
 
 pub use batch::Segment;
-pub use encoder::{EncoderPass, vision::ImageEncoder};
+pub use encoder::{EncoderPass, text::TextEncoder, vision::ImageEncoder};
 pub use error::EngineError;
 pub use kv_cache::PageAccess;
 pub use kv_rows::KvRowLayout;

@@ -1,7 +1,7 @@
 //! The memory and the work of a model, computed from its header with the code that later allocates them.
 
 use crate::arena::count_resident_bytes;
-use crate::encoder::vision::add_image_memory;
+use crate::encoder::{text::build_encoder_profile, vision::add_image_memory};
 use crate::head::Head;
 use crate::kv_cache::KvGeometry;
 use crate::layer::Layer;
@@ -77,6 +77,9 @@ pub fn list_workspace_rows(header: &ModelHeader) -> Vec<usize> {
 
 /// Fails for a model that the engine cannot run.
 pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> {
+    if let Some(profile) = build_encoder_profile(header)? {
+        return Ok(profile);
+    }
     let config = &header.config;
     let geometry = KvGeometry::from_config(config)?;
     let head_layout = ShardLayout::new(header, ShardKey::Head)?;
@@ -191,7 +194,7 @@ fn add_attention_costs(
     ShardProfile { attention_operations: attention_operations as u64, selection, ..profile }
 }
 
-fn profile_weights(header: &ModelHeader, layout: &ShardLayout) -> ShardProfile {
+pub(crate) fn profile_weights(header: &ModelHeader, layout: &ShardLayout) -> ShardProfile {
     let mut profile = ShardProfile {
         disk_bytes: header.count_shard_bytes(layout.key),
         resident_bytes: count_resident_bytes(layout.byte_count)

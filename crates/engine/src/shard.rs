@@ -2,7 +2,7 @@
 
 use crate::EngineError;
 use crate::arena::{allocate_buffer, reserve_buffer};
-use crate::encoder::vision::VisionTower;
+use crate::encoder::{text::TextLayers, vision::VisionTower};
 use crate::layout::{ShardLayout, Storage};
 use layerpool_kernels::{GROUP_ROWS, Isa};
 use layerpool_model::ModelHeader;
@@ -38,7 +38,9 @@ pub fn load_shard(
     let mut weights = allocate_buffer(layout.byte_count)?;
     read_tensors(&layout, isa, reader, &mut weights).map_err(|source| EngineError::ShardRead { key, source })?;
     let tower = VisionTower::find_in_shard(&header.config, &layout)?.map(Arc::new);
-    let workspace = tower.as_ref().map(|tower| reserve_buffer(tower.count_workspace_bytes())).transpose()?;
+    let text_bytes = TextLayers::find_in_shard(&header.config, &layout)?.map(|layers| layers.count_workspace_bytes());
+    let workspace =
+        tower.as_ref().map(|tower| tower.count_workspace_bytes()).or(text_bytes).map(reserve_buffer).transpose()?;
     Ok(LoadedShard { layout, weights, tower, encoder_workspace: Mutex::new(workspace) })
 }
 

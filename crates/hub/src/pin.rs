@@ -168,7 +168,9 @@ fn write_listing(path: &Path, listing: &Listing) -> Result<()> {
 fn may_belong_to_model(name: &str) -> bool {
     let has_extension =
         |extensions: [&str; 2]| extensions.iter().any(|extension| name.to_lowercase().ends_with(extension));
-    has_extension([".gguf", ".jinja"]) || has_extension([".json", ".safetensors"]) && !name.contains('/')
+    has_extension([".gguf", ".jinja"])
+        || has_extension([".json", ".safetensors"]) && !name.contains('/')
+        || name == layerpool_model::safetensors::POOLING_NAME
 }
 
 fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {

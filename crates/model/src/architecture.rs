@@ -309,6 +309,7 @@ impl Architecture {
         let norm_epsilon = properties.get_required::<f64>("attention.layer_norm_rms_epsilon")? as f32;
         let mut config = ModelConfig {
             vision: None,
+            text_encoder: None,
             architecture: self.name.to_owned(),
             layer_count,
             hidden_size,

@@ -45,7 +45,7 @@
 use layerpool_types::ShardKey;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ModelConfig {
     /// The GGUF name of the architecture, for display.
@@ -77,6 +77,8 @@ pub struct ModelConfig {
     pub logit_scale: f32,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub vision: Option<crate::VisionConfig>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub text_encoder: Option<crate::TextEncoderConfig>,
     pub experts: Option<ExpertConfig>,
     pub latent_attention: Option<LatentAttentionConfig>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -203,7 +205,7 @@ impl ModelConfig {
 pub const MAX_ROTARY_SIZE: usize = 1024;
 
 /// Rotary position embedding: pair `i` of a head is rotated by `position * frequencies[i]` radians.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RopeConfig {
     pub layout: RopeLayout,
@@ -213,9 +215,10 @@ pub struct RopeConfig {
     pub magnitude: f32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RopeLayout {
     /// Pair `i` is elements `2 * i` and `2 * i + 1`.
+    #[default]
     Interleaved,
     /// Pair `i` is elements `i` and `i + frequencies.len()`.
     Halves,

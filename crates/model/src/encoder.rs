@@ -18,6 +18,22 @@ pub struct EncoderConfig {
     pub feed_forward_size: usize,
     pub norm_epsilon: f32,
     pub has_tanh_gelu: bool,
+    /// Each norm applies to the sum after its block, instead of the block's input.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub normalizes_sums: bool,
+}
+
+/// An embedding model, which has no decoder layers. Its embedding shard has the table of tokens, and its head the rest:
+/// `position_embd`, the first of `token_types` and `token_embd_norm`, and then the encoder. The pooled result has length one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TextEncoderConfig {
+    pub encoder: EncoderConfig,
+    pub word_piece: layerpool_tokenizer::WordPieceOptions,
+    /// The result is the first token's row, instead of the mean of all.
+    pub pools_first_token: bool,
+    /// The length for which the model was tuned, which is at most `ModelConfig::context_limit`.
+    pub default_context: u32,
 }
 
 impl EncoderConfig {
@@ -35,6 +51,7 @@ impl EncoderConfig {
             head_count,
             feed_forward_size: properties.get_size("feed_forward_length")?,
             norm_epsilon: properties.get_required::<f64>("attention.layer_norm_epsilon")? as f32,
+            normalizes_sums: false,
             has_tanh_gelu: match activation {
                 "gelu" => false,
                 "gelu_pytorch_tanh" | "gelu_new" => true,

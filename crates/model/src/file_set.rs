@@ -68,6 +68,7 @@ fn list_model_directory(directory: &Path) -> std::io::Result<BTreeSet<String>> {
     let mut names = list_entries(directory)?;
     let template_names = list_entries(&directory.join(safetensors::TEMPLATE_DIRECTORY)).into_iter().flatten();
     names.extend(template_names.map(|name| format!("{}{name}", safetensors::TEMPLATE_DIRECTORY)));
+    names.extend(directory.join(safetensors::POOLING_NAME).exists().then(|| safetensors::POOLING_NAME.into()));
     let has_model = safetensors::contains_model(&names) || names.iter().any(|name| is_gguf_model(name));
     if has_model { Ok(names) } else { list_file_names(directory) }
 }
@@ -84,7 +85,10 @@ impl FileSet {
     /// Opens the GGUF file for `quantization`; without one, the safetensors model or else the default GGUF file.
     pub fn read_model(&self, quantization: Option<&str>, opener: FileOpener) -> Result<ModelFile> {
         assemble_model(match self.select_model_file(quantization)? {
-            None => safetensors::read_model(&self.name, &self.file_names, opener)?,
+            None => match safetensors::read_text_encoder(&self.name, &self.file_names, opener)? {
+                Some(model) => return Ok(model),
+                None => safetensors::read_model(&self.name, &self.file_names, opener)?,
+            },
             Some(file_name) => gguf::add_tower(gguf::read_model(file_name, opener)?, &self.file_names, opener)?,
         })
     }

@@ -37,7 +37,7 @@ mod vision;
 
 pub use assembly::StoredTensor;
 pub use config::*;
-pub use encoder::EncoderConfig;
+pub use encoder::{EncoderConfig, TextEncoderConfig};
 pub use error::{ModelError, Result};
 pub use header::*;
 pub use metadata::{MetadataEncoding, ModelMetadata};

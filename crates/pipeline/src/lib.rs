@@ -4,6 +4,7 @@
 //! travels around a ring of stages, each run by a [`StageHost`] on its node's [`ComputeThread`].
 
 mod draft_model;
+mod embeddings;
 mod executor;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
@@ -13,6 +14,7 @@ mod scheduler;
 mod stage;
 
 pub use draft_model::link::{DraftHost, RunningDrafter};
+pub use embeddings::{LoadedEncoder, fetch_embeddings};
 pub use executor::StageResources;
 pub use executor::compute::ComputeThread;
 pub use ring::datagram_relay::HopEstimator;

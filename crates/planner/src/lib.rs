@@ -5,6 +5,7 @@
 //! `repair` and `standby` choose the hosts of a chain; `search` orders them; `cuts` picks the subset and the layer ranges; `cost`
 //! predicts the speed; `objective` compares the results. `docs/placement.md` describes the behavior.
 
+mod added_models;
 mod backup;
 mod capacity;
 mod context;
@@ -40,6 +41,7 @@ mod speeds;
 mod standby;
 mod traffic;
 
+pub use added_models::{Vacancy, place_added_model};
 pub use backup::assign_backups;
 pub use context::list_hops;
 pub use cost::predict_tokens_per_second;

@@ -10,6 +10,7 @@ mod patterns;
 mod splitter;
 mod text_list;
 mod vocabulary;
+mod word_piece;
 
 pub use byte_level::encode_byte_level;
 pub use error::VocabularyError;
@@ -20,6 +21,7 @@ pub use vocabulary::{
     Alphabet, HARMONY_MARKERS, HARMONY_STOP_TEXTS, MergeSource, SpacePrefix, TokenKind, TokenizerOptions, Vocabulary,
     VocabularyTables, parse_byte_token, split_merge,
 };
+pub use word_piece::{CONTINUATION_PREFIX, WordPieceOptions, WordPieceTokenizer};
 
 use crate::error::{Result, require};
 use aho_corasick::{AhoCorasick, MatchKind};

@@ -21,6 +21,7 @@ pub enum Service {
     /// The packets of `tunnel.rs`. Their payload is also counted under the service of its connection.
     Tunnel,
     Leases,
+    Embeddings,
     Drafts,
 }
 

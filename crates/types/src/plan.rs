@@ -22,7 +22,7 @@ impl StageMemory {
 pub struct Stage {
     pub node: NodeId,
     pub first_layer: u32,
-    /// At least one.
+    /// At least one, unless the model is an embedding model.
     pub layer_count: u32,
     pub memory: StageMemory,
     /// Only in a last stage, which then holds the embedding too.

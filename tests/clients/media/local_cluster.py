@@ -9,6 +9,7 @@ import urllib.request
 
 import anthropic
 import openai
+import pytest
 
 LAYERPOOL = os.environ["LAYERPOOL"]
 TIMEOUT_SECONDS = 90
@@ -37,6 +38,21 @@ class Server:
 
     def run_command(self, *arguments):
         return run_command(self.directory, *arguments)
+
+    def run_refused_command(self, *arguments):
+        with pytest.raises(subprocess.CalledProcessError) as error:
+            self.run_command(*arguments)
+        return error.value.stderr
+
+    def wait_for_added_model(self, state):
+        def find_model():
+            return next((each for each in self.fetch_json("/cluster/status")["added_models"] if each["state"] == state), None)
+
+        return wait_until(find_model)
+
+    def kill_process(self):
+        self.process.kill()
+        self.process.wait()
 
 
 def run_command(directory, *arguments):

@@ -1,10 +1,10 @@
 // The editor for the next question of the open conversation.
 
-import { createButton, createElement, getElement } from "../dom.js";
+import { createButton, createElement, getElement, updateChildren } from "../dom.js";
 import { sendQuestion, startConversation, stopAnswer } from "./actions.js";
 import { findActiveAnswer } from "./conversation.js";
 import { Editor } from "./editor.js";
-import { getModel, isThinkingEnabled, setThinkingEnabled } from "./model.js";
+import { getModel, isThinkingEnabled, listModels, selectModel, setThinkingEnabled } from "./model.js";
 import { getConversation } from "./storage.js";
 
 /** @import {Conversation} from "./conversation.js" */
@@ -13,6 +13,12 @@ const thinkingSwitch = Object.assign(createElement("input"), { type: "checkbox",
 const thinkingLabel = createElement("label", "thinking", thinkingSwitch, "Thinking");
 thinkingLabel.title = "The model reasons before it answers. That helps with hard questions, and takes longer.";
 thinkingSwitch.onchange = () => setThinkingEnabled(thinkingSwitch.checked);
+
+const modelSelector = Object.assign(createElement("select"), { ariaLabel: "Model" });
+modelSelector.onchange = () => {
+  selectModel(modelSelector.value);
+  renderModelControls();
+};
 
 /** Stop replaces Send at the same coordinates, so it ignores a click this soon after one on Send. */
 const DOUBLE_CLICK_MILLISECONDS = 500;
@@ -28,6 +34,13 @@ export function renderComposer(conversation) {
   if (conversation.id !== shownId) replaceEditor(conversation.id);
   shownId = conversation.id;
   getElement("composer").classList.toggle("busy", Boolean(findActiveAnswer(conversation)));
+  renderModelControls();
+}
+
+/** @returns {void} */
+function renderModelControls() {
+  updateChildren(modelSelector, listModels().map(({ id }) => Object.assign(createElement("option", "", id), { value: id })));
+  Object.assign(modelSelector, { hidden: listModels().length < 2, value: getModel()?.id ?? "" });
   thinkingLabel.hidden = !getModel()?.supports_thinking;
   thinkingSwitch.checked = Boolean(isThinkingEnabled());
 }
@@ -45,7 +58,7 @@ function replaceEditor(conversationId) {
   };
   const handleStop = () => performance.now() - sendClickTime > DOUBLE_CLICK_MILLISECONDS && stopAnswer(conversationId);
   const stopButton = Object.assign(createButton("", "Stop", handleStop), { id: "stop" });
-  const editor = new Editor(conversationId, "Message", [thinkingLabel, sendButton, stopButton], (draft) =>
+  const editor = new Editor(conversationId, "Message", [modelSelector, thinkingLabel, sendButton, stopButton], (draft) =>
     getConversation(conversationId) ? sendQuestion(conversationId, draft) : startConversation(draft),
   );
   editor.field.id = "draft";

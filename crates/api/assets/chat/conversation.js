@@ -23,7 +23,7 @@
  * @property {string} tabId The only tab that may write an active answer.
  * @property {number} startTime When it last became active, in Unix milliseconds.
  *
- * @typedef {{seed: number, template_unix_seconds: number, enable_thinking?: boolean}} RequestOptions
+ * @typedef {{seed: number, template_unix_seconds: number, model?: string, enable_thinking?: boolean}} RequestOptions
  * @typedef {{firstSentIndex: number}} Remedies The question fits alone, and with the messages from this index on.
  * @typedef {Question | Answer} Message
  * @typedef {{content: string, reasoning: string}} AnswerText

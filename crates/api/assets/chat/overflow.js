@@ -3,7 +3,7 @@
 import { ApiError, fetchJson } from "../api.js";
 import { formatCount } from "../format.js";
 import { buildRequestMessages, formatQuestion } from "./conversation.js";
-import { fetchModel } from "./model.js";
+import { fetchModel, getModel } from "./model.js";
 
 /** @import {Answer, Message, Question} from "./conversation.js" */
 
@@ -61,7 +61,7 @@ function suggestReduction(questionCount, contextCount) {
  */
 async function countTokens(path) {
   try {
-    return (await fetchJson("/v1/messages/count_tokens", { messages: buildRequestMessages(path) })).input_tokens;
+    return (await fetchJson("/v1/messages/count_tokens", { model: getModel()?.id, messages: buildRequestMessages(path) })).input_tokens;
   } catch (error) {
     if (error instanceof ApiError && error.body.code === "body_too_large") return Infinity;
     throw error;

@@ -4,6 +4,7 @@ import { ApiError, describeError, fetchJson } from "../api.js";
 import { createElement, getElement, getField, setUpThemeButton, updateChildren } from "../dom.js";
 import { formatCount, formatQuantity, formatTime } from "../format.js";
 import { getKey } from "../key.js";
+import { showAddedModels } from "./added_models.js";
 import { showChains } from "./chains.js";
 import { setUpControls, showLocalState } from "./controls.js";
 import { showMachines } from "./machines.js";
@@ -52,6 +53,7 @@ async function showCluster() {
   showOverview(status);
   showNotices(status);
   showChains(status);
+  showAddedModels(status.added_models);
   showRequests(requests, keys !== null);
   showMachines(status);
   showLocalState(status);

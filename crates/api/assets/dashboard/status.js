@@ -33,6 +33,7 @@ import { formatQuantity } from "../format.js";
  * @property {?{name: string, weight_bytes: number, sessions: number, context_tokens: number}} model
  * @property {?{name: string, problem: ?string, drafters: {node: string, state: string, memory: Memory}[]}} draft
  * @property {?number} draft_acceptance
+ * @property {import("./added_models.js").AddedModel[]} added_models
  * @property {Member[]} members
  * @property {Chain[]} chains
  * @property {Chain[]} pending_chains

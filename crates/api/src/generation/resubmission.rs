@@ -2,6 +2,7 @@
 
 use super::request::{Input, Request, ValidRequest};
 use crate::ServedModel;
+use crate::added_models::{ModelUse, read_model_name, select_model};
 use crate::attachments::ResolvedBody;
 use crate::caller::Caller;
 use crate::error::ApiError;
@@ -87,10 +88,10 @@ impl Resubmission {
 
     /// Returns `earlier` after a timeout, since a second change may have restored it.
     async fn wait_for_new_model(&self, earlier: &Arc<ServedModel>) -> Result<Arc<ServedModel>, ApiError> {
-        let deadline = Instant::now() + MODEL_CHANGE_TIMEOUT;
+        let (name, deadline) = (read_model_name(&self.body), Instant::now() + MODEL_CHANGE_TIMEOUT);
         loop {
             self.state.backend.wait_for_model().await;
-            let model = self.state.backend.get_model().map_err(GenerationError::Unavailable)?;
+            let model = select_model(&*self.state.backend, &name, ModelUse::Generation).await?;
             if !Arc::ptr_eq(&model, earlier) || Instant::now() >= deadline {
                 return Ok(model);
             }

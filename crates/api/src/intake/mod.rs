@@ -11,6 +11,7 @@ pub use middleware::{admit_chat_body, receive_admin_body};
 use crate::ServedModel;
 use crate::access::confirm_key;
 use crate::activity::RequestTracker;
+use crate::added_models::{ModelUse, read_model_name, select_model};
 use crate::attachments::{AttachmentList, ResolvedBody, find_attachments, may_have_attachments};
 use crate::caller::Caller;
 use crate::error::{ApiError, convert_failure};
@@ -21,7 +22,6 @@ use crate::state::ApiState;
 use axum::body::{Body, Bytes, HttpBody};
 use body::{BodyPermit, discard_body, read_charged_body};
 use layerpool_chat::OutputParser;
-use layerpool_types::GenerationError;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -64,7 +64,7 @@ pub async fn receive_request<T: Send + 'static>(
     state: &ApiState,
     caller: &Caller,
     connection: &Connection,
-    body: Body,
+    (body, use_case): (Body, ModelUse),
     parse_body: impl FnOnce(&ResolvedBody, Arc<ServedModel>, &Caller) -> Result<(T, RequestSize), ApiError> + Send + 'static,
 ) -> Result<(T, RequestTracker), ApiError> {
     let (mut tracker, permit) = match admit_request(state, caller, connection, body.size_hint().exact()).await {
@@ -75,8 +75,8 @@ pub async fn receive_request<T: Send + 'static>(
         }
     };
     let read_request = async {
-        let model = state.backend.get_model();
-        let max_text_bytes = get_max_text_bytes(model.as_ref().map_or(0, |model| model.context_tokens));
+        let models = state.backend.list_added_models().into_iter().chain(state.backend.get_model());
+        let max_text_bytes = get_max_text_bytes(models.map(|model| model.context_tokens).max().unwrap_or(0));
         // The permit covers only a body of text.
         let charge_bytes = |byte_count| match byte_count > max_text_bytes {
             true => state.open_requests.charge_bytes(&tracker.request, byte_count as u64, state.capacity.prompt_bytes),
@@ -85,7 +85,8 @@ pub async fn receive_request<T: Send + 'static>(
         let limit_bytes = max_text_bytes + MAX_ATTACHMENT_BYTES.min(state.capacity.prompt_bytes) as usize;
         // The body is read even without a model, since a client that is still sending would miss the 503.
         let body = read_charged_body(body, limit_bytes, charge_bytes).await?;
-        let model = model.map_err(GenerationError::Unavailable)?;
+        let name = permit.clone().run_parser(body.clone(), usize::MAX, |body| Ok(read_model_name(body))).await?;
+        let model = select_model(&*state.backend, &name, use_case).await?;
         let (request, size) = resolve_and_parse_body(state, caller, permit, body, model, parse_body).await?;
         size.charge_request(state, &tracker.request)?;
         Ok::<_, ApiError>(request)

@@ -6,6 +6,7 @@ mod blocks;
 mod body;
 mod chat_input;
 mod completions;
+mod embeddings;
 mod exact_arguments;
 mod fields;
 mod messages;
@@ -17,7 +18,6 @@ mod result_parts;
 pub(crate) use body::parse_body;
 use responses::Responses;
 
-use crate::ServedModel;
 use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::generation::{BodyParser, Completion, Encoder, Request, Resubmission, build_response};
@@ -25,6 +25,7 @@ use crate::intake::{RequestSize, receive_request};
 use crate::listener::Connection;
 use crate::open_requests::OutputCharge;
 use crate::state::ApiState;
+use crate::{ModelUse, ServedModel};
 use axum::body::Body;
 use axum::extract::{Extension, State};
 use axum::response::{IntoResponse, Response};
@@ -56,6 +57,7 @@ pub fn build_router(state: &ApiState) -> Router<Arc<ApiState>> {
         .route("/v1/responses", serve_protocol(Responses { item_cache: state.item_cache.clone() }))
         .route("/v1/messages", serve_protocol(messages::Messages))
         .route("/v1/messages/count_tokens", post(count_message_tokens))
+        .route("/v1/embeddings", post(embeddings::create_embeddings))
         .route("/chat/document", post(crate::attachments::extract_document_text))
 }
 
@@ -92,7 +94,7 @@ async fn generate_response(
         Ok(later_protocol.parse_request(body::parse_body(bytes)?, model, caller)?.0)
     });
     let ((request, encoder, body), tracker) =
-        receive_request(state, caller, connection, body, move |body, model, caller| {
+        receive_request(state, caller, connection, (body, ModelUse::Generation), move |body, model, caller| {
             let (request, encoder) = protocol.parse_request(body::parse_body(&body.json)?, &model, caller)?;
             let request = request.validate_request(&body.images, model, caller)?;
             let size = RequestSize::new(&request, encoder.count_retained_bytes() + body.original.len())?;
@@ -116,7 +118,7 @@ async fn count_message_tokens(
     Extension(connection): Extension<Arc<Connection>>,
     body: Body,
 ) -> Response {
-    let result = receive_request(&state, &caller, &connection, body, |body, model, caller| {
+    let result = receive_request(&state, &caller, &connection, (body, ModelUse::Generation), |body, model, caller| {
         let (request, _) = messages::Messages.parse_request(body::parse_body(&body.json)?, &model, caller)?;
         Ok((request.count_prompt_tokens(&body.images, &model)?, RequestSize::default()))
     });

@@ -30,6 +30,7 @@ pub struct ModelDescription {
     lifecycle: &'static str,
     max_input_tokens: u32,
     context_length: u32,
+    is_embedding_model: bool,
     supports_images: bool,
     supports_thinking: bool,
     thinks_by_default: bool,
@@ -48,7 +49,7 @@ struct DefaultSampling {
 }
 
 pub async fn list_models(State(state): State<Arc<ApiState>>) -> Json<ModelList> {
-    let data = state.backend.get_model().iter().map(|model| describe_model(model)).collect();
+    let data = list_served_models(&state).map(|model| describe_model(&model)).collect();
     Json(ModelList { object: "list", data, has_more: false })
 }
 
@@ -56,10 +57,15 @@ pub async fn get_model(
     State(state): State<Arc<ApiState>>,
     Path(name): Path<String>,
 ) -> Result<Json<ModelDescription>, ApiError> {
-    match state.backend.get_model() {
-        Ok(model) if model.name == name => Ok(Json(describe_model(&model))),
-        _ => Err(ApiError::new(StatusCode::NOT_FOUND, "model_not_found", format!("model {name:?} is not served"))),
+    match list_served_models(&state).find(|model| model.name == name) {
+        Some(model) => Ok(Json(describe_model(&model))),
+        None => Err(ApiError::new(StatusCode::NOT_FOUND, "model_not_found", format!("model {name:?} is not served"))),
     }
+}
+
+/// The default model is the first.
+fn list_served_models(state: &ApiState) -> impl Iterator<Item = Arc<ServedModel>> + use<> {
+    state.backend.get_model().into_iter().chain(state.backend.list_added_models())
 }
 
 fn describe_model(model: &ServedModel) -> ModelDescription {
@@ -74,6 +80,7 @@ fn describe_model(model: &ServedModel) -> ModelDescription {
         lifecycle: "active",
         max_input_tokens: model.context_tokens,
         context_length: model.context_tokens,
+        is_embedding_model: model.embedding.is_some(),
         supports_images: model.vision.is_some(),
         supports_thinking: model.template.as_ref().is_ok_and(ChatTemplate::supports_thinking),
         thinks_by_default: model.template.as_ref().is_ok_and(ChatTemplate::thinks_by_default),

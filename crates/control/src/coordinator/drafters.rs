@@ -38,7 +38,7 @@ fn plan_assignments(step: &Step, health: &Health, current: &DrafterAssignments) 
 }
 
 /// The shards of each node's stages and backups.
-fn list_stored_shards(state: &State) -> BTreeMap<NodeId, ShardSet> {
+pub(super) fn list_stored_shards(state: &State) -> BTreeMap<NodeId, ShardSet> {
     let mut shards = BTreeMap::from_iter(state.backups.iter_rows().map(|(node, keys)| (node, ShardSet::clone(keys))));
     for (_, chain) in state.chains.iter_rows() {
         for stage in &chain.stages {

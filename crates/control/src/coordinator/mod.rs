@@ -5,6 +5,7 @@
 //! In each step, `observation` reads a chain's reports, `verdict` decides what is at fault, and `transition` changes
 //! its state. `planning` then asks the planner, waits as `grace` says, checks the `candidate`, and `succession` adds it.
 
+mod added_models;
 mod barriers;
 mod candidate;
 mod demand;
@@ -233,6 +234,7 @@ impl Coordinator {
         self.demand.update_demand(&mut step, &self.verdicts);
         self.planning.advance_planning(&mut step, &mut self.health, &self.verdicts, effects);
         drafters::update_drafters(&mut step, &self.health);
+        added_models::update_added_models(&mut step, &self.health);
 
         let mut draft = step.draft;
         consensus.outbox = outbox;

@@ -83,17 +83,22 @@ impl Block {
         let mut input = InputRows::take_from_arena(&mut step.arena, step.rows.len(), config.hidden_size);
         step.pool.map_rows(step.rows.len(), &mut input.values, |index, row| {
             row.copy_from_slice(step.residuals.get_row(index));
-            self.norm.normalize_row(isa, step.weights, config.norm_epsilon, row);
+            if !config.normalizes_sums {
+                self.norm.normalize_row(isa, step.weights, config.norm_epsilon, row);
+            }
         });
         input
     }
 
     fn update_residuals(&self, step: &mut Step, input: &mut InputRows, updates: &mut Rows<f32>) {
-        let isa = step.pool.get_isa();
+        let (isa, config) = (step.pool.get_isa(), step.input.get_encoder().config);
         self.output.multiply_rows(step.pool, step.weights, input, updates);
         step.pool.map_rows(step.rows.len(), (&mut step.residuals, updates), |_, (residual, update)| {
             self.output.add_bias(isa, step.weights, update);
             add_scaled(isa, residual, update, 1.0);
+            if config.normalizes_sums {
+                self.norm.normalize_row(isa, step.weights, config.norm_epsilon, residual);
+            }
         });
     }
 }

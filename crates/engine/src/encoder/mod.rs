@@ -6,6 +6,7 @@
 mod attention;
 mod layer;
 mod operations;
+pub(crate) mod text;
 pub(crate) mod vision;
 
 use crate::arena::Arena;
@@ -64,7 +65,7 @@ trait EncoderInput: Send + Sync {
     fn embed_rows(&self, step: &mut Step);
 
     /// Applies the position of `row` to its queries or keys.
-    fn rotate_heads(&self, isa: Isa, row: usize, heads: &mut [f32]);
+    fn rotate_heads(&self, _isa: Isa, _row: usize, _heads: &mut [f32]) {}
 
     /// Called for ascending rows.
     fn finish_rows(&self, step: &mut Step, output: &mut [f32]);

@@ -3,7 +3,7 @@
 use super::admin::send_command;
 use super::client::ClientOptions;
 use super::progress::run_with_progress_bar;
-use super::terminal::write_output;
+use super::terminal::{sanitize_line, write_output};
 use super::values::parse_token_count;
 use crate::node::models::{format_absolute_source, parse_draft_source};
 use anyhow::Context;
@@ -17,6 +17,16 @@ use std::path::PathBuf;
 pub enum ModelCommand {
     /// Change the cluster's model, draft model, session count or context. A change that cannot fit leaves the old one serving
     Set(SetOptions),
+    /// Serve a further chat or embedding model in the memory that the default model leaves
+    Add(AddOptions),
+    /// Stop serving an added model
+    Remove {
+        #[command(flatten)]
+        client: ClientOptions,
+        name: String,
+    },
+    /// Show the default model and the added ones
+    List(ClientOptions),
     /// Write a synthetic model as a GGUF file
     Synth(SynthOptions),
 }
@@ -41,6 +51,23 @@ pub struct SetOptions {
 }
 
 #[derive(clap::Args)]
+pub struct AddOptions {
+    #[command(flatten)]
+    client: ClientOptions,
+    /// A GGUF file, a safetensors directory, hf:OWNER/REPO[:QUANT] or synthetic:PRESET
+    source: ModelSource,
+    /// The `model` of its requests. An added model with this name is replaced [default: the model's own name]
+    #[arg(long)]
+    name: Option<String>,
+    /// Full contexts to reserve, which shorter conversations share [default: 1]
+    #[arg(long, value_name = "N")]
+    sessions: Option<u32>,
+    /// The most tokens in one session or embedding input [default: the default model's, or an embedding model's own]
+    #[arg(long, value_name = "TOKENS", value_parser = parse_token_count)]
+    context: Option<u32>,
+}
+
+#[derive(clap::Args)]
 pub struct SynthOptions {
     /// micro, sparse, indexed, tiny, dense, moe, studio, deepseek or glm, optionally followed by ,experts=N and ,quant=Q4_K_M
     preset: PresetVariant,
@@ -61,8 +88,25 @@ pub struct SynthOptions {
 pub async fn run_model_command(command: ModelCommand) -> anyhow::Result<()> {
     match command {
         ModelCommand::Set(options) => set_model(options).await,
+        ModelCommand::Add(AddOptions { client, source, name, sessions, context }) => {
+            let source = format_absolute_source(&source)?;
+            send_command(&client, &AdminCommand::AddModel { source, name, sessions, context_tokens: context }).await
+        }
+        ModelCommand::Remove { client, name } => send_command(&client, &AdminCommand::RemoveModel { name }).await,
+        ModelCommand::List(client) => list_models(&client).await,
         ModelCommand::Synth(options) => write_synthetic_model(&options),
     }
+}
+
+async fn list_models(client: &ClientOptions) -> anyhow::Result<()> {
+    let status = client.build_client()?.fetch_status().await?;
+    let default_line = status.model.map_or("There is no default model".into(), |model| {
+        format!("{} (default, {}, {} tokens)", model.name, format_size(model.weight_bytes), model.context_tokens)
+    });
+    for line in [default_line].into_iter().chain(status.added_models.iter().map(ToString::to_string)) {
+        write_output(&format!("{}\n", sanitize_line(&line)));
+    }
+    Ok(())
 }
 
 async fn set_model(options: SetOptions) -> anyhow::Result<()> {

@@ -105,6 +105,7 @@ pub fn format_status(status: &ClusterStatus, lists_all: bool) -> String {
         "Drafts",
         status.draft_acceptance.map(|share| format!("{:.0}% accepted", 100.0 * share)).unwrap_or_default(),
     );
+    status.added_models.iter().for_each(|model| add_fact("Added model", model.to_string()));
     add_fact("Leader", status.leader.clone().unwrap_or("none".to_owned()));
     add_fact("Voters", status.voters.join(", "));
     add_fact("Indispensable", status.indispensable_nodes.join(", "));

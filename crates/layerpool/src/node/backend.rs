@@ -1,18 +1,19 @@
 //! Presents the node to the HTTP API.
 
-use super::models::ModelOptions;
+use super::models::{ModelOptions, ModelRequest};
 use super::{
-    Node, admin, doctor,
+    Node, added_models, admin, doctor,
     names::DisplayNames,
     status::{find_exiting_node, is_chain_intact},
 };
 use layerpool_api::{
-    AccessPolicy, AdminCommand, AdminError, Backend, Cluster, ClusterStatus, OpenRequests, PlanRecord, RequestSummary,
-    ServedModel,
+    AccessPolicy, AdminCommand, AdminError, Backend, Cluster, ClusterStatus, ModelUse, OpenRequests, PlanRecord,
+    RequestSummary, ServedModel,
 };
-use layerpool_control::{ChainView, ClusterCondition, ControlError};
+use layerpool_control::{AddedModelView, ChainView, ClusterCondition, ControlError, FIRST_ADDED_EPOCH};
 use layerpool_types::{
-    CacheScope, ChainPhase, ChainReport, ContentHash, GenerationEvent, GenerationRequest, KeyId, LinkListener,
+    CacheScope, ChainPhase, ChainReport, ContentHash, GenerationError, GenerationEvent, GenerationRequest, KeyId,
+    LinkListener,
 };
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -36,11 +37,46 @@ impl Backend for Node {
     }
 
     fn start_generation(&self, model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
-        self.router.start_request(model, request)
+        let view = self.context.get_view();
+        // The default model can be an added one too, with another context.
+        let token_count = request.prompt.len() + request.max_tokens as usize;
+        let is_default = view
+            .workload
+            .as_ref()
+            .is_some_and(|workload| workload.model == model && token_count <= workload.context_tokens as usize);
+        let is_added = !is_default && view.added_models.iter().any(|added| added.workload.model == model);
+        (if is_added { &self.added_models.router } else { &self.router }).start_request(model, request)
+    }
+
+    fn list_added_models(&self) -> Vec<Arc<ServedModel>> {
+        self.added_models.list_models()
+    }
+
+    async fn find_added_model(&self, name: &str, use_case: ModelUse) -> Option<Result<Arc<ServedModel>, String>> {
+        let view = self.context.get_view();
+        let is_default =
+            |model: &&AddedModelView| use_case == ModelUse::Embedding && model.workload.profile.layers.is_empty();
+        let model = view.find_added_model(name).or_else(|| view.added_models.iter().find(is_default))?;
+        Some(self.added_models.wait_for_model(model).await)
+    }
+
+    async fn compute_embeddings(
+        &self,
+        model: ContentHash,
+        sequences: &[Vec<u32>],
+    ) -> Result<Vec<Vec<f32>>, GenerationError> {
+        layerpool_pipeline::fetch_embeddings(
+            &self.context.transport,
+            self.added_models.routing_table.clone(),
+            model,
+            sequences,
+        )
+        .await
     }
 
     fn store_prefix(&self, epoch: u64, scope: CacheScope, conversation_key: u64, tokens: Vec<u32>) {
-        self.router.store_prefix(epoch, scope, conversation_key, tokens);
+        let router = if epoch < FIRST_ADDED_EPOCH { &self.router } else { &self.added_models.router };
+        router.store_prefix(epoch, scope, conversation_key, tokens);
     }
 
     fn is_serving(&self) -> bool {
@@ -92,6 +128,11 @@ impl Backend for Node {
                 self.plan_commands.hand_over_and_pause(duration_seconds).await
             }
             AdminCommand::Pause { duration_seconds, handover: false } => self.owner.pause_node(duration_seconds).await,
+            AdminCommand::AddModel { source, name, sessions, context_tokens } => {
+                let options = ModelOptions { session_count: sessions, context_tokens, ..ModelOptions::default() };
+                added_models::add_model(&self.context, &self.shards, ModelRequest { source, options }, name).await
+            }
+            AdminCommand::RemoveModel { name } => added_models::remove_model(&self.context, &name).await,
             AdminCommand::Resume => self.owner.resume_node().await,
             AdminCommand::SetMemory { budget_bytes } => self.owner.set_memory_budget(budget_bytes).await,
             AdminCommand::Drain => self.plan_commands.drain_node().await,

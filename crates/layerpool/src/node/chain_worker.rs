@@ -10,9 +10,9 @@ use super::{
 use anyhow::Context;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::select_all};
 use layerpool_control::ChainView;
-use layerpool_engine::{EngineError, LoadedShard, StageModel, build_profile, load_shard};
+use layerpool_engine::{EngineError, LoadedShard, StageModel, TextEncoder, build_profile, load_shard};
 use layerpool_model::{ModelHeader, ModelMetadata};
-use layerpool_pipeline::{RunningStage, StageResources};
+use layerpool_pipeline::{LoadedEncoder, RunningStage, StageResources};
 use layerpool_planner::{
     compute_node_bytes, compute_vocabulary_bytes, estimate_layer_seconds, get_shard_disk_bytes, get_usable_bytes,
 };
@@ -147,6 +147,10 @@ impl ChainWorker {
         reservation: Arc<Reservation>,
     ) -> anyhow::Result<Infallible> {
         let shards = self.load_shards(profile, &header, &reservation).await?;
+        if header.config.text_encoder.is_some() {
+            let encoder = Arc::new(TextEncoder::new(&header.config, &shards)?);
+            return self.serve_embeddings(Arc::new(LoadedEncoder { encoder, reservation })).await;
+        }
         let mut stages = Vec::new();
         for (stage_index, stage) in self.worker.context.list_own_stages(&self.chain) {
             let (header, shards, reservation) = (header.clone(), shards.clone(), reservation.clone());
@@ -267,6 +271,21 @@ impl ChainWorker {
             self.publish_report(ChainReport::Loading { done_bytes, total_bytes });
         };
         self.worker.load_shards(self.chain.model, header, reservation, report_shard).await
+    }
+
+    /// It never reports requests, since any chain can continue them.
+    async fn serve_embeddings(&self, encoder: Arc<LoadedEncoder>) -> anyhow::Result<Infallible> {
+        self.worker.host.embeddings.add_encoder(self.id, &encoder);
+        let (hop_fault, streams, speed_percent, load) = Default::default();
+        self.publish_report(ChainReport::Loaded {
+            is_linked: true,
+            has_requests: false,
+            load,
+            hop_fault,
+            streams,
+            speed_percent,
+        });
+        std::future::pending().await
     }
 
     async fn serve_stages(

@@ -82,6 +82,10 @@ impl NodeContext {
         view.chains.iter().filter(|chain| self.list_own_stages(&chain.chain).next().is_some())
     }
 
+    pub fn list_own_added_chains<'a>(&'a self, view: &'a ControlView) -> impl Iterator<Item = &'a ChainView> {
+        view.list_added_chains().filter(|chain| self.list_own_stages(&chain.chain).next().is_some())
+    }
+
     pub fn list_own_stages<'a>(&self, chain: &'a Chain) -> impl Iterator<Item = (usize, &'a Stage)> + use<'a> {
         let id = self.get_id();
         chain.stages.iter().enumerate().filter(move |(_, stage)| stage.node == id)

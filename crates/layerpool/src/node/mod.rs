@@ -1,6 +1,7 @@
 //! A running node: connects the crates to each other.
 
 mod access;
+mod added_models;
 mod admin;
 mod backend;
 mod chain_worker;
@@ -67,6 +68,7 @@ pub struct Node {
     owner: Arc<OwnerControls>,
     worker: Arc<Worker>,
     router: Router,
+    added_models: Arc<added_models::AddedModels>,
     /// The error says why there is none.
     served_model: watch::Receiver<Result<Arc<ServedModel>, String>>,
     page_cache: Arc<PageCache>,
@@ -150,7 +152,7 @@ impl Node {
         );
         let routing_table = watch::Sender::default();
         let router = Router::new(transport.clone(), routing_table.subscribe());
-        tokio::spawn(routes::publish_routes(context.clone(), routing_table));
+        tokio::spawn(routes::publish_routes(context.clone(), routing_table, std::convert::identity));
         tokio::spawn(cpu_shortage::publish_cpu_shortages(context.clone(), thread_count));
         tokio::spawn(traffic::publish_traffic(context.clone(), host.clone()));
 
@@ -161,6 +163,7 @@ impl Node {
         let page_cache = PageCache::start_service(context.clone(), pages, host.clone(), router.clone());
         let progress = LoadProgress::start_service(context.clone(), reports.subscribe());
         let worker = Arc::new(Worker {
+            runs_added_models: false,
             context: context.clone(),
             shards: shards.clone(),
             host: host.clone(),
@@ -178,6 +181,7 @@ impl Node {
         }
         let requests = RequestDirectory::start_service(context.clone(), worker.reports.subscribe());
         Ok(Arc::new(Self {
+            added_models: added_models::AddedModels::start_service(&worker, &router),
             access: AccessManager::start_service(context.clone()),
             served_model: metadata::follow_served_model(context.clone(), shards.clone()),
             status: StatusBuilder {

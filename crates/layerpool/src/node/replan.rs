@@ -82,11 +82,30 @@ impl PlanCommands {
         self.wait_for_plan(|_| is_cancelled() || !self.owner.has_own_layers())
             .await
             .context("the other machines cannot take this one's layers now, so service needs it")?;
+        self.wait_for_added_models(&is_cancelled).await;
         tokio::select! {
             _ = tokio::time::timeout(PAGE_COPY_TIMEOUT, self.page_cache.pages.wait_until_copied()) => {}
             () = wait_for_cancellation(&is_cancelled) => {}
         }
         Ok(())
+    }
+
+    /// Waits while added models move off this node. One that has no room elsewhere stays, and does not fail a drain.
+    async fn wait_for_added_models(&self, is_cancelled: impl Fn() -> bool) {
+        let start_time = Instant::now();
+        while !is_cancelled() {
+            let view = self.context.get_view();
+            let is_moving = |own: &layerpool_control::ChainView| {
+                let has_successor = view
+                    .list_added_chains()
+                    .any(|other| other.chain.model == own.chain.model && other.epoch > own.epoch);
+                has_successor || start_time.elapsed() < BLOCKED_TIMEOUT
+            };
+            if !self.context.list_own_added_chains(&view).any(is_moving) {
+                return;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Pauses once other nodes serve this one's layers. If they cannot, the node serves on as before.

@@ -9,6 +9,7 @@ use layerpool_membership::{MemberMap, MemberState};
 use layerpool_pipeline::{ResumableChain, Route, RoutingTable};
 use layerpool_types::{Availability, Chain, ChainPhase, NodeId, Stage};
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use tokio::{sync::watch, time::Instant};
 
 /// A loss usually has one standby with wireless spares, and one without.
@@ -17,10 +18,12 @@ const MAX_RETRY_NODE_COUNT: usize = 2;
 pub async fn publish_routes(
     context: NodeContext,
     table: watch::Sender<RoutingTable>,
+    select_chains: fn(Arc<ControlView>) -> Arc<ControlView>,
 ) -> Result<(), watch::error::RecvError> {
     let (mut views, mut members) = (context.control.watch_view(), context.membership.watch_members());
     loop {
-        let (view, member_map) = (views.borrow_and_update().clone(), members.borrow_and_update().clone());
+        let (view, member_map) =
+            (select_chains(views.borrow_and_update().clone()), members.borrow_and_update().clone());
         let retry_nodes = list_retry_nodes(&context, &view);
         table.send_if_modified(|table| {
             std::mem::replace(table, RoutingTable { retry_nodes, ..build_table(&view, &member_map, table) }) != *table

@@ -76,6 +76,7 @@ impl StatusBuilder {
                 sessions: workload.session_count,
                 context_tokens: workload.context_tokens,
             }),
+            added_models: super::added_models::describe_added_models(&self.context, &view, &names),
             draft: super::draft_status::build_draft_status(&view, &members, &names),
             draft_acceptance: super::draft_status::compute_draft_acceptance(&members),
             model_preparation,
@@ -320,12 +321,19 @@ fn describe_members(view: &ControlView, members: &MemberMap, names: &DisplayName
             status.downlink = member.link.downlink;
             status.link = member.link.uplink;
         }
-        if let Some(drafter) = view.drafters.get(id).filter(|drafter| drafter.page_count > 0) {
-            status.reason = match chains_by_node.contains_key(id) {
-                true => format!("{}; runs the draft model", status.reason),
-                false => "runs the draft model".into(),
+        let drafter = view.drafters.get(id).filter(|drafter| drafter.page_count > 0);
+        let added_stages = view.added_models.iter().flat_map(|model| {
+            let stages = model.chains.iter().flat_map(|chain| &chain.chain.stages).filter(|stage| stage.node == *id);
+            stages.map(|stage| (model.name.as_str(), stage.memory))
+        });
+        for (index, (name, memory)) in
+            drafter.map(|drafter| ("the draft model", drafter.memory)).into_iter().chain(added_stages).enumerate()
+        {
+            status.reason = match index > 0 || chains_by_node.contains_key(id) {
+                true => format!("{}; runs {name}", status.reason),
+                false => format!("runs {name}"),
             };
-            status.assigned_bytes += drafter.memory.get_total_bytes();
+            status.assigned_bytes += memory.get_total_bytes();
         }
         if status.availability.has_freed_memory() {
             status.assigned_bytes = 0;

@@ -22,7 +22,10 @@ struct RunningChain {
 }
 
 /// What the workers of all of this node's chains share.
+#[derive(Clone)]
 pub struct Worker {
+    /// The default model's chains have a worker of their own, whose reports go to the leader.
+    pub runs_added_models: bool,
     pub context: NodeContext,
     pub shards: Arc<ShardSupply>,
     pub host: Arc<StageHost>,
@@ -42,7 +45,11 @@ impl Worker {
             if view.is_confirmed {
                 self.shards.store.set_pins(self.list_pins(&view));
                 let mut previous = std::mem::take(&mut running);
-                for chain in self.context.list_own_chains(&view) {
+                let chains = match self.runs_added_models {
+                    true => Vec::from_iter(self.context.list_own_added_chains(&view)),
+                    false => Vec::from_iter(self.context.list_own_chains(&view)),
+                };
+                for chain in chains {
                     // New chains start before old ones stop, so that they can take over resident shards.
                     let entry = previous.remove(&chain.id).unwrap_or_else(|| {
                         let profile = view.find_workload(chain.chain.model).map(|workload| workload.profile.clone());
@@ -55,7 +62,8 @@ impl Worker {
                     entry.phase.send_if_modified(|phase| std::mem::replace(phase, chain.phase) != chain.phase);
                     running.insert(chain.id, entry);
                 }
-                self.host.retain_leases(|id| running.contains_key(&id));
+                self.host
+                    .retain_leases(|id| view.chains.iter().chain(view.list_added_chains()).any(|chain| chain.id == id));
                 if !previous.is_empty() {
                     self.reports.send_modify(|reports| reports.retain(|id, _| running.contains_key(id)));
                 }
@@ -106,10 +114,14 @@ impl Worker {
     }
 
     fn list_pins(&self, view: &ControlView) -> Vec<(ContentHash, ShardSet)> {
-        let workloads = view.workload.iter().chain(&view.requested_workload);
+        let workloads = view
+            .workload
+            .iter()
+            .chain(&view.requested_workload)
+            .chain(view.added_models.iter().map(|model| &model.workload));
         let mut pins: BTreeMap<_, _> =
             workloads.map(|workload| (workload.model, ShardSet::from([ShardKey::Metadata]))).collect();
-        for chain in self.context.list_own_chains(view) {
+        for chain in self.context.list_own_chains(view).chain(self.context.list_own_added_chains(view)) {
             let keys = self.context.list_own_shards(&chain.chain).into_iter().chain([ShardKey::Metadata]);
             pins.entry(chain.chain.model).or_default().extend(keys);
         }

@@ -9,8 +9,11 @@ mod packed_experts;
 mod reader;
 mod special_tokens;
 mod tensor_names;
+mod text_encoder;
 mod vision;
 mod vocabulary;
+
+pub use text_encoder::{POOLING_NAME, read_text_encoder};
 
 use crate::architecture::ARCHITECTURES;
 use crate::assembly::{DEFAULT_TEMPLATE_NAME, StoredModel};

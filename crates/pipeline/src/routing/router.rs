@@ -72,6 +72,11 @@ impl Router {
         Self { transport, table, open_streams, permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)), retry_drafts }
     }
 
+    /// A router for other chains, which shares this one's limits and streams.
+    pub fn with_table(&self, table: watch::Receiver<RoutingTable>) -> Self {
+        Self { table, ..self.clone() }
+    }
+
     /// Runs `request` on a chain of the model whose manifest hash is `model`. Dropping the receiver cancels it.
     pub fn start_request(&self, model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
         let (client, events) = mpsc::channel(64);

@@ -5,6 +5,7 @@ use crate::{
         executor::DraftTask,
         link::{DraftHost, DrafterAddress, maintain_drafter_link},
     },
+    embeddings::EmbeddingHost,
     executor::{
         BatchLimits, Executor, StageResources,
         compute::{Command, ComputeThread, ExecutorId},
@@ -57,6 +58,7 @@ pub struct StageHost {
     pub(super) transport: Transport,
     pub(super) compute: ComputeThread,
     relay: RelaySender,
+    pub embeddings: Arc<EmbeddingHost>,
     pub drafts: DraftHost,
     pub(crate) page_service: Arc<PageService>,
     pub(crate) retry_drafts: RetryDrafts,
@@ -95,6 +97,7 @@ impl StageHost {
             (transport.listen_for_service(Service::ChainLink), transport.listen_for_service(Service::Requests));
         let statistics = Arc::<Statistics>::default();
         let host = Arc::new(Self {
+            embeddings: EmbeddingHost::start_service(&transport, compute.clone()),
             drafts: DraftHost::start_service(&transport, compute.clone(), statistics.clone()),
             transport,
             compute,

@@ -22,6 +22,8 @@ pub fn convert_state(state: &released::State) -> State {
     let released::Version { generation, voter_epoch, index, term } = state.version;
     State {
         drafters: Table::default(),
+        added_models: Table::default(),
+        added_placements: Table::default(),
         version: Version { generation, voter_epoch, index, term },
         header: convert_header(&state.header),
         models: state.workloads.convert_to_row(convert_model(state)),
@@ -65,6 +67,7 @@ pub fn convert_unmerged_changes(changes: released::UnmergedChanges, committed: &
         rotated_secret: changes.rotated_secret,
         discarded_histories: changes.discarded_histories,
         models: changes.workload.iter().map(convert_request).collect(),
+        added_models: Default::default(),
     }
 }
 

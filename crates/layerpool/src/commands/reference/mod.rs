@@ -8,6 +8,7 @@ use super::progress::run_with_progress_bar;
 use super::terminal::write_output;
 use super::values::{parse_listen_address, parse_token_count};
 use crate::node::defaults::{resolve_cache_directory, resolve_context_tokens};
+use crate::node::models::refuse_embedding_model;
 use check::{AnswerChecker, Part, parse_part, read_records};
 use layerpool_api::{
     AdminCommand, AdminError, Backend, ClusterState, ClusterStatus, ModelStatus, PlanRecord, ServedModel, async_trait,
@@ -58,6 +59,7 @@ pub fn run_reference(options: ReferenceOptions) -> anyhow::Result<()> {
     let cache = ModelCache::new(resolve_cache_directory()?);
     let model_file = run_with_progress_bar(|progress| open_model(&options.model, &cache, progress))?;
     let header = model_file.get_header();
+    refuse_embedding_model(header)?;
     let context_tokens = resolve_context_tokens(options.context, header.config.context_limit)?;
     let (thread_count, isa) = (options.compute.get_thread_count(), options.compute.get_isa());
     let (job_sender, mut jobs) = mpsc::channel(MAX_QUEUE_LENGTH);

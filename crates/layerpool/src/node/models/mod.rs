@@ -14,7 +14,7 @@ mod startup;
 mod supply;
 
 pub use download::convert_progress;
-pub use request::{ModelOptions, ModelRequest, format_absolute_source, parse_draft_source};
+pub use request::{ModelOptions, ModelRequest, format_absolute_source, parse_draft_source, refuse_embedding_model};
 pub use selection::{ModelSettings, UnfinishedStart};
 pub use supply::OpenedModel;
 

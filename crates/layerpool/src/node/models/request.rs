@@ -44,6 +44,7 @@ impl ModelRequest {
 
     pub(super) fn inspect_through_cache(&self, cache: &ModelCache) -> anyhow::Result<(Workload, bool)> {
         let (metadata, is_remote) = inspect_model(&self.source.parse()?, cache)?;
+        refuse_embedding_model(&metadata.header)?;
         if let Some(source) = self.options.draft.as_deref().filter(|&source| source != NO_DRAFT) {
             check_draft_source(&metadata, source, cache).with_context(|| describe_refusal(source))?;
         }
@@ -52,6 +53,15 @@ impl ModelRequest {
         layerpool_platform::release_free_heap();
         Ok((self.options.build_workload(ContentHash([0; 32]), profile.into(), None)?, is_remote))
     }
+}
+
+pub fn refuse_embedding_model(header: &layerpool_model::ModelHeader) -> anyhow::Result<()> {
+    let name = &header.name;
+    ensure!(
+        header.config.text_encoder.is_none(),
+        "{name} is an embedding model, which only `layerpool model add` accepts"
+    );
+    Ok(())
 }
 
 impl ModelOptions {

@@ -144,8 +144,10 @@ pub(super) fn assign_sources(
         }
     }
     let drafts = view.model.iter().flat_map(|model| model.iter_selections()).flat_map(|selection| &selection.draft);
-    for draft in drafts.filter(|draft| draft.source.node == node) {
-        let key = SourceKey { location: draft.source.location.clone(), model: draft.model.hash };
+    let added_sources = view.added_models.iter().map(|model| (&model.source, model.workload.model));
+    let sources = drafts.map(|draft| (&draft.source, draft.model.hash)).chain(added_sources);
+    for (source, model) in sources.filter(|(source, _)| source.node == node) {
+        let key = SourceKey { location: source.location.clone(), model };
         assignments.insert(key, (SourceRole::Selected, HubAccess::Download));
     }
     assignments

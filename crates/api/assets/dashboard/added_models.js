@@ -1,0 +1,22 @@
+// The models beside the default one.
+
+import { createElement, getElement, updateChildren } from "../dom.js";
+import { formatQuantity } from "../format.js";
+
+/**
+ * @typedef {{name: string, is_embedding_model: boolean, state: string, weight_bytes: number, nodes: string[], problem: ?string}} AddedModel
+ */
+
+/**
+ * @param {AddedModel[]} models
+ * @returns {void}
+ */
+export function showAddedModels(models) {
+  getElement("added-models-card").hidden = models.length === 0;
+  const items = models.map(({ name, is_embedding_model, state, weight_bytes, nodes, problem }) => {
+    const condition = problem ? `${state}, because ${problem}` : `${state} on ${nodes.join(", ")}`;
+    const facts = [is_embedding_model ? "embeddings" : "chat", formatQuantity(weight_bytes, "B"), condition];
+    return createElement("li", "", createElement("strong", "", name), ` · ${facts.join(" · ")}`);
+  });
+  updateChildren(getElement("added-models"), items);
+}

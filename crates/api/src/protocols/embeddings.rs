@@ -1,0 +1,135 @@
+//! OpenAI's `/v1/embeddings`.
+
+use super::body::parse_body;
+use super::fields::Fields;
+use crate::caller::Caller;
+use crate::error::{ApiError, convert_failure};
+use crate::intake::{RequestSize, receive_request};
+use crate::listener::Connection;
+use crate::state::ApiState;
+use crate::{ModelUse, ServedModel};
+use axum::Json;
+use axum::body::Body;
+use axum::extract::{Extension, State};
+use axum::response::{IntoResponse, Response};
+use serde::Serialize;
+use serde_json::{Value, json};
+use std::sync::Arc;
+
+/// OpenAI's limits.
+const MAX_INPUT_COUNT: usize = 2048;
+const MAX_TOKEN_COUNT: usize = 300_000;
+/// A value takes 4 bytes, and then this many in the response.
+const JSON_VALUE_BYTES: usize = 13;
+const BASE64_VALUE_BYTES: usize = 11;
+
+struct EmbeddingRequest {
+    model: Arc<ServedModel>,
+    sequences: Vec<Vec<u32>>,
+    token_count: usize,
+    uses_base64: bool,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "object", rename = "list")]
+struct EmbeddingList {
+    data: Vec<Embedding>,
+    model: String,
+    usage: Value,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "object", rename = "embedding")]
+struct Embedding {
+    index: usize,
+    embedding: Vector,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum Vector {
+    Values(Vec<f32>),
+    Base64(String),
+}
+
+pub async fn create_embeddings(
+    State(state): State<Arc<ApiState>>,
+    Extension(caller): Extension<Caller>,
+    Extension(connection): Extension<Arc<Connection>>,
+    body: Body,
+) -> Result<Response, ApiError> {
+    let (request, mut tracker) =
+        receive_request(&state, &caller, &connection, (body, ModelUse::Embedding), |body, model, _| {
+            parse_request(parse_body(&body.json)?, model)
+        })
+        .await?;
+    let result = tokio::select! {
+        result = state.backend.compute_embeddings(request.model.hash, &request.sequences) => result.map_err(ApiError::from),
+        error = tracker.request.wait_for_cancellation() => Err(error),
+    };
+    tracker.outcome = result.as_ref().map_or_else(|error| error.code, |_| "embedded");
+    let vectors = result?;
+    tokio::task::spawn_blocking(move || request.build_response(vectors)).await.map_err(convert_failure)
+}
+
+fn parse_request(mut fields: Fields, model: Arc<ServedModel>) -> Result<(EmbeddingRequest, RequestSize), ApiError> {
+    let (tokenizer, vector_length) = model.embedding.as_ref().expect("the request has selected an embedding model");
+    let inputs = match fields.take_required("input")? {
+        Value::Array(inputs) => inputs,
+        input => vec![input],
+    };
+    // Clients send the ids of OpenAI's own tokenizer.
+    let reason =
+        "expected a string or an array of strings, and no token ids; in LangChain set check_embedding_ctx_length=False";
+    let texts: Vec<&str> =
+        inputs.iter().map(Value::as_str).collect::<Option<_>>().ok_or_else(|| fields.build_error("input", reason))?;
+    if !(1..=MAX_INPUT_COUNT).contains(&texts.len()) {
+        return Err(
+            fields.build_error("input", format!("expected 1 to {MAX_INPUT_COUNT} strings, got {}", texts.len()))
+        );
+    }
+    let uses_base64 = !fields.get_value("encoding_format").is_null()
+        && fields.take_choice("encoding_format", &["float", "base64"])? == "base64";
+    fields.require_neutral("dimensions", &json!(vector_length))?;
+    fields.refuse_remaining(&["model", "user"])?;
+    let (mut sequences, mut token_count) = (Vec::new(), 0);
+    for (index, text) in texts.into_iter().enumerate() {
+        let tokens = tokenizer.encode_text(text);
+        if tokens.len() > model.context_tokens as usize {
+            let reason = format!(
+                "it has {} tokens, and the maximum context length of {} is {} tokens; use smaller chunks",
+                tokens.len(),
+                model.name,
+                model.context_tokens
+            );
+            return Err(ApiError {
+                code: "context_length_exceeded",
+                ..fields.build_error(&format!("input[{index}]"), reason)
+            });
+        }
+        token_count += tokens.len();
+        if token_count > MAX_TOKEN_COUNT {
+            return Err(fields.build_error("input", format!("expected at most {MAX_TOKEN_COUNT} tokens in all")));
+        }
+        sequences.push(tokens);
+    }
+    let value_bytes = size_of::<f32>() + if uses_base64 { BASE64_VALUE_BYTES } else { JSON_VALUE_BYTES };
+    let byte_count = token_count * size_of::<u32>() + sequences.len() * vector_length * value_bytes;
+    let size = RequestSize { prompt_tokens: token_count as u32, byte_count: byte_count as u64 };
+    Ok((EmbeddingRequest { model, sequences, token_count, uses_base64 }, size))
+}
+
+impl EmbeddingRequest {
+    fn build_response(self, vectors: Vec<Vec<f32>>) -> Response {
+        let encode_vector = |values: Vec<f32>| match self.uses_base64 {
+            true => Vector::Base64(
+                data_encoding::BASE64.encode(&Vec::from_iter(values.into_iter().flat_map(f32::to_le_bytes))),
+            ),
+            false => Vector::Values(values),
+        };
+        let data =
+            vectors.into_iter().map(encode_vector).enumerate().map(|(index, embedding)| Embedding { index, embedding });
+        let usage = json!({"prompt_tokens": self.token_count, "total_tokens": self.token_count});
+        Json(EmbeddingList { data: data.collect(), model: self.model.name.clone(), usage }).into_response()
+    }
+}

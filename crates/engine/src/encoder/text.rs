@@ -1,0 +1,150 @@
+//! An embedding model, which turns each sequence of tokens into one vector.
+
+use super::attention::pad_length;
+use super::operations::LayerNorm;
+use super::{Encoder, EncoderInput, EncoderPass, Step};
+use crate::arena::count_resident_bytes;
+use crate::batch::check_tokens;
+use crate::error::ensure_argument;
+use crate::layout::{ShardLayout, Vector};
+use crate::profile::profile_weights;
+use crate::{EngineError, LoadedShard};
+use layerpool_kernels::{add_scaled, compute_dot_product};
+use layerpool_model::{ModelConfig, ModelHeader};
+use layerpool_types::{ModelProfile, ShardKey};
+use std::sync::Arc;
+
+/// A query waits for one batch of each other request, so batches are no larger than a few steps.
+const MIN_BATCH_ROWS: usize = 1536;
+
+/// The locations of the tensors in the head shard.
+pub(crate) struct TextLayers {
+    encoder: Encoder,
+    position_table: Vector,
+    type_table: Vector,
+    input_norm: LayerNorm,
+    pools_first_token: bool,
+}
+
+impl TextLayers {
+    /// `None` unless the shard of `layout` has them.
+    pub fn find_in_shard(config: &ModelConfig, layout: &ShardLayout) -> Result<Option<Self>, EngineError> {
+        let Some(text_config) = config.text_encoder.filter(|_| layout.key == ShardKey::Head) else { return Ok(None) };
+        Ok(Some(Self {
+            encoder: Encoder::new(text_config.encoder, layout, "", MIN_BATCH_ROWS.max(config.context_limit as usize))?,
+            position_table: layout.require_vector("position_embd.weight")?,
+            type_table: layout.require_vector("token_types.weight")?,
+            input_norm: LayerNorm::new(layout, "token_embd_norm")?,
+            pools_first_token: text_config.pools_first_token,
+        }))
+    }
+
+    pub fn count_workspace_bytes(&self) -> usize {
+        self.encoder.count_workspace_bytes(|_| 0)
+    }
+}
+
+/// `None` for a model that generates text.
+pub(crate) fn build_encoder_profile(header: &ModelHeader) -> Result<Option<ModelProfile>, EngineError> {
+    let head_layout = ShardLayout::new(header, ShardKey::Head)?;
+    let Some(layers) = TextLayers::find_in_shard(&header.config, &head_layout)? else { return Ok(None) };
+    let mut head = profile_weights(header, &head_layout);
+    head.resident_bytes += count_resident_bytes(layers.count_workspace_bytes());
+    Ok(Some(ModelProfile {
+        name: header.name.clone(),
+        embedding: profile_weights(header, &ShardLayout::new(header, ShardKey::Embedding)?),
+        head,
+        metadata_bytes: header.metadata_bytes,
+        context_limit: header.config.context_limit,
+        ..ModelProfile::default()
+    }))
+}
+
+pub struct TextEncoder {
+    layers: TextLayers,
+    embedding: Arc<LoadedShard>,
+    head: Arc<LoadedShard>,
+    vocabulary_size: usize,
+    max_length: usize,
+}
+
+impl TextEncoder {
+    pub fn new(config: &ModelConfig, shards: &[Arc<LoadedShard>]) -> Result<Self, EngineError> {
+        let find_shard =
+            |key| shards.iter().find(|shard| shard.get_key() == key).cloned().ok_or(EngineError::MissingShard(key));
+        let (embedding, head) = (find_shard(ShardKey::Embedding)?, find_shard(ShardKey::Head)?);
+        let layers = TextLayers::find_in_shard(config, &head.layout)?;
+        let layers = layers.ok_or_else(|| EngineError::UnsupportedModel("it is no embedding model".into()))?;
+        Ok(Self {
+            layers,
+            embedding,
+            head,
+            vocabulary_size: config.vocabulary_size,
+            max_length: config.context_limit as usize,
+        })
+    }
+
+    /// Takes one batch from the start of `sequences`, which is not empty. The pass's output has one vector for each.
+    pub fn start_pass(self: &Arc<Self>, sequences: &mut &[Vec<u32>]) -> Result<EncoderPass, EngineError> {
+        let (mut lengths, mut free_rows) = (Vec::new(), self.layers.encoder.max_row_count);
+        for length in sequences.iter().map(Vec::len) {
+            ensure_argument!(
+                (1..=self.max_length).contains(&length),
+                "an input has {length} tokens; expected 1 to {}",
+                self.max_length
+            );
+            let Some(row_count) = free_rows.checked_sub(pad_length(length)) else { break };
+            free_rows = row_count;
+            lengths.push(length);
+        }
+        let tokens = sequences[..lengths.len()].concat();
+        *sequences = &sequences[lengths.len()..];
+        check_tokens(tokens.iter().copied(), self.vocabulary_size)?;
+        let positions = lengths.iter().flat_map(|&length| 0..length).collect();
+        let input = Box::new(TextInput { model: self.clone(), tokens, positions });
+        Ok(EncoderPass::new(self.head.clone(), input, &lengths, lengths.len() * self.layers.encoder.config.hidden_size))
+    }
+}
+
+struct TextInput {
+    model: Arc<TextEncoder>,
+    /// By row.
+    tokens: Vec<u32>,
+    positions: Vec<usize>,
+}
+
+impl EncoderInput for TextInput {
+    fn get_encoder(&self) -> &Encoder {
+        &self.model.layers.encoder
+    }
+
+    fn embed_rows(&self, step: &mut Step) {
+        let TextEncoder { layers, embedding, vocabulary_size, .. } = &*self.model;
+        let (isa, weights, (table, _)) = (step.pool.get_isa(), step.weights, &embedding.layout.tensors[0]);
+        let (tokens, positions) = (&self.tokens[step.rows.clone()], &self.positions[step.rows.clone()]);
+        let row_bytes = table.byte_count as usize / vocabulary_size;
+        step.pool.map_rows(tokens.len(), &mut step.residuals, |index, row| {
+            let width = row.len();
+            table
+                .tensor_type
+                .dequantize_row(&embedding.weights[tokens[index] as usize * row_bytes..][..row_bytes], row);
+            add_scaled(isa, row, &layers.type_table.get_values(weights)[..width], 1.0);
+            add_scaled(isa, row, &layers.position_table.get_values(weights)[positions[index] * width..][..width], 1.0);
+            layers.input_norm.normalize_row(isa, weights, layers.encoder.config.norm_epsilon, row);
+        });
+    }
+
+    fn finish_rows(&self, step: &mut Step, output: &mut [f32]) {
+        let isa = step.pool.get_isa();
+        for (sequence, sum) in step.sequences.iter().zip(output.chunks_mut(step.residuals.get_width())) {
+            let end_row = if self.model.layers.pools_first_token { sequence.rows.start + 1 } else { sequence.rows.end };
+            for row in sequence.rows.start.max(step.rows.start)..end_row.min(step.rows.end) {
+                add_scaled(isa, sum, step.residuals.get_row(row - step.rows.start), 1.0);
+            }
+            if step.rows.contains(&(end_row - 1)) {
+                let norm = compute_dot_product(isa, sum, sum).sqrt().max(f32::MIN_POSITIVE);
+                sum.iter_mut().for_each(|value| *value /= norm);
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Embedding requests. A node sends all inputs of one to the model's node, which returns the vectors batch by batch.
+
+use crate::{
+    executor::compute::ComputeThread,
+    ring::heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, limit_time, read_within},
+    routing::table::RoutingTable,
+};
+use layerpool_engine::TextEncoder;
+use layerpool_transport::{Connection, Service, Transport, write_message};
+use layerpool_types::{ChainId, ContentHash, GenerationError};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
+
+/// How long a request waits without progress, which covers the loss of the model's node and a load elsewhere.
+const OUTAGE_TIMEOUT: Duration = Duration::from_secs(45);
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// It serves until it is dropped.
+pub struct LoadedEncoder {
+    pub encoder: Arc<TextEncoder>,
+    /// See `StageResources::reservation`.
+    pub reservation: Arc<dyn Send + Sync>,
+}
+
+pub struct EmbeddingHost {
+    compute: ComputeThread,
+    encoders: Mutex<BTreeMap<ChainId, Weak<LoadedEncoder>>>,
+}
+
+impl EmbeddingHost {
+    pub(crate) fn start_service(transport: &Transport, compute: ComputeThread) -> Arc<Self> {
+        let host = Arc::new(Self { compute, encoders: Mutex::default() });
+        let (mut connections, listener) = (transport.listen_for_service(Service::Embeddings), host.clone());
+        tokio::spawn(async move {
+            while let Some(connection) = connections.recv().await {
+                tokio::spawn(listener.clone().serve_request(connection));
+            }
+        });
+        host
+    }
+
+    pub fn add_encoder(&self, chain: ChainId, encoder: &Arc<LoadedEncoder>) {
+        let mut encoders = self.encoders.lock();
+        encoders.retain(|_, encoder| encoder.strong_count() > 0);
+        encoders.insert(chain, Arc::downgrade(encoder));
+    }
+
+    /// A message without vectors is a heartbeat.
+    async fn serve_request(self: Arc<Self>, mut connection: Connection) -> io::Result<()> {
+        let (chain, sequences): (ChainId, Vec<Vec<u32>>) = read_within(&mut connection, OUTAGE_TIMEOUT).await?;
+        let mut remaining = &sequences[..];
+        while !remaining.is_empty() {
+            let loaded = self.encoders.lock().get(&chain).and_then(Weak::upgrade).ok_or(io::ErrorKind::NotFound)?;
+            let (sequence_count, pass) =
+                (remaining.len(), loaded.encoder.start_pass(&mut remaining).map_err(io::Error::other)?);
+            let mut computation = std::pin::pin!(self.compute.run_encoder_pass(pass, loaded.reservation.clone()));
+            let values = loop {
+                match timeout(HEARTBEAT_INTERVAL, &mut computation).await {
+                    Ok(values) => break values,
+                    Err(_) => write_message(&mut connection, &Vec::<Vec<f32>>::new()).await?,
+                }
+            };
+            let vectors = Vec::from_iter(values.chunks(values.len() / (sequence_count - remaining.len())));
+            limit_time(OUTAGE_TIMEOUT, write_message(&mut connection, &vectors)).await?;
+        }
+        Ok(())
+    }
+}
+
+/// A vector depends only on the model and its input, so after a failure any chain of `model` computes the missing ones.
+pub async fn fetch_embeddings(
+    transport: &Transport,
+    mut tables: watch::Receiver<RoutingTable>,
+    model: ContentHash,
+    sequences: &[Vec<u32>],
+) -> Result<Vec<Vec<f32>>, GenerationError> {
+    let (mut vectors, mut progress_time) = (Vec::new(), Instant::now());
+    loop {
+        let route = tables.borrow_and_update().routes.iter().copied().find(|route| route.model == model);
+        let fetch_missing = async {
+            let route = route.ok_or_else(|| io::Error::other("no machine has loaded it"))?;
+            let mut connection =
+                limit_time(SILENCE_TIMEOUT, transport.connect_to_node(route.first_node, Service::Embeddings)).await?;
+            limit_time(SILENCE_TIMEOUT, write_message(&mut connection, &(route.chain, &sequences[vectors.len()..])))
+                .await?;
+            while vectors.len() < sequences.len() {
+                vectors.extend(read_within::<Vec<Vec<f32>>>(&mut connection, SILENCE_TIMEOUT).await?);
+                progress_time = Instant::now();
+            }
+            io::Result::Ok(())
+        };
+        match fetch_missing.await {
+            Ok(()) => return Ok(vectors),
+            Err(error) if progress_time.elapsed() > OUTAGE_TIMEOUT => {
+                return Err(GenerationError::Unavailable(format!("the embedding model does not answer: {error}")));
+            }
+            Err(_) => _ = timeout(RETRY_DELAY, tables.changed()).await,
+        }
+    }
+}

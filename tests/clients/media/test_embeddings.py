@@ -1,0 +1,104 @@
+"""`/v1/embeddings` with the real weights of all-MiniLM-L6-v2."""
+
+import array
+import math
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import openai
+import pytest
+from huggingface_hub import snapshot_download
+from llama_index.core import SimpleDirectoryReader, VectorStoreIndex
+from llama_index.core.node_parser import TokenTextSplitter
+from llama_index.embeddings.openai import OpenAIEmbedding
+from llama_index.llms.openai import OpenAI
+from local_cluster import LocalCluster, wait_until
+
+NAME = "sentence-transformers/all-MiniLM-L6-v2"
+# From sentence-transformers.
+SENTENCE, FIRST_VALUES = "This is an example sentence", [0.06765688, 0.06349587, 0.04871306]
+TEXTS = [SENTENCE, "", "Crème brûlée, 東京 and ☃", "oak " * 254, *(f"Item {index} " * index for index in range(60))]
+
+
+def download_model(name):
+    return snapshot_download(name, allow_patterns=["*.json", "model.safetensors"])
+
+
+@pytest.fixture(scope="module")
+def node(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("embeddings")) as cluster:
+        chat_model = download_model("HuggingFaceTB/SmolLM2-135M-Instruct")
+        [node] = cluster.start_nodes(["800MB"], "--model", chat_model, "--context", 2048, "--sessions", 1)
+        node.run_command("model", "add", download_model(NAME))
+        yield node
+
+
+def embed_texts(node, texts, **options):
+    data = node.openai.embeddings.create(model="text-embedding-3-small", input=texts, **options).data
+    assert [item.index for item in data] == list(range(len(texts)))
+    return [array.array("f", item.embedding) for item in data]
+
+
+def test_vector_is_that_of_sentence_transformers(node):
+    response = node.openai.embeddings.create(model=NAME, input=SENTENCE, dimensions=384, user="a")
+    assert (response.model, response.usage.prompt_tokens) == (NAME, 7)
+    assert response.data[0].embedding[:3] == pytest.approx(FIRST_VALUES, abs=1e-6)
+    assert math.hypot(*response.data[0].embedding) == pytest.approx(1)
+
+
+def test_vector_does_not_depend_on_the_batch_or_the_format(node):
+    assert embed_texts(node, TEXTS) == [embed_texts(node, [text], encoding_format="float")[0] for text in TEXTS]
+
+
+@pytest.mark.parametrize(
+    ("options", "parameter", "reason"),
+    [
+        ({"input": ["a", "oak " * 255]}, "input[1]", "it has 257 tokens, and the maximum context length"),
+        ({"input": []}, "input", "1 to 2048 strings"),
+        ({"input": [[1, 2]]}, "input", "no token ids"),
+        ({"input": "a", "dimensions": 64}, "dimensions", "384"),
+    ],
+)
+def test_bad_request_is_refused(node, options, parameter, reason):
+    with pytest.raises(openai.BadRequestError, match=reason) as error:
+        node.openai.embeddings.create(model=NAME, **options)
+    assert error.value.param == parameter
+
+
+def test_embedding_model_cannot_chat(node):
+    with pytest.raises(openai.BadRequestError, match="computes only embeddings"):
+        node.openai.responses.create(model=NAME, input="Hello")
+    assert "is an embedding model" in node.run_refused_command("model", "set", download_model(NAME))
+
+
+def test_llama_index_answers_from_a_directory(node, tmp_path):
+    (tmp_path / "garden.txt").write_text("Water the tomatoes every morning, and prune the roses in March. " * 40)
+    (tmp_path / "office.md").write_text("The cat that lives in our office is named Biscuit.")
+    (tmp_path / "travel.txt").write_text("Train tickets are refunded within two weeks.")
+    options = {"api_base": f"{node.url}/v1", "api_key": "unused", "max_retries": 0}
+    index = VectorStoreIndex.from_documents(
+        SimpleDirectoryReader(tmp_path).load_data(),
+        embed_model=OpenAIEmbedding(**options),
+        transformations=[TokenTextSplitter(chunk_size=200)],
+    )
+    engine = index.as_query_engine(OpenAI(temperature=0, max_tokens=30, **options), similarity_top_k=1)
+    answer = engine.query("What is the name of the office cat?")
+    assert [source.metadata["file_name"] for source in answer.source_nodes] == ["office.md"]
+    assert "Biscuit" in answer.response
+
+
+def test_request_survives_the_loss_of_the_models_node(tmp_path):
+    with LocalCluster(tmp_path) as cluster, ThreadPoolExecutor() as executor:
+        node, *_ = cluster.start_nodes(["50MB", "200MB", "200MB"], "--model", "synthetic:micro", "--context", 128)
+        with pytest.raises(openai.NotFoundError, match="layerpool model add"):
+            embed_texts(node, TEXTS)
+        node.run_command("model", "add", download_model(NAME))
+        expected = embed_texts(node, TEXTS)
+        wait_until(lambda: len(node.fetch_json("/cluster/status")["voters"]) == len(cluster.nodes))
+        host = cluster.nodes[node.wait_for_added_model("serving")["nodes"][0]]
+        vectors = executor.submit(embed_texts, node, TEXTS * 3)
+        time.sleep(0.5)
+        host.process.send_signal(signal.SIGSTOP)
+        assert not vectors.done()
+        assert vectors.result() == expected * 3
