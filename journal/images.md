@@ -56,4 +56,5 @@ prompt rows only. Its first token had an error of 0.0001, and later ones up to 1
 - For PDFs, `pdf-extract` is one call, but has 100 lines that panic or unwrap. `hayro-interpret` is actively maintained and handles Type 3 and
   CJK fonts, but yields only positioned glyphs, which 60 lines join. Only PDFs from Chromium, Pillow and a test's own writer were tried.
 - The decoders grew the debug executable from 46 to 60 MB, and a test of the fixed overhead began to fail at 68.4 to 73 MB, because half of
-  that peak is mapped code. Building a vocabulary's table after its merges lowers the other half.
+  that peak is mapped code. Building a vocabulary's table after its merges lowered the other half too little (70.2 MB in one run).
+  Most of that code runs only at the start, so a node now unmaps it before it reads a model.

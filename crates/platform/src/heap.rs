@@ -10,6 +10,37 @@ pub fn release_free_heap() {
     }
 }
 
+/// Unmaps the executable's read-only pages, of which the kernel maps those again that are still used. Call this before
+/// a peak of the heap: most of the resident code ran only while the process started.
+pub fn release_mapped_code() {
+    #[cfg(target_os = "linux")]
+    {
+        unsafe extern "C" fn release_segments(
+            object: *mut libc::dl_phdr_info,
+            _: usize,
+            _: *mut libc::c_void,
+        ) -> libc::c_int {
+            // SAFETY: the loader passes a valid description. Segments without write access equal their file, and
+            // only pages that lie wholly inside one are released.
+            unsafe {
+                let (object, page_bytes) = (&*object, libc::sysconf(libc::_SC_PAGESIZE) as usize);
+                for segment in std::slice::from_raw_parts(object.dlpi_phdr, object.dlpi_phnum.into()) {
+                    let address = object.dlpi_addr as usize + segment.p_vaddr as usize;
+                    let start = address.next_multiple_of(page_bytes);
+                    let page_count = (address + segment.p_filesz as usize).saturating_sub(start) / page_bytes;
+                    if segment.p_type == libc::PT_LOAD && segment.p_flags & libc::PF_W == 0 {
+                        libc::madvise(start as *mut libc::c_void, page_count * page_bytes, libc::MADV_DONTNEED);
+                    }
+                }
+            }
+            // The executable is the first object, so the iteration stops here.
+            1
+        }
+        // SAFETY: the callback ignores its data pointer.
+        unsafe { libc::dl_iterate_phdr(Some(release_segments), std::ptr::null_mut()) };
+    }
+}
+
 /// Makes every large allocation return to the system when it is freed. glibc otherwise raises its threshold for that
 /// to the largest size freed so far, up to 32 MiB, and keeps smaller buffers resident in each thread's arena.
 pub fn fix_mmap_threshold() {

@@ -28,7 +28,7 @@ pub use cpu_share::CpuShareSampler;
 pub use descriptors::raise_descriptor_limit;
 pub use directory_sync::sync_parent_directory;
 pub use editor_signals::{ResizeSignalGuard, reset_interrupt_handler};
-pub use heap::{fix_mmap_threshold, release_free_heap};
+pub use heap::{fix_mmap_threshold, release_free_heap, release_mapped_code};
 pub use huge_pages::HugePageBuffer;
 pub use memory::{FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memory_budget, get_total_memory};
 pub use memory_pressure::MemoryPressureMonitor;

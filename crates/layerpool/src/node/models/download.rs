@@ -56,6 +56,7 @@ impl ShardSupply {
     /// Like `ModelRequest::read_workload`, for a command that nobody waits for.
     pub(super) async fn inspect_request(&self, request: &ModelRequest) -> anyhow::Result<(Workload, bool)> {
         let (request, cache) = (request.clone(), self.build_cache(HUB_OUTAGE_TIMEOUT)?);
+        layerpool_platform::release_mapped_code();
         tokio::task::spawn_blocking(move || request.inspect_through_cache(&cache)).await?
     }
 
@@ -76,6 +77,7 @@ impl ShardSupply {
             let _sleep_block = matches!(source, ModelSource::Hub { .. }).then(|| {
                 IdleSleepBlock::acquire_block().inspect_err(|error| tracing::info!("cannot block idle sleep: {error}"))
             });
+            layerpool_platform::release_mapped_code();
             let file = open_model(&source, &cache, &report_progress)?.with_metadata_on_disk(data_directory.get_path());
             if file.is_remote() {
                 tracing::info!("{source} does not fit this machine's disk, so its shards are read from the hub");
