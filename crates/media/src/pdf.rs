@@ -14,24 +14,30 @@ use unicode_normalization::char::decompose_compatible;
 /// Distances from the end of the previous glyph, in thousandths of its font size.
 const KERNING_RANGE: RangeInclusive<f64> = -1000.0..=150.0;
 const MAX_LETTER_SPACING: f64 = 200.0;
+const MAX_OVERPRINT_SHIFT: f64 = 150.0;
+const MIN_SCRIPT_SHIFT: f64 = 150.0;
 const MAX_BASELINE_SHIFT: f64 = 700.0;
 const MAX_LINE_SPACING: f64 = 2000.0;
+const END_MARKER: &[u8] = b"%%EOF";
+const END_MARKER_SEARCH_BYTES: usize = 4096;
 const LIGATURES: RangeInclusive<char> = '\u{fb00}'..='\u{fb06}';
 
 /// Stops at the page that exceeds `max_text_bytes`.
 pub fn extract_pdf_text(file: Vec<u8>, max_text_bytes: usize) -> Result<String, String> {
+    let is_truncated =
+        !file.windows(END_MARKER.len()).rev().take(END_MARKER_SEARCH_BYTES).any(|bytes| bytes == END_MARKER);
     let pdf = Pdf::new(file).map_err(|error| match error {
         LoadPdfError::Decryption(_) => "the PDF is protected by a password",
         LoadPdfError::Invalid => "the PDF is damaged",
     })?;
-    let (cache, mut text, mut has_text) = (InterpreterCache::new(), String::new(), false);
+    let (cache, mut text, mut text_page_count) = (InterpreterCache::new(), String::new(), 0);
     for (page, page_number) in pdf.pages().iter().zip(1..) {
         let (bounds, mut device) = (page.media_box().to_kurbo(), TextDevice::default());
         let mut context = Context::new(Affine::IDENTITY, bounds, &cache, pdf.xref(), InterpreterSettings::default());
         interpret_page(page, &mut context, &mut device);
         if device.text.contains(char::is_alphanumeric) {
             text += &format!("[Page {page_number}]\n{}\n\n", device.text.trim());
-            has_text = true;
+            text_page_count += 1;
         } else {
             text += &format!("[Page {page_number} has no text]\n\n");
         }
@@ -39,9 +45,10 @@ pub fn extract_pdf_text(file: Vec<u8>, max_text_bytes: usize) -> Result<String, 
             return Ok(text);
         }
     }
-    match has_text {
-        true => Ok(text.trim_end().to_owned()),
-        false => Err("the PDF has no text; if it is scanned or its text is outlined, send its pages as images".into()),
+    match text_page_count {
+        1.. if is_truncated && text_page_count < pdf.pages().len() => Err("the PDF is truncated".into()),
+        1.. => Ok(text.trim_end().to_owned()),
+        0 => Err("the PDF has no text; if it is scanned or its text is outlined, send its pages as images".into()),
     }
 }
 
@@ -64,6 +71,17 @@ impl TextDevice {
         }
     }
 
+    /// A raised or lowered digit must not join the number before it.
+    fn append_glyph(&mut self, text: &str, baseline_shift: f64) {
+        if baseline_shift.abs() > MIN_SCRIPT_SHIFT
+            && self.text.ends_with(char::is_numeric)
+            && text.starts_with(char::is_numeric)
+        {
+            self.text.push(if baseline_shift > 0.0 { '^' } else { ' ' });
+        }
+        text.chars().for_each(|character| self.append_character(character));
+    }
+
     fn append_character(&mut self, character: char) {
         if LIGATURES.contains(&character) {
             decompose_compatible(character, |letter| self.text.push(letter));
@@ -75,9 +93,12 @@ impl TextDevice {
 
 impl Device<'_> for TextDevice {
     fn draw_glyph_run(&mut self, run: &GlyphRun<'_, '_>, properties: DrawProps<'_>, _: &DrawMode) {
-        // A run is drawn twice to be both filled and stroked.
+        // A run is drawn twice to be both filled and stroked, or slightly shifted to look bold.
         let identity = run.glyphs().first().map(|glyph| (properties.transform * glyph.transform(), glyph.char_code()));
-        if std::mem::replace(&mut self.previous_run, identity) == identity {
+        let runs = std::mem::replace(&mut self.previous_run, identity).zip(identity);
+        if runs.is_some_and(|((previous, previous_code), (current, code))| {
+            code == previous_code && (previous.inverse() * current).translation().length() < MAX_OVERPRINT_SHIFT
+        }) {
             return;
         }
         let measure_gap = |glyph: &PositionedGlyph| {
@@ -95,8 +116,8 @@ impl Device<'_> for TextDevice {
         for (glyph, gap) in run.glyphs().iter().zip(gaps) {
             self.append_separator(gap - (letter_spacing.clamp(0.0, MAX_LETTER_SPACING), 0.0));
             match glyph.as_unicode().unwrap_or(BfString::Char(char::REPLACEMENT_CHARACTER)) {
-                BfString::Char(character) => self.append_character(character),
-                BfString::String(text) => text.chars().for_each(|character| self.append_character(character)),
+                BfString::Char(character) => self.append_glyph(character.encode_utf8(&mut [0; 4]), gap.y),
+                BfString::String(text) => self.append_glyph(&text, gap.y),
             }
         }
     }

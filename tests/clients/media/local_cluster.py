@@ -46,7 +46,9 @@ class Server:
 
     def wait_for_added_model(self, state):
         def find_model():
-            return next((each for each in self.fetch_json("/cluster/status")["added_models"] if each["state"] == state), None)
+            return next(
+                (each for each in self.fetch_json("/cluster/status")["added_models"] if each["state"] == state), None
+            )
 
         return wait_until(find_model)
 

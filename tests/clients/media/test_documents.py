@@ -92,6 +92,11 @@ def test_positions_separate_words_and_stroked_text_appears_once(node):
     )
 
 
+def test_exponents_and_overprinting_leave_numbers_intact(node):
+    file = build_pdf(b"BT /F 12 Tf 72 700 Td (100) Tj 4 Ts (3) Tj 0 Ts 0 -14 Td (125) Tj 0.3 0 Td (125) Tj ET")
+    assert generate_chat_answer(node, build_file_part(file)) == generate_expected_answer(node, "[Page 1]\n100^3\n125")
+
+
 def test_plain_text_is_equal_however_it_is_saved_or_sent(node):
     text, expected = "\ufeffCafé\r\nmenu\r\n", generate_expected_answer(node, "Café\nmenu")
     assert generate_chat_answer(node, build_file_part(text.encode())) == expected
@@ -110,11 +115,16 @@ def test_document_in_a_tool_result_is_read_and_never_refused(node, pdf):
     notice = '[Content of type "document" is omitted: the PDF is damaged.]'
     for file, text in [(pdf, f'<file name="quote">\n{PDF_TEXT}\n</file>'), (b"%PDF-1.4 damaged", notice)]:
         assert count_tokens(build_document_block(file)) == count_tokens({"type": "text", "text": text})
+    block = {"type": "document", "title": "quote", "source": {"type": "text", "data": "Oak"}}
+    assert count_tokens(block) == count_tokens(build_document_block(b"Oak"))
 
 
 def test_unreadable_documents_are_refused_with_their_cause(node, pdf):
     Image.new("RGB", (100, 100)).save(scan := io.BytesIO(), "PDF")
+    two_pages = build_pdf(b"BT /F 12 Tf (Oak) Tj ET").replace(b"[3 0 R]/Count 1", b"[3 0 R 6 0 R]/Count 2")
+    second_page = b"6 0 obj<</Type/Page/Parent 2 0 R/MediaBox[0 0 600 800]/Contents 7 0 R>>endobj\n"
     cases = {
+        "the PDF is truncated": two_pages.replace(b"trailer", second_page + b"trailer"),
         "the PDF has no text": scan.getvalue(),
         "the PDF is damaged": pdf[:200],
         "neither a PDF nor UTF-8 text": b"PK\x03\x04\x14\x00",

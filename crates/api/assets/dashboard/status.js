@@ -31,7 +31,7 @@ import { formatQuantity } from "../format.js";
  * @property {?string} leader
  * @property {string[]} voters
  * @property {?{name: string, weight_bytes: number, sessions: number, context_tokens: number}} model
- * @property {?{name: string, problem: ?string, drafters: {node: string, state: string, memory: Memory}[]}} draft
+ * @property {?{name: string, weight_bytes: number, problem: ?string, drafters: {node: string, state: string, memory: Memory}[]}} draft
  * @property {?number} draft_acceptance
  * @property {import("./added_models.js").AddedModel[]} added_models
  * @property {Member[]} members

@@ -115,8 +115,10 @@ impl Search<'_> {
             }
             let contents = self.read_part(&part, &type_name);
             // A result can hold records that merely resemble parts.
-            let has_file =
-                matches!(contents[..], [Content::Image { file: Ok(_), .. } | Content::Document { file: Ok(_), .. }]);
+            let has_file = matches!(
+                contents[..],
+                [Content::Image { file: Ok(_), .. } | Content::Document { file: Ok(_), .. } | Content::Text(_), ..]
+            );
             let start = json.as_ptr().addr() - self.body.as_ptr().addr();
             let mut range = start..start + json.len();
             for content in contents.into_iter().filter(|_| has_file || !is_in_result) {
