@@ -64,10 +64,14 @@ def test_name_selects_an_exact_model_on_the_spare_nodes(cluster):
 
 
 def test_added_model_yields_its_memory_and_survives_a_restart(cluster):
+    def has_second_copy():
+        statuses = [server.fetch_json("/cluster/status") for server in cluster.nodes.values()]
+        return sum(each["local"]["shard_bytes_received"] for each in statuses) >= statuses[0]["model"]["weight_bytes"]
+
+    wait_until(has_second_copy)
     default_name, node, _ = split_nodes(cluster)
     node.run_command("model", "add", *ADDED_MODEL, "--name", "small")
     expected = [create_chat(node, name).choices for name in ["any", "small"]]
-    wait_until(lambda: not node.fetch_json("/cluster/status")["indispensable_nodes"])
     cluster.nodes[default_name].kill_process()
     node.wait_for_added_model("waiting")
     assert create_chat(node, "any").choices == expected[0]

@@ -1,0 +1,30 @@
+# Added models and embeddings
+
+A cluster served one model, so retrieval or a small vision model needed a second server. The default model must not pay for another one.
+
+## Placement
+
+| Option | Outcome |
+| --- | --- |
+| One search over all models | Not built. Repair, standbys, backups and model changes would each need priorities, and an omission would cost the default model |
+| **Chains in a table of their own** | The default model's planner sees their memory as free. They are placed last in each step, so the entry that takes their memory also removes them |
+
+Stages, routing and the cache are those of the default model. Reports travel in gossip. Placement is greedy: machines without the default model, then few, then fast ones.
+It ignores link speed. An added model has no standby and no backup, so a lost machine ends its streams with a retryable error.
+Its epochs start at 1,000,000,000, and `/cluster/plans` does not list them.
+
+## Embeddings
+
+An embedding model is a chain of one stage without layers, and runs on the vision towers' encoder. A vector does not depend on its batch,
+so after a failure another machine computes only the missing ones. Token ids are refused, because clients send those of OpenAI's tokenizer.
+
+all-MiniLM-L6-v2 on the same two exclusive cores of a busy AMD EPYC (Zen 5), with a development build and `llama-server`'s default batches
+(`crates/model/tools/compare_embeddings.py`; tokens a second, median and range of three runs in turns):
+
+| Inputs | layerpool | llama.cpp, F32 | llama.cpp, F16 |
+| --- | --- | --- | --- |
+| 479 sentences | 5,720 (5,559 to 6,340) | 2,347 (2,263 to 2,844) | 2,159 (1,967 to 2,192) |
+| 94 passages | 6,332 (6,158 to 6,570) | 3,220 (3,066 to 3,500) | 2,672 (2,463 to 3,093) |
+| 302 strings of unusual characters | 5,604 (5,301 to 5,774) | 2,378 (1,923 to 2,495) | 1,844 (1,439 to 1,946) |
+
+Our lowest cosine similarity to sentence-transformers 6.4 was 0.9999999 in each row. No other embedding model was tried.
