@@ -2,7 +2,7 @@
 
 import { resetKeyDialog } from "../key.js";
 import { addAnswer, addQuestion, createConversation, findActiveAnswer, generateId, listAnswers } from "./conversation.js";
-import { getModel, isThinkingEnabled } from "./model.js";
+import { getModel, isThinkingEnabled, listModels } from "./model.js";
 import { openConversation } from "./navigation.js";
 import { updateConversation } from "./storage.js";
 import { activateAnswer } from "./supervisor.js";
@@ -92,7 +92,7 @@ function updateIdleConversation(conversationId, applyChange) {
  */
 function requestAnswer(conversation, questionId) {
   const answer = addAnswer(conversation, questionId);
-  answer.options.model = getModel()?.id;
+  if (listModels().length > 1) answer.options.model = getModel()?.id;
   answer.options.enable_thinking = isThinkingEnabled();
   activateAnswer(answer);
   return answer;
