@@ -85,6 +85,10 @@ In a short chain of a dense model, a further row costs a tenth of a trip and a f
 An estimate of the drafter's latency cannot start on one machine, where the drafter runs only during those waits. Instead a session pays for waits from a credit that accepted drafts earn.
 Simulated decode of one chat: 2.0 on one stage and 1.9 on two, with the drafter on a spare. Tokens then come in bursts, so the p99 gap is 1.8 and 1.3 times as long.
 
+On one real one-thread node (`synthetic:dense` with 24 layers, drafted by its first), 60-token answers at temperature 2 had an acceptance of 0.51 to 0.67, and came 1.73, 1.33 and 1.88 times as fast.
+At temperature 0 that drafter is useless. While every stream assumed an acceptance of 0.5 anew, the ratios were 0.83, 1.05 and 0.78. Now each request moves the chain's mean by 3% toward 0.5,
+and six successive answers gave 0.93, 0.93, 0.93, 0.81, 1.05 and 1.02, with 25 drafts in the first and 12 in the last. Other programs shared the memory bus.
+
 ## The cost model
 
 A token waits for `1 - acceptance × (1 - cost)` of a stage's decode time. The cost is the stage's share of the layers, or a row's share of a batch plus 0.25 if that is less,

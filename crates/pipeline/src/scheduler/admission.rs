@@ -35,6 +35,7 @@ impl Scheduler {
         if let Err(error) = self.check_request(&waiting) {
             return self.emit_event(id, GenerationEvent::Failed(error));
         }
+        self.calibration.record_request();
         for create_drafter in &self.drafter_factories {
             waiting.stream.drafts.add_drafter(create_drafter(&waiting.request), &self.calibration);
         }

@@ -23,8 +23,10 @@ const CLASS_COUNT: usize = 11;
 /// The weight of one token in the moving averages of a stream, and in those of the chain.
 const STREAM_SAMPLE_WEIGHT: f32 = 0.05;
 const CHAIN_SAMPLE_WEIGHT: f32 = 0.02;
-/// A drafter that computes only while works wait for it gets another chance with each stream.
-const MIN_INITIAL_ACCEPTANCE: f32 = 0.5;
+/// A drafter that computes only while works wait for it could not recover from a low mean, so each
+/// request moves the chain's mean toward the initial one.
+const INITIAL_ACCEPTANCE: f32 = 0.5;
+const RECOVERY_WEIGHT: f32 = 0.03;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Draft {
@@ -65,7 +67,11 @@ pub struct AcceptanceRates {
 
 impl Default for AcceptanceRates {
     fn default() -> Self {
-        Self { by_class: std::array::from_fn(|class| class as f32 / (CLASS_COUNT - 1) as f32), mean: 0.0, overall: 0.0 }
+        Self {
+            by_class: std::array::from_fn(|class| class as f32 / (CLASS_COUNT - 1) as f32),
+            mean: INITIAL_ACCEPTANCE,
+            overall: 0.0,
+        }
     }
 }
 
@@ -118,6 +124,12 @@ impl DraftDemand {
 #[derive(Default)]
 pub struct Calibration(BTreeMap<DrafterKind, AcceptanceRates>);
 
+impl Calibration {
+    pub fn record_request(&mut self) {
+        self.0.values_mut().for_each(|rates| rates.mean += RECOVERY_WEIGHT * (INITIAL_ACCEPTANCE - rates.mean));
+    }
+}
+
 /// The drafters of one stream, and those of their drafts that are in the chain.
 #[derive(Default)]
 pub struct StreamDrafts {
@@ -129,7 +141,7 @@ pub struct StreamDrafts {
 impl StreamDrafts {
     pub fn add_drafter(&mut self, drafter: Box<dyn Drafter>, calibration: &Calibration) {
         let rates = calibration.0.get(&drafter.get_kind()).copied().unwrap_or_default();
-        self.drafters.push((drafter, AcceptanceRates { mean: rates.mean.max(MIN_INITIAL_ACCEPTANCE), ..rates }));
+        self.drafters.push((drafter, rates));
     }
 
     pub fn receive_drafts(&mut self, kind: DrafterKind, tokens: &[u32], run: DraftRun) {
