@@ -49,7 +49,8 @@ fn select_grace(cost: RepairCost, has_streams: bool, has_exited_stage: bool) -> 
         }
         _ if cost.transfer_seconds > 0.0 || cost.loses_slots && !has_streams => Timer::CostlyGrace,
         RepairCost { loses_slots: true, .. } if has_exited_stage => Timer::RestartGrace,
-        RepairCost { loses_slots: true, .. } => Timer::SilenceGrace,
+        // Restoring the slots takes a second reload.
+        RepairCost { loses_slots: true, .. } => return limit_seconds(2.0 * cost.reload_seconds, Timer::SilenceGrace),
         // A restarted process would load for as long as its replacement.
         _ if has_exited_stage => return Duration::ZERO,
         _ => return limit_seconds(cost.reload_seconds, Timer::SilenceGrace),

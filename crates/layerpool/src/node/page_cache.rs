@@ -105,8 +105,10 @@ impl PageCache {
         let own_stages = chains.clone().flat_map(|chain| self.context.list_own_stages(&chain.chain));
         let own_layers: BTreeSet<u32> = own_stages.flat_map(|(_, stage)| stage.get_layers()).collect();
         let has_replicas = chains.clone().filter(|chain| chain.phase == ChainPhase::Active).count() > 1;
-        let is_wireless = super::peers::is_wireless(&members, &self.context.get_id());
-        let backup_purpose = if is_wireless { CopyPurpose::Backup } else { CopyPurpose::BackupWithSegments };
+        // A wireless standby reads the segments from a wired backup, if the pool has one.
+        let is_wireless = |node: &NodeId| super::peers::is_wireless(&members, node);
+        let skips_segments = is_wireless(&self.context.get_id()) && !members.keys().all(is_wireless);
+        let backup_purpose = if skips_segments { CopyPurpose::Backup } else { CopyPurpose::BackupWithSegments };
         let covered_chains = Vec::from_iter(chains.clone().filter(|_| !view.backup_shards.is_empty()).map(|chain| {
             let stages = view.list_standbys(chain.id).flat_map(|standby| standby.stages);
             let own_stages = stages.filter(|stage| stage.node == self.context.get_id());
