@@ -53,4 +53,5 @@ Three equal machines with a core each, of which any two hold the model, under si
 | A busy loop on its core | Yes | 119, 35, 105 | 46 s | 0.59 s |
 
 `testbed cases throttled-stage`, one run: named after 15.5 s, replaced after 49.5 s with gaps of up to 1.1 s, and 96% of the earlier speed.
+`busy-stage-owner`: 14.7 s, 48.5 s, 1.2 s and 115%.
 `testbed placement noise`, on two cores: no replan in 15 minutes, and none of 542 requests failed.

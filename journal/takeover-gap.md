@@ -31,7 +31,7 @@ So one core measures the emulation more than the takeover, and the gains of the 
 - **The wait.** A standby that lacked one shard waited 10 s before its transfer. A pending repair is cancelled if the old chain recovers, so waiting saved only bandwidth. It now starts at once while streams wait.
 - **The unfinished page.** Each stream computed up to 63 tokens again, which took 3 to 10 s through eight lossy hops. A stage whose range changed could not read even its own segments.
   Wired backups now mirror segments, and a stage assembles them by layer from any node, which leaves 0 to 7 tokens. That sends each decoded row to a wired backup twice.
-  Laptops do not copy them, since their share of 5% did not even keep up with the pages.
+  Laptops beside wired machines do not copy them, since their share of 5% did not even keep up with the pages.
 - **Timeouts.** A restore gave up after 2 s, on the assumption that computing is faster. A new chain has not timed its prefill, and over Wi-Fi it was far slower. A moved stream now gets 8 s.
 - **The lost node as a source.** Gossip still lists it, and its link ranks first. Sources that have answered now come first.
 
@@ -64,5 +64,7 @@ One run each, on two to four cores of that host.
 | `pause-command` | Memory free after 0.13 s; longest wait 2.6 s |
 | `change-under-answers` | Longest wait 1.4 s, first tokens included |
 | `large-packet-loss-during-copies` | Longest wait 15.5 s |
-| `repeated-lids`, `wireless-stages-leave` | [Failed](bugs/wireless-takeover-too-slow.md) |
+| `loss-during-drain` | Longest wait 2.1 s, with as many answers as the standby has slots |
+| `wireless-stages-leave` | 7.3 s, with one stream |
+| `repeated-lids` | [Failed](bugs/wireless-takeover-too-slow.md) |
 | `soak` | [Failed](bugs/soak-memory-growth.md) |

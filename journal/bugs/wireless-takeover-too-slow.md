@@ -1,16 +1,17 @@
 # A takeover that involves laptops takes longer than 8 s
 
-Status: open. No stream fails, and no answer is wrong.
+Status: open for `repeated-lids` and the studio. No stream fails, and no answer is wrong.
 
 **How it showed.** One run each, on two cores of a loaded host. Both cases allow 8 s in all, without extra time for the disks.
 
-| Case | Committed | Load | Longest gaps |
-| --- | --- | --- | --- |
-| `repeated-lids`, on five laptops | 4.4 to 4.9 s | 0.7 to 2.6 s | 9.9, 13.0 and 8.5 s |
-| `wireless-stages-leave` | 6.9 s | 0.3 s | 8.4 s |
+| Case | Change | Committed | Load | Longest gap |
+| --- | --- | --- | --- | --- |
+| `repeated-lids`, on five laptops | | 4.4 to 4.9 s | 0.7 to 2.6 s | 13.0 s |
+| | A pool without wired machines copies segments too | 4.2 to 5.4 s | 0.8 to 3.9 s | **12.7 s** |
+| `wireless-stages-leave` | | 6.9 s | 0.3 s | 8.4 s |
+| | The wait before fewer slots is at most twice the reload | | | 7.3 s, which passes |
 
-**Causes.** In the first, no backup is wired, so none has segments, and each stream computes its unfinished page again. In the second, a standby with fewer slots waits 2 s whatever its reload costs.
-That run had only one stream, since status showed one slot for this loss although five served. A desktop was probably taken for wireless.
+The second case ran only one stream, since it starts as soon as any standby is ready, and status then showed one slot.
 
-**Remedies, not built.** Let a wireless backup copy segments where no wired one has the layer. Limit the wait before fewer slots to twice the reload, and repeat the noise case.
+**What remains.** The pages take 0.6 to 3 s after the load, partly from other laptops, since copies at 5% of the link lag. The links' silence timeout takes 4.5 s.
 See [the profile](../takeover-gap.md).
