@@ -42,9 +42,7 @@ function createContent(status, requestList) {
   const { name } = status.local;
   const { requests } = requestList;
   const isInEveryChain = status.chains.every((chain) => chain.stages.some((stage) => stage.node === name));
-  const isCovered = status.coverage.some((loss) => loss.node === name && loss.slot_count && !loss.missing_bytes);
-  const effect = isCovered ? "briefly delay" : "interrupt";
-  const verb = isInEveryChain ? `${effect}s` : `may ${effect}`;
+  const verb = isInEveryChain ? "interrupts" : "may interrupt";
   const users = new Intl.ListFormat("en").format(new Set(requests.map(({ user }) => user ?? "someone")));
   let interruption = requestList.is_complete ? "Nobody is using this machine right now." : "Others may be using this machine.";
   if (requests.length) interruption = `Pausing now ${verb} ${formatCount(requests.length, "answer")}, for ${users}.`;
