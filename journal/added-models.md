@@ -13,6 +13,16 @@ Stages, routing and the cache are those of the default model. Reports travel in 
 It ignores link speed. An added model has no standby and no backup, so a lost machine ends its streams with a retryable error.
 Its epochs start at 1,000,000,000, and `/cluster/plans` does not list them.
 
+The default model's decode speed (SmolLM2-135M), while a chat model and an embedding model run continuously on two other nodes. Each node has one core of one busy
+machine, so they share its memory bandwidth. These are tokens a second, as the median and range of eight runs in turns:
+
+| Requests for the added models go to | Idle | Busy | Cost |
+| --- | --- | --- | --- |
+| Their own nodes | 60.4 (50.6 to 63.5) | 58.0 (49.5 to 71.6) | 4%, within the noise |
+| The default model's node | 57.2 (48.3 to 60.4) | 50.6 (45.4 to 56.2) | 12% |
+
+The second row misses the target of 5%, probably because that node's only core also tokenizes and relays. Separate machines were not measured.
+
 ## Embeddings
 
 An embedding model is a chain of one stage without layers, and runs on the vision towers' encoder. A vector does not depend on its batch,
