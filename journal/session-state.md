@@ -82,7 +82,7 @@ Prefill misses its target of 60%, as it does without recurrent layers. We did no
 | GLM-5.3-Flash: Transformers; through the converter. llama.cpp 9222 cannot run it | 0.01 to 0.08%; 0.05% |
 | Three templates of each model, from `trl` and llama.cpp | every case of `compare_templates.py` |
 
-`testbed faults` with eight faults and the case `stored-pages` pass with both small presets. `killed-stage` failed in its one complete run with `recurrent`, on four cores: a stream that had moved
+`testbed faults` with eight faults and the case `stored-pages` pass with both small presets. `killed-stage` passed with `hybrid`, and failed in its one complete run with `recurrent`, on four cores: a stream that had moved
 paused again and moved to the other chain, which the case does not allow. All 134 answers were complete and equalled the reference.
 
 Not run: real weights and the real vocabulary, which the model cache refused.
