@@ -42,6 +42,7 @@ const DELTA_RULE_HASH: u64 = 0x505f93311d96b5fb;
 const ATTENTION_HASH: u64 = 0x7dd095724a0c826f;
 const GELU_HASH: u64 = 0xeaf64ef9e36f8c83;
 const ELEMENTWISE_HASH: u64 = 0xba26a434db53b611;
+const POOLING_HASH: u64 = 0x448d55d436eb997f;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the {isa} kernel for {kernel} gave hash {actual:#018x}; expected {expected:#018x}")]
@@ -74,6 +75,7 @@ pub fn run_self_test(isa: Isa) -> Result<(), SelfTestError> {
     }
     check_results("the delta rule", &run_delta_kernels(isa), DELTA_RULE_HASH)?;
     check_results("attention", &run_attention_kernels(isa), ATTENTION_HASH)?;
+    check_results("pooled keys", &run_pooling_kernels(isa), POOLING_HASH)?;
     check_results("GELU", &run_gelu_kernels(isa), GELU_HASH)?;
     check_results("elementwise functions", &run_elementwise_kernels(isa), ELEMENTWISE_HASH)
 }
@@ -85,6 +87,7 @@ pub fn compute_numerics_fingerprint() -> u32 {
         DELTA_RULE_HASH,
         ELEMENTWISE_HASH,
         GELU_HASH,
+        POOLING_HASH,
         NUMERICS_VERSION.into(),
     ]);
     hash_words(hashes) as u32
@@ -178,6 +181,43 @@ fn attend_sample(isa: Isa, shape: KvShape) -> Vec<f32> {
         compute_index_scores(isa, &pages, &queries, &weights, 0..2, &mut |_, scores| results.extend(scores));
     }
     results
+}
+
+/// Pools rows into keys, scores them, and attends to them and to one further record.
+fn run_pooling_kernels(isa: Isa) -> Vec<f32> {
+    let (width, pool_size, key_count, head_count) = (32, 4, 70, 3);
+    let shape = KvShape::with_pooled_keys(width, pool_size).expect("width is a multiple of 32");
+    let mut generator = SampleGenerator::new(104);
+    let page_table: Vec<u32> = (0..(key_count * pool_size).div_ceil(PAGE_POSITIONS) as u32).collect();
+    let (mut memory, mut key) = (vec![0; page_table.len() * shape.get_page_bytes()], vec![0.0; width]);
+    for key_index in 0..key_count {
+        let inputs = generator.generate_values(3 * pool_size * width, 2.0);
+        let rows = Vec::from_iter(inputs.chunks(3 * width).map(|row| PoolInput {
+            values: &row[..width],
+            gates: &row[width..2 * width],
+            biases: &row[2 * width..],
+        }));
+        pool_rows(isa, &rows, &mut key);
+        store_position(isa, shape, &mut memory, (key_index + 1) * pool_size - 1, &key, &key);
+    }
+    let mut record = vec![0; shape.get_record_bytes()];
+    store_record(isa, shape, &generator.generate_values(width, 2.0), &mut record);
+    let pages = KvPages::new(shape, KvMemory::new(&memory), &page_table);
+    let queries = AttentionQueries {
+        values: &generator.generate_values(head_count * width, 1.0),
+        row_stride: head_count * width,
+        row_count: 1,
+        head_count,
+        first_position: key_count - 1,
+        scale: 0.25,
+        sinks: &[],
+    };
+    let (weights, mut scores) = (generator.generate_values(head_count, 1.0), Vec::new());
+    compute_index_scores(isa, &pages, &queries, &weights, 0..1, &mut |_, chunk_scores| scores.extend(chunk_scores));
+    let (runs, mut attended) = ([&record[..]], vec![0.0; head_count * width]);
+    let queries = AttentionQueries { first_position: key_count, ..queries };
+    compute_attention(isa, &pages.append_records(key_count, &runs), &queries, OutputRows::new(&mut attended, 0));
+    [scores, attended].concat()
 }
 
 fn run_delta_kernels(isa: Isa) -> Vec<f32> {
