@@ -55,3 +55,20 @@ flips other roundings. So the check also runs our decoded weights as floats, at 
 For GLM, Transformers preferred our selection within 2% of the scores' deviation, and only the logits' median was checked. We first tried to remove that. With one indexer on exact inputs,
 five of 900 rows differed, by at most 0.02% of a deviation, and that alone raised the median error to 3.7%. So selections are now compared directly: within 0.05% of a deviation in
 every row of the first indexer, and within 0.5% in 99% of all rows. Transformers then continues with ours.
+
+## Faults
+
+Eight nodes on two cores, which overloads them. A campaign has eight faults.
+
+| Test | Preset | Result |
+| --- | --- | --- |
+| Campaign | `indexed` | Passed |
+| Campaign | `windowed` | 6.8 MB above the memory limit. It passed after erasure coding lost its table of 8 MB |
+| Campaign | `compressed` | Two timeouts in one run, and 3.4 and 1.2 MB above the limit in two more. It passed after the same change |
+| `stored-pages` | `windowed` | Passed |
+| `stored-pages` | `compressed` | Failed while the case expected reuse between snapshots, and has not completed since |
+| `killed-stage` | `windowed` | A stream moved twice. A preempted stream now moves only before its first token on a chain, but no pass has been seen yet |
+| `killed-stage` | `compressed` | Not completed |
+
+The timeouts are not fixed. In the next two runs the chain answered throughout, but a request waited 100 to 110 s while eight or nine later ones to the same node started.
+By the code, a request that has not started loses its position in the queue whenever the chain changes. No test has confirmed that.

@@ -29,6 +29,6 @@ The published template renders only a message's first call, and names every resu
 | Transformers, the published template | 15 of 15 conversations, with parallel calls separated as above |
 
 We first supported only MXFP4 safetensors, and the comparison failed with 7 to 13%. Products with quantized weights round their inputs to 8 bits, and the same models with float weights agree. So float experts are read too, and meet the
-2% limit, while the MXFP4 case has a limit of 20% and checks only the layout. Float experts are transposed through small reads, whose speed at real size was not measured.
+2% limit. MXFP4 [later met it too](deepseek-v4.md#two-weak-comparisons). Float experts are transposed through small reads, whose speed at real size was not measured.
 
-Not run: real weights, the real vocabulary, the fault campaign, and any timing. There is no preset of the real shape, because the generator cannot write MXFP4.
+Not run: real weights and the real vocabulary. Other entries have its [speed](real-shape-rooflines.md) and its [fault tests](deepseek-v4.md#faults).

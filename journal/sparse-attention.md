@@ -33,7 +33,7 @@ Published GGUF files omit which layers have an indexer, and some repeat its tens
 ## Speed
 
 Four layers of the real shape with 16 experts, two busy AVX-512 cores, one run: 64 prompt rows take 133 ms a layer at position 64, 177 at 1,900 and 201 at 30,000. One row takes 16 to 19 ms at each of them.
-Decode read at 40 to 59% of the best plain read with either instruction set, also at position 64, while other programs loaded the memory bus. The target of 80% is not shown.
+Decode read at 40 to 59% of the best plain read with either instruction set, also at position 64, while other programs loaded the memory bus. [Later figures](real-shape-rooflines.md) also miss the target of 80%.
 
 ## What the prediction layer needs
 
@@ -43,4 +43,5 @@ So the last stage needs the embedding, one more shard and one more layer of cach
 ## Faults
 
 With `--preset indexed`, two campaigns of eight faults and `stored-pages` passed. `stored-pages` and `killed-stage` first failed, with fleets whose budgets did not count the index keys.
-`killed-stage` then timed out while filling the slots, as it did with the default preset on the same loaded machine. That was not traced, so the case has not passed on this model.
+`killed-stage` then timed out while filling the slots, as it did with the default preset on the same loaded machine. On four cores of its own it later passed, with 126 requests in five and a half minutes.
+The timeout did not recur, so a shortage of CPU time is only its likely cause.
