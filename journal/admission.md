@@ -55,9 +55,18 @@ Short chats beside heavy requests, one run each. The table has the first token's
 - A prompt becomes overdue after four chunks of others, so six long ones kept each other overdue, and all preceded a short one. That count now grows with the number of waiting long
   prompts. In a unit test the median wait fell from seven chunks to two, and `simulate-chain` changed by under 2%.
 
-Sessions that all grow to the context were tested with twelve on the mock chain and three on real processes, at 2,048 tokens, but not with forty at 32,768.
+Sessions that all grow to the context were tested with twelve on the mock chain and three on real processes, at 2,048 tokens, and later with forty at 32,768.
+
+Those later runs, one each, had cores of their own:
+
+| | Result |
+| --- | --- |
+| Forty chats on `synthetic:micro,layers=3`, growing by 7,800 tokens a turn | They had reached 23,000 to 31,000 tokens when the run's 290 s ended. None failed, the cache stayed under 97%, and the longest wait for a first token was 106 s |
+| 63 short chats beside six pastes | First token p50 0.40 s, at most 0.91 s, with no change to the scheduler. Alone they took 0.15 s, a third of the time above |
+| A chat's whole answer beside 30 `flex` answers, twice | 11% and 6% longer, mostly from 60 ms before its first token |
+| The same beside six `flex` pastes | 10% and 3% longer |
 
 ## What is left
 
 - The session limit is fixed. Nothing measures whether a further session still lowers the users' total wait.
-- A test shows that a `flex` answer pauses during a chat, but its cost to that chat was not timed. Responses do not report the tier.
+- Responses do not report the `flex` tier.

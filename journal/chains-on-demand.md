@@ -26,3 +26,9 @@ expansions, since standbys deliberately spread over all spares. So if such an an
 
 My first simulator tests found no spares at all: the planner spreads one chain over twelve equal machines, even for a single session, because that shortens the prefill. Such a chain already
 uses all the compute, and it is not split.
+
+## On processes
+
+100 nodes with `--sessions 24` and 100 users, on four cores, one run: the plan was committed about 26 s after the users began, and served 2 s later. The checked answers were exact.
+But it added only two chains where six fit, and requests still queued. That version refused a chain predicted at under a quarter of the median speed, and hops that are measured under load look slow.
+I removed the rule, since routers observe the real speed, and in a run with 80 nodes all three chains that fit then served after 34 s. Releases were tested only in the simulator.

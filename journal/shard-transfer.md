@@ -73,12 +73,28 @@ The old code was not run beside these, and the two changes were not measured apa
 for 150 nodes and their network are the likely limit, but that was not verified. In it a node still refused its layers because of a
 fetch, and the leader once took the source for absent.
 
-**Not built.** No node knows its floor, so a copy may cross an uplink several times, and chains have no priority over each other. With one
-source as the bottleneck, all chains finish together anyway. A design for fleets whose uplinks are the bottleneck:
+## A swarm
 
-- The planner already measures hops to find shared uplinks. Let a plan name each new chain's *parent*, the nearest chain by those hops. A stage then asks
-  its parent's holders first, which sends one copy into each floor and completes the root first.
-- `plan` should count the uplinks in its load time.
+The tree of redirects knows no topology, and a download that waits for one shard blocks its node's other shards. While several chains load, a node now asks the other
+nodes of the same layers by datagram what they have or are receiving, and takes the rarest shard from the first that answers.
+
+| How to find a near peer | Outcome |
+| --- | --- |
+| The plan names a parent chain, from measured hops | Not built. An uplink that is faster than the access links shows in no single measurement |
+| Address prefixes | Not built. Floors often share a subnet |
+| The round trip at that moment | Chosen. A reply waits in the uplink's queue exactly when the uplink matters |
+
+`testbed scale --first-load 250` loads 422 MB over 100 Mbit/s, for which the source needs 33.7 s. One run each, on six cores of a busy machine, with exact answers:
+
+| Nodes | Chains | Plans | First chain; all | The source sent | Each uplink carried down |
+| --- | --- | --- | --- | --- | --- |
+| 120 | 3 | 1 | 44.6 s; 44.6 s | 1.09 models | 0.6 to 0.9 models |
+| 150 | 6 | 1 | 64.2 s; 64.8 s | 1.06 | 1.5 to 1.6 |
+
+The second run takes 1.9 times the bound, where the goal is 1.5; I did not find out why. Its uplinks were a third full, so they had no queue and senders were no nearer than by chance.
+Neither run therefore shows the locality, which needs `--first-load 100`. Nor are they comparable with the 192 s above, since the planner placed fewer chains.
+
+`plan` assumes one crossing of each uplink for a fleet file. A live cluster's uplinks are unknown to it.
 
 ## 10 Gbit/s
 

@@ -144,12 +144,33 @@ macro_rules! define_state {
                 false $(|| self.$table.has_changes())*
             }
 
+            pub fn has_changed_after(&self, index: u64) -> bool {
+                false $(|| self.$table.has_changed_after(index))*
+            }
+
             fn stamp_changes(&mut self) {
                 $(self.$table.stamp_changes(self.version.index);)*
             }
         }
 
+        #[derive(Debug, Serialize)]
+        struct TableHashes {
+            $($table: ContentHash,)*
+        }
+
         impl Entry {
+            /// Hashes only the tables that differ from those of `base`.
+            fn seal_state(state: State, base: Option<&Entry>) -> Self {
+                let table_hashes = Arc::new(TableHashes {
+                    $($table: match base {
+                        Some(base) if state.$table.is_clone_of(&base.$table) => base.table_hashes.$table,
+                        _ => ContentHash::hash_value(&state.$table),
+                    },)*
+                });
+                let checksum = ContentHash::hash_value(&(state.version, &state.header, &table_hashes));
+                Self { state: Arc::new(state), table_hashes, checksum }
+            }
+
             /// The delta for a node whose committed state is `base`.
             pub fn compute_delta(&self, base: Version) -> Box<Delta> {
                 let is_ancestor = base.generation == self.version.generation && base.index < self.version.index;
@@ -177,7 +198,7 @@ macro_rules! define_state {
                 let mut state = if delta.base_index == 0 { State::default() } else { State::clone(self) };
                 (state.version, state.header) = (delta.version, delta.header);
                 $(state.$table.apply_delta(delta.$table);)*
-                state.into()
+                Self::seal_state(state, Some(self))
             }
         }
     };
@@ -285,6 +306,7 @@ impl State {
 #[derive(Clone, Debug)]
 pub struct Entry {
     state: Arc<State>,
+    table_hashes: Arc<TableHashes>,
     checksum: ContentHash,
 }
 
@@ -295,7 +317,7 @@ impl Entry {
         draft.version.index += 1;
         draft.version.term = term;
         draft.stamp_changes();
-        draft.into()
+        Self::seal_state(draft, Some(self))
     }
 
     #[cfg(any(test, fuzzing))]
@@ -312,7 +334,7 @@ impl Default for Entry {
 
 impl From<State> for Entry {
     fn from(state: State) -> Self {
-        Self { checksum: ContentHash::hash_value(&state), state: Arc::new(state) }
+        Self::seal_state(state, None)
     }
 }
 

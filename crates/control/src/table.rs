@@ -57,6 +57,16 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
         self.rows.get(key).map(|row| row.changed_index)
     }
 
+    pub fn has_changed_after(&self, index: u64) -> bool {
+        self.changed_index > index
+    }
+
+    /// Whether `self` is a clone of `other` that has not been changed.
+    pub fn is_clone_of(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.rows, &other.rows)
+            && (self.changed_index, self.removal_index) == (other.changed_index, other.removal_index)
+    }
+
     /// Whether the row `key` of `self` is no newer than the latest removal from `other`, which may have removed it.
     pub fn precedes_removal(&self, key: &K, other: &Self) -> bool {
         self.get_changed_index(key).is_some_and(|index| index <= other.removal_index)

@@ -191,7 +191,7 @@ pub struct PlanRecord {
     pub unix_seconds: u64,
     /// Why the plan was made.
     pub reason: String,
-    /// The chains that the plan put into service or gave new standbys; only the first eight of a larger plan.
+    /// The chains that the plan put into service, at most eight, or else one that it kept.
     pub chains: Vec<Arc<Chain>>,
 }
 

@@ -8,6 +8,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     time::{Duration, SystemTime},
 };
+use tokio::sync::watch;
 
 #[derive(Clone, Copy)]
 pub(crate) struct FileEntry {
@@ -22,7 +23,7 @@ pub(crate) struct Index {
     files: BTreeMap<FileId, FileEntry>,
     eviction_order: BTreeSet<(SystemTime, FileId)>,
     used_bytes: u64,
-    revision: u64,
+    revision: watch::Sender<u64>,
 }
 
 impl Index {
@@ -31,7 +32,11 @@ impl Index {
     }
 
     pub fn get_revision(&self) -> u64 {
-        self.revision
+        *self.revision.borrow()
+    }
+
+    pub fn watch_revision(&self) -> watch::Receiver<u64> {
+        self.revision.subscribe()
     }
 
     pub fn count_files(&self) -> usize {
@@ -39,8 +44,8 @@ impl Index {
     }
 
     pub fn insert_file(&mut self, id: FileId, byte_count: u64, used_at: SystemTime) {
-        self.revision += 1;
-        self.insert_entry(id, FileEntry { byte_count, used_at, revision: self.revision });
+        self.revision.send_modify(|revision| *revision += 1);
+        self.insert_entry(id, FileEntry { byte_count, used_at, revision: self.get_revision() });
     }
 
     /// Returns whether `used_at` is later than the file's last use. Only a use that `is_local` is announced, so that
@@ -63,7 +68,13 @@ impl Index {
         }
     }
 
+    /// Followers delete their copy of a removed segment, so this is a change too.
     pub fn remove_file(&mut self, id: FileId) {
+        self.revision.send_modify(|revision| *revision += 1);
+        self.remove_entry(id);
+    }
+
+    fn remove_entry(&mut self, id: FileId) {
         if let Some(entry) = self.files.remove(&id) {
             self.eviction_order.remove(&(entry.used_at, id));
             self.used_bytes -= entry.byte_count;
@@ -71,7 +82,7 @@ impl Index {
     }
 
     pub fn remove_all_files(&mut self) {
-        *self = Self { revision: self.revision, ..Self::default() };
+        *self = Self { revision: self.revision.clone(), ..Self::default() };
     }
 
     /// Least recently used first.
@@ -94,7 +105,7 @@ impl Index {
     }
 
     fn insert_entry(&mut self, id: FileId, entry: FileEntry) {
-        self.remove_file(id);
+        self.remove_entry(id);
         self.files.insert(id, entry);
         self.eviction_order.insert((entry.used_at, id));
         self.used_bytes += entry.byte_count;

@@ -32,6 +32,8 @@ pub(crate) enum Request {
     Read { name: PageName, layers: Vec<u32>, layer_bytes: usize },
     /// Answered by a `Listing` of the changes since this connection's previous listing, which the sender has copied.
     ListChanges { format_tag: FormatTag, layers: BTreeSet<u32>, purpose: CopyPurpose },
+    /// Answered by `true` once the store has changed since this connection's previous listing, or by `false` before `IO_TIMEOUT`.
+    AwaitChange,
     /// Answered by a `Listing` of all segments that have one of `layers`.
     ListSegments { format_tag: FormatTag, layers: BTreeSet<u32> },
 }

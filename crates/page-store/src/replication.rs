@@ -158,6 +158,7 @@ impl PageService {
                 }
             }
             sleep_until(poll_time).await;
+            while !client.send_request::<bool>(&Request::AwaitChange).await? {}
         }
     }
 

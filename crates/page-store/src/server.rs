@@ -23,6 +23,8 @@ use tokio::{io::AsyncWriteExt, time::timeout};
 
 /// Above the pause of a slow link between two reads.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// An idle follower exchanges one message in this time.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
 
 impl PageService {
     pub(crate) async fn serve_connection(self: Arc<Self>, mut connection: Connection) -> io::Result<Infallible> {
@@ -42,6 +44,13 @@ impl PageService {
                     }
                     Request::ListSegments { format_tag, layers } => {
                         write_message(&mut connection, &self.store.list_segments(format_tag, &layers)).await
+                    }
+                    Request::AwaitChange => {
+                        copied_revision.iter().for_each(|revision| revision.store(listed_revision, Relaxed));
+                        let mut revisions = self.store.lock_index().watch_revision();
+                        let change = revisions.wait_for(|&revision| revision != listed_revision);
+                        let has_changed = timeout(CHANGE_TIMEOUT, change).await.is_ok();
+                        write_message(&mut connection, &has_changed).await
                     }
                     Request::ListChanges { format_tag, layers, purpose } => {
                         if purpose == CopyPurpose::Serving {

@@ -15,6 +15,7 @@ mod replication;
 mod rule_tests;
 #[cfg(test)]
 mod tests;
+mod write_delay;
 
 use crate::{
     merge::UnmergedChanges,
@@ -305,7 +306,8 @@ impl Consensus {
             }
             return;
         }
-        let accepted = self.durable.accepted.version;
+        let (accepted, earlier_write_due) = (self.durable.accepted.version, self.write_due);
+        let write_delay = write_delay::compute_write_delay(self.id, &self.durable.committed, &entry);
         if accepted < entry.version || accepted.get_log_rank() < entry.version.get_log_rank() {
             // Only a sole voter that started from an old disk can learn of an entry that it did not propose.
             if self.confirmation.is_none() && self.durable.accepted.header.voters.is_only_voter(self.id) {
@@ -316,6 +318,9 @@ impl Consensus {
             self.set_accepted(entry.clone());
         }
         self.set_committed(entry);
+        if !write_delay.is_zero() {
+            self.write_due = earlier_write_due.or(Some(now + write_delay));
+        }
     }
 
     /// Whether `entry` is of a later recovery whose history can commit nothing without a node that this one has removed.
@@ -436,8 +441,9 @@ impl Consensus {
             + self.random.random_range(ELECTION_TIMEOUT) * self.durable.committed.get_timeout_factor();
     }
 
+    /// Makes a write due at once, unless a failed one awaits its retry.
     fn mark_dirty(&mut self) {
-        self.write_due.get_or_insert(Duration::ZERO);
+        self.write_due = self.write_due.filter(|_| self.write_failure_time.is_some()).or(Some(Duration::ZERO));
     }
 
     fn send_message(&mut self, to: NodeId, message: ConsensusMessage) {

@@ -188,6 +188,10 @@ impl Consensus {
             }
             self.may_lack_plans &= self.durable.accepted.version != accepted;
         }
+        // A learner may have postponed a write, and becomes a voter only once it has synced.
+        if self.write_due.is_some() {
+            self.mark_dirty();
+        }
         self.send_append_reply(leader, round);
     }
 

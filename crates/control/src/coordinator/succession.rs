@@ -124,7 +124,7 @@ pub(super) fn commit_plan(
         }
         if all_ids.is_empty() {
             state.header.active_epoch = epoch;
-            all_ids.extend(list_target_chains(state).map(|(id, _, _)| id));
+            all_ids.extend(list_target_chains(state).map(|(id, _, _)| id).next());
         }
         all_ids
     });
@@ -143,7 +143,7 @@ pub(super) fn commit_standbys(step: &mut Step, standbys: BTreeMap<ChainId, Vec<C
     add_plan(step, verdicts, reason, |state, epoch| {
         state.header.active_epoch = epoch;
         standbys.iter().for_each(|(id, layouts)| state.add_listing(*id, layouts));
-        standbys.into_keys().collect()
+        standbys.into_keys().take(1).collect()
     });
 }
 

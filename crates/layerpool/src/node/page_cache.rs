@@ -166,7 +166,17 @@ impl PageCache {
                 && !replicas.contains(node)
                 && members.get(node).is_some_and(|member| member.state != MemberState::Dead)
         };
-        let chains = view.plans.iter().rev().flat_map(|plan| &plan.chains).filter(|chain| chain.model == model);
+        let is_related = |chain: &Chain| {
+            let mut own_stages = self.context.list_own_chains(view).flat_map(|own| &own.chain.stages);
+            own_stages.any(|own| chain.stages.iter().any(|stage| stage.node == own.node))
+        };
+        let predecessors = view.listings.iter().filter(|listing| {
+            has_replicas && self.context.list_own_chains(view).any(|own| own.predecessor == Some(listing.chain_id))
+        });
+        let recorded = view.plans.iter().rev().flat_map(|plan| &plan.chains);
+        let chains = (predecessors.map(|listing| &listing.chain))
+            .chain(recorded.filter(|chain| !has_replicas || is_related(chain)))
+            .filter(|chain| chain.model == model);
         let mut holders = BTreeSet::new();
         for node in chains.filter_map(|chain| find_layer_node(chain, layer)).filter(is_candidate) {
             if holders.insert(node) && holders.len() == MAX_SOURCE_COUNT {

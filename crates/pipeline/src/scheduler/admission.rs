@@ -43,8 +43,8 @@ impl Scheduler {
             waiting.stream.turn = Turn::Taken(waiting.stream.start_time, 0);
             self.suspend_stream(waiting, WaitReason::Resuming);
         } else {
-            let owner = get_owner(&waiting.request);
-            self.queue.push_item(owner, waiting);
+            let (owner, arrival_time) = (get_owner(&waiting.request), waiting.stream.start_time);
+            self.queue.push_item(owner, waiting, arrival_time);
             while let Some(evicted) = self.evict_excess_request(owner) {
                 self.emit_event(evicted.stream.id, GenerationEvent::Failed(GenerationError::QueueFull));
             }

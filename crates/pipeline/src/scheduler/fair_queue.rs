@@ -5,7 +5,7 @@
 //! of the user's turns, however many scopes there are.
 
 use layerpool_types::CacheScope;
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Instant};
 
 /// The front entry is served next. No entry's queue is empty.
 type RoundRobin<K, V> = VecDeque<(K, VecDeque<V>)>;
@@ -20,7 +20,7 @@ pub struct FairQueue<T> {
 
 struct Entry<T> {
     item: T,
-    arrival_index: u64,
+    arrival_order: (Instant, u64),
     overtake_count: u32,
 }
 
@@ -35,9 +35,11 @@ impl<T> FairQueue<T> {
         self.users.iter().flat_map(|(_, scopes)| scopes).map(|(_, items)| items.len()).sum()
     }
 
-    pub fn push_item(&mut self, (user_key, scope): (u64, CacheScope), item: T) {
-        let entry = Entry { item, arrival_index: self.arrival_count, overtake_count: 0 };
-        get_or_insert_queue(get_or_insert_queue(&mut self.users, user_key), scope).push_back(entry);
+    /// `arrival_time` is the item's first arrival at any queue, so that it keeps its position when its chain is replaced.
+    pub fn push_item(&mut self, (user_key, scope): (u64, CacheScope), item: T, arrival_time: Instant) {
+        let entry = Entry { item, arrival_order: (arrival_time, self.arrival_count), overtake_count: 0 };
+        let items = get_or_insert_queue(get_or_insert_queue(&mut self.users, user_key), scope);
+        items.insert(items.partition_point(|other| other.arrival_order < entry.arrival_order), entry);
         self.arrival_count += 1;
     }
 
@@ -110,7 +112,7 @@ impl<T> FairQueue<T> {
 
 impl<T> Entry<T> {
     fn borrow_item(&self) -> Entry<&T> {
-        Entry { item: &self.item, arrival_index: self.arrival_index, overtake_count: self.overtake_count }
+        Entry { item: &self.item, arrival_order: self.arrival_order, overtake_count: self.overtake_count }
     }
 }
 
@@ -118,8 +120,8 @@ impl<T> Entry<T> {
 fn serve_scope<T>(scopes: &mut RoundRobin<CacheScope, Entry<T>>) -> Option<T> {
     let served = serve_front(scopes, VecDeque::pop_front)?;
     let fronts = scopes.iter_mut().map(|(_, items)| &mut items[0]).enumerate();
-    if let Some((index, oldest)) = fronts.min_by_key(|(_, entry)| entry.arrival_index) {
-        oldest.overtake_count += u32::from(oldest.arrival_index < served.arrival_index);
+    if let Some((index, oldest)) = fronts.min_by_key(|(_, entry)| entry.arrival_order) {
+        oldest.overtake_count += u32::from(oldest.arrival_order < served.arrival_order);
         if oldest.overtake_count >= MAX_OVERTAKE_COUNT {
             scopes.make_contiguous()[..=index].rotate_right(1);
         }
@@ -159,7 +161,7 @@ mod tests {
 
     fn build_queue(items: &[&'static str]) -> FairQueue<&'static str> {
         let mut queue = FairQueue::default();
-        items.iter().for_each(|item| queue.push_item(get_owner(item), *item));
+        items.iter().for_each(|item| queue.push_item(get_owner(item), *item, Instant::now()));
         queue
     }
 
@@ -181,7 +183,7 @@ mod tests {
     #[test]
     fn oldest_item_gets_every_third_turn_of_its_user_and_none_of_other_users() {
         let mut queue = build_queue(&["ax1", "ax2", "ax3", "aa1", "ab1", "ac1", "ad1", "ae1", "af1"]);
-        (0..9).for_each(|_| queue.push_item(get_owner("bx1"), "bx1"));
+        (0..9).for_each(|_| queue.push_item(get_owner("bx1"), "bx1", Instant::now()));
         let expected =
             ["ax1", "aa1", "ab1", "ax2", "ac1", "ad1", "ax3", "ae1", "af1"].map(|item| [item, "bx1"]).concat();
         for index in 0..expected.len() {

@@ -255,3 +255,13 @@ fn large_pools_get_replicas_and_keep_spares() {
         assert!(chain_count >= 80 * factor && used_count <= 850 * factor && simulation.probe_count <= 2000 * factor);
     }
 }
+
+#[test]
+fn load_time_counts_each_shard_once_on_an_uplink() {
+    let simulation =
+        build_simulation(&["source 1 0.01 50 CABLE", r#"far 3 1.8 50 { to = "annex", rate = "1 Gbit/s" }"#]);
+    let (fleet, profile, mut pool) = (&simulation.fleet, &simulation.workload.profile, simulation.pool.clone());
+    let change = plan_formation(&simulation.workload, &mut pool, |hop| simulation.measure_hop(hop).link).unwrap();
+    let two_chains = [change.added.clone(), change.added].concat();
+    assert_eq!(estimate_uplink_seconds(fleet, profile, &two_chains), 8.0 * sum_model_disk_bytes(profile) as f64 / 20e6);
+}

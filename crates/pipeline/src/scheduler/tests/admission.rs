@@ -242,3 +242,11 @@ fn short_prompts_mostly_take_the_next_chunk_beside_six_long_ones() {
     assert_eq!(step_counts[step_counts.len() / 2], 2, "{step_counts:?}");
     clients.check_outputs();
 }
+
+#[test]
+fn request_from_a_replaced_chain_precedes_the_later_requests_of_its_scope() {
+    let mut clients = Clients::new(SchedulerConfig { max_session_count: 3, ..WIDE_CONFIG }, 1);
+    clients.chain.submission_times.insert(6, clients.chain.clock);
+    (0..=6).for_each(|_| _ = clients.submit_request(1, 10, 100));
+    assert_eq!(clients.chain.events[&6].last(), Some(&GenerationEvent::Queued { position: 1 }));
+}
