@@ -67,7 +67,7 @@ Eight nodes on two cores, which overloads them. A campaign has eight faults.
 | Campaign | `compressed` | Two timeouts in one run, and 3.4 and 1.2 MB above the limit in two more. It passed after the same change |
 | `stored-pages` | `windowed` | Passed |
 | `stored-pages` | `compressed` | Failed while the case expected reuse between snapshots, and has not completed since |
-| `killed-stage` | `windowed` | A stream moved twice. A preempted stream now moves only before its first token on a chain, but no pass has been seen yet |
+| `killed-stage` | `windowed` | A stream moved twice. It passed once a preempted stream moved only before its first token on a chain |
 | `killed-stage` | `compressed` | Not completed |
 
 The timeouts are not fixed. In the next two runs the chain answered throughout, but a request waited 100 to 110 s while eight or nine later ones to the same node started.
