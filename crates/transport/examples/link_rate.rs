@@ -54,7 +54,7 @@ async fn send_transfers(transport: Transport, peer_address: SocketAddr) -> Resul
     let peer = control.get_peer();
     transport.set_addresses(peer, vec![peer_address]);
     for is_lossy in [false, true] {
-        transport.set_loss_predicate(move |_| is_lossy);
+        transport.set_loss_predicate(move |_, _| is_lossy);
         let mut connection = transport.connect_to_node(peer, Service::ChainLink).await?;
         connection.limit_unsent_bytes(FRAGMENT.len() as u32)?;
         let start_time = Instant::now();

@@ -45,6 +45,8 @@ pub struct Transport {
     _tasks: Arc<JoinSet<()>>,
 }
 
+type LossPredicate = Box<dyn Fn(NodeId, Duration) -> bool + Send + Sync>;
+
 /// See `link_local.rs`.
 struct LinkSockets {
     interface: Interface,
@@ -65,7 +67,7 @@ struct State {
     connections: [Inbox<Connection>; SERVICE_COUNT],
     datagrams: [Inbox<Datagram>; SERVICE_COUNT],
     tunnels: TunnelTable,
-    is_lossy_peer: RwLock<Box<dyn Fn(NodeId) -> bool + Send + Sync>>,
+    is_lossy_path: RwLock<LossPredicate>,
     has_accepted_connection: AtomicBool,
     incompatible_peers: Mutex<VecDeque<(IpAddr, Incompatibility, Instant)>>,
     unknown_sender_address: Mutex<Option<SocketAddr>>,
@@ -94,7 +96,7 @@ impl Transport {
             connections: Default::default(),
             datagrams: Default::default(),
             tunnels: TunnelTable::default(),
-            is_lossy_peer: RwLock::new(Box::new(|_| false)),
+            is_lossy_path: RwLock::new(Box::new(|_, _| false)),
             has_accepted_connection: AtomicBool::new(false),
             incompatible_peers: Mutex::default(),
             unknown_sender_address: Mutex::default(),
@@ -165,9 +167,9 @@ impl Transport {
         }
     }
 
-    /// New bulk connections use a tunnel if `is_lossy_peer` holds for their peer.
-    pub fn set_loss_predicate(&self, is_lossy_peer: impl Fn(NodeId) -> bool + Send + Sync + 'static) {
-        *self.state.is_lossy_peer.write() = Box::new(is_lossy_peer);
+    /// New bulk connections use a tunnel if `is_lossy_path` holds for their peer and the duration of their TCP handshake.
+    pub fn set_loss_predicate(&self, is_lossy_path: impl Fn(NodeId, Duration) -> bool + Send + Sync + 'static) {
+        *self.state.is_lossy_path.write() = Box::new(is_lossy_path);
     }
 
     /// Replaces the local interfaces, fastest first.
@@ -296,10 +298,12 @@ impl Transport {
         purpose: Purpose,
     ) -> Result<Connection, ConnectError> {
         let address = path.destination;
-        let needs_tunnel = purpose.service.is_bulk() && expected.is_some_and(&**self.state.is_lossy_peer.read());
-        let purpose = Purpose { tunnel_id: needs_tunnel.then(rand::random), ..purpose };
         let attempt = async {
+            let start_time = Instant::now();
             let socket = self.open_socket(&path).await.map_err(|error| ConnectError::Io { address, error })?;
+            let is_lossy = |peer| self.state.is_lossy_path.read()(peer, start_time.elapsed());
+            let needs_tunnel = purpose.service.is_bulk() && expected.is_some_and(is_lossy);
+            let purpose = Purpose { tunnel_id: needs_tunnel.then(rand::random), ..purpose };
             let connection = self.state.handshaker.initiate_handshake(socket, address, expected, purpose).await?;
             self.state.move_into_tunnel(connection).await.map_err(|error| ConnectError::Io { address, error })
         };

@@ -4,7 +4,7 @@ use std::io::ErrorKind;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 async fn connect_lossy_pair(nodes: &[Transport], service: Service) -> (Connection, Connection) {
-    nodes[0].set_loss_predicate(|_| true);
+    nodes[0].set_loss_predicate(|_, _| true);
     let dialer = nodes[0].connect_to_node(nodes[1].get_node_id(), service).await.unwrap();
     (dialer, nodes[1].listen_for_service(service).recv().await.unwrap())
 }

@@ -131,10 +131,7 @@ impl Node {
             views: context.control.watch_view(),
         });
         let loss_directory = directory.clone();
-        // On a fast link, packet processing in user space would cost more than the losses.
-        transport.set_loss_predicate(move |peer| {
-            loss_directory.estimate_hop(peer).is_some_and(|link| link.may_lose_packets() && !link.is_wired())
-        });
+        transport.set_loss_predicate(move |peer, round_trip| loss_directory.needs_tunnel(peer, round_trip));
         let exchange = ShardExchange::start_service(store.clone(), transport.clone(), directory.clone());
         let link_directory = directory.clone();
         let estimate_link = Box::new(move |peer| link_directory.estimate_download_path(peer));

@@ -5,6 +5,7 @@ use layerpool_membership::{MemberMap, MemberState};
 use layerpool_store::PeerDirectory;
 use layerpool_types::{ChainPhase, ContentHash, LinkEstimate, NodeId, ShardKey, ShardSet};
 use std::sync::Arc;
+use std::time::Duration;
 use tokio::sync::watch;
 
 /// Assumed for a link that has not been measured.
@@ -62,6 +63,14 @@ impl GossipDirectory {
         let bits_per_second = self.estimate_download_rate(peer)?;
         let unmeasured = LinkEstimate { bits_per_second, round_trip_microseconds: 0, loss_per_million: 0 };
         Some(LinkEstimate { bits_per_second, ..self.estimate_hop(peer).unwrap_or(unmeasured) })
+    }
+
+    /// On a cable, packet processing in user space costs more than the losses. The estimate describes the best known
+    /// interfaces, so only the connection's own `round_trip` reveals a cable that is not measured yet.
+    pub fn needs_tunnel(&self, peer: NodeId, round_trip: Duration) -> bool {
+        const MIN_WIRELESS_ROUND_TRIP: Duration = Duration::from_micros(1500);
+        round_trip > MIN_WIRELESS_ROUND_TRIP
+            && self.estimate_hop(peer).is_some_and(|link| link.may_lose_packets() && !link.is_wired())
     }
 
     /// The path to `peer`, as the two access links in series.
