@@ -26,6 +26,9 @@ the day; `docs/` has the current ones.
 - [Sampling by Gumbel-max](gumbel-max.md)
 - [Sparse attention for GLM-5.3](sparse-attention.md)
 - [gpt-oss: windows, sinks and Harmony](gpt-oss.md)
+- [DeepSeek V4](deepseek-v4.md)
+- [Rooflines of GLM-5.3, gpt-oss and DeepSeek V4](real-shape-rooflines.md)
+- [The cache level of prefetches](prefetch-level.md)
 - [Session state and snapshots](session-state.md)
 
 ## Models
@@ -56,6 +59,8 @@ the day; `docs/` has the current ones.
 - [The width of activations on the wire](activation-width.md)
 - [Admission by the pages in use](admission.md)
 - [Several works of one session in flight](pipelined-drafts.md)
+- [Draft models](draft-models.md)
+- [Drafts from a model's own prediction layer](prediction-layers.md)
 - [One lease for each stream](stream-leases.md)
 - [Streams that move to another chain](moved-streams.md)
 - [Routing by observed speed](routing-by-speed.md)
@@ -85,12 +90,18 @@ the day; `docs/` has the current ones.
 - [Simulating the control plane](simulation.md)
 - [The CPU time of an idle node](idle-cpu.md)
 - [Standby chains](standby-chains.md)
+- [The gap of a takeover](takeover-gap.md)
+- [Speed that is observed while serving](observed-speed.md)
+- [Chains on demand](chains-on-demand.md)
+- [One failure after another](churn.md)
 - [One epoch never names two plans](epochs.md)
 - [One migration](migration.md)
+- [Upgrades](upgrades.md)
 
 ## Network
 
 - [Transport and identity](transport.md)
+- [Bulk data over Wi-Fi](wireless-transport.md)
 - [Gossip and discovery](gossip.md)
 - [Link probing](link-probing.md)
 - [1,000 nodes, and what would break at 10,000](scale.md)
@@ -112,6 +123,8 @@ the day; `docs/` has the current ones.
 - [macOS and Windows without such a machine](other-systems.md)
 - [A command that exits with 0 is durable](durable-commands.md)
 - [The fields of the current SDKs](sdk-fields.md)
+- [Images and documents in chats](images.md)
+- [Added models and embeddings](added-models.md)
 
 ## Testing
 
@@ -126,6 +139,7 @@ the day; `docs/` has the current ones.
 - [The time of CI](continuous-integration.md)
 - [A benchmark that can show the gain of drafts](chat-benchmark.md)
 - [An independent check of selections, upgrades, admission and standbys](independent-check-of-standbys.md)
+- [An independent check of drafts, session state, images and upgrades](independent-check-of-drafts-and-state.md)
 
 ## Bugs
 

@@ -84,3 +84,26 @@ A token's trip took 673 ms there, and 647 ms with 574afca. Both planners used th
 ## Separate machines
 
 **The question,** which one machine cannot answer because its stages share a memory bus: what does a real draft model gain on 20 stages that each have their own, with six chats and with one?
+
+Each fleet had 20 two-core VMs with budgets of five layers, and a client on another. The original was Q5_0 at factor 8 (27.8 GB), and the drafter Q3_K_M. A run has 18 requests with six chats and 6 with one, at temperature 0.6.
+Each executable ran once on each fleet, and every answer equalled its reference. Cells give 574afca first.
+
+| Fleet; build | Chats | Tokens/s | Ratio | After the first token | TTFT p50, s | p95 | p99 gap | Utilization, % |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| AVX2, the drafter on a 21st, `--history-tokens 4000`; 841a7e9 | 6 | 1.68, 2.11 | 1.25 | 2.01, 2.61 | 4.0, 4.3 | 35, 27 | 0.70, 0.71 | 39, 66 |
+| | 1 | 2.16, 4.20 | 1.94 | 2.41, 6.65 | 1.3, 2.4 | 12, 12 | 0.48, 0.52 | 8, 31 |
+| AVX-512, seed 2; 4a0aee3 | 6 | 2.35, 3.06 | 1.30 | 2.53, 3.52 | 1.9, 2.5 | 11, 11 | 0.63, 0.68 | 31, 53 |
+| | 1 | 2.72, 7.04 | 2.59 | 2.90, 9.13 | 1.1, 1.3 | 6.9, 7.7 | 0.48, 0.45 | 7, 30 |
+| Seed 3 | 6 | 2.34, 3.52 | 1.51 | 2.55, 4.16 | 2.1, 2.3 | 15, 19 | 0.61, 0.56 | 40, 67 |
+| | 1 | 2.62, 5.89 | 2.25 | 2.84, 7.37 | 1.6, 1.9 | 7.7, 6.0 | 0.61, 0.43 | 7, 33 |
+| Seed 4 | 6 | 1.89, 2.73 | 1.44 | 2.13, 3.22 | 2.3, 2.6 | 26, 19 | 1.55, 0.80 | 35, 60 |
+| | 1 | 2.26, 3.83 | 1.69 | 2.50, 5.09 | 1.3, 1.5 | 5.3, 7.1 | 0.53, 0.60 | 8, 25 |
+
+In the last three fleets one machine had 3.6 GB more, under both executables. Status showed an acceptance of 0.74, 0.78 and 0.72. The first fleet led to [three changes of the policy](draft-models.md).
+
+- **The busiest stage limits six chats.** It was 84 to 96% busy, while the mean was 53 to 67%. The planner placed the drafter differently each time: beside seven layers (1.30), alone (1.51), and beside one layer (1.44).
+  The first is a mistake, probably from one noisy measurement of speed, since another machine got a single layer.
+- **A trip's computation took 5 to 26% longer than with 574afca.** The 16-bit attention, the placements and the VMs' noise were not separated.
+- The drafter is cheap here: it reads about 3% of the model's bytes for a token.
+- Not measured: temperature 1, the weak drafter, 3 and 24 chats, the studio, this build without a drafter, and 72e61ef.
+- `testbed` counts accepted drafts twice in its share of drafted output since 43d76e6, so it printed 39 to 44% for 64 to 79%.

@@ -66,7 +66,7 @@ Eight nodes on two cores, which overloads them. A campaign has eight faults.
 | Campaign | `windowed` | 6.8 MB above the memory limit. It passed after erasure coding lost its table of 8 MB |
 | Campaign | `compressed` | Two timeouts in one run, and 3.4 and 1.2 MB above the limit in two more. It passed after the same change |
 | `stored-pages` | `windowed` | Passed |
-| `stored-pages` | `compressed` | Failed while the case expected reuse between snapshots, and has not completed since |
+| `stored-pages` | `compressed` | Failed while the case expected reuse between snapshots, and then passed |
 | `killed-stage` | `windowed` | A stream moved twice. It passed once a preempted stream moved only before its first token on a chain |
 | `killed-stage` | `compressed` | Not completed |
 

@@ -371,3 +371,10 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [SIGTERM ended the first process of a container by SIGSEGV](sigterm-crashes-first-process.md)
 - [Status briefly names the wrong cause](status-names-wrong-cause.md)
 - [Status named only some of the machines that were left out for their failures](status-omits-excluded-machine.md)
+
+## Open, and not grouped
+
+- [An answer keeps waiting for a standby after its lost machine has returned](answer-awaits-slow-standby.md)
+- [A PDF's text can reach the model reordered or incomplete](pdf-text-loses-structure.md)
+- [A node's memory grows during the soak](soak-memory-growth.md)
+- [A takeover that involves laptops takes longer than 8 s](wireless-takeover-too-slow.md)

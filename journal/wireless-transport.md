@@ -1,0 +1,41 @@
+# Bulk data over Wi-Fi
+
+## Problem
+
+At 2% loss, TCP carried 3 to 9 Mbit/s on links of 20 to 300. So prompt chunks made a laptop cost more than it gave, and its shards and pages came late.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| BBR by socket option | Not tried: Linux only, and the laptops are mostly Macs |
+| Redundant datagrams, as for decode rows | Not built: they would need a congestion controller and retransmission of our own |
+| QUIC instead of TCP | Not built: a killed process would be noticed only by its silence, and the choice of paths would exist twice |
+| **A QUIC stream inside the node's datagrams, beside an idle TCP connection** | Chosen. Chain links, shards, pages and probes use it unchanged. It encrypts twice, and headers take about 12% |
+
+quinn supplies the stream, and the congestion controller is ours. Its BBR was not measured: a window of twice the path's capacity would delay decode rows by design.
+
+## The controller
+
+`scripts/benchmark-link`, five seconds including the start, one run each on a loaded machine. Cells are Mbit/s at 2% loss, and in brackets the median round trip of datagrams beside the transfer, in ms.
+Each row adds to the one above.
+
+| | 20 Mbit/s, 18 ms of jitter | 200, the same | 300, 6 ms |
+| --- | --- | --- | --- |
+| TCP | 3.3 (30) | 3.5 (26) | 9.0 (10) |
+| The highest rate times the lowest mean round trip | 11 (38) | 73 (37) | 87 (13) |
+| Three windows of send buffer; congestion at most halves the rate | 14 (41) | 103 (46) | **16** (13) |
+| The lower third of the round trips, and an additive probe | 15 (41) | 136 (46) | 226 (**37**) |
+| That round trip only for the probe | 14 (40) | 115 (47) | 74 (18) |
+| The lower fifth for draining, and 14 rounds of memory (shipped) | 12 (43) | 75 (43) | 183 (27) |
+
+The shipped one also gave 38 of 60, 29 of 40, and 83 of 200 Mbit/s with 2 ms of jitter. So four of six links reach 60%. The load average was above 200 during the last two rows, so their order is uncertain.
+**Decode rows are delayed:** a round trip beside a transfer takes 4 to 15 ms longer than beside TCP's nearly idle link. The effect on a chat was not measured.
+
+## Wrong guesses
+
+- Bytes divided by their mean round trip overestimate the rate while the window grows. The simulated queue then stayed at 130 to 340 ms.
+- quinn's send window counts everything behind a lost packet. At one congestion window, the sender stalled after every loss.
+- One round with little jitter kept a small window small for good (the 16 above).
+- The first rule chose the tunnel from the peer's published link alone. A machine with Wi-Fi and a cable then stayed on Wi-Fi in one CI run, probably because its cable was probed through the tunnel.
+  A connection whose own handshake takes under 1.5 ms now stays on TCP.
