@@ -26,7 +26,10 @@ pub(crate) fn measure_state(config: &ModelConfig, layer: usize) -> StateSize {
         (Some(delta_net), ..) => delta_net::measure_state(delta_net),
         (_, Some(attention), _) => compressed::measure_state(attention, geometry, layer),
         (.., CacheKind::Windowed { position_count }) => window::measure_state(geometry, position_count),
-        (.., CacheKind::Indexed) if let Some(size) = config.indexer.as_ref().and_then(indexer::measure_state) => size,
+        (.., CacheKind::Indexed) => match config.indexer.as_ref().and_then(indexer::measure_state) {
+            Some(size) => size,
+            None => return StateSize::default(),
+        },
         _ => return StateSize::default(),
     };
     StateSize {
