@@ -190,6 +190,11 @@ def test_preempted_and_drafted_answers_equal_the_reference(node, reference):
         assert [generate_logprobs(reference, question, **options) for question in questions] == list(answers)
 
 
+def is_every_loss_covered(coverage):
+    """Until the copies are complete, the stage may have the only shards."""
+    return bool(coverage) and all(loss["slot_count"] and not loss["missing_bytes"] for loss in coverage)
+
+
 def test_stream_continues_on_a_standby(small_model, reference, tmp_path):
     question, options = (
         build_question(save_image(draw_noise(3))),
@@ -197,7 +202,7 @@ def test_stream_continues_on_a_standby(small_model, reference, tmp_path):
     )
     with LocalCluster(tmp_path) as cluster:
         nodes = cluster.start_nodes(["400MB"] * 3, "--model", small_model, "--context", 2048, "--sessions", 1)
-        wait_until(lambda: any(loss["slot_count"] for loss in nodes[0].fetch_json("/cluster/status")["coverage"]))
+        wait_until(lambda: is_every_loss_covered(nodes[0].fetch_json("/cluster/status")["coverage"]))
         wait_until(lambda: len(nodes[0].fetch_json("/cluster/status")["voters"]) == 3)
         first_stage = cluster.nodes.pop(nodes[0].fetch_json("/cluster/status")["chains"][0]["stages"][0]["node"])
         logprobs = []
