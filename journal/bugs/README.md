@@ -378,3 +378,4 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A PDF's text can reach the model reordered or incomplete](pdf-text-loses-structure.md)
 - [A node's memory grows during the soak](soak-memory-growth.md)
 - [A takeover that involves laptops takes longer than 8 s](wireless-takeover-too-slow.md)
+- [`large-packet-loss` saw no repair on overloaded cores](tunnel-hides-large-packet-loss.md)
