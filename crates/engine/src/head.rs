@@ -1,7 +1,7 @@
 //! The final norm and the output matrix.
 
 use crate::arena::Arena;
-use crate::layer::streams::{StreamMixer, sum_weighted};
+use crate::layer::streams::{StreamMixer, average_streams};
 use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::product::{InputRows, multiply_matrices};
 use crate::rows::Rows;
@@ -51,9 +51,7 @@ impl HeadInput {
             Streams::Single => None,
             Streams::Averaged { stream_count } => {
                 let (isa, mut means) = (pool.get_isa(), arena.take_rows(rows.len(), self.norm.length));
-                pool.map_rows(rows.len(), &mut means, |row, mean| {
-                    sum_weighted(isa, rows[row], std::iter::repeat_n(1.0 / stream_count as f32, stream_count), mean);
-                });
+                pool.map_rows(rows.len(), &mut means, |row, mean| average_streams(isa, rows[row], stream_count, mean));
                 Some(means)
             }
             Streams::Weighted(ref mixer) => Some(mixer.sum_rows(pool, weights, arena, rows)),

@@ -104,6 +104,7 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
     let arena_bytes = sizes.0[0].arena_bytes;
     sizes.include_head(&Head::new(config, &head_layout)?);
     let profile_prediction = |layout: ShardLayout| {
+        let config = &PredictionWeights::build_layer_config(config, &layout);
         let (layer, size) = (Layer::new(config, &layout)?, &mut sizes.0[0]);
         size.arena_bytes =
             size.arena_bytes.max(PredictionWeights::new(config, &layout)?.count_arena_bytes(config, &layer)?)

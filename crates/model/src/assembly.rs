@@ -147,13 +147,6 @@ fn take_prediction_layer(
     let prefix = qualify_name(key, "");
     let mut tensors = StoredTensors::from_iter(tensors.extract_if(.., |name, _| name.starts_with(&prefix)));
     tensors.first_key_value()?;
-    if config.hyper_connections.is_some() && !architecture.has_stream_head {
-        report_unused_prediction_layer(&ModelError::refuse_feature(
-            "prediction layer",
-            "after averaged residual streams",
-        ));
-        return None;
-    }
     let shard = take_shard(config, key, list_tensors(architecture, config, ShardKey::Prediction), &mut tensors);
     shard
         .and_then(|shard| refuse_remaining_tensors(tensors).map(|()| shard))

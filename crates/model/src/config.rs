@@ -39,8 +39,8 @@
 //! logits = output(norm(x, nextn.shared_head_norm))
 //! ```
 //!
-//! With several streams, `h` is each stream without the final norm, `nextn.e_proj` and `nextn.h_proj` are the halves of
-//! the projection, and the layer has its own `output_hc_*`.
+//! If the output head averages several streams, the layer has one. If it weights them, `h` is each stream without the
+//! final norm, `nextn.e_proj` and `nextn.h_proj` are the halves of the projection, and the layer has its own `output_hc_*`.
 
 use layerpool_types::ShardKey;
 use serde::{Deserialize, Serialize};

@@ -37,6 +37,8 @@ pub fn list_tensors(architecture: &Architecture, config: &ModelConfig, key: Shar
             }
         }
         ShardKey::Prediction => {
+            let hyper_connections = config.hyper_connections.filter(|_| architecture.has_stream_head);
+            let config = &ModelConfig { hyper_connections, ..config.clone() };
             list.0 = list_tensors(architecture, config, ShardKey::Layer(config.layer_count as u32));
             for stem in ["nextn.enorm", "nextn.hnorm", "nextn.shared_head_norm"] {
                 list.add_weight(stem, &[config.hidden_size]);

@@ -16,6 +16,7 @@ import safetensors.torch
 import torch
 import transformers
 from compare_with_peers import (
+    GLM5_NEXT,
     GLM_DSA,
     LOGIT_TOLERANCE,
     MODELS,
@@ -24,6 +25,7 @@ from compare_with_peers import (
     Outcomes,
     build_byte_tokenizer,
     convert_to_gguf,
+    create_model,
     evaluate_requests,
     follow_selections,
     report_outcomes,
@@ -43,6 +45,12 @@ CASES: dict[str, Json] = {
     "deepseek_v4": {**MODELS["deepseek_v4"], "n_routed_experts": 16, "compress_ratios": [0, 4, 128, 4, 0]},
     "glm4_moe": MODELS["glm4_moe"],
     "glm_moe_dsa": {**GLM_DSA, "index_topk": 120, "indexer_types": ["full", "shared", "shared", "shared", "full"]},
+    "glm5_next": {
+        **GLM5_NEXT,
+        "index_topk": 120,
+        "layer_types": ["linear_attention"] * 3 + ["indexed_attention"] * 2,
+        "mlp_layer_types": ["dense"] + ["sparse"] * 4,
+    },
     "qwen3_5_moe_text": {
         **MODELS["qwen3_5_moe_text"],
         "layer_types": ["linear_attention"] * 3 + ["full_attention"] * 2,
@@ -52,16 +60,19 @@ CASES: dict[str, Json] = {
 
 def build_model(model_type: str, settings: Json) -> Any:
     """A model whose last layer has the tensors of a prediction layer, under their published names."""
-    config = transformers.AutoConfig.for_model(model_type, **(settings | {"num_hidden_layers": LAYER_COUNT + 1}))
-    model = transformers.AutoModelForCausalLM.from_config(config)
-    layer, size, create_norm = model.model.layers[-1], config.hidden_size, type(model.model.norm)
-    layer.enorm, layer.hnorm = create_norm(size), create_norm(size)
+    settings = settings | {"num_hidden_layers": LAYER_COUNT + 1}
+    model = create_model(model_type, settings, is_multimodal=model_type == "glm5_next")
+    decoder = model.get_decoder()
+    layer, size = decoder.layers[-1], settings["hidden_size"]
+    layer.enorm, layer.hnorm = copy.deepcopy(decoder.norm), copy.deepcopy(decoder.norm)
     if model_type == "deepseek_v4":
         layer.e_proj, layer.h_proj = (torch.nn.Linear(size, size, bias=False) for _ in range(2))
-        layer.own_head = type(model.model.hc_head)(config)
+        layer.own_head = type(decoder.hc_head)(model.config)
     else:
         layer.eh_proj = torch.nn.Linear(2 * size, size, bias=False)
-    layer.shared_head = torch.nn.ModuleDict({"norm": create_norm(size)})
+    if model_type == "glm5_next":
+        del layer.attn_hc, layer.ffn_hc
+    layer.shared_head = torch.nn.ModuleDict({"norm": copy.deepcopy(decoder.norm)})
     return model
 
 
@@ -69,8 +80,9 @@ def save_model(model: Any, directory: Path) -> None:
     model.save_pretrained(directory)
     build_byte_tokenizer().save(str(directory / "tokenizer.json"))
     config = json.loads((directory / "config.json").read_text())
-    config |= {key: value[:LAYER_COUNT] for key, value in config.items() if key.endswith("_types")}
-    config |= {"num_hidden_layers": LAYER_COUNT, "num_nextn_predict_layers": 1, "mtp_num_hidden_layers": 1}
+    settings = config.get("text_config", config)
+    settings |= {key: value[:LAYER_COUNT] for key, value in settings.items() if key.endswith("_types")}
+    settings |= {"num_hidden_layers": LAYER_COUNT, "num_nextn_predict_layers": 1, "mtp_num_hidden_layers": 1}
     (directory / "config.json").write_text(json.dumps(config))
 
 
@@ -121,6 +133,31 @@ class StreamPredictor:
         return self.output(self.layer.shared_head.norm(self.layer.own_head(states[None])))[0]
 
 
+class PooledPredictor:
+    """GLM-5.3-Flash's prediction layer, which has one residual stream: Transformers' modules, connected as in vLLM.
+
+    layerpool counts the indexer's pools from position 0, where a row stands in that no other attends to.
+    """
+
+    def __init__(self, model: Any, first_token: Any) -> None:
+        """Takes the last layer out of `model`."""
+        self.model, self.first_token, self.layer = model, first_token, model.get_decoder().layers.pop(LAYER_COUNT)
+        self.layer.self_attn.indexer.register_forward_hook(
+            lambda _module, _inputs, positions: positions.masked_fill(positions == 0, -1)
+        )
+
+    def forward_layer(self, _index: int, states: Any, _positions: Any, _cache: None, input_ids: Any) -> Any:
+        layer, tokens = self.layer, torch.cat([self.first_token, input_ids], dim=1)
+        embedded, states = self.model.get_input_embeddings()(tokens), torch.cat([states[:, :1], states], dim=1)
+        rows = layer.eh_proj(torch.cat([layer.enorm(embedded), layer.hnorm(states)], dim=2))
+        token_counts = torch.arange(tokens.shape[1] + 1)[None]
+        rows = (rows + layer.self_attn(layer.input_layernorm(rows), token_counts)[0])[:, 1:]
+        return layer.shared_head.norm(rows + layer.mlp(layer.post_attention_layernorm(rows)))
+
+    def shared_head(self, states: Any) -> Any:
+        return self.model.lm_head(states)
+
+
 def load_models(directory: Path) -> tuple[Any, Any]:
     """The model and its prediction layer, through Transformers' own loader."""
     model = transformers.AutoModelForCausalLM.from_pretrained(directory).eval()
@@ -160,14 +197,16 @@ def compare_case(model_type: str, directory: Path, converter_path: Path | None) 
         deviation = 1.28 / tensor.shape[-1] ** 0.5 if tensor.dim() > 1 else 0.3 if "norm" in name else 0.08
         tensor.normal_(float("norm" in name or name.endswith("scale")), deviation)
     save_model(model, directory)
+    tokens = torch.randint(256, (1, TOKEN_COUNT))
     if model_type == "deepseek_v4":
         rename_like_deepseek_v4(directory)
-        predictor = StreamPredictor(model.eval())
+        predictor: Any = StreamPredictor(model)
+    elif model_type == "glm5_next":
+        predictor = PooledPredictor(model, tokens[:, :1])
     else:
         model, predictor = load_models(directory)
     if model_type.startswith("qwen"):
         rename_like_qwen(directory)
-    tokens = torch.randint(256, (1, TOKEN_COUNT))
     model_path = convert_to_gguf(converter_path, directory) if converter_path else directory
     request = {"tokens": tokens[0].tolist()}
     answer, model_answer = evaluate_requests(model_path, [request | {"draft_count": DRAFT_COUNT}, request])

@@ -70,7 +70,8 @@ impl Attention<'_, '_> {
             let (first_row, row_stride) = (job.span.first_row + rows.start, self.queries.get_width());
             let pages = self.cache.attention.get_pages(kv_head, job.span.page_table);
             let pages = if job.is_selected {
-                pages.select_positions((self.get_selection)(first_row))
+                let positions = (self.get_selection)(first_row);
+                pages.select_positions(positions).skip_first_position(plan.skips_first_position && positions[0] == 0)
             } else {
                 pages.skip_first_position(plan.skips_first_position)
             };

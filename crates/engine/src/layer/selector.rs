@@ -73,7 +73,8 @@ impl Selector {
         context.pool.map_rows(rows.len(), &mut queries, rotate_queries);
         let part_count =
             choose_part_count(rows.len(), MAX_PART_COUNT / rows.len(), context.pool.get_phase_thread_count());
-        let first_position = usize::from(context.attention_plan.skips_first_position);
+        // Attention masks that position within a selected pool.
+        let first_position = usize::from(context.attention_plan.skips_first_position && self.pool_size == 1);
         let (batch, cache) = (&*context.batch, &context.cache.indexer);
         context.pool.run_tasks(rows.len() * part_count, &|task_index| {
             let (row, part) = (task_index / part_count, task_index % part_count);

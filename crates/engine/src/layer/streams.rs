@@ -167,8 +167,13 @@ impl StreamMixer {
     }
 }
 
+/// `row` starts with `stream_count` vectors of the length of `mean`.
+pub(crate) fn average_streams(isa: Isa, row: &[f32], stream_count: usize, mean: &mut [f32]) {
+    sum_weighted(isa, row, std::iter::repeat_n(1.0 / stream_count as f32, stream_count), mean);
+}
+
 /// `streams` has one vector of the length of `sum` for each weight that is used.
-pub(crate) fn sum_weighted(isa: Isa, streams: &[f32], weights: impl Iterator<Item = f32>, sum: &mut [f32]) {
+fn sum_weighted(isa: Isa, streams: &[f32], weights: impl Iterator<Item = f32>, sum: &mut [f32]) {
     sum.fill(0.0);
     streams.chunks_exact(sum.len()).zip(weights).for_each(|(stream, weight)| add_scaled(isa, sum, stream, weight));
 }

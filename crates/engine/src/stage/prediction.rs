@@ -1,8 +1,8 @@
 //! A model's own prediction layer, which drafts tokens on the last stage. See `journal/prediction-layers.md`.
 //!
 //! Its key and value for a position depend only on the tokens up to that position, so they share the other layers' page
-//! tables. Drafts write only to further pages, which belong to one session each. A layer with a sliding window
-//! instead has two states for each session: one for the model's rows, and a copy for the drafts.
+//! tables. Drafts write only to further pages, which belong to one session each. A layer with a sliding window or
+//! with pools has two states for each session: one for the model's rows, and a copy for the drafts.
 
 use super::StageModel;
 use crate::arena::Arena;
@@ -10,6 +10,7 @@ use crate::error::ensure_argument;
 use crate::head::HeadInput;
 use crate::kv_cache::{KvCache, KvGeometry};
 use crate::layer::Layer;
+use crate::layer::streams::average_streams;
 use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::product::{InputRows, multiply_matrices};
 use crate::rows::Rows;
@@ -97,6 +98,12 @@ struct Input<'a> {
 }
 
 impl PredictionWeights {
+    /// The `config` of the other methods, and of the layer. That may have one residual stream where `model` has several.
+    pub fn build_layer_config(model: &ModelConfig, layout: &ShardLayout) -> ModelConfig {
+        let hyper_connections = layout.find_matrix("hc_attn_fn.weight").and(model.hyper_connections);
+        ModelConfig { hyper_connections, ..model.clone() }
+    }
+
     pub fn new(config: &ModelConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
         Ok(Self {
             embedding_norm: layout.require_vector("nextn.enorm.weight")?,
@@ -193,14 +200,14 @@ impl StageModel {
     ) -> Result<Self, EngineError> {
         let shard = shards.iter().find(|shard| shard.get_key() == ShardKey::Prediction).cloned();
         let shard = shard.ok_or(EngineError::MissingShard(ShardKey::Prediction))?;
-        let config = self.layers.config.clone();
+        let config = PredictionWeights::build_layer_config(&self.layers.config, &shard.layout);
         let (weights, layer) = (PredictionWeights::new(&config, &shard.layout)?, Layer::new(&config, &shard.layout)?);
         self.workspaces[0].reserve_arena(weights.count_arena_bytes(&config, &layer)?)?;
         let page_count = self.layers.page_count + DRAFT_PAGE_COUNT * session_count;
         let mut cache = KvCache::new(KvGeometry::from_config(&config)?, &[layer.cache_kind], page_count as usize)?;
         let window_count = if matches!(layer.cache_kind, CacheKind::Windowed { .. }) { session_count } else { 0 };
         let (index, windows) = (config.layer_count as u32, vec![Window::default(); window_count as usize]);
-        let capacity = StateCapacity { state_count: 2 * window_count, snapshot_count: 0 };
+        let capacity = StateCapacity { state_count: 2 * session_count, snapshot_count: windows.is_empty().into() };
         cache.states = StateCache::new(&config, index..index + 1, capacity)?;
         let rows = vec![0.0; PredictionWeights::count_row_values(&config)];
         let stage = StageLayers { config, layers: vec![(layer, shard)], page_count, only_stores: false };
@@ -227,6 +234,8 @@ impl StageModel {
         let (rows, start, session) =
             (segment.activations.chunks_exact(row_width), segment.start_position, segment.state.state_index);
         let window = require_layer(&mut self.prediction)?.windows.get_mut(session as usize);
+        // No pool crosses a page boundary, so without a window an empty snapshot continues any cached prefix.
+        let source_snapshot = window.is_none().then_some(0);
         let origin =
             window.map_or(0, |window| window.add_positions(start..start + tokens.len() as u32, previous_row.is_some()));
         let skipped_count = origin.saturating_sub(start) as usize;
@@ -238,12 +247,13 @@ impl StageModel {
             self.project_inputs(pool, &Vec::from_iter(inputs))?;
             let PredictionLayer { stage, cache, rows, .. } = require_layer(&mut self.prediction)?;
             let part = Segment {
-                activations: &mut rows[..tokens.len() * row_width],
+                activations: &mut rows[..tokens.len() * stage.config.get_row_width()],
                 start_position,
                 page_table: segment.page_table,
                 state: StateAccess {
                     state_index: 2 * session,
                     tentative_count: MAX_TENTATIVE_ROWS,
+                    source_snapshot,
                     ..Default::default()
                 },
             };
@@ -277,9 +287,9 @@ impl StageModel {
                 valid_starts.contains(&position),
                 "drafts start at position {position}; expected {valid_starts:?}"
             );
-            layer.cache.states.copy_state(2 * session, state_index);
             position -= origin;
         }
+        layer.cache.states.copy_state(2 * session, state_index);
         Ok(DraftState { row: row.to_vec(), position, depth: 0, page_table, state_index })
     }
 
@@ -298,7 +308,7 @@ impl StageModel {
         self.project_inputs(pool, &Vec::from_iter(inputs))?;
         let PredictionLayer { stage, cache, rows, .. } = require_layer(&mut self.prediction)?;
         let segments = states.iter_mut().zip(rows.chunks_exact(stage.config.get_row_width())).map(|(state, input)| {
-            state.row.copy_from_slice(input);
+            input.clone_into(&mut state.row);
             (state.position, state.depth) = (state.position + 1, state.depth + 1);
             Segment {
                 activations: &mut state.row,
@@ -347,6 +357,7 @@ impl StageModel {
             return Ok(());
         }
         let final_norms = [head.input.norm.get_values(&head_shard.weights), weights.head_input.norm.get_values(bytes)];
+        let stream_counts = [self.layers.config.get_residual_width() / hidden_size, 1];
         let (mut joined, mut projected) = weights.take_buffers(&mut self.workspaces[0].open_arena(), inputs.len());
         pool.map_rows(inputs.len(), &mut joined, |index, mut row| {
             let Input { previous_row, is_drafted, .. } = inputs[index];
@@ -358,13 +369,8 @@ impl StageModel {
                 norm_epsilon,
                 embedded,
             );
-            apply_rms_norm(
-                isa,
-                &previous_row[..hidden_size],
-                final_norms[usize::from(is_drafted)],
-                norm_epsilon,
-                state,
-            );
+            average_streams(isa, previous_row, stream_counts[usize::from(is_drafted)], state);
+            normalize_heads(isa, state, final_norms[usize::from(is_drafted)], norm_epsilon);
             normalize_heads(isa, state, weights.state_norm.get_values(bytes), norm_epsilon);
             row.quantize_values(isa);
         });

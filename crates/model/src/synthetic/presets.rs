@@ -38,9 +38,9 @@ pub enum Preset {
     DeepSeek4,
     /// `Sparse` with the attention, the residual streams and the routing of DeepSeek V4.
     Compressed,
-    /// Q4_K_M in 45 layers, the shape of GLM-5.3-Flash.
+    /// Q4_K_M in 45 layers and a prediction layer, the shape of GLM-5.3-Flash.
     GlmFlash,
-    /// `Sparse` with the recurrent layers, the attention and the residual streams of GLM-5.3-Flash.
+    /// `Sparse` with the recurrent layers, the attention, the residual streams and the prediction layer of GLM-5.3-Flash.
     Hybrid,
 }
 
@@ -189,7 +189,7 @@ impl Preset {
             vocabulary_size,
             has_rope_scaling: false,
             latent_shape,
-            has_prediction_layer: matches!(self, Self::Glm | Self::Indexed),
+            has_prediction_layer: matches!(self, Self::Glm | Self::Indexed | Self::GlmFlash | Self::Hybrid),
         }
     }
 }

@@ -52,7 +52,7 @@ fn omitted_keys_of_kimi_k2_and_of_sigmoid_routers_have_the_published_values() {
 
 #[test]
 fn model_without_its_prediction_layer_has_the_identity_of_files_that_lack_it() {
-    for architecture in ["deepseek2", "glm4moe", "glm-dsa"] {
+    for architecture in ["deepseek2", "glm4moe", "glm-dsa", "glm5-next"] {
         let spec = SyntheticSpec::build_small(architecture);
         let model = SyntheticSpec { has_prediction_layer: true, ..spec.clone() }.open_model().unwrap();
         assert!(model.get_header().shards.contains_key(&layerpool_types::ShardKey::Prediction));

@@ -17,7 +17,7 @@ fn make_predictable_request(random: &mut ChaCha8Rng, prefix: &[u32]) -> Generati
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn most_tokens_are_drafted_and_equal_the_reference_also_under_a_grammar() {
     let placements: [&[(usize, u32)]; 3] = [&[(0, 0)], &[(0, 0), (1, 2), (2, 4), (3, 7)], &[(0, 0), (1, 3), (0, 6)]];
-    let architectures = ["qwen35", "glm-dsa", "glm4moe", "deepseek4", "deepseek4"];
+    let architectures = ["qwen35", "glm-dsa", "glm4moe", "deepseek4", "deepseek4", "glm5-next", "glm5-next"];
     for (architecture, placement) in architectures.into_iter().zip(placements.into_iter().cycle()) {
         let mut random = ChaCha8Rng::seed_from_u64(0);
         let mut cluster = start_cluster(architecture, &mut random).await;
