@@ -153,6 +153,7 @@ pub const ARCHITECTURES: &[Architecture] = &[
         safetensors_rope_layout: RopeLayout::Interleaved,
         has_experts: true,
         has_latent_attention: true,
+        is_multimodal: true,
         normalizes_expert_weights: false,
         ..LLAMA
     },

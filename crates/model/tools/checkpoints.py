@@ -73,31 +73,67 @@ def publish_config(config: Json) -> None:
     del config["partial_rotary_factor"]
 
 
-def convert_to_fp8(model: Any, directory: Path, *, is_for_converter: bool) -> Any:
-    """Quantizes the saved `model` in `directory`, and returns a float model with the resulting weights."""
-    from safetensors.torch import load_file, save_file
+def take_checkpoint(directory: Path) -> tuple[Json, Json]:
+    """Returns the weights and the configuration in `directory`, and removes the files of the weights."""
+    from safetensors.torch import load_file
 
     weights: Json = {}
-    stored: Json = {}
     for path in sorted(directory.glob("model*.safetensors*")):
         weights |= load_file(path) if path.suffix == ".safetensors" else {}
         path.unlink()
-    config = json.loads((directory / "config.json").read_text())
+    return weights, json.loads((directory / "config.json").read_text())
+
+
+def write_checkpoint(model: Any, directory: Path, weights: Json, stored: Json, config: Json) -> Any:
+    """Writes the `stored` tensors and `config`, and returns a model like `model` with the float `weights`."""
+    from safetensors.torch import save_file
+
+    weights_path = directory / "model.safetensors"
+    save_file(weights, weights_path)
+    float_model = type(model).from_pretrained(directory).eval()
+    weights_path.unlink()
+    save_file(stored, weights_path)
+    (directory / "config.json").write_text(json.dumps(config))
+    return float_model
+
+
+def convert_to_int4(model: Any, directory: Path) -> Any:
+    """Like `convert_to_fp8`, for the routed experts of Kimi K2.5. Its library, `compressed-tensors`, packs them."""
+    import torch
+    from compressed_tensors.compressors.pack_quantized.helpers import pack_to_int32
+
+    weights, config = take_checkpoint(directory)
+    weights = {name.replace(".model.blocks.", ".model.layers."): tensor for name, tensor in weights.items()}
+    stored = dict(weights)
+    for name in [name for name in weights if ".experts." in name]:
+        row_count, column_count = shape = stored.pop(name).shape
+        codes = torch.randint(-8, 8, shape, dtype=torch.int8)
+        scales = (torch.rand(row_count, column_count // BLOCK_COLUMNS) * 0.4 / column_count**0.5).bfloat16()
+        weights[name] = codes * scales.float().repeat_interleave(BLOCK_COLUMNS, dim=1)
+        parts = {"packed": pack_to_int32(codes, 4).contiguous(), "scale": scales, "shape": torch.tensor(shape).int()}
+        stored |= {f"{name}_{suffix}": tensor for suffix, tensor in parts.items()}
+    scheme = {"type": "int", "num_bits": 4, "strategy": "group", "group_size": BLOCK_COLUMNS, "symmetric": True}
+    config["text_config"]["quantization_config"] = {
+        "quant_method": "compressed-tensors",
+        "format": "pack-quantized",
+        "config_groups": {"group_0": {"targets": ["Linear"], "weights": scheme}},
+    }
+    return write_checkpoint(model, directory, weights, stored, config)
+
+
+def convert_to_fp8(model: Any, directory: Path, *, is_for_converter: bool) -> Any:
+    """Quantizes the saved `model` in `directory`, and returns a float model with the resulting weights."""
+    weights, config = take_checkpoint(directory)
+    stored: Json = {}
     is_deepseek_v4 = config["model_type"] == "deepseek_v4"
     for name in sorted(filter(FP8_NAME_PATTERN.search, weights)):
         tensors, weights[name] = quantize_matrix(name, weights[name], is_deepseek_v4=is_deepseek_v4)
         stored |= tensors
         if tensors[name].is_floating_point():
             weights[name] = round_to_q8_0(weights[name], is_for_converter=is_for_converter)
-    weights_path = directory / "model.safetensors"
-    save_file(weights, weights_path)
-    float_model = type(model).from_pretrained(directory).eval()
-    weights_path.unlink()
     config["quantization_config"] = {"quant_method": "fp8", "weight_block_size": [FP8_TILE_SIZE] * 2}
     stored = weights | stored
     if is_deepseek_v4:
         stored = {publish_name(name): tensor for name, tensor in stored.items()}
         publish_config(config)
-    save_file(stored, weights_path)
-    (directory / "config.json").write_text(json.dumps(config))
-    return float_model
+    return write_checkpoint(model, directory, weights, stored, config)

@@ -21,7 +21,7 @@ from typing import Any
 from unittest import mock
 
 import transformers
-from checkpoints import convert_to_fp8, pack_experts
+from checkpoints import convert_to_fp8, convert_to_int4, pack_experts
 
 Json = dict[str, Any]
 # The name of a case, and the difference if there is one.
@@ -56,6 +56,8 @@ DEEPSEEK = {
     "v_head_dim": 64,
     **EXPERTS,
 }
+# All experts are active, so that rounding selects no other.
+KIMI_K25 = {**DEEPSEEK, "n_group": 1, "topk_group": 1, "routed_scaling_factor": 2.827, "n_routed_experts": 4}
 GLM_DSA = {
     **DEEPSEEK,
     "rope_parameters": {"rope_type": "default"},
@@ -101,6 +103,7 @@ GLM5_NEXT = {
 }
 # The cases whose name ends with "multimodal" have the published layout, with this tower beside the text model.
 VISION_TOWER = {"depth": 1, "hidden_size": 32, "intermediate_size": 32, "num_heads": 2, "out_hidden_size": 256}
+KIMI_TOWER = {"num_hidden_layers": 1, "hidden_size": 32, "intermediate_size": 32, "num_attention_heads": 2}
 # The first word of a name is the model type.
 MODELS: dict[str, Json] = {
     "llama": {"rope_parameters": LLAMA3_ROPE, "attention_bias": True},
@@ -163,6 +166,8 @@ MODELS: dict[str, Json] = {
         "topk_group": 1,
         "rope_parameters": {**YARN_ROPE, "mscale": 1.0, "mscale_all_dim": 1.0, "beta_fast": 1.0},
     },
+    "kimi_k25": KIMI_K25,
+    "kimi_k25 INT4": KIMI_K25,
     "deepseek_v3 without mscale": {**DEEPSEEK, "rope_parameters": {**YARN_ROPE, "mscale_all_dim": 1.0}},
     "qwen3 mscale": {"rope_parameters": {**YARN_ROPE, "mscale": 1.0, "mscale_all_dim": 0.5}},
     "qwen3 attention_factor": {"rope_parameters": {**YARN_ROPE, "attention_factor": 0.8}},
@@ -298,7 +303,7 @@ def create_model(model_type: str, settings: Json, *, is_multimodal: bool) -> Any
     if not is_multimodal:
         config = transformers.AutoConfig.for_model(model_type, **settings)
         return transformers.AutoModelForCausalLM.from_config(config).eval()
-    parts = {"text_config": settings, "vision_config": VISION_TOWER}
+    parts = {"text_config": settings, "vision_config": KIMI_TOWER if model_type == "kimi_k25" else VISION_TOWER}
     is_tied = settings.get("tie_word_embeddings", False)
     config = transformers.AutoConfig.for_model(model_type, **parts, tie_word_embeddings=is_tied)
     return transformers.AutoModelForImageTextToText.from_config(config).eval()
@@ -329,7 +334,7 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
         if "rope_parameters" in settings:
             rope = {"rope_theta": 10000.0, "original_max_position_embeddings": 128, **settings["rope_parameters"]}
             settings = {**settings, "rope_parameters": rope}
-        is_multimodal = case_name.endswith("multimodal") or model_type == "glm5_next"
+        is_multimodal = case_name.endswith("multimodal") or model_type in ("glm5_next", "kimi_k25")
         model = create_model(model_type, SIZES | settings, is_multimodal=is_multimodal)
         config = model.config
         tokens = torch.randint(256, (1, SHORT_POSITIONS.stop))
@@ -360,6 +365,8 @@ def compare_logits(options: argparse.Namespace) -> Outcomes:
                 Path(directory, "config.json").write_text(json.dumps(names | SIZES | settings))
             if case_name.endswith("FP8"):
                 model = convert_to_fp8(model, Path(directory), is_for_converter=bool(options.converter))
+            if case_name.endswith("INT4"):
+                model = convert_to_int4(model, Path(directory))
             model_path = convert_to_gguf(options.converter, Path(directory)) if options.converter else Path(directory)
             [answer] = evaluate_requests(model_path, [{"tokens": tokens[0].tolist()}])
             shortfalls: list[list[float]] = []

@@ -8,9 +8,10 @@ use crate::{ModelError, Result};
 use half::f16;
 use layerpool_kernels::TensorType;
 
-/// Of MXFP4 and of Q8_0.
+/// Of MXFP4, Q4_0 and Q8_0.
 const BLOCK_COLUMNS: usize = 32;
-const FP4_BLOCK_BYTES: usize = BLOCK_COLUMNS / 2;
+/// The 4-bit codes of one block.
+const CODE_BLOCK_BYTES: usize = BLOCK_COLUMNS / 2;
 
 /// The rows and the columns that share an FP8 scale.
 pub const FP8_TILE_SIZE: usize = 128;
@@ -22,7 +23,7 @@ const SCALE_SUFFIXES: [(&str, &str); 3] =
 pub fn convert_tensors(mut tensors: RawTensors) -> Result<StoredTensors> {
     let is_quantized = |tensor: &RawTensor| matches!(tensor.data_type, DataType::Byte | DataType::Fp8);
     let names = Vec::from_iter(tensors.iter().filter(|(_, tensor)| is_quantized(tensor)).map(|(name, _)| name.clone()));
-    let mut converted = StoredTensors::new();
+    let mut converted = take_int4_matrices(&mut tensors)?;
     for name in names {
         let take_scales = |(suffix, scale_suffix)| tensors.remove(&[name.strip_suffix(suffix)?, scale_suffix].concat());
         if let Some(scales) = SCALE_SUFFIXES.into_iter().find_map(take_scales)
@@ -51,27 +52,65 @@ pub fn convert_tensors(mut tensors: RawTensors) -> Result<StoredTensors> {
     Ok(converted)
 }
 
-/// An MXFP4 block has its exponent, and then bytes that each hold columns `i` and `i + 16`. In `codes`, a byte holds two
-/// adjacent columns. In both, the lower column is in the low bits.
+/// Removes the matrices that `compressed-tensors` has packed, and returns them as Q4_0.
+fn take_int4_matrices(tensors: &mut RawTensors) -> Result<StoredTensors> {
+    let packed = Vec::from_iter(tensors.extract_if(.., |name, _| name.ends_with(".weight_packed")));
+    let convert_matrix = |(packed_name, codes): (String, RawTensor)| {
+        let name = packed_name.trim_end_matches("_packed");
+        // Only rows that end in padding need this shape, and those fit no scales.
+        tensors.remove(&format!("{name}_shape"));
+        let matrix = tensors.remove(&format!("{name}_scale")).and_then(|scales| convert_int4(codes, scales));
+        let describe_error = || invalid!("tensor {packed_name:?} is not I32 with a float scale for each 32 columns");
+        Ok((name.to_owned(), matrix.ok_or_else(describe_error)?))
+    };
+    packed.into_iter().map(convert_matrix).collect()
+}
+
+/// Both formats add 8 to a code. A BF16 scale from 2^-17 is exact as F16.
+fn convert_int4(codes: RawTensor, scales: RawTensor) -> Option<StoredTensor> {
+    let (DataType::Float(_), &[block_count, row_count]) = (scales.data_type, &scales.shape[..]) else { return None };
+    let code_bytes = block_count * CODE_BLOCK_BYTES;
+    (codes.data_type == DataType::I32 && codes.shape == [code_bytes / size_of::<i32>(), row_count]).then_some(())?;
+    let row_bytes = TensorType::Q4_0.get_row_bytes(block_count * BLOCK_COLUMNS)?;
+    let data = codes.data.convert_elements(code_bytes, row_bytes, move |first_row, codes, output| {
+        for (row, (codes, output)) in (first_row..).zip(codes.chunks(code_bytes).zip(output.chunks_mut(row_bytes))) {
+            let sources = codes.as_chunks().0.iter().zip(read_scale_row(&scales, row as usize)?);
+            for (block, (codes, scale)) in output.chunks_mut(2 + CODE_BLOCK_BYTES).zip(sources) {
+                block[..2].copy_from_slice(&f16::from_f32(scale).to_le_bytes());
+                block[2..].copy_from_slice(&reorder_codes(codes));
+            }
+        }
+        Ok(())
+    });
+    Some(StoredTensor { tensor_type: TensorType::Q4_0, shape: vec![block_count * BLOCK_COLUMNS, row_count], data })
+}
+
+/// A byte of `codes` holds two adjacent columns, and byte `i` of the result holds columns `i` and `i + 16`. In both, the
+/// lower column is in the low bits.
+fn reorder_codes(codes: &[u8; CODE_BLOCK_BYTES]) -> [u8; CODE_BLOCK_BYTES] {
+    let get_code = |column: usize| (codes[column / 2] >> (4 * (column % 2))) & 15;
+    std::array::from_fn(|index| get_code(index) | get_code(index + CODE_BLOCK_BYTES) << 4)
+}
+
 fn convert_fp4(codes: RawTensor, scales: RawTensor) -> Option<StoredTensor> {
     let (&block_count, outer_shape) = scales.shape.split_first()?;
     let row_shape = codes.shape.strip_suffix(outer_shape)?;
     let has_exponents = matches!(scales.data_type, DataType::Byte | DataType::Exponent);
-    (has_exponents && row_shape.iter().product::<usize>() == block_count * FP4_BLOCK_BYTES).then_some(())?;
+    (has_exponents && row_shape.iter().product::<usize>() == block_count * CODE_BLOCK_BYTES).then_some(())?;
     let shape = [&[block_count * BLOCK_COLUMNS], outer_shape].concat();
-    let data = codes.data.convert_elements(FP4_BLOCK_BYTES, 1 + FP4_BLOCK_BYTES, move |first_block, codes, output| {
-        let mut exponents = vec![0; codes.len() / FP4_BLOCK_BYTES];
-        scales.data.read_at(first_block, &mut exponents)?;
-        let sources = codes.as_chunks::<FP4_BLOCK_BYTES>().0.iter().zip(exponents);
-        for (block, (codes, exponent)) in output.as_chunks_mut::<{ 1 + FP4_BLOCK_BYTES }>().0.iter_mut().zip(sources) {
-            let get_code = |column: usize| (codes[column / 2] >> (4 * (column % 2))) & 15;
-            *block = std::array::from_fn(|index| match index {
-                0 => exponent,
-                _ => get_code(index - 1) | get_code(index - 1 + FP4_BLOCK_BYTES) << 4,
-            });
-        }
-        Ok(())
-    });
+    let data =
+        codes.data.convert_elements(CODE_BLOCK_BYTES, 1 + CODE_BLOCK_BYTES, move |first_block, codes, output| {
+            let mut exponents = vec![0; codes.len() / CODE_BLOCK_BYTES];
+            scales.data.read_at(first_block, &mut exponents)?;
+            let sources = codes.as_chunks::<CODE_BLOCK_BYTES>().0.iter().zip(exponents);
+            for (block, (codes, exponent)) in
+                output.as_chunks_mut::<{ 1 + CODE_BLOCK_BYTES }>().0.iter_mut().zip(sources)
+            {
+                block[0] = exponent;
+                block[1..].copy_from_slice(&reorder_codes(codes));
+            }
+            Ok(())
+        });
     Some(StoredTensor { tensor_type: TensorType::MXFP4, shape, data })
 }
 

@@ -169,6 +169,7 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
         Some("fp8") if quantization["weight_block_size"] == json!([FP8_TILE_SIZE, FP8_TILE_SIZE]) => {
             require_supported(quantization, "activation_scheme", &[json!("dynamic")])?
         }
+        Some("compressed-tensors") => require_int4_weights(quantization)?,
         _ => require_supported(config, "quantization_config", &[])?,
     }
     require_supported(config, "hidden_act", &[json!("silu")])?;
@@ -242,6 +243,25 @@ pub fn translate_config(config: &Value, architecture: &Architecture) -> Result<P
         _ => {}
     }
     Ok(properties)
+}
+
+/// Of the schemes of `compressed-tensors`, only this one has the blocks of Q4_0.
+fn require_int4_weights(quantization: &Value) -> Result<()> {
+    require_supported(quantization, "format", &[json!("pack-quantized")])?;
+    for key in ["kv_cache_scheme", "sparsity_config", "transform_config"] {
+        require_supported(quantization, key, &[json!({})])?;
+    }
+    for group in quantization["config_groups"].as_object().into_iter().flat_map(|groups| groups.values()) {
+        require_supported(group, "format", &[json!("pack-quantized")])?;
+        require_supported(group, "input_activations", &[])?;
+        require_supported(group, "output_activations", &[])?;
+        require_supported(&group["weights"], "actorder", &[json!(false), json!("weight"), json!("static")])?;
+        let settings = json!({"type": "int", "num_bits": 4, "strategy": "group", "group_size": 32, "symmetric": true});
+        for (key, value) in settings.as_object().into_iter().flatten() {
+            require_supported(&group["weights"], key, std::slice::from_ref(value))?;
+        }
+    }
+    Ok(())
 }
 
 /// As in Transformers, a list has precedence over a pattern, and a pattern over an interval.

@@ -1,9 +1,10 @@
-//! Hugging Face model directories: `config.json`, `tokenizer.json` and weights in one or several safetensors files.
+//! Hugging Face model directories: `config.json`, a vocabulary and weights in one or several safetensors files.
 
 mod deepseek_v4;
 mod delta_net;
 pub(crate) mod encodings;
 mod hyperparameters;
+pub(crate) mod kimi;
 mod multimodal;
 mod packed_experts;
 mod reader;
@@ -13,6 +14,7 @@ mod text_encoder;
 mod vision;
 mod vocabulary;
 
+pub use kimi::TIKTOKEN_NAME;
 pub use text_encoder::{POOLING_NAME, read_text_encoder};
 
 use crate::architecture::ARCHITECTURES;
@@ -27,6 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufRead, BufReader};
 
 const WEIGHTS_NAME: &str = "model.safetensors";
+const TOKENIZER_NAME: &str = "tokenizer.json";
 const INDEX_NAME: &str = "model.safetensors.index.json";
 pub const TEMPLATE_DIRECTORY: &str = "additional_chat_templates/";
 pub const TOKEN_MAP_NAME: &str = "special_tokens_map.json";
@@ -50,6 +53,7 @@ pub fn contains_model(file_names: &BTreeSet<String>) -> bool {
 pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener) -> Result<StoredModel> {
     let mut config: Value = read_json("config.json", opener)?;
     let mut tower = vision::read_tower(&mut config, file_names, opener)?;
+    kimi::select_text_model(&mut config)?;
     let model_type = config["model_type"].as_str().ok_or_else(|| invalid!("config.json has no model_type"))?.to_owned();
     let architecture = ARCHITECTURES.iter().find(|architecture| architecture.model_types.contains(&&*model_type));
     let architecture = architecture.ok_or_else(|| ModelError::refuse_feature("architecture", &model_type))?;
@@ -70,12 +74,14 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     };
     let tokenizer_config = special_tokens::complete_config(&tokenizer_config, &token_map);
     let generation_config = read_optional("generation_config.json")?;
-    let vocabulary = vocabulary::read_vocabulary(
-        read_json("tokenizer.json", opener)?,
-        &tokenizer_config,
-        config["vocab_size"].as_u64().map_or(usize::MAX, |size| size as usize),
-        generation_config.get("eos_token_id").filter(|ids| !ids.is_null()).unwrap_or(&config["eos_token_id"]),
-    )?;
+    let stop_ids = generation_config.get("eos_token_id").filter(|ids| !ids.is_null());
+    let stop_ids = stop_ids.unwrap_or(&config["eos_token_id"]);
+    let vocabulary = if model_type == kimi::MODEL_TYPE && !file_names.contains(TOKENIZER_NAME) {
+        kimi::read_vocabulary(&read_text(TIKTOKEN_NAME, opener)?, &tokenizer_config, stop_ids)?
+    } else {
+        let row_count = config["vocab_size"].as_u64().map_or(usize::MAX, |size| size as usize);
+        vocabulary::read_vocabulary(read_json(TOKENIZER_NAME, opener)?, &tokenizer_config, row_count, stop_ids)?
+    };
     // A processor's template, which has the images, replaces the tokenizer's.
     let has_processor_template = tower.is_some() && file_names.contains(PROCESSOR_TEMPLATE_NAME);
     let processor_config = has_processor_template.then(|| read_json(PROCESSOR_TEMPLATE_NAME, opener)).transpose()?;

@@ -5,7 +5,9 @@ use crate::assembly::StoredTensors;
 use crate::error::require;
 use serde_json::Value;
 
-const TEXT_PREFIX: &str = "model.language_model.";
+/// Each with its replacement. Transformers saves the layers of Kimi K2.5 as blocks.
+const TEXT_PREFIXES: [(&str, &str); 3] =
+    [("language_model.model.blocks.", "model.layers."), ("model.language_model.", "model."), ("language_model.", "")];
 
 /// Moves the settings of `text_config` to the top level, whose model type and tying of the output head stay.
 pub fn flatten_config(config: &mut Value) {
@@ -22,7 +24,8 @@ pub fn flatten_config(config: &mut Value) {
 pub fn select_text_tensors(tensors: StoredTensors) -> Result<StoredTensors> {
     let mut selected = StoredTensors::new();
     for (name, tensor) in tensors {
-        let text_name = name.strip_prefix(TEXT_PREFIX).map_or(name.clone(), |rest| format!("model.{rest}"));
+        let text_name = TEXT_PREFIXES.iter().find_map(|&(old, new)| Some([new, name.strip_prefix(old)?].concat()));
+        let text_name = text_name.unwrap_or_else(|| name.clone());
         require!(selected.insert(text_name, tensor).is_none(), "tensor {name:?} is stored under two names");
     }
     Ok(selected)

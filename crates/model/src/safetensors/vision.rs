@@ -12,7 +12,14 @@ use std::collections::BTreeSet;
 
 const PROCESSOR_NAME: &str = "processor_config.json";
 const IMAGE_PROCESSOR_NAME: &str = "preprocessor_config.json";
-const TOWER_PREFIXES: [&str; 3] = ["model.vision_model.", "model.connector.", "model.visual."];
+const TOWER_PREFIXES: [&str; 6] = [
+    "model.vision_model.",
+    "model.connector.",
+    "model.visual.",
+    "vision_tower.",
+    "mm_projector.",
+    "model.mm_projector.",
+];
 
 /// Applied in order to a name without its prefix.
 const NAME_REPLACEMENTS: [(&str, &str); 25] = [

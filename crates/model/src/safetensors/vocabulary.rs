@@ -175,9 +175,14 @@ pub fn read_vocabulary(
     options.prompt_affixes = read_prompt_affixes(&file.post_processor, tokens.len()).filter(|[prefix, suffix]| {
         !(suffix.is_empty() && (prefix.is_empty() || *prefix == options.bos_token.as_slice()))
     });
-    let stop_ids = stop_ids.as_array().map_or(std::slice::from_ref(stop_ids), Vec::as_slice);
-    options.stop_tokens.extend(stop_ids.iter().filter_map(|id| u32::try_from(id.as_u64()?).ok()));
+    options.stop_tokens.extend(list_token_ids(stop_ids));
     Ok(Vocabulary::new(&tokens, MergeSource::Chunks(merge_chunks), options)?)
+}
+
+/// `ids` is one token id or a list.
+pub fn list_token_ids(ids: &Value) -> impl Iterator<Item = u32> {
+    let ids = ids.as_array().map_or(std::slice::from_ref(ids), Vec::as_slice);
+    ids.iter().filter_map(|id| u32::try_from(id.as_u64()?).ok())
 }
 
 /// The tokens that the post-processor puts before and after a text. `None` if it has no valid template.

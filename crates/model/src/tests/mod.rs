@@ -3,6 +3,7 @@
 mod architectures;
 mod deepseek_v4;
 mod gguf;
+mod kimi;
 mod metadata;
 mod safetensors;
 
