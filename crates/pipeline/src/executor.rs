@@ -174,7 +174,7 @@ impl Executor {
             ExecutorCommand::Audit(fence, audit) => self.forward_audit(fence, audit),
             ExecutorCommand::ApplyVerdict(verdict) => {
                 self.queue.apply_verdict(verdict, self.context.get_time());
-                self.context.record_speculative_times(std::mem::take(&mut self.queue.speculative_times.resolved));
+                self.context.record_speculative_times(self.queue.take_speculative_times());
             }
             ExecutorCommand::Flush(slot) => self.start_flush(slot),
         }
@@ -346,9 +346,7 @@ impl Executor {
     }
 
     fn record_layer(&self, batch: &Batch, is_last: bool) {
-        let works = batch.slots.iter().map(|&slot| &self.queue.slots[slot][0].work);
-        let positions = works.map(|work| work.start_position..work.get_end_position());
-        self.speed_meter.lock().record_layer(batch.layer, positions, is_last);
+        self.speed_meter.lock().record_layer(batch.layer, self.queue.list_positions(batch), is_last);
     }
 
     fn finish_layer(&mut self, pool: &mut ComputePool, batch: &Batch) -> Result<(), Violation> {

@@ -2,6 +2,7 @@
 
 use layerpool_fleet::Machine;
 use layerpool_types::{ComputeSpeed, ModelProfile};
+use std::ops::Range;
 
 /// Reads and arithmetic that overlap.
 #[derive(Clone, Copy, Default)]
@@ -33,21 +34,34 @@ impl std::ops::AddAssign for PassCost {
     }
 }
 
+/// `row_count` rows select as many experts as `row_count.powf(exponent)` independent ones.
+#[derive(Clone, Copy, clap::Args)]
+pub struct ExpertSharing {
+    /// N rows of one session select as many experts as N^EXPONENT independent rows. Granite 3.1 has 0.76
+    #[arg(long, value_name = "EXPONENT", default_value_t = 1.0)]
+    session_exponent: f64,
+    /// The same for rows of different sessions. Granite 3.1 has 0.89
+    #[arg(long, value_name = "EXPONENT", default_value_t = 1.0)]
+    batch_exponent: f64,
+}
+
 #[derive(Clone, Copy)]
 pub struct MachineCosts {
     pub thread_count: usize,
     pub speed: ComputeSpeed,
     thread_bytes_per_second: f64,
+    sharing: ExpertSharing,
 }
 
 impl MachineCosts {
     /// `thread_bytes_per_second` is raised if all threads would not reach the machine's read rate with it.
-    pub fn new(machine: &Machine, thread_bytes_per_second: f64) -> Self {
+    pub fn new(machine: &Machine, thread_bytes_per_second: f64, sharing: ExpertSharing) -> Self {
         let mean_rate = machine.speed.read_bytes_per_second as f64 / f64::from(machine.core_count);
         Self {
             thread_count: machine.core_count as usize,
             speed: machine.speed,
             thread_bytes_per_second: thread_bytes_per_second.max(mean_rate),
+            sharing,
         }
     }
 
@@ -55,17 +69,19 @@ impl MachineCosts {
         self.speed.read_bytes_per_second as f64
     }
 
-    /// Each row selects its experts uniformly and independently. `segments` are row counts and end positions.
+    /// `segments` are the positions of each session's rows.
     pub fn compute_layer_cost(
         &self,
         profile: &ModelProfile,
         layer: u32,
-        segments: impl Iterator<Item = (u32, u32)>,
+        segments: impl Iterator<Item = Range<u32>>,
     ) -> PassCost {
         let shard = &profile.layers[layer as usize];
         let (mut row_count, mut attention) = (0.0, Phase::default());
-        for (rows, end) in segments {
-            let (rows, end) = (f64::from(rows), f64::from(end));
+        let (ExpertSharing { session_exponent, batch_exponent }, mut unrelated_row_count) = (self.sharing, 0.0_f64);
+        for positions in segments {
+            let (rows, end) = (positions.len() as f64, f64::from(positions.end));
+            unrelated_row_count += rows.powf(session_exponent / batch_exponent);
             let operations = rows * shard.count_attention_operations(end - rows / 2.0);
             attention.arithmetic_seconds += operations / self.speed.attention_operations_per_second as f64;
             attention.bytes += shard.count_attention_bytes(end);
@@ -78,7 +94,7 @@ impl MachineCosts {
             row_count * shard.matrix_operations as f64 / self.speed.matrix_operations_per_second as f64;
         let shared = Phase { bytes: shared_bytes, arithmetic_seconds: matrix_seconds * shared_fraction };
         let experts = Phase {
-            bytes: expert_bytes * (1.0 - (1.0 - active_fraction).powf(row_count)),
+            bytes: expert_bytes * (1.0 - (1.0 - active_fraction).powf(unrelated_row_count.powf(batch_exponent))),
             arithmetic_seconds: matrix_seconds * (1.0 - shared_fraction),
         };
         PassCost { phases: [shared, experts, attention] }

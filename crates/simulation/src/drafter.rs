@@ -57,7 +57,7 @@ impl<'a> SimulatedDrafter<'a> {
         let mut cost = machine.compute_layer_cost(
             profile,
             step.layer,
-            segments.map(|(_, rows)| (rows.len() as u32, rows.end as u32)),
+            segments.map(|(_, rows)| rows.start as u32..rows.end as u32),
         );
         let sampled = step.segments.iter().filter(|(id, rows)| rows.end == self.scheduler.get_tokens(*id).0.len());
         if let (true, row_count @ 1..) = (step.layer as usize + 1 == profile.layers.len(), sampled.count()) {

@@ -1,6 +1,6 @@
 //! The chain that the product's planner forms on a fleet.
 
-use crate::cost::MachineCosts;
+use crate::cost::{ExpertSharing, MachineCosts};
 use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Fleet;
 use layerpool_hub::{ModelCache, ModelSource, read_header};
@@ -44,6 +44,8 @@ pub struct LayoutOptions {
     /// The rate at which one thread multiplies. Each machine then has the rates of its threads, in place of the fleet's
     #[arg(long, value_name = "RATE")]
     thread_gop_per_second: Option<f64>,
+    #[command(flatten)]
+    sharing: ExpertSharing,
     /// A draft model, like --model. Its vocabulary does not matter
     #[arg(long, value_name = "SOURCE")]
     draft: Option<ModelSource>,
@@ -147,7 +149,7 @@ impl LayoutOptions {
         ensure!(BTreeSet::from_iter(&indexes).len() == indexes.len(), "a machine has two stages");
         let create_host = |(&index, &next_index): (&usize, &usize)| StageHost {
             name: fleet.machines[index].name.clone(),
-            machine: MachineCosts::new(&fleet.machines[index], self.thread_gb_per_second * 1e9),
+            machine: MachineCosts::new(&fleet.machines[index], self.thread_gb_per_second * 1e9, self.sharing),
             link: (index != next_index).then(|| fleet.estimate_path(index, next_index)),
         };
         let chain = Chain { epoch: 1, model, slot_count: layout.slot_count, context_tokens, stages: layout.stages };

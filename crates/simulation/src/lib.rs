@@ -17,6 +17,7 @@ use layerpool_testbed::load::{LoadSummary, RequestRecord, ScheduleOptions};
 use layerpool_types::TrafficTotals;
 use layout::{Layout, LayoutOptions};
 use rayon::prelude::*;
+use stage::BusyTimes;
 use traffic::{RunResult, simulate_burst, simulate_chat};
 
 /// (prompt tokens, answer tokens) of the requests that measure decode alone.
@@ -38,6 +39,9 @@ pub struct Options {
     /// The lengths of prompts that run alone
     #[arg(long, value_name = "TOKENS,...", value_delimiter = ',', default_value = "50,4096")]
     prefill_tokens: Vec<usize>,
+    /// Skip decode alone and prompts alone
+    #[arg(long = "chat-only")]
+    is_chat_only: bool,
 }
 
 impl Options {
@@ -71,6 +75,28 @@ fn print_chat(layout: &Layout, runs: &Runs) {
         let busy_percent = runs.compute_mean(|_, run| 100.0 * run.busy_fractions[draft.stage_index]);
         println!("drafter {}: {} pages, {busy_percent:.0}% busy in chat", draft.host.name, draft.page_count);
     }
+    let compute_percent = |get_seconds: fn(&BusyTimes) -> f64| {
+        let stage_count = layout.hosts.len();
+        let sum_fractions =
+            |run: &RunResult| run.busy_times[..stage_count].iter().map(get_seconds).sum::<f64>() / run.seconds;
+        100.0 * runs.compute_mean(|_, run| sum_fractions(run)) / stage_count as f64
+    };
+    println!(
+        "mean stage: needed works {:.0}%, accepted {:.0}%, dropped {:.0}%, background {:.0}%, in all {:.0}%",
+        compute_percent(|times| times.foreground - times.accepted - times.dropped),
+        compute_percent(|times| times.accepted),
+        compute_percent(|times| times.dropped),
+        compute_percent(|times| times.background),
+        compute_percent(BusyTimes::compute_total),
+    );
+    let compute_seconds = |get_seconds: fn(&RequestRecord) -> f64| {
+        runs.compute_mean(|_, run| run.records.iter().map(get_seconds).sum::<f64>() / run.records.len() as f64)
+    };
+    println!(
+        "mean request: {:.2} s until the first token, {:.2} s after it",
+        compute_seconds(|record| record.get_time_to_first_token().unwrap_or(0.0)),
+        compute_seconds(|record| record.list_gaps().sum()),
+    );
     let get_seconds = |record: &RequestRecord| record.end_time - record.start_time;
     println!(
         "chat: {:.3} tokens/s per session; gap p50 {:.0} ms, p99 {:.0} ms; first token p50 {:.2} s, p95 {:.2} s; \
@@ -89,6 +115,9 @@ fn print_chat(layout: &Layout, runs: &Runs) {
 pub fn print_predictions(options: &Options) -> Result<()> {
     let layout = options.layout.plan_layout()?;
     print_chat(&layout, &options.run_seeds(|seed| simulate_chat(&layout, &options.schedule, seed))?);
+    if options.is_chat_only {
+        return Ok(());
+    }
     for session_count in [1, layout.chain.slot_count] {
         let runs = options.run_seeds(|seed| simulate_burst(&layout, session_count, DECODE_LENGTHS, seed))?;
         let rate = runs.compute_mean(|summary, run| {

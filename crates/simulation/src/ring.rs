@@ -2,7 +2,7 @@
 
 use crate::drafter::{SimulatedDrafter, sample_token};
 use crate::layout::{Layout, StageHost};
-use crate::stage::{Frame, SimulatedStage, draw_noise_factor};
+use crate::stage::{BusyTimes, Frame, SimulatedStage, draw_noise_factor};
 use anyhow::{Context, Result};
 use layerpool_pipeline::scheduling::{Completion, Output, RequestId, Scheduler, SchedulerConfig, Work};
 use layerpool_types::{GenerationEvent, GenerationRequest, SampledToken, TrafficTotals};
@@ -83,9 +83,9 @@ impl<'a> Ring<'a> {
         (self.now - self.start_time).as_secs_f64()
     }
 
-    /// Each stage's busy seconds since the previous call.
-    pub fn take_busy_seconds(&mut self) -> Vec<f64> {
-        self.stages.iter_mut().map(|stage| std::mem::take(&mut stage.busy_time).as_secs_f64()).collect()
+    /// Of each stage, since the previous call.
+    pub fn take_busy_times(&mut self) -> Vec<BusyTimes> {
+        self.stages.iter_mut().map(SimulatedStage::take_busy_times).collect()
     }
 
     pub fn submit_request(&mut self, id: RequestId, request: GenerationRequest) {

@@ -51,6 +51,25 @@ enum Activity {
     },
 }
 
+/// Where the time of a machine's first compute thread went, in seconds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BusyTimes {
+    /// With the chunks of a dense model.
+    pub foreground: f64,
+    /// The parts of `foreground` in speculative works.
+    pub accepted: f64,
+    pub dropped: f64,
+    pub background: f64,
+    pub head: f64,
+    pub drafter: f64,
+}
+
+impl BusyTimes {
+    pub fn compute_total(&self) -> f64 {
+        self.foreground + self.background + self.head + self.drafter
+    }
+}
+
 pub struct SimulatedStage<'a> {
     profile: &'a ModelProfile,
     machine: MachineCosts,
@@ -70,7 +89,7 @@ pub struct SimulatedStage<'a> {
     pub finished_drafts: Vec<(RequestId, DraftRun)>,
     pub finished_works: Vec<Work>,
     pub flushed_slots: Vec<u32>,
-    pub busy_time: Duration,
+    busy_times: BusyTimes,
 }
 
 impl<'a> SimulatedStage<'a> {
@@ -98,8 +117,15 @@ impl<'a> SimulatedStage<'a> {
             finished_drafts: Vec::new(),
             finished_works: Vec::new(),
             flushed_slots: Vec::new(),
-            busy_time: Duration::ZERO,
+            busy_times: BusyTimes::default(),
         }
+    }
+
+    /// Since the previous call.
+    pub fn take_busy_times(&mut self) -> BusyTimes {
+        let times = self.queue.take_speculative_times();
+        let [accepted, dropped] = [times.accepted, times.dropped].map(|time| time.as_secs_f64());
+        BusyTimes { accepted, dropped, ..std::mem::take(&mut self.busy_times) }
     }
 
     pub fn receive_frame(&mut self, frame: Frame, now: Instant) {
@@ -118,8 +144,12 @@ impl<'a> SimulatedStage<'a> {
     /// Call after `receive_frame`, and at the returned time.
     pub fn advance_to(&mut self, now: Instant) -> Option<Instant> {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
-        if !matches!(self.activity, Activity::Idle | Activity::Waking(_)) {
-            self.busy_time += elapsed;
+        match self.activity {
+            Activity::Idle | Activity::Waking(_) => {}
+            Activity::Layer(..) => self.busy_times.foreground += elapsed.as_secs_f64(),
+            Activity::Background { .. } => self.busy_times.background += elapsed.as_secs_f64(),
+            Activity::Head(..) => self.busy_times.head += elapsed.as_secs_f64(),
+            Activity::Draft(..) => self.busy_times.drafter += elapsed.as_secs_f64(),
         }
         for pass in self.get_running_passes().into_iter().flatten() {
             pass.remaining_fraction -= pass.fraction_per_second * elapsed.as_secs_f64();
@@ -220,7 +250,7 @@ impl<'a> SimulatedStage<'a> {
                 self.activity = Activity::Layer(batch, pass);
             }
             Some(Step::StartBackground(batch)) => {
-                let row_count = batch.slots.iter().map(|&slot| self.queue.slots[slot][0].work.row_count).sum();
+                let row_count = self.queue.list_positions(&batch).map(|positions| positions.len() as u32).sum();
                 let indexes = (1..self.workspace_rows.len()).filter(|&index| self.workspace_rows[index] >= row_count);
                 let index = indexes.min_by_key(|&index| self.workspace_rows[index]).expect("the batch fits `capacity`");
                 let pass = self.create_layer_pass(&batch);
@@ -237,9 +267,8 @@ impl<'a> SimulatedStage<'a> {
     }
 
     fn create_layer_pass(&mut self, batch: &Batch) -> Pass {
-        let works = batch.slots.iter().map(|&slot| &self.queue.slots[slot][0].work);
-        let segments = works.map(|work| (work.row_count, work.get_end_position()));
-        self.create_pass(self.machine.compute_layer_cost(self.profile, batch.layer, segments))
+        let cost = self.machine.compute_layer_cost(self.profile, batch.layer, self.queue.list_positions(batch));
+        self.create_pass(cost)
     }
 
     fn create_pass(&mut self, cost: PassCost) -> Pass {

@@ -2,6 +2,7 @@
 
 use crate::layout::Layout;
 use crate::ring::{Ring, VOCABULARY_SIZE};
+use crate::stage::BusyTimes;
 use anyhow::{Result, bail};
 use layerpool_testbed::bench::Scenario;
 use layerpool_testbed::load::{RequestRecord, ScheduleOptions, Turn, TurnQueue, TurnSchedule};
@@ -17,6 +18,8 @@ pub struct RunResult {
     pub records: Vec<RequestRecord>,
     /// The fraction of the time in which each stage had work.
     pub busy_fractions: Vec<f64>,
+    pub busy_times: Vec<BusyTimes>,
+    pub seconds: f64,
     pub traffic: TrafficTotals,
 }
 
@@ -68,10 +71,13 @@ impl<'a> Clients<'a> {
     fn build_result(mut self, records: Vec<RequestRecord>) -> RunResult {
         let start_seconds = records.iter().map(|record| record.start_time).fold(f64::INFINITY, f64::min);
         let seconds = self.ring.get_elapsed_seconds() - start_seconds;
+        let busy_times = self.ring.take_busy_times();
         RunResult {
             records,
             traffic: self.ring.traffic,
-            busy_fractions: self.ring.take_busy_seconds().iter().map(|busy| busy / seconds).collect(),
+            busy_fractions: busy_times.iter().map(|times| times.compute_total() / seconds).collect(),
+            busy_times,
+            seconds,
         }
     }
 }
@@ -86,7 +92,7 @@ pub fn simulate_chat(layout: &Layout, options: &ScheduleOptions, seed: u64) -> R
     while !clients.open_requests.is_empty() {
         clients.wait_for_answer()?;
     }
-    clients.ring.take_busy_seconds();
+    clients.ring.take_busy_times();
     clients.ring.traffic = TrafficTotals::default();
     let (mut turns, mut records) = (TurnQueue::new(schedule), Vec::new());
     while records.len() < request_count {

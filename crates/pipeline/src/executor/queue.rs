@@ -2,7 +2,7 @@
 
 use super::{
     selection::{Batch, BatchLimits},
-    speculative_time::SpeculativeTimeTable,
+    speculative_time::{SpeculativeTimeTable, SpeculativeTimes},
     thread_share::ThreadShare,
     utilization::Utilization,
 };
@@ -63,7 +63,7 @@ pub struct JobQueue {
     solo_layer_seconds: f32,
     pub(super) utilization: Utilization,
     thread_share: ThreadShare,
-    pub(super) speculative_times: SpeculativeTimeTable,
+    speculative_times: SpeculativeTimeTable,
 }
 
 impl JobQueue {
@@ -115,6 +115,17 @@ impl JobQueue {
     pub(super) fn get_probability(&self, Job { work, .. }: &Job) -> f32 {
         let WorkKind::Decode { surprisal, .. } = work.kind else { return 1.0 };
         (self.verdicts[work.slot as usize].surprisal - surprisal).exp()
+    }
+
+    /// Those that verdicts have resolved since the previous call.
+    pub fn take_speculative_times(&mut self) -> SpeculativeTimes {
+        std::mem::take(&mut self.speculative_times.resolved)
+    }
+
+    /// The positions of each session's rows in `batch`.
+    pub fn list_positions(&self, batch: &Batch) -> impl Iterator<Item = Range<u32>> {
+        let works = batch.slots.iter().map(|&slot| &self.slots[slot][0].work);
+        works.map(|work| work.start_position..work.get_end_position())
     }
 
     pub fn has_jobs(&self) -> bool {
@@ -207,6 +218,8 @@ impl JobQueue {
         let compute_time = job.compute_time + head_time;
         let solo_time = self.get_solo_time() + head_time;
         let queue_time = (now - job.received_at).saturating_sub(compute_time + job.wake_time);
+        let Work { slot, id, start_position, row_count, .. } = job.work;
+        tracing::trace!(slot, ?id, start_position, row_count, ?compute_time, ?queue_time, "job finished");
         let timing = &mut job.work.timing;
         timing.compute_nanoseconds += compute_time.as_nanos() as u64;
         timing.wake_nanoseconds += job.wake_time.as_nanos() as u64;
