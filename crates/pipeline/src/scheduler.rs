@@ -266,6 +266,12 @@ impl Scheduler {
         run.drafts.truncate(run.drafts.iter().take_while(is_valid).count());
         // Only a retry's drafts are certain.
         run.drafts.iter_mut().for_each(|draft| draft.confidence = draft.confidence.min(1.0_f32.next_down()));
+        tracing::trace!(
+            slot,
+            run.start_position,
+            confidence = run.drafts.last().map(|draft| draft.confidence),
+            "drafts"
+        );
         session.draft_wait.end_wait(now);
         session.stream.drafts.receive_drafts(kind, &session.request.prompt, run);
         self.issue_rows(now);

@@ -31,10 +31,13 @@ struct WorkPlan {
 }
 
 impl Scheduler {
-    /// Sessions that generate go first. Prompts follow by `PromptPriority`, until the window has no room for the next.
+    /// Decode steps go first, and drafts may directly follow a prompt's last chunk.
+    /// Prompts follow by `PromptPriority`, until the window has no room for the next.
     pub(super) fn issue_rows(&mut self, now: Instant) {
         for slot in 0..self.slots.len() {
-            while self.slots[slot].as_ref().is_some_and(|session| self.can_issue(session) && session.is_generating())
+            while self.slots[slot]
+                .as_ref()
+                .is_some_and(|session| self.can_issue(session) && session.has_issued_prompt())
                 && let Some(plan) = self.plan_work(slot)
                 && !self.wait_for_draft(slot, &plan, now)
             {
@@ -91,10 +94,10 @@ impl Scheduler {
 
     fn plan_work(&self, slot: usize) -> Option<WorkPlan> {
         let session = self.slots[slot].as_ref()?;
-        let plan = if !session.is_generating() {
+        let plan = if !session.has_issued_prompt() {
             self.plan_prompt_chunk(session)
         } else if session.stream.drafts.has_certain_drafts(&session.request.prompt, MIN_CHUNK_DRAFT_ROWS) {
-            self.plan_draft_chunk(session)
+            self.plan_draft_chunk(session).filter(|_| session.is_generating())
         } else {
             self.plan_decode_step(session)
         };
@@ -213,6 +216,7 @@ impl Scheduler {
         session.announced_page_count = session.table.pages.len();
         session.overtaking_row_count = 0;
         session.draft_wait.end_wait(now);
+        tracing::trace!(slot, id = ?work.id, start_position, known_row_count, work.row_count, ?kind, "work issued");
         let in_flight = WorkInFlight::new(&work, now);
         self.window_row_count += in_flight.window_row_count;
         session.next_work_id.sequence += 1;

@@ -272,6 +272,10 @@ impl Session {
         self.state == SessionState::Running && self.exit_reason.is_none()
     }
 
+    pub fn has_issued_prompt(&self) -> bool {
+        self.issued_count >= self.prompt_length
+    }
+
     /// Whether this session has sampled a token.
     pub fn is_generating(&self) -> bool {
         self.request.prompt.len() > self.prompt_length

@@ -330,7 +330,14 @@ impl MockChain {
         }
         let session = self.scheduler.slots[work.slot as usize].as_ref().unwrap();
         let earlier_tokens = &sampled_tokens[..sampled_tokens.len() - samples.len()];
-        assert!(!session.accepts_tokens() || earlier_tokens == &session.request.prompt[session.stream.output_start..]);
+        let output_tokens = &session.request.prompt[session.stream.output_start..];
+        // A preemption drops chunks that may still be sampled. The flush then removes their sampler.
+        let is_equal = if session.is_flushing {
+            earlier_tokens.starts_with(output_tokens)
+        } else {
+            earlier_tokens == output_tokens
+        };
+        assert!(!session.accepts_tokens() || is_equal);
         let completion = Completion {
             slot: work.slot,
             end_position: work.get_end_position(),

@@ -27,6 +27,7 @@ impl Scheduler {
     /// The completions of one branch must come in order. Those of dropped works are ignored until their slot is free.
     pub fn handle_completion(&mut self, completion: Completion, now: Instant) -> Result<(), UnexpectedCompletion> {
         let Completion { slot, id, end_position, tokens, drafts, timing } = completion;
+        tracing::trace!(slot, ?id, token_count = tokens.len(), ?timing, "work completed");
         drafts.into_iter().for_each(|run| self.handle_drafts(slot, DrafterKind::PredictionLayer, run, now));
         let error = || UnexpectedCompletion { slot, end_position };
         let session = self.slots.get_mut(slot as usize).and_then(Option::as_mut).ok_or_else(error)?;
@@ -61,13 +62,15 @@ impl Scheduler {
         let GenerationRequest { prompt, conversation_key, .. } = &session.request;
         let confirmed_tokens = &prompt[..work.end_position.min(session.count_valid_rows())];
         self.cache.confirm_tokens(&mut session.table, confirmed_tokens, *conversation_key);
-        if work.end_position <= session.prompt_length {
-            self.report_progress(slot as usize, now);
-        } else if !session.in_flight.is_empty() {
+        let is_prompt = work.end_position <= session.prompt_length;
+        if is_sampled && !session.in_flight.is_empty() {
             match session.accepts_tokens() && session.count_unissued_rows() == 0 {
                 true => self.accept_next_work(slot, now),
                 false => self.drop_works(slot, work.end_position),
             }
+        }
+        if is_prompt {
+            self.report_progress(slot as usize, now);
         }
         self.confirm_snapshots(slot as usize, id, now);
         self.advance_sessions(now);
