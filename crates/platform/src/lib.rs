@@ -17,6 +17,7 @@ mod reserved_file;
 mod restart;
 mod service;
 mod swap;
+mod tcp_path;
 mod termination;
 mod thread_priority;
 mod throttle;
@@ -39,6 +40,7 @@ pub use reserved_file::{create_overwritable_file, open_reserved_file, write_padd
 pub use restart::restart_process;
 pub use service::{install_service, uninstall_service};
 pub use swap::measure_swap_activity;
+pub use tcp_path::{TcpPath, read_tcp_path};
 pub use termination::delay_termination;
 pub use thread_priority::{lower_process_priority, lower_thread_priority};
 pub use throttle::ComputeThrottle;

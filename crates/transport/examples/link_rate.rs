@@ -2,7 +2,7 @@
 //!
 //! Usage: link_rate LOCAL_ADDRESS PEER_ADDRESS [JOIN_CODE]. Without a code it prints one, and receives.
 
-use layerpool_transport::{Admission, ClusterCredentials, Identity, JoinCode, Service, Transport};
+use layerpool_transport::{Admission, ClusterCredentials, Connection, Identity, JoinCode, Service, Transport, read_message, write_message};
 use layerpool_types::NodeId;
 use std::time::{Duration, Instant};
 use std::{error::Error, net::SocketAddr};
@@ -12,6 +12,9 @@ use tokio::time::{sleep, timeout};
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
 const TRANSFER_DURATION: Duration = Duration::from_secs(5);
+/// 64 rows of a model that is 7,168 wide.
+const CHUNK_FRAGMENT_COUNT: usize = 115;
+const CHUNK_PAUSE: Duration = Duration::from_millis(300);
 static FRAGMENT: [u8; 16_000] = [0; 16_000];
 
 #[tokio::main(flavor = "current_thread")]
@@ -38,13 +41,18 @@ async fn receive_transfers(transport: Transport, peer_address: SocketAddr) -> Re
         tokio::select! {
             _ = control.read_u8() => return Ok(()),
             Some(ping) = datagrams.recv() => transport.send_datagram(ping.sender, Service::ChainLink, &ping.payload),
-            Some(mut connection) = connections.recv() => {
-                tokio::spawn(async move {
-                    let byte_count = tokio::io::copy(&mut connection, &mut tokio::io::sink()).await?;
-                    connection.write_u64(byte_count).await?;
-                    connection.flush().await
-                });
-            }
+            Some(connection) = connections.recv() => drop(tokio::spawn(acknowledge_transfers(connection))),
+        }
+    }
+}
+
+/// A fragment of ones ends a transfer.
+async fn acknowledge_transfers(mut connection: Connection) -> std::io::Result<()> {
+    let mut fragment = FRAGMENT.to_vec();
+    loop {
+        connection.read_exact(&mut fragment).await?;
+        if fragment[0] == 1 {
+            write_message(&mut connection, &()).await?;
         }
     }
 }
@@ -53,28 +61,40 @@ async fn send_transfers(transport: Transport, peer_address: SocketAddr) -> Resul
     let control = transport.connect_to_address(peer_address, Service::Control).await?;
     let peer = control.get_peer();
     transport.set_addresses(peer, vec![peer_address]);
-    for is_lossy in [false, true] {
+    println!("  idle: {}", measure_round_trips(&transport, peer).await);
+    for (is_lossy, fragment_count) in [(false, usize::MAX), (true, usize::MAX), (true, CHUNK_FRAGMENT_COUNT)] {
         transport.set_loss_predicate(move |_, _| is_lossy);
-        let mut connection = transport.connect_to_node(peer, Service::ChainLink).await?;
-        connection.limit_unsent_bytes(FRAGMENT.len() as u32)?;
-        let start_time = Instant::now();
-        let send_fragments = async {
-            while start_time.elapsed() < TRANSFER_DURATION {
-                connection.write_all(&FRAGMENT).await?;
-            }
-            connection.shutdown().await?;
-            std::io::Result::Ok(8e-6 * connection.read_u64().await? as f64 / start_time.elapsed().as_secs_f64())
-        };
-        let (rate, round_trips) = tokio::join!(send_fragments, measure_round_trips(&transport, peer));
-        let [median, p95] = [50, 95].map(|percent| round_trips[round_trips.len() * percent / 100]);
+        let connection = transport.connect_to_node(peer, Service::ChainLink).await?;
         let name = if connection.is_tunneled() { "tunnel" } else { "TCP" };
-        println!("  {name}: {:.1} Mbit/s; datagram round trip p50 {median:.1?}, p95 {p95:.1?}", rate?);
+        let pattern = if fragment_count == usize::MAX { "stream" } else { "chunks" };
+        let (rate, round_trips) =
+            tokio::join!(measure_rate(connection, fragment_count), measure_round_trips(&transport, peer));
+        println!("  {name} {pattern}: {:.1} Mbit/s; {round_trips}", rate?);
     }
     Ok(())
 }
 
-/// Returns them in ascending order, without the lost ones.
-async fn measure_round_trips(transport: &Transport, peer: NodeId) -> Vec<Duration> {
+/// Pauses after every `max_fragment_count` fragments. Returns Mbit/s from each transfer's start to its acknowledgement.
+async fn measure_rate(mut connection: Connection, max_fragment_count: usize) -> Result<f64> {
+    connection.limit_unsent_bytes(FRAGMENT.len() as u32)?;
+    let (end_time, mut byte_count, mut busy_duration) = (Instant::now() + TRANSFER_DURATION, 0, Duration::ZERO);
+    while Instant::now() < end_time {
+        let start_time = Instant::now();
+        let fragments = std::iter::repeat_n(&FRAGMENT, max_fragment_count).take_while(|_| Instant::now() < end_time);
+        for fragment in fragments.chain([&[1; 16_000]]) {
+            connection.write_all(fragment).await?;
+            byte_count += fragment.len();
+        }
+        connection.flush().await?;
+        read_message::<()>(&mut connection, 0).await?;
+        busy_duration += start_time.elapsed();
+        sleep(CHUNK_PAUSE).await;
+    }
+    Ok(8e-6 * byte_count as f64 / busy_duration.as_secs_f64())
+}
+
+/// Describes those of the datagrams that are not lost.
+async fn measure_round_trips(transport: &Transport, peer: NodeId) -> String {
     let (mut replies, mut round_trips) = (transport.listen_datagrams(Service::ChainLink), Vec::new());
     let end_time = Instant::now() + TRANSFER_DURATION;
     while Instant::now() < end_time {
@@ -86,5 +106,6 @@ async fn measure_round_trips(transport: &Transport, peer: NodeId) -> Vec<Duratio
         sleep(Duration::from_millis(7)).await;
     }
     round_trips.sort();
-    round_trips
+    let [median, p95] = [50, 95].map(|percent| round_trips[round_trips.len() * percent / 100]);
+    format!("datagram round trip p50 {median:.1?}, p95 {p95:.1?}")
 }

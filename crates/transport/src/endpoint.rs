@@ -11,7 +11,9 @@ use crate::pending_handshakes::PendingHandshakes;
 use crate::service::{Inbox, SERVICE_COUNT};
 use crate::tunnel::{Stream, TunnelTable, accept_tunnel, open_tunnel};
 use crate::*;
+use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
+use layerpool_platform::read_tcp_path;
 use layerpool_types::{ClusterId, NodeId};
 use parking_lot::{Mutex, RwLock};
 use socket2::{Domain, SockRef, Socket, Type};
@@ -29,6 +31,8 @@ use tokio::time::{sleep, timeout};
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long one path is tried alone before the next is tried beside it.
 const NEXT_PATH_DELAY: Duration = Duration::from_millis(300);
+/// The kernel repeats a lost SYN only after a second, so a second socket connects after this time.
+const SECOND_SOCKET_DELAY: Duration = Duration::from_millis(200);
 const PATH_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 const LISTEN_BACKLOG: u32 = 1024;
 /// Holds the bursts in which Wi-Fi delivers a tunnel's packets. Linux lowers it to `net.core.rmem_max`.
@@ -167,7 +171,7 @@ impl Transport {
         }
     }
 
-    /// New bulk connections use a tunnel if `is_lossy_path` holds for their peer and the duration of their TCP handshake.
+    /// New bulk connections use a tunnel if `is_lossy_path` holds for their peer and the round trip of their TCP handshake.
     pub fn set_loss_predicate(&self, is_lossy_path: impl Fn(NodeId, Duration) -> bool + Send + Sync + 'static) {
         *self.state.is_lossy_path.write() = Box::new(is_lossy_path);
     }
@@ -300,8 +304,9 @@ impl Transport {
         let address = path.destination;
         let attempt = async {
             let start_time = Instant::now();
-            let socket = self.open_socket(&path).await.map_err(|error| ConnectError::Io { address, error })?;
-            let is_lossy = |peer| self.state.is_lossy_path.read()(peer, start_time.elapsed());
+            let socket = self.connect_socket(&path).await.map_err(|error| ConnectError::Io { address, error })?;
+            let round_trip = read_tcp_path(&socket).map_or_else(|| start_time.elapsed(), |path| path.round_trip);
+            let is_lossy = |peer| self.state.is_lossy_path.read()(peer, round_trip);
             let needs_tunnel = purpose.service.is_bulk() && expected.is_some_and(is_lossy);
             let purpose = Purpose { tunnel_id: needs_tunnel.then(rand::random), ..purpose };
             let connection = self.state.handshaker.initiate_handshake(socket, address, expected, purpose).await?;
@@ -316,6 +321,14 @@ impl Transport {
             Err(_) => {}
         }
         result
+    }
+
+    async fn connect_socket(&self, path: &Path) -> io::Result<TcpStream> {
+        tokio::select! {
+            biased;
+            result = self.open_socket(path) => result,
+            Ok(socket) = sleep(SECOND_SOCKET_DELAY).then(|()| self.open_socket(path)) => Ok(socket),
+        }
     }
 
     async fn open_socket(&self, path: &Path) -> io::Result<TcpStream> {
@@ -447,16 +460,15 @@ impl State {
             path.destination.ip() == connection.peer_address.ip()
                 && path.interface.as_ref().is_none_or(|interface| interface.address == connection.local_address.ip())
         });
-        let send_payload = move |payload: &[u8]| {
-            let packet = state.cipher.lock().seal_datagram(&state.handshaker.access, peer, Service::Tunnel, payload);
-            let (Some(path), Some(packet)) = (&path, packet) else { return };
+        let send_datagram = move |packet: &[u8]| {
+            let Some(path) = &path else { return };
             let result = match &path.interface {
-                Some(interface) => state.send_through_interface(interface, &packet, path.destination),
-                None => state.send_through_main_socket(&packet, path.destination),
+                Some(interface) => state.send_through_interface(interface, packet, path.destination),
+                None => state.send_through_main_socket(packet, path.destination),
             };
             state.handshaker.counters[Service::Tunnel as usize].add_sent(result.unwrap_or(0));
         };
-        let socket = self.tunnels.open_socket(peer, tunnel_id, Box::new(send_payload));
+        let socket = self.tunnels.open_socket(tunnel_id, Box::new(send_datagram))?;
         let Handshaker { connector, acceptor, .. } = &self.handshaker;
         *connection.stream = match *connection.stream {
             Stream::Left(tcp @ TlsStream::Client(_)) => {
@@ -597,6 +609,10 @@ async fn receive_datagrams(state: Arc<State>, socket: Arc<UdpSocket>, link: Opti
     loop {
         // An error concerns one packet: some systems report an earlier send's ICMP reply here.
         let Ok((length, source_address)) = socket.recv_from(&mut buffer).await else { continue };
+        if state.tunnels.deliver_datagram(&buffer[..length]) {
+            state.handshaker.counters[Service::Tunnel as usize].add_received(length);
+            continue;
+        }
         let source_address = unmap_address(source_address);
         let opened = state.cipher.lock().open_datagram(&state.handshaker.access, &buffer[..length]);
         if let Some((sender, service, payload)) = opened {
@@ -605,10 +621,7 @@ async fn receive_datagrams(state: Arc<State>, socket: Arc<UdpSocket>, link: Opti
             if let Some(interface) = &link {
                 state.book.write().record_link(sender, interface, source_address.ip());
             }
-            match service {
-                Service::Tunnel => state.tunnels.deliver_payload(sender, payload),
-                _ => state.datagrams[service as usize].push_item(Datagram { sender, source_address, payload }),
-            }
+            state.datagrams[service as usize].push_item(Datagram { sender, source_address, payload });
         } else if has_unknown_token(&state.handshaker.access, &buffer[..length]) {
             *state.unknown_sender_address.lock() = Some(source_address);
         }

@@ -44,7 +44,11 @@ pub(crate) fn build_tls(
 
 /// The key whose possession the peer proved in the completed handshake of `state`.
 pub(crate) fn get_peer_id(state: &rustls::CommonState) -> io::Result<NodeId> {
-    let encoded_key = state.peer_certificates().and_then(<[_]>::first).ok_or(io::ErrorKind::InvalidData)?;
+    decode_peer_id(state.peer_certificates().unwrap_or_default())
+}
+
+pub(crate) fn decode_peer_id(certificates: &[CertificateDer<'_>]) -> io::Result<NodeId> {
+    let encoded_key = certificates.first().ok_or(io::ErrorKind::InvalidData)?;
     Ok(NodeId(VerifyingKey::from_public_key_der(encoded_key).map_err(io::Error::other)?.to_bytes()))
 }
 

@@ -1,6 +1,7 @@
-//! Carries a connection's bytes as a QUIC stream inside the node's datagrams, on paths whose loss would throttle TCP.
+//! Carries a connection's bytes as a QUIC stream on the node's UDP port, on paths whose loss would throttle TCP.
 //!
 //! The TCP connection stays open and idle beside its tunnel, so that the exit of the peer's process is noticed at once.
+//! Both have packets of the same size, so a path that drops large packets fails for both, whichever a check uses.
 
 mod congestion;
 mod socket;
@@ -8,10 +9,13 @@ mod socket;
 pub(crate) use socket::{TunnelId, TunnelSocket, TunnelTable};
 
 use crate::connection::TlsStream;
-use crate::{Service, read_message, write_message};
+use crate::tls::{decode_peer_id, get_peer_id};
+use layerpool_platform::read_tcp_path;
+use rustls::pki_types::CertificateDer;
+use crate::{MAX_DATAGRAM_PAYLOAD_BYTES, Service, read_message, write_message};
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn::{ClientConfig, Endpoint, RecvStream, SendStream, ServerConfig, TokioRuntime, TransportConfig};
-use socket::{MAX_PACKET_BYTES, PLACEHOLDER_ADDRESS};
+use quinn::{AckFrequencyConfig, ClientConfig, Endpoint, RecvStream, SendStream, ServerConfig, TokioRuntime, TransportConfig};
+use socket::{HEADER_BYTES, PLACEHOLDER_ADDRESS};
 use std::task::{Context, Poll};
 use std::{io, pin::Pin, sync::Arc, time::Duration};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
@@ -26,6 +30,12 @@ const DEFAULT_LINGER_TIMEOUT: Duration = Duration::from_secs(30);
 const BUFFERED_WINDOW_COUNT: u64 = 3;
 /// The bytes that a writer may queue beyond those windows.
 const DEFAULT_UNSENT_BYTES: u32 = 64 << 10;
+/// QUIC's minimum, and the UDP payload of an Ethernet frame.
+const MIN_DATAGRAM_BYTES: usize = 1200 + HEADER_BYTES;
+const MAX_DATAGRAM_BYTES: usize = 1472;
+/// Each acknowledgement takes the radio and wakes both nodes, so one covers this many packets or this time.
+const PACKETS_PER_ACKNOWLEDGEMENT: u8 = 10;
+const MAX_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(2);
 
 pub(crate) type Stream = Either<TlsStream, Tunnel>;
 
@@ -47,7 +57,7 @@ pub(crate) async fn open_tunnel(
     service: Service,
 ) -> io::Result<Stream> {
     let mut config = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).map_err(io::Error::other)?));
-    config.transport_config(build_transport_config(service));
+    config.transport_config(build_transport_config(&tcp, service));
     let connecting = create_endpoint(socket, None)?.connect_with(config, PLACEHOLDER_ADDRESS, "layerpool");
     let connection = timeout(HANDSHAKE_TIMEOUT, connecting.map_err(io::Error::other)?).await.ok().and_then(Result::ok);
     write_message(&mut tcp, &connection.is_some()).await?;
@@ -55,7 +65,7 @@ pub(crate) async fn open_tunnel(
     let mut streams = connection.open_bi().await?;
     // The acceptor sees a stream only with its first byte.
     streams.0.write_u8(0).await?;
-    Ok(Either::Right(Tunnel::new(tcp, connection, streams)))
+    Tunnel::new(tcp, connection, streams).map(Either::Right)
 }
 
 /// The acceptor's side.
@@ -66,7 +76,7 @@ pub(crate) async fn accept_tunnel(
     service: Service,
 ) -> io::Result<Stream> {
     let mut config = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls).map_err(io::Error::other)?));
-    config.transport_config(build_transport_config(service));
+    config.transport_config(build_transport_config(&tcp, service));
     let endpoint = create_endpoint(socket, Some(config))?;
     let accept_stream = async {
         let connection = endpoint.accept().await.ok_or(io::ErrorKind::ConnectionAborted)?.await?;
@@ -77,7 +87,7 @@ pub(crate) async fn accept_tunnel(
     // `Err(None)` ends the handshake too, since the dialer has abandoned it.
     let read_decision = async { read_message::<bool>(&mut tcp, 1).await?.then_some(()).ok_or(None::<io::Error>) };
     match tokio::try_join!(read_decision, async { Ok(accept_stream.await) }) {
-        Ok(((), result)) => result.map(|(connection, streams)| Either::Right(Tunnel::new(tcp, connection, streams))),
+        Ok(((), result)) => result.and_then(|(connection, streams)| Tunnel::new(tcp, connection, streams)).map(Either::Right),
         Err(None) => Ok(Either::Left(tcp)),
         Err(Some(error)) => Err(error),
     }
@@ -87,7 +97,15 @@ fn create_endpoint(socket: TunnelSocket, config: Option<ServerConfig>) -> io::Re
     Endpoint::new_with_abstract_socket(Default::default(), config, Arc::new(socket), Arc::new(TokioRuntime))
 }
 
-fn build_transport_config(service: Service) -> Arc<TransportConfig> {
+fn build_transport_config(tcp: &TlsStream, service: Service) -> Arc<TransportConfig> {
+    // The header of UDP is 12 bytes shorter than that of TCP.
+    let datagram_bytes =
+        read_tcp_path(&tcp.get_ref().0.socket).map_or(MAX_DATAGRAM_PAYLOAD_BYTES, |path| path.segment_bytes + 12);
+    let packet_bytes = (datagram_bytes.clamp(MIN_DATAGRAM_BYTES, MAX_DATAGRAM_BYTES) - HEADER_BYTES) as u16;
+    let mut acknowledgements = AckFrequencyConfig::default();
+    acknowledgements
+        .ack_eliciting_threshold((PACKETS_PER_ACKNOWLEDGEMENT - 1).into())
+        .max_ack_delay(Some(MAX_ACKNOWLEDGEMENT_DELAY));
     // A lost packet holds the window for two or three round trips. A node has one inbound link for each stage, but
     // several downloads, whose windows add up.
     let receive_window_bytes: u32 = if service == Service::Shards { 768 << 10 } else { 4 << 20 };
@@ -100,14 +118,20 @@ fn build_transport_config(service: Service) -> Arc<TransportConfig> {
         .datagram_receive_buffer_size(None)
         .max_idle_timeout(None)
         .initial_rtt(INITIAL_ROUND_TRIP)
-        .initial_mtu(MAX_PACKET_BYTES)
-        .min_mtu(MAX_PACKET_BYTES)
+        .ack_frequency_config(Some(acknowledgements))
+        .initial_mtu(packet_bytes)
+        .min_mtu(packet_bytes)
         .mtu_discovery_config(None);
     config.into()
 }
 
 impl Tunnel {
-    fn new(mut tcp: TlsStream, connection: quinn::Connection, (sender, receiver): (SendStream, RecvStream)) -> Self {
+    /// Fails unless `connection` has the peer of `tcp`, since anyone who has seen the tunnel's id can answer.
+    fn new(mut tcp: TlsStream, connection: quinn::Connection, (sender, receiver): (SendStream, RecvStream)) -> io::Result<Self> {
+        let keys = connection.peer_identity().and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
+        if decode_peer_id(&keys.unwrap_or_default())? != get_peer_id(tcp.get_ref().1)? {
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, "the tunnel's peer has another key"));
+        }
         let ((drop_signal, dropped), delivered, handle) = (oneshot::channel(), sender.stopped(), connection.clone());
         tokio::spawn(async move {
             let deliver_remainder = async { timeout(dropped.await.unwrap_or_default(), delivered).await };
@@ -118,14 +142,14 @@ impl Tunnel {
             // Bytes that have arrived stay readable.
             handle.close(0u8.into(), &[]);
         });
-        Self {
+        Ok(Self {
             connection,
             sender,
             receiver,
             max_unsent_bytes: DEFAULT_UNSENT_BYTES,
             linger_timeout: DEFAULT_LINGER_TIMEOUT,
             drop_signal: Some(drop_signal),
-        }
+        })
     }
 }
 

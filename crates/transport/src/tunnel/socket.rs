@@ -1,63 +1,67 @@
-//! The socket of one tunnel. Its packets are datagrams of `Service::Tunnel` that start with the tunnel's id.
+//! The socket of one tunnel. Its datagrams share the node's port: `PACKET_MARKER`, the tunnel's id, and a QUIC packet.
 
-use crate::MAX_DATAGRAM_PAYLOAD_BYTES;
-use layerpool_types::NodeId;
 use parking_lot::Mutex;
 use quinn::udp::{RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, UdpPoller};
 use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::task::{Context, Poll, ready};
-use std::{collections::HashMap, fmt, pin::Pin, sync::Arc};
+use std::collections::hash_map::{Entry, HashMap};
+use std::{fmt, pin::Pin, sync::Arc};
 use tokio::sync::mpsc;
 
 pub(crate) type TunnelId = [u8; 8];
 
-pub(super) const MAX_PACKET_BYTES: u16 = (MAX_DATAGRAM_PAYLOAD_BYTES - size_of::<TunnelId>()) as u16;
+/// Other datagrams start with a wire version, which is never this.
+const PACKET_MARKER: [u8; 1] = [0];
+pub(super) const HEADER_BYTES: usize = PACKET_MARKER.len() + size_of::<TunnelId>();
 /// QUIC needs an address for each end. Nothing is sent to it.
 pub(super) const PLACEHOLDER_ADDRESS: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, 1));
 const QUEUE_LENGTH: usize = 1024;
 
 /// The open sockets of a node.
 #[derive(Clone, Default)]
-pub(crate) struct TunnelTable(Arc<Mutex<HashMap<(NodeId, TunnelId), PacketSender>>>);
+pub(crate) struct TunnelTable(Arc<Mutex<HashMap<TunnelId, PacketSender>>>);
 
 type PacketSender = mpsc::Sender<Vec<u8>>;
-type SendPayload = Box<dyn Fn(&[u8]) + Send + Sync>;
+type SendDatagram = Box<dyn Fn(&[u8]) + Send + Sync>;
 
 impl TunnelTable {
-    pub fn open_socket(&self, peer: NodeId, id: TunnelId, send_payload: SendPayload) -> TunnelSocket {
+    /// Fails if another tunnel has `id`.
+    pub fn open_socket(&self, id: TunnelId, send_datagram: SendDatagram) -> io::Result<TunnelSocket> {
         let (sender, receiver) = mpsc::channel(QUEUE_LENGTH);
-        self.0.lock().insert((peer, id), sender);
-        TunnelSocket { table: self.clone(), peer, id, payloads: Mutex::new(receiver), send_payload }
+        match self.0.lock().entry(id) {
+            Entry::Occupied(_) => return Err(io::ErrorKind::AddrInUse.into()),
+            Entry::Vacant(entry) => entry.insert(sender),
+        };
+        Ok(TunnelSocket { table: self.clone(), id, packets: Mutex::new(receiver), send_datagram })
     }
 
-    /// Drops `payload` if its tunnel is closed or its queue is full.
-    pub fn deliver_payload(&self, sender: NodeId, payload: Vec<u8>) {
-        let sockets = self.0.lock();
-        if let Some(socket) = payload.first_chunk().and_then(|id| sockets.get(&(sender, *id))) {
-            _ = socket.try_send(payload);
-        }
+    /// Returns whether `datagram` is addressed to an open tunnel, whose QUIC connection authenticates it.
+    pub fn deliver_datagram(&self, datagram: &[u8]) -> bool {
+        let Some((id, packet)) = datagram.strip_prefix(&PACKET_MARKER).and_then(<[u8]>::split_first_chunk) else {
+            return false;
+        };
+        self.0.lock().get::<TunnelId>(id).map(|socket| socket.try_send(packet.to_vec())).is_some()
     }
 }
 
 pub(crate) struct TunnelSocket {
     table: TunnelTable,
-    peer: NodeId,
     id: TunnelId,
-    payloads: Mutex<mpsc::Receiver<Vec<u8>>>,
-    send_payload: SendPayload,
+    packets: Mutex<mpsc::Receiver<Vec<u8>>>,
+    send_datagram: SendDatagram,
 }
 
 impl Drop for TunnelSocket {
     fn drop(&mut self) {
-        self.table.0.lock().remove(&(self.peer, self.id));
+        self.table.0.lock().remove(&self.id);
     }
 }
 
 impl fmt::Debug for TunnelSocket {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "TunnelSocket({:?})", self.peer)
+        write!(formatter, "TunnelSocket({:?})", self.id)
     }
 }
 
@@ -67,7 +71,7 @@ impl AsyncUdpSocket for TunnelSocket {
     }
 
     fn try_send(&self, transmit: &Transmit<'_>) -> io::Result<()> {
-        (self.send_payload)(&[&self.id, transmit.contents].concat());
+        (self.send_datagram)(&[&PACKET_MARKER[..], &self.id, transmit.contents].concat());
         Ok(())
     }
 
@@ -77,8 +81,8 @@ impl AsyncUdpSocket for TunnelSocket {
         buffers: &mut [IoSliceMut<'_>],
         metadata: &mut [RecvMeta],
     ) -> Poll<io::Result<usize>> {
-        let payload = ready!(self.payloads.lock().poll_recv(context)).ok_or(io::ErrorKind::AddrInUse)?;
-        let length = io::Read::read(&mut &payload[size_of::<TunnelId>()..], &mut buffers[0])?;
+        let packet = ready!(self.packets.lock().poll_recv(context)).ok_or(io::ErrorKind::NotConnected)?;
+        let length = io::Read::read(&mut &packet[..], &mut buffers[0])?;
         metadata[0] = RecvMeta { addr: PLACEHOLDER_ADDRESS, len: length, stride: length, ecn: None, dst_ip: None };
         Poll::Ready(Ok(1))
     }
