@@ -67,11 +67,17 @@ pub(crate) struct PeerClient {
 
 impl PeerClient {
     pub async fn send_request<T: DeserializeOwned>(&mut self, request: &Request) -> io::Result<T> {
-        let exchange_messages = async {
-            write_message(&mut self.connection, &(self.generation, request)).await?;
-            read_message(&mut self.connection, MAX_MESSAGE_BYTES).await
-        };
-        timeout(IO_TIMEOUT, exchange_messages).await?
+        self.write_request(request).await?;
+        self.read_answer().await
+    }
+
+    /// Answers arrive in the order of their requests.
+    pub async fn write_request(&mut self, request: &Request) -> io::Result<()> {
+        timeout(IO_TIMEOUT, write_message(&mut self.connection, &(self.generation, request))).await?
+    }
+
+    async fn read_answer<T: DeserializeOwned>(&mut self) -> io::Result<T> {
+        timeout(IO_TIMEOUT, read_message(&mut self.connection, MAX_MESSAGE_BYTES)).await?
     }
 
     /// Reads at most `count_layers_per_read` `layers` into `page`. Returns those that the peer has.
@@ -81,8 +87,17 @@ impl PeerClient {
         layers: &[u32],
         page: &mut PageBuffer<'_>,
     ) -> io::Result<Vec<(u32, Authenticator)>> {
-        let request = Request::Read { name, layers: layers.into(), layer_bytes: page.layer_bytes };
-        let authenticators: Vec<Option<Authenticator>> = self.send_request(&request).await?;
+        self.write_request(&Request::Read { name, layers: layers.into(), layer_bytes: page.layer_bytes }).await?;
+        self.receive_layers(layers, page).await
+    }
+
+    /// Reads the answer to a `Request::Read` of `layers`.
+    pub async fn receive_layers(
+        &mut self,
+        layers: &[u32],
+        page: &mut PageBuffer<'_>,
+    ) -> io::Result<Vec<(u32, Authenticator)>> {
+        let authenticators: Vec<Option<Authenticator>> = self.read_answer().await?;
         let received: Vec<_> =
             layers.iter().zip(authenticators).filter_map(|(&layer, found)| Some((layer, found?))).collect();
         for &(layer, _) in &received {

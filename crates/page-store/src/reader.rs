@@ -6,24 +6,28 @@ use crate::{
     replication::{Follower, SourceState},
     server::find_names,
 };
+use futures::{StreamExt, stream::FuturesUnordered};
+use serde::de::DeserializeOwned;
 use layerpool_types::PAGE_TOKENS;
 use parking_lot::Mutex;
 use std::{
     cmp::Reverse,
     io,
     ops::Range,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}},
     time::Duration,
 };
 use tokio::{
     task::JoinSet,
-    time::{Instant, timeout_at},
+    time::{Instant, timeout, timeout_at},
 };
 
 const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
 
 /// How long a lookup waits for other nodes in each of its two rounds.
 const FIND_TIMEOUT: Duration = Duration::from_millis(300);
+/// Covers a handshake with retransmissions on lossy Wi-Fi.
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// `parent`, and then the keys of the full pages of `tokens`.
 fn derive_full_keys(parent: PageKey, tokens: &[u32]) -> Vec<PageKey> {
@@ -84,7 +88,7 @@ impl PageService {
     fn list_serving_sources(&self) -> Vec<Arc<Follower>> {
         let mut sources: Vec<_> = self.followers.lock().iter().map(|(follower, _)| follower.clone()).collect();
         sources.retain(|source| {
-            source.purpose == CopyPurpose::Serving && *source.state.lock() != SourceState::Unreachable
+            source.purpose == CopyPurpose::Serving && *source.state.lock() != SourceState::Unreachable && (self.estimate_link)(source.node).is_some()
         });
         sources.sort_by_cached_key(|source| {
             let rate = (self.estimate_link)(source.node).map(|link| link.bits_per_second);
@@ -107,10 +111,16 @@ pub(crate) struct RemoteSource {
     pub follower: Arc<Follower>,
     /// `None` once the node has failed.
     idle_clients: Mutex<Option<Vec<PeerClient>>>,
+    /// It had an earlier page of the request, so it probably has the next.
+    is_holder: AtomicBool,
 }
 
 impl RemoteSource {
-    pub fn keep_client(&self, client: PeerClient) {
+    pub fn has_any_layer(&self, layers: &[u32]) -> bool {
+        layers.iter().any(|layer| self.follower.layers.contains(layer))
+    }
+
+    fn keep_client(&self, client: PeerClient) {
         if let Some(idle_clients) = &mut *self.idle_clients.lock() {
             idle_clients.push(client);
         }
@@ -127,7 +137,7 @@ pub struct PageBatch {
 
 impl PageReader {
     pub fn new(service: Arc<PageService>, layers: Range<u32>, layer_bytes: usize) -> Self {
-        let create_source = |follower| RemoteSource { follower, idle_clients: Some(Vec::new()).into() };
+        let create_source = |follower| RemoteSource { follower, idle_clients: Some(Vec::new()).into(), is_holder: false.into() };
         Self {
             sources: service.list_serving_sources().into_iter().map(create_source).collect(),
             service,
@@ -148,20 +158,19 @@ impl PageReader {
         let read_local = move |store: &PageStore| {
             let mut bytes = vec![0; owned_keys.len() * page_bytes];
             let pages = owned_keys.iter().zip(bytes.chunks_exact_mut(page_bytes));
-            (pages.map(|(key, page)| store.read_page(key, layers.clone(), page)).collect::<Vec<_>>(), bytes)
+            let read_page = |(key, page): (&PageKey, _)| {
+                (find_names(store, &[key.derive_name()])[0], store.read_page(key, layers.clone(), page))
+            };
+            (Vec::from_iter(pages.map(read_page)), bytes)
         };
-        let (missing_layers, mut bytes) = self.service.run_blocking(read_local).await.unwrap_or_default();
+        let (results, mut bytes) = self.service.run_blocking(read_local).await.unwrap_or_default();
         let mut is_remote = Vec::new();
-        for ((key, mut missing_layers), bytes) in
-            keys.iter().zip(missing_layers).zip(bytes.chunks_exact_mut(page_bytes))
+        for ((key, (exists, mut missing_layers)), bytes) in
+            keys.iter().zip(results).zip(bytes.chunks_exact_mut(page_bytes))
         {
             let mut page = PageBuffer { bytes, first_layer: self.layers.start, layer_bytes: self.layer_bytes };
             let is_local = missing_layers.is_empty();
-            for source in &self.sources {
-                if self.fetch_layers(source, key, &mut missing_layers, &mut page).await.is_err() {
-                    *source.idle_clients.lock() = None;
-                }
-            }
+            self.fetch_page(key, exists, &mut missing_layers, &mut page).await;
             if let Some(layer) = missing_layers.pop_if(|layer| self.optional_layer == Some(*layer)) {
                 page.get_layer_mut(layer).fill(0);
             }
@@ -174,8 +183,51 @@ impl PageReader {
         PageBatch { bytes, is_remote }
     }
 
+    /// Removes from `missing_layers` those that any source has. The last page of a stream is usually stored nowhere, so
+    /// the sources are asked at once, and one whose pages were all copied only if the page is known to exist.
+    async fn fetch_page(&self, key: &PageKey, exists: bool, missing_layers: &mut Vec<u32>, page: &mut PageBuffer<'_>) {
+        let (holders, mut others): (Vec<_>, Vec<_>) = self.sources.iter().partition(|source| source.is_holder.load(Relaxed));
+        for source in holders {
+            self.fetch_layers(source, key, missing_layers, page).await;
+        }
+        others.retain(|source| {
+            source.has_any_layer(missing_layers) && (exists || self.service.may_have_uncopied_pages(&source.follower))
+        });
+        let request = Request::Find(vec![key.derive_name()]);
+        let find_page = async |index: usize| (index, self.query_source::<Vec<bool>>(others[index], &request).await);
+        let mut answers = FuturesUnordered::from_iter((0..others.len()).map(find_page));
+        let mut is_found = vec![None; others.len()];
+        // Slower links are read only after the faster ones have answered.
+        for (index, source) in others.iter().enumerate() {
+            while source.has_any_layer(missing_layers)
+                && is_found[index].is_none()
+                && let Some((answer_index, answer)) = answers.next().await
+            {
+                is_found[answer_index] = Some(answer.is_ok_and(|answer| answer == [true]));
+            }
+            if is_found[index] == Some(true) && source.has_any_layer(missing_layers) {
+                source.is_holder.store(true, Relaxed);
+                self.fetch_layers(source, key, missing_layers, page).await;
+            }
+        }
+    }
+
+    pub(crate) async fn query_source<T: DeserializeOwned>(&self, source: &RemoteSource, request: &Request) -> io::Result<T> {
+        let send_request = async {
+            let mut client = self.take_client(source).await?;
+            client.send_request(request).await.inspect(|_| source.keep_client(client))
+        };
+        timeout(QUERY_TIMEOUT, send_request).await?
+    }
+
     /// Removes from `missing_layers` those that `source` has intact.
-    pub(crate) async fn fetch_layers(
+    pub(crate) async fn fetch_layers(&self, source: &RemoteSource, key: &PageKey, missing_layers: &mut Vec<u32>, page: &mut PageBuffer<'_>) {
+        if self.try_fetch_layers(source, key, missing_layers, page).await.is_err() {
+            *source.idle_clients.lock() = None;
+        }
+    }
+
+    async fn try_fetch_layers(
         &self,
         source: &RemoteSource,
         key: &PageKey,
@@ -200,11 +252,11 @@ impl PageReader {
         Ok(())
     }
 
-    pub(crate) async fn take_client(&self, source: &RemoteSource) -> io::Result<PeerClient> {
+    async fn take_client(&self, source: &RemoteSource) -> io::Result<PeerClient> {
         let idle_client = source.idle_clients.lock().as_mut().ok_or(io::ErrorKind::HostUnreachable)?.pop();
         match idle_client {
             Some(client) => Ok(client),
-            None => self.service.connect_peer(source.follower.node).await,
+            None => self.service.connect_peer(source.follower.node).await.inspect_err(|_| *source.idle_clients.lock() = None),
         }
     }
 }

@@ -1,7 +1,8 @@
 //! Copies the pages of this node's layers from other nodes in the background, most recently used first.
 
 use crate::{
-    PageFormat, PageService, WriteStamp,
+    PageFormat, PageService, PageStore, WriteStamp,
+    key::Authenticator,
     file::{FileId, compute_file_bytes},
     protocol::{
         ListedFile, Listing, MAX_LAYER_BYTES, MAX_LISTED_FILE_COUNT, PageBuffer, PeerClient, Request,
@@ -30,15 +31,16 @@ const SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers the last writes of a stopped stage, and the listing that follows them.
 const LATE_WRITE_PERIOD: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Small files are requested together up to these limits, since a round trip for each could not keep up on Wi-Fi.
+const MAX_BATCH_BYTES: u64 = 256 << 10;
+const MAX_BATCH_FILE_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum CopyPurpose {
     /// This node runs the layers, and the source may have pages from before. Requests read from it directly too.
     Serving,
-    /// The source runs the layers, and this node may have to take them over.
+    /// The source runs the layers, and this node may have to take them over. It copies the segments too.
     Backup,
-    /// The same with segments, which double the bytes of decoding and take a round trip each.
-    BackupWithSegments,
 }
 
 /// The layers whose pages are copied from each node.
@@ -139,22 +141,22 @@ impl PageService {
             let listing: Listing = client.send_request(&request).await?;
             follower.has_answered.store(true, Relaxed);
             is_complete &= listing.len() < MAX_LISTED_FILE_COUNT;
-            for file in self.find_missing_files(listing, layers).await? {
+            for files in split_into_batches(self.find_missing_files(listing, layers).await?) {
                 *follower.state.lock() = SourceState::Ahead;
-                is_complete &= self.copy_file(&mut client, follower, file).await?;
+                is_complete &= self.copy_files(&mut client, follower, files).await?;
             }
             *follower.state.lock() = if is_complete { SourceState::Copied } else { SourceState::Ahead };
             let mut poll_time = Instant::now() + POLL_INTERVAL;
-            if *purpose == CopyPurpose::BackupWithSegments {
+            if *purpose == CopyPurpose::Backup {
                 let listing = segments.fetch_changes(self, &mut client, (*format, layers)).await?;
                 if !listing.is_empty() {
                     poll_time = Instant::now() + SEGMENT_POLL_INTERVAL;
                 }
                 // On a link that cannot carry both, pages come first.
                 let deadline = Instant::now() + POLL_INTERVAL;
-                let files = self.find_missing_files(listing, layers).await?;
-                for file in files.into_iter().take_while(|_| Instant::now() < deadline) {
-                    self.copy_file(&mut client, follower, file).await?;
+                let batches = split_into_batches(self.find_missing_files(listing, layers).await?);
+                for files in batches.take_while(|_| Instant::now() < deadline) {
+                    self.copy_files(&mut client, follower, files).await?;
                 }
             }
             sleep_until(poll_time).await;
@@ -168,7 +170,7 @@ impl PageService {
             return Ok(Vec::new());
         }
         let (listed_at, layers) = (SystemTime::now(), layers.clone());
-        let find_missing = move |store: &crate::PageStore| {
+        let find_missing = move |store: &PageStore| {
             let mut missing_files = Vec::new();
             for ListedFile { id, byte_count, age } in listing {
                 let layer_bytes = id.compute_layer_bytes(byte_count).filter(|&bytes| bytes <= MAX_LAYER_BYTES)?;
@@ -186,42 +188,35 @@ impl PageService {
         self.run_blocking(find_missing).await.flatten().ok_or(io::ErrorKind::InvalidData.into())
     }
 
-    /// Returns `false` if the source has the file and this node's disk has no room for it.
-    async fn copy_file(&self, client: &mut PeerClient, follower: &Follower, file: MissingFile) -> io::Result<bool> {
-        let MissingFile { id, layer_bytes, used_at } = file;
+    /// Returns `false` if the source has one of `files` and this node's disk has no room for it.
+    async fn copy_files(&self, client: &mut PeerClient, follower: &Follower, mut files: Vec<MissingFile>) -> io::Result<bool> {
         let _permit = self.copy_permits[usize::from(follower.purpose != CopyPurpose::Serving)].acquire().await;
-        let layers = Vec::from_iter(id.get_layers());
-        // A request or another source may have supplied the page since the listing.
-        if layers.iter().all(|&layer| self.store.lock_index().find_file(id.name, layer).is_some()) {
-            return Ok(true);
-        }
-        let byte_count = compute_file_bytes(layers.len(), layer_bytes);
-        if self.run_blocking(move |store| store.has_room(byte_count, used_at)).await != Some(true) {
-            return Ok(false);
-        }
-        let (mut bytes, mut authenticators) = (vec![0; layers.len() * layer_bytes], Vec::new());
-        let mut page = PageBuffer { bytes: &mut bytes, first_layer: id.first_layer, layer_bytes };
-        for layers in layers.chunks(count_layers_per_read(layer_bytes)) {
-            let paced_until = Instant::now() + self.compute_copy_duration(follower, layers.len() * layer_bytes)?;
-            let received = client.read_layers(id.name, layers, &mut page).await?;
-            if received.len() < layers.len() {
-                return Ok(true);
-            }
-            authenticators.extend(received.into_iter().map(|(_, authenticator)| authenticator));
-            sleep_until(paced_until).await;
-        }
-        let stamp = WriteStamp { generation: client.generation, used_at };
-        Ok(self.run_blocking(move |store| store.write_file(id, &bytes, &authenticators, stamp)).await == Some(true))
+        // A request or another source may have supplied a page since the listing.
+        files.retain(|MissingFile { id, .. }| id.get_layers().any(|layer| self.store.lock_index().find_file(id.name, layer).is_none()));
+        let missing_count = files.len();
+        let select_files = move |store: &PageStore| {
+            files.retain(|file| store.has_room(file.count_bytes(), file.used_at));
+            files
+        };
+        let files = self.run_blocking(select_files).await.unwrap_or_default();
+        let paced_until = Instant::now() + self.compute_copy_duration(follower, files.iter().map(MissingFile::count_bytes).sum())?;
+        let (has_room, generation) = (files.len() == missing_count, client.generation);
+        let received = fetch_files(client, files).await?;
+        let write_files = move |store: &PageStore| {
+            let results = received.iter().map(|(file, bytes, authenticators)| {
+                store.write_file(file.id, bytes, authenticators, WriteStamp { generation, used_at: file.used_at })
+            });
+            results.filter(|is_stored| !is_stored).count()
+        };
+        let failure_count = self.run_blocking(write_files).await;
+        sleep_until(paced_until).await;
+        Ok(has_room && failure_count == Some(0))
     }
 
-    /// Copies take a share of the link. It is small on Wi-Fi, where all stations share one channel.
-    fn compute_copy_duration(&self, follower: &Follower, byte_count: usize) -> io::Result<Duration> {
+    /// Copies take a share of the link. A backup that lags behind its source makes a takeover compute the rest again.
+    fn compute_copy_duration(&self, follower: &Follower, byte_count: u64) -> io::Result<Duration> {
         let link = (self.estimate_link)(follower.node).ok_or(io::ErrorKind::HostUnreachable)?;
-        let share = match (link.is_wired(), follower.purpose) {
-            (true, CopyPurpose::Serving) => 0.5,
-            (true, _) => 0.2,
-            (false, _) => 0.05,
-        };
+        let share = if link.is_wired() && follower.purpose == CopyPurpose::Serving { 0.5 } else { 0.25 };
         Ok(Duration::from_secs_f64(8.0 * byte_count as f64 / (share * link.bits_per_second.max(1_000_000) as f64)))
     }
 }
@@ -230,4 +225,52 @@ struct MissingFile {
     id: FileId,
     layer_bytes: usize,
     used_at: SystemTime,
+}
+
+impl MissingFile {
+    fn count_bytes(&self) -> u64 {
+        compute_file_bytes(self.id.get_layers().len(), self.layer_bytes)
+    }
+
+    /// The layers of each request.
+    fn list_reads(&self) -> Vec<Vec<u32>> {
+        Vec::from_iter(self.id.get_layers()).chunks(count_layers_per_read(self.layer_bytes)).map(Vec::from).collect()
+    }
+}
+
+fn split_into_batches(files: Vec<MissingFile>) -> impl Iterator<Item = Vec<MissingFile>> {
+    let mut files = files.into_iter().peekable();
+    std::iter::from_fn(move || {
+        let mut batch = vec![files.next()?];
+        let mut byte_count = batch[0].count_bytes();
+        while batch.len() < MAX_BATCH_FILE_COUNT
+            && let Some(file) = files.next_if(|file| byte_count + file.count_bytes() <= MAX_BATCH_BYTES)
+        {
+            byte_count += file.count_bytes();
+            batch.push(file);
+        }
+        Some(batch)
+    })
+}
+
+/// Returns the ciphertext of those of `files` that the source still has, after one round trip.
+async fn fetch_files(client: &mut PeerClient, files: Vec<MissingFile>) -> io::Result<Vec<(MissingFile, Vec<u8>, Vec<Authenticator>)>> {
+    for file in &files {
+        for layers in file.list_reads() {
+            client.write_request(&Request::Read { name: file.id.name, layers, layer_bytes: file.layer_bytes }).await?;
+        }
+    }
+    let mut received = Vec::new();
+    for file in files {
+        let layer_count = file.id.get_layers().len();
+        let (mut bytes, mut authenticators) = (vec![0; layer_count * file.layer_bytes], Vec::new());
+        let mut page = PageBuffer { bytes: &mut bytes, first_layer: file.id.first_layer, layer_bytes: file.layer_bytes };
+        for layers in file.list_reads() {
+            authenticators.extend(client.receive_layers(&layers, &mut page).await?.into_iter().map(|(_, found)| found));
+        }
+        if authenticators.len() == layer_count {
+            received.push((file, bytes, authenticators));
+        }
+    }
+    Ok(received)
 }

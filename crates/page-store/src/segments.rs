@@ -9,15 +9,11 @@ use crate::{
     reader::RemoteSource,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
-use std::{cmp::Reverse, collections::BTreeSet, io, sync::atomic::Ordering::Relaxed, time::Duration};
-use tokio::time::{Instant, timeout};
+use std::{cmp::Reverse, collections::BTreeSet, io, time::Duration};
+use tokio::time::Instant;
 
 /// The newest of a listing: 16 for each of 64 streams. Older ones are left from streams that a fault has ended.
 const MAX_LISTED_SEGMENT_COUNT: usize = 1024;
-/// Covers a handshake with retransmissions on lossy Wi-Fi.
-const LISTING_TIMEOUT: Duration = Duration::from_secs(3);
-/// The same for a node that has not answered since it became a source. It is usually the one that was lost.
-const FIRST_LISTING_TIMEOUT: Duration = Duration::from_millis(500);
 const LISTING_LIFETIME: Duration = Duration::from_secs(2);
 
 /// Where the segments of one page are.
@@ -53,7 +49,8 @@ impl PageReader {
         let mut missing_layers = Vec::from_iter(self.layers.clone().filter(|layer| !has_layer(&local, layer)));
         let fetch_listing =
             async |index: usize| (index, self.fetch_segment_listing(&self.sources[index], format_tag).await);
-        let mut answers = FuturesUnordered::from_iter((0..self.sources.len()).map(fetch_listing));
+        let indexes = (0..self.sources.len()).filter(|&index| self.sources[index].has_any_layer(&missing_layers));
+        let mut answers = FuturesUnordered::from_iter(indexes.map(fetch_listing));
         let mut remote = vec![Listing::new(); self.sources.len()];
         while !missing_layers.is_empty()
             && let Some((index, listing)) = answers.next().await
@@ -70,14 +67,8 @@ impl PageReader {
         if let Some((_, listing)) = recent.as_ref().filter(|(time, _)| time.elapsed() < LISTING_LIFETIME) {
             return listing.clone();
         }
-        let fetch_listing = async {
-            let (mut client, layers) = (self.take_client(source).await?, source.follower.layers.clone());
-            let listing = client.send_request(&Request::ListSegments { format_tag, layers }).await?;
-            source.keep_client(client);
-            io::Result::Ok(listing)
-        };
-        let duration = if source.follower.has_answered.load(Relaxed) { LISTING_TIMEOUT } else { FIRST_LISTING_TIMEOUT };
-        let listing = timeout(duration, fetch_listing).await.into_iter().flatten().next();
+        let request = Request::ListSegments { format_tag, layers: source.follower.layers.clone() };
+        let listing = self.query_source(source, &request).await;
         recent.insert((Instant::now(), listing.unwrap_or_default())).1.clone()
     }
 
@@ -93,7 +84,7 @@ impl PageReader {
         for (source, listing) in self.sources.iter().zip(&locations.remote) {
             // Rows that were computed twice can be divided differently.
             if find_layer_bytes(listing, name) == Some(layer_bytes) {
-                self.fetch_layers(source, &key, &mut missing_layers, &mut page).await.ok()?;
+                self.fetch_layers(source, &key, &mut missing_layers, &mut page).await;
             }
         }
         missing_layers.is_empty().then_some(bytes)

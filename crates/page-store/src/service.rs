@@ -27,9 +27,9 @@ const MAX_UPLOAD_COUNT: usize = 4;
 /// A power cut loses the pages of at most this long, plus `SYNC_TIMEOUT`.
 const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// The path from a peer to this node, or `None` if the peer is absent.
+/// The path from a peer to this node, or `None` if the peer is absent or suspected.
 pub type LinkEstimator = Box<dyn Fn(NodeId) -> Option<LinkEstimate> + Send + Sync>;
 
 pub struct PageService {

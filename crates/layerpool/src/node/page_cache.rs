@@ -105,10 +105,6 @@ impl PageCache {
         let own_stages = chains.clone().flat_map(|chain| self.context.list_own_stages(&chain.chain));
         let own_layers: BTreeSet<u32> = own_stages.flat_map(|(_, stage)| stage.get_layers()).collect();
         let has_replicas = chains.clone().filter(|chain| chain.phase == ChainPhase::Active).count() > 1;
-        // A wireless standby reads the segments from a wired backup, if the pool has one.
-        let is_wireless = |node: &NodeId| super::peers::is_wireless(&members, node);
-        let skips_segments = is_wireless(&self.context.get_id()) && !members.keys().all(is_wireless);
-        let backup_purpose = if skips_segments { CopyPurpose::Backup } else { CopyPurpose::BackupWithSegments };
         let covered_chains = Vec::from_iter(chains.clone().filter(|_| !view.backup_shards.is_empty()).map(|chain| {
             let stages = view.list_standbys(chain.id).flat_map(|standby| standby.stages);
             let own_stages = stages.filter(|stage| stage.node == self.context.get_id());
@@ -124,7 +120,7 @@ impl PageCache {
                 (CopyPurpose::Serving, self.list_earlier_holders(view, &members, model, layer))
             } else if view.backup_shards.contains(&ShardKey::Layer(layer)) {
                 let covered = covered_chains.iter().filter(|(_, layers)| !has_replicas || layers.contains(&layer));
-                (backup_purpose, covered.filter_map(|(chain, _)| find_layer_node(chain, layer)).collect())
+                (CopyPurpose::Backup, covered.filter_map(|(chain, _)| find_layer_node(chain, layer)).collect())
             } else {
                 continue;
             };
@@ -138,7 +134,7 @@ impl PageCache {
         }
         let has_pending_chain = chains.clone().any(|chain| chain.phase == ChainPhase::Pending);
         // A chain without requests stops in the same commit in which its successor activates.
-        let draining_chains = chains.clone().filter(|chain| chain.phase == ChainPhase::Draining || has_pending_chain);
+        let draining_chains = chains.clone().filter(|chain| chain.phase == ChainPhase::Draining || has_pending_chain && chain.phase != ChainPhase::Pending);
         self.pages.set_draining_nodes(
             &draining_chains.flat_map(|chain| &chain.chain.stages).map(|stage| stage.node).collect(),
         );

@@ -216,7 +216,7 @@ async fn stage_reads_a_segment_from_its_own_disk_and_a_backup_until_the_source_d
     let (bytes, stamp) = (Vec::from_iter(0..40), WriteStamp { generation: 0, used_at: std::time::SystemTime::now() });
     stage.get_store().write_page(&key, 0..1, &mut bytes[..10].to_vec(), stamp);
     source.get_store().write_page(&key, 1..4, &mut bytes[10..].to_vec(), stamp);
-    for (service, index, purpose) in [(backup, 0, CopyPurpose::BackupWithSegments), (stage, 1, CopyPurpose::Serving)] {
+    for (service, index, purpose) in [(backup, 0, CopyPurpose::Backup), (stage, 1, CopyPurpose::Serving)] {
         service.set_sources(format, [((cluster.transports[index].get_node_id(), purpose), (0..3).collect())].into());
     }
     let wait_for_backup = async |has_copy: bool| {
