@@ -7,14 +7,17 @@ use crate::{
     server::find_names,
 };
 use futures::{StreamExt, stream::FuturesUnordered};
-use serde::de::DeserializeOwned;
 use layerpool_types::PAGE_TOKENS;
 use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
 use std::{
     cmp::Reverse,
     io,
     ops::Range,
-    sync::{Arc, atomic::{AtomicBool, Ordering::Relaxed}},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 use tokio::{
@@ -88,7 +91,9 @@ impl PageService {
     fn list_serving_sources(&self) -> Vec<Arc<Follower>> {
         let mut sources: Vec<_> = self.followers.lock().iter().map(|(follower, _)| follower.clone()).collect();
         sources.retain(|source| {
-            source.purpose == CopyPurpose::Serving && *source.state.lock() != SourceState::Unreachable && (self.estimate_link)(source.node).is_some()
+            source.purpose == CopyPurpose::Serving
+                && *source.state.lock() != SourceState::Unreachable
+                && (self.estimate_link)(source.node).is_some()
         });
         sources.sort_by_cached_key(|source| {
             let rate = (self.estimate_link)(source.node).map(|link| link.bits_per_second);
@@ -137,7 +142,8 @@ pub struct PageBatch {
 
 impl PageReader {
     pub fn new(service: Arc<PageService>, layers: Range<u32>, layer_bytes: usize) -> Self {
-        let create_source = |follower| RemoteSource { follower, idle_clients: Some(Vec::new()).into(), is_holder: false.into() };
+        let create_source =
+            |follower| RemoteSource { follower, idle_clients: Some(Vec::new()).into(), is_holder: false.into() };
         Self {
             sources: service.list_serving_sources().into_iter().map(create_source).collect(),
             service,
@@ -186,7 +192,8 @@ impl PageReader {
     /// Removes from `missing_layers` those that any source has. The last page of a stream is usually stored nowhere, so
     /// the sources are asked at once, and one whose pages were all copied only if the page is known to exist.
     async fn fetch_page(&self, key: &PageKey, exists: bool, missing_layers: &mut Vec<u32>, page: &mut PageBuffer<'_>) {
-        let (holders, mut others): (Vec<_>, Vec<_>) = self.sources.iter().partition(|source| source.is_holder.load(Relaxed));
+        let (holders, mut others): (Vec<_>, Vec<_>) =
+            self.sources.iter().partition(|source| source.is_holder.load(Relaxed));
         for source in holders {
             self.fetch_layers(source, key, missing_layers, page).await;
         }
@@ -212,7 +219,11 @@ impl PageReader {
         }
     }
 
-    pub(crate) async fn query_source<T: DeserializeOwned>(&self, source: &RemoteSource, request: &Request) -> io::Result<T> {
+    pub(crate) async fn query_source<T: DeserializeOwned>(
+        &self,
+        source: &RemoteSource,
+        request: &Request,
+    ) -> io::Result<T> {
         let send_request = async {
             let mut client = self.take_client(source).await?;
             client.send_request(request).await.inspect(|_| source.keep_client(client))
@@ -221,7 +232,13 @@ impl PageReader {
     }
 
     /// Removes from `missing_layers` those that `source` has intact.
-    pub(crate) async fn fetch_layers(&self, source: &RemoteSource, key: &PageKey, missing_layers: &mut Vec<u32>, page: &mut PageBuffer<'_>) {
+    pub(crate) async fn fetch_layers(
+        &self,
+        source: &RemoteSource,
+        key: &PageKey,
+        missing_layers: &mut Vec<u32>,
+        page: &mut PageBuffer<'_>,
+    ) {
         if self.try_fetch_layers(source, key, missing_layers, page).await.is_err() {
             *source.idle_clients.lock() = None;
         }
@@ -256,7 +273,11 @@ impl PageReader {
         let idle_client = source.idle_clients.lock().as_mut().ok_or(io::ErrorKind::HostUnreachable)?.pop();
         match idle_client {
             Some(client) => Ok(client),
-            None => self.service.connect_peer(source.follower.node).await.inspect_err(|_| *source.idle_clients.lock() = None),
+            None => self
+                .service
+                .connect_peer(source.follower.node)
+                .await
+                .inspect_err(|_| *source.idle_clients.lock() = None),
         }
     }
 }

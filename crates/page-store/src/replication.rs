@@ -2,8 +2,8 @@
 
 use crate::{
     PageFormat, PageService, PageStore, WriteStamp,
-    key::Authenticator,
     file::{FileId, compute_file_bytes},
+    key::Authenticator,
     protocol::{
         ListedFile, Listing, MAX_LAYER_BYTES, MAX_LISTED_FILE_COUNT, PageBuffer, PeerClient, Request,
         count_layers_per_read,
@@ -189,17 +189,25 @@ impl PageService {
     }
 
     /// Returns `false` if the source has one of `files` and this node's disk has no room for it.
-    async fn copy_files(&self, client: &mut PeerClient, follower: &Follower, mut files: Vec<MissingFile>) -> io::Result<bool> {
+    async fn copy_files(
+        &self,
+        client: &mut PeerClient,
+        follower: &Follower,
+        mut files: Vec<MissingFile>,
+    ) -> io::Result<bool> {
         let _permit = self.copy_permits[usize::from(follower.purpose != CopyPurpose::Serving)].acquire().await;
         // A request or another source may have supplied a page since the listing.
-        files.retain(|MissingFile { id, .. }| id.get_layers().any(|layer| self.store.lock_index().find_file(id.name, layer).is_none()));
+        files.retain(|MissingFile { id, .. }| {
+            id.get_layers().any(|layer| self.store.lock_index().find_file(id.name, layer).is_none())
+        });
         let missing_count = files.len();
         let select_files = move |store: &PageStore| {
             files.retain(|file| store.has_room(file.count_bytes(), file.used_at));
             files
         };
         let files = self.run_blocking(select_files).await.unwrap_or_default();
-        let paced_until = Instant::now() + self.compute_copy_duration(follower, files.iter().map(MissingFile::count_bytes).sum())?;
+        let paced_until =
+            Instant::now() + self.compute_copy_duration(follower, files.iter().map(MissingFile::count_bytes).sum())?;
         let (has_room, generation) = (files.len() == missing_count, client.generation);
         let received = fetch_files(client, files).await?;
         let write_files = move |store: &PageStore| {
@@ -254,7 +262,10 @@ fn split_into_batches(files: Vec<MissingFile>) -> impl Iterator<Item = Vec<Missi
 }
 
 /// Returns the ciphertext of those of `files` that the source still has, after one round trip.
-async fn fetch_files(client: &mut PeerClient, files: Vec<MissingFile>) -> io::Result<Vec<(MissingFile, Vec<u8>, Vec<Authenticator>)>> {
+async fn fetch_files(
+    client: &mut PeerClient,
+    files: Vec<MissingFile>,
+) -> io::Result<Vec<(MissingFile, Vec<u8>, Vec<Authenticator>)>> {
     for file in &files {
         for layers in file.list_reads() {
             client.write_request(&Request::Read { name: file.id.name, layers, layer_bytes: file.layer_bytes }).await?;
@@ -264,7 +275,8 @@ async fn fetch_files(client: &mut PeerClient, files: Vec<MissingFile>) -> io::Re
     for file in files {
         let layer_count = file.id.get_layers().len();
         let (mut bytes, mut authenticators) = (vec![0; layer_count * file.layer_bytes], Vec::new());
-        let mut page = PageBuffer { bytes: &mut bytes, first_layer: file.id.first_layer, layer_bytes: file.layer_bytes };
+        let mut page =
+            PageBuffer { bytes: &mut bytes, first_layer: file.id.first_layer, layer_bytes: file.layer_bytes };
         for layers in file.list_reads() {
             authenticators.extend(client.receive_layers(&layers, &mut page).await?.into_iter().map(|(_, found)| found));
         }

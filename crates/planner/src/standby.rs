@@ -205,10 +205,8 @@ pub fn plan_takeover(state: &PolicyState, now_ms: u64, inputs: Inputs, index: us
     let (context, members) = (Context::new(state, now_ms, inputs), inputs.list_members());
     let current = &inputs.chains[index];
     let standbys = list_usable_standbys(&context, current, |id| !members.contains(&id), &BTreeSet::new());
-    let layouts = standbys.into_iter().map(|chain| [ChainLayout::from(chain)]).filter(|layouts| {
-        layouts[0].slot_count <= current.chain.slot_count
-            && context.estimate_transfer_seconds(layouts) <= MAX_EXTRA_TRANSFER_SECONDS
-    });
+    let layouts = standbys.into_iter().map(|chain| [ChainLayout::from(chain)]);
+    let layouts = layouts.filter(|layouts| context.estimate_transfer_seconds(layouts) <= MAX_EXTRA_TRANSFER_SECONDS);
     let estimate_tokens =
         |layouts: &[_; 1]| context.estimate_tokens(layouts, current.chain.slot_count, Horizon::REPAIR);
     let added = layouts.max_by(|a, b| estimate_tokens(a).total_cmp(&estimate_tokens(b)))?.into();

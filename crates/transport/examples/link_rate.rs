@@ -2,7 +2,9 @@
 //!
 //! Usage: link_rate LOCAL_ADDRESS PEER_ADDRESS [JOIN_CODE]. Without a code it prints one, and receives.
 
-use layerpool_transport::{Admission, ClusterCredentials, Connection, Identity, JoinCode, Service, Transport, read_message, write_message};
+use layerpool_transport::{
+    Admission, ClusterCredentials, Connection, Identity, JoinCode, Service, Transport, read_message, write_message,
+};
 use layerpool_types::NodeId;
 use std::time::{Duration, Instant};
 use std::{error::Error, net::SocketAddr};

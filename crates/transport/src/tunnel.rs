@@ -10,11 +10,13 @@ pub(crate) use socket::{TunnelId, TunnelSocket, TunnelTable};
 
 use crate::connection::TlsStream;
 use crate::tls::{decode_peer_id, get_peer_id};
-use layerpool_platform::read_tcp_path;
-use rustls::pki_types::CertificateDer;
 use crate::{MAX_DATAGRAM_PAYLOAD_BYTES, Service, read_message, write_message};
+use layerpool_platform::read_tcp_path;
 use quinn::crypto::rustls::{QuicClientConfig, QuicServerConfig};
-use quinn::{AckFrequencyConfig, ClientConfig, Endpoint, RecvStream, SendStream, ServerConfig, TokioRuntime, TransportConfig};
+use quinn::{
+    AckFrequencyConfig, ClientConfig, Endpoint, RecvStream, SendStream, ServerConfig, TokioRuntime, TransportConfig,
+};
+use rustls::pki_types::CertificateDer;
 use socket::{HEADER_BYTES, PLACEHOLDER_ADDRESS};
 use std::task::{Context, Poll};
 use std::{io, pin::Pin, sync::Arc, time::Duration};
@@ -87,7 +89,9 @@ pub(crate) async fn accept_tunnel(
     // `Err(None)` ends the handshake too, since the dialer has abandoned it.
     let read_decision = async { read_message::<bool>(&mut tcp, 1).await?.then_some(()).ok_or(None::<io::Error>) };
     match tokio::try_join!(read_decision, async { Ok(accept_stream.await) }) {
-        Ok(((), result)) => result.and_then(|(connection, streams)| Tunnel::new(tcp, connection, streams)).map(Either::Right),
+        Ok(((), result)) => {
+            result.and_then(|(connection, streams)| Tunnel::new(tcp, connection, streams)).map(Either::Right)
+        }
         Err(None) => Ok(Either::Left(tcp)),
         Err(Some(error)) => Err(error),
     }
@@ -127,7 +131,11 @@ fn build_transport_config(tcp: &TlsStream, service: Service) -> Arc<TransportCon
 
 impl Tunnel {
     /// Fails unless `connection` has the peer of `tcp`, since anyone who has seen the tunnel's id can answer.
-    fn new(mut tcp: TlsStream, connection: quinn::Connection, (sender, receiver): (SendStream, RecvStream)) -> io::Result<Self> {
+    fn new(
+        mut tcp: TlsStream,
+        connection: quinn::Connection,
+        (sender, receiver): (SendStream, RecvStream),
+    ) -> io::Result<Self> {
         let keys = connection.peer_identity().and_then(|keys| keys.downcast::<Vec<CertificateDer>>().ok());
         if decode_peer_id(&keys.unwrap_or_default())? != get_peer_id(tcp.get_ref().1)? {
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, "the tunnel's peer has another key"));

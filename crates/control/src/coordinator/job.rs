@@ -2,10 +2,10 @@
 
 mod continuity;
 mod disk_budget;
-mod drain_takeover;
 mod pool_report;
 mod served_repair;
 mod slowdown;
+mod stream_takeover;
 
 pub(super) use pool_report::PoolReport;
 
@@ -19,8 +19,8 @@ use crate::{
     view::is_chain_for,
 };
 use layerpool_planner::{
-    ChainLayout, CurrentChain, Decision, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool,
-    PoolNode, Workload, plan_standbys, sum_shard_disk_bytes,
+    ChainLayout, ChangeKind, CurrentChain, Decision, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState,
+    Pool, PoolNode, Workload, plan_standbys, sum_shard_disk_bytes,
 };
 use layerpool_types::{Availability, Chain, ChainId, ChainPhase, NodeFacts, NodeId, ShardKey, ShardSet, StorageFacts};
 use std::{
@@ -197,6 +197,11 @@ impl PlanJob {
             && let Some(fallback) = self.plan_fallback(policy, chains)
         {
             (workload, decision.changes) = fallback;
+        }
+        if decision.changes.iter().all(|change| change.kind != ChangeKind::Repair)
+            && let Some(change) = self.plan_fetch_takeover(policy, workload, chains)
+        {
+            decision.changes = vec![change];
         }
         if decision.changes.is_empty() && decision.error.is_none() && problem.is_empty() {
             decision.changes = self.plan_disk_drains(&mut planners[1], policy, workload, chains);

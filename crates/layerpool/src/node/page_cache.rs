@@ -134,7 +134,9 @@ impl PageCache {
         }
         let has_pending_chain = chains.clone().any(|chain| chain.phase == ChainPhase::Pending);
         // A chain without requests stops in the same commit in which its successor activates.
-        let draining_chains = chains.clone().filter(|chain| chain.phase == ChainPhase::Draining || has_pending_chain && chain.phase != ChainPhase::Pending);
+        let draining_chains = chains.clone().filter(|chain| {
+            chain.phase == ChainPhase::Draining || has_pending_chain && chain.phase != ChainPhase::Pending
+        });
         self.pages.set_draining_nodes(
             &draining_chains.flat_map(|chain| &chain.chain.stages).map(|stage| stage.node).collect(),
         );

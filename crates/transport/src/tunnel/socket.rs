@@ -3,10 +3,10 @@
 use parking_lot::Mutex;
 use quinn::udp::{RecvMeta, Transmit};
 use quinn::{AsyncUdpSocket, UdpPoller};
+use std::collections::hash_map::{Entry, HashMap};
 use std::io::{self, IoSliceMut};
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::task::{Context, Poll, ready};
-use std::collections::hash_map::{Entry, HashMap};
 use std::{fmt, pin::Pin, sync::Arc};
 use tokio::sync::mpsc;
 

@@ -105,21 +105,28 @@ impl Scenario {
     }
 }
 
+fn run_short_fault(seed: u64) -> Result<(), String> {
+    let mut scenario = Scenario::start_fault(seed, 4)?;
+    let Scenario { world, target, duration, description, .. } = &mut scenario;
+    let is_lost = |world: &World| world.streams.failure_count > 0;
+    let loss_time = world.run_until(*duration, is_lost)?;
+    world.end_fault(*target);
+    let loss_time = loss_time.or(world.run_until(Duration::from_secs(30), is_lost)?);
+    if loss_time.is_some() || !world.is_answer_running() {
+        return Err(format!("the answer failed after {duration:?} of {description}"));
+    }
+    scenario.require_condition("service", 60, |world| world.count_serving_slots() > 0)?;
+    scenario.complete_change()
+}
+
 #[test]
 fn long_answer_and_service_outlast_a_short_fault_during_any_change() {
-    assert_seeds_pass(60, |seed| {
-        let mut scenario = Scenario::start_fault(seed, 4)?;
-        let Scenario { world, target, duration, description, .. } = &mut scenario;
-        let is_lost = |world: &World| world.streams.failure_count > 0;
-        let loss_time = world.run_until(*duration, is_lost)?;
-        world.end_fault(*target);
-        let loss_time = loss_time.or(world.run_until(Duration::from_secs(30), is_lost)?);
-        if loss_time.is_some() || !world.is_answer_running() {
-            return Err(format!("the answer failed after {duration:?} of {description}"));
-        }
-        scenario.require_condition("service", 60, |world| world.count_serving_slots() > 0)?;
-        scenario.complete_change()
-    });
+    assert_seeds_pass(60, run_short_fault);
+}
+
+#[test]
+fn answer_leaves_a_slowly_fetching_standby_once_the_lost_machine_returns() {
+    run_short_fault(730_199).unwrap();
 }
 
 #[test]

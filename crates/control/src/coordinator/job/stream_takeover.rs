@@ -1,0 +1,103 @@
+//! Replaces a chain that has no fault by a standby that waiting streams need.
+
+use super::{PlanJob, Proposal, is_chain_for};
+use crate::chain_status::ChainState;
+use layerpool_planner::{
+    Change, CurrentChain, Decision, Inputs, PolicyState, Workload, estimate_transfer_seconds, plan_takeover,
+};
+use layerpool_types::{Availability, Chain, ChainId};
+use std::cell::LazyCell;
+
+impl PlanJob {
+    /// Replaces a pending chain whose transfer keeps streams waiting, once another chain of their plan has all its shards
+    /// and as many slots, as after the lost machine's return.
+    pub(super) fn plan_fetch_takeover(
+        &self,
+        policy: &PolicyState,
+        workload: &Workload,
+        chains: &[CurrentChain],
+    ) -> Option<Change> {
+        let pool = LazyCell::new(|| self.build_pool(workload));
+        let has_shards = |chain: &Chain| {
+            chain.stages.iter().all(|stage| {
+                let facts = self.members.get(&stage.node).map(|member| &member.facts);
+                let mut keys = stage.list_shards(chain.get_layer_count());
+                facts.is_some_and(|facts| keys.all(|key| facts.has_shard(chain.model, key)))
+            })
+        };
+        self.preconditions.chains.keys().zip(chains).enumerate().find_map(|(index, (id, current))| {
+            let ChainState::Pending { stream_epoch: Some(stream_epoch), .. } = self.state.statuses.get_row(id)?.state
+            else {
+                return None;
+            };
+            if current.is_broken || !is_chain_for(&current.chain, workload) || has_shards(&current.chain) {
+                return None;
+            }
+            let mut standbys = self.list_stream_standbys(&current.chain, stream_epoch);
+            standbys.retain(|standby| standby.slot_count >= current.chain.slot_count && has_shards(standby));
+            let mut chains = standbys.first().map(|_| chains.to_vec())?;
+            chains[index].standbys = standbys;
+            let inputs = Inputs { workload, pool: &pool, chains: &chains };
+            let reason = format!("answers wait for the shards of the chain {id}, and a standby has its own");
+            let transfer_seconds = estimate_transfer_seconds(policy, self.clock_ms, inputs, &[(&current.chain).into()]);
+            plan_takeover(policy, self.clock_ms, inputs, index, reason)
+                .filter(|change| change.reload_seconds < transfer_seconds)
+        })
+    }
+
+    /// The chains that are not in service, and can continue the streams of the plan `stream_epoch` from `chain`.
+    fn list_stream_standbys(&self, chain: &Chain, stream_epoch: u64) -> Vec<Chain> {
+        let listed = self.state.iter_open_listings().flat_map(|listing| listing.list_chains());
+        let standbys = listed.filter(|other| {
+            other.epoch <= stream_epoch && other.can_exchange_streams(chain) && !self.state.is_in_service(other)
+        });
+        standbys.collect()
+    }
+
+    /// Saves the streams of a draining chain that has lost a stage, where their plan lists no chain that works.
+    ///
+    /// A standby of their plan replaces that chain's successor. Every later plan lists it too, so all streams can use it.
+    /// The change that caused the drain is then planned again.
+    pub(super) fn plan_drain_takeover(&self, policy: &PolicyState, chains: &[CurrentChain]) -> Option<Proposal> {
+        let mut drains = self.preconditions.faulty_drains.iter();
+        drains.find_map(|(id, stream_epoch)| self.plan_chain_takeover(policy, chains, *id, *stream_epoch))
+    }
+
+    fn plan_chain_takeover(
+        &self,
+        policy: &PolicyState,
+        chains: &[CurrentChain],
+        id: ChainId,
+        stream_epoch: u64,
+    ) -> Option<Proposal> {
+        let workload = &self.preconditions.workloads[0];
+        let chain = self.state.chains.get_row(&id).filter(|chain| is_chain_for(chain, workload))?;
+        let chain_ids = Vec::from_iter(self.preconditions.chains.keys().copied());
+        let is_successor =
+            |other| self.state.statuses.get_row(other).is_some_and(|status| status.predecessor == Some(id));
+        let index = chain_ids.iter().position(|other| chain_ids.len() == 1 || is_successor(other))?;
+
+        let (mut chains, mut standbys) = (chains.to_vec(), self.list_stream_standbys(chain, stream_epoch));
+        standbys.retain(|standby| standby.slot_count <= chains[index].chain.slot_count);
+        chains[index].standbys = standbys;
+        // A node that awaits these streams anyway may keep serving them.
+        let mut pool = self.build_pool(workload);
+        for stage in chain.stages.iter().filter(|stage| self.is_draining_stage(&stage.node)) {
+            if !self.members[&stage.node].facts.is_exiting {
+                pool.nodes.entry(stage.node).and_modify(|node| node.availability = Availability::Available);
+            }
+        }
+        let reason = format!("the draining chain {id} has lost a stage, and its answers need a standby");
+        let change =
+            plan_takeover(policy, self.clock_ms, Inputs { workload, pool: &pool, chains: &chains }, index, reason)?;
+        Some(Proposal {
+            preconditions: self.preconditions.clone(),
+            workload: workload.clone(),
+            decision: Decision { changes: vec![change], ..Decision::default() },
+            chain_ids,
+            conflicting_chains: Vec::new(),
+            problem: String::new(),
+            shortfall_bytes: 0,
+        })
+    }
+}
