@@ -5,6 +5,7 @@
 mod admission;
 pub mod batch_sizing;
 mod chunking;
+mod draft_balance;
 mod draft_link;
 mod draft_wait;
 mod drafting;
@@ -41,6 +42,7 @@ use crate::{
     stage::statistics::{DecodeStep, TokenOutcome},
 };
 use chunking::ChunkCost;
+use draft_balance::DraftBalance;
 use draft_link::DraftLink;
 use drafting::{Calibration, DrafterFactory, NgramDrafter, RemoteDrafter};
 use layerpool_page_store::{PageFormat, PageKey};
@@ -218,6 +220,7 @@ pub struct Scheduler {
     calibration: Calibration,
     tile_ends: tiles::TileEnds,
     draft_link: Option<DraftLink>,
+    draft_balance: DraftBalance,
     outputs: VecDeque<Output>,
 }
 
@@ -242,6 +245,7 @@ impl Scheduler {
             calibration: Calibration::default(),
             tile_ends: VecDeque::new(),
             draft_link: None,
+            draft_balance: DraftBalance::default(),
             outputs: VecDeque::new(),
         };
         if config.is_speculation_enabled {

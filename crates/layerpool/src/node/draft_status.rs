@@ -74,14 +74,14 @@ fn describe_problem(
     names: &DisplayNames,
 ) -> Option<String> {
     let live_members = members.iter().filter(|(_, member)| member.state != MemberState::Dead);
+    let has_source = |key| live_members.clone().any(|(_, member)| member.facts.can_send_shard(draft.hash, key));
+    if !list_weight_shards(&draft.profile).all(has_source) {
+        return Some("no running machine has its weights: run `layerpool model set --draft SOURCE`".into());
+    }
     for (id, member) in live_members.clone() {
         if let Some(DrafterOutcome::Failed(reason)) = member.facts.find_drafter_outcome(draft.hash) {
             return Some(format!("{} cannot run it: {reason}", names.get_name(id)));
         }
-    }
-    let has_source = |key| live_members.clone().any(|(_, member)| member.facts.can_send_shard(draft.hash, key));
-    if !list_weight_shards(&draft.profile).all(has_source) {
-        return Some("no running machine has its weights: run `layerpool model set --draft SOURCE`".into());
     }
     let page_count = count_min_drafter_pages(view.chains.first()?.chain.context_tokens);
     let memory_bytes = get_required_budget_bytes(compute_drafter_memory(&draft.profile, page_count).get_total_bytes());

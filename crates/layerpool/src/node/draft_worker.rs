@@ -13,11 +13,18 @@ use layerpool_pipeline::StageResources;
 use layerpool_planner::{compute_drafter_memory, get_usable_bytes};
 use layerpool_store::Priority;
 use layerpool_types::{ChainPhase, ContentHash, DraftModel, DrafterOutcome, ModelProfile, NodeId, ShardKey, ShardSet};
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 /// A failure keeps the draft model off this node for this long.
 const FAILURE_PERIOD: Duration = Duration::from_secs(120);
-const LINK_TIMEOUT_SECONDS: u32 = 20;
+const STALL_TIMEOUT_SECONDS: u32 = 20;
 
 /// The draft model that `node` should have, and its page count.
 pub fn find_assignment(view: &ControlView, node: NodeId) -> Option<(DraftModel, u32)> {
@@ -55,11 +62,26 @@ impl Worker {
     }
 
     async fn run_assignment(self: &Arc<Self>, draft: &DraftModel, page_count: u32) -> anyhow::Result<Infallible> {
-        let header = Arc::new(self.shards.fetch_metadata(draft.hash).await?.header.clone());
-        layerpool_platform::release_free_heap();
-        let (profile, keys) = (build_profile(&header)?, list_draft_shards(&draft.profile));
-        let priority = if page_count == 0 { Priority::Background } else { Priority::Foreground };
-        self.shards.exchange.fetch_shards(draft.hash, &keys, priority, |_, _| {}).await?;
+        let (fetched_bytes, mut previous_bytes) = (AtomicU64::new(0), 0);
+        let fetch_model = async {
+            let header = Arc::new(self.shards.fetch_metadata(draft.hash).await?.header.clone());
+            layerpool_platform::release_free_heap();
+            let (profile, keys) = (build_profile(&header)?, list_draft_shards(&draft.profile));
+            let priority = if page_count == 0 { Priority::Background } else { Priority::Foreground };
+            let record_progress = |byte_count, _| fetched_bytes.store(byte_count, Ordering::Relaxed);
+            self.shards.exchange.fetch_shards(draft.hash, &keys, priority, record_progress).await?;
+            anyhow::Ok((header, profile, keys))
+        };
+        let has_progress = || {
+            let byte_count = fetched_bytes.load(Ordering::Relaxed);
+            std::mem::replace(&mut previous_bytes, byte_count) != byte_count
+        };
+        let (header, profile, keys) = tokio::select! {
+            result = fetch_model => result?,
+            () = self.wait_for_stall(has_progress) => {
+                anyhow::bail!("its download has stalled for {STALL_TIMEOUT_SECONDS} s: run `layerpool doctor`")
+            }
+        };
         if page_count == 0 {
             return std::future::pending().await;
         }
@@ -101,13 +123,17 @@ impl Worker {
         });
         let drafter = self.host.drafts.start_drafter((model, profile), page_count, resources.await?);
         let _outcome = self.publish_outcome(model, DrafterOutcome::Loaded);
-        let mut unlinked_seconds = 0;
-        while unlinked_seconds < LINK_TIMEOUT_SECONDS {
+        self.wait_for_stall(|| drafter.has_link()).await;
+        anyhow::bail!("no chain has reached it for {STALL_TIMEOUT_SECONDS} s: run `layerpool doctor`")
+    }
+
+    /// Returns once `has_progress` has been false for `STALL_TIMEOUT_SECONDS` in which a chain expected drafts.
+    async fn wait_for_stall(&self, mut has_progress: impl FnMut() -> bool) {
+        let mut stalled_seconds = 0;
+        while stalled_seconds < STALL_TIMEOUT_SECONDS {
             self.context.transport.get_clock().sleep_until_tick(Duration::from_secs(1)).await;
-            unlinked_seconds =
-                if self.expects_drafter_link() && !drafter.has_link() { unlinked_seconds + 1 } else { 0 };
+            stalled_seconds = if !has_progress() && self.expects_drafter_link() { stalled_seconds + 1 } else { 0 };
         }
-        anyhow::bail!("no chain has reached it for {LINK_TIMEOUT_SECONDS} s: run `layerpool doctor`")
     }
 
     /// Whether this node drafts for a serving chain, and a leader could assign that to another.

@@ -12,7 +12,12 @@ impl Scheduler {
     /// The connection to the draft model has ended, or a new one has begun.
     pub fn handle_drafter_link(&mut self, is_connected: bool, now: Instant) {
         self.draft_link = (is_connected && self.config.is_speculation_enabled).then(DraftLink::new);
+        self.draft_balance = Default::default();
         self.advance_sessions(now);
+    }
+
+    pub(super) fn has_draft_model(&self) -> bool {
+        self.draft_link.is_some() && self.draft_balance.is_active()
     }
 
     /// An empty `run` says that the drafter has no room for the stream, which then does not wait for drafts.
@@ -29,7 +34,8 @@ impl Scheduler {
     pub(super) fn update_draft_link(&mut self) {
         let Some(mut closed_streams) = self.draft_link.take() else { return };
         let ((_, costs), mut link) = (self.select_batch_policy(), DraftLink::new());
-        for session in self.slots.iter().flatten().filter(|session| session.exit_reason.is_none()) {
+        let is_active = self.draft_balance.is_active();
+        for session in self.slots.iter().flatten().filter(|session| is_active && session.exit_reason.is_none()) {
             let (id, tokens) = (session.stream.id, &session.request.prompt);
             let max_count = self.config.session_chunk_count + MAX_DRAFT_ROWS as usize;
             let demand = session.stream.drafts.build_demand(DrafterKind::DraftModel, costs, max_count);

@@ -18,6 +18,8 @@ const MAX_EARNED_CREDIT: f32 = 8.0;
 pub(super) struct DraftWait {
     /// The time that the session may still spend waiting.
     credit: Duration,
+    /// Since the latest `take_waited_time`.
+    waited_time: Duration,
     /// The start and the deadline of the wait for the next draft.
     interval: Option<(Instant, Instant)>,
 }
@@ -35,8 +37,14 @@ impl DraftWait {
     /// A draft has arrived, or a work is issued.
     pub fn end_wait(&mut self, now: Instant) {
         if let Some((start_time, deadline)) = self.interval.take() {
-            self.credit = self.credit.saturating_sub(now.min(deadline) - start_time);
+            let duration = now.min(deadline) - start_time;
+            self.credit = self.credit.saturating_sub(duration);
+            self.waited_time += duration;
         }
+    }
+
+    pub fn take_waited_time(&mut self) -> Duration {
+        std::mem::take(&mut self.waited_time)
     }
 
     /// Starts a wait of at most `max_duration`, unless one has started. Returns whether it continues.

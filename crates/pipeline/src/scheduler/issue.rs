@@ -58,7 +58,7 @@ impl Scheduler {
 
     /// Returns whether the work of `plan` waits for a further row.
     fn wait_for_draft(&mut self, slot: usize, plan: &WorkPlan, now: Instant) -> bool {
-        let Some(session) = self.slots[slot].as_ref().filter(|_| self.draft_link.is_some()) else { return false };
+        let Some(session) = self.slots[slot].as_ref().filter(|_| self.has_draft_model()) else { return false };
         let later_drafts = &plan.drafts[usize::from(plan.known_row_count == 0)..];
         let can_grow = matches!(plan.kind, WorkKind::Decode { .. })
             && later_drafts.len() < MAX_DRAFT_ROWS as usize
@@ -249,7 +249,7 @@ impl Scheduler {
         let policy = self.ring_times.select_policy(self.config.decode_cost, count, position_sum as f32 / count as f32);
         let costs = self.ring_times.estimate_draft_costs(policy, count);
         // These drafters have rows for every step, which would lengthen every gap of the other sessions.
-        let delays_others = count > 1 && (self.draft_link.is_some() || self.config.has_prediction_layer);
+        let delays_others = count > 1 && (self.has_draft_model() || self.config.has_prediction_layer);
         (policy, DraftCosts { blocking_share: if delays_others { 1.0 } else { costs.blocking_share }, ..costs })
     }
 }

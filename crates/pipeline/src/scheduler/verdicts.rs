@@ -55,6 +55,12 @@ impl Scheduler {
             session.draft_wait.record_prompt(now - session.running_since);
         }
         for token in tokens {
+            if work.is_decode && self.draft_link.is_some() {
+                let matches = session.stream.drafts.compare_predictions(&session.request.prompt, token.id);
+                let waited_trips =
+                    session.draft_wait.take_waited_time().as_secs_f32() / self.ring_times.round_trip.max(f32::EPSILON);
+                self.draft_balance.record_token(matches.draft_model == Some(true), waited_trips);
+            }
             if session.accepts_tokens() {
                 session.deliver_token(token, self.config.epoch, &mut self.calibration, &mut self.outputs);
             }
