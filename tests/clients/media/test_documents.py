@@ -26,21 +26,25 @@ def node(tmp_path_factory):
 
 @pytest.fixture(scope="module")
 def pdf(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("pdf")
-    (directory / "a.html").write_text(HTML)
+    return print_pdf(tmp_path_factory.mktemp("pdf"), HTML)
+
+
+def print_pdf(directory, html):
+    (directory / "a.html").write_text(html)
     options = ["--headless", "--no-sandbox", "--disable-background-networking", f"--user-data-dir={directory}"]
     command = ["chromium", *options, "--no-pdf-header-footer", "--print-to-pdf=a.pdf", (directory / "a.html").as_uri()]
     subprocess.run(command, cwd=directory, check=True, capture_output=True, timeout=60)
     return (directory / "a.pdf").read_bytes()
 
 
-def build_pdf(content):
+def build_pdf(content, annotations=b""):
     """It lacks a cross-reference table, as damaged files do."""
     stream = zlib.compress(content, 1)
     objects = [
         b"<</Type/Catalog/Pages 2 0 R>>",
         b"<</Type/Pages/Kids[3 0 R]/Count 1>>",
-        b"<</Type/Page/Parent 2 0 R/MediaBox[0 0 600 800]/Contents 4 0 R/Resources<</Font<</F 5 0 R>>>>>>",
+        b"<</Type/Page/Parent 2 0 R/MediaBox[0 0 600 800]/Contents 4 0 R/Resources<</Font<</F 5 0 R>>>>"
+        b"/Annots[%s]>>" % annotations,
         b"<</Filter/FlateDecode/Length %d>>stream\n%s\nendstream" % (len(stream), stream),
         b"<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>",
     ]
@@ -74,6 +78,11 @@ def generate_expected_answer(node, text):
     return generate_chat_answer(node, {"type": "text", "text": f'<file name="quote">\n{text}\n</file>'})
 
 
+def extract_text(node, file):
+    items = [{"role": "user", "content": [{"type": "input_file"} | build_file_part(file)["file"]]}]
+    return node.openai.post(f"{node.url}/chat/document", body={"input": items}, cast_to=object)["text"]
+
+
 def test_pdf_becomes_its_text_in_all_protocols(node, pdf):
     expected = generate_expected_answer(node, PDF_TEXT)
     content = [{"type": "input_file"} | build_file_part(pdf)["file"], {"type": "input_text", "text": QUESTION}]
@@ -95,6 +104,67 @@ def test_positions_separate_words_and_stroked_text_appears_once(node):
 def test_exponents_and_overprinting_leave_numbers_intact(node):
     file = build_pdf(b"BT /F 12 Tf 72 700 Td (100) Tj 4 Ts (3) Tj 0 Ts 0 -14 Td (125) Tj 0.3 0 Td (125) Tj ET")
     assert generate_chat_answer(node, build_file_part(file)) == generate_expected_answer(node, "[Page 1]\n100^3\n125")
+
+
+@pytest.mark.parametrize(
+    ("direction", "lines"),
+    [
+        ("rtl", ["המחיר הוא 1,200 שקלים (כולל הובלה).", "שולחן Oak Desk חדש", "שָׁלוֹם עוֹלָם"]),
+        ("rtl", ["السلام عليكم، السعر 1,200 دينار (مع التوصيل).", "موعد التسليم 2027-01-15", "خصم 25% على الطاولات"]),
+        ("ltr", ["The sign says שלום עולם in Hebrew."]),
+    ],
+)
+def test_right_to_left_text_has_its_logical_order(node, tmp_path, direction, lines):
+    file = print_pdf(tmp_path, f"<meta charset=utf-8><p dir={direction}>{'<br>'.join(lines)}")
+    assert extract_text(node, file).splitlines() == ["[Page 1]", *lines]
+
+
+def test_code_keeps_its_indentation_and_a_table_its_empty_cells(node, tmp_path):
+    code = "def f(x):\n    if x:\n        return  1\n    return 2"
+    table = "<table style='break-before: page'><tr><td><td>Oak<td>Ash<tr><td>Low chair<td><td>40<tr><td>Lamp<td>7<td>"
+    file = print_pdf(tmp_path, f"<pre>{code}</pre>{table}")
+    assert extract_text(node, file) == f"[Page 1]\n{code}\n\n[Page 2]\n\tOak\tAsh\nLow chair\t\t40\nLamp\t7"
+
+
+def test_form_fields_and_comments_are_beside_their_labels(node):
+    content = b"BT /F 12 Tf 20 TL 72 700 Td (Client) Tj (Rush) ' (Wood) ' (Size) ' (Notes) ' (Total 90) ' ET"
+    radio_button = b"/Subtype/Widget/Parent<</FT/Btn/Ff 32768/T(size)/V/L>>"
+    annotations = [
+        (200, 680, b"/Subtype/Widget/FT/Btn/T(rush)/V/Yes/AS/Yes"),
+        (200, 700, b"/Subtype/Widget/FT/Tx/T(f1)/TU(Name)/V<FEFF005A006F00EB>"),
+        (200, 660, b"/Subtype/Widget/FT/Ch/T(wood)/Opt[[(1)(Ash)][(2)(Oak)]]/V(2)"),
+        (200, 640, radio_button + b"/TU(Small)/AS/Off"),
+        (250, 640, radio_button + b"/TU(Large)/AS/L"),
+        (200, 620, b"/Subtype/Widget/FT/Tx/T(notes)"),
+        (300, 620, b"/Subtype/Widget/FT/Tx/T(hidden)/V(secret)/F 2"),
+        (200, 600, rb"/Subtype/Text/Contents(In \240?)"),
+    ]
+    array = b"".join(b"<</Rect[%d %d %d %d]%s>>" % (x, y - 3, x + 49, y + 12, rest) for x, y, rest in annotations)
+    assert extract_text(node, build_pdf(content, array)).splitlines()[1:] == [
+        "Client\t[Name: Zoë]",
+        "Rush\t[rush: checked]",
+        "Wood\t[wood: Oak]",
+        "Size\t[Small: not checked] [Large: checked]",
+        "Notes\t[notes: ]",
+        "Total 90\t[Comment: In €?]",
+    ]
+
+
+def test_damaged_page_is_refused_although_a_part_is_readable(node):
+    content = b"BT /F 12 Tf (Oak) Tj ET " * 20
+    file, stream = build_pdf(content), zlib.compress(content, 1)
+    cases = [
+        ("page 1 has a stream that cannot be decompressed", file.replace(stream, stream[:-4] + b"1234")),
+        ("page 1 has a stream that cannot be decompressed", file.replace(stream, stream[:-7])),
+        ("page 1 refers to an object that is missing", file.replace(b"Contents 4 0 R", b"Contents[4 0 R 9 0 R]")),
+        ("page 1 refers to an object that is missing", build_pdf(content + b"/Form Do")),
+        ("page 1 has invalid drawing instructions", build_pdf(content + b"BT (desk Tj ET")),
+        ("page 1 has a font that cannot be read", build_pdf(content + b"BT /G 12 Tf <8081> Tj ET")),
+        ("only 1 of its 2 pages are readable", file.replace(b"[3 0 R]/Count 1", b"[3 0 R 9 0 R]/Count 2")),
+    ]
+    for reason, damaged_file in cases:
+        with pytest.raises(openai.BadRequestError, match=f"the PDF is damaged: {reason}"):
+            generate_chat_answer(node, build_file_part(damaged_file + b"\n%%EOF"))
 
 
 def test_plain_text_is_equal_however_it_is_saved_or_sent(node):
