@@ -22,7 +22,7 @@ mod unix {
         /// A shell undoes the mode when it suspends the process. Returns whether the mode was undone.
         pub fn apply_mode(&self) -> io::Result<bool> {
             // A background job would be stopped for changing the mode.
-            if tcgetpgrp(stdin()).is_ok_and(|group| group != rustix::process::getpgrp()) {
+            if is_background_job() {
                 return Ok(false);
             }
             let was_canonical = tcgetattr(stdin())?.local_modes.contains(LocalModes::ICANON);
@@ -35,6 +35,20 @@ mod unix {
         pub fn has_input(&self) -> bool {
             rustix::io::ioctl_fionread(stdin()).is_ok_and(|byte_count| byte_count > 0)
         }
+
+        /// The input that the terminal has, without blocking. That of a background job is the shell's.
+        pub fn read_input(&self) -> io::Result<Vec<u8>> {
+            if is_background_job() || !self.has_input() {
+                return Ok(Vec::new());
+            }
+            let mut buffer = [0; 4096];
+            let byte_count = rustix::io::retry_on_intr(|| rustix::io::read(stdin(), &mut buffer))?;
+            Ok(buffer[..byte_count].to_vec())
+        }
+    }
+
+    fn is_background_job() -> bool {
+        tcgetpgrp(stdin()).is_ok_and(|group| group != rustix::process::getpgrp())
     }
 
     impl Drop for TypeAheadMode {
@@ -56,5 +70,9 @@ impl TypeAheadMode {
 
     pub fn has_input(&self) -> bool {
         false
+    }
+
+    pub fn read_input(&self) -> std::io::Result<Vec<u8>> {
+        Ok(Vec::new())
     }
 }

@@ -1,5 +1,7 @@
 //! `layerpool chat`: a conversation in the terminal.
 
+mod type_ahead;
+
 use super::client::{ApiClient, ChatEvent, ClientOptions, ReplyError};
 use super::terminal::{check_output, sanitize_line, sanitize_text, write_notice, write_output};
 use anyhow::anyhow;
@@ -11,16 +13,16 @@ use rustyline::error::ReadlineError;
 use rustyline::{Behavior, Config, DefaultEditor};
 use serde_json::{Value, json};
 use std::io::{ErrorKind, IsTerminal, Write};
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use type_ahead::{ESCAPE_TIMEOUT, TypeAhead, TypedLine};
 
 const HELP_TEXT: &str = "/retry asks again, /trim drops the older half of the conversation, /new starts another, \
                          /quit exits. Ctrl-C stops an answer.";
 
+const PROMPT: &str = "> ";
 /// A terminal then marks pasted text, which the editor takes as one line, with its tabs and line ends.
 const ENABLE_BRACKETED_PASTE: &str = "\x1b[?2004h";
-const MODE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
-/// A key that follows Escape within this time is part of an escape sequence. By default rustyline has no timeout.
-const ESCAPE_TIMEOUT_MILLISECONDS: u16 = 100;
+const INPUT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The values of `TERM` for which rustyline reads plain lines.
 const PLAIN_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
 
@@ -72,7 +74,8 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
     let is_plain_terminal = std::env::var("TERM").is_ok_and(|name| PLAIN_TERMINALS.contains(&name.as_str()));
     let (has_editor, is_redirected) = (is_interactive && !is_plain_terminal, !std::io::stdout().is_terminal());
     let behavior = if has_editor && is_redirected { Behavior::PreferTerm } else { Behavior::Stdio };
-    let config = Config::builder().behavior(behavior).keyseq_timeout(Some(ESCAPE_TIMEOUT_MILLISECONDS)).build();
+    // By default rustyline has no timeout for Escape.
+    let config = Config::builder().behavior(behavior).keyseq_timeout(Some(ESCAPE_TIMEOUT.as_millis() as u16)).build();
     let mut editor = DefaultEditor::with_config(config)?;
     if has_editor {
         // The editor receives Ctrl-C as a key. The first poll installs the only handler of the signal.
@@ -80,11 +83,15 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
         interrupts.next().now_or_never();
     }
     // The editor returns to this mode after each line.
-    let type_ahead = has_editor.then(TypeAheadMode::enable_mode).transpose()?;
+    let mode = has_editor.then(TypeAheadMode::enable_mode).transpose()?;
+    let has_unread_input = || mode.as_ref().is_some_and(TypeAheadMode::has_input);
+    let mut type_ahead = TypeAhead::default();
     loop {
         let result;
-        let has_typed_ahead = type_ahead.as_ref().is_some_and(TypeAheadMode::has_input);
-        (editor, result) = read_line(editor, has_editor, &mut interrupts).await?;
+        let has_typed_ahead = has_unread_input();
+        (editor, result) = read_line(editor, has_editor, type_ahead.take_line(), &mut interrupts).await?;
+        // The editor has buffered the start of a paste without markers, so it must also read the rest.
+        let is_editor_behind = has_unread_input();
         let line = match result {
             // A terminal whose buffer is full delays a Ctrl-C that was meant for the answer.
             Err(ReadlineError::Interrupted) if has_typed_ahead => continue,
@@ -117,13 +124,20 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
         }
         let _resize_guard = ResizeSignalGuard::ignore_signal();
         if has_editor {
-            enable_bracketed_paste();
+            write_to_terminal(ENABLE_BRACKETED_PASTE);
         }
         let mut answer = String::new();
         let result = tokio::select! {
             result = stream_answer(&client, &options, &messages, &mut answer, &mut interrupts) => result,
-            error = keep_type_ahead_mode(type_ahead.as_ref()) => return Err(error.into()),
+            Err(error) = poll_terminal(mode.as_ref(), (!is_editor_behind).then_some(&mut type_ahead), |_| true) => {
+                return Err(error.into());
+            }
         };
+        if result.as_ref().is_err_and(anyhow::Error::is::<Interruption>) {
+            // The terminal has discarded its part of the input.
+            type_ahead = TypeAhead::default();
+        }
+        poll_terminal(mode.as_ref(), Some(&mut type_ahead), TypeAhead::is_incomplete).await?;
         // The history keeps what the screen shows.
         match &result {
             Err(error) if answer.is_empty() => {
@@ -144,10 +158,18 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
 async fn read_line(
     mut editor: DefaultEditor,
     has_editor: bool,
+    typed_line: TypedLine,
     interrupts: &mut Interrupts,
 ) -> anyhow::Result<(DefaultEditor, rustyline::Result<String>)> {
+    let Ok(typed_text) = String::from_utf8(typed_line.bytes) else {
+        return Ok((editor, Err(ErrorKind::InvalidData.into())));
+    };
+    if !typed_line.needs_editor {
+        write_to_terminal(&format!("{PROMPT}{}\n", sanitize_text(&typed_text)));
+        return Ok((editor, Ok(typed_text)));
+    }
     let read_input = move || {
-        let result = editor.readline("> ");
+        let result = editor.readline_with_initial(PROMPT, (&typed_text, ""));
         (editor, result)
     };
     if has_editor {
@@ -165,27 +187,34 @@ async fn read_line(
     }
 }
 
-/// Applies `mode` again after a suspension. Returns only if the terminal is gone.
-async fn keep_type_ahead_mode(mode: Option<&TypeAheadMode>) -> std::io::Error {
-    loop {
-        match mode.map(TypeAheadMode::apply_mode) {
-            Some(Err(error)) => return error,
+/// While `should_continue`, passes the input to `type_ahead`, and applies `mode` again after a suspension.
+/// Fails if the terminal is gone.
+async fn poll_terminal(
+    mode: Option<&TypeAheadMode>,
+    mut type_ahead: Option<&mut TypeAhead>,
+    should_continue: fn(&TypeAhead) -> bool,
+) -> std::io::Result<()> {
+    while let Some(mode) = mode.filter(|_| type_ahead.as_deref().is_none_or(should_continue)) {
+        if mode.apply_mode()? {
             // The shell has also turned bracketed paste off.
-            Some(Ok(true)) => enable_bracketed_paste(),
-            _ => {}
+            write_to_terminal(ENABLE_BRACKETED_PASTE);
         }
-        tokio::time::sleep(MODE_CHECK_INTERVAL).await;
+        if let Some(type_ahead) = &mut type_ahead {
+            type_ahead.handle_input(&mode.read_input()?, Instant::now());
+        }
+        tokio::time::sleep(INPUT_POLL_INTERVAL).await;
     }
+    Ok(())
 }
 
-/// Writes to the terminal that the editor uses, so that no file gets the sequence.
-fn enable_bracketed_paste() {
+/// Writes to the terminal that the editor uses, so that no file gets `text`.
+fn write_to_terminal(text: &str) {
     if cfg!(unix) && std::io::stdout().is_terminal() {
-        write_output(ENABLE_BRACKETED_PASTE);
+        write_output(text);
     } else if cfg!(unix)
         && let Ok(mut terminal) = std::fs::File::options().write(true).open("/dev/tty")
     {
-        let _ = terminal.write_all(ENABLE_BRACKETED_PASTE.as_bytes());
+        let _ = terminal.write_all(text.as_bytes());
     }
 }
 

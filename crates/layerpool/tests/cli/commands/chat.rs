@@ -331,7 +331,6 @@ fn escape_key_does_not_consume_the_next_key() {
 }
 
 #[test]
-#[should_panic(expected = "known bug escape-consumes-next-key")]
 fn escape_key_during_an_answer_does_not_consume_the_next_key() {
     let mut chat = Chat::start_process(true);
     chat.enter_line("Q1");
@@ -342,7 +341,7 @@ fn escape_key_during_an_answer_does_not_consume_the_next_key() {
     chat.wait_for_output("Q2");
     finish_answer(connection);
     let (messages, _) = chat.requests.recv_timeout(TIMEOUT).unwrap();
-    assert_eq!(messages, ["Q1", "A1", "Q2"], "known bug escape-consumes-next-key");
+    assert_eq!(messages, ["Q1", "A1", "Q2"]);
 }
 
 /// The pauses keep the kernel from merging the signals.
@@ -386,26 +385,47 @@ fn cursor_key_during_an_answer_is_echoed_as_text() {
 }
 
 #[test]
-fn interrupt_that_a_long_paste_has_delayed_does_not_end_the_conversation() {
-    let mut chat = Chat::start_process(true);
+fn interrupt_after_a_long_paste_stops_the_answer_and_discards_the_paste() {
+    let mut chat = Chat::start_with_script(true, Some(r#"exec "$@""#));
     chat.enter_line("Q1");
     let connection = chat.start_answer(&["Q1"], "A1");
     chat.input.write_all(format!("\x1b[200~{}\x1b[201~\x03", "a".repeat(5000)).as_bytes()).unwrap();
-    chat.wait_for_output("aaaa");
-    finish_answer(connection);
-    chat.wait_for_output(PROMPT_START);
+    expect_close(connection);
     chat.enter_line("Q2");
     chat.start_answer(&["Q1", "A1", "Q2"], "A2");
 }
 
+#[test]
+fn line_that_starts_during_an_answer_is_completed_at_the_prompt() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1");
+    let connection = chat.start_answer(&["Q1"], "A1");
+    chat.input.write_all("x\x15Q東\x7f".as_bytes()).unwrap();
+    std::thread::sleep(Duration::from_millis(500));
+    finish_answer(connection);
+    chat.enter_line("2");
+    chat.start_answer(&["Q1", "A1", "Q2"], "A2");
+}
+
+#[test]
+fn lines_of_a_long_paste_without_markers_keep_their_order() {
+    let mut chat = Chat::start_process(true);
+    let (lines, mut messages) = (["a", "b", "c", "d"].map(|letter| letter.repeat(700)), Vec::new());
+    chat.enter_line(&lines.join("\n"));
+    for line in &lines {
+        messages.push(line.as_str());
+        finish_answer(chat.start_answer(&messages, "A1"));
+        messages.push("A1");
+    }
+}
+
 /// The terminal delivers Ctrl-C only once the input before it fits its buffer.
 #[test]
-#[should_panic(expected = "known bug chat-cuts-pasted-line")]
 fn long_paste_is_read_during_the_answer() {
     let mut chat = Chat::start_process(true);
     chat.enter_line("Q1");
     let _connection = chat.start_answer(&["Q1"], "A1");
     chat.input.write_all(format!("\x1b[200~{}$\x1b[201~", "a".repeat(5000)).as_bytes()).unwrap();
     let mut echo = std::iter::from_fn(|| chat.output_bytes.recv_timeout(Duration::from_secs(2)).ok());
-    assert!(echo.any(|byte| byte == b'$'), "known bug chat-cuts-pasted-line");
+    assert!(echo.any(|byte| byte == b'$'), "the end of the paste was not echoed");
 }

@@ -1,0 +1,89 @@
+//! Decodes the keys that are typed during an answer, when the line editor does not read.
+//!
+//! They cannot wait in the terminal. Its buffer holds 4 kB, after which it also withholds Ctrl-C, and only the time
+//! between two keys distinguishes Escape from the start of an escape sequence.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+/// A key that follows Escape within this time is part of an escape sequence.
+pub const ESCAPE_TIMEOUT: Duration = Duration::from_millis(100);
+/// After this time without input, a paste is assumed to have lost its end marker.
+const PASTE_TIMEOUT: Duration = Duration::from_secs(2);
+const ESCAPE: u8 = 0x1b;
+const PASTE_START: &[u8] = b"\x1b[200~";
+const PASTE_END: &[u8] = b"\x1b[201~";
+const CONTROL_D: u8 = 0x04;
+const CONTROL_H: u8 = 0x08;
+const CONTROL_U: u8 = 0x15;
+const DELETE: u8 = 0x7f;
+
+#[derive(Default)]
+pub struct TypedLine {
+    pub bytes: Vec<u8>,
+    /// It lacks Enter, or had a key that only the editor understands, so the prompt offers it for editing.
+    pub needs_editor: bool,
+}
+
+#[derive(Default)]
+pub struct TypeAhead {
+    complete_lines: VecDeque<TypedLine>,
+    line: TypedLine,
+    /// An incomplete escape sequence.
+    sequence: Vec<u8>,
+    is_pasting: bool,
+    last_input_time: Option<Instant>,
+}
+
+impl TypeAhead {
+    /// `bytes` is all input since the previous call, and may be empty.
+    pub fn handle_input(&mut self, bytes: &[u8], now: Instant) {
+        bytes.iter().for_each(|&byte| self.handle_byte(byte));
+        let last_input_time = self.last_input_time.filter(|_| bytes.is_empty()).unwrap_or(now);
+        let timeout = if self.is_pasting { PASTE_TIMEOUT } else { ESCAPE_TIMEOUT };
+        if now - last_input_time >= timeout {
+            (self.sequence, self.is_pasting) = (Vec::new(), false);
+        }
+        self.last_input_time = Some(last_input_time);
+    }
+
+    /// Whether the input ends within a paste or an escape sequence, whose rest the editor would misread.
+    pub fn is_incomplete(&self) -> bool {
+        self.is_pasting || !self.sequence.is_empty()
+    }
+
+    pub fn take_line(&mut self) -> TypedLine {
+        let take_rest = || TypedLine { needs_editor: true, ..std::mem::take(&mut self.line) };
+        self.complete_lines.pop_front().unwrap_or_else(take_rest)
+    }
+
+    fn handle_byte(&mut self, byte: u8) {
+        let bytes = &mut self.line.bytes;
+        match byte {
+            ESCAPE => self.sequence = vec![ESCAPE],
+            _ if !self.sequence.is_empty() => self.extend_sequence(byte),
+            _ if self.is_pasting => bytes.push(byte),
+            // The terminal has converted carriage returns.
+            b'\n' => self.complete_lines.push_back(std::mem::take(&mut self.line)),
+            CONTROL_D if bytes.is_empty() => b"/quit\n".iter().for_each(|&byte| self.handle_byte(byte)),
+            CONTROL_H | DELETE => {
+                let is_character_start = |byte: &u8| byte & 0xc0 != 0x80;
+                bytes.truncate(bytes.iter().rposition(is_character_start).unwrap_or(0));
+            }
+            CONTROL_U => self.line = TypedLine::default(),
+            b'\t' | b' '.. => bytes.push(byte),
+            _ => self.line.needs_editor = true,
+        }
+    }
+
+    fn extend_sequence(&mut self, byte: u8) {
+        self.sequence.push(byte);
+        match &self.sequence[..] {
+            [ESCAPE, b'[' | b'O'] | [ESCAPE, b'[', .., b' '..=b'?'] => return,
+            PASTE_START => self.is_pasting = true,
+            PASTE_END => self.is_pasting = false,
+            _ => self.line.needs_editor |= !self.is_pasting,
+        }
+        self.sequence.clear();
+    }
+}
