@@ -37,6 +37,8 @@ pub struct NodeFacts {
     pub equivalent_models: Vec<Vec<ContentHash>>,
     /// The port on which this node serves the cluster's share link.
     pub gateway_port: Option<u16>,
+    /// The other gateways to whose `gateway_port` this gateway cannot connect.
+    pub unreachable_gateways: Vec<crate::NodeId>,
     /// The uncommitted revocations that this node spreads. One live member spreads each.
     pub revoked_keys: Vec<KeyId>,
     pub storage: StorageFacts,

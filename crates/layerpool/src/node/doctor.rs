@@ -165,6 +165,12 @@ pub fn list_network_warnings(context: &NodeContext, members: &MemberMap, names: 
             "inbound connections to {names} are blocked, and outbound ones work; check the firewall there"
         ));
     }
+    warnings.extend(super::access::list_blocked_gateways(members).into_iter().map(|(node, port)| {
+        format!(
+            "the share link's TCP port {port} is unreachable on {}; check the firewall there",
+            names.get_name(&node)
+        )
+    }));
     warnings.extend(describe_failed_paths(context.get_view().failed_paths.clone(), names));
     if context.transport.list_interfaces().is_empty() {
         let listen = context.transport.get_local_address();

@@ -7,6 +7,8 @@ mod gossip;
 mod policy;
 mod reachability;
 
+pub use policy::list_blocked_gateways;
+
 use super::context::NodeContext;
 use layerpool_api::AccessPolicy;
 use parking_lot::Mutex;
@@ -46,7 +48,7 @@ impl AccessManager {
         manager.refresh_policy();
         tokio::spawn(manager.clone().publish_policies());
         if has_name {
-            tokio::spawn(manager.clone().check_first_stages());
+            tokio::spawn(manager.clone().check_paths());
         }
         manager
     }

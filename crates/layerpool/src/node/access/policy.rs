@@ -76,10 +76,11 @@ impl PolicyInputs<'_> {
     /// The order in which this node answers for the host name; `None` unless its gateway is open.
     pub fn compute_name_rank(&self) -> Option<u32> {
         let (_, gateways) = self.gateway_port.and_then(|_| self.select_gateways())?;
-        // A gateway that has lost its cluster or its chains, or may be about to exit, answers only if no other does.
+        // A gateway that has lost its cluster, its chains or its clients, or may be about to exit, answers only if no other does.
         let may_exit = (self.members.get(&self.node))
             .is_some_and(|member| matches!(member.facts.availability, Availability::Draining | Availability::Paused));
-        let can_serve = self.view.condition == ClusterCondition::Serving && !self.is_cut_off;
+        let is_blocked = list_blocked_gateways(&self.members).iter().any(|(node, _)| *node == self.node);
+        let can_serve = self.view.condition == ClusterCondition::Serving && !self.is_cut_off && !is_blocked;
         let offset = if can_serve && !may_exit { 0 } else { gateways.len() };
         Some((offset + gateways.iter().position(|node| *node == self.node)?) as u32)
     }
@@ -144,6 +145,17 @@ impl PolicyInputs<'_> {
     }
 }
 
+/// The live gateways to which most of the others cannot connect, with their ports.
+pub fn list_blocked_gateways(members: &MemberMap) -> Vec<(NodeId, u16)> {
+    let live_members = members.iter().filter(|(_, member)| member.state == MemberState::Alive);
+    let gateways = Vec::from_iter(live_members.filter_map(|(node, member)| Some((*node, member.facts.gateway_port?))));
+    let is_blocked = |(node, _): &(NodeId, u16)| {
+        let reporters = gateways.iter().filter(|(other, _)| members[other].facts.unreachable_gateways.contains(node));
+        reporters.count() * 2 >= gateways.len()
+    };
+    gateways.iter().copied().filter(is_blocked).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -198,6 +210,21 @@ mod tests {
         let member = Arc::make_mut(&mut inputs.members).get_mut(&inputs.node).unwrap();
         Arc::make_mut(&mut member.facts).availability = Availability::Draining;
         assert_eq!(inputs.compute_name_rank(), Some(3));
+    }
+
+    #[test]
+    fn gateway_is_blocked_only_if_most_other_gateways_report_it() {
+        let mut inputs = build_inputs();
+        (Arc::make_mut(&mut inputs.view).condition, inputs.gateway_port) = (ClusterCondition::Serving, Some(7182));
+        for (reporters, expected_rank) in [(&[9][..], 0), (&[9, 1], 0), (&[9, 0], 3), (&[], 0)] {
+            for index in 0..10 {
+                let member = Arc::make_mut(&mut inputs.members).get_mut(&NodeId([index; 32])).unwrap();
+                let facts = Arc::make_mut(&mut member.facts);
+                facts.gateway_port = [5, 9, 0].contains(&index).then_some(7182);
+                facts.unreachable_gateways = Vec::from_iter(reporters.contains(&index).then_some(inputs.node));
+            }
+            assert_eq!(inputs.compute_name_rank(), Some(expected_rank), "{reporters:?}");
+        }
     }
 
     #[test]

@@ -100,15 +100,10 @@ async fn gateway_names_the_cause_while_the_only_copy_is_away_and_serves_after_it
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug name-points-to-cut-off-gateway")]
-async fn name_leaves_a_gateway_whose_firewall_drops_the_port() {
-    // An expected failure must also panic when it is skipped.
-    let is_skipped = skip_unless_root("name_leaves_a_gateway_whose_firewall_drops_the_port");
-    assert!(!is_skipped && check_name_after_firewall().await.unwrap(), "known bug name-points-to-cut-off-gateway");
-}
-
-/// Blocks `SHARE_PORT` on the gateway that has the name, and returns whether the name leaves it within 25 s.
-async fn check_name_after_firewall() -> Result<bool> {
+async fn name_leaves_a_gateway_whose_firewall_drops_the_port() -> Result<()> {
+    if skip_unless_root("name_leaves_a_gateway_whose_firewall_drops_the_port") {
+        return Ok(());
+    }
     let mut cluster = prepare_cluster(4, Isolation::Namespaces)?;
     let client = cluster.nodes.pop().unwrap().endpoint;
     let mut cluster = start_nodes(cluster).await?;
@@ -132,11 +127,11 @@ async fn check_name_after_firewall() -> Result<bool> {
             }
             Ok(())
         };
-        if wait_until("the name moves", Duration::from_secs(25), check_name).await.is_err() {
-            return Ok(false);
-        }
+        wait_until("the name moves", Duration::from_secs(25), check_name).await?;
+        let warnings = cluster.nodes[index].endpoint.fetch_status().await?.warnings;
+        ensure!(warnings.iter().any(|warning| warning.contains("port 7182 is unreachable")), "{warnings:?}");
     }
-    Ok(true)
+    Ok(())
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
