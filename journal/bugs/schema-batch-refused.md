@@ -14,6 +14,6 @@ its requests are already charged to the limits on open requests.
 
 **Cost.** Requests behind their caller's expensive schemas wait instead of getting 429. On such a node, requests with different schemas still take over a second each.
 
-**Tests.** `schemas::repeated_schema_starts_no_worker_for_its_check`, and `only_a_whole_response_has_a_timeout_behind_the_earlier_check_of_its_caller` in `crates/api/src/intake/grammar_queue.rs`.
+**Tests.** `schemas::repeated_schema_starts_no_worker_for_its_check`, and `only_a_whole_response_has_a_timeout_behind_the_earlier_check_of_its_caller` in `crates/api/src/grammar_queue.rs`.
 
 The queue [has a timeout again](schema-queue-is-silent.md), of 100 s.

@@ -1,9 +1,9 @@
 //! Starts the API.
 
+use crate::body_queue::BodyQueues;
 use crate::capacity::Capacity;
 use crate::exposure::Exposure;
 use crate::files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, ApiFiles, CHAT_KEY_FILE_NAME};
-use crate::intake::BodyQueues;
 use crate::item_cache::ItemCache;
 use crate::listener::{ConnectionTable, Listener};
 use crate::routes::build_router;

@@ -2,9 +2,10 @@
 
 use crate::activity::Activity;
 use crate::attachments::FileReader;
+use crate::body_queue::BodyQueues;
 use crate::capacity::Capacity;
 use crate::files::ApiFiles;
-use crate::intake::{BodyQueues, GrammarQueue};
+use crate::grammar_queue::GrammarQueue;
 use crate::item_cache::ItemCache;
 use crate::listener::ConnectionTable;
 use crate::{AccessPolicy, AdminError, Backend, Cluster, OpenRequests};

@@ -2,12 +2,10 @@
 //! its text, and an image a reference. The files stay in the body, of which no copy is made.
 
 mod images;
-mod page_route;
 mod parts;
 mod reader;
 
 pub use images::RequestImages;
-pub use page_route::extract_document_text;
 pub use parts::{AttachmentList, find_attachments, may_have_attachments};
 pub use reader::FileReader;
 

@@ -1,8 +1,8 @@
 //! Runs media workers within the node's memory budget, and remembers their results, since each follow-up repeats the files.
 
+use crate::body_queue::FairSemaphore;
 use crate::caller::Caller;
 use crate::error::ApiError;
-use crate::intake::FairSemaphore;
 use axum::body::Bytes;
 use axum::http::StatusCode;
 use layerpool_grammar::lend_worker_memory;

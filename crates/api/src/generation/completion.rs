@@ -1,13 +1,13 @@
 //! Turns a backend's tokens into text, reasoning and tool calls, and checks that the stream is whole.
 
 use super::relay::{RelayedEvents, relay_events, relay_pending_events};
-use super::request::ValidRequest;
 use super::resubmission::{EarlierSubmission, Resubmission, Submission};
 use super::stop::{StopFilter, count_tokens_before_stop};
 use crate::Backend;
 use crate::activity::RequestTracker;
 use crate::error::{ApiError, convert_failure};
 use crate::open_requests::OutputCharge;
+use crate::request::ValidRequest;
 use axum::http::StatusCode;
 use layerpool_chat::{OutputEvent, OutputParser};
 use layerpool_grammar::StreamDecoder;

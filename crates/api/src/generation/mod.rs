@@ -1,18 +1,16 @@
 //! One request, whatever its protocol.
 //!
-//! It is tokenized (`request`), again if the model changes while it waits (`resubmission`). Its tokens are turned into
+//! It is tokenized (`crate::request`), again if the model changes while it waits (`resubmission`). Its tokens are turned into
 //! text (`completion`), and a protocol's encoder writes the text into a streamed or whole response (`response`).
 
 mod completion;
 mod fragments;
 mod relay;
-mod request;
 mod response;
 mod resubmission;
 mod stop;
 
 pub use completion::{Completion, Output, StopReason, ToolCall};
 pub use fragments::{ElementBuilder, Fragment};
-pub use request::{Input, ParameterNames, Request, ValidRequest, build_schema_error};
 pub use response::{Encoder, build_response};
 pub use resubmission::{BodyParser, Resubmission};

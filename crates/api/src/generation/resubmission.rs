@@ -1,6 +1,5 @@
 //! A request that still waits when the model or its context changes is parsed and tokenized again.
 
-use super::request::{Input, Request, ValidRequest};
 use crate::ServedModel;
 use crate::added_models::{ModelUse, read_model_name, select_model};
 use crate::attachments::ResolvedBody;
@@ -8,6 +7,7 @@ use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::intake::{RequestSize, resolve_and_parse_body};
 use crate::open_requests::OpenRequest;
+use crate::request::{Input, Request, ValidRequest};
 use crate::state::ApiState;
 use axum::body::Bytes;
 use layerpool_types::{GenerationError, GenerationEvent};

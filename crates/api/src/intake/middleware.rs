@@ -1,6 +1,6 @@
 //! The limits on the bodies of routes that generate nothing, whose handlers use axum's extractors.
 
-use super::body::{discard_body, read_body};
+use crate::body_queue::{discard_body, read_body};
 use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::listener::Connection;

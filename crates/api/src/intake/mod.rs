@@ -1,11 +1,7 @@
 //! Admits a generation request of any protocol, and reads and parses its body within the node's limits.
 
-mod body;
-mod grammar_queue;
 mod middleware;
 
-pub use body::{BodyQueues, FairSemaphore, count_values};
-pub use grammar_queue::GrammarQueue;
 pub use middleware::{admit_chat_body, receive_admin_body};
 
 use crate::ServedModel;
@@ -13,14 +9,14 @@ use crate::access::confirm_key;
 use crate::activity::RequestTracker;
 use crate::added_models::{ModelUse, read_model_name, select_model};
 use crate::attachments::{AttachmentList, ResolvedBody, find_attachments, may_have_attachments};
+use crate::body_queue::{BodyPermit, discard_body, read_charged_body};
 use crate::caller::Caller;
 use crate::error::{ApiError, convert_failure};
-use crate::generation::ValidRequest;
 use crate::listener::Connection;
 use crate::open_requests::OpenRequest;
+use crate::request::ValidRequest;
 use crate::state::ApiState;
 use axum::body::{Body, Bytes, HttpBody};
-use body::{BodyPermit, discard_body, read_charged_body};
 use layerpool_chat::OutputParser;
 use std::sync::Arc;
 use std::time::Duration;

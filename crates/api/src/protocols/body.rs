@@ -3,7 +3,7 @@
 use super::exact_arguments::restore_exact_arguments;
 use super::fields::Fields;
 use crate::error::ApiError;
-use crate::generation::build_schema_error;
+use crate::request::build_schema_error;
 use axum::http::StatusCode;
 use regex::bytes::{Captures, Regex};
 use serde_json::Value;

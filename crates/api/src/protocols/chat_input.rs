@@ -2,17 +2,18 @@
 
 use super::body::{count_nested_values, refuse_reserved_key};
 use super::fields::Fields;
-use super::responses::qualify_name;
 use super::result_parts::convert_result;
 use crate::ServedModel;
+use crate::body_queue::count_values;
 use crate::error::ApiError;
-use crate::generation::Input;
-use crate::intake::count_values;
+use crate::request::Input;
 use axum::http::StatusCode;
 use layerpool_chat::{ChatInput, ResponseSchema, THINKING_VARIABLES, ToolChoice};
 use serde_json::{Map, Value, json};
 use std::collections::HashSet;
 
+/// OpenAI's namespace for tools that have none.
+const DEFAULT_NAMESPACE: &str = "functions";
 const MAX_MESSAGE_COUNT: usize = 20_000;
 const MAX_TOOL_COUNT: usize = 512;
 /// The limit on JSON values in arguments is the context's size, since each takes a token, and at least this.
@@ -320,4 +321,12 @@ pub fn take_response_schema(fields: &mut Fields, name: &str) -> Result<Option<Re
         schema["description"] = description.into();
     }
     Ok(Some(ResponseSchema { schema, is_strict: definition.take_optional("strict")?.unwrap_or(true) }))
+}
+
+/// The name that the model sees.
+pub fn qualify_name(namespace: Option<&str>, name: &str) -> String {
+    match namespace {
+        None | Some("" | DEFAULT_NAMESPACE) => name.to_owned(),
+        Some(namespace) => format!("{namespace}.{name}"),
+    }
 }

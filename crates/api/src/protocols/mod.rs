@@ -6,6 +6,7 @@ mod blocks;
 mod body;
 mod chat_input;
 mod completions;
+mod document_route;
 mod embeddings;
 mod exact_arguments;
 mod fields;
@@ -15,15 +16,15 @@ mod parameters;
 mod responses;
 mod result_parts;
 
-pub(crate) use body::parse_body;
 use responses::Responses;
 
 use crate::caller::Caller;
 use crate::error::ApiError;
-use crate::generation::{BodyParser, Completion, Encoder, Request, Resubmission, build_response};
+use crate::generation::{BodyParser, Completion, Encoder, Resubmission, build_response};
 use crate::intake::{RequestSize, receive_request};
 use crate::listener::Connection;
 use crate::open_requests::OutputCharge;
+use crate::request::Request;
 use crate::state::ApiState;
 use crate::{ModelUse, ServedModel};
 use axum::body::Body;
@@ -58,7 +59,7 @@ pub fn build_router(state: &ApiState) -> Router<Arc<ApiState>> {
         .route("/v1/messages", serve_protocol(messages::Messages))
         .route("/v1/messages/count_tokens", post(count_message_tokens))
         .route("/v1/embeddings", post(embeddings::create_embeddings))
-        .route("/chat/document", post(crate::attachments::extract_document_text))
+        .route("/chat/document", post(document_route::extract_document_text))
 }
 
 pub fn build_model_router() -> Router<Arc<ApiState>> {

@@ -4,7 +4,7 @@ use super::chat_input::check_argument_size;
 use super::fields::Fields;
 use crate::ServedModel;
 use crate::error::ApiError;
-use crate::generation::{Input, ParameterNames, Request};
+use crate::request::{Input, ParameterNames, Request};
 use layerpool_types::{RepetitionPenalty, SamplingParameters};
 use serde_json::{Map, Number, Value, json};
 use std::collections::BTreeMap;

@@ -1,6 +1,6 @@
 //! The text of a tool's result, which may hold content parts, or records that merely resemble them.
 
-use crate::intake::count_values;
+use crate::body_queue::count_values;
 use serde_json::Value;
 use serde_json::value::RawValue;
 use std::collections::BTreeMap;

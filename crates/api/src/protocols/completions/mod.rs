@@ -8,7 +8,7 @@ use super::{Protocol, parameters};
 use crate::ServedModel;
 use crate::caller::Caller;
 use crate::error::ApiError;
-use crate::generation::{Input, ParameterNames, Request};
+use crate::request::{Input, ParameterNames, Request};
 use response::CompletionEncoder;
 use serde_json::{Value, json};
 

@@ -8,7 +8,7 @@ use super::{Protocol, parameters};
 use crate::ServedModel;
 use crate::caller::Caller;
 use crate::error::ApiError;
-use crate::generation::{ParameterNames, Request};
+use crate::request::{ParameterNames, Request};
 use layerpool_chat::ToolChoice;
 use response::MessageEncoder;
 use serde_json::{Value, json};

@@ -3,16 +3,14 @@
 mod response;
 mod tools;
 
-pub use tools::qualify_name;
-
 use super::chat_input::{self, Conversation};
 use super::fields::Fields;
 use super::{Protocol, parameters};
 use crate::ServedModel;
 use crate::caller::Caller;
 use crate::error::ApiError;
-use crate::generation::{ParameterNames, Request};
 use crate::item_cache::ItemCache;
+use crate::request::{ParameterNames, Request};
 use layerpool_types::CacheScope;
 use response::{REASONING_ID_PREFIX, ResponseEncoder};
 use serde_json::{Value, json};

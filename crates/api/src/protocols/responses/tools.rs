@@ -2,13 +2,11 @@
 //! as `NAMESPACE.NAME`, and a custom tool as a function of one string.
 
 use crate::error::ApiError;
-use crate::protocols::chat_input::{self, convert_function, is_directly_callable, join_paragraphs};
+use crate::protocols::chat_input::{self, convert_function, is_directly_callable, join_paragraphs, qualify_name};
 use crate::protocols::fields::Fields;
 use serde_json::{Value, json};
 use std::collections::HashMap;
 
-/// OpenAI's namespace for tools that have none.
-const DEFAULT_NAMESPACE: &str = "functions";
 /// The name is repeated for each member.
 const MAX_NAMESPACE_BYTES: usize = 256;
 /// The only parameter of a custom tool.
@@ -95,14 +93,6 @@ impl ToolList {
         }
         self.functions.push(definition);
         Ok(())
-    }
-}
-
-/// The name that the model sees.
-pub fn qualify_name(namespace: Option<&str>, name: &str) -> String {
-    match namespace {
-        None | Some("" | DEFAULT_NAMESPACE) => name.to_owned(),
-        Some(namespace) => format!("{namespace}.{name}"),
     }
 }
 

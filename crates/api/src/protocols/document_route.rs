@@ -21,7 +21,7 @@ pub async fn extract_document_text(
 ) -> Result<Json<Value>, ApiError> {
     let (response, mut tracker) =
         receive_request(&state, &caller, &connection, (body, ModelUse::Generation), |body, _, _| {
-            let fields = crate::protocols::parse_body(&body.json)?;
+            let fields = super::body::parse_body(&body.json)?;
             let part_text = fields.get_value("input")[0]["content"][0]["text"].as_str();
             let (text, _) = (part_text.and_then(|text| text.split_once('\n')?.1.rsplit_once('\n')))
                 .ok_or_else(|| fields.build_error("input", "expected a message with a document"))?;

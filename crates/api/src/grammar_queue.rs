@@ -1,9 +1,9 @@
 //! Compiles a request's grammar before the request takes a slot, so that the last stage is not the first to find a
 //! fault. This can take seconds, and so has a queue apart from the parser threads.
 
-use super::body::FairSemaphore;
+use crate::body_queue::FairSemaphore;
 use crate::error::{ApiError, convert_failure};
-use crate::generation::{ValidRequest, build_schema_error};
+use crate::request::{ValidRequest, build_schema_error};
 use axum::http::StatusCode;
 use layerpool_grammar::GrammarError;
 use layerpool_types::GenerationError;
