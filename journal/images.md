@@ -54,7 +54,31 @@ prompt rows only. Its first token had an error of 0.0001, and later ones up to 1
 - `image` decodes PNG and WebP. Its JPEG path selects SIMD code by CPU and fills in a truncated file, so `zune-jpeg` is called directly, scalar and strict.
 - Its filters call the platform's sine, so scaling is our own 80 lines, with Pillow's fixed-point arithmetic.
 - For PDFs, `pdf-extract` is one call, but has 100 lines that panic or unwrap. `hayro-interpret` is actively maintained and handles Type 3 and
-  CJK fonts, but yields only positioned glyphs, which 60 lines join. Only PDFs from Chromium, Pillow and a test's own writer were tried.
+  CJK fonts, but yields only positioned glyphs, which [we join](#the-text-of-a-pdf).
 - The decoders grew the debug executable from 46 to 60 MB, and a test of the fixed overhead began to fail at 68.4 to 73 MB, because half of
   that peak is mapped code. Building a vocabulary's table after its merges lowered the other half too little (70.2 MB in one run).
   Most of that code runs only at the start, so a node now unmaps it before it reads a model.
+
+## The text of a PDF
+
+The first version [lost structure silently](bugs/pdf-text-loses-structure.md). PDFium and Poppler do this job, but each is a C++ library that every machine would need.
+
+- **Order.** Lines keep their drawing order, since sorting a page by position interleaves its columns. Only a line with right-to-left letters is sorted, and `unicode-bidi` reorders it, glyph by glyph so that ligatures stay intact.
+  `ActualText` replaces shaped glyphs.
+- **Fields and comments** come from their values, and go into the nearest line. A check box's appearance is a drawing, and a field's can be missing.
+- **Tables** are consecutive lines whose cells form columns. They get tabs, since a list or a formula that is mistaken for a table then still reads well. Dot leaders first became 30 columns.
+- **Damage.** `hayro` ignores zlib's checksum, and skips missing objects and syntax errors. A pass before it checks the streams, fonts and objects that a page uses.
+
+On 27 PDFs from Debian's documentation packages (TeX, ReportLab and others, up to 272 pages), no intact file was refused as damaged. The share of PDFium's words that our text has
+rose from 16% to 92% for the Arabic one, and stayed at 98% or more for the others. Glyphs without a Unicode mapping are U+FFFD. 236 pages take 0.61 s in the development build; the earlier release build took 0.18 s.
+
+Sixteen random bytes were overwritten, 100 times in each file:
+
+| File | Other text without an error, before | Now | Refused now |
+| --- | --- | --- | --- |
+| A ReportLab form | 21 | 5 | 19 |
+| An Arabic manual | 35 | 1 | 35 |
+| A TeX specification | 61 | 0 | 94 |
+| A Hebrew chart | 43 | 0 | 49 |
+
+Most of the rest hit uncompressed objects, which have no checksum; one hit an object stream, which is not checked. Wrong guess: a font's program does not matter if the font has a `ToUnicode` map. That left 29 changed texts in the TeX file.

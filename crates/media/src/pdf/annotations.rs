@@ -17,6 +17,11 @@ const SPECIAL_CHARACTERS: &str = "•†‡…—–ƒ⁄‹›−‰„“”�
 /// The visible annotations of `page` with their bounds, from top to bottom.
 pub fn list_annotations<'a>(page: &Dict<'a>) -> Result<Vec<(Rect, Dict<'a>)>, Damage> {
     let Some(array) = page.get::<Array>("Annots") else { return Ok(Vec::new()) };
+    // Programs that extract pages leave references to deleted links, so only beside a field is a missing object damage.
+    let is_field = |each: Dict| each.get::<Name>("Subtype").is_some_and(|name| name.as_str() == "Widget");
+    if array.iter::<Object>().count() < array.raw_iter().count() && array.filter_iter::<Dict>().any(is_field) {
+        return Err(Damage::Annotation);
+    }
     let visible = array.filter_iter::<Dict>().filter(|each| each.get::<u32>("F").unwrap_or(0) & INVISIBLE_FLAGS == 0);
     let annotations = visible.map(|each| Some((each.get::<object::Rect>("Rect")?.to_kurbo().abs(), each)));
     let mut annotations = annotations.collect::<Option<Vec<_>>>().ok_or(Damage::Annotation)?;

@@ -62,7 +62,7 @@ impl IntegrityChecker {
         }
     }
 
-    /// The characters of a font come from its `ToUnicode` map, or else from its program.
+    /// The characters of a font come from its `ToUnicode` map and from its program.
     fn check_font(&mut self, font: &Dict) -> Result<(), Damage> {
         let find_program = || {
             let descriptor = font.get::<Dict>("FontDescriptor")?;
@@ -71,8 +71,9 @@ impl IntegrityChecker {
         if font.obj_id().is_some_and(|id| !self.checked_objects.insert(id)) {
             return Ok(());
         }
-        let stream = resolve_entry(font, "ToUnicode")?.and_then(Object::into_stream).or_else(find_program);
-        stream.map_or(Ok(()), |stream| decode_stream(&stream).map(drop).map_err(|_| Damage::Font))
+        let mut streams =
+            resolve_entry(font, "ToUnicode")?.and_then(Object::into_stream).into_iter().chain(find_program());
+        streams.try_for_each(|stream| decode_stream(&stream).map(drop).map_err(|_| Damage::Font))
     }
 }
 
