@@ -1,6 +1,6 @@
 # `layerpool chat` cut a line that was pasted during an answer
 
-Id: connectors-2. Status: fixed; Ctrl-C can be delayed.
+Id: connectors-2. Status: fixed.
 
 Found by a model-run test of the clients.
 
@@ -14,8 +14,7 @@ redirected output the editor uses the terminal, and with `TERM=dumb` Ctrl-C ends
 
 **Regressions,** found by a model-run test of this fix. After Ctrl-Z the shell restored canonical mode, which cut the end marker of a
 paste and locked the prompt; the mode is now applied every 100 ms of an answer. After a paste of over 4 kB the terminal holds back
-all input, so Ctrl-C did not stop the answer and then ended the program. It now only discards the paste. The delay remains, with the
-expected failure `long_paste_is_read_during_the_answer`: ending it needs a second line editor that reads during an answer.
+all input, so Ctrl-C did not stop the answer and then ended the program. It now only discards the paste.
 
 A third test found two more (s3-clients 1 and 2). After Ctrl-Z at the prompt, the editor's thread restored its mode before the main
 thread had stopped the process, so the shell's canonical mode stayed and cut pastes. The editor now runs on the main thread. And
@@ -31,3 +30,19 @@ bracketed paste off. It is now turned on again whenever the mode was found undon
 The regressions: `terminal_mode_that_a_shell_has_reset_is_applied_again`, `interrupt_that_a_long_paste_has_delayed_does_not_end_the_conversation`,
 `prompt_leaves_canonical_mode_after_a_suspension`, `cursor_key_during_an_answer_is_echoed_as_text`, `answer_continues_in_a_background_job`,
 `bracketed_paste_is_enabled_again_after_a_suspension`.
+
+## Reading during an answer
+
+Ctrl-C stayed delayed, and Escape consumed the next key, as long as input waited in the terminal.
+
+| Option | Outcome |
+| --- | --- |
+| Keep rustyline running, and print through it | Not built. It prints only whole lines |
+| A pseudo-terminal between the terminal and rustyline | Not built. With redirected output, rustyline opens `/dev/tty` itself |
+| **Decode the keys ourselves, and pass an unfinished line to the next prompt** | 90 lines. A line with a key other than Backspace or Ctrl-U is offered for editing instead of being sent |
+
+rustyline has a private buffer of 1 kB. A paste of several lines in a terminal without paste markers leaves its next lines there. If the terminal has further input at that time, that answer
+leaves it to the editor, which keeps the order. After a shorter paste of that kind, a line that is typed during the answer is sent before the paste's remaining lines.
+
+**Tests.** `long_paste_is_read_during_the_answer`, `line_that_starts_during_an_answer_is_completed_at_the_prompt` and `lines_of_a_long_paste_without_markers_keep_their_order`.
+`interrupt_after_a_long_paste_stops_the_answer_and_discards_the_paste` replaces the test of the delayed Ctrl-C.

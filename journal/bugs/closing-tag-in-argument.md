@@ -30,9 +30,12 @@ arrives only when the output ends, and is text if it has an undeclared argument.
 `constrained_value_*` and `markup_of_an_invalid_call_does_not_become_part_of_a_constrained_value` in
 crates/model/tests/chat/calls.rs.
 
-**Open.** Under a grammar, a delimiter that closes nothing and that `<` directly follows still ends the value. A mask
-must decide at that `<`, where the text is also the prefix of a call that omits a required argument or adds an undeclared
-one. If the value could continue, the mask would refuse such a call only in the middle of its tag, and the model's second
-choice would become part of the value: a wrong value in the common case, to save a rare one. A value that has a delimiter
-and then a valid successor is the same text as two arguments, for any parser. The expected failure is
-`constrained_value_can_have_a_tag_directly_after_an_unmatched_delimiter`.
+## Why the rest is inherent
+
+These templates write a value between tags without escapes, so they map different calls to one text. `{"code": "a</parameter><parameter=path>b"}`, with the format's line feeds, gives the same tokens as
+`{"code": "a", "path": "b"}`. The server has only those tokens. Returning the first reading would break every call with two arguments, and so would an error.
+The same holds for a value that contains the end of its call: up to that point the text is a complete, ordinary call, and only later text can tell them apart.
+Where such text exists, the reply fails. The client therefore gets what the sampled tokens mean in the model's own format, which is also how the model reads them in the next turn.
+
+An escape would need a model that was trained to write it. [The manual](../../docs/api.md#calls) states the limit, and
+`value_that_contains_a_delimiter_and_the_next_argument_is_two_arguments` asserts both the equality of the texts and the result.

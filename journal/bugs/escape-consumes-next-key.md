@@ -1,6 +1,6 @@
-# In `layerpool chat`, Escape consumes the next key
+# In `layerpool chat`, Escape consumed the next key
 
-Id: none. Status: partly fixed.
+Id: none. Status: fixed.
 
 **Found by** a model-run test of the terminal.
 
@@ -10,9 +10,9 @@ Id: none. Status: partly fixed.
 
 **Fix.** The timeout is 100 ms.
 
-**Still open.** Keys that are typed during an answer are read together at the next prompt. If Escape and another key are both among them, that key is lost. A fix has to read
-the terminal during the answer, as for [long pastes](chat-cuts-pasted-line.md), and was not attempted.
+Keys that were typed during an answer were still read together at the next prompt, which lost the time between them. The command now
+[reads the terminal during the answer](chat-cuts-pasted-line.md#reading-during-an-answer).
 
 **Cost.** Escape no longer serves as a slow prefix for Alt commands.
 
-**Test.** `escape_key_does_not_consume_the_next_key` in crates/layerpool/tests/commands/chat.rs. `escape_key_during_an_answer_does_not_consume_the_next_key` is the expected failure.
+**Test.** `escape_key_does_not_consume_the_next_key` in crates/layerpool/tests/commands/chat.rs, and `escape_key_during_an_answer_does_not_consume_the_next_key`.

@@ -23,6 +23,7 @@ right for every model that Qwen publishes. The same holds for Granite's multipli
 
 **Cost.** A file that declares one of the two corrected values gets another hash, and is reloaded. A corrected model computes its stored conversations once more.
 
-**Tests.** `stored_metadata_gets_the_corrected_gating_and_rotation_unless_the_file_declared_them` and `stored_metadata_gets_the_latent_epsilon` in
-crates/model/src/tests/architectures.rs; `corrected_metadata_selects_another_cache_scope` in crates/api/tests/http/model_changes.rs.
-`stored_metadata_gets_the_default_of_an_omitted_config_key` is the expected failure.
+**Refusing every such shard is no better.** Shards of later releases have the same bytes too, so it would stop every correctly stored Qwen3 mixture of experts and Granite whose file is gone.
+[The manual](../../docs/model-sources.md#changed-files) states the limit.
+
+**Tests.** `stored_former_default_is_served_and_does_not_match_the_files_that_omit_it` and its neighbours in crates/model/src/tests/metadata.rs.

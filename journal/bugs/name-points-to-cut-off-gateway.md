@@ -1,6 +1,6 @@
 # The link's name stayed on a gateway that could not serve
 
-Id: s3-network-2. Status: fixed, except for a firewall before the link's port.
+Id: s3-network-2. Status: fixed.
 
 Found by a model-run test of networks in namespaces.
 
@@ -11,12 +11,11 @@ without an end, while four other gateways served.
 
 **Fix.** Every 10 s a gateway connects to the first stages of up to three chains. If none answers, it ranks behind the others.
 
-**What remains.** The name also stays on a gateway whose firewall drops the link's port. The manual did not list that port, and now
-does. Only another machine could notice this, which needs a new message, and was not built. Preferring the machine that ran `share`
-would put everyone's streams on a laptop.
+**A firewall before the link's port** kept the name too, and no machine can observe its own. The gateways therefore also connect to each other's port, and gossip their failures.
+One that most others cannot reach ranks last, and status names it. A majority is required, so that one gateway with a broken path cannot demote the others.
+Preferring the machine that ran `share` would instead put everyone's streams on a laptop.
 
 **Cost.** Those handshakes, while a link exists. The name moves up to 20 s after the path has failed.
 
 **Tests.** `departing_or_cut_off_gateway_answers_for_the_name_last` and
-`gateway_is_cut_off_only_if_every_first_stage_is_unreachable`. `name_leaves_a_gateway_whose_firewall_drops_the_port` is the expected
-failure. Without root it prints that it is skipped, and panics at once.
+`gateway_is_cut_off_only_if_every_first_stage_is_unreachable`. `name_leaves_a_gateway_whose_firewall_drops_the_port` needs root.

@@ -109,6 +109,23 @@ fn stored_metadata_gets_its_groups_unless_the_file_declared_one() {
     assert_eq!(get_groups(&ModelMetadata::decode_bytes(record).unwrap()), (8, 4));
 }
 
+/// 4ac58ba stored `true` for an omitted `norm_topk_prob`, so only the files distinguish that shard from a correct one.
+#[test]
+fn stored_former_default_is_served_and_does_not_match_the_files_that_omit_it() {
+    let [declaring_model, omitting_model] = [Some(true), None].map(|value| {
+        let mut files = build_directory();
+        let text = str::from_utf8(&files["config.json"]).unwrap().trim_start_matches('\u{feff}');
+        let mut config: serde_json::Map<_, _> = serde_json::from_str(text).unwrap();
+        config.remove("norm_topk_prob");
+        config.extend(value.map(|value| ("norm_topk_prob".to_owned(), value.into())));
+        files.insert("config.json".to_owned(), serde_json::to_vec(&config).unwrap());
+        open_files(&files).unwrap()
+    });
+    let shard = encode_reduced_shard(declaring_model.get_metadata());
+    assert!(ModelMetadata::decode_bytes(&shard).unwrap().header.config.experts.unwrap().normalizes_weights);
+    assert!(omitting_model.get_metadata().list_encodings().all(|encoding| encoding.bytes != shard));
+}
+
 #[test]
 fn stored_gating_and_rotation_are_refused_unless_the_file_declared_them() {
     for (key, value) in
