@@ -10,8 +10,8 @@ A cluster served one model, so retrieval or a small vision model needed a second
 | **Chains in a table of their own** | The default model's planner sees their memory as free. They are placed last in each step, so the entry that takes their memory also removes them |
 
 Stages, routing and the cache are those of the default model. Reports travel in gossip. Placement is greedy: machines without the default model, then few, then fast ones.
-It ignores link speed. An added model has no standby and no backup, so a lost machine ends its streams with a retryable error.
-Its epochs start at 1,000,000,000, and `/cluster/plans` does not list them.
+It ignores link speed. An added model has no standby, so a lost machine ends its streams with a retryable error.
+Its epochs exceed 1,000,000,000, and `/cluster/plans` does not list them.
 
 The default model's decode speed (SmolLM2-135M), while a chat model and an embedding model run continuously on two other nodes. Each node has one core of one busy
 machine, so they share its memory bandwidth. These are tokens a second, as the median and range of eight runs in turns:
@@ -22,6 +22,13 @@ machine, so they share its memory bandwidth. These are tokens a second, as the m
 | The default model's node | 57.2 (48.3 to 60.4) | 50.6 (45.4 to 56.2) | 12% |
 
 The second row misses the target of 5%, probably because that node's only core also tokenizes and relays. Separate machines were not measured.
+
+## A second copy
+
+The machine with the source is often the idle one that also runs the model. Its loss then took the only copy, and the model never returned.
+
+The leader could assign a backup, as for the default model, but that needs a further stored table. Instead every node derives from gossip which shards have one copy and which node
+should fetch them, at background priority and within half of its free disk budget. Nodes that disagree make a third copy, which is harmless.
 
 ## Embeddings
 

@@ -2,7 +2,7 @@
 
 use crate::{Backend, ClusterState, ServedModel, error::ApiError};
 use axum::http::StatusCode;
-use layerpool_types::{GenerationError, format_size};
+use layerpool_types::{GenerationError, ModelNameHash, format_size};
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
 
@@ -54,6 +54,11 @@ pub(crate) fn read_model_name(body: &[u8]) -> String {
     }
     let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     serde_json::from_slice(json).map(|Request { model }| model).unwrap_or_default()
+}
+
+/// The name in `body`, unless it is that of the selected `model`.
+pub(crate) fn find_unknown_name(body: &[u8], model: &ServedModel) -> Option<ModelNameHash> {
+    Some(ModelNameHash::new(&read_model_name(body))).filter(|name| *name != ModelNameHash::new(&model.name))
 }
 
 /// An unknown `name` selects the default model, or for embeddings the one that was added first.

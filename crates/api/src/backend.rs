@@ -6,7 +6,7 @@ use layerpool_grammar::GrammarCompiler;
 use layerpool_model::{ModelError, ModelMetadata, SamplingDefaults, VisionConfig};
 use layerpool_tokenizer::{Tokenizer, WordPieceTokenizer};
 use layerpool_types::{
-    CacheScope, ContentHash, GenerationError, GenerationEvent, GenerationRequest, SamplingParameters,
+    CacheScope, ContentHash, GenerationError, GenerationEvent, GenerationRequest, ModelNameHash, SamplingParameters,
 };
 use std::sync::Arc;
 use tokio::sync::mpsc;
@@ -34,6 +34,7 @@ pub trait Backend: Send + Sync + 'static {
     async fn compute_embeddings(
         &self,
         _model: ContentHash,
+        _unknown_name: Option<ModelNameHash>,
         _sequences: &[Vec<u32>],
     ) -> Result<Vec<Vec<f32>>, GenerationError> {
         Err(GenerationError::Invalid("only a cluster serves embedding models".into()))

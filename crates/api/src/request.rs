@@ -1,7 +1,8 @@
 //! The request into which every protocol is translated, and its tokenization.
 
 use crate::ServedModel;
-use crate::attachments::RequestImages;
+use crate::added_models::find_unknown_name;
+use crate::attachments::{RequestImages, ResolvedBody};
 use crate::caller::Caller;
 use crate::error::ApiError;
 use layerpool_chat::{ChatError, ChatInput, OutputParser};
@@ -76,7 +77,7 @@ impl Request {
 
     pub fn validate_request(
         mut self,
-        images: &RequestImages,
+        ResolvedBody { json, images, .. }: &ResolvedBody,
         model: Arc<ServedModel>,
         caller: &Caller,
     ) -> Result<ValidRequest, ApiError> {
@@ -114,6 +115,7 @@ impl Request {
             conversation_key: prompt.conversation_key,
             is_follow_up: prompt.is_follow_up,
             is_flex: self.is_flex,
+            unknown_model_name: find_unknown_name(json, &model),
         };
         let allows_parallel_tool_calls = matches!(&self.input, Input::Chat(input) if input.allows_parallel_tool_calls);
         let Self { seed, stop_strings, is_streamed, .. } = self;

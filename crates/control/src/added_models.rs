@@ -7,14 +7,16 @@ use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
-/// Each chain of an added model is a plan of its own, whose epoch is this plus the index of the state that it follows.
-pub const FIRST_ADDED_EPOCH: u64 = 1_000_000_000;
+/// Each chain of an added model is a plan of its own, whose epoch exceeds that of the default model by at least this.
+pub(crate) const FIRST_ADDED_EPOCH: u64 = 1_000_000_000;
 
 /// The result of the latest `model add` or `model remove` of one name. The higher revision remains, also in a merge.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AddedModel {
     pub name: String,
     pub revision: Revision,
+    /// Of the command that added the name. It orders the models, so a replacement keeps its position.
+    pub first_revision: Revision,
     /// `None` after a removal.
     pub selection: Option<(Arc<Workload>, SelectedSource)>,
 }
@@ -47,6 +49,7 @@ pub struct AddedChain {
 #[derive(Clone, Debug, PartialEq)]
 pub struct AddedModelView {
     pub name: String,
+    pub first_revision: Revision,
     pub workload: Arc<Workload>,
     pub source: SelectedSource,
     pub chains: Vec<ChainView>,
@@ -56,7 +59,7 @@ pub struct AddedModelView {
 /// In the order of their addition.
 pub(crate) fn build_views(state: &State) -> Vec<AddedModelView> {
     let mut models = Vec::from_iter(state.added_models.iter_rows());
-    models.sort_by_key(|(_, model)| model.revision);
+    models.sort_by_key(|(_, model)| model.first_revision);
     let build_chain_view = |&AddedChain { id, ref chain, phase }: &AddedChain| ChainView {
         id,
         chain: chain.clone(),
@@ -73,7 +76,14 @@ pub(crate) fn build_views(state: &State) -> Vec<AddedModelView> {
         let placement = state.added_placements.get_row(&key).cloned().unwrap_or_default();
         let failure = placement.failures.first_key_value().map(|(node, (_, reason))| (*node, reason.clone()));
         let chains = placement.chains.iter().map(build_chain_view).collect();
-        Some(AddedModelView { name: model.name.clone(), workload, source, chains, failure })
+        Some(AddedModelView {
+            name: model.name.clone(),
+            first_revision: model.first_revision,
+            workload,
+            source,
+            chains,
+            failure,
+        })
     };
     models.into_iter().filter_map(build_view).collect()
 }

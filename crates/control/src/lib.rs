@@ -30,7 +30,7 @@ mod table;
 mod view;
 
 pub use access::{AccessView, Link};
-pub use added_models::{AddedModel, AddedModelView, FIRST_ADDED_EPOCH};
+pub use added_models::{AddedModel, AddedModelView};
 pub use layerpool_planner::Workload;
 pub use listing::ListingView;
 pub use selection::{DraftSelection, ModelSelection, ModelState, Revision, SelectedSource, SelectionChange};

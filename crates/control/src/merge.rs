@@ -208,8 +208,12 @@ mod tests {
     #[test]
     fn later_command_about_an_added_model_survives_a_merge() {
         let remove_model = |entry: Entry, (name, unix_milliseconds): (&str, u64)| {
-            let model =
-                AddedModel { name: name.into(), revision: Revision { unix_milliseconds, nonce: 0 }, selection: None };
+            let model = AddedModel {
+                name: name.into(),
+                revision: Revision { unix_milliseconds, nonce: 0 },
+                first_revision: Revision::default(),
+                selection: None,
+            };
             commit_change(&entry, |state| SelectionChange::SetAddedModel(model.into()).apply_to_state(state, 0))
         };
         let [replaced, adopted] = [[("a", 1), ("b", 4)], [("A", 2), ("B", 3)]]

@@ -7,7 +7,7 @@ use crate::{
 };
 use layerpool_engine::TextEncoder;
 use layerpool_transport::{Connection, Service, Transport, write_message};
-use layerpool_types::{ChainId, ContentHash, GenerationError};
+use layerpool_types::{ChainId, ContentHash, GenerationError, ModelNameHash};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -33,12 +33,17 @@ pub struct LoadedEncoder {
 
 pub struct EmbeddingHost {
     compute: ComputeThread,
+    added_model_names: Arc<Mutex<Vec<ModelNameHash>>>,
     encoders: Mutex<BTreeMap<ChainId, Weak<LoadedEncoder>>>,
 }
 
 impl EmbeddingHost {
-    pub(crate) fn start_service(transport: &Transport, compute: ComputeThread) -> Arc<Self> {
-        let host = Arc::new(Self { compute, encoders: Mutex::default() });
+    pub(crate) fn start_service(
+        transport: &Transport,
+        compute: ComputeThread,
+        added_model_names: Arc<Mutex<Vec<ModelNameHash>>>,
+    ) -> Arc<Self> {
+        let host = Arc::new(Self { compute, added_model_names, encoders: Mutex::default() });
         let (mut connections, listener) = (transport.listen_for_service(Service::Embeddings), host.clone());
         tokio::spawn(async move {
             while let Some(connection) = connections.recv().await {
@@ -56,7 +61,11 @@ impl EmbeddingHost {
 
     /// A message without vectors is a heartbeat.
     async fn serve_request(self: Arc<Self>, mut connection: Connection) -> io::Result<()> {
-        let (chain, sequences): (ChainId, Vec<Vec<u32>>) = read_within(&mut connection, OUTAGE_TIMEOUT).await?;
+        let (chain, unknown_name, sequences): (ChainId, Option<ModelNameHash>, Vec<Vec<u32>>) =
+            read_within(&mut connection, OUTAGE_TIMEOUT).await?;
+        if unknown_name.is_some_and(|name| self.added_model_names.lock().contains(&name)) {
+            return Err(io::Error::other("the sender's list of models is outdated"));
+        }
         let mut remaining = &sequences[..];
         while !remaining.is_empty() {
             let loaded = self.encoders.lock().get(&chain).and_then(Weak::upgrade).ok_or(io::ErrorKind::NotFound)?;
@@ -77,10 +86,12 @@ impl EmbeddingHost {
 }
 
 /// A vector depends only on the model and its input, so after a failure any chain of `model` computes the missing ones.
+/// `unknown_name` is as `GenerationRequest::unknown_model_name`.
 pub async fn fetch_embeddings(
     transport: &Transport,
     mut tables: watch::Receiver<RoutingTable>,
     model: ContentHash,
+    unknown_name: Option<ModelNameHash>,
     sequences: &[Vec<u32>],
 ) -> Result<Vec<Vec<f32>>, GenerationError> {
     let (mut vectors, mut progress_time) = (Vec::new(), Instant::now());
@@ -90,8 +101,11 @@ pub async fn fetch_embeddings(
             let route = route.ok_or_else(|| io::Error::other("no machine has loaded it"))?;
             let mut connection =
                 limit_time(SILENCE_TIMEOUT, transport.connect_to_node(route.first_node, Service::Embeddings)).await?;
-            limit_time(SILENCE_TIMEOUT, write_message(&mut connection, &(route.chain, &sequences[vectors.len()..])))
-                .await?;
+            limit_time(
+                SILENCE_TIMEOUT,
+                write_message(&mut connection, &(route.chain, unknown_name, &sequences[vectors.len()..])),
+            )
+            .await?;
             while vectors.len() < sequences.len() {
                 vectors.extend(read_within::<Vec<Vec<f32>>>(&mut connection, SILENCE_TIMEOUT).await?);
                 progress_time = Instant::now();

@@ -1,7 +1,10 @@
 """Chat models beside the default one."""
 
 import os
+import signal
 import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import openai
@@ -98,3 +101,72 @@ def test_drain_moves_an_added_model_without_failing_its_stream(cluster):
     text = "".join(chunk.choices[0].delta.content or "" for chunk in [*chunks, *stream])
     assert node.wait_for_added_model("serving")["nodes"] != [host_name]
     assert text == create_chat(node, "small", max_tokens=700).choices[0].message.content
+
+
+def test_added_model_outlives_the_node_that_runs_it_and_has_its_source(cluster):
+    def count_received_bytes():
+        return sum(server.fetch_json("/cluster/status")["local"]["shard_bytes_received"] for server in [node, spare])
+
+    default_name, spare, host = split_nodes(cluster)
+    node = cluster.nodes[default_name]
+    spare.run_command("pause")
+    initial_bytes = count_received_bytes()
+    host.run_command("model", "add", "synthetic:tiny,layers=4", "--name", "small")
+    model = node.wait_for_added_model("serving")
+    assert model["nodes"] == [host.directory.name]
+    expected = create_chat(node, "small").choices
+    wait_until(lambda: count_received_bytes() - initial_bytes >= model["weight_bytes"])
+    spare.run_command("resume")
+    wait_until(lambda: len(node.fetch_json("/cluster/status")["voters"]) == 3)
+    host.kill_process()
+    wait_until(lambda: node.wait_for_added_model("serving")["nodes"] == [spare.directory.name])
+    assert create_chat(node, "small").choices == expected
+
+
+def test_node_that_missed_the_addition_never_answers_with_the_default_model(cluster):
+    _, node, stale_node = split_nodes(cluster)
+    wait_until(lambda: len(node.fetch_json("/cluster/status")["voters"]) == 3)
+    stale_node.process.send_signal(signal.SIGSTOP)
+    node.run_command("model", "add", ADDED_MODEL[0], "--name", "small")
+    expected = create_chat(node, "small").choices
+    with ThreadPoolExecutor() as executor:
+        answers = [executor.submit(create_chat, stale_node, "small") for _ in range(4)]
+        time.sleep(1)
+        stale_node.process.send_signal(signal.SIGCONT)
+        assert [answer.result().choices for answer in answers] == [expected] * 4
+
+
+@pytest.mark.parametrize("command", ["memory 5MB", f"model add {ADDED_MODEL[0]} --name small --context 512"])
+def test_lower_budget_or_new_options_let_a_stream_finish(cluster, command):
+    node = cluster.nodes[split_nodes(cluster)[0]]
+    node.run_command("model", "add", ADDED_MODEL[0], "--name", "small")
+    model = node.wait_for_added_model("serving")
+    stream = create_chat(node, "small", max_tokens=700, stream=True)
+    chunks = [next(stream) for _ in range(50)]
+    cluster.nodes[model["nodes"][0]].run_command(*command.split())
+    assert [*chunks, *stream][-1].choices[0].finish_reason == "length"
+    wait_until(lambda: node.wait_for_added_model("serving")["chain"] != model["chain"])
+
+
+def test_models_keep_their_order_names_and_distinct_epochs(cluster):
+    def list_epochs():
+        models = node.fetch_json("/cluster/status")["added_models"]
+        is_moved = all((model["state"], model["nodes"]) == ("serving", [default_name]) for model in models)
+        return is_moved and [create_chat(node, model["name"]).system_fingerprint for model in models]
+
+    default_name, node, other_node = split_nodes(cluster)
+    other_node.run_command("pause")
+    for name, layer_count in [("synthetic-sparse", 2), ("second", 3), ("synthetic-sparse", 2)]:
+        node.run_command("model", "add", f"synthetic:micro,layers={layer_count}", "--name", name)
+    assert [model.id for model in node.openai.models.list()] == ["synthetic-micro", "synthetic-sparse", "second"]
+    assert "an added model has the name" in node.run_refused_command("model", "set", "synthetic:sparse,layers=2")
+    node.run_command("pause")
+    assert len(set(wait_until(list_epochs))) == 2
+
+
+def test_spare_stores_the_pages_of_its_added_model(cluster):
+    node = cluster.nodes[split_nodes(cluster)[0]]
+    node.run_command("model", "add", "synthetic:tiny,layers=4", "--name", "small")
+    host = cluster.nodes[node.wait_for_added_model("serving")["nodes"][0]]
+    create_chat(node, "small")
+    wait_until(lambda: host.fetch_json("/cluster/status")["local"]["cache"]["stored_bytes"] > 0)

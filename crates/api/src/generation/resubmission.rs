@@ -75,7 +75,7 @@ impl Resubmission {
             drop(earlier_request);
             let mut request = parse_body(&body.json, &model, caller)?;
             (request.seed, request.sampling.seed) = earlier.seed;
-            request.validate_request(&body.images, model, caller)
+            request.validate_request(body, model, caller)
         };
         let request = resolve_and_parse_body(&state, &caller, permit, self.body.clone(), model, validate_body).await?;
         RequestSize::new(&request, self.encoder_bytes + body_bytes)?.charge_request(&state, open_request)?;

@@ -97,7 +97,7 @@ async fn generate_response(
     let ((request, encoder, body), tracker) =
         receive_request(state, caller, connection, (body, ModelUse::Generation), move |body, model, caller| {
             let (request, encoder) = protocol.parse_request(body::parse_body(&body.json)?, &model, caller)?;
-            let request = request.validate_request(&body.images, model, caller)?;
+            let request = request.validate_request(body, model, caller)?;
             let size = RequestSize::new(&request, encoder.count_retained_bytes() + body.original.len())?;
             Ok(((request, encoder, body.original.clone()), size))
         })

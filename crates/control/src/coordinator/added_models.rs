@@ -14,6 +14,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// A failure keeps a model off its node for this long.
 const FAILURE_PERIOD: Duration = Duration::from_secs(60);
+/// Each state has an epoch for each added model. A merge of histories can exceed their usual limit.
+const EPOCHS_PER_STATE: u64 = 100;
 
 /// Of the nodes that are present and have not freed their memory.
 type Vacancies = BTreeMap<NodeId, Vacancy>;
@@ -24,7 +26,7 @@ pub(super) fn update_added_models(step: &mut Step, health: &Health) {
         match &model.selection {
             Some((workload, _)) => {
                 let placement = step.draft.added_placements.get_row(&key).map(|row| AddedPlacement::clone(row));
-                models.push((model.revision, key, workload.clone(), placement.unwrap_or_default()));
+                models.push((model.first_revision, key, workload.clone(), placement.unwrap_or_default()));
             }
             None => step.draft.added_placements.remove_row(&key),
         }
@@ -37,12 +39,12 @@ pub(super) fn update_added_models(step: &mut Step, health: &Health) {
     let mut vacancies = list_vacancies(step, health);
     for (_, _, workload, placement) in &mut models {
         advance_phases(step, placement);
-        placement.chains.retain(|added| occupy_nodes(&mut vacancies, workload, &added.chain));
+        placement.chains.retain_mut(|added| keep_chain(&mut vacancies, workload, added));
     }
-    for (_, key, workload, mut placement) in models {
-        if let Some(chain) = plan_chain(step, &workload, &placement, &vacancies)
-            && occupy_nodes(&mut vacancies, &workload, &chain)
-        {
+    let first_epoch = FIRST_ADDED_EPOCH + step.draft.header.epoch + step.draft.version.index * EPOCHS_PER_STATE;
+    for ((_, key, workload, mut placement), epoch) in models.into_iter().zip(first_epoch..) {
+        if let Some(chain) = plan_chain(step, epoch, &workload, &placement, &vacancies) {
+            occupy_nodes(&mut vacancies, &workload, &chain);
             placement.chains.push(AddedChain {
                 id: chain.compute_id(),
                 chain: chain.into(),
@@ -85,22 +87,36 @@ fn list_vacancies(step: &Step, health: &Health) -> Vacancies {
     vacancies
 }
 
-/// Subtracts `chain` from `vacancies`, if it is one of `workload` and fits.
-fn occupy_nodes(vacancies: &mut Vacancies, workload: &Workload, chain: &Chain) -> bool {
+/// A chain that a lowered budget or new options have outdated finishes its streams, unless the default model may
+/// need its memory.
+fn keep_chain(
+    vacancies: &mut Vacancies,
+    workload: &Workload,
+    AddedChain { chain, phase, .. }: &mut AddedChain,
+) -> bool {
     let fits = |stage: &Stage| {
         vacancies.get(&stage.node).is_some_and(|vacancy| stage.memory.get_total_bytes() <= vacancy.memory_bytes)
     };
-    let is_current = (chain.model, chain.slot_count, chain.context_tokens)
-        == (workload.model, workload.session_count, workload.context_tokens);
-    let is_valid = is_current && chain.stages.iter().all(fits);
-    for stage in chain.stages.iter().filter(|_| is_valid) {
-        let vacancy = vacancies.get_mut(&stage.node).expect("the stage fits its node");
+    let is_on_spare = |stage: &Stage| vacancies.get(&stage.node).is_some_and(|vacancy| !vacancy.runs_default_model);
+    let is_current = (chain.slot_count, chain.context_tokens) == (workload.session_count, workload.context_tokens)
+        && chain.stages.iter().all(fits);
+    let may_drain = *phase != ChainPhase::Pending && chain.stages.iter().all(|stage| fits(stage) || is_on_spare(stage));
+    let is_kept = chain.model == workload.model && (is_current || may_drain);
+    if is_kept {
+        *phase = if is_current { *phase } else { ChainPhase::Draining };
+        occupy_nodes(vacancies, workload, chain);
+    }
+    is_kept
+}
+
+fn occupy_nodes(vacancies: &mut Vacancies, workload: &Workload, chain: &Chain) {
+    for stage in &chain.stages {
+        let vacancy = vacancies.get_mut(&stage.node).expect("the stage's node is present");
         let disk_bytes = sum_shard_disk_bytes(&workload.profile, stage.list_shards(chain.get_layer_count()));
-        vacancy.memory_bytes -= stage.memory.get_total_bytes();
+        vacancy.memory_bytes = vacancy.memory_bytes.saturating_sub(stage.memory.get_total_bytes());
         vacancy.disk_bytes = vacancy.disk_bytes.saturating_sub(disk_bytes);
         vacancy.bytes_per_second /= 2;
     }
-    is_valid
 }
 
 /// Applies what the stages report through gossip.
@@ -130,7 +146,13 @@ fn advance_phases(step: &Step, AddedPlacement { chains, failures }: &mut AddedPl
 }
 
 /// The chain for a model that has none, or whose newest should leave a draining machine or those of the default model.
-fn plan_chain(step: &Step, workload: &Workload, placement: &AddedPlacement, vacancies: &Vacancies) -> Option<Chain> {
+fn plan_chain(
+    step: &Step,
+    epoch: u64,
+    workload: &Workload,
+    placement: &AddedPlacement,
+    vacancies: &Vacancies,
+) -> Option<Chain> {
     let get_availability = |node| step.members[&node].facts.availability;
     let rank_stages = |stages: &[Stage]| {
         let is_draining = stages.iter().any(|stage| get_availability(stage.node) == Availability::Draining);
@@ -150,8 +172,8 @@ fn plan_chain(step: &Step, workload: &Workload, placement: &AddedPlacement, vaca
     let has_path =
         |left, right| step.draft.list_failed_paths().all(|path| path != (left, right) && path != (right, left));
     let stages = place_added_model(workload, &candidates, has_path)?;
-    current_rank.is_none_or(|rank| rank_stages(&stages) < rank).then(|| Chain {
-        epoch: FIRST_ADDED_EPOCH + step.draft.version.index,
+    current_rank.is_none_or(|rank| rank_stages(&stages) < rank).then_some(Chain {
+        epoch,
         model: workload.model,
         slot_count: workload.session_count,
         context_tokens: workload.context_tokens,

@@ -10,7 +10,7 @@ use super::{routes::publish_routes, worker::Worker};
 use layerpool_api::ServedModel;
 use layerpool_control::{AddedModelView, ControlView};
 use layerpool_pipeline::{Router, RoutingTable};
-use layerpool_types::{AddedStage, ChainReport, ContentHash};
+use layerpool_types::{AddedStage, ChainReport, ContentHash, ModelNameHash};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -71,6 +71,8 @@ impl AddedModels {
         let (mut views, mut tasks) = (self.worker.context.control.watch_view(), BTreeMap::new());
         loop {
             let keys = Vec::from_iter(views.borrow_and_update().added_models.iter().map(get_model_key));
+            *self.worker.host.added_model_names.lock() =
+                keys.iter().map(|(name, ..)| ModelNameHash::new(name)).collect();
             tasks.retain(|key, _| keys.contains(key));
             self.served_models.send_modify(|models| models.retain(|key, _| keys.contains(key)));
             for key in keys {

@@ -10,10 +10,10 @@ use layerpool_api::{
     AccessPolicy, AdminCommand, AdminError, Backend, Cluster, ClusterStatus, ModelUse, OpenRequests, PlanRecord,
     RequestSummary, ServedModel,
 };
-use layerpool_control::{AddedModelView, ChainView, ClusterCondition, ControlError, FIRST_ADDED_EPOCH};
+use layerpool_control::{AddedModelView, ChainView, ClusterCondition, ControlError};
 use layerpool_types::{
     CacheScope, ChainPhase, ChainReport, ContentHash, GenerationError, GenerationEvent, GenerationRequest, KeyId,
-    LinkListener,
+    LinkListener, ModelNameHash,
 };
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -23,6 +23,13 @@ use tokio::{
 
 /// How long a request waits while this node fetches the tokenizer of a model that other nodes serve.
 const TOKENIZER_TIMEOUT: Duration = Duration::from_secs(30);
+
+impl Node {
+    /// `up --model` or a merge can give the default model the name of an added one, which it then hides.
+    fn is_default_name(&self, name: &str) -> bool {
+        self.get_model().is_ok_and(|model| ModelNameHash::new(&model.name) == ModelNameHash::new(name))
+    }
+}
 
 #[async_trait::async_trait]
 impl Backend for Node {
@@ -49,13 +56,18 @@ impl Backend for Node {
     }
 
     fn list_added_models(&self) -> Vec<Arc<ServedModel>> {
-        self.added_models.list_models()
+        let mut models = self.added_models.list_models();
+        models.retain(|model| !self.is_default_name(&model.name));
+        models
     }
 
     async fn find_added_model(&self, name: &str, use_case: ModelUse) -> Option<Result<Arc<ServedModel>, String>> {
         let view = self.context.get_view();
         let is_default =
             |model: &&AddedModelView| use_case == ModelUse::Embedding && model.workload.profile.layers.is_empty();
+        if use_case == ModelUse::Generation && self.is_default_name(name) {
+            return None;
+        }
         let model = view.find_added_model(name).or_else(|| view.added_models.iter().find(is_default))?;
         Some(self.added_models.wait_for_model(model).await)
     }
@@ -63,19 +75,20 @@ impl Backend for Node {
     async fn compute_embeddings(
         &self,
         model: ContentHash,
+        unknown_name: Option<ModelNameHash>,
         sequences: &[Vec<u32>],
     ) -> Result<Vec<Vec<f32>>, GenerationError> {
-        layerpool_pipeline::fetch_embeddings(
-            &self.context.transport,
-            self.added_models.routing_table.clone(),
-            model,
-            sequences,
-        )
-        .await
+        let (table, mut views) = (self.added_models.routing_table.clone(), self.context.control.watch_view());
+        let has_name = |model: &AddedModelView| unknown_name == Some(ModelNameHash::new(&model.name));
+        tokio::select! {
+            result = layerpool_pipeline::fetch_embeddings(&self.context.transport, table, model, unknown_name, sequences) => result,
+            _ = views.wait_for(|view| view.added_models.iter().any(has_name)) => Err(GenerationError::ModelChanged),
+        }
     }
 
     fn store_prefix(&self, epoch: u64, scope: CacheScope, conversation_key: u64, tokens: Vec<u32>) {
-        let router = if epoch < FIRST_ADDED_EPOCH { &self.router } else { &self.added_models.router };
+        let is_added = self.context.get_view().list_added_chains().any(|chain| chain.epoch == epoch);
+        let router = if is_added { &self.added_models.router } else { &self.router };
         router.store_prefix(epoch, scope, conversation_key, tokens);
     }
 

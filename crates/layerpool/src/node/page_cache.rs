@@ -142,8 +142,23 @@ impl PageCache {
         );
         let slot_count = chains.map(|chain| chain.chain.slot_count).max().unwrap_or(0);
         let context_count = (CONTEXTS_PER_SESSION * u64::from(slot_count)).max(MIN_CONTEXT_COUNT);
-        self.pages.get_store().set_capacity(context_count * context_bytes);
+        self.pages.get_store().set_capacity(context_count * context_bytes + self.sum_added_capacity(view));
         self.pages.set_sources(get_page_format(model), sources);
+    }
+
+    /// The bytes for the pages of the added models' stages on this node.
+    fn sum_added_capacity(&self, view: &ControlView) -> u64 {
+        let chains =
+            view.added_models.iter().flat_map(|model| model.chains.iter().map(|chain| (&model.workload, chain)));
+        let capacities = chains.map(|(workload, chain)| {
+            let layers = self.context.list_own_stages(&chain.chain).flat_map(|(_, stage)| stage.get_layers());
+            let context_bytes = layers.filter_map(|layer| workload.profile.layers.get(layer as usize)).map(|layer| {
+                layer.kv_bytes_per_token * u64::from(workload.context_tokens)
+                    + layer.snapshot_bytes * SNAPSHOTS_PER_CONTEXT
+            });
+            CONTEXTS_PER_SESSION * u64::from(workload.session_count) * context_bytes.sum::<u64>()
+        });
+        capacities.sum()
     }
 
     /// The nodes that ran `layer` most recently, and those that may have its backup. Replica chains serve different

@@ -132,7 +132,12 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                 let stream = StreamId { router, number: stream_number };
                 let mut request = SubmittedRequest { id, stream, plan_epoch, request: request.into_owned(), earlier };
                 let (tile_requests, tile_recipients) = RemotePixels::attach_source(&mut request.request.images);
-                send_command(chain, StageCommand::Submit(Box::new(request), sender));
+                let name = request.request.unknown_model_name.filter(|_| plan_epoch.is_none());
+                if name.is_some_and(|name| host.added_model_names.lock().contains(&name)) {
+                    _ = sender.send(GenerationEvent::Failed(GenerationError::ModelChanged));
+                } else {
+                    send_command(chain, StageCommand::Submit(Box::new(request), sender));
+                }
                 // The router closes first: closing over unread heartbeats would reset the connection and discard
                 // events that are still in the socket's buffer.
                 let result = tokio::select! {

@@ -60,6 +60,8 @@ pub struct StageHost {
     relay: RelaySender,
     pub embeddings: Arc<EmbeddingHost>,
     pub drafts: DraftHost,
+    /// Those in this node's committed state. See `GenerationRequest::unknown_model_name`.
+    pub added_model_names: Arc<Mutex<Vec<layerpool_types::ModelNameHash>>>,
     pub(crate) page_service: Arc<PageService>,
     pub(crate) retry_drafts: RetryDrafts,
     pub(super) statistics: Arc<Statistics>,
@@ -96,8 +98,10 @@ impl StageHost {
         let (mut links, mut requests) =
             (transport.listen_for_service(Service::ChainLink), transport.listen_for_service(Service::Requests));
         let statistics = Arc::<Statistics>::default();
+        let added_model_names = Arc::<Mutex<_>>::default();
         let host = Arc::new(Self {
-            embeddings: EmbeddingHost::start_service(&transport, compute.clone()),
+            embeddings: EmbeddingHost::start_service(&transport, compute.clone(), added_model_names.clone()),
+            added_model_names,
             drafts: DraftHost::start_service(&transport, compute.clone(), statistics.clone()),
             transport,
             compute,

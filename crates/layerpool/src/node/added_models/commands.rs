@@ -94,7 +94,9 @@ async fn commit_selection(
     name: &str,
     selection: Option<(Arc<Workload>, SelectedSource)>,
 ) -> anyhow::Result<()> {
-    let model =
-        AddedModel { name: name.into(), revision: context.get_view().added_revision.create_successor(), selection };
+    let view = context.get_view();
+    let revision = view.added_revision.create_successor();
+    let first_revision = view.find_added_model(name).map_or(revision, |model| model.first_revision);
+    let model = AddedModel { name: name.into(), revision, first_revision, selection };
     Ok(context.control.change_selection(SelectionChange::SetAddedModel(model.into())).await?)
 }

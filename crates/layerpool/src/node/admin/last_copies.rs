@@ -17,7 +17,11 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 pub fn describe_shard_loss(context: &NodeContext, id: NodeId) -> Option<String> {
     let view = context.get_view();
     list_workloads(&view).find_map(|workload| {
-        let is_served = view.workload.as_ref().is_some_and(|served| served.model == workload.model);
+        let is_served = view
+            .workload
+            .iter()
+            .chain(view.added_models.iter().map(|model| &model.workload))
+            .any(|served| served.model == workload.model);
         let holders = list_other_holders(context, &view, workload, id, is_served);
         format_loss(workload, holders.values().filter(|holders| holders.is_empty()).count())
     })
@@ -38,11 +42,14 @@ pub async fn verify_shard_loss(
     None
 }
 
-/// The served workload, and a requested one with another model.
+/// The served workload, a requested one with another model, and those of the added models.
 fn list_workloads(view: &ControlView) -> impl Iterator<Item = &Workload> {
     let served_model = view.workload.as_ref().map(|workload| workload.model);
     let requested = view.requested_workload.iter().filter(move |workload| Some(workload.model) != served_model);
-    requested.chain(&view.workload).map(|workload| &**workload)
+    requested
+        .chain(&view.workload)
+        .chain(view.added_models.iter().map(|model| &model.workload))
+        .map(|workload| &**workload)
 }
 
 async fn verify_model_loss(
@@ -140,7 +147,11 @@ fn may_hold_shard(members: &MemberMap, id: NodeId, (model, key): (ContentHash, S
 
 /// Appends the nodes, other than `id`, whose stages use each shard. They announce a new copy only seconds after loading it.
 fn add_stage_nodes(holders: &mut BTreeMap<ShardKey, Vec<NodeId>>, view: &ControlView, workload: &Workload, id: NodeId) {
-    let chains = view.chains.iter().filter(|chain| !chain.is_broken && chain.chain.model == workload.model);
+    let chains = view
+        .chains
+        .iter()
+        .chain(view.list_added_chains())
+        .filter(|chain| !chain.is_broken && chain.chain.model == workload.model);
     let stages = chains.flat_map(|chain| &chain.chain.stages);
     for stage in stages.filter(|stage| stage.node != id && !is_removed(view, &stage.node)) {
         for key in stage.list_shards(workload.profile.layers.len() as u32) {

@@ -3,6 +3,7 @@
 //! Only a command selects the cluster's model (`startup.rs` and `replan/model_change.rs`). Everything else here follows
 //! the committed state: a source supplies the shards whose hashes match, and status names a source that has changed.
 
+mod added_copies;
 mod backups;
 mod capacity;
 mod download;
@@ -65,6 +66,7 @@ impl ShardSupply {
         tokio::spawn(supply.clone().maintain_sources());
         tokio::spawn(supply.clone().record_served_sources());
         tokio::spawn(supply.clone().maintain_copies());
+        tokio::spawn(supply.clone().maintain_added_copies());
         tokio::spawn(supply.clone().publish_holdings());
         tokio::spawn(supply.clone().publish_facts());
         supply

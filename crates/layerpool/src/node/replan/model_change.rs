@@ -58,6 +58,11 @@ impl PlanCommands {
             Some(opened) => (opened.workload.clone(), Some(opened.source.clone())),
             None => self.inherit_model(&view, options.clone()).await?,
         };
+        if let Some(added) =
+            self.context.get_view().find_added_model(&workload.profile.name).filter(|_| opened.is_some())
+        {
+            bail!("an added model has the name {0}: run `layerpool model remove {0}` first", added.name);
+        }
         let mut selection = ModelSelection::new(replaced, workload.clone(), source);
         let _draft = self.shards.select_draft(&mut selection, options.draft.as_deref()).await?;
         // Such a change needs no further resources, and may be what supplies the shards of a cluster that lacks slots.
