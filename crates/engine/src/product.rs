@@ -106,8 +106,12 @@ pub(crate) struct TaskSplit {
 
 impl TaskSplit {
     pub fn new(shape: &MatrixShape) -> Self {
-        let group_count = shape.get_group_count();
-        let groups_per_task = (TASK_BYTES / shape.get_group_bytes()).max(1);
+        Self::with_group_limit(shape.get_group_count(), TASK_BYTES / shape.get_group_bytes())
+    }
+
+    /// A task has at least one group, and otherwise at most `group_limit`.
+    pub fn with_group_limit(group_count: usize, group_limit: usize) -> Self {
+        let groups_per_task = group_limit.max(1);
         Self { group_count, groups_per_task, task_count: group_count.div_ceil(groups_per_task) }
     }
 

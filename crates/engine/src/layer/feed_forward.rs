@@ -19,8 +19,16 @@ use std::ops::Range;
 // One group of gate and up outputs is one input block of the down matrix, so a task can quantize its own results.
 const _: () = assert!(GROUP_ROWS == INPUT_BLOCK_COLUMNS);
 
-/// Gate and up outputs stay on the stack, in tiles of this many input rows.
-const TILE_ROWS: usize = 64;
+/// Gate and up outputs stay on the stack, in tiles of this many pairs of an input row and a group.
+const TILE_BLOCKS: usize = 64;
+
+/// These bound the imbalance of the threads at the end of a phase.
+const MAX_TASK_BYTES: usize = 512 << 10;
+const MIN_TASKS_PER_THREAD: usize = 16;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C, align(64))]
+struct GroupOutputs([f32; GROUP_ROWS]);
 
 pub(super) struct FeedForward {
     gate: Matrix,
@@ -146,34 +154,34 @@ impl FeedForward {
         unsafe { multiply_stack(pool, weights, &self.down, output, runs.len(), get_product) };
     }
 
-    /// One task computes one group of gate and up outputs of one expert, combines them and quantizes the result.
+    /// One task computes some groups of gate and up outputs of one expert, combines them and quantizes the result.
     fn compute_hidden(&self, pool: &mut ComputePool, weights: &[u8], assignments: Assignments, hidden: &mut InputRows) {
         let (isa, group_count, hidden) = (pool.get_isa(), self.gate.shape.get_group_count(), &*hidden);
         let Assignments { input, runs, input_rows } = assignments;
-        pool.run_tasks(runs.len() * group_count, &move |task_index| {
-            let (run, group) = (runs[task_index / group_count], task_index % group_count);
-            let columns = group * GROUP_ROWS..self.gate.shape.get_row_count().min((group + 1) * GROUP_ROWS);
-            let offsets =
-                [&self.gate, &self.up].map(|matrix| matrix.get_group_offset(run.expert as usize * group_count + group));
+        let split = self.split_hidden_groups(runs, pool.get_phase_thread_count());
+        pool.run_tasks(runs.len() * split.task_count, &move |task_index| {
+            let (run, groups) = (runs[task_index / split.task_count], split.get_groups(task_index % split.task_count));
+            let columns = groups.start * GROUP_ROWS..self.gate.shape.get_row_count().min(groups.end * GROUP_ROWS);
+            let row_stride = groups.len() * GROUP_ROWS;
             // Zeroing whole tiles for one row would cost 2% of a decode step.
-            let mut buffer = ArrayVec::<[f32; GROUP_ROWS], { 2 * TILE_ROWS }>::new();
-            buffer.extend(std::iter::repeat_n([0.0; GROUP_ROWS], 2 * TILE_ROWS.min(run.get_assignments().len())));
-            for tile_start in run.get_assignments().step_by(TILE_ROWS) {
-                let tile = tile_start..run.get_assignments().end.min(tile_start + TILE_ROWS);
+            let mut buffer = ArrayVec::<GroupOutputs, { 2 * TILE_BLOCKS }>::new();
+            let block_count = TILE_BLOCKS.min(run.get_assignments().len() * groups.len());
+            buffer.extend(std::iter::repeat_n(GroupOutputs::zeroed(), 2 * block_count));
+            for tile_start in run.get_assignments().step_by(TILE_BLOCKS) {
+                let tile = tile_start..run.get_assignments().end.min(tile_start + TILE_BLOCKS);
                 let tile_input = match input_rows {
                     Some(rows) => MatrixInput { row_indices: Some(&rows[tile.clone()]), ..input.select_all() },
                     None => input.select_range(tile.clone()),
                 };
-                let (gate, up) = buffer[..2 * tile.len()].as_flattened_mut().split_at_mut(tile.len() * GROUP_ROWS);
-                for ((shape, offset), output) in self.group_shapes.iter().zip(offsets).zip([&mut *gate, &mut *up]) {
-                    multiply_matrix(
-                        isa,
-                        shape,
-                        &weights[offset..],
-                        0..1,
-                        tile_input,
-                        OutputRows::new(output, GROUP_ROWS),
-                    );
+                let products: &mut [f32] = bytemuck::cast_slice_mut(&mut buffer[..2 * tile.len() * groups.len()]);
+                let (gate, up) = products.split_at_mut(tile.len() * row_stride);
+                for (index, group) in groups.clone().enumerate() {
+                    let matrices = [(&self.gate, &mut *gate), (&self.up, &mut *up)];
+                    for (shape, (matrix, output)) in self.group_shapes.iter().zip(matrices) {
+                        let packed = &weights[matrix.get_group_offset(run.expert as usize * group_count + group)..];
+                        let output = OutputRows::new(&mut output[index * GROUP_ROWS..], row_stride);
+                        multiply_matrix(isa, shape, packed, 0..1, tile_input, output);
+                    }
                 }
                 let first_output = run.expert as usize * self.gate.shape.get_row_count();
                 self.apply_gate(isa, weights, first_output + columns.start..first_output + columns.end, gate, up);
@@ -183,11 +191,22 @@ impl FeedForward {
         });
     }
 
-    /// Combines rows of `GROUP_ROWS` products into `gate`. Each row starts with these `outputs` of the whole stack.
+    /// No weights are read during a task's activation and quantization, which take nearly as long for one block as for
+    /// several. So a task with few rows gets several groups, all of whose blocks fit one tile.
+    fn split_hidden_groups(&self, runs: &[ExpertRun], thread_count: usize) -> TaskSplit {
+        let group_count = self.gate.shape.get_group_count();
+        let max_row_count = runs.iter().fold(1, |count, run| count.max(run.get_assignments().len()));
+        let group_limit = (TILE_BLOCKS / max_row_count)
+            .min(MAX_TASK_BYTES / self.gate.group_stride)
+            .min(runs.len() * group_count / (MIN_TASKS_PER_THREAD * thread_count));
+        TaskSplit::with_group_limit(group_count, group_limit)
+    }
+
+    /// Combines the products into `gate`. Each row has these `outputs` of the whole stack, padded to whole groups.
     fn apply_gate(&self, isa: Isa, weights: &[u8], outputs: Range<usize>, gate: &mut [f32], up: &mut [f32]) {
         for (biases, rows) in self.biases.iter().zip([&mut *gate, &mut *up]) {
             let Some(biases) = biases.map(|biases| &biases.get_values(weights)[outputs.clone()]) else { continue };
-            for row in rows.chunks_exact_mut(GROUP_ROWS) {
+            for row in rows.chunks_exact_mut(outputs.len().next_multiple_of(GROUP_ROWS)) {
                 row.iter_mut().zip(biases).for_each(|(value, bias)| *value += bias);
             }
         }
@@ -199,25 +218,25 @@ impl FeedForward {
     }
 }
 
-/// Stores `GROUP_ROWS` of `values` for each of `assignments`, in the form that `hidden` has.
+/// Stores one row of `values`, which has whole groups, for each of `assignments`, in the form that `hidden` has.
 ///
 /// # Safety
 /// Nothing else accesses these `columns` of these rows of `hidden`.
 unsafe fn store_hidden(isa: Isa, values: &[f32], hidden: &InputRows, assignments: Range<usize>, columns: Range<usize>) {
+    let groups = columns.start / GROUP_ROWS..columns.end.div_ceil(GROUP_ROWS);
     if hidden.blocks.get_width() == 0 {
-        for (assignment, values) in assignments.zip(values.chunks_exact(GROUP_ROWS)) {
+        for (assignment, values) in assignments.zip(values.chunks_exact(groups.len() * GROUP_ROWS)) {
             // SAFETY: the caller guarantees exclusive access.
             unsafe { hidden.values.get_part(assignment, columns.clone()) }.copy_from_slice(&values[..columns.len()]);
         }
         return;
     }
     // One call for all blocks overlaps their latencies.
-    let mut blocks = ArrayVec::<InputBlock, TILE_ROWS>::new();
-    blocks.extend(assignments.clone().map(|_| InputBlock::default()));
+    let mut blocks = ArrayVec::<InputBlock, TILE_BLOCKS>::new();
+    blocks.extend(std::iter::repeat_n(InputBlock::default(), values.len() / GROUP_ROWS));
     quantize_input(isa, values, &mut blocks);
-    let group = columns.start / GROUP_ROWS;
-    for (assignment, block) in assignments.zip(&blocks) {
+    for (assignment, blocks) in assignments.zip(blocks.chunks_exact(groups.len())) {
         // SAFETY: the caller guarantees exclusive access.
-        unsafe { hidden.blocks.get_part(assignment, group..group + 1)[0] = *block };
+        unsafe { hidden.blocks.get_part(assignment, groups.clone()) }.copy_from_slice(blocks);
     }
 }
