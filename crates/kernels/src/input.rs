@@ -21,44 +21,68 @@ pub struct InputBlock {
     pub(crate) scale: f32,
     /// `scale` times the sum of the codes, which multiplies the minimum of a weight block.
     pub(crate) scaled_sum: f32,
-    /// Multiples of sums of codes, which remove the offset of unsigned weight codes. With `HAS_NARROW_PRODUCTS`, -128
-    /// times the sum of each octet. Otherwise -128 times the sum of the block, and -32 times that of its first half.
-    offset_terms: [u32; 2],
+    /// The code sums of `list_stored_terms`, which remove the offset of unsigned weight codes.
+    offset_terms: [u32; STORED_TERM_COUNT],
+}
+
+/// A longer block slows products with 8-bit weights.
+const STORED_TERM_COUNT: usize = 4;
+
+/// The code sum of `-offset * code` over the `part`-th 16 or 32 columns. `offset` is zero or a power of two.
+#[derive(Clone, Copy)]
+pub(crate) struct OffsetTerm {
+    pub offset: u8,
+    pub part_columns: usize,
+    pub part: usize,
+}
+
+/// The terms of the most common types.
+const fn list_stored_terms<S: Simd>() -> [OffsetTerm; STORED_TERM_COUNT] {
+    let (half_offset, block_offset) = if S::HAS_NARROW_PRODUCTS { (128, 8) } else { (32, 128) };
+    [
+        OffsetTerm { offset: half_offset, part_columns: INPUT_BLOCK_COLUMNS / 2, part: 0 },
+        OffsetTerm { offset: half_offset, part_columns: INPUT_BLOCK_COLUMNS / 2, part: 1 },
+        OffsetTerm { offset: 16, part_columns: INPUT_BLOCK_COLUMNS, part: 0 },
+        OffsetTerm { offset: block_offset, part_columns: INPUT_BLOCK_COLUMNS, part: 0 },
+    ]
 }
 
 impl InputBlock {
-    /// The code sum of `-offset * code` over the `part`-th 16 or 32 columns. `offset` is zero or a power of two.
+    /// `term` is a constant after inlining. One that is not stored takes a shift.
     #[inline(always)]
-    pub(crate) fn load_offset_term<S: Simd>(&self, simd: S, offset: u8, part_columns: usize, part: usize) -> S::Words {
-        let Some(exponent) = offset.checked_ilog2() else { return simd.splat_word(0) };
-        let terms = [simd.load_splat_word(self.offset_terms[0]), simd.load_splat_word(self.offset_terms[1])];
-        let first = simd.shift_code_sum(terms[0], 7 - exponent);
-        if S::HAS_NARROW_PRODUCTS {
-            let second = simd.shift_code_sum(terms[1], 7 - exponent);
-            return if part_columns == INPUT_BLOCK_COLUMNS {
-                simd.add_code_sums(first, second)
-            } else {
-                [first, second][part]
-            };
-        }
-        let half = if exponent > 5 {
-            simd.shift_left(terms[1], exponent as usize - 5)
+    pub(crate) fn load_offset_term<S: Simd>(&self, simd: S, term: OffsetTerm) -> S::Words {
+        let Some(exponent) = term.offset.checked_ilog2() else { return simd.splat_word(0) };
+        let stored_terms = const { list_stored_terms::<S>() };
+        let index = if term.part_columns < INPUT_BLOCK_COLUMNS {
+            term.part
         } else {
-            simd.shift_code_sum(terms[1], 5 - exponent)
+            2 + usize::from(term.offset == stored_terms[3].offset)
         };
-        if part_columns == INPUT_BLOCK_COLUMNS { first } else { [half, simd.subtract_words(first, half)][part] }
+        let (sum, stored_exponent) =
+            (simd.load_splat_word(self.offset_terms[index]), stored_terms[index].offset.ilog2());
+        if exponent > stored_exponent {
+            assert!(!S::HAS_NARROW_PRODUCTS, "a shift of words would mix the halves of a code sum");
+            simd.shift_left(sum, (exponent - stored_exponent) as usize)
+        } else {
+            simd.shift_code_sum(sum, stored_exponent - exponent)
+        }
     }
 
     #[inline(always)]
     fn store_sums<S: Simd>(&mut self, _simd: S) {
         let halves: [[u64; 2]; 2] = cast(self.codes);
-        let ([a, b], [c, d]) = (sum_octets(halves[0]), sum_octets(halves[1]));
+        let octet_sums @ [[a, b], [c, d]] = [sum_octets(halves[0]), sum_octets(halves[1])];
         self.scaled_sum = self.scale * (a + b + c + d) as f32;
-        self.offset_terms = if S::HAS_NARROW_PRODUCTS {
-            cast([a, b, c, d].map(|sum| (-128 * sum) as i16))
-        } else {
-            cast([-128 * (a + b + c + d), -32 * (a + b)])
-        };
+        for index in 0..STORED_TERM_COUNT {
+            let OffsetTerm { offset, part_columns, part } = const { list_stored_terms::<S>() }[index];
+            let [even, odd] = if part_columns < INPUT_BLOCK_COLUMNS { octet_sums[part] } else { [a + c, b + d] };
+            let factor = -i32::from(offset);
+            self.offset_terms[index] = if S::HAS_NARROW_PRODUCTS {
+                cast([(factor * even) as i16, (factor * odd) as i16])
+            } else {
+                cast(factor * (even + odd))
+            };
+        }
     }
 }
 

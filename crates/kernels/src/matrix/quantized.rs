@@ -18,6 +18,7 @@ use super::GROUP_ROWS;
 use super::segment::{Factor, Segment, visit_segments};
 use super::tiles::{RowSums, TileKernel};
 use crate::block_format::BlockFormat;
+use crate::input::OffsetTerm;
 use crate::prefetch::{CacheLevel, Prefetcher};
 use crate::simd::{MAX_LANES, Simd, read_prefix, unroll_eight};
 use crate::tiling::{Aligned, REGISTER_TILE_ROWS};
@@ -156,6 +157,7 @@ fn add_products<S: Simd, const TYPE: u32, const ROWS: usize, const MIN_TILE_COUN
             compiler_fence(Ordering::SeqCst);
         }
         let part = step / steps_per_part;
+        let term = OffsetTerm { offset: range.offset, part_columns: 4 * steps_per_sum, part: step / steps_per_sum };
         prefetcher.prefetch_part(prefetch_bytes, step, 9);
         let mut codes = [simd.splat_word(0); VECTORS];
         for vector in 0..VECTORS {
@@ -163,7 +165,7 @@ fn add_products<S: Simd, const TYPE: u32, const ROWS: usize, const MIN_TILE_COUN
         }
         for row in 0..ROWS {
             let input_codes = simd.splat_word(read_prefix(&inputs[row].codes[4 * step..]));
-            let offset_term = inputs[row].load_offset_term(simd, range.offset, 4 * steps_per_sum, step / steps_per_sum);
+            let offset_term = inputs[row].load_offset_term(simd, term);
             for vector in 0..VECTORS {
                 let (sum, dot) = (&mut code_sums[row][vector], &mut dots[row][vector]);
                 *sum = if step.is_multiple_of(steps_per_sum) {
@@ -189,6 +191,8 @@ fn add_products<S: Simd, const TYPE: u32, const ROWS: usize, const MIN_TILE_COUN
                     if step == 7 {
                         let lanes = &mut sums[row][first_lane + vector * S::LANES..];
                         add_term::<S, TYPE>(simd, lanes, *term, scales[vector], inputs[row]);
+                    } else {
+                        *term = simd.force_evaluation(*term);
                     }
                 }
             }
@@ -212,7 +216,9 @@ fn add_part<S: Simd, const TYPE: u32>(
     let term = if part == 0 { simd.multiply_floats(dot, scale) } else { simd.multiply_add(dot, scale, term) };
     if format.has_minimum && format.part_columns < INPUT_BLOCK_COLUMNS {
         // A factor of -32 in one operand and its reciprocal in the other are both exact.
-        let input_sum = simd.widen_code_sum(input.load_offset_term(simd, 32, format.part_columns, part));
+        let input_sum = simd.widen_code_sum(
+            input.load_offset_term(simd, OffsetTerm { offset: 32, part_columns: format.part_columns, part }),
+        );
         let minimum = simd.multiply_floats(minimum, simd.splat_floats(-1.0 / 32.0));
         return simd.multiply_add(minimum, simd.convert_integers(input_sum), term);
     }

@@ -42,6 +42,7 @@ where
             }
         }
         fn convert_integers(integers: __m256i) -> __m256 { _mm256_cvtepi32_ps(integers) }
+        fn force_evaluation(values: __m256) -> __m256 { order_value(values) }
 
         fn splat_word(word: u32) -> __m256i { _mm256_set1_epi32(word as i32) }
         fn load_splat_word(word: u32) -> __m256i { hide_value(_mm256_set1_epi32(word as i32)) }
@@ -77,9 +78,6 @@ where
         }
         fn add_code_products(_range: CodeRange, sum: __m256i, codes: __m256i, inputs: __m256i) -> __m256i {
             if HAS_VNNI { add_products_fused(sum, codes, inputs) } else { add_products_narrow(sum, codes, inputs) }
-        }
-        fn add_code_sums(a: __m256i, b: __m256i) -> __m256i {
-            if HAS_VNNI { _mm256_add_epi32(a, b) } else { _mm256_add_epi16(a, b) }
         }
         fn shift_code_sum(sum: __m256i, bit_count: u32) -> __m256i {
             let bit_count = _mm_cvtsi32_si128(bit_count as i32);
@@ -132,4 +130,8 @@ define_assembly! {
 
 define_assembly! {
     fn hide_value(value): __m256i, ymm_reg, "avx2", "/* {value} */"; pure
+}
+
+define_assembly! {
+    fn order_value(value): __m256, ymm_reg, "avx2", "/* {value} */"
 }

@@ -39,6 +39,7 @@ impl Simd for Avx512 {
             }
         }
         fn convert_integers(integers: __m512i) -> __m512 { _mm512_cvtepi32_ps(integers) }
+        fn force_evaluation(values: __m512) -> __m512 { order_value(values) }
 
         fn splat_word(word: u32) -> __m512i { _mm512_set1_epi32(word as i32) }
         fn load_splat_word(word: u32) -> __m512i { hide_value(_mm512_set1_epi32(word as i32)) }
@@ -118,4 +119,8 @@ define_assembly! {
 
 define_assembly! {
     fn hide_value(value): __m512i, zmm_reg, "avx512f", "/* {value} */"; pure
+}
+
+define_assembly! {
+    fn order_value(value): __m512, zmm_reg, "avx512f", "/* {value} */"
 }

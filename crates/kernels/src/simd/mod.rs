@@ -171,6 +171,13 @@ pub trait Simd: Compile {
         self.splat_word(word)
     }
 
+    /// Returns `values`, which the compiler must compute before any later product. It would otherwise keep their
+    /// operands in registers until their first use.
+    #[inline(always)]
+    fn force_evaluation(self, values: Self::Floats) -> Self::Floats {
+        values
+    }
+
     /// Replaces each of `indices` with that entry of `table`. The length of `table` is a power of two from 256, and
     /// that of `indices` a multiple of `2 * LANES`.
     #[inline(always)]
@@ -211,11 +218,6 @@ pub trait Simd: Compile {
         codes: Self::Words,
         inputs: Self::Words,
     ) -> Self::Words;
-
-    #[inline(always)]
-    fn add_code_sums(self, a: Self::Words, b: Self::Words) -> Self::Words {
-        self.add_words(a, b)
-    }
 
     /// Divides a code sum by `2^bit_count`.
     fn shift_code_sum(self, sum: Self::Words, bit_count: u32) -> Self::Words;
