@@ -21,7 +21,9 @@ machine, so they share its memory bandwidth. These are tokens a second, as the m
 | Their own nodes | 60.4 (50.6 to 63.5) | 58.0 (49.5 to 71.6) | 4%, within the noise |
 | The default model's node | 57.2 (48.3 to 60.4) | 50.6 (45.4 to 56.2) | 12% |
 
-The second row misses the target of 5%, probably because that node's only core also tokenizes and relays. Separate machines were not measured.
+A second measurement had 24 rounds in random order, a release build and each thread's CPU time. The median costs were 3.1% (quartiles -3 and 11%) and 10.2% (5 and 27%).
+In the second case the compute thread's share of its core fell from 94.6 to 89.3%, because the network threads relayed the other requests; tokenizing took 0.6%. The rest is probably the shared memory bus.
+So the target of 5% is missed where a one-core stage is also the busy clients' node. That is a twentieth of one core, and was left. Nodes with more cores, and separate machines, were not measured.
 
 ## A second copy
 
