@@ -1,6 +1,7 @@
 //! Filters that minijinja lacks, or that behave differently in Jinja.
 
 use super::escape::RESERVED_CHARACTERS;
+use super::json::format_json;
 use minijinja::value::{Kwargs, ValueKind};
 use minijinja::{Environment, Error, State, Value, filters};
 use regex::{Captures, Regex};
@@ -19,19 +20,19 @@ pub fn add_filters(environment: &mut Environment) {
     environment.add_filter("wordcount", |text: String| WORD_PATTERN.find_iter(&text).count());
     environment.add_filter("int", convert_to_integer);
     environment.add_filter("string", |state: &State, value: &Value| {
-        Ok::<_, Error>(escape_printed_container(value, filters::string(state, value)?))
+        Ok::<_, Error>(correct_spelling(value, filters::string(state, value)?))
     });
     environment.set_formatter(|output, state, value| match value.kind() {
-        ValueKind::Map | ValueKind::Seq => {
-            let text = escape_printed_container(value, filters::string(state, value)?);
+        ValueKind::Map | ValueKind::Seq | ValueKind::Number => {
+            let text = correct_spelling(value, filters::string(state, value)?);
             minijinja::escape_formatter(output, state, &text)
         }
         _ => minijinja::escape_formatter(output, state, value),
     });
 }
 
-/// `text` is `value` as a string.
-fn escape_printed_container(value: &Value, text: Value) -> Value {
+/// Converts `text`, which is `value` as minijinja prints it, to Python's spelling.
+fn correct_spelling(value: &Value, text: Value) -> Value {
     let escape_character = |captures: &Captures| match captures[0].chars().next().map_or(0, u32::from) {
         _ if captures[0].starts_with(RESERVED_CHARACTERS) => captures[0].to_owned(),
         code @ ..=0xff => format!("\\x{code:02x}"),
@@ -41,6 +42,10 @@ fn escape_printed_container(value: &Value, text: Value) -> Value {
     match (value.kind(), text.as_str()) {
         (ValueKind::Map | ValueKind::Seq, Some(text)) => {
             UNPRINTABLE_PATTERN.replace_all(text, escape_character).into_owned().into()
+        }
+        (ValueKind::Number, _) if !value.is_integer() => {
+            let number = f64::try_from(value.clone()).ok().filter(|number| number.is_finite());
+            number.map_or(text, |number| format_json(&number.into()).into())
         }
         _ => text,
     }

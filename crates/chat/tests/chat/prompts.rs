@@ -161,6 +161,7 @@ fn filters_behave_as_in_jinja() {
     for (source, expected) in [
         ("{{ 'ab' | center(5) }}|{{ 'a' | center(4) }}|{{ 'a b_c, é' | wordcount }}", "  ab | a  |3"),
         ("{{ 'x' | int }}{{ [] | int(7) }}{{ 'x' | int(default=8) }}{{ '1f' | int(base=16) }}", "07831"),
+        ("{{ 0.0000001 }} {{ 1e16 | string }} {{ 2.0 }} {{ 3 | string }}", "1e-07 1e+16 2.0 3"),
         (
             "{{ {'a': '\u{a0} \u{200b}é'} }}{{ ['\u{a0}'] | string }}{{ '\u{a0}' }}",
             "{'a': '\\xa0 \\u200bé'}['\\xa0']\u{a0}",
