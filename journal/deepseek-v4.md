@@ -68,7 +68,13 @@ Eight nodes on two cores, which overloads them. A campaign has eight faults.
 | `stored-pages` | `windowed` | Passed |
 | `stored-pages` | `compressed` | Failed while the case expected reuse between snapshots, and then passed |
 | `killed-stage` | `windowed` | A stream moved twice. It passed once a preempted stream moved only before its first token on a chain |
-| `killed-stage` | `compressed` | Not completed |
+| `killed-stage` | `compressed` | Passed, with 126 requests in seven minutes |
 
-The timeouts are not fixed. In the next two runs the chain answered throughout, but a request waited 100 to 110 s while eight or nine later ones to the same node started.
-By the code, a request that has not started loses its position in the queue whenever the chain changes. No test has confirmed that.
+In the two runs after the timeouts the chain answered throughout, but a request waited 100 to 110 s while eight or nine later ones to the same node started.
+A request that had not started lost its position in the queue whenever the chain changed. It now keeps its first arrival time, which a test of the scheduler checks.
+A later campaign had no timeout in 279 requests. The timeouts had shown in one run of four, so that alone is weak evidence.
+
+## Follow-ups
+
+With `testbed durability follow-ups --model synthetic:deepseek4,layers=4,experts=32`, three hosts on two cores, 30,000 tokens took 131 s. A follow-up took 0.9% of that from memory and after eviction,
+1.0 and 0.8% after restarts, 1.0% after a drain and 0.8% after the loss of a stage (one run; every answer equalled the reference).

@@ -21,6 +21,8 @@ A mistake in it changes no output, and shows only as lower acceptance.
 
 The last stage stores the layer's pages beside its own. A page that lacks them is read with zeros, which costs only acceptance.
 DeepSeek V4's layer has only a sliding window, which no snapshot holds. After a cached prefix it starts empty, and is complete 128 rows later.
+GLM-5.3-Flash's layer has one residual stream, and reads the mean of the model's four. Its indexer pools positions 0 to 3 where vLLM pools our 1 to 4, because a pool
+that crossed a page boundary would need a snapshot. The layer has no RoPE, so below 2,052 positions the drafts are the same. The first pool stays selectable, and attention masks position 0 in it.
 A file whose layer is incomplete or has an unknown tensor is served without it, as before.
 
 The planner adds the layer wherever it fits. If it does not, a second search leaves room for it, and wins unless it is 5% slower without counting drafts. A repair does not leave room.
@@ -52,6 +54,8 @@ If those tokens are as predictable as others, the quarter lowers an acceptance o
 `compare_prediction_layers.py` compares three drafts deep with `MtpModel`, on random weights. The errors are at most 0.6% of the logits' deviation, against a limit of 2%.
 The first run had up to 198%, from rounding that selected other experts or positions in the model itself, so all experts are active and Transformers follows the model's selections.
 Transformers does not declare the layers of GLM-5 and Qwen3.5, so the script declares them. It has none for DeepSeek V4, so the script connects its modules as llama.cpp does. GLM-5's drafts run their indexer at every depth, where its configuration allows sharing the first selection.
+GLM-5.3-Flash's modules are connected as in vLLM, with our pools, and have errors of 0.07 to 0.18%. They first had 108 to 220%, because the script's own norms lacked the model's epsilon.
+Its GGUF names follow llama.cpp's source; the converter was not run on it.
 
 `compare_acceptance.py` trains a DeepSeek V3 of 1.4 million parameters on this journal, serves passages of the manual on four nodes, and repeats each greedy draft in Transformers:
 

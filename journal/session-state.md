@@ -52,7 +52,7 @@ With `testbed durability follow-ups --model synthetic:qwen,layers=4,experts=32` 
 It composes the delta rule with hyper-connections and sparse latent attention, which has no RoPE here. Its indexer keeps one key for four positions, through
 the pooling of DeepSeek V4. Unlike there, a row then attends to the positions of its pools and of its unfinished pool. The indexer expands pools to
 positions in place, so attention only had to learn that a selection's length depends on the position. No pool crosses a page boundary, so these layers have a state and no snapshot.
-We refuse a decay without a lower bound, and an indexer that drops the unfinished pool, whose first rows would attend to nothing. The prediction layer is not used.
+We refuse a decay without a lower bound, and an indexer that drops the unfinished pool, whose first rows would attend to nothing.
 
 ## Speed
 
@@ -84,5 +84,6 @@ Prefill misses its target of 60%, as it does without recurrent layers. We did no
 
 `testbed faults` with eight faults and the case `stored-pages` pass with both small presets. `killed-stage` passed with `hybrid`, and failed in its one complete run with `recurrent`, on four cores: a stream that had moved
 paused again and moved to the other chain, which the case does not allow. All 134 answers were complete and equalled the reference.
+It passed, with 126 requests on two cores, once a preempted stream moved only before its first token on a chain.
 
 Not run: real weights and the real vocabulary, which the model cache refused.
