@@ -46,7 +46,7 @@ struct Options {
     /// Runs at a node's priority instead of the normal one.
     #[arg(long)]
     lowest_priority: bool,
-    /// Omits the output head and the sampler, which would outweigh a model of a few layers.
+    /// Omits the embedding, the output head and the sampler, which would outweigh a model of a few layers.
     #[arg(long)]
     layers_only: bool,
 }
@@ -111,8 +111,9 @@ impl Case {
             (0..self.session_count * self.row_count).map(|_| random.random_range(0..token_limit)).collect();
         let pages: Vec<u32> = (0..(self.session_count * self.count_session_pages()) as u32).collect();
         let mut activations = vec![0.0; tokens.len() * row_width];
-        let start_time = Instant::now();
+        let embedding_time = Instant::now();
         stage.embed_tokens(&tokens, &mut activations)?;
+        let start_time = if self.has_head { embedding_time } else { Instant::now() };
         let mut segments: Vec<Segment> = (activations.chunks_mut(self.row_count * row_width))
             .zip(pages.chunks(self.count_session_pages()))
             .zip(0..)

@@ -26,7 +26,7 @@ pub struct Segment<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct BatchRow {
     activations: *mut f32,
-    segment_index: usize,
+    pub segment_index: usize,
     pub position: u32,
     pub page: u32,
 }

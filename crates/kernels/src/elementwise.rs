@@ -113,7 +113,13 @@ pub fn apply_clamped_gate(isa: Isa, gate: &mut [f32], up: &[f32], gain: f32, lim
                 multiply_by_sigmoid(simd, x, simd.multiply_floats(x, simd.splat_floats(gain)))
             },
         );
-        for index in 0..gate.len() {
+        let [low, high] = [simd.splat_floats(-limit), simd.splat_floats(limit)];
+        for (gate, up) in gate.chunks_exact_mut(count_lanes(simd)).zip(up.chunks_exact(count_lanes(simd))) {
+            let up = simd.select_minimum(high, simd.select_maximum(low, simd.load_floats(up)));
+            let factors = simd.add_floats(up, simd.splat_floats(up_offset));
+            simd.store_floats(simd.multiply_floats(simd.load_floats(gate), factors), gate);
+        }
+        for index in gate.len() / count_lanes(simd) * count_lanes(simd)..gate.len() {
             gate[index] *= up[index].clamp(-limit, limit) + up_offset;
         }
     })
@@ -277,6 +283,29 @@ pub fn add_scaled(isa: Isa, sums: &mut [f32], values: &[f32], scale: f32) {
             *sum = value.mul_add(scale, *sum);
         }
     })
+}
+
+/// Sets `sums` to zero and applies `add_scaled` for each of `scales`, with consecutive rows of `values`, in one pass.
+pub fn sum_scaled(isa: Isa, sums: &mut [f32], values: &[f32], scales: &[f32]) {
+    const TILE_LENGTH: usize = 4 * MAX_LANES;
+    let width = sums.len();
+    let (tiles, tail) = sums.as_chunks_mut::<TILE_LENGTH>();
+    dispatch!(isa, |_simd| {
+        for (index, tile) in tiles.iter_mut().enumerate() {
+            let mut sums = [0.0; TILE_LENGTH];
+            for (row, &scale) in scales.iter().enumerate() {
+                let values = &values[row * width + index * TILE_LENGTH..][..TILE_LENGTH];
+                for lane in 0..TILE_LENGTH {
+                    sums[lane] = values[lane].mul_add(scale, sums[lane]);
+                }
+            }
+            *tile = sums;
+        }
+    });
+    tail.fill(0.0);
+    for (values, &scale) in values.chunks_exact(width).zip(scales) {
+        add_scaled(isa, tail, &values[width - tail.len()..], scale);
+    }
 }
 
 #[inline(always)]

@@ -30,9 +30,9 @@ mod tensor_type;
 mod tiling;
 
 pub use attention::{
-    AttentionQueries, CHUNK_POSITIONS, KvMemory, KvPages, KvShape, MAX_INDEX_HEADS, MAX_POOLED_INDEX_WIDTH,
-    PAGE_POSITIONS, accumulate_attention_chunks, compute_attention, compute_attention_chunks, compute_index_scores,
-    merge_attention_chunks, store_position, store_record,
+    AttentionQueries, CHUNK_POSITIONS, KvMemory, KvPages, KvShape, MAX_INDEX_HEADS, MAX_INDEX_ROWS,
+    MAX_POOLED_INDEX_WIDTH, PAGE_POSITIONS, accumulate_attention_chunks, compute_attention, compute_attention_chunks,
+    compute_index_scores, merge_attention_chunks, store_position, store_record,
 };
 pub use delta_rule::{
     CONVOLUTION_LENGTH, DELTA_TILE_COLUMNS, DeltaRow, MAX_DELTA_HEAD_SIZE, apply_delta_rule, compute_delta_outputs,
@@ -41,7 +41,7 @@ pub use delta_rule::{
 pub use elementwise::{
     PoolInput, add_scaled, apply_clamped_gate, apply_gelu, apply_layer_norm, apply_rms_norm, apply_sigmoid_gate,
     apply_silu_gate, apply_softmax, apply_tanh_gelu, compute_bounded_decays, compute_dot_product, compute_exp,
-    compute_rms_factor, compute_sigmoid, compute_softplus, find_maximum, normalize_heads, pool_rows,
+    compute_rms_factor, compute_sigmoid, compute_softplus, find_maximum, normalize_heads, pool_rows, sum_scaled,
 };
 pub use gumbel::GumbelNoise;
 pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, choose_block_stride, quantize_input};

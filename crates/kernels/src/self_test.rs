@@ -178,7 +178,7 @@ fn attend_sample(isa: Isa, shape: KvShape) -> Vec<f32> {
     } else {
         let queries = AttentionQueries { row_count: 1, head_count: row_count * head_count, ..queries };
         let weights = generator.generate_values(queries.head_count, 1.0);
-        compute_index_scores(isa, &pages, &queries, &weights, 0..2, &mut |_, scores| results.extend(scores));
+        compute_index_scores(isa, &pages, &queries, &weights, 0..2, &mut |_, _, scores| results.extend(scores));
     }
     results
 }
@@ -213,7 +213,7 @@ fn run_pooling_kernels(isa: Isa) -> Vec<f32> {
         sinks: &[],
     };
     let (weights, mut scores) = (generator.generate_values(head_count, 1.0), Vec::new());
-    compute_index_scores(isa, &pages, &queries, &weights, 0..1, &mut |_, chunk_scores| scores.extend(chunk_scores));
+    compute_index_scores(isa, &pages, &queries, &weights, 0..1, &mut |_, _, chunk_scores| scores.extend(chunk_scores));
     let (runs, mut attended) = ([&record[..]], vec![0.0; head_count * width]);
     let queries = AttentionQueries { first_position: key_count, ..queries };
     compute_attention(isa, &pages.append_records(key_count, &runs), &queries, OutputRows::new(&mut attended, 0));

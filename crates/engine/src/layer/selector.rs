@@ -9,11 +9,15 @@ use crate::pool::{choose_part_count, divide_range};
 use crate::product::{InputRows, multiply_matrices};
 use crate::rows::{RowSet, Rows};
 use crate::{ComputePool, EngineError};
+use arrayvec::ArrayVec;
 use bytemuck::Pod;
-use layerpool_kernels::{AttentionQueries, CHUNK_POSITIONS, compute_index_scores};
+use layerpool_kernels::{AttentionQueries, CHUNK_POSITIONS, MAX_INDEX_ROWS, compute_index_scores};
 
 /// Threads divide the contexts of a few rows into up to this many parts in all.
 const MAX_PART_COUNT: usize = 16;
+
+/// Rows share a pass over the keys only if that leaves this many tasks.
+const TASKS_PER_THREAD: usize = 4;
 
 pub(super) struct Selector {
     query: Matrix,
@@ -71,34 +75,46 @@ impl Selector {
         multiply_matrices(context.pool, context.weights, input, [(&self.head_weights, &mut head_weights)]);
         multiply_matrices(context.pool, context.weights, compressed_queries, [(&self.query, &mut queries)]);
         context.pool.map_rows(rows.len(), &mut queries, rotate_queries);
-        let part_count =
-            choose_part_count(rows.len(), MAX_PART_COUNT / rows.len(), context.pool.get_phase_thread_count());
+        let thread_count = context.pool.get_phase_thread_count();
+        let part_count = choose_part_count(rows.len(), MAX_PART_COUNT / rows.len(), thread_count);
+        let task_rows = (rows.len() / (TASKS_PER_THREAD * thread_count)).clamp(1, MAX_INDEX_ROWS);
         // Attention masks that position within a selected pool.
         let first_position = usize::from(context.attention_plan.skips_first_position && self.pool_size == 1);
         let (batch, cache) = (&*context.batch, &context.cache.indexer);
-        context.pool.run_tasks(rows.len() * part_count, &|task_index| {
-            let (row, part) = (task_index / part_count, task_index % part_count);
-            let Some(key_count) = self.count_competing_keys(&rows[row]) else { return };
+        // Takes consecutive rows of one sequence, each with its number of keys.
+        let score_rows = |run: &[(usize, usize)], part: usize| {
+            let ((first_row, _), (_, key_count)) = (run[0], run[run.len() - 1]);
             // A common positive factor, such as the model's own, changes no selection.
             let queries = AttentionQueries {
-                values: queries.get_row(row),
-                row_stride: 0,
-                row_count: 1,
+                values: queries.get_rows(first_row..first_row + run.len()),
+                row_stride: queries.get_width(),
+                row_count: run.len(),
                 head_count: head_weights.get_width(),
                 first_position: key_count - 1,
                 scale: 1.0,
                 sinks: &[],
             };
-            let (pages, weights) = (cache.get_pages(0, batch.get_page_table(row)), head_weights.get_row(row));
+            let pages = cache.get_pages(0, batch.get_page_table(first_row));
+            let weights = head_weights.get_rows(first_row..first_row + run.len());
             let chunks = divide_range(key_count.div_ceil(CHUNK_POSITIONS), part_count, part);
-            // SAFETY: each task has its own range.
-            let buffer =
-                unsafe { candidates.get_part(0, task_index * buffer_length..(task_index + 1) * buffer_length) };
-            let mut top = TopPositions::new(buffer);
-            compute_index_scores(isa, &pages, &queries, weights, chunks, &mut |start, scores| {
-                top.add_scores(start.max(first_position), &scores[first_position.saturating_sub(start)..])
+            let mut tops = ArrayVec::<_, MAX_INDEX_ROWS>::from_iter(run.iter().map(|(row, _)| {
+                let start = (row * part_count + part) * buffer_length;
+                // SAFETY: each part of each row has its own range.
+                TopPositions::new(unsafe { candidates.get_part(0, start..start + buffer_length) })
+            }));
+            compute_index_scores(isa, &pages, &queries, weights, chunks, &mut |index, start, scores| {
+                let scores = &scores[..run[index].1.saturating_sub(start).min(scores.len())];
+                tops[index].add_scores(start.max(first_position), &scores[first_position.saturating_sub(start)..])
             });
-            top.finish_candidates();
+            tops.into_iter().for_each(TopPositions::finish_candidates);
+        };
+        context.pool.run_tasks(rows.len().div_ceil(task_rows) * part_count, &|task_index| {
+            let indexes = (task_index / part_count * task_rows..rows.len()).take(task_rows);
+            let scored_rows: ArrayVec<_, MAX_INDEX_ROWS> =
+                indexes.filter_map(|row| Some((row, self.count_competing_keys(&rows[row])?))).collect();
+            for run in scored_rows.chunk_by(|left, right| rows[left.0].segment_index == rows[right.0].segment_index) {
+                score_rows(run, task_index % part_count);
+            }
         });
         Some(Scores { selector: self, rows, part_count, candidates })
     }

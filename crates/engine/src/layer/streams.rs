@@ -6,8 +6,10 @@ use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::product::{InputRow, InputRows, StackProduct, multiply_stack};
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
+use arrayvec::ArrayVec;
 use layerpool_kernels::{
     GROUP_ROWS, Isa, MatrixInput, MatrixShape, add_scaled, apply_softmax, compute_rms_factor, compute_sigmoid,
+    sum_scaled,
 };
 use layerpool_model::{HyperConnectionConfig, MAX_STREAM_COUNT, ModelConfig};
 
@@ -174,8 +176,8 @@ pub(crate) fn average_streams(isa: Isa, row: &[f32], stream_count: usize, mean: 
 
 /// `streams` has one vector of the length of `sum` for each weight that is used.
 fn sum_weighted(isa: Isa, streams: &[f32], weights: impl Iterator<Item = f32>, sum: &mut [f32]) {
-    sum.fill(0.0);
-    streams.chunks_exact(sum.len()).zip(weights).for_each(|(stream, weight)| add_scaled(isa, sum, stream, weight));
+    let weights = ArrayVec::<f32, MAX_STREAM_COUNT>::from_iter(weights.take(streams.len() / sum.len()));
+    sum_scaled(isa, sum, streams, &weights);
 }
 
 /// Adds a block's `update` to each residual stream. A single stream has no `gains`.

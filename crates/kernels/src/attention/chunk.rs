@@ -20,6 +20,9 @@ use super::softmax::{ChunkValues, Softmaxes, TileScores, mask_scores};
 use super::{CHUNK_PAGES, CHUNK_POSITIONS, KvShape, PAGE_POSITIONS, TILE_QUERIES};
 use crate::simd::{MAX_LANES, Simd};
 
+/// The steps that prefetch one gathered record. The CPU drops most prefetches of a burst for several records.
+const RECORD_STEPS: usize = 8;
+
 /// One chunk of a sequence, and the weights of a block over it.
 pub struct Chunk<'a, S: Simd> {
     simd: S,
@@ -52,6 +55,17 @@ pub fn count_chunk_scratch_bytes(shape: KvShape, query_count: usize) -> usize {
         + usize::from(shape.is_latent) * LatentRecords::count_scratch_bytes(shape)
 }
 
+/// Unwritten positions of page `slot` hold any bits, and masking needs scales that are positive and finite.
+#[inline(always)]
+fn clamp_scales<S: Simd>(simd: S, scales: &mut [ChunkValues], slot: usize) {
+    for section in &mut scales[..SCALE_SECTION_COUNT] {
+        for lanes in section[slot].chunks_exact_mut(S::LANES) {
+            let positive_scales = simd.select_maximum(simd.load_floats(lanes), simd.splat_floats(MIN_SCALE));
+            simd.store_floats(simd.select_minimum(positive_scales, simd.splat_floats(f32::MAX)), lanes);
+        }
+    }
+}
+
 impl<'a, S: Simd> Chunk<'a, S> {
     #[inline(always)]
     pub fn new(
@@ -71,7 +85,7 @@ impl<'a, S: Simd> Chunk<'a, S> {
             first_position: 0,
             pages: Default::default(),
             page_count: 0,
-            latent: shape.is_latent.then(|| LatentRecords::new(shape, &mut scratch)),
+            latent: shape.is_latent.then(|| LatentRecords::new(stream, &mut scratch)),
             scales: scratch.take_slice(SCALE_SECTION_COUNT),
             scores: scratch.take_slice(score_row_count),
             maximums: scratch.take_slice(score_row_count),
@@ -98,30 +112,26 @@ impl<'a, S: Simd> Chunk<'a, S> {
     fn load_chunk(&mut self, index: usize) {
         let (simd, shape, query_count) = (self.simd, self.stream.kv.shape, self.block.queries.len());
         (self.first_position, self.page_count) = (index * CHUNK_POSITIONS, self.stream.count_pages(index));
+        if self.latent.is_some() {
+            return;
+        }
         let page_codes = PAGE_POSITIONS * (shape.key_width + shape.value_width);
         let step_count = self.page_count * count_product_steps::<S>(query_count, page_codes) + query_count;
         self.lookahead.start_chunk(self.stream, index, step_count);
-        if let Some(latent) = &mut self.latent {
-            latent.load_chunk(self.stream, index, self.scales);
-        } else {
-            for (slot, page) in self.stream.list_pages(index).enumerate() {
-                self.pages[slot] = page;
-                for section in 0..SCALE_SECTION_COUNT {
-                    load_scales(simd, page, section, &mut self.scales[section][slot]);
-                }
+        for (slot, page) in self.stream.list_pages(index).enumerate() {
+            self.pages[slot] = page;
+            for section in 0..SCALE_SECTION_COUNT {
+                load_scales(simd, page, section, &mut self.scales[section][slot]);
             }
-        }
-        // Unwritten positions hold any bits, and masking needs scales that are positive and finite.
-        for scale in cast_slice_mut::<_, S::Floats>(&mut self.scales[..SCALE_SECTION_COUNT]) {
-            let positive_scale = simd.select_maximum(*scale, simd.splat_floats(MIN_SCALE));
-            *scale = simd.select_minimum(positive_scale, simd.splat_floats(f32::MAX));
+            clamp_scales(simd, self.scales, slot);
         }
     }
 
     #[inline(always)]
     fn compute_tile_scores(&mut self, query_count: usize, steps: &[TileStep]) {
         let panels = self.pages.map(|page| page.get(SCALE_BYTES..).unwrap_or_default());
-        let operands = KeyOperands { steps, first_slot: 0, panels: &panels[..self.page_count] };
+        let operands =
+            KeyOperands { steps, run_length: steps.len(), first_slot: 0, panels: &panels[..self.page_count] };
         let (key_scales, maximums) = (&self.scales[KEY_SCALES], &mut *self.maximums);
         maximums.fill(self.simd.splat_floats(f32::NEG_INFINITY));
         let mut writer = ScoreWriter::<S> { key_scales, rotary_factors: None, scores: self.scores, maximums };
@@ -136,7 +146,9 @@ impl<'a, S: Simd> Chunk<'a, S> {
         self.maximums.fill(simd.splat_floats(f32::NEG_INFINITY));
         let (rotary_maximums, mut rotary_factors) = (&mut [simd.splat_floats(0.0); TILE_QUERIES], [0.0; TILE_QUERIES]);
         for first_slot in 0..self.page_count {
-            let keys = latent.transpose_keys(simd, first_slot, &mut self.lookahead);
+            let page = self.first_position / PAGE_POSITIONS + first_slot;
+            let keys = latent.transpose_keys(simd, page, self.scales, (&mut self.lookahead, self.block.queries.len()));
+            clamp_scales(simd, self.scales, first_slot);
             let (latent_keys, rotary_keys) = keys.split_at(CODE_BYTES * PAGE_POSITIONS * latent_width);
             for (tile, steps) in self.block.list_tiles() {
                 let (latent_steps, rotary_steps) = steps.split_at(latent_width / STEP_CODES);
@@ -158,7 +170,7 @@ impl<'a, S: Simd> Chunk<'a, S> {
                     }
                     let (key_scales, scores) = (&self.scales[section], &mut self.scores[tile.clone()]);
                     let mut writer = ScoreWriter::<S> { key_scales, rotary_factors, scores, maximums };
-                    let operands = KeyOperands { steps, first_slot, panels: &[keys] };
+                    let operands = KeyOperands { steps, run_length: RECORD_STEPS, first_slot, panels: &[keys] };
                     compute_products(simd, tile.len(), &operands, &mut writer, &mut self.lookahead);
                 }
             }

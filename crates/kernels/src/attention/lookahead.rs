@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::page::SCALE_BYTES;
 use super::scratch::Scratch;
-use super::{CHUNK_PAGES, CHUNK_POSITIONS, KvPages, PAGE_POSITIONS};
+use super::{CHUNK_PAGES, KvPages, PAGE_POSITIONS};
 use crate::prefetch::{CACHE_LINE_BYTES, CacheLevel, Prefetcher, prefetch_lines};
 
 /// Prefetched at once at the start. A longer burst is slower.
@@ -35,16 +35,16 @@ impl<'a> PageStream<'a> {
         indexes.map(|index| self.kv.memory.get_page(self.kv.shape, self.kv.page_table[index] as usize))
     }
 
-    /// The latent record of each position of `count_pages`. That of `last_position` fills the rest of its page.
+    /// Writes the latent record of each position of `page`. That of `last_position` fills the rest of its page.
     #[inline(always)]
-    pub fn list_records(&self, chunk: usize) -> impl Iterator<Item = &'a [u8]> {
-        let (kv, last_position) = (self.kv, self.last_position);
-        let positions = (chunk * CHUNK_POSITIONS..self.pages.end * PAGE_POSITIONS).take(CHUNK_POSITIONS);
-        positions.map(move |position| kv.get_record(position.min(last_position)))
+    pub fn locate_records(&self, page: usize, records: &mut [&'a [u8]; PAGE_POSITIONS]) {
+        for (record, position) in records.iter_mut().zip(page * PAGE_POSITIONS..) {
+            *record = self.kv.get_record(position.min(self.last_position));
+        }
     }
 }
 
-/// Runs up to one chunk ahead of the kernel. Its addresses are never dereferenced.
+/// Runs up to one chunk ahead of the kernel, or one page of latent keys. Its addresses are never dereferenced.
 pub struct Lookahead<'a> {
     region: Range<usize>,
     step_bytes: usize,
@@ -57,9 +57,9 @@ pub struct Lookahead<'a> {
 }
 
 impl<'a> Lookahead<'a> {
-    /// The queue holds two chunks. Each has one region for each gathered position, or up to two for each page.
+    /// The queue holds one page of latent records, or two chunks with up to two regions for each page.
     fn count_regions(pages: &KvPages) -> usize {
-        2 * if pages.is_gathered() { CHUNK_POSITIONS } else { 2 * CHUNK_PAGES }
+        if pages.shape.is_latent { PAGE_POSITIONS } else { 4 * CHUNK_PAGES }
     }
 
     pub fn count_scratch_bytes(pages: &KvPages) -> usize {
@@ -77,13 +77,11 @@ impl<'a> Lookahead<'a> {
             queued: 0..0,
             regions: scratch.take_slice(Self::count_regions(stream.kv)),
         };
-        if is_prefetched {
-            return lookahead;
-        }
         if shape.is_latent {
-            // The first page is transposed before any product could prefetch it.
-            lookahead.queue_chunk(stream, chunk, 1);
-        } else {
+            let mut records = [&[][..]; _];
+            stream.locate_records(stream.pages.start, &mut records);
+            lookahead.queue_records(&records);
+        } else if !is_prefetched {
             for page in stream.list_pages(chunk) {
                 prefetch_lines(CacheLevel::get_fastest(), page.as_ptr(), 0..SCALE_BYTES / CACHE_LINE_BYTES);
                 lookahead.queue_region(&page[SCALE_BYTES..shape.get_value_offset(0)]);
@@ -95,17 +93,22 @@ impl<'a> Lookahead<'a> {
     }
 
     #[inline(always)]
-    fn queue_chunk(&mut self, stream: &PageStream, chunk: usize, first_slot: usize) {
-        if stream.kv.is_gathered() {
-            for record in stream.list_records(chunk).skip(first_slot * PAGE_POSITIONS) {
-                match self.regions[self.queued.clone()].last_mut() {
-                    Some([_, end]) if *end == record.as_ptr().addr() => *end += record.len(),
-                    _ => self.queue_region(record),
-                }
+    fn queue_records(&mut self, records: &[&[u8]]) {
+        for record in records {
+            match self.regions[self.queued.clone()].last_mut() {
+                Some([_, end]) if *end == record.as_ptr().addr() => *end += record.len(),
+                _ => self.queue_region(record),
             }
-        } else {
-            stream.list_pages(chunk).skip(first_slot).for_each(|page| self.queue_region(page));
         }
+    }
+
+    /// Spreads one page of latent `records` over the next `step_count` steps. Two chunks of those would not fit the
+    /// second-level cache beside a block's queries and sums.
+    #[inline(always)]
+    pub fn start_records(&mut self, records: &[&[u8]], step_count: usize) {
+        (self.region, self.queued) = (0..0, 0..0);
+        self.queue_records(records);
+        (self.step_bytes, self.due_bytes) = (self.count_queued_bytes().div_ceil(step_count), 0);
     }
 
     #[inline(always)]
@@ -129,9 +132,8 @@ impl<'a> Lookahead<'a> {
             self.queued = 0..0;
         }
         // The first rows read all values of a panel, so the rest of this chunk is due after two thirds of its steps.
-        // Latent keys are read sooner, since they are not followed by values.
-        let min_byte_count = self.count_queued_bytes() * 3 / if stream.kv.shape.is_latent { 1 } else { 2 };
-        self.queue_chunk(stream, index + 1, 0);
+        let min_byte_count = self.count_queued_bytes() * 3 / 2;
+        stream.list_pages(index + 1).for_each(|page| self.queue_region(page));
         let byte_count = self.count_queued_bytes().max(min_byte_count);
         (self.step_bytes, self.due_bytes) = (byte_count.div_ceil(step_count), 0);
     }

@@ -21,7 +21,7 @@ mod softmax;
 use std::ops::Range;
 
 use self::block::{Destination, attend_queries};
-pub use self::index_scores::{MAX_INDEX_HEADS, MAX_POOLED_INDEX_WIDTH, compute_index_scores};
+pub use self::index_scores::{MAX_INDEX_HEADS, MAX_INDEX_ROWS, MAX_POOLED_INDEX_WIDTH, compute_index_scores};
 pub use self::memory::KvMemory;
 use self::merge::{PARTIAL_FIELD_COUNT, Totals};
 pub use self::page::{store_position, store_record};
@@ -167,12 +167,6 @@ impl<'a> KvPages<'a> {
     pub fn append_records(self, position_count: usize, runs: &'a [&'a [u8]]) -> Self {
         assert!(self.shape.is_latent, "only latent keys are stored by position");
         KvPages { tail_start: position_count, tail_runs: runs, ..self }
-    }
-
-    /// Whether `PAGE_POSITIONS` consecutive records need not be one page.
-    #[inline(always)]
-    fn is_gathered(&self) -> bool {
-        self.selection.is_some() || self.shape.pool_size > 1 || !self.tail_runs.is_empty()
     }
 
     /// The latent record of position `index`.

@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytemuck::Zeroable;
 
 use super::lookahead::Lookahead;
+use super::page::CODE_BYTES;
 use super::products::{Operands, STEP_CODES, Step, Tile, count_step_lines, finish_sums};
 use super::queries::TileStep;
 use super::{CHUNK_PAGES, PAGE_POSITIONS, TILE_QUERIES};
@@ -18,6 +19,8 @@ pub type ChunkSteps = [[Step; PAGE_STEPS]; CHUNK_PAGES];
 /// A tile of queries, and one part of the keys of some pages of a chunk. Each page is a separate product.
 pub struct KeyOperands<'a> {
     pub steps: &'a [TileStep],
+    /// The consecutive steps that prefetch from one region of the lookahead.
+    pub run_length: usize,
     /// The index in its chunk of the first page of `panels`.
     pub first_slot: usize,
     pub panels: &'a [&'a [u8]],
@@ -38,15 +41,18 @@ impl<S: Simd> Operands<S> for KeyOperands<'_> {
     ) -> [[S::Floats; VECTORS]; ROWS] {
         assert!(!self.steps.is_empty() && tile.first_row <= TILE_QUERIES - ROWS);
         let (keys, mut sums) = (self.panels[tile.product - self.first_slot], [[Zeroable::zeroed(); VECTORS]; ROWS]);
-        lookahead.take_steps(self.steps.len(), count_step_lines::<S, VECTORS>()).run_at_fastest_level(
-            #[inline(always)]
-            |prefetcher| {
-                for (step, lines) in self.steps.iter().zip(tile.list_steps(keys, self.steps.len())) {
-                    let rows = &step[tile.first_row..][..ROWS];
-                    tile.add_step(simd, |row| &rows[row], lines, prefetcher, &mut sums);
-                }
-            },
-        );
+        let run_bytes = self.run_length * CODE_BYTES * STEP_CODES * PAGE_POSITIONS;
+        for (steps, keys) in self.steps.chunks(self.run_length).zip(keys.chunks(run_bytes)) {
+            lookahead.take_steps(steps.len(), count_step_lines::<S, VECTORS>()).run_at_fastest_level(
+                #[inline(always)]
+                |prefetcher| {
+                    for (step, lines) in steps.iter().zip(tile.list_steps(keys, steps.len())) {
+                        let rows = &step[tile.first_row..][..ROWS];
+                        tile.add_step(simd, |row| &rows[row], lines, prefetcher, &mut sums);
+                    }
+                },
+            );
+        }
         finish_sums(simd, sums)
     }
 }

@@ -276,6 +276,31 @@ fn pooled_keys_and_appended_records_give_the_bits_of_one_sequence() {
 }
 
 #[test]
+fn index_scores_of_several_rows_equal_those_of_each_row() {
+    let (position_count, row_count) = (300, MAX_INDEX_ROWS + 3);
+    for (width, head_count, pool_size) in [(128, 32, 1), (32, 5, 4), (MAX_POOLED_INDEX_WIDTH, 50, 4)] {
+        let mut sequence = Sequence::generate_random((width, width), position_count, row_count, head_count);
+        (sequence.shape, sequence.values) = match pool_size {
+            1 => (KvShape::without_values(width).unwrap(), vec![Vec::new(); position_count]),
+            _ => (KvShape::with_pooled_keys(width, pool_size).unwrap(), sequence.keys.clone()),
+        };
+        let (isa, weights) = (Isa::detect_best(), SampleGenerator::new(1).generate_values(row_count * head_count, 1.0));
+        let cache = sequence.store_positions(isa, position_count, 0xFF);
+        let compute_scores = |rows: std::ops::Range<usize>| {
+            let mut scores = vec![Vec::<f32>::new(); rows.len()];
+            let weights = &weights[rows.start * head_count..rows.end * head_count];
+            let queries =
+                AttentionQueries { first_position: position_count - 1, ..sequence.select_queries(rows, 0..head_count) };
+            let receive_scores = &mut |row: usize, _, chunk_scores: &[f32]| scores[row].extend(chunk_scores);
+            compute_index_scores(isa, &cache.get_pages(), &queries, weights, 0..2, receive_scores);
+            scores
+        };
+        let expected = Vec::from_iter((0..row_count).flat_map(|row| compute_scores(row..row + 1)));
+        assert!(compute_scores(0..row_count) == expected && expected[0].len() == position_count);
+    }
+}
+
+#[test]
 fn index_scores_match_double_precision_for_any_instruction_set_and_split() {
     for (width, head_count, position_count, pool_size) in [
         (128, 32, 1100, 1),
@@ -303,7 +328,7 @@ fn index_scores_match_double_precision_for_any_instruction_set_and_split() {
                     &queries,
                     &weights,
                     chunks,
-                    &mut |start, chunk_scores| {
+                    &mut |_, start, chunk_scores| {
                         assert_eq!(start, scores.len());
                         scores.extend(chunk_scores);
                     },

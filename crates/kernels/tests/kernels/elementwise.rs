@@ -75,6 +75,17 @@ fn softmax_matches_double_precision() {
 }
 
 #[test]
+fn scaled_sum_has_the_bits_of_scaled_additions() {
+    for (isa, width) in Isa::list_supported().flat_map(|isa| [1, 64, 200].map(|width| (isa, width))) {
+        let (values, scales) = (SampleGenerator::new(1).generate_values(4 * width, 2.0), [0.3, -1.7, 0.9]);
+        let (mut actual, mut expected) = (vec![f32::NAN; width], vec![0.0; width]);
+        sum_scaled(isa, &mut actual, &values, &scales);
+        values.chunks(width).zip(scales).for_each(|(row, scale)| add_scaled(Isa::Scalar, &mut expected, row, scale));
+        assert_eq!(actual, expected, "{isa}");
+    }
+}
+
+#[test]
 fn scaled_addition_matches_double_precision() {
     check_kernel(|isa, a, b| add_scaled(isa, a, b, 3.0), |a, b, index| f64::from(a[index]) + 3.0 * f64::from(b[index]));
 }
