@@ -107,3 +107,8 @@ In the last three fleets one machine had 3.6 GB more, under both executables. St
 - The drafter is cheap here: it reads about 3% of the model's bytes for a token.
 - Not measured: temperature 1, the weak drafter, 3 and 24 chats, the studio, this build without a drafter, and 72e61ef.
 - `testbed` counts accepted drafts twice in its share of drafted output since 43d76e6, so it printed 39 to 44% for 64 to 79%.
+
+## After tuning
+
+**The questions,** again for stages with a memory bus each: how does a stage's time divide among needed rows, accepted and dropped drafts and prompts; what do the changes of the scheduler, the planner
+and the kernels gain; and how does llama.cpp RPC with the same draft model compare?

@@ -30,7 +30,7 @@ impl StageTimes {
         let stage_count = busy_times.filter(|&nanoseconds| nanoseconds > 0.0).count();
         let stage_nanoseconds = stage_count as f64 * (self.time - earlier.time).as_nanos() as f64;
         let accepted_count = sum_increases(|counters| counters.accepted_draft_token_count);
-        let output_count = accepted_count + sum_increases(|counters| counters.traffic.output_tokens);
+        let output_count = sum_increases(|counters| counters.traffic.output_tokens);
         let values = [
             (Measure::MeanUtilization, 100.0 * sum_increases(|counters| counters.busy_nanoseconds) / stage_nanoseconds),
             (Measure::ServerAcceptance, accepted_count / sum_increases(|counters| counters.draft_token_count)),
@@ -50,6 +50,14 @@ impl StageTimes {
         let mut text = String::new();
         if !busy_shares.is_empty() {
             text += &format!("    busy: {}\n", busy_shares.join(", "));
+            let busy_nanoseconds: f64 = list_increases(|counters| counters.busy_nanoseconds).sum();
+            let get_percent = |get_counter| 100.0 * list_increases(get_counter).sum::<f64>() / busy_nanoseconds;
+            text += &format!(
+                "    of that time: accepted speculative works {:.0}%, dropped ones {:.0}%, the draft model {:.0}%\n",
+                get_percent(|counters| counters.accepted_work_nanoseconds),
+                get_percent(|counters| counters.dropped_work_nanoseconds),
+                get_percent(|counters| counters.draft_model_nanoseconds),
+            );
         }
         let token_count: f64 = list_increases(|counters| counters.decode_token_count).sum();
         if token_count > 0.0 {
