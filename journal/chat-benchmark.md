@@ -112,3 +112,4 @@ In the last three fleets one machine had 3.6 GB more, under both executables. St
 
 **The questions,** again for stages with a memory bus each: how does a stage's time divide among needed rows, accepted and dropped drafts and prompts; what do the changes of the scheduler, the planner
 and the kernels gain; and how does llama.cpp RPC with the same draft model compare?
+No single machine holds `synthetic:studio` or `synthetic:glm`, so their main numbers need 20 too.
