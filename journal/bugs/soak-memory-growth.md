@@ -1,9 +1,17 @@
-# A node's memory grows during the soak
+# A node's memory grew during the soak
 
-Status: open, and not traced.
+Status: fixed.
 
 **How it showed.** `testbed cases soak` on two cores had no replan, and none of 2,233 requests failed. One node's anonymous memory grew by 10.0 MB in the last 22 minutes; the limit is 4 MB.
-No node exceeded its budget plus the overhead. Before standby chains, a run with 812 requests on four cores grew by 0.35 MB.
+Before standby chains, a run with 812 requests on four cores grew by 0.35 MB.
 
-**What is known.** The number of page files on the stages is constant after three minutes. Stages then grow by up to 0.4 MB a minute, with and without the copies of segments.
-Fragmented heaps of the disk threads are a guess. Releasing the free heap every 30 s showed no clear effect in seven minutes, and was not kept.
+**Cause.** Nothing leaked: under heaptrack, a stage's live heap grew by 0.4 MB in ten minutes, mostly one page buffer. The source's first uploads started 28 blocking threads.
+tokio wakes idle threads in turn, so a few tasks a second kept each below its idle timeout of 10 s. With the 12 disk threads, glibc had 48 arenas, which held 22 MB for 10 MB of allocations,
+and each grew slowly to its own peak.
+
+**Fix.** Idle blocking threads exit after 0.25 s, and disk threads after 1.2 s. That node then has 20 to 25 threads instead of 46.
+
+**Not chosen.** `malloc_trim` returned only 1.6 MB. Fewer arenas would let a preempted low-priority thread hold a lock that the network threads need.
+
+**Test.** One run of the unchanged case had 2,989 requests, and its largest growth was 3.4 MB. That run still failed, because the leader changed while 1,000 other nodes ran on the same machine and disk.
+It has not been repeated on an idle machine.

@@ -22,6 +22,8 @@ use tokio::{
 use tokio_util::task::AbortOnDropHandle;
 
 const MAX_DISK_THREAD_COUNT: usize = 12;
+/// Each idle thread keeps freed memory in its allocator arena. This exceeds `SYNC_INTERVAL`, so one thread remains.
+const DISK_THREAD_IDLE_TIMEOUT: Duration = Duration::from_millis(1200);
 /// Reads that are answered at once, each with one buffer.
 const MAX_UPLOAD_COUNT: usize = 4;
 /// A power cut loses the pages of at most this long, plus `SYNC_TIMEOUT`.
@@ -62,6 +64,7 @@ impl PageService {
             .enable_time()
             .thread_name("page-disk")
             .max_blocking_threads(MAX_DISK_THREAD_COUNT)
+            .thread_keep_alive(DISK_THREAD_IDLE_TIMEOUT)
             .on_thread_start(lower_priority)
             .build()?;
         let mut connections = transport.listen_for_service(Service::Pages);

@@ -21,10 +21,13 @@ use layerpool_hub::ModelSource;
 use layerpool_planner::ForcedStage;
 use layerpool_transport::{ClusterCredentials, JoinCode};
 use layerpool_types::{format_size, parse_budget};
-use std::{net::SocketAddr, path::PathBuf};
+use std::{net::SocketAddr, path::PathBuf, time::Duration};
 
 /// Network tasks need little CPU time. A second thread keeps heartbeats going while the first encrypts shards.
 const RUNTIME_THREAD_COUNT: usize = 2;
+/// tokio wakes idle threads in turn. With its default of 10 s, three tasks a second keep the 30 threads of one burst
+/// alive, and the allocator's cache and arena of each grow to 0.4 MB.
+const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_NAME_BYTES: usize = 63;
 
 #[derive(clap::Args)]
@@ -132,8 +135,11 @@ pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
     if let Err(error) = result {
         tracing::warn!("the options are in force, but the next start may not remember them: {error:#}");
     }
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(RUNTIME_THREAD_COUNT).enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(RUNTIME_THREAD_COUNT)
+        .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)
+        .enable_all()
+        .build()?;
     let result = runtime.block_on(async {
         let credentials = establish_cluster(&directory, &options, join_code, &request).await?;
         let has_workload_option =
