@@ -98,14 +98,16 @@ impl Pool {
 pub(crate) struct Links<'a> {
     pool: &'a Pool,
     oldest_ms: u64,
-    /// For unmeasured hops that cross the same bottleneck as a measured one, that bottleneck without the access links.
-    inferred: BTreeMap<Hop, LinkEstimate>,
+    /// What slow measured hops have crossed, without their access links.
+    bottlenecks: Vec<LinkEstimate>,
+    /// For each node, the ascending indexes of the bottlenecks on whose sending side it is, and on whose receiving side.
+    sides: BTreeMap<NodeId, [Vec<usize>; 2]>,
 }
 
 impl<'a> Links<'a> {
     /// Ignores measurements taken before `oldest_ms`.
     pub fn new(pool: &'a Pool, oldest_ms: u64) -> Self {
-        Self { pool, oldest_ms, inferred: BTreeMap::new() }
+        Self { pool, oldest_ms, bottlenecks: Vec::new(), sides: BTreeMap::new() }
     }
 
     /// Extends each slow measurement to all pairs across the same bottleneck, such as a thin uplink between two
@@ -130,9 +132,12 @@ impl<'a> Links<'a> {
             };
             let [sources, destinations] = [from, to].map(|end| collect_side(&neighbors, end, fast_rate));
             if sources.is_disjoint(&destinations) {
-                for &source in &sources {
-                    self.inferred.extend(destinations.iter().map(|&destination| ((source, destination), bottleneck)));
+                for (side_index, nodes) in [sources, destinations].into_iter().enumerate() {
+                    for node in nodes {
+                        self.sides.entry(node).or_default()[side_index].push(self.bottlenecks.len());
+                    }
                 }
+                self.bottlenecks.push(bottleneck);
             }
         }
         self
@@ -142,8 +147,13 @@ impl<'a> Links<'a> {
     pub fn estimate_hop(&self, hop: Hop) -> Option<LinkEstimate> {
         self.get_measurement(hop).unwrap_or_else(|| {
             let access = self.predict_from_access_links(hop)?;
-            Some(self.inferred.get(&hop).map_or(access, |&bottleneck| access.join_in_series(bottleneck)))
+            Some(self.find_bottleneck(hop).map_or(access, |bottleneck| access.join_in_series(bottleneck)))
         })
+    }
+
+    fn find_bottleneck(&self, (from, to): Hop) -> Option<LinkEstimate> {
+        let ([sending, _], [_, receiving]) = (self.sides.get(&from)?, self.sides.get(&to)?);
+        sending.iter().rfind(|index| receiving.binary_search(index).is_ok()).map(|&index| self.bottlenecks[index])
     }
 
     fn get_measurement(&self, hop: Hop) -> Option<Option<LinkEstimate>> {
