@@ -22,7 +22,10 @@ use std::{
     },
     time::Duration,
 };
-use tokio::{sync::Semaphore, task::JoinSet};
+use tokio::{
+    sync::{Semaphore, watch},
+    task::JoinSet,
+};
 
 /// A further connection, or a search for near peers, pays only with at least this much to fetch.
 const MIN_CONNECTION_BYTES: u64 = 4 << 20;
@@ -60,6 +63,8 @@ pub struct ShardExchange {
     pub(crate) history: Arc<Mutex<PeerHistory>>,
     pub(crate) transport: Transport,
     pub(crate) swarm: Arc<SwarmService>,
+    /// Each running fetch holds a receiver.
+    fetches: watch::Sender<()>,
     _server: Arc<JoinSet<()>>,
 }
 
@@ -73,7 +78,13 @@ impl ShardExchange {
         server.spawn(uploader.serve_connections(transport.listen_for_service(Service::Shards)));
         let monitor = store.clone().monitor_copies(transport.get_clock());
         server.spawn(async { _ = monitor.await });
-        Self { store, peers, download_permits, history: Arc::default(), transport, swarm, _server: Arc::new(server) }
+        let (history, fetches) = Default::default();
+        Self { store, peers, download_permits, history, transport, swarm, fetches, _server: Arc::new(server) }
+    }
+
+    /// Returns once no call of [`Self::fetch_shards`] is running.
+    pub async fn wait_for_fetches(&self) {
+        self.fetches.closed().await;
     }
 
     /// Fetches the manifest and those of `keys` that the store lacks, calling `progress(done_bytes, total_bytes)`.
@@ -85,6 +96,7 @@ impl ShardExchange {
         priority: Priority,
         progress: impl Fn(u64, u64) + Send + Sync,
     ) -> Result<(), StoreError> {
+        let _fetch = self.fetches.subscribe();
         loop {
             let Err(error) = self.attempt_fetch(model, keys, priority, &progress).await else { return Ok(()) };
             // The space for a shard may be that of its damaged file, which the budget does not add to the download.

@@ -50,6 +50,18 @@ pub struct Holdings {
     pub equivalent_models: Vec<Vec<ContentHash>>,
 }
 
+impl Holdings {
+    /// Whether `self` differs from `earlier` only by further durable shards of the same models.
+    pub fn extends_holdings(&self, earlier: &Self) -> bool {
+        let is_kept = |(model, keys): &(ContentHash, ShardSet)| {
+            self.durable.iter().any(|(own_model, own_keys)| own_model == model && own_keys.is_superset(keys))
+        };
+        self.durable.len() == earlier.durable.len()
+            && earlier.durable.iter().all(is_kept)
+            && (&self.volatile, &self.equivalent_models) == (&earlier.volatile, &earlier.equivalent_models)
+    }
+}
+
 /// No system call may run while this is locked: async tasks lock it, and the disk may hang.
 #[derive(Default)]
 pub(crate) struct Index {

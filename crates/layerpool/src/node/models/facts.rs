@@ -6,7 +6,7 @@ use super::{
 };
 use crate::node::names::DisplayNames;
 use layerpool_api::PreparationStatus;
-use layerpool_membership::{MemberMap, MemberState};
+use layerpool_membership::{MemberMap, MemberState, SMALL_CLUSTER_SIZE};
 use layerpool_store::Holdings;
 use layerpool_types::{ModelPreparation, StorageFacts, format_size};
 use std::{sync::Arc, time::Duration};
@@ -17,6 +17,8 @@ const PUBLISHED_STEP_COUNT: u64 = 100;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The free space of a full disk changes constantly, and each declaration reaches every member.
 const CAPACITY_SIGNIFICANT_BITS: u32 = 7;
+/// Beyond `SMALL_CLUSTER_SIZE`, new shards are announced when their fetch ends, or after this long for each member.
+const ADDITION_DELAY_PER_MEMBER: Duration = Duration::from_millis(250);
 
 fn round_capacity(byte_count: u64) -> u64 {
     let shift = (u64::BITS - byte_count.leading_zeros()).saturating_sub(CAPACITY_SIGNIFICANT_BITS);
@@ -27,12 +29,19 @@ impl ShardSupply {
     pub(super) async fn publish_holdings(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
         let mut holdings = self.store.watch_holdings();
         loop {
-            let Holdings { durable, volatile, equivalent_models } = holdings.borrow_and_update().clone();
+            let published = holdings.borrow_and_update().clone();
+            let Holdings { durable, volatile, equivalent_models } = published.clone();
             self.context.membership.update_facts(|facts| {
                 (facts.holdings, facts.volatile_holdings) = (durable, volatile);
                 facts.equivalent_models = equivalent_models;
             });
             holdings.changed().await?;
+            let member_count = self.context.get_members().len().saturating_sub(SMALL_CLUSTER_SIZE);
+            tokio::select! {
+                _ = holdings.wait_for(|current| !current.extends_holdings(&published)) => {}
+                () = self.exchange.wait_for_fetches() => {}
+                () = tokio::time::sleep(ADDITION_DELAY_PER_MEMBER * member_count as u32) => {}
+            }
         }
     }
 
