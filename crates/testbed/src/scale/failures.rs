@@ -6,6 +6,7 @@ use crate::Cluster;
 use crate::load::{LoadOptions, RequestRecord, RunningLoad};
 use crate::status::{ChainStatus, ClusterStatus};
 use anyhow::{Context, Result, ensure};
+use nix::sys::signal::Signal;
 use rand::SeedableRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -200,10 +201,16 @@ impl FailureRun<'_> {
         // A majority of the voters must survive, or the cluster waits for `layerpool recover`, as designed.
         let candidates =
             (0..self.cluster.nodes.len()).filter(|&index| !before.voters.contains(&self.cluster.nodes[index].name));
-        let targets = candidates.choose_multiple(&mut self.random, (self.cluster.nodes.len() / 10).saturating_sub(1));
-        targets.into_iter().chain([leader_index]).for_each(|index| self.kill_node(index));
+        let mut targets =
+            candidates.choose_multiple(&mut self.random, (self.cluster.nodes.len() / 10).saturating_sub(1));
+        targets.push(leader_index);
+        // Waiting for each exit before the next signal would spread the deaths over seconds.
+        let death_time = Instant::now();
+        targets.iter().try_for_each(|&index| self.cluster.nodes[index].get_process()?.send_signal(Signal::SIGKILL))?;
+        targets.into_iter().for_each(|index| self.kill_node(index));
         let slot_count = self.count_intact_slots(before);
-        let seconds = self.wait_for_recovery().await?.1;
+        self.wait_for_recovery().await?;
+        let seconds = death_time.elapsed().as_secs_f64();
         println!(
             "{} deaths with the leader: {slot_count} slots left; all serve after {seconds:.1} s (target 25)",
             self.absent.len()
