@@ -26,6 +26,7 @@ pub(crate) struct Context<'a> {
     /// `SearchOptions::movement_surcharge` for whole plans.
     pub movement_surcharge: f64,
     pub is_failure_hypothetical: bool,
+    pub broken_chain_count: usize,
     /// The search leaves room for the prediction layer. Otherwise a chain has it only where it happens to fit.
     pub reserves_prediction_layer: bool,
     /// A chain that leaves no room for the draft model is predicted without drafts. A repair must not weigh that.
@@ -85,6 +86,7 @@ impl<'a> Context<'a> {
             layer_count,
             movement_surcharge: DEFAULT_MOVEMENT_SURCHARGE,
             is_failure_hypothetical: false,
+            broken_chain_count: chains.iter().filter(|current| current.is_broken).count(),
             reserves_prediction_layer: false,
             checks_drafter_room: false,
             lost_nodes: BTreeSet::new(),

@@ -32,7 +32,8 @@ const SUFFICIENT_SPEED_FRACTION: f64 = 0.85;
 const MIN_EXPLORED_SCORE_FRACTION: f64 = 0.7;
 /// While the best repair transfers for longer than this, all slot counts are tried, since one may need no transfer.
 const SHORT_TRANSFER_SECONDS: f64 = 20.0;
-/// The local search of one attempt. Service is down meanwhile, and the seed order is usually the best one.
+/// The local search of one attempt, which all broken chains share. Service is down meanwhile, and the seed order is
+/// usually the best one.
 const STEP_BUDGET: usize = 3_000_000;
 
 /// What remains if one node fails.
@@ -96,7 +97,7 @@ pub(crate) fn repair_chain<'a>(
     let broken_chain = BrokenChain::new(context, broken);
     let former_throughput = LazyCell::new(|| context.sum_throughput(from_ref(broken)));
     let is_approximate = context.is_failure_hypothetical && context.has_many_members();
-    let step_budget = if is_approximate { 0 } else { STEP_BUDGET };
+    let step_budget = if is_approximate { 0 } else { STEP_BUDGET / context.broken_chain_count.max(1) };
     let is_sufficient = |repair: &Repair| {
         repair.is_small
             && repair.layout.slot_count == broken.slot_count
