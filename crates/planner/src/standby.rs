@@ -9,7 +9,7 @@ use crate::{
     policy::{Proposal, is_undercounted},
     repair::{FailureOutcome, RepairGoal, assess_failure, repair_chain},
 };
-use layerpool_types::{Chain, NodeId, Stage};
+use layerpool_types::{Chain, NodeId, ShardSet, Stage};
 use std::{
     cell::LazyCell,
     cmp::Reverse,
@@ -17,8 +17,12 @@ use std::{
     slice::from_ref,
 };
 
-/// A standby of one of several chains is first searched on this many spares, those that the fewest standbys use.
+/// A standby of one of several chains is first searched on this many spares: those that lack the fewest of its
+/// shards, and then those that the fewest standbys use.
 const SHORTLIST_SPARE_COUNT: usize = 6;
+/// A spare follows the pages of every stage that it covers, and a repair that takes it invalidates all its standbys.
+/// So several chains list it in at most this many.
+const MAX_STANDBYS_PER_SPARE: usize = 24;
 /// A standby that saves streams may transfer for this much longer than the best repair.
 const MAX_EXTRA_TRANSFER_SECONDS: f64 = 60.0;
 /// One that saves none must have this fraction of the best repair's expected tokens.
@@ -85,9 +89,8 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
     let mut context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs }).with_hypothetical_failure();
     let (members, wireless_spares) = (inputs.list_members(), list_wireless_spares(inputs));
     let mut spares = context.list_hosts(|id| !members.contains(&id));
-    let mut use_counts = BTreeMap::<NodeId, usize>::new();
-    let listed_stages = inputs.chains.iter().flat_map(|current| &current.standbys).flat_map(|chain| &chain.stages);
-    listed_stages.for_each(|stage| *use_counts.entry(stage.node).or_default() += 1);
+    let mut use_counts = count_standbys_by_spare(inputs, &members);
+    let max_use_count = if inputs.chains.len() > 1 { MAX_STANDBYS_PER_SPARE } else { usize::MAX };
 
     let plan_chain = |&index: &usize| {
         let (current, layout) = (&inputs.chains[index], ChainLayout::from(&inputs.chains[index].chain));
@@ -104,7 +107,14 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
                 continue;
             }
             context.lost_nodes.clone_from(&loss.members);
-            spares.sort_by_key(|host| use_counts.get(&host.id).copied());
+            let lost_stages =
+                layout.stages.iter().filter(|stage| inputs.chains.len() > 1 && loss.contains_node(&stage.node));
+            let lost_keys =
+                ShardSet::from_iter(lost_stages.flat_map(|stage| stage.list_shards(context.layer_count as u32)));
+            spares.sort_by_cached_key(|host| {
+                (lost_keys.difference(&host.node.shards).count(), use_counts.get(&host.id).copied())
+            });
+            spares.retain(|host| use_counts.get(&host.id) < Some(&max_use_count));
             let hosts = Vec::from_iter(spares.iter().filter(|host| !loss.contains_node(&host.id)).cloned());
             // Streams can continue on a replica, so a standby with fewer slots would only postpone the full repair.
             let min_slot_count = if inputs.chains.len() > 1 { layout.slot_count } else { covered_count + 1 };
@@ -118,6 +128,21 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
         standbys.split_off(listed_count)
     };
     indexes.iter().map(plan_chain).collect()
+}
+
+/// Omits the standbys that have lost a spare to another chain.
+fn count_standbys_by_spare(inputs: Inputs, members: &BTreeSet<NodeId>) -> BTreeMap<NodeId, usize> {
+    let mut counts = BTreeMap::new();
+    for CurrentChain { chain, standbys, .. } in inputs.chains {
+        let is_added = |id: &NodeId| chain.stages.iter().all(|stage| stage.node != *id);
+        for standby in standbys {
+            let added = standby.stages.iter().map(|stage| stage.node).filter(is_added);
+            if added.clone().all(|id| !members.contains(&id)) {
+                added.for_each(|id| *counts.entry(id).or_default() += 1);
+            }
+        }
+    }
+    counts
 }
 
 /// The repair of `layout` with the most slots. With `may_drop_slots`, it has fewer for as long as that is faster.

@@ -131,3 +131,19 @@ fn standbys_of_a_thousand_nodes_are_spread_over_the_spares() {
     println!("{} spares have up to {max_count} standbys each", use_counts.len());
     assert!(max_count * 20 <= standby_count);
 }
+
+#[test]
+fn only_wired_spare_does_not_get_the_standbys_of_all_chains() {
+    let mut simulation = build_campus(1);
+    simulation.run_until_active();
+    let members = BTreeSet::from_iter(simulation.list_stages().map(|stage| stage.node));
+    let nodes = simulation.pool.nodes.iter_mut();
+    let mut wired_spares = nodes.filter(|(id, node)| !members.contains(id) && node.get_uplink().is_wired());
+    let spare = *wired_spares.next().unwrap().0;
+    wired_spares.for_each(|(_, node)| node.is_present = false);
+    simulation.add_standbys();
+    assert_eq!(simulation.add_standbys(), 0);
+    check_standbys(&simulation);
+    let standbys = simulation.chains.iter().flat_map(|current| &current.standbys);
+    assert_eq!(standbys.filter(|standby| has_node(standby, spare)).count(), 24);
+}
