@@ -3,7 +3,7 @@
 use super::{Step, health::Health, hop_faults::HopFaults, observation::Observation, paths::Paths, timer::Timer};
 use crate::{
     chain_status::{ChainState, ChainStatus},
-    members::lacks_shard_source,
+    members::{is_alive, lacks_shard_source},
     state::State,
 };
 use layerpool_planner::{Hop, is_over_budget};
@@ -77,6 +77,13 @@ impl Verdicts {
             verdict.refusals = verdict.observation.nodes.iter().filter_map(find_refusal).collect();
             verdict.check_progress(step, health, id, chain);
             verdict.fault_time = verdict.is_faulty().then(|| verdict.fault_time.unwrap_or(step.now));
+        }
+        // Spares may have failed together with the stages, and each one in a repair costs `Timer::BudgetReplyTimeout`.
+        if self.0.values().any(|verdict| !verdict.observation.is_linked) {
+            let members = step.members;
+            for id in members.keys().filter(|id| is_alive(members, id) && state.is_admitted(id)) {
+                health.request_report(step, *id, Timer::MaxReportAge.get_duration());
+            }
         }
     }
 }

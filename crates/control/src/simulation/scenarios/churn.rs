@@ -63,3 +63,16 @@ fn long_load_of_a_drain_outlasts_the_repairs_of_other_chains() {
     }
     assert_eq!(world.streams.failure_count, 0);
 }
+
+#[test]
+fn spares_that_die_with_the_leader_do_not_delay_a_repair() {
+    let [delay, delay_with_spares] = [0, 12].map(|dead_spare_count| {
+        let mut world = start_replicas(1, 20);
+        let (stages, voters) = (world.list_stage_machines(), world.list_voter_machines());
+        let spares = (1..world.machines.len()).filter(|index| !stages.contains(index) && !voters.contains(index));
+        let (targets, epoch) = ([world.get_leader_index(), world.find_target()], world.get_epoch());
+        world.kill_processes(spares.take(dead_spare_count).chain(targets));
+        world.wait_until(30, |world| world.get_epoch() > epoch && world.has_phase(ChainPhase::Pending))
+    });
+    assert!(delay_with_spares < delay + Duration::from_secs(1), "{delay_with_spares:?} against {delay:?}");
+}
