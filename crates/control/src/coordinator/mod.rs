@@ -102,6 +102,7 @@ pub struct Coordinator {
     earliest_step_time: Duration,
     step_due: Duration,
     admission_due: Duration,
+    stream_epoch_due: Duration,
     selection_changes: Vec<SelectionChange>,
     /// Nodes to remove, with the time of the latest request, whether the node leaves by itself, and the condition.
     removals: BTreeMap<NodeId, (Duration, bool, Option<usize>)>,
@@ -126,6 +127,7 @@ impl Coordinator {
             earliest_step_time: now,
             step_due: now,
             admission_due: now,
+            stream_epoch_due: now,
             selection_changes: Vec::new(),
             removals: BTreeMap::new(),
             access_changes: Vec::new(),
@@ -230,7 +232,11 @@ impl Coordinator {
         self.health.update_nodes(&mut step);
         self.verdicts.update_chains(&mut step, &mut self.health, &self.planning.paths);
         self.slowdowns.update_nodes(&mut step, &self.verdicts);
-        transition::advance_chains(&mut step, &self.verdicts);
+        let raises_stream_epochs = now >= self.stream_epoch_due;
+        if raises_stream_epochs {
+            self.stream_epoch_due = now + Timer::StreamEpochInterval * (committed.get_timeout_factor() - 1);
+        }
+        transition::advance_chains(&mut step, &self.verdicts, raises_stream_epochs);
         self.demand.update_demand(&mut step, &self.verdicts);
         self.planning.advance_planning(&mut step, &mut self.health, &self.verdicts, effects);
         drafters::update_drafters(&mut step, &self.health);

@@ -280,8 +280,10 @@ impl Planning {
             self.decision_due = compute_next_tick(step.now, Timer::DecisionInterval.get_duration());
             jobs.push(self.build_job(step, health, Task::Decision(planners)));
         }
-        let interval =
-            if self.is_pool_report_outdated { Timer::MinPoolReportInterval } else { Timer::MaxPoolReportInterval };
+        let interval = match self.is_pool_report_outdated {
+            true => Timer::MinPoolReportInterval * step.draft.get_timeout_factor(),
+            false => Timer::MaxPoolReportInterval.get_duration(),
+        };
         if self.pool_report_time.take_if(|time| step.now >= *time + interval).is_some() {
             self.is_pool_report_outdated = false;
             jobs.push(self.build_job(step, health, Task::PoolReport));

@@ -37,6 +37,9 @@ define_timers! {
     MaxEntryInterval = 1_000,
     /// A crowd of new members is admitted in batches at this interval.
     AdmissionInterval = 1_000,
+    /// A lower `ChainStatus::min_stream_epoch` stays true, so its increases share one entry in this time for each step
+    /// of the timeout factor.
+    StreamEpochInterval = 5_000,
     /// A removal is forgotten this long after its sender stops repeating it.
     RemovalTimeout = 2_000,
 
@@ -131,7 +134,7 @@ define_timers! {
     // Planning.
     /// The planner runs at this interval even if nothing but link estimates and holdings has changed.
     DecisionInterval = 1_000,
-    /// Between pool reports while their inputs change. One can change every node's record.
+    /// Between pool reports while their inputs change, times the timeout factor. One can change every node's record.
     MinPoolReportInterval = 2_000,
     /// Between pool reports otherwise.
     MaxPoolReportInterval = 60_000,

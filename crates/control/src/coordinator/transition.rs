@@ -62,9 +62,9 @@ fn list_subjects<'a>(
     subjects.collect()
 }
 
-pub(super) fn advance_chains(step: &mut Step, verdicts: &Verdicts) {
+pub(super) fn advance_chains(step: &mut Step, verdicts: &Verdicts, raises_stream_epochs: bool) {
     let recovered_ids = record_outages(step, verdicts);
-    record_stream_epochs(&mut step.draft, verdicts);
+    record_stream_epochs(&mut step.draft, verdicts, raises_stream_epochs);
     for subject in list_subjects(&step.draft, verdicts, ChainStatus::is_pending) {
         advance_pending_chain(&mut step.draft, &subject, &recovered_ids);
     }
@@ -101,7 +101,7 @@ fn record_outages(step: &mut Step, verdicts: &Verdicts) -> Vec<ChainId> {
 }
 
 /// Rounds down to a plan that has listed standbys for the chain, so that few streams cause a commit.
-fn record_stream_epochs(state: &mut State, verdicts: &Verdicts) {
+fn record_stream_epochs(state: &mut State, verdicts: &Verdicts, may_raise: bool) {
     let mut epochs = BTreeMap::new();
     for ((id, epoch), _) in state.listings.iter_rows() {
         if let Some(streams) = verdicts.get_verdict(&id).and_then(|verdict| verdict.observation.streams) {
@@ -110,7 +110,12 @@ fn record_stream_epochs(state: &mut State, verdicts: &Verdicts) {
         }
     }
     for (id, epoch) in epochs {
-        if state.statuses.get_row(&id).is_some_and(|status| !status.is_pending() && status.min_stream_epoch != epoch) {
+        let is_outdated = |committed: u64| epoch < committed || may_raise && epoch > committed;
+        if state
+            .statuses
+            .get_row(&id)
+            .is_some_and(|status| !status.is_pending() && is_outdated(status.min_stream_epoch))
+        {
             state.statuses.update_row(id, |status| status.min_stream_epoch = epoch);
         }
     }
