@@ -31,6 +31,8 @@ const QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 const RECIPIENT_LIFETIME: Duration = Duration::from_secs(300);
 /// Further connections wait in the transport's queue.
 const MAX_CONNECTION_COUNT: usize = 512;
+/// The allocator would keep the buffers of this many connections after they have closed.
+const BURST_CONNECTION_COUNT: usize = 64;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Background uploads leave this many uploads to foreground ones.
 const RESERVED_UPLOAD_COUNT: usize = MAX_UPLOAD_COUNT - 2;
@@ -52,13 +54,16 @@ impl Uploader {
     }
 
     pub async fn serve_connections(self: Arc<Self>, mut connections: mpsc::Receiver<Connection>) {
-        let mut tasks = JoinSet::new();
+        let (mut tasks, mut has_burst) = (JoinSet::new(), false);
         loop {
             tokio::select! {
                 Some(connection) = connections.recv(), if tasks.len() < MAX_CONNECTION_COUNT => {
                     tasks.spawn(self.clone().serve_connection(connection));
+                    has_burst |= tasks.len() >= BURST_CONNECTION_COUNT;
                 }
-                Some(_) = tasks.join_next() => {}
+                Some(_) = tasks.join_next() => if tasks.is_empty() && std::mem::take(&mut has_burst) {
+                    tokio::task::spawn_blocking(layerpool_platform::release_free_heap);
+                },
                 else => return,
             }
         }
