@@ -179,13 +179,15 @@ impl PageCache {
                 && !replicas.contains(node)
                 && members.get(node).is_some_and(|member| member.state != MemberState::Dead)
         };
+        let own_chains = Vec::from_iter(self.context.list_own_chains(view));
         let is_related = |chain: &Chain| {
-            let mut own_stages = self.context.list_own_chains(view).flat_map(|own| &own.chain.stages);
+            let mut own_stages = own_chains.iter().flat_map(|own| &own.chain.stages);
             own_stages.any(|own| chain.stages.iter().any(|stage| stage.node == own.node))
         };
-        let predecessors = view.listings.iter().filter(|listing| {
-            has_replicas && self.context.list_own_chains(view).any(|own| own.predecessor == Some(listing.chain_id))
-        });
+        let predecessors = view
+            .listings
+            .iter()
+            .filter(|listing| has_replicas && own_chains.iter().any(|own| own.predecessor == Some(listing.chain_id)));
         let recorded = view.plans.iter().rev().flat_map(|plan| &plan.chains);
         let chains = (predecessors.map(|listing| &listing.chain))
             .chain(recorded.filter(|chain| !has_replicas || is_related(chain)))
