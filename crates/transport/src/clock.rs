@@ -4,7 +4,7 @@
 //! clock, and share their wake-ups. Nodes start at different times, so their ticks do not coincide.
 
 use std::time::Duration;
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::{Instant, Interval, MissedTickBehavior, Sleep, interval_at, sleep_until};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Clock {
@@ -27,6 +27,13 @@ impl Clock {
     /// Sleeps for at most `interval`.
     pub fn sleep_until_tick(&self, interval: Duration) -> Sleep {
         self.sleep_until_time(compute_next_tick(self.get_time(), interval))
+    }
+
+    /// Its first tick is immediate.
+    pub fn create_interval(&self, period: Duration) -> Interval {
+        let mut interval = interval_at(self.start_time, period);
+        interval.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        interval
     }
 }
 

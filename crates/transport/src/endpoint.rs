@@ -277,7 +277,7 @@ impl Transport {
         };
         async move {
             loop {
-                sleep(PATH_CHECK_INTERVAL).await;
+                transport.get_clock().sleep_until_tick(PATH_CHECK_INTERVAL).await;
                 for path in transport.list_paths(peer).into_iter().take_while(|path| !is_current(path)) {
                     if let Ok(connection) = transport.dial_path(path, Some(peer), purpose).await
                         && connection.peer_process_id == process_id

@@ -296,8 +296,8 @@ impl ChainWorker {
         let mut statuses: Vec<_> = stages.iter().map(|(_, stage)| stage.watch_status()).collect();
         let mut faults: Vec<_> = stages.iter().map(|(_, stage)| stage.watch_hop_fault()).collect();
         let mut views = self.worker.context.control.watch_view();
-        let (mut speed_ticks, mut speed_percent) = (tokio::time::interval(SPEED_SAMPLE_INTERVAL), None);
-        speed_ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let (mut speed_ticks, mut speed_percent) =
+            (self.worker.context.transport.get_clock().create_interval(SPEED_SAMPLE_INTERVAL), None);
         let mut load = ChainUsage::default();
         self.phases.mark_changed();
         views.mark_changed();

@@ -53,7 +53,7 @@ impl Executable {
     async fn wait_for_command(&self, context: &NodeContext) {
         let mut working_stamp = None;
         loop {
-            sleep(FILE_POLL_INTERVAL).await;
+            context.transport.get_clock().sleep_until_tick(FILE_POLL_INTERVAL).await;
             let stamp = read_stamp(&self.path).filter(|stamp| Some(*stamp) != self.stamp);
             if stamp != working_stamp {
                 working_stamp = if stamp.is_some() && can_run(self.path.clone()).await { stamp } else { None };
