@@ -6,7 +6,9 @@ mod flush;
 mod prediction;
 mod queue;
 mod sampling;
+mod segments;
 mod selection;
+mod shared_passes;
 mod speculative_time;
 pub mod speed_meter;
 mod stall_detector;
@@ -283,8 +285,8 @@ impl Executor {
         let model = &mut self.resources.model;
         if let Some(segments) = model.poll_background_layer() {
             let batch = self.queue.background_batches.pop().expect("each background layer has a batch");
-            for (&slot, segment) in batch.slots.iter().zip(segments?) {
-                self.queue.slots[slot][0].activations = segment.activations;
+            for ((slot, job_count), segment) in batch.list_segments().zip(segments?) {
+                segments::split_rows(&mut self.queue.slots[slot], job_count, segment.activations);
             }
             self.record_layer(&batch, true);
             self.finish_layer(pool, &batch)?;
@@ -302,14 +304,10 @@ impl Executor {
         match self.queue.select_step(capacity) {
             Some(Step::RunBatch(batch)) => self.run_batch(pool, &batch, started_at)?,
             Some(Step::StartBackground(batch)) => {
-                let segments = batch.slots.iter().map(|&slot| {
-                    let job = &mut self.queue.slots[slot][0];
-                    OwnedSegment {
-                        activations: std::mem::take(&mut job.activations),
-                        start_position: job.work.start_position,
-                        page_table: self.slots[slot].page_table.clone(),
-                        state: job.work.state.clone(),
-                    }
+                let segments = batch.list_segments().map(|(slot, job_count)| {
+                    let (activations, start_position, state) =
+                        segments::join_rows(&mut self.queue.slots[slot], job_count);
+                    OwnedSegment { activations, start_position, page_table: self.slots[slot].page_table.clone(), state }
                 });
                 model.start_background_layer(pool, batch.layer, segments.collect())?;
             }
@@ -325,19 +323,17 @@ impl Executor {
 
     fn run_batch(&mut self, pool: &mut ComputePool, batch: &Batch, started_at: Instant) -> Result<(), Violation> {
         pool.reserve_threads(self.queue.get_foreground_thread_count());
-        let slots = self.queue.slots.iter_mut().zip(&self.slots).enumerate();
-        let mut segments: Vec<Segment> = (slots.filter(|(index, _)| batch.slots.contains(index)))
-            .map(|(_, (jobs, slot))| {
-                let Job { work, activations, .. } = &mut jobs[0];
-                Segment {
-                    activations,
-                    start_position: work.start_position,
-                    page_table: &slot.page_table,
-                    state: work.state.clone(),
-                }
-            })
-            .collect();
+        let join_rows = |(slot, job_count)| segments::join_rows(&mut self.queue.slots[slot], job_count);
+        let mut rows = Vec::from_iter(batch.list_segments().map(join_rows));
+        let mut segments = Vec::from_iter(batch.list_segments().zip(&mut rows).map(|((slot, _), rows)| {
+            let (activations, start_position, state) = rows;
+            let page_table = &self.slots[slot].page_table;
+            Segment { activations, start_position: *start_position, page_table, state: std::mem::take(state) }
+        }));
         self.resources.model.run_layers(pool, batch.layer..batch.layer + 1, &mut segments)?;
+        for ((slot, job_count), (activations, ..)) in batch.list_segments().zip(rows) {
+            segments::split_rows(&mut self.queue.slots[slot], job_count, activations);
+        }
         let elapsed = self.measure_time_since(started_at);
         self.queue.record_batch_time(batch, elapsed);
         self.speed_meter.lock().record_time(elapsed);

@@ -34,15 +34,18 @@ impl std::ops::AddAssign for PassCost {
     }
 }
 
-/// `row_count` rows select as many experts as `row_count.powf(exponent)` independent ones.
+/// What rows and machines have in common.
 #[derive(Clone, Copy, clap::Args)]
-pub struct ExpertSharing {
+pub struct SharingOptions {
     /// N rows of one session select as many experts as N^EXPONENT independent rows. Granite 3.1 has 0.76
     #[arg(long, value_name = "EXPONENT", default_value_t = 1.0)]
     session_exponent: f64,
     /// The same for rows of different sessions. Granite 3.1 has 0.89
     #[arg(long, value_name = "EXPONENT", default_value_t = 1.0)]
     batch_exponent: f64,
+    /// The rate at which all machines together read memory, if they are processes on one host
+    #[arg(long, value_name = "RATE")]
+    shared_gb_per_second: Option<f64>,
 }
 
 #[derive(Clone, Copy)]
@@ -50,12 +53,12 @@ pub struct MachineCosts {
     pub thread_count: usize,
     pub speed: ComputeSpeed,
     thread_bytes_per_second: f64,
-    sharing: ExpertSharing,
+    sharing: SharingOptions,
 }
 
 impl MachineCosts {
     /// `thread_bytes_per_second` is raised if all threads would not reach the machine's read rate with it.
-    pub fn new(machine: &Machine, thread_bytes_per_second: f64, sharing: ExpertSharing) -> Self {
+    pub fn new(machine: &Machine, thread_bytes_per_second: f64, sharing: SharingOptions) -> Self {
         let mean_rate = machine.speed.read_bytes_per_second as f64 / f64::from(machine.core_count);
         Self {
             thread_count: machine.core_count as usize,
@@ -63,6 +66,11 @@ impl MachineCosts {
             thread_bytes_per_second: thread_bytes_per_second.max(mean_rate),
             sharing,
         }
+    }
+
+    /// The factor by which passes slow down, if all machines would otherwise read `bytes_per_second` together.
+    pub fn compute_contention(&self, bytes_per_second: f64) -> f64 {
+        self.sharing.shared_gb_per_second.map_or(1.0, |rate| (bytes_per_second / (1e9 * rate)).hypot(1.0))
     }
 
     pub fn get_bandwidth(&self) -> f64 {
@@ -78,7 +86,8 @@ impl MachineCosts {
     ) -> PassCost {
         let shard = &profile.layers[layer as usize];
         let (mut row_count, mut attention) = (0.0, Phase::default());
-        let (ExpertSharing { session_exponent, batch_exponent }, mut unrelated_row_count) = (self.sharing, 0.0_f64);
+        let (SharingOptions { session_exponent, batch_exponent, .. }, mut unrelated_row_count) =
+            (self.sharing, 0.0_f64);
         for positions in segments {
             let (rows, end) = (positions.len() as f64, f64::from(positions.end));
             unrelated_row_count += rows.powf(session_exponent / batch_exponent);

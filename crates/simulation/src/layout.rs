@@ -1,6 +1,6 @@
 //! The chain that the product's planner forms on a fleet.
 
-use crate::cost::{ExpertSharing, MachineCosts};
+use crate::cost::{MachineCosts, SharingOptions};
 use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Fleet;
 use layerpool_hub::{ModelCache, ModelSource, read_header};
@@ -45,7 +45,7 @@ pub struct LayoutOptions {
     #[arg(long, value_name = "RATE")]
     thread_gop_per_second: Option<f64>,
     #[command(flatten)]
-    sharing: ExpertSharing,
+    sharing: SharingOptions,
     /// A draft model, like --model. Its vocabulary does not matter
     #[arg(long, value_name = "SOURCE")]
     draft: Option<ModelSource>,

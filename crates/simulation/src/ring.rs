@@ -156,7 +156,9 @@ impl<'a> Ring<'a> {
         } else {
             (self.now, index) = wake.context("the chain is idle although a request is unfinished")?;
         }
-        self.wake_times[index] = self.stages[index].advance_to(self.now);
+        let bytes_per_second: f64 = self.stages.iter().map(|stage| stage.bytes_per_second).sum();
+        let other_bytes_per_second = bytes_per_second - self.stages[index].bytes_per_second;
+        self.wake_times[index] = self.stages[index].advance_to(self.now, other_bytes_per_second);
         let next_index = if index + 1 == self.layout.hosts.len() { SCHEDULER_INDEX } else { index + 1 };
         for (id, run) in std::mem::take(&mut self.stages[index].finished_drafts) {
             let delay = self.layout.draft.as_ref().map_or(Duration::ZERO, |draft| draft.host.get_delay());

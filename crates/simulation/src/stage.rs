@@ -89,6 +89,8 @@ pub struct SimulatedStage<'a> {
     pub finished_drafts: Vec<(RequestId, DraftRun)>,
     pub finished_works: Vec<Work>,
     pub flushed_slots: Vec<u32>,
+    /// What its passes would read without other machines.
+    pub bytes_per_second: f64,
     busy_times: BusyTimes,
 }
 
@@ -117,6 +119,7 @@ impl<'a> SimulatedStage<'a> {
             finished_drafts: Vec::new(),
             finished_works: Vec::new(),
             flushed_slots: Vec::new(),
+            bytes_per_second: 0.0,
             busy_times: BusyTimes::default(),
         }
     }
@@ -141,8 +144,8 @@ impl<'a> SimulatedStage<'a> {
         self.received_frames.push((frame, now, start_time - now));
     }
 
-    /// Call after `receive_frame`, and at the returned time.
-    pub fn advance_to(&mut self, now: Instant) -> Option<Instant> {
+    /// Call after `receive_frame`, and at the returned time. `other_bytes_per_second` sums that field of all other stages.
+    pub fn advance_to(&mut self, now: Instant, other_bytes_per_second: f64) -> Option<Instant> {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         match self.activity {
             Activity::Idle | Activity::Waking(_) => {}
@@ -166,7 +169,7 @@ impl<'a> SimulatedStage<'a> {
             self.finish_activity(now);
         }
         while matches!(self.activity, Activity::Idle) && self.start_step(now) {}
-        self.assign_rates();
+        self.assign_rates(other_bytes_per_second);
         let poll_time = match self.activity {
             Activity::Waking(wake_time) => Some(wake_time),
             Activity::Background { poll_time } => poll_time,
@@ -188,7 +191,7 @@ impl<'a> SimulatedStage<'a> {
     }
 
     /// Divides the threads, and slows both passes equally if together they exceed the memory bandwidth.
-    fn assign_rates(&mut self) {
+    fn assign_rates(&mut self, other_bytes_per_second: f64) {
         let (machine, reserved_count) = (self.machine, self.queue.get_foreground_thread_count());
         let mut passes = self.get_running_passes();
         let foreground_count = if passes[0].is_some() { reserved_count } else { 0 };
@@ -201,7 +204,9 @@ impl<'a> SimulatedStage<'a> {
             }
         }
         let slowdown = (bytes_per_second / machine.get_bandwidth()).max(1.0);
-        passes.into_iter().flatten().for_each(|pass| pass.fraction_per_second /= slowdown);
+        let contention = machine.compute_contention(bytes_per_second / slowdown + other_bytes_per_second);
+        passes.into_iter().flatten().for_each(|pass| pass.fraction_per_second /= slowdown * contention);
+        self.bytes_per_second = bytes_per_second / slowdown;
     }
 
     fn has_background_ended(&self) -> bool {
@@ -250,7 +255,7 @@ impl<'a> SimulatedStage<'a> {
                 self.activity = Activity::Layer(batch, pass);
             }
             Some(Step::StartBackground(batch)) => {
-                let row_count = self.queue.list_positions(&batch).map(|positions| positions.len() as u32).sum();
+                let row_count = self.queue.count_rows(&batch);
                 let indexes = (1..self.workspace_rows.len()).filter(|&index| self.workspace_rows[index] >= row_count);
                 let index = indexes.min_by_key(|&index| self.workspace_rows[index]).expect("the batch fits `capacity`");
                 let pass = self.create_layer_pass(&batch);

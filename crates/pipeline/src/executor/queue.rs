@@ -49,7 +49,7 @@ impl Job {
 pub struct JobQueue {
     pub(super) layers: Range<u32>,
     pub(super) limits: BatchLimits,
-    /// By slot. Only the front job runs, because each job reads the KV of those before it.
+    /// By slot. A job runs only with or after those before it, whose KV it reads.
     pub slots: Vec<VecDeque<Job>>,
     /// By slot, the latest.
     verdicts: Vec<Verdict>,
@@ -104,10 +104,10 @@ impl JobQueue {
         let Some(latest) = self.verdicts.get_mut(slot) else { return };
         *latest = std::cmp::max_by_key(*latest, verdict, |verdict| verdict.next_id);
         self.speculative_times.apply_verdict(Verdict { slot: verdict.slot, ..*latest });
-        let mut is_running = self.background_batches.iter().any(|batch| batch.slots.contains(&slot));
+        let mut running_indexes = 0..self.background_batches.iter().map(|batch| batch.count_jobs(slot)).sum::<usize>();
         self.slots[slot].retain_mut(|job| {
             job.needed_since = job.needed_since.or((job.work.id == latest.next_id).then_some(now));
-            std::mem::take(&mut is_running) || job.work.id >= latest.next_id
+            running_indexes.next().is_some() || job.work.id >= latest.next_id
         });
     }
 
@@ -124,8 +124,13 @@ impl JobQueue {
 
     /// The positions of each session's rows in `batch`.
     pub fn list_positions(&self, batch: &Batch) -> impl Iterator<Item = Range<u32>> {
-        let works = batch.slots.iter().map(|&slot| &self.slots[slot][0].work);
-        works.map(|work| work.start_position..work.get_end_position())
+        batch.list_segments().map(|(slot, job_count)| {
+            self.slots[slot][0].work.start_position..self.slots[slot][job_count - 1].work.get_end_position()
+        })
+    }
+
+    pub fn count_rows(&self, batch: &Batch) -> u32 {
+        self.list_positions(batch).map(|positions| positions.len() as u32).sum()
     }
 
     pub fn has_jobs(&self) -> bool {
@@ -145,8 +150,8 @@ impl JobQueue {
     pub fn record_batch_time(&mut self, batch: &Batch, elapsed: Duration) {
         let background_share = 1.0 - self.get_foreground_thread_count() as f32 / self.limits.thread_count as f32;
         let (mut decode_policy, mut decode_row_count) = (None, 0);
-        for &slot in &batch.slots {
-            let job = &mut self.slots[slot][0];
+        for (slot, index) in batch.list_jobs() {
+            let job = &mut self.slots[slot][index];
             job.compute_time += elapsed;
             if job.work.is_decode() && job.work.is_speculative() {
                 let total = match job.needed_since {
@@ -191,21 +196,17 @@ impl JobQueue {
 
     /// Advances the jobs of `batch` by one layer. Returns them if it was the stage's last.
     pub fn finish_layer(&mut self, batch: &Batch) -> Vec<Job> {
-        let (has_prompt_rows, mut finished_jobs) = (self.has_prompt_rows(batch), Vec::new());
-        for (slot, jobs) in self.slots.iter_mut().enumerate() {
-            match jobs.front_mut() {
-                Some(job) if batch.slots.contains(&slot) => {
-                    job.work.next_layer += 1;
-                    let is_dropped = job.work.id < self.verdicts[slot].next_id;
-                    let job = jobs.pop_front_if(|job| is_dropped || job.work.next_layer == self.layers.end);
-                    finished_jobs.extend(job.filter(|_| !is_dropped));
-                }
-                Some(job) => job.overtaking_batch_count += u32::from(has_prompt_rows),
-                None => {}
-            }
+        if self.has_prompt_rows(batch) {
+            let other_slots = self.slots.iter_mut().enumerate().filter(|(slot, _)| !batch.slots.contains(slot));
+            other_slots.filter_map(|(_, jobs)| jobs.front_mut()).for_each(|job| job.overtaking_batch_count += 1);
         }
-        finished_jobs.sort_by_key(|job| batch.slots.iter().position(|&slot| slot == job.work.slot as usize));
-        finished_jobs
+        batch.list_jobs().for_each(|(slot, index)| self.slots[slot][index].work.next_layer += 1);
+        let pop_job = |&slot: &usize| {
+            let is_dropped = |job: &Job| job.work.id < self.verdicts[slot].next_id;
+            let job = self.slots[slot].pop_front_if(|job| is_dropped(job) || job.work.next_layer == self.layers.end);
+            job.filter(|job| !is_dropped(job))
+        };
+        batch.slots.iter().filter_map(pop_job).collect()
     }
 
     /// The time of one decode row alone in all layers of the stage.
@@ -218,8 +219,6 @@ impl JobQueue {
         let compute_time = job.compute_time + head_time;
         let solo_time = self.get_solo_time() + head_time;
         let queue_time = (now - job.received_at).saturating_sub(compute_time + job.wake_time);
-        let Work { slot, id, start_position, row_count, .. } = job.work;
-        tracing::trace!(slot, ?id, start_position, row_count, ?compute_time, ?queue_time, "job finished");
         let timing = &mut job.work.timing;
         timing.compute_nanoseconds += compute_time.as_nanos() as u64;
         timing.wake_nanoseconds += job.wake_time.as_nanos() as u64;

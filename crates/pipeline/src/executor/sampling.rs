@@ -11,7 +11,7 @@ use layerpool_engine::{EngineError, GrammarCompiler, Sampler};
 use layerpool_types::SampledToken;
 use std::sync::{Arc, mpsc};
 
-/// For each job, call `sample_row` with the logits of its sampled rows in order, and then `complete_work`.
+/// Call `sample_row` with the logits of all sampled rows in order, and `complete_work` for each job after its rows.
 pub struct SessionSampler(Location);
 
 enum Location {
@@ -53,8 +53,8 @@ struct SamplingState {
     sampler: Sampler,
     /// Its position and its token.
     latest_sample: Option<(u32, u32)>,
-    /// Of the current job.
-    tokens: Vec<SampledToken>,
+    /// Of the jobs that are not completed, each with the position of its row.
+    tokens: Vec<(u32, SampledToken)>,
     send_completion: CompletionSink,
 }
 
@@ -95,7 +95,8 @@ impl SessionSampler {
     pub fn complete_work(&mut self, work: &Work, drafts: Option<DraftRun>) {
         let (&Work { slot, id, timing, .. }, end_position) = (work, work.get_end_position());
         self.run_task(move |state| {
-            let tokens = std::mem::take(&mut state.tokens);
+            let samples = state.tokens.extract_if(.., |(position, _)| *position < end_position);
+            let tokens = samples.map(|(_, token)| token).collect();
             (state.send_completion)(Completion { slot, id, end_position, tokens, drafts, timing });
         });
     }
@@ -121,7 +122,7 @@ impl SamplingState {
         if is_accepted {
             let token = self.sampler.sample_token(logits, position + 1);
             self.latest_sample = Some((position + 1, token.id));
-            self.tokens.push(token);
+            self.tokens.push((position, token));
         }
     }
 }

@@ -18,9 +18,8 @@ use std::{cmp::Reverse, ops::Range};
 const MIN_PROMPT_TIME_SHARE: f32 = 0.1;
 const SHORT_PROMPT_TIME_SHARE: f32 = 0.5;
 const SHORT_PROMPT_ROWS: u32 = 256;
-const BACKLOG_TIME_SHARE: f32 = 2.0;
-/// Speculative jobs count too. They pile up behind a prompt, whose larger share then offsets the decode rows that drafts add.
-const BACKLOG_JOB_COUNT: usize = 3;
+const BACKLOG_TIME_SHARE: f32 = 1.5;
+const BACKLOG_CHUNK_COUNT: usize = 3;
 
 /// A speculative job that cannot overtake a background chunk stays behind it on every stage, and so gains nothing. Above 1, six chats
 /// get about 9% fewer tokens, and their first tokens about 10% sooner: see `journal/draft-models.md`.
@@ -51,11 +50,28 @@ impl BatchLimits {
     }
 }
 
-/// The front jobs of `slots`, which all enter `layer` next.
+/// Jobs that all enter `layer` next. A slot occurs once for each of its first jobs that the batch has.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Batch {
     pub layer: u32,
     pub slots: Vec<usize>,
+}
+
+impl Batch {
+    pub fn count_jobs(&self, slot: usize) -> usize {
+        self.slots.iter().filter(|&&other| other == slot).count()
+    }
+
+    /// Each slot once, with the number of its jobs.
+    pub fn list_segments(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.list_jobs().filter(|&(_, index)| index == 0).map(|(slot, _)| (slot, self.count_jobs(slot)))
+    }
+
+    /// The slot of each job, and its index there.
+    pub fn list_jobs(&self) -> impl Iterator<Item = (usize, usize)> {
+        let count_earlier = |end: usize, slot| self.slots[..end].iter().filter(|&&other| other == slot).count();
+        self.slots.iter().enumerate().map(move |(end, &slot)| (slot, count_earlier(end, slot)))
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -74,12 +90,15 @@ pub struct RowCapacity {
 }
 
 impl JobQueue {
-    fn list_front_jobs(&self) -> impl Iterator<Item = (usize, &Job)> {
-        self.slots.iter().enumerate().filter_map(|(slot, jobs)| Some((slot, jobs.front()?)))
+    /// Without the decode jobs that run in the background.
+    pub(super) fn list_front_jobs(&self) -> impl Iterator<Item = (usize, &Job)> {
+        let is_running = |slot| self.background_batches.iter().any(|batch| batch.slots.contains(&slot));
+        let jobs = self.slots.iter().enumerate().filter_map(|(slot, jobs)| Some((slot, jobs.front()?)));
+        jobs.filter(move |&(slot, job)| !job.work.is_decode() || !is_running(slot))
     }
 
     /// Whether `job` is a decode job that shares the time with prompts. Other speculative jobs wait for them.
-    fn is_probable_decode(&self, job: &Job) -> bool {
+    pub(super) fn is_probable_decode(&self, job: &Job) -> bool {
         let is_nearly_certain =
             self.limits.runs_prompts_in_background && self.get_probability(job) >= MIN_SHARING_PROBABILITY;
         job.work.is_decode() && (job.needed_since.is_some() || is_nearly_certain)
@@ -105,7 +124,8 @@ impl JobQueue {
             let is_eligible = |job: &Job| self.is_probable_decode(job) || admits_prompts && !job.work.is_decode();
             return self.gather_batch(capacity.foreground_rows, is_eligible).map(Step::RunBatch);
         }
-        if let Some(batch) = self.gather_background_batch(capacity.background_rows) {
+        if let Some(mut batch) = self.gather_background_batch(capacity.background_rows) {
+            self.add_blocked_jobs(&mut batch, capacity.background_rows);
             self.background_batches.push(batch.clone());
             return Some(Step::StartBackground(batch));
         }
@@ -117,8 +137,9 @@ impl JobQueue {
 
     /// A running batch is suspended only for prompts that precede all of its own.
     fn gather_background_batch(&self, max_rows: u32) -> Option<Batch> {
-        let running_slots = || self.background_batches.iter().flat_map(|batch| &batch.slots);
-        let running_priority = running_slots().map(|&slot| self.get_priority(&self.slots[slot][0])).min();
+        let running_jobs =
+            self.background_batches.iter().flat_map(|batch| &batch.slots).map(|&slot| &self.slots[slot][0]);
+        let running_priority = running_jobs.filter(|job| !job.work.is_decode()).map(|job| self.get_priority(job)).min();
         let is_eligible = |job: &Job| {
             !job.work.is_decode()
                 && job.work.row_count <= max_rows
@@ -163,7 +184,11 @@ impl JobQueue {
             }
             is_selected
         });
-        Some(Batch { layer, slots: candidates.iter().map(|&(index, _)| index).collect() })
+        let mut batch = Batch { layer, slots: candidates.iter().map(|&(index, _)| index).collect() };
+        if leader.is_decode() {
+            self.add_following_jobs(&mut batch, max_rows);
+        }
+        Some(batch)
     }
 
     /// A bottleneck's time is worth more than the latency of its rows. The next stage separates them again.
@@ -176,7 +201,11 @@ impl JobQueue {
         let is_short_prompt = |job: &Job| !job.work.is_decode() && count_unfinished_rows(job) <= SHORT_PROMPT_ROWS;
         if !self.limits.runs_prompts_in_background {
             TYPICAL_PROMPT_TIME_SHARE
-        } else if self.slots.iter().any(|jobs| jobs.len() >= BACKLOG_JOB_COUNT) {
+        } else if self
+            .slots
+            .iter()
+            .any(|jobs| jobs.get(BACKLOG_CHUNK_COUNT - 1).is_some_and(|job| !job.work.is_decode()))
+        {
             BACKLOG_TIME_SHARE
         } else if self.list_front_jobs().any(|(_, job)| is_short_prompt(job)) {
             SHORT_PROMPT_TIME_SHARE

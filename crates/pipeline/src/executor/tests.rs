@@ -172,7 +172,7 @@ fn a_dense_chunk_joins_decode_rows_once_they_have_earned_it_credit() {
 
 #[test]
 fn a_background_chunk_gets_more_time_if_its_prompt_is_short_or_its_chunks_queue() {
-    for (chunk_count, remaining_rows, expected_share) in [(2, 5000, 0.1), (1, 150, 0.5), (3, 5000, 2.0)] {
+    for (chunk_count, remaining_rows, expected_share) in [(2, 5000, 0.1), (1, 150, 0.5), (3, 5000, 1.5)] {
         let mut stage = TestStage::new(1, EXPERTS);
         (0..chunk_count).for_each(|_| stage.push_chunk(0, 100, remaining_rows));
         let share = stage.measure_prompt_share(|_| LAYER_TIME);
@@ -188,10 +188,10 @@ fn a_saturated_stage_gives_chunks_threads_in_place_of_time() {
     let get_layer_time = |thread_count: usize| LAYER_TIME.mul_f32([1.35, 1.0][thread_count - 1]);
     let [initial_share, share] = [(); 2].map(|()| stage.measure_prompt_share(get_layer_time));
     assert_eq!(stage.queue.get_foreground_thread_count(), 1);
-    // With one thread each, a share of 2 leaves 0.5 of the time. Every tenth row tries both threads, and leaves 2.
-    assert!((share - 0.65).abs() < 0.005, "{share}");
+    // With one thread each, a share of 1.5 leaves 0.25 of the time. Every tenth row tries both threads, and leaves 1.5.
+    assert!((share - 0.375).abs() < 0.005, "{share}");
     // The first rows run on both threads.
-    assert!((share..0.7).contains(&initial_share), "{initial_share}");
+    assert!((share..0.425).contains(&initial_share), "{initial_share}");
     stage.finish_background_batch();
     assert_eq!(stage.queue.get_foreground_thread_count(), 2);
 }
@@ -310,7 +310,7 @@ fn drafts_yield_to_decode_rows_and_prompts_and_run_by_their_probability_after_th
     // Slot 0 has the probabilities 0.5 and 0.45, and slot 1 has 0.8 and 0.48.
     for (next_id, expected_slots) in [
         (None, &[2, 3, 1, 0, 1, 0][..]),
-        (Some(WorkId { branch: 0, sequence: 1 }), &[2, 0, 3, 0, 1, 1]),
+        (Some(WorkId { branch: 0, sequence: 1 }), &[2, 0, 0, 3, 1, 1]),
         (Some(WorkId { branch: 1, sequence: 0 }), &[2, 3, 1, 1]),
     ] {
         let mut stage = TestStage::new(1, DENSE);
@@ -333,7 +333,7 @@ fn drafts_yield_to_decode_rows_and_prompts_and_run_by_their_probability_after_th
 fn dropped_background_job_stays_until_its_layer_ends_and_is_not_passed_on() {
     let mut stage = TestStage::new(1, EXPERTS);
     (0..2).for_each(|_| stage.push_chunk(0, 10, 10));
-    stage.push_drafts(1, &[0.85]);
+    stage.push_drafts(1, &[0.3]);
     assert_eq!([stage.select_step(), stage.select_step()], [create_start_step(&[0]), Step::ContinueBackground]);
     stage.queue.apply_verdict(Verdict { next_id: WorkId { branch: 1, sequence: 0 }, ..Verdict::default() }, stage.now);
     assert_eq!(stage.queue.slots[0].len(), 1);
@@ -350,4 +350,30 @@ fn nearly_certain_draft_overtakes_a_background_chunk_but_no_decode_row() {
     assert_eq!([stage.select_step(), stage.select_step()], [create_start_step(&[0]), create_run_step(1)]);
     stage.push_decode_rows(&[2], 1);
     assert_eq!(stage.select_step(), create_run_step(2));
+}
+
+#[test]
+fn probable_drafts_share_the_pass_of_their_session_only_while_others_wait() {
+    for (chunk_count, expected_slots) in [(0, vec![0]), (2, vec![0, 0])] {
+        let mut stage = TestStage::new(2, EXPERTS);
+        (0..chunk_count).for_each(|_| stage.push_chunk(1, 10, 500));
+        stage.queue.select_step(CAPACITY);
+        stage.push_decode_rows(&[0], 1);
+        stage.push_drafts(0, &[0.8, 0.4]);
+        assert_eq!(stage.select_step(), Step::RunBatch(Batch { layer: 0, slots: expected_slots }));
+    }
+}
+
+#[test]
+fn blocked_drafts_join_a_chunk_and_hold_their_slot_until_its_layer_ends() {
+    let mut stage = TestStage::new(1, EXPERTS);
+    stage.push_chunk(0, 10, 10);
+    stage.push_drafts(1, &[0.8, 0.8, 0.4]);
+    assert_eq!(stage.select_step(), create_start_step(&[0, 1, 1]));
+    let (id, kind) = (WorkId { branch: 1, sequence: 0 }, stage.queue.slots[1][0].work.kind);
+    stage.push_modified_job(1, 1, kind, |work| Work { id, ..work });
+    assert_eq!((stage.select_step(), stage.queue.slots[1].len()), (Step::ContinueBackground, 3));
+    let batch = stage.queue.background_batches.pop().unwrap();
+    assert_eq!(Vec::from_iter(stage.queue.finish_layer(&batch).iter().map(|job| job.work.slot)), [0]);
+    assert_eq!(stage.run_foreground_batches(), [(0, vec![1])]);
 }

@@ -2,7 +2,7 @@
 //!
 //! A seed decides the placement, the requests, the faults and which part advances next, so a failure replays exactly:
 //! `LAYERPOOL_SEEDS=100..2000 cargo test -p layerpool-pipeline --lib stage::simulation`. Links, disks and routers are
-//! models. The model is dense and no request has a grammar, because background layers and grammars use real threads.
+//! models. No request has a grammar, because grammars use real threads.
 
 mod client;
 mod drafter;
@@ -12,7 +12,7 @@ mod machine;
 use super::protocol::Action;
 use crate::{
     executor::SAMPLES_REJECTED_WORKS,
-    ring::frame::Frame,
+    ring::frame::{Frame, Work},
     scheduler::{Output, RequestId, SchedulerConfig},
 };
 use client::Client;
@@ -74,9 +74,24 @@ struct Coverage {
     accepted_work_count: u32,
     /// Verdicts that have dropped works.
     rejection_count: u32,
+    /// Steps that have finished several works of one session, and those that have finished a draft beside a chunk.
+    merged_pass_count: u32,
+    joined_chunk_count: u32,
     lease_query_count: u64,
     model_predictions: layerpool_types::PredictionCounts,
     duration: Duration,
+}
+
+impl Coverage {
+    fn record_step(&mut self, frames: &[Frame]) {
+        let ids = Vec::from_iter(frames.iter().filter_map(Frame::get_work_id));
+        self.merged_pass_count += u32::from(ids.iter().any(|a| ids.iter().any(|b| a.0 == b.0 && a.1 != b.1)));
+        let has_work = |is_match: fn(&Work) -> bool| {
+            frames.iter().any(|frame| matches!(frame, Frame::Work(_, work, _) if is_match(work)))
+        };
+        self.joined_chunk_count +=
+            u32::from(has_work(|work| !work.is_decode()) && has_work(|work| work.is_decode() && work.is_speculative()));
+    }
 }
 
 struct World<'a> {
@@ -191,6 +206,7 @@ impl<'a> World<'a> {
             }
             1 | 2 => {
                 let frames = self.machines[index].run_step(&mut self.fixture.pool, &mut self.random, &mut self.now);
+                self.coverage.record_step(&frames);
                 frames.into_iter().for_each(|frame| self.hops[index].send_frame(frame));
             }
             _ => match self.hops[index].poll_event(&mut self.random) {

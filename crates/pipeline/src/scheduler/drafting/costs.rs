@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 /// A speculative work must be expected to save this fraction of a trip. It costs energy and memory bandwidth, and a needed
 /// row may have to wait for one of its layers.
 const MIN_EXPECTED_SAVING: f32 = 0.05;
+/// The slowest stage's utilization with prompts, as a multiple of that without. See `journal/loaded-chains.md`.
+const UTILIZATION_FACTOR: f32 = 1.4;
+const NEARLY_CERTAIN_PROBABILITY: f32 = 0.93;
 /// No work can overtake a slower one of its session, so a further row also delays the later works. Fitted in `simulate-chain`.
 const BLOCKING_WEIGHT: f32 = 3.0;
 
@@ -23,12 +26,19 @@ pub struct DraftCosts {
 impl DraftCosts {
     /// Whether to issue a speculative work whose first row is accepted with `probability`.
     pub fn is_work_profitable(&self, probability: f32) -> bool {
-        probability * (1.0 - self.per_work) >= MIN_EXPECTED_SAVING
+        probability >= self.get_min_work_probability()
+    }
+
+    /// A work must be more probable than it is to displace another. `per_work` is also the utilization of the slowest stage by
+    /// needed decode rows.
+    fn get_min_work_probability(&self) -> f32 {
+        (MIN_EXPECTED_SAVING / (1.0 - self.per_work))
+            .max((UTILIZATION_FACTOR * self.per_work).min(NEARLY_CERTAIN_PROBABILITY))
     }
 
     /// No less probable draft repays its time, in a work of its own or in another. At most 1.
     pub fn get_min_probability(&self) -> f32 {
-        (MIN_EXPECTED_SAVING / (1.0 - self.per_work)).min(self.per_row).min(1.0)
+        self.get_min_work_probability().min(self.per_row).min(1.0)
     }
 
     /// Those of the first `row_limit` `drafts` after a work's first row that maximize its expected tokens per time.
@@ -74,6 +84,15 @@ impl DraftCosts {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn speculative_works_must_be_more_probable_in_a_busier_chain() {
+        let count_works = |per_work| {
+            let costs = DraftCosts { per_row: 0.6, per_work, blocking_share: 1.0 };
+            [0.1, 0.3, 0.6, 0.85, 0.97].into_iter().filter(|&probability| costs.is_work_profitable(probability)).count()
+        };
+        assert_eq!([0.05, 0.35, 0.8, 1.0].map(count_works), [5, 3, 1, 0]);
+    }
 
     #[test]
     fn drafts_share_a_work_where_rows_are_cheap_or_no_stage_is_idle() {

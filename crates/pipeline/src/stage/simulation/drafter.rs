@@ -1,6 +1,6 @@
 //! The shipped draft model's executor, behind a link that delays, loses, repeats, reorders and corrupts its drafts.
 
-use super::{CONTEXT_TOKENS, Fixture, World, load_deep_model};
+use super::{CONTEXT_TOKENS, Coverage, Fixture, World, load_deep_model};
 use crate::{
     draft_model::{
         DraftCommand, DraftStream,
@@ -11,6 +11,7 @@ use crate::{
     scheduler::{DraftDemand, DraftRun, RequestId, Scheduler},
 };
 use layerpool_engine::{ComputePool, StageModel};
+use layerpool_model::SyntheticSpec;
 use layerpool_types::{ContentHash, GenerationEvent, GenerationRequest};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -83,21 +84,37 @@ impl Drafter {
     }
 }
 
+fn run_with_drafter(fixture: &mut Fixture, seed: u64, has_outages: bool) -> Coverage {
+    let mut world = World::new(fixture, seed);
+    world.drafter = Some(Drafter::new(world.fixture, world.random.random_range(6..20)));
+    world.machines[0].protocol.get_scheduler_mut().unwrap().handle_drafter_link(true, world.now);
+    world.run_to_completion(has_outages)
+}
+
 #[test]
 fn late_lost_and_stale_drafts_change_no_output_and_break_no_chain() {
     for (mut fixture, has_outages) in
         [(Fixture::load_model(), true), (load_deep_model(), false), (load_deep_model(), true)]
     {
-        let runs = Vec::from_iter(super::list_seeds(0..6).map(|seed| {
-            let mut world = World::new(&mut fixture, seed);
-            world.drafter = Some(Drafter::new(world.fixture, world.random.random_range(6..20)));
-            world.machines[0].protocol.get_scheduler_mut().unwrap().handle_drafter_link(true, world.now);
-            world.run_to_completion(has_outages)
-        }));
+        let runs =
+            Vec::from_iter(super::list_seeds(0..6).map(|seed| run_with_drafter(&mut fixture, seed, has_outages)));
         assert_eq!(runs.iter().any(|run| run.link_count > 1), has_outages);
         let counts = runs.iter().map(|run| run.model_predictions);
         let count = counts.filter(|counts| (10..counts.predicted_tokens).contains(&counts.matched_tokens)).count();
         assert!(count > runs.len() / 2, "{runs:?}");
+    }
+}
+
+#[test]
+fn shared_passes_change_no_output_with_experts_state_or_a_prediction_layer() {
+    for (architecture, has_prediction_layer) in [("qwen3moe", false), ("qwen35moe", false), ("deepseek4", true)] {
+        let spec = SyntheticSpec { layer_count: 8, has_prediction_layer, ..SyntheticSpec::build_small(architecture) };
+        let mut fixture = Fixture::from_spec(spec);
+        let runs =
+            Vec::from_iter(super::list_seeds(0..6).map(|seed| run_with_drafter(&mut fixture, seed, seed % 2 == 1)));
+        assert!(runs.iter().any(|run| run.merged_pass_count > 0), "{architecture}: {runs:?}");
+        assert!(runs.iter().any(|run| run.joined_chunk_count > 0), "{architecture}: {runs:?}");
+        println!("COV {:?}", Vec::from_iter(runs.iter().map(|run| (run.merged_pass_count, run.joined_chunk_count))));
     }
 }
 
