@@ -184,11 +184,7 @@ impl JobQueue {
             }
             is_selected
         });
-        let mut batch = Batch { layer, slots: candidates.iter().map(|&(index, _)| index).collect() };
-        if leader.is_decode() {
-            self.add_following_jobs(&mut batch, max_rows);
-        }
-        Some(batch)
+        Some(Batch { layer, slots: candidates.iter().map(|&(index, _)| index).collect() })
     }
 
     /// A bottleneck's time is worth more than the latency of its rows. The next stage separates them again.

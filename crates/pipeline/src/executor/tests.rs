@@ -310,7 +310,7 @@ fn drafts_yield_to_decode_rows_and_prompts_and_run_by_their_probability_after_th
     // Slot 0 has the probabilities 0.5 and 0.45, and slot 1 has 0.8 and 0.48.
     for (next_id, expected_slots) in [
         (None, &[2, 3, 1, 0, 1, 0][..]),
-        (Some(WorkId { branch: 0, sequence: 1 }), &[2, 0, 0, 3, 1, 1]),
+        (Some(WorkId { branch: 0, sequence: 1 }), &[2, 0, 3, 0, 1, 1]),
         (Some(WorkId { branch: 1, sequence: 0 }), &[2, 3, 1, 1]),
     ] {
         let mut stage = TestStage::new(1, DENSE);
@@ -350,18 +350,6 @@ fn nearly_certain_draft_overtakes_a_background_chunk_but_no_decode_row() {
     assert_eq!([stage.select_step(), stage.select_step()], [create_start_step(&[0]), create_run_step(1)]);
     stage.push_decode_rows(&[2], 1);
     assert_eq!(stage.select_step(), create_run_step(2));
-}
-
-#[test]
-fn probable_drafts_share_the_pass_of_their_session_only_while_others_wait() {
-    for (chunk_count, expected_slots) in [(0, vec![0]), (2, vec![0, 0])] {
-        let mut stage = TestStage::new(2, EXPERTS);
-        (0..chunk_count).for_each(|_| stage.push_chunk(1, 10, 500));
-        stage.queue.select_step(CAPACITY);
-        stage.push_decode_rows(&[0], 1);
-        stage.push_drafts(0, &[0.8, 0.4]);
-        assert_eq!(stage.select_step(), Step::RunBatch(Batch { layer: 0, slots: expected_slots }));
-    }
 }
 
 #[test]
