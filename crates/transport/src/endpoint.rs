@@ -265,12 +265,17 @@ impl Transport {
         self.dial_path(path, expected, Purpose { service, is_replacement: false, tunnel_id: None }).await
     }
 
+    /// Like [`Self::connect_path`], and with a tunnel whatever the loss predicate says.
+    pub async fn connect_tunnel(&self, path: Path, peer: NodeId, service: Service) -> Result<Connection, ConnectError> {
+        self.dial_path(path, Some(peer), Purpose { service, is_replacement: false, tunnel_id: Some(rand::random()) }).await
+    }
+
     /// Waits until a better path than that of `connection` leads to its peer, such as a cable that was plugged in, and
     /// returns a connection over it. The caller moves its traffic; the acceptor sees [`Connection::is_replacement`].
     pub fn connect_better_path(&self, connection: &Connection) -> impl Future<Output = Connection> + use<> {
         let (transport, peer, process_id) = (self.clone(), connection.peer, connection.peer_process_id);
         let (source, destination) = (connection.local_address.ip(), connection.peer_address);
-        let purpose = Purpose { is_replacement: true, ..connection.purpose };
+        let purpose = Purpose { is_replacement: true, tunnel_id: None, ..connection.purpose };
         let is_current = move |path: &Path| {
             path.destination == destination
                 && path.interface.as_ref().is_none_or(|interface| interface.address == source)
@@ -308,7 +313,7 @@ impl Transport {
             let round_trip = read_tcp_path(&socket).map_or_else(|| start_time.elapsed(), |path| path.round_trip);
             let is_lossy = |peer| self.state.is_lossy_path.read()(peer, round_trip);
             let needs_tunnel = purpose.service.is_bulk() && expected.is_some_and(is_lossy);
-            let purpose = Purpose { tunnel_id: needs_tunnel.then(rand::random), ..purpose };
+            let purpose = Purpose { tunnel_id: needs_tunnel.then(rand::random).or(purpose.tunnel_id), ..purpose };
             let connection = self.state.handshaker.initiate_handshake(socket, address, expected, purpose).await?;
             self.state.move_into_tunnel(connection).await.map_err(|error| ConnectError::Io { address, error })
         };

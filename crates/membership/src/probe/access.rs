@@ -11,6 +11,7 @@ use super::estimate::{PingHistory, RateHistory, Rates, compute_rate_to_exceed, g
 use super::{Direction, Prober, Request};
 use crate::driver::PingSample;
 use crate::{AccessLink, Member, MemberState};
+use futures::{StreamExt, stream::FuturesUnordered};
 use layerpool_transport::{Interface, Path, Service};
 use layerpool_types::NodeId;
 use rand::seq::IndexedRandom;
@@ -241,6 +242,22 @@ impl AccessProber {
         self.select_peers(self.count_probe_peers())
     }
 
+    /// Until a wired member has published its link, those that answer first are the most likely to be wired.
+    async fn select_first_peers(&self) -> Vec<(NodeId, u64)> {
+        let (driver, members) = (&self.prober.driver, self.prober.driver.members.borrow().clone());
+        let is_wired = |member: &Member| member.link.uplink.is_some_and(|link| link.is_wired());
+        if !self.prober.is_small_cluster() || members.values().any(is_wired) {
+            return self.select_probe_peers();
+        }
+        let (answers, own_id) = (FuturesUnordered::new(), driver.transport.get_node_id());
+        for (&peer, member) in members.iter().filter(|(id, member)| **id != own_id && member.state == MemberState::Alive) {
+            let rate = get_link_rate(&member.link);
+            answers.push(async move { self.prober.send_request(peer, Request::Nothing).await.ok().map(|_| (peer, rate)) });
+        }
+        let peers = answers.filter_map(std::future::ready).take(self.count_probe_peers());
+        peers.take_until(sleep(TICK_INTERVAL)).collect().await
+    }
+
     /// The first peers were chosen knowing little. Returns better ones if the first seem to have been the bottleneck.
     fn find_faster_peers(&self, state: &InterfaceState, estimate: Rates) -> Option<Vec<(NodeId, u64)>> {
         let is_first_interface =
@@ -284,7 +301,7 @@ impl AccessProber {
         let now = Instant::now();
         let Some(estimate) = state.history.compute_estimate() else {
             if now >= state.next_full_time {
-                self.run_full_probe(interface, state, self.select_probe_peers(), false).await;
+                self.run_full_probe(interface, state, self.select_first_peers().await, false).await;
                 // The leader plans as soon as all links are published, so a slow peer's rate is corrected before that.
                 while self.prober.is_small_cluster() && self.repeat_with_faster_peers(interface, state).await {}
             }
@@ -333,6 +350,9 @@ impl AccessProber {
         for &(peer, peer_rate) in &peers {
             match self.measure_peer(interface, peer, self.prober.get_full_probe_bytes()).await {
                 Ok((rates, round_trip, bytes)) => {
+                    // The peer may have published its first rate meanwhile.
+                    let published_rate = self.prober.driver.members.borrow().get(&peer).map(|member| get_link_rate(&member.link));
+                    let peer_rate = peer_rate.max(published_rate.unwrap_or(0));
                     byte_count += bytes;
                     measured_peers.push(peer);
                     best = Some(
@@ -403,8 +423,17 @@ impl AccessProber {
         let routed =
             paths.first().map(|path| Path { interface: Some(interface.clone()), destination: path.destination });
         let path = paths.into_iter().find(uses_interface).or(routed).ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let up = self.prober.measure_path(peer, path.clone(), Direction::FromDialer, byte_limit).await?;
-        let down = self.prober.measure_path(peer, path, Direction::ToDialer, byte_limit).await?;
+        let mut up = self.prober.measure_path(peer, (&path, false), Direction::FromDialer, byte_limit).await?;
+        // Connections choose the tunnel by the published links, and the first plan needs the rate that they will get.
+        let needs_tunnel = self.published.uplink.is_none()
+            && self.prober.is_small_cluster()
+            && self.prober.build_hop_estimate(peer, up).may_lose_packets();
+        if needs_tunnel {
+            let tunneled = self.prober.measure_path(peer, (&path, true), Direction::FromDialer, byte_limit).await?;
+            up.bits_per_second = up.bits_per_second.max(tunneled.bits_per_second);
+            up.byte_count += tunneled.byte_count;
+        }
+        let down = self.prober.measure_path(peer, (&path, needs_tunnel), Direction::ToDialer, byte_limit).await?;
         let rates = Rates { uplink: up.bits_per_second, downlink: down.bits_per_second };
         Ok((rates, up.round_trip.min(down.round_trip), up.byte_count + down.byte_count))
     }

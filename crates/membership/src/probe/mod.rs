@@ -228,12 +228,15 @@ impl Prober {
     async fn measure_path(
         &self,
         peer: NodeId,
-        path: Path,
+        (path, needs_tunnel): (&Path, bool),
         direction: Direction,
         byte_limit: u64,
     ) -> io::Result<Measurement> {
         retry_while_busy(|| async {
-            let connection = self.driver.transport.connect_path(path.clone(), Some(peer), Service::Probe).await?;
+            let connection = match needs_tunnel {
+                true => self.driver.transport.connect_tunnel(path.clone(), peer, Service::Probe).await?,
+                false => self.driver.transport.connect_path(path.clone(), Some(peer), Service::Probe).await?,
+            };
             self.measure_connection(connection, direction, byte_limit).await
         })
         .await

@@ -37,7 +37,7 @@ const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 const STALL_MESSAGE: &str = "the compute thread has stalled";
 
-/// Opens a link. The answer is a `bool`: whether the node runs that stage.
+/// Opens a link. The answer is a `bool`: whether the node runs that stage. It is repeated as a heartbeat until it is `true`.
 #[derive(Serialize, Deserialize)]
 pub struct LinkRequest {
     pub address: StageAddress,
@@ -79,6 +79,12 @@ pub struct FrameSender {
 pub struct FrameQueues {
     interactive: mpsc::UnboundedReceiver<Frame>,
     bulk: mpsc::UnboundedReceiver<Frame>,
+}
+
+impl FrameQueues {
+    fn discard_frames(&mut self) {
+        while self.interactive.try_recv().or_else(|_| self.bulk.try_recv()).is_ok() {}
+    }
 }
 
 impl FrameSender {
@@ -136,16 +142,13 @@ impl OutboundLink {
         let mut retry_delay = MIN_RETRY_DELAY;
         let monitor = HopMonitor { health: Mutex::default(), fault: self.fault.clone() };
         loop {
-            while self.queues.interactive.try_recv().or_else(|_| self.queues.bulk.try_recv()).is_ok() {}
-            match timeout(SILENCE_TIMEOUT, self.open_connection()).await.unwrap_or(Err(HopFault::Silent)) {
-                Ok(Some(connection)) => {
+            match self.open_connection(&monitor).await {
+                Ok(connection) => {
                     let Err(error) = self.send_frames(connection, &monitor).await;
                     monitor.update_health(|health| health.record_break(Instant::now()));
                     _ = self.events.send(OutboundEvent::Lost(error));
                     retry_delay = MIN_RETRY_DELAY;
                 }
-                // The next stage is not running, which explains the last break.
-                Ok(None) => monitor.update_health(|health| *health = HopHealth::default()),
                 Err(fault) => monitor.update_health(|health| health.set_connection_fault(Some(fault))),
             }
             sleep(retry_delay).await;
@@ -153,12 +156,24 @@ impl OutboundLink {
         }
     }
 
-    async fn open_connection(&self) -> Result<Option<Connection>, HopFault> {
-        match self.transport.connect_to_node(self.node, Service::ChainLink).await {
-            Ok(connection) => request_link(connection, self.address).await.map_err(|_| HopFault::Silent),
-            Err(error) if error.is_refusal() => Err(HopFault::Closed),
-            Err(_) => Err(HopFault::Silent),
+    /// Waits for as long as the next node answers that its stage is not running.
+    async fn open_connection(&mut self, monitor: &HopMonitor) -> Result<Connection, HopFault> {
+        self.queues.discard_frames();
+        let connect = async {
+            match self.transport.connect_to_node(self.node, Service::ChainLink).await {
+                Ok(connection) => request_link(connection, self.address).await.map_err(|_| HopFault::Silent),
+                Err(error) if error.is_refusal() => Err(HopFault::Closed),
+                Err(_) => Err(HopFault::Silent),
+            }
+        };
+        let (mut connection, mut is_running) = timeout(SILENCE_TIMEOUT, connect).await.unwrap_or(Err(HopFault::Silent))?;
+        while !is_running {
+            // That explains the last break.
+            monitor.update_health(|health| *health = HopHealth::default());
+            self.queues.discard_frames();
+            is_running = read_within(&mut connection, SILENCE_TIMEOUT).await.map_err(|_| HopFault::Silent)?;
         }
+        Ok(connection)
     }
 
     /// Moves to a better path when one appears, between two frames, so that no stream fails.
@@ -168,7 +183,7 @@ impl OutboundLink {
             let (better_path, address) = (self.transport.connect_better_path(&connection), self.address);
             let replacement = async {
                 match request_link(better_path.await, address).await {
-                    Ok(Some(connection)) => connection,
+                    Ok((connection, true)) => connection,
                     _ => std::future::pending().await,
                 }
             };
@@ -217,10 +232,11 @@ async fn write_acknowledgements(
     Err(io::Error::other(STALL_MESSAGE))
 }
 
-async fn request_link(mut connection: Connection, address: StageAddress) -> io::Result<Option<Connection>> {
+/// Returns `connection` with the first answer.
+async fn request_link(mut connection: Connection, address: StageAddress) -> io::Result<(Connection, bool)> {
     connection.limit_unsent_bytes(FRAGMENT_BYTES as u32)?;
     write_message(&mut connection, &LinkRequest { address, padding: vec![0; PADDING_BYTES] }).await?;
-    Ok(read_within::<bool>(&mut connection, SILENCE_TIMEOUT).await?.then_some(connection))
+    read_within(&mut connection, SILENCE_TIMEOUT).await.map(|is_running| (connection, is_running))
 }
 
 /// Runs the receiving end of a hop until it fails.

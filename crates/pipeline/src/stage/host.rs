@@ -13,7 +13,7 @@ use crate::{
     },
     ring::{
         datagram_relay::{DatagramRelay, HopEstimator, RelaySender},
-        heartbeat::{SILENCE_TIMEOUT, read_within},
+        heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
         link::{FrameSender, LinkRequest, OutboundLink, StageAddress},
     },
     routing::{open_streams::fetch_stream_numbers, request_server::serve_request, retry_drafts::RetryDrafts},
@@ -45,7 +45,8 @@ use std::{
     },
     time::Instant,
 };
-use tokio::sync::{mpsc, watch};
+use tokio::io::AsyncReadExt;
+use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 struct Registration {
@@ -67,6 +68,7 @@ pub struct StageHost {
     pub(super) statistics: Arc<Statistics>,
     pub(super) lease_file: LeaseFile,
     stages: Mutex<HashMap<StageAddress, Registration>>,
+    stage_start: Notify,
     next_id: AtomicU64,
     scheduler_options: SchedulerOptions,
 }
@@ -110,6 +112,7 @@ impl StageHost {
             retry_drafts: RetryDrafts::default(),
             statistics,
             stages: Mutex::default(),
+            stage_start: Notify::new(),
             lease_file: LeaseFile::start_writer(lease_path),
             next_id: AtomicU64::new(0),
             scheduler_options,
@@ -240,6 +243,7 @@ impl StageHost {
         let previous_node = chain.stages[(stage_index + stage_count - 1) % stage_count].node;
         let registration = Registration { previous_node, commands: command_sender.clone(), status: status.clone() };
         self.stages.lock().insert(address, registration);
+        self.stage_start.notify_waiters();
         let (fault, hop_fault) = watch::channel(None);
         let link = OutboundLink {
             transport: self.transport.clone(),
@@ -302,14 +306,20 @@ impl StageHost {
 
     async fn accept_link(&self, mut connection: Connection) -> io::Result<()> {
         let LinkRequest { address, .. } = read_within(&mut connection, SILENCE_TIMEOUT).await?;
-        if self.compute.is_stalled() {
-            return Ok(());
+        while !self.compute.is_stalled() {
+            let stage_start = self.stage_start.notified();
+            if let Some(stage) = self.find_next_stage(connection.get_peer(), address) {
+                _ = stage.send(StageCommand::AcceptLink(connection));
+                break;
+            }
+            write_message(&mut connection, &false).await?;
+            tokio::select! {
+                biased;
+                _ = connection.read_u8() => break,
+                _ = tokio::time::timeout(HEARTBEAT_INTERVAL, stage_start) => {}
+            }
         }
-        if let Some(stage) = self.find_next_stage(connection.get_peer(), address) {
-            _ = stage.send(StageCommand::AcceptLink(connection));
-            return Ok(());
-        }
-        write_message(&mut connection, &false).await
+        Ok(())
     }
 }
 
