@@ -72,6 +72,7 @@ struct State {
     datagrams: [Inbox<Datagram>; SERVICE_COUNT],
     tunnels: TunnelTable,
     is_lossy_path: RwLock<LossPredicate>,
+    is_suspected_peer: RwLock<Box<dyn Fn(NodeId) -> bool + Send + Sync>>,
     has_accepted_connection: AtomicBool,
     incompatible_peers: Mutex<VecDeque<(IpAddr, Incompatibility, Instant)>>,
     unknown_sender_address: Mutex<Option<SocketAddr>>,
@@ -101,6 +102,7 @@ impl Transport {
             datagrams: Default::default(),
             tunnels: TunnelTable::default(),
             is_lossy_path: RwLock::new(Box::new(|_, _| false)),
+            is_suspected_peer: RwLock::new(Box::new(|_| false)),
             has_accepted_connection: AtomicBool::new(false),
             incompatible_peers: Mutex::default(),
             unknown_sender_address: Mutex::default(),
@@ -174,6 +176,15 @@ impl Transport {
     /// New bulk connections use a tunnel if `is_lossy_path` holds for their peer and the round trip of their TCP handshake.
     pub fn set_loss_predicate(&self, is_lossy_path: impl Fn(NodeId, Duration) -> bool + Send + Sync + 'static) {
         *self.state.is_lossy_path.write() = Box::new(is_lossy_path);
+    }
+
+    pub fn set_suspicion_predicate(&self, is_suspected_peer: impl Fn(NodeId) -> bool + Send + Sync + 'static) {
+        *self.state.is_suspected_peer.write() = Box::new(is_suspected_peer);
+    }
+
+    /// Whether other members get no answer from `node`, so that the silence of a connection is not that of its path.
+    pub fn is_suspected_peer(&self, node: NodeId) -> bool {
+        self.state.is_suspected_peer.read()(node)
     }
 
     /// Replaces the local interfaces, fastest first.

@@ -1,7 +1,7 @@
 //! Tells the store and the pipeline what gossip knows about other nodes.
 
 use layerpool_control::ControlView;
-use layerpool_membership::{MemberMap, MemberState};
+use layerpool_membership::{MemberMap, MemberState, SMALL_CLUSTER_SIZE};
 use layerpool_store::PeerDirectory;
 use layerpool_types::{ChainPhase, ContentHash, LinkEstimate, NodeId, ShardKey, ShardSet};
 use std::sync::Arc;
@@ -72,6 +72,12 @@ impl GossipDirectory {
         const MIN_WIRELESS_ROUND_TRIP: Duration = Duration::from_micros(1500);
         round_trip > MIN_WIRELESS_ROUND_TRIP
             && self.estimate_hop(peer).is_some_and(|link| link.may_lose_packets() && !link.is_wired())
+    }
+
+    /// In a large cluster, a refutation takes too long to spread for a suspicion to be evidence.
+    pub fn is_suspected_peer(&self, peer: NodeId) -> bool {
+        let members = self.members.borrow();
+        members.len() <= SMALL_CLUSTER_SIZE && members.get(&peer).is_some_and(|member| member.state != MemberState::Alive)
     }
 
     /// The path to `peer`, as the two access links in series.

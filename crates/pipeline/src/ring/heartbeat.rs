@@ -11,6 +11,9 @@ pub const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A peer that sends nothing for this long has failed.
 pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(4500);
 
+/// The same for the next stage while gossip suspects its node.
+pub const SUSPECT_SILENCE_TIMEOUT: Duration = Duration::from_millis(2200);
+
 /// Above any link message, and above a prompt of a million tokens.
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
 

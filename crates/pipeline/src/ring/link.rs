@@ -6,7 +6,7 @@ use crate::{
     ring::{
         datagram_relay::RelaySender,
         frame::Frame,
-        heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, limit_time, read_within},
+        heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, SUSPECT_SILENCE_TIMEOUT, limit_time, read_within},
         hop_health::{DeliverySample, HopHealth, PADDING_BYTES},
     },
 };
@@ -34,6 +34,7 @@ const FRAGMENT_BYTES: usize = 16_000;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(500);
+const SUSPICION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 const STALL_MESSAGE: &str = "the compute thread has stalled";
 
@@ -189,8 +190,9 @@ impl OutboundLink {
             };
             let ((mut reader, writer), sent_bytes) = (tokio::io::split(connection), AtomicU64::new(0));
             let mut writer = InspectWriter::new(writer, |bytes| count_bytes(&sent_bytes, bytes));
+            let is_suspected = || self.transport.is_suspected_peer(self.node);
             connection = tokio::select! {
-                Err(error) = read_acknowledgements(&mut reader, &sent_bytes, monitor) => return Err(error),
+                Err(error) = read_acknowledgements(&mut reader, &sent_bytes, monitor, is_suspected) => return Err(error),
                 result = write_frames(&mut writer, &mut self.queues, &self.compute, monitor, replacement) => result?,
             };
             limit_time(SILENCE_TIMEOUT, write_message(&mut writer, &LinkMessage::Handover)).await?;
@@ -210,13 +212,28 @@ async fn read_acknowledgements(
     reader: &mut (impl AsyncRead + Unpin),
     sent_bytes: &AtomicU64,
     monitor: &HopMonitor,
+    is_suspected: impl Fn() -> bool,
 ) -> io::Result<Infallible> {
-    while let LinkMessage::Acknowledgement { received_bytes } = read_within(reader, SILENCE_TIMEOUT).await? {
+    while let LinkMessage::Acknowledgement { received_bytes } = read_unless_suspected(reader, &is_suspected).await? {
         let sample =
             DeliverySample { time: Instant::now(), sent_bytes: sent_bytes.load(Ordering::Relaxed), received_bytes };
         monitor.update_health(|health| health.record_delivery(sample));
     }
     Err(io::ErrorKind::InvalidData.into())
+}
+
+async fn read_unless_suspected(reader: &mut (impl AsyncRead + Unpin), is_suspected: impl Fn() -> bool) -> io::Result<LinkMessage<'static>> {
+    let wait_for_suspicion = async move {
+        sleep(SUSPECT_SILENCE_TIMEOUT).await;
+        while !is_suspected() {
+            sleep(SUSPICION_POLL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = read_within(reader, SILENCE_TIMEOUT) => result,
+        () = wait_for_suspicion => Err(io::Error::new(io::ErrorKind::TimedOut, "its node answers no member")),
+    }
 }
 
 async fn write_acknowledgements(
@@ -367,4 +384,18 @@ pub async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), frame: &Frame) 
 pub fn encode_activations(activations: &[f32]) -> &Bytes {
     const { assert!(cfg!(target_endian = "little"), "activations are sent in memory order") };
     Bytes::new(bytemuck::cast_slice(activations))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn link_fails_early_only_if_it_is_silent_and_its_peer_is_suspected() {
+        for (suspicion_ms, expected_ms) in [(0, 2200), (3000, 3000), (9000, 4500)] {
+            let ((mut reader, _writer), start_time) = (tokio::io::duplex(1), tokio::time::Instant::now());
+            let result = read_unless_suspected(&mut reader, || start_time.elapsed().as_millis() >= suspicion_ms).await;
+            assert_eq!((result.is_err(), start_time.elapsed().as_millis()), (true, expected_ms));
+        }
+    }
 }
