@@ -278,7 +278,8 @@ impl Transport {
 
     /// Like [`Self::connect_path`], and with a tunnel whatever the loss predicate says.
     pub async fn connect_tunnel(&self, path: Path, peer: NodeId, service: Service) -> Result<Connection, ConnectError> {
-        self.dial_path(path, Some(peer), Purpose { service, is_replacement: false, tunnel_id: Some(rand::random()) }).await
+        self.dial_path(path, Some(peer), Purpose { service, is_replacement: false, tunnel_id: Some(rand::random()) })
+            .await
     }
 
     /// Waits until a better path than that of `connection` leads to its peer, such as a cable that was plugged in, and

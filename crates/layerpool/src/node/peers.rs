@@ -77,7 +77,8 @@ impl GossipDirectory {
     /// In a large cluster, a refutation takes too long to spread for a suspicion to be evidence.
     pub fn is_suspected_peer(&self, peer: NodeId) -> bool {
         let members = self.members.borrow();
-        members.len() <= SMALL_CLUSTER_SIZE && members.get(&peer).is_some_and(|member| member.state != MemberState::Alive)
+        members.len() <= SMALL_CLUSTER_SIZE
+            && members.get(&peer).is_some_and(|member| member.state != MemberState::Alive)
     }
 
     /// The path to `peer`, as the two access links in series.

@@ -250,9 +250,12 @@ impl AccessProber {
             return self.select_probe_peers();
         }
         let (answers, own_id) = (FuturesUnordered::new(), driver.transport.get_node_id());
-        for (&peer, member) in members.iter().filter(|(id, member)| **id != own_id && member.state == MemberState::Alive) {
+        for (&peer, member) in
+            members.iter().filter(|(id, member)| **id != own_id && member.state == MemberState::Alive)
+        {
             let rate = get_link_rate(&member.link);
-            answers.push(async move { self.prober.send_request(peer, Request::Nothing).await.ok().map(|_| (peer, rate)) });
+            answers
+                .push(async move { self.prober.send_request(peer, Request::Nothing).await.ok().map(|_| (peer, rate)) });
         }
         let peers = answers.filter_map(std::future::ready).take(self.count_probe_peers());
         peers.take_until(sleep(TICK_INTERVAL)).collect().await
@@ -332,9 +335,14 @@ impl AccessProber {
     async fn detect_change(&self, interface: &Interface, estimate: Rates) -> bool {
         let Some(&(peer, peer_rate)) = self.select_peers(1).first() else { return false };
         let Ok((rates, ..)) = self.measure_peer(interface, peer, CHECK_BYTES).await else { return false };
+        // On Wi-Fi, the two round trips of a new connection's first windows limit a check, and not the link.
+        let wireless_link = self.published.uplink.filter(|link| !link.is_wired());
+        let window_rate =
+            wireless_link.and_then(|link| (4_000_000 * CHECK_BYTES).checked_div(link.round_trip_microseconds.into()));
         [(rates.uplink, estimate.uplink), (rates.downlink, estimate.downlink)].iter().any(|&(measured, expected)| {
             let ceiling = CHECK_RESOLUTION_BITS_PER_SECOND.min(peer_rate);
-            measured < expected.min(ceiling) / 3 || measured.min(ceiling) > expected * 3
+            measured < expected.min(ceiling).min(window_rate.unwrap_or(u64::MAX)) / 3
+                || measured.min(ceiling) > expected * 3
         })
     }
 
@@ -351,7 +359,8 @@ impl AccessProber {
             match self.measure_peer(interface, peer, self.prober.get_full_probe_bytes()).await {
                 Ok((rates, round_trip, bytes)) => {
                     // The peer may have published its first rate meanwhile.
-                    let published_rate = self.prober.driver.members.borrow().get(&peer).map(|member| get_link_rate(&member.link));
+                    let published_rate =
+                        self.prober.driver.members.borrow().get(&peer).map(|member| get_link_rate(&member.link));
                     let peer_rate = peer_rate.max(published_rate.unwrap_or(0));
                     byte_count += bytes;
                     measured_peers.push(peer);

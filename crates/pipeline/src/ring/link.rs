@@ -167,7 +167,8 @@ impl OutboundLink {
                 Err(_) => Err(HopFault::Silent),
             }
         };
-        let (mut connection, mut is_running) = timeout(SILENCE_TIMEOUT, connect).await.unwrap_or(Err(HopFault::Silent))?;
+        let (mut connection, mut is_running) =
+            timeout(SILENCE_TIMEOUT, connect).await.unwrap_or(Err(HopFault::Silent))?;
         while !is_running {
             // That explains the last break.
             monitor.update_health(|health| *health = HopHealth::default());
@@ -222,7 +223,10 @@ async fn read_acknowledgements(
     Err(io::ErrorKind::InvalidData.into())
 }
 
-async fn read_unless_suspected(reader: &mut (impl AsyncRead + Unpin), is_suspected: impl Fn() -> bool) -> io::Result<LinkMessage<'static>> {
+async fn read_unless_suspected(
+    reader: &mut (impl AsyncRead + Unpin),
+    is_suspected: impl Fn() -> bool,
+) -> io::Result<LinkMessage<'static>> {
     let wait_for_suspicion = async move {
         sleep(SUSPECT_SILENCE_TIMEOUT).await;
         while !is_suspected() {
