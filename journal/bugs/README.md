@@ -212,6 +212,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Arithmetic or settings differed from another implementation
 
+- [A template spells a small float differently from Transformers](template-float-spelling.md)
 - [Logits are less accurate beyond position 512](long-context-logit-error.md)
 - [Some model settings silently gave another model than in Transformers](model-settings-differ.md)
 - [`synthetic:moe` was 1.06% from llama.cpp's perplexity](moe-perplexity-differs.md)
@@ -372,8 +373,19 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Status briefly names the wrong cause](status-names-wrong-cause.md)
 - [Status named only some of the machines that were left out for their failures](status-omits-excluded-machine.md)
 
+## Added models lacked what the default model has
+
+- [Two chains of added models had one epoch](added-model-epoch-repeats.md)
+- [`remove` expelled the only holder of an added model](added-model-last-copy-removed.md)
+- [The default model answered a request for an added model](added-model-name-from-stale-view.md)
+- [Repeating `model add` changed the default embedding model](added-model-order-changes.md)
+- [An added model's conversations were not stored](added-model-pages-not-stored.md)
+- [An added model answered requests for the default model's name](added-model-shadows-default.md)
+- [`layerpool memory` failed the stream of an added model](added-model-stream-fails-at-memory.md)
+
 ## Open, and not grouped
 
+- [A drafter that cannot reach the leader's shards stays assigned](drafter-cut-off-from-leader.md)
 - [An answer keeps waiting for a standby after its lost machine has returned](answer-awaits-slow-standby.md)
 - [A PDF's text can reach the model reordered or incomplete](pdf-text-loses-structure.md)
 - [A node's memory grows during the soak](soak-memory-growth.md)
