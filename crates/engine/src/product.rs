@@ -105,8 +105,10 @@ pub(crate) struct TaskSplit {
 }
 
 impl TaskSplit {
-    pub fn new(shape: &MatrixShape) -> Self {
-        Self::with_group_limit(shape.get_group_count(), TASK_BYTES / shape.get_group_bytes())
+    pub fn new(shape: &MatrixShape, input_row_count: usize) -> Self {
+        let group_limit =
+            round_group_limit(TASK_BYTES / shape.get_group_bytes(), shape.count_concurrent_groups(input_row_count));
+        Self::with_group_limit(shape.get_group_count(), group_limit)
     }
 
     /// A task has at least one group, and otherwise at most `group_limit`.
@@ -120,9 +122,14 @@ impl TaskSplit {
     }
 }
 
-/// The weights with which a thread starts `multiply_matrices` on `matrices`, which are adjacent in memory.
+/// The largest multiple of `concurrent_count` within `group_limit`, and at least `concurrent_count`.
+pub(crate) fn round_group_limit(group_limit: usize, concurrent_count: usize) -> usize {
+    (group_limit / concurrent_count).max(1) * concurrent_count
+}
+
+/// The weights with which a thread starts `multiply_matrices` on one row and `matrices`, which are adjacent in memory.
 pub(crate) fn locate_share<'a, const N: usize>(weights: &'a [u8], matrices: [&Matrix; N], share: Share) -> &'a [u8] {
-    let splits = matrices.map(|matrix| TaskSplit::new(&matrix.shape));
+    let splits = matrices.map(|matrix| TaskSplit::new(&matrix.shape, 1));
     let tasks = share.select_tasks(splits.iter().map(|split| split.task_count).sum());
     let [start, end] = [tasks.start, tasks.end].map(|task_index| {
         let (index, groups) = find_task(&splits, task_index);
@@ -186,9 +193,9 @@ unsafe fn run_products<const N: usize>(
     input: &InputRows,
     products: [(MatrixShape, &[u8], &Rows<f32>, usize); N],
 ) {
-    let (isa, splits) = (pool.get_isa(), products.each_ref().map(|(shape, ..)| TaskSplit::new(shape)));
-    let (row_count, tasks_per_block) =
-        (input.values.get_row_count(), splits.iter().map(|split| split.task_count).sum::<usize>());
+    let (isa, row_count) = (pool.get_isa(), input.values.get_row_count());
+    let splits = products.each_ref().map(|(shape, ..)| TaskSplit::new(shape, row_count));
+    let tasks_per_block: usize = splits.iter().map(|split| split.task_count).sum();
     let is_cached = products.iter().map(|(_, packed, ..)| packed.len()).sum::<usize>() <= MAX_BLOCKED_BYTES;
     let block_count = if is_cached { (row_count / MIN_BLOCK_ROWS).clamp(1, pool.get_phase_thread_count()) } else { 1 };
     pool.run_tasks(block_count * tasks_per_block, &move |task_index| {
@@ -221,7 +228,8 @@ pub(crate) unsafe fn multiply_stack<'a>(
     product_count: usize,
     get_product: impl Fn(usize) -> StackProduct<'a> + Sync,
 ) {
-    let (isa, split, output) = (pool.get_isa(), TaskSplit::new(&stack.shape), &*output);
+    let mean_row_count = output.as_slice().len() / (product_count * stack.shape.get_row_count()).max(1);
+    let (isa, split, output) = (pool.get_isa(), TaskSplit::new(&stack.shape, mean_row_count), &*output);
     pool.run_tasks(product_count * split.task_count, &move |task_index| {
         let product = get_product(task_index / split.task_count);
         let groups = split.get_groups(task_index % split.task_count);

@@ -55,6 +55,11 @@ impl<'a, T> Rows<'a, T> {
         &self.as_slice()[rows.start * self.width..rows.end * self.width]
     }
 
+    /// For prefetching only: the address may be outside the buffer.
+    pub fn get_address(&self, row: usize, column: usize) -> *const T {
+        self.start.wrapping_add(row * self.width + column)
+    }
+
     /// # Safety
     /// Nothing else accesses these elements while the result is in use, which excludes the safe getters.
     pub unsafe fn get_part<'b>(&self, row: usize, columns: Range<usize>) -> &'b mut [T]

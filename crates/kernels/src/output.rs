@@ -2,17 +2,36 @@
 
 use std::marker::PhantomData;
 
+use crate::GROUP_ROWS;
+
 /// Rows of `f32` results. Row `r`, column `c` is at index `r * row_stride + c`.
 pub struct OutputRows<'a> {
     start: *mut f32,
     length: usize,
     row_stride: usize,
+    pub(crate) group_columns: GroupColumns,
     borrow: PhantomData<&'a mut [f32]>,
+}
+
+/// Where a matrix product writes each pair of groups.
+#[derive(Clone, Copy)]
+pub(crate) struct GroupColumns {
+    pair_stride: usize,
+    odd_offset: usize,
+}
+
+impl GroupColumns {
+    /// The first column of the `index`-th group of the product.
+    #[inline(always)]
+    pub fn locate_group(self, index: usize) -> usize {
+        index / 2 * self.pair_stride + index % 2 * self.odd_offset
+    }
 }
 
 impl<'a> OutputRows<'a> {
     pub fn new(values: &'a mut [f32], row_stride: usize) -> OutputRows<'a> {
-        OutputRows { start: values.as_mut_ptr(), length: values.len(), row_stride, borrow: PhantomData }
+        // SAFETY: `values` is borrowed exclusively for `'a`.
+        unsafe { Self::from_raw_parts(values.as_mut_ptr(), values.len(), row_stride) }
     }
 
     /// A destination inside a buffer that other threads write at the same time.
@@ -21,7 +40,14 @@ impl<'a> OutputRows<'a> {
     /// `start..start + length` is one allocation that outlives `'a`, and during `'a` nothing else accesses the
     /// elements that the kernel is documented to write. The kernel touches no other element.
     pub unsafe fn from_raw_parts(start: *mut f32, length: usize, row_stride: usize) -> OutputRows<'a> {
-        OutputRows { start, length, row_stride, borrow: PhantomData }
+        let group_columns = GroupColumns { pair_stride: 2 * GROUP_ROWS, odd_offset: GROUP_ROWS };
+        OutputRows { start, length, row_stride, group_columns, borrow: PhantomData }
+    }
+
+    /// For a product with two matrices whose groups alternate. The outputs of the second start `odd_offset` elements
+    /// after those of the first.
+    pub fn separate_odd_groups(self, odd_offset: usize) -> Self {
+        Self { group_columns: GroupColumns { pair_stride: GROUP_ROWS, odd_offset }, ..self }
     }
 
     /// The `first_column` in row 0 that addresses `column` of `row`.

@@ -4,14 +4,15 @@ use super::LocateNext;
 use crate::arena::Arena;
 use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::pool::Share;
-use crate::product::{InputRows, StackProduct, TaskSplit, multiply_stack};
+use crate::product::{InputRows, StackProduct, TaskSplit, multiply_stack, round_group_limit};
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
 use arrayvec::ArrayVec;
 use bytemuck::{Pod, Zeroable};
 use layerpool_kernels::{
-    GROUP_ROWS, INPUT_BLOCK_COLUMNS, InputBlock, Isa, MatrixInput, MatrixShape, OutputRows, apply_clamped_gate,
-    apply_silu_gate, choose_block_stride, multiply_matrix, quantize_input,
+    CACHE_LINE_BYTES, CacheLevel, GROUP_ROWS, INPUT_BLOCK_COLUMNS, InputBlock, Isa, MatrixInput, MatrixShape,
+    OutputRows, apply_clamped_gate, apply_silu_gate, choose_block_stride, multiply_matrix, prefetch_lines,
+    quantize_input,
 };
 use layerpool_model::{ClampedGate, ModelConfig};
 use std::ops::Range;
@@ -36,6 +37,8 @@ pub(super) struct FeedForward {
     down: Matrix,
     /// The shapes of one gate group and one up group.
     group_shapes: [MatrixShape; 2],
+    /// The alternating gate and up groups of one expert as one matrix, if they have the same type.
+    combined_shape: Option<MatrixShape>,
     /// Those of the gate and of the up outputs of all experts.
     biases: [Option<Vector>; 2],
     pub clamped_gate: Option<ClampedGate>,
@@ -57,6 +60,11 @@ impl ExpertRun {
     }
 }
 
+/// Rounded down. `runs` are consecutive.
+fn count_mean_rows(runs: &[ExpertRun]) -> usize {
+    runs.last().map_or(0, |run| run.get_assignments().end / runs.len())
+}
+
 /// The work of a stack of experts.
 #[derive(Clone, Copy)]
 pub(super) struct Assignments<'a> {
@@ -76,7 +84,11 @@ impl FeedForward {
             .map(|shape| MatrixShape::new(shape.get_tensor_type(), GROUP_ROWS, shape.get_column_count()));
         let biases = ["gate", "up"].map(|name| layout.find_vector(&format!("ffn_{name}{suffix}.bias")));
         let (group_shapes, gate_limit) = ([gate_shape?, up_shape?], config.gate_limit);
-        Ok(Self { gate, up, down: down?, group_shapes, biases, clamped_gate: None, gate_limit })
+        let is_combined = gate.shape == up.shape && up.offset == gate.offset + gate.shape.get_group_bytes();
+        let (tensor_type, row_count) = (gate.shape.get_tensor_type(), 2 * gate.shape.get_group_count() * GROUP_ROWS);
+        let combined_shape =
+            is_combined.then_some(MatrixShape::new(tensor_type, row_count, gate.shape.get_column_count())?);
+        Ok(Self { gate, up, down: down?, group_shapes, combined_shape, biases, clamped_gate: None, gate_limit })
     }
 
     /// The input of the down matrix, in the one form that it reads.
@@ -97,7 +109,7 @@ impl FeedForward {
 
     /// What a thread reads first of the down matrices.
     fn locate_down_share<'a>(&self, weights: &'a [u8], runs: &[ExpertRun], share: Share) -> &'a [u8] {
-        let split = TaskSplit::new(&self.down.shape);
+        let split = TaskSplit::new(&self.down.shape, count_mean_rows(runs));
         share.select_tasks(runs.len() * split.task_count).next().map_or(&[], |task_index| {
             let packed = self.down.get_packed(weights, runs[task_index / split.task_count].expert as usize);
             &packed[split.get_groups(task_index % split.task_count).start * self.down.group_stride..]
@@ -156,13 +168,12 @@ impl FeedForward {
 
     /// One task computes some groups of gate and up outputs of one expert, combines them and quantizes the result.
     fn compute_hidden(&self, pool: &mut ComputePool, weights: &[u8], assignments: Assignments, hidden: &mut InputRows) {
-        let (isa, group_count, hidden) = (pool.get_isa(), self.gate.shape.get_group_count(), &*hidden);
+        let (isa, hidden) = (pool.get_isa(), &*hidden);
         let Assignments { input, runs, input_rows } = assignments;
         let split = self.split_hidden_groups(runs, pool.get_phase_thread_count());
         pool.run_tasks(runs.len() * split.task_count, &move |task_index| {
             let (run, groups) = (runs[task_index / split.task_count], split.get_groups(task_index % split.task_count));
             let columns = groups.start * GROUP_ROWS..self.gate.shape.get_row_count().min(groups.end * GROUP_ROWS);
-            let row_stride = groups.len() * GROUP_ROWS;
             // Zeroing whole tiles for one row would cost 2% of a decode step.
             let mut buffer = ArrayVec::<GroupOutputs, { 2 * TILE_BLOCKS }>::new();
             let block_count = TILE_BLOCKS.min(run.get_assignments().len() * groups.len());
@@ -173,16 +184,18 @@ impl FeedForward {
                     Some(rows) => MatrixInput { row_indices: Some(&rows[tile.clone()]), ..input.select_all() },
                     None => input.select_range(tile.clone()),
                 };
-                let products: &mut [f32] = bytemuck::cast_slice_mut(&mut buffer[..2 * tile.len() * groups.len()]);
-                let (gate, up) = products.split_at_mut(tile.len() * row_stride);
-                for (index, group) in groups.clone().enumerate() {
-                    let matrices = [(&self.gate, &mut *gate), (&self.up, &mut *up)];
-                    for (shape, (matrix, output)) in self.group_shapes.iter().zip(matrices) {
-                        let packed = &weights[matrix.get_group_offset(run.expert as usize * group_count + group)..];
-                        let output = OutputRows::new(&mut output[index * GROUP_ROWS..], row_stride);
-                        multiply_matrix(isa, shape, packed, 0..1, tile_input, output);
-                    }
+                for assignment in tile.clone() {
+                    // Stores that miss the cache would otherwise wait behind the prefetches of weights.
+                    let blocks = hidden.blocks.get_address(assignment, groups.start).cast();
+                    prefetch_lines(
+                        CacheLevel::Second,
+                        blocks,
+                        0..(groups.len() * size_of::<InputBlock>()).div_ceil(CACHE_LINE_BYTES) + 1,
+                    );
                 }
+                let products: &mut [f32] = bytemuck::cast_slice_mut(&mut buffer[..2 * tile.len() * groups.len()]);
+                self.multiply_groups(isa, weights, run.expert as usize, groups.clone(), tile_input, products);
+                let (gate, up) = products.split_at_mut(products.len() / 2);
                 let first_output = run.expert as usize * self.gate.shape.get_row_count();
                 self.apply_gate(isa, weights, first_output + columns.start..first_output + columns.end, gate, up);
                 // SAFETY: `hidden` is borrowed exclusively, and only this task has these assignments and columns.
@@ -191,15 +204,51 @@ impl FeedForward {
         });
     }
 
+    /// Writes the rows of gate outputs to the first half of `products`, and those of up outputs to the second.
+    fn multiply_groups(
+        &self,
+        isa: Isa,
+        weights: &[u8],
+        expert: usize,
+        groups: Range<usize>,
+        input: MatrixInput,
+        products: &mut [f32],
+    ) {
+        let (first_group, row_stride, up_offset) =
+            (expert * self.gate.shape.get_group_count(), groups.len() * GROUP_ROWS, products.len() / 2);
+        if let Some(shape) = &self.combined_shape {
+            let (packed, groups) =
+                (&weights[self.gate.get_group_offset(first_group)..], 2 * groups.start..2 * groups.end);
+            let output = OutputRows::new(products, row_stride).separate_odd_groups(up_offset);
+            return multiply_matrix(isa, shape, packed, groups, input, output);
+        }
+        for (index, group) in groups.enumerate() {
+            for (shape, (matrix, offset)) in self.group_shapes.iter().zip([(&self.gate, 0), (&self.up, up_offset)]) {
+                let output = OutputRows::new(&mut products[offset + index * GROUP_ROWS..], row_stride);
+                multiply_matrix(
+                    isa,
+                    shape,
+                    &weights[matrix.get_group_offset(first_group + group)..],
+                    0..1,
+                    input,
+                    output,
+                );
+            }
+        }
+    }
+
     /// No weights are read during a task's activation and quantization, which take nearly as long for one block as for
     /// several. So a task with few rows gets several groups, all of whose blocks fit one tile.
     fn split_hidden_groups(&self, runs: &[ExpertRun], thread_count: usize) -> TaskSplit {
         let group_count = self.gate.shape.get_group_count();
         let max_row_count = runs.iter().fold(1, |count, run| count.max(run.get_assignments().len()));
-        let group_limit = (TILE_BLOCKS / max_row_count)
-            .min(MAX_TASK_BYTES / self.gate.group_stride)
+        let group_limit = (MAX_TASK_BYTES / self.gate.group_stride)
             .min(runs.len() * group_count / (MIN_TASKS_PER_THREAD * thread_count));
-        TaskSplit::with_group_limit(group_count, group_limit)
+        let concurrent_count = self.gate.shape.count_concurrent_groups(count_mean_rows(runs)).div_ceil(2);
+        TaskSplit::with_group_limit(
+            group_count,
+            round_group_limit(group_limit, concurrent_count).min(TILE_BLOCKS / max_row_count),
+        )
     }
 
     /// Combines the products into `gate`. Each row has these `outputs` of the whole stack, padded to whole groups.

@@ -7,6 +7,7 @@ mod float;
 mod layout;
 mod quantized;
 mod segment;
+mod streams;
 mod strips;
 mod tiles;
 
@@ -83,6 +84,11 @@ impl MatrixShape {
         self.get_group_count() * self.get_group_bytes()
     }
 
+    /// A product with `input_row_count` rows is fastest on this CPU if each call has a multiple of this many groups.
+    pub fn count_concurrent_groups(&self, input_row_count: usize) -> usize {
+        if streams::is_faster(self, input_row_count) { streams::STREAM_COUNT } else { 1 }
+    }
+
     /// The index of an element among the packed values of a floating-point matrix.
     #[inline]
     pub fn locate_packed_value(&self, row: usize, column: usize) -> usize {
@@ -123,7 +129,7 @@ pub fn multiply_matrix(
     output: OutputRows<'_>,
 ) {
     assert!(groups.end <= shape.get_group_count(), "groups {groups:?} exceed row_count {}", shape.row_count);
-    let mut product = Product { shape, packed, groups, output };
+    let mut product = Product::new(shape, packed, groups, output);
     with_constant_type!(shape.tensor_type, |TYPE|
         float: {
             let rows = InputRows::new(input.values, shape.column_count, input.row_indices);
@@ -142,6 +148,9 @@ pub fn multiply_matrix(
 
 #[inline(always)]
 fn multiply_quantized<S: Simd, const TYPE: u32>(simd: S, product: &mut Product, rows: InputRows<InputBlock>) {
+    if const { S::HAS_NARROW_PRODUCTS } && streams::is_faster(product.shape, rows.get_row_count()) {
+        streams::multiply_rows::<S, TYPE>(simd, product, rows);
+    }
     if const { batch::is_costly_to_unpack::<S, TYPE>() } && rows.get_row_count() >= MIN_UNPACKED_ROWS {
         batch::multiply_batch::<S, TYPE>(simd, product, rows)
     } else if const { strips::supports_type::<S, TYPE>() } && strips::supports_size(product.shape, rows.get_row_count())

@@ -28,6 +28,9 @@ use crate::{INPUT_BLOCK_COLUMNS, InputBlock};
 /// weights, an input, a product and two constants.
 pub const NARROW_TILE_ROWS: usize = 5;
 
+/// The `MIN_TILE_COUNT` of a kernel that leaves prefetching to the CPU.
+pub const NO_PREFETCH: usize = usize::MAX;
+
 /// The factors of one part of a segment, for one vector of outputs.
 #[derive(Clone, Copy)]
 struct PartScales<S: Simd> {
@@ -146,7 +149,7 @@ fn add_products<S: Simd, const TYPE: u32, const ROWS: usize, const MIN_TILE_COUN
     let (range, steps_per_part, first_lane) = (format.codes, format.part_columns / 4, slice * VECTORS * S::LANES);
     // Zen 3 loses a quarter of its bandwidth unless prefetches are evenly spaced: one part for each step, and one more.
     let slice_bytes = format.get_packed_bytes() / format.count_segments() * VECTORS * S::LANES / GROUP_ROWS;
-    let prefetch_bytes = slice_bytes.div_ceil(MIN_TILE_COUNT);
+    let prefetch_bytes = if MIN_TILE_COUNT == NO_PREFETCH { 0 } else { slice_bytes.div_ceil(MIN_TILE_COUNT) };
     let mut dots = [[simd.splat_word(0); VECTORS]; ROWS];
     let steps_per_sum = if S::HAS_NARROW_PRODUCTS && range.bits == 8 { 4 } else { steps_per_part };
     let mut code_sums = dots;

@@ -34,11 +34,19 @@ pub trait TileKernel<S: Simd> {
 pub struct Product<'a, 'b> {
     pub shape: &'a MatrixShape,
     pub packed: &'a [u8],
+    /// Those that have not been multiplied yet.
     pub groups: Range<usize>,
     pub output: OutputRows<'b>,
+    /// The group of output column 0.
+    first_group: usize,
 }
 
-impl<'a> Product<'a, '_> {
+impl<'a, 'b> Product<'a, 'b> {
+    #[inline(always)]
+    pub fn new(shape: &'a MatrixShape, packed: &'a [u8], groups: Range<usize>, output: OutputRows<'b>) -> Self {
+        Self { shape, packed, first_group: groups.start, groups, output }
+    }
+
     #[inline(always)]
     pub fn compute_tiles<S: Simd, K: TileKernel<S>>(&mut self, simd: S, inputs: InputRows<K::Input>) {
         let tiles = split_evenly(inputs.get_row_count(), K::ROW_LIMIT);
@@ -61,13 +69,14 @@ impl<'a> Product<'a, '_> {
     #[inline(always)]
     pub fn list_groups(&self, tile_count: usize, reread_bytes: usize) -> impl Iterator<Item = Group<'a>> + use<'a> {
         let (shape, packed, first_index, group_bytes) =
-            (self.shape, self.packed, self.groups.start, self.shape.get_group_bytes());
+            (self.shape, self.packed, self.first_group, self.shape.get_group_bytes());
+        let group_columns = self.output.group_columns;
         let distance = reread_bytes.max(PREFETCH_DISTANCE_BYTES);
         let prefetcher = Prefetcher::new(packed.as_ptr().wrapping_add(distance), tile_count);
         self.groups.clone().map(move |index| Group {
             bytes: &packed[index * group_bytes..][..group_bytes],
             prefetcher: prefetcher.skip_bytes(index * group_bytes),
-            first_column: (index - first_index) * GROUP_ROWS,
+            first_column: group_columns.locate_group(index - first_index),
             column_count: GROUP_ROWS.min(shape.get_row_count() - index * GROUP_ROWS),
         })
     }

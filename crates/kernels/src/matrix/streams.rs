@@ -1,0 +1,139 @@
+//! Products of few rows that read several groups at once (`journal/kernels-streams.md`).
+//!
+//! Zen 3 has few misses in flight for each stream, and its own prefetcher follows four better than software does one.
+
+use super::quantized::{NO_PREFETCH, add_segment, has_byte_codes};
+use super::segment::visit_segments;
+use super::tiles::Product;
+use super::{GROUP_ROWS, MatrixShape};
+use crate::input::InputRows;
+use crate::prefetch::{CacheLevel, Prefetcher};
+use crate::simd::Simd;
+use crate::tiling::{Aligned, with_constant_rows};
+use crate::{INPUT_BLOCK_COLUMNS, InputBlock, Isa, TensorType};
+
+pub const STREAM_COUNT: usize = 4;
+
+/// The most input rows for which memory is the limit. Zero for the types with long blocks, which are slow to unpack.
+pub const fn get_row_limit(tensor_type: TensorType) -> usize {
+    match tensor_type.get_block_columns() {
+        INPUT_BLOCK_COLUMNS if has_byte_codes(tensor_type.get_ggml_id()) => 2,
+        INPUT_BLOCK_COLUMNS => 1,
+        _ => 0,
+    }
+}
+
+/// Zen 3 is the CPU of its family without AVX-512. Zen 5 reads four streams three times slower than one.
+#[inline]
+pub fn is_faster(shape: &MatrixShape, row_count: usize) -> bool {
+    CacheLevel::get_fastest() == CacheLevel::Second
+        && (1..=get_row_limit(shape.tensor_type)).contains(&row_count)
+        && !Isa::Avx512.is_supported()
+}
+
+/// Multiplies the groups of `product` in sets of `STREAM_COUNT`, and leaves the remaining ones in `product.groups`.
+#[inline(always)]
+pub fn multiply_rows<S: Simd, const TYPE: u32>(simd: S, product: &mut Product, inputs: InputRows<InputBlock>) {
+    while product.groups.len() >= STREAM_COUNT {
+        with_constant_rows!(inputs.get_row_count(), |ROWS| {
+            if const { ROWS > get_row_limit(TensorType::from_ggml_id(TYPE).unwrap()) } {
+                unreachable!("row_count {ROWS} exceeds the limit of type {TYPE}");
+            } else {
+                simd.call_compiled(
+                    #[inline(always)]
+                    || multiply_groups::<S, TYPE, ROWS>(simd, product, inputs),
+                )
+            }
+        });
+        product.groups.start += STREAM_COUNT;
+    }
+}
+
+#[inline(always)]
+fn multiply_groups<S: Simd, const TYPE: u32, const ROWS: usize>(
+    simd: S,
+    product: &mut Product,
+    inputs: InputRows<InputBlock>,
+) {
+    let block_bytes = const { GROUP_ROWS * TensorType::from_ggml_id(TYPE).unwrap().get_block_bytes() };
+    let group_bytes = product.shape.get_group_bytes();
+    let packed = &product.packed[product.groups.start * group_bytes..][..STREAM_COUNT * group_bytes];
+    let rows: [_; ROWS] = std::array::from_fn(|row| inputs.get_row(row));
+    let mut sums = Aligned([[[0.0; GROUP_ROWS]; ROWS]; STREAM_COUNT]);
+    let prefetcher = &mut Prefetcher::new(packed.as_ptr(), 1);
+    for index in 0..group_bytes / block_bytes {
+        let mut blocks = [&rows[0][index]; ROWS];
+        for row in 0..ROWS {
+            blocks[row] = &rows[row][index];
+        }
+        for stream in 0..STREAM_COUNT {
+            visit_segments::<S, TYPE>(
+                simd,
+                &packed[stream * group_bytes + index * block_bytes..][..block_bytes],
+                #[inline(always)]
+                |_, segment| {
+                    add_segment::<S, TYPE, ROWS, NO_PREFETCH>(simd, segment, blocks, &mut sums.0[stream], prefetcher)
+                },
+            );
+        }
+    }
+    for (sums, group) in sums.0.iter().zip(product.list_groups(1, 0)) {
+        group.write_tile(&mut product.output, 0, *sums);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::{SampleGenerator, pack_matrix, quantize_rows};
+    use crate::simd::dispatch;
+    use crate::{MatrixInput, OutputRows, choose_block_stride, multiply_matrix};
+
+    /// Only one CPU model selects these kernels, so the test calls them directly.
+    fn assert_equal_to_tiles<const TYPE: u32>() {
+        let (tensor_type, output_count, column_count) =
+            (TensorType::from_ggml_id(TYPE).unwrap(), 2 * STREAM_COUNT * GROUP_ROWS - 3, 160);
+        let (shape, mut generator) =
+            (&MatrixShape::new(tensor_type, output_count, column_count).unwrap(), SampleGenerator::new(1));
+        let (packed, groups) =
+            (&pack_matrix(Isa::Scalar, shape, &generator.generate_source_rows(shape)), 0..shape.get_group_count());
+        for row_count in 1..=get_row_limit(tensor_type) {
+            let (values, block_stride) =
+                (&generator.generate_values(row_count * column_count, 4.0), choose_block_stride(column_count));
+            let mut expected = vec![0.0; row_count * output_count];
+            let input = MatrixInput {
+                values,
+                blocks: &quantize_rows(Isa::Scalar, values, column_count),
+                block_stride,
+                row_indices: None,
+            };
+            multiply_matrix(
+                Isa::Scalar,
+                shape,
+                packed,
+                groups.clone(),
+                input,
+                OutputRows::new(&mut expected, output_count),
+            );
+            for isa in Isa::list_supported() {
+                let (blocks, mut actual) = (quantize_rows(isa, values, column_count), vec![f32::NAN; expected.len()]);
+                let mut product =
+                    Product::new(shape, packed, groups.clone(), OutputRows::new(&mut actual, output_count));
+                dispatch!(isa, |simd| multiply_rows::<_, TYPE>(
+                    simd,
+                    &mut product,
+                    InputRows::new(&blocks, block_stride, None)
+                ));
+                assert_eq!(actual, expected, "{isa}, {tensor_type}, row_count {row_count}");
+            }
+        }
+    }
+
+    #[test]
+    fn streams_give_the_results_of_tiles() {
+        assert_equal_to_tiles::<{ TensorType::Q8_0.get_ggml_id() }>();
+        assert_equal_to_tiles::<{ TensorType::Q5_0.get_ggml_id() }>();
+        assert_equal_to_tiles::<{ TensorType::Q4_1.get_ggml_id() }>();
+        assert_equal_to_tiles::<{ TensorType::MXFP4.get_ggml_id() }>();
+    }
+}

@@ -1,0 +1,32 @@
+# Several streams of weights on Zen 3
+
+## Problem
+
+A decoded row is limited by one core's reading. On Zen 3 the kernels read 18 GB/s, and [a plain loop 24 in three streams](kernels-matrix.md#zen-3-needs-evenly-spaced-prefetches).
+
+## Options
+
+A copy of the one-row Q5_0 kernel in C, with AVX2, on cold groups of 22 KB. Each stream advances by one block in turn. Medians of 301 alternating samples on one virtual core, in GB/s:
+
+| Streams | Software prefetch | Zen 3 | Zen 5 |
+| --- | --- | --- | --- |
+| One (before) | 8 KiB ahead, at the CPU's fastest level | 17.9 | about 34 |
+| One | none | 15.0 | 28.1 |
+| Two adjacent groups | none; 1 KiB ahead | 19.9; 20.8 | 8.6; 16.3 |
+| Two distant groups | none; 1 KiB ahead | 21.4; 22.8 | 27.4; 24.5 |
+| **Four adjacent groups** | **none**; 8 KiB ahead | **23.2**; 22.4 | 11.5; 26.9 |
+| Four distant groups | none | 24.0 | 7.4 |
+
+Adjacent groups need only larger tasks, and gate and up groups of one type read as one matrix. Only Zen 3 takes this path: Zen 4 [gained nothing](real-shape-rooflines.md) from streams, and Zen 2 and Intel were not measured.
+
+## Result
+
+The shipped kernels on that Zen 3, alternating with the old ones in one process. Speed with 1,024 and with 5,120 columns:
+
+| Type, rows | Four streams | Eight |
+| --- | --- | --- |
+| Q8_0, 1 | 1.29, 1.41 | 1.20, 1.17 |
+| Q8_0, 2 | 1.19, 1.35 | 1.03, 1.13 |
+| Q5_0, 1 | 1.20, 1.33 | 1.08, 1.19 |
+| Not kept: Q8_0, 3; 4 | 0.46, 1.08; 0.77, 0.89 | |
+| Not kept: Q5_0, 2 | 0.95, 1.08 | |
