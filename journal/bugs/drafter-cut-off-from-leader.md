@@ -1,6 +1,6 @@
 # A drafter that cannot reach the leader's shards stays assigned
 
-Status: open.
+Status: fixed. A stall now counts while gossip shows a quorum of voters, whether or not the drafter reaches their leader.
 
 **Found by** a model-run tester, at 1647f86.
 

@@ -136,11 +136,11 @@ impl Worker {
         }
     }
 
-    /// Whether this node drafts for a serving chain, and a leader could assign that to another.
+    /// Whether this node drafts for a serving chain, and a leader, reachable from here or not, could assign that to another.
     fn expects_drafter_link(&self) -> bool {
         let view = self.context.get_view();
         let mut chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
-        let assignment = view.drafters.get(&self.context.get_id()).filter(|_| view.leader.is_some());
+        let assignment = view.drafters.get(&self.context.get_id()).filter(|_| view.missing_voters.is_empty());
         assignment.is_some_and(|assignment| chains.any(|chain| assignment.chains.contains(&chain.id)))
     }
 
