@@ -157,6 +157,11 @@ impl Executor {
         self.queue.has_jobs() || self.list_idle_drafts().next().is_some()
     }
 
+    /// The time of one decode row in all layers of the stage.
+    pub fn get_solo_time(&self) -> Duration {
+        self.queue.get_solo_time()
+    }
+
     /// See `JobQueue::compute_max_priority`.
     pub fn get_priority(&self) -> f32 {
         self.queue.compute_max_priority()

@@ -20,6 +20,8 @@ use tokio::sync::oneshot;
 /// While work arrives at shorter intervals than this, the threads spin through them. Waking parked threads costs each
 /// stage up to half a millisecond, which matters only for tokens this fast (`journal/waiting.md`).
 const BUSY_SPIN_DURATION: Duration = Duration::from_millis(30);
+/// Drafts reach slower stages at short intervals too, but a wake-up costs those less than 2%.
+const MAX_SPINNING_STAGE_TIME: Duration = Duration::from_millis(10);
 
 pub type ExecutorId = u64;
 
@@ -108,7 +110,8 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
         let (mut first_command, idle_start) = (None, is_idle.then(Instant::now));
         if is_idle {
             stall_detector.clear_step();
-            let Some(command) = wait_for_command(&mut pool, commands) else { return };
+            let may_spin = executors.values().all(|executor| executor.get_solo_time() < MAX_SPINNING_STAGE_TIME);
+            let Some(command) = wait_for_command(&mut pool, commands, may_spin) else { return };
             first_command = Some(command);
         }
         for command in first_command.into_iter().chain(commands.try_iter()) {
@@ -161,7 +164,7 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
 }
 
 /// Also sets how long the threads spin in the next idle period.
-fn wait_for_command(pool: &mut ComputePool, commands: &mpsc::Receiver<Command>) -> Option<Command> {
+fn wait_for_command(pool: &mut ComputePool, commands: &mpsc::Receiver<Command>, may_spin: bool) -> Option<Command> {
     let started_at = Instant::now();
     let command = pool.spin_for_value(|| commands.try_recv().ok()).or_else(|| commands.recv().ok())?;
     let expects_work = matches!(
@@ -170,7 +173,7 @@ fn wait_for_command(pool: &mut ComputePool, commands: &mpsc::Receiver<Command>) 
             | Command::AccessPages(..)
             | Command::Draft(_)
     ) && started_at.elapsed() < BUSY_SPIN_DURATION;
-    pool.set_spin_duration(if expects_work { BUSY_SPIN_DURATION } else { DEFAULT_SPIN_DURATION });
+    pool.set_spin_duration(if expects_work && may_spin { BUSY_SPIN_DURATION } else { DEFAULT_SPIN_DURATION });
     pool.wake_workers();
     Some(command)
 }
