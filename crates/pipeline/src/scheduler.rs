@@ -22,6 +22,7 @@ mod session;
 mod snapshot_cache;
 mod snapshot_reuse;
 mod snapshots;
+mod stage_speeds;
 mod storage;
 mod tiles;
 mod verdicts;
@@ -216,6 +217,7 @@ pub struct Scheduler {
     window_row_count: u32,
     branch_count: u64,
     ring_times: RingTimes,
+    stage_speeds: Option<stage_speeds::StageSpeeds>,
     drafter_factories: Vec<DrafterFactory>,
     calibration: Calibration,
     tile_ends: tiles::TileEnds,
@@ -241,6 +243,7 @@ impl Scheduler {
             window_row_count: 0,
             branch_count: 0,
             ring_times: RingTimes::default(),
+            stage_speeds: None,
             drafter_factories: Vec::new(),
             calibration: Calibration::default(),
             tile_ends: VecDeque::new(),

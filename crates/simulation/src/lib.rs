@@ -97,17 +97,6 @@ fn print_chat(layout: &Layout, runs: &Runs) {
         compute_seconds(|record| record.get_time_to_first_token().unwrap_or(0.0)),
         compute_seconds(|record| record.list_gaps().sum()),
     );
-    {
-        let mut v = Vec::from_iter(
-            runs.0.iter().flat_map(|(_, r)| r.records.iter().filter_map(RequestRecord::get_time_to_first_token)),
-        );
-        v.sort_by(f64::total_cmp);
-        let q = |a: usize, b: usize| {
-            let s = &v[v.len() * a / 100..v.len() * b / 100];
-            (s.iter().map(|x| x.ln()).sum::<f64>() / s.len() as f64).exp()
-        };
-        println!("smooth {} {}", q(30, 70), q(88, 100));
-    }
     let get_seconds = |record: &RequestRecord| record.end_time - record.start_time;
     println!(
         "chat: {:.3} tokens/s per session; gap p50 {:.0} ms, p99 {:.0} ms; first token p50 {:.2} s, p95 {:.2} s; \

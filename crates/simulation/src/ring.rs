@@ -49,7 +49,7 @@ impl<'a> Ring<'a> {
         let mut scheduler =
             Scheduler::new(SchedulerConfig { is_speculation_enabled: layout.draft.is_some(), ..config });
         let speeds = chain.stages.iter().zip(hosts).map(|(stage, host)| (stage.layer_count, host.machine.speed));
-        scheduler.set_chunk_cost(config.chunk_cost.adapt_to_speeds(&Vec::from_iter(speeds)));
+        scheduler.set_stage_speeds(&Vec::from_iter(speeds));
         scheduler.handle_linked(0, now);
         scheduler.handle_drafter_link(layout.draft.is_some(), now);
         let create_stage = |(index, host): (usize, &StageHost)| {

@@ -64,7 +64,10 @@ impl ChunkCost {
         };
         let factor = OPERATIONS_PER_BYTE * sum_times(|speed| speed.matrix_operations_per_second)
             / sum_times(|speed| speed.read_bytes_per_second);
-        let factor = if stages.is_empty() { 1.0 } else { factor };
+        self.scale_arithmetic(if stages.is_empty() { 1.0 } else { factor })
+    }
+
+    pub fn scale_arithmetic(self, factor: f32) -> Self {
         Self { per_row: factor * self.per_row, per_row_and_position: factor * self.per_row_and_position, ..self }
     }
 

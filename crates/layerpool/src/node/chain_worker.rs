@@ -19,8 +19,8 @@ use layerpool_planner::{
 use layerpool_store::Priority;
 use layerpool_tokenizer::Vocabulary;
 use layerpool_types::{
-    Availability, Chain, ChainId, ChainPhase, ChainReport, ChainUsage, ChunkCost, ContentHash,
-    MIN_PATH_BITS_PER_SECOND, ModelProfile, ShardKey, ShardSet, format_size,
+    Availability, Chain, ChainId, ChainPhase, ChainReport, ChainUsage, ContentHash, MIN_PATH_BITS_PER_SECOND,
+    ModelProfile, ShardKey, ShardSet, format_size,
 };
 use std::{
     convert::Infallible,
@@ -172,7 +172,7 @@ impl ChainWorker {
             stages.push((stage_index, stage));
         }
         drop((shards, reservation, vocabulary));
-        self.serve_stages(profile, &stages).await
+        self.serve_stages(&stages).await
     }
 
     /// While failed paths block the fetch, it continues and is reported as refused, so that the leader can plan around it.
@@ -288,11 +288,7 @@ impl ChainWorker {
         std::future::pending().await
     }
 
-    async fn serve_stages(
-        &mut self,
-        profile: &ModelProfile,
-        stages: &[(usize, RunningStage)],
-    ) -> anyhow::Result<Infallible> {
+    async fn serve_stages(&mut self, stages: &[(usize, RunningStage)]) -> anyhow::Result<Infallible> {
         let mut statuses: Vec<_> = stages.iter().map(|(_, stage)| stage.watch_status()).collect();
         let mut faults: Vec<_> = stages.iter().map(|(_, stage)| stage.watch_hop_fault()).collect();
         let mut views = self.worker.context.control.watch_view();
@@ -308,10 +304,10 @@ impl ChainWorker {
                     result?;
                     let members = self.worker.context.get_members();
                     let speeds = self.chain.stages.iter().filter_map(|stage| Some((stage.layer_count, members.get(&stage.node)?.facts.speed?)));
-                    let chunk_cost = ChunkCost::from_profile(profile).adapt_to_speeds(&Vec::from_iter(speeds));
+                    let speeds = Vec::from_iter(speeds);
                     for (_, stage) in stages {
                         stage.set_drafter(views.borrow().find_drafter(self.id));
-                        stage.set_chunk_cost(chunk_cost);
+                        stage.set_stage_speeds(speeds.clone());
                     }
                     if let Some(chain) = views.borrow().chains.iter().find(|chain| chain.id == self.id) {
                         stages.iter().for_each(|(_, stage)| stage.set_plan_epoch(chain.request_epoch));

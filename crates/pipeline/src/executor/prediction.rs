@@ -20,6 +20,8 @@ const PRIOR_ACCEPTANCE: f32 = 0.78;
 const SAMPLE_WEIGHT: f32 = 0.02;
 /// Each token without a draft moves the acceptance this far to its prior, so that a layer which was stopped is tried again.
 const PRIOR_WEIGHT: f32 = 0.001;
+/// Each token without a draft multiplies the assumed time of a step by this, so that one delayed step stops no drafts for good.
+const STEP_TIME_DECAY: f32 = 0.8;
 /// Waiting prompts get this multiple of the time that drafts take from them.
 const PROMPT_TIME_RATIO: u32 = 2;
 
@@ -30,13 +32,21 @@ pub(super) struct DraftHistory {
     acceptance: f32,
     /// The shortest so far.
     step_time: Option<Duration>,
+    /// At most 1: see `STEP_TIME_DECAY`.
+    step_time_factor: f32,
     /// Until then, prompts go before drafts.
     prompt_deadline: Instant,
 }
 
 impl DraftHistory {
     pub fn new(now: Instant) -> Self {
-        Self { rates: AcceptanceRates::default(), acceptance: PRIOR_ACCEPTANCE, step_time: None, prompt_deadline: now }
+        Self {
+            rates: AcceptanceRates::default(),
+            acceptance: PRIOR_ACCEPTANCE,
+            step_time: None,
+            step_time_factor: 1.0,
+            prompt_deadline: now,
+        }
     }
 
     fn record_sample(&mut self, draft: Option<Draft>, token: u32) {
@@ -44,6 +54,17 @@ impl DraftHistory {
         let (weight, outcome) =
             draft.map_or((PRIOR_WEIGHT, PRIOR_ACCEPTANCE), |draft| (SAMPLE_WEIGHT, f32::from(draft.token == token)));
         self.acceptance += weight * (outcome - self.acceptance);
+        self.step_time_factor *= if draft.is_none() { STEP_TIME_DECAY } else { 1.0 };
+    }
+
+    fn record_step(&mut self, duration: Duration) {
+        (self.step_time, self.step_time_factor) = (Some(self.step_time.unwrap_or(duration).min(duration)), 1.0);
+    }
+
+    /// The share of a step in a trip that has one.
+    fn estimate_step_fraction(&self, trip_nanoseconds: f32) -> f32 {
+        let step_nanoseconds = self.step_time_factor * self.step_time.unwrap_or_default().as_nanos() as f32;
+        step_nanoseconds / (step_nanoseconds + 1.0 + trip_nanoseconds)
     }
 }
 
@@ -100,14 +121,16 @@ impl SessionPredictor {
             .is_some_and(|costs| costs.is_work_profitable(history.acceptance * confidences.product::<f32>()))
     }
 
-    /// Whether a further row of the next work repays its step too, which takes `step_fraction` of a trip.
     fn needs_early_draft(&self, history: &DraftHistory, step_fraction: f32) -> bool {
+        self.get_costs().is_some_and(|costs| self.is_row_profitable(history, costs, step_fraction))
+    }
+
+    /// Whether a further row of the next work repays its step too, which takes `step_fraction` of a trip.
+    fn is_row_profitable(&self, history: &DraftHistory, costs: DraftCosts, step_fraction: f32) -> bool {
         let unknown_drafts = std::iter::repeat(Draft { token: 0, confidence: history.acceptance });
         let drafts = self.drafts.iter().map(|&draft| history.rates.calibrate_draft(draft)).chain(unknown_drafts);
-        self.get_costs().is_some_and(|costs| {
-            let costs = DraftCosts { per_row: costs.per_row + step_fraction, ..costs };
-            costs.select_drafts(drafts, self.drafts.len() + 1).len() > self.drafts.len()
-        })
+        let costs = DraftCosts { per_row: costs.per_row + step_fraction, ..costs };
+        costs.select_drafts(drafts, self.drafts.len() + 1).len() > self.drafts.len()
     }
 }
 
@@ -145,9 +168,8 @@ impl Executor {
             }
         }
         loop {
-            let step_nanoseconds = self.draft_history.step_time.unwrap_or_default().as_nanos() as f32;
             works.retain(|work| {
-                let step_fraction = step_nanoseconds / (step_nanoseconds + 1.0 + self.estimate_trip_nanoseconds(work));
+                let step_fraction = self.draft_history.estimate_step_fraction(self.estimate_trip_nanoseconds(work));
                 let predictor = self.slots[work.slot as usize].predictor.as_ref();
                 predictor.is_some_and(|predictor| predictor.needs_early_draft(&self.draft_history, step_fraction))
             });
@@ -230,8 +252,27 @@ impl Executor {
             tracing::trace!(position = *position, depth = drafts.len() + 1);
             drafts.push(Draft { token, confidence });
         })?;
-        let step_time = (!states.is_empty()).then(|| self.context.get_time() - started_at);
-        self.draft_history.step_time = step_time.into_iter().chain(self.draft_history.step_time).min();
+        if !states.is_empty() {
+            self.draft_history.record_step(self.context.get_time() - started_at);
+        }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn drafts_resume_after_a_first_step_that_took_a_hundred_trips() {
+        let setup = SessionSetup { sampling: Default::default(), generated_tokens: Vec::new(), page_copy: None };
+        let (predictor, mut history) = (SessionPredictor::new(&setup), DraftHistory::new(Instant::now()));
+        let costs = DraftCosts { per_row: 0.4, per_work: 1.0, blocking_share: 0.0, contention: 1.0 };
+        history.record_step(Duration::from_millis(100));
+        let token_count = (0..1000).position(|_| {
+            history.record_sample(None, 0);
+            predictor.is_row_profitable(&history, costs, history.estimate_step_fraction(1e6))
+        });
+        assert!(token_count.is_some_and(|count| (10..30).contains(&count)), "{token_count:?}");
     }
 }

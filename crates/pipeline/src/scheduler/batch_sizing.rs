@@ -36,14 +36,21 @@ impl DecodeCost {
         }
         cost
     }
+
+    /// Of a batch with one row at `position`.
+    pub fn count_row_bytes(&self, position: f32) -> f32 {
+        self.per_batch + self.per_row + self.per_row_and_position * position
+    }
 }
 
 /// Moving averages over the chain's recent decode steps, in seconds. Zero before the first.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RingTimes {
     pub round_trip: f32,
+    /// In tokens.
+    pub position: f32,
     /// What one row alone would take in all stages, and in the slowest.
-    solo_compute: f32,
+    pub solo_compute: f32,
     slowest_solo_compute: f32,
     /// On links and in wake-ups.
     transit: f32,
@@ -55,7 +62,11 @@ pub struct RingTimes {
 }
 
 impl RingTimes {
-    pub fn record_step(&mut self, &DecodeStep { round_trip_nanoseconds, timing, draft_row_count, .. }: &DecodeStep) {
+    pub fn record_step(
+        &mut self,
+        &DecodeStep { round_trip_nanoseconds, timing, draft_row_count, .. }: &DecodeStep,
+        position: u32,
+    ) {
         self.step_count = self.step_count.saturating_add(1);
         let weight = SAMPLE_WEIGHT.max(1.0 / self.step_count as f32);
         let update_average = |average: &mut f32, sample: f32| *average += weight * (sample - *average);
@@ -65,6 +76,7 @@ impl RingTimes {
         update_average(&mut self.round_trip, round_trip_nanoseconds as f32 * 1e-9);
         update_average(&mut self.solo_compute, timing.solo_nanoseconds as f32 * 1e-9);
         update_average(&mut self.slowest_solo_compute, timing.slowest_solo_nanoseconds as f32 * 1e-9);
+        update_average(&mut self.position, position as f32);
         update_average(&mut self.transit, transit);
         update_average(&mut self.draft_rows, draft_rows);
         update_average(&mut self.squared_draft_rows, draft_rows * draft_rows);
@@ -85,13 +97,13 @@ impl RingTimes {
     }
 
     /// Before the first step, no draft is profitable.
-    pub fn estimate_draft_costs(&self, policy: BatchPolicy, session_count: u32) -> DraftCosts {
+    pub fn estimate_draft_costs(&self, policy: BatchPolicy, session_count: u32, contention: f32) -> DraftCosts {
         let [plain, drafted] = [0, 1].map(|draft_rows| self.estimate_cycle(policy, session_count, draft_rows));
         let (trip, bottleneck) = self.estimate_bounds(policy, session_count, 0);
         let per_work = (bottleneck / trip).min(1.0);
         match plain > 0.0 {
-            true => DraftCosts { per_row: drafted / plain - 1.0, per_work, blocking_share: 1.0 - per_work },
-            false => DraftCosts { per_row: 1.0, per_work: 1.0, blocking_share: 0.0 },
+            true => DraftCosts { per_row: drafted / plain - 1.0, per_work, blocking_share: 1.0 - per_work, contention },
+            false => DraftCosts { per_row: 1.0, per_work: 1.0, blocking_share: 0.0, contention },
         }
     }
 
@@ -131,15 +143,19 @@ mod tests {
             for draft_row_count in (0..8).cycle().take(200) {
                 let milliseconds = delay_milliseconds + row_milliseconds * u64::from(1 + draft_row_count);
                 let round_trip_nanoseconds = milliseconds * 1_000_000;
-                times.record_step(&DecodeStep {
-                    round_trip_nanoseconds,
-                    timing,
-                    draft_row_count,
-                    token_count: 1,
-                    is_speculative: false,
-                });
+                times.record_step(
+                    &DecodeStep {
+                        round_trip_nanoseconds,
+                        timing,
+                        draft_row_count,
+                        token_count: 1,
+                        is_speculative: false,
+                    },
+                    0,
+                );
             }
-            (100.0 * times.estimate_draft_costs(BatchPolicy { row_limit: 1, marginal_cost: 0.2 }, 1).per_row).round()
+            (100.0 * times.estimate_draft_costs(BatchPolicy { row_limit: 1, marginal_cost: 0.2 }, 1, 1.0).per_row)
+                .round()
         };
         assert_eq!([estimate_cost(0, 0), estimate_cost(10, 0), estimate_cost(28, 2)], [20.0, 10.0, 10.0]);
         assert!(estimate_cost(0, 10) > 55.0);

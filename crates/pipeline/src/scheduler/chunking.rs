@@ -6,13 +6,17 @@ pub use layerpool_types::ChunkCost;
 use std::ops::Range;
 
 impl Scheduler {
-    pub fn set_chunk_cost(&mut self, chunk_cost: ChunkCost) {
-        self.config.chunk_cost = chunk_cost;
+    /// The most rows in a chunk of a prompt whose uncached part is `positions`.
+    pub(super) fn choose_chunk_limit(&self, positions: Range<usize>, others: ChainLoad) -> u32 {
+        choose_chunk_limit(
+            &SchedulerConfig { chunk_cost: self.estimate_chunk_cost(), ..self.config },
+            positions,
+            others,
+        )
     }
 }
 
-/// The most rows in a chunk of a prompt whose uncached part is `positions`.
-pub fn choose_chunk_limit(config: &SchedulerConfig, positions: Range<usize>, others: ChainLoad) -> u32 {
+fn choose_chunk_limit(config: &SchedulerConfig, positions: Range<usize>, others: ChainLoad) -> u32 {
     let stage_count = config.session_chunk_count - 1;
     config.chunk_cost.choose_row_limit(positions, config.chunk_rows, stage_count, others)
 }

@@ -6,7 +6,7 @@
 
 use super::{
     Output, Scheduler,
-    chunking::{choose_chunk_limit, choose_chunk_rows},
+    chunking::choose_chunk_rows,
     drafting::{Draft, DraftCosts},
     prefix_cache::PAGE_LENGTH,
     prompt_priority::PromptPriority,
@@ -106,7 +106,7 @@ impl Scheduler {
 
     fn plan_prompt_chunk(&self, session: &Session) -> Option<WorkPlan> {
         let (positions, unissued_rows) = (session.cached_tokens..session.prompt_length, session.count_unissued_rows());
-        let row_limit = choose_chunk_limit(&self.config, positions, self.measure_load(session));
+        let row_limit = self.choose_chunk_limit(positions, self.measure_load(session));
         let known_row_count = choose_chunk_rows(unissued_rows.min(session.count_encoded_rows()), row_limit);
         let kind = WorkKind::Prompt { remaining_rows: unissued_rows - known_row_count };
         (known_row_count <= self.count_free_window_rows(session, unissued_rows)).then_some(WorkPlan {
@@ -119,9 +119,9 @@ impl Scheduler {
     fn plan_draft_chunk(&self, session: &Session) -> Option<WorkPlan> {
         let known_row_count = session.count_unissued_rows();
         let end_position = session.issued_count + known_row_count as usize + self.list_drafts(session).count();
-        let row_limit =
-            choose_chunk_limit(&self.config, session.prompt_length - 1..end_position, self.measure_load(session))
-                .min(MAX_CHUNK_DRAFT_ROWS);
+        let row_limit = self
+            .choose_chunk_limit(session.prompt_length - 1..end_position, self.measure_load(session))
+            .min(MAX_CHUNK_DRAFT_ROWS);
         let free_rows = self.count_free_window_rows(session, u32::MAX);
         if !session.in_flight.is_empty() && free_rows < row_limit {
             return None;
@@ -247,7 +247,7 @@ impl Scheduler {
             decoding.fold((0, 0), |(count, sum), session| (count + 1, sum + session.issued_count));
         let count = count.max(1);
         let policy = self.ring_times.select_policy(self.config.decode_cost, count, position_sum as f32 / count as f32);
-        let costs = self.ring_times.estimate_draft_costs(policy, count);
+        let costs = self.ring_times.estimate_draft_costs(policy, count, self.estimate_contention());
         // These drafters have rows for every step, which would lengthen every gap of the other sessions.
         let delays_others = count > 1 && (self.has_draft_model() || self.config.has_prediction_layer);
         (policy, DraftCosts { blocking_share: if delays_others { 1.0 } else { costs.blocking_share }, ..costs })

@@ -47,7 +47,7 @@ impl Scheduler {
             let step = DecodeStep { round_trip_nanoseconds, timing, draft_row_count, token_count, is_speculative };
             // A speculative work has waited for idle time, which no other step does.
             if !is_speculative {
-                self.ring_times.record_step(&step);
+                self.ring_times.record_step(&step, end_position);
             }
             session.draft_wait.record_step(Duration::from_secs_f32(self.ring_times.round_trip), token_count);
             self.outputs.push_back(Output::DecodeStep(step));

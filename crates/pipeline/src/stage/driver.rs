@@ -26,7 +26,7 @@ use crate::{
 use layerpool_engine::StageModel;
 use layerpool_page_store::{PageFormat, PageKey};
 use layerpool_transport::Connection;
-use layerpool_types::{CacheScope, ChainPhase, ChunkCost, GenerationError, GenerationEvent};
+use layerpool_types::{CacheScope, ChainPhase, ComputeSpeed, GenerationError, GenerationEvent};
 use std::{collections::HashMap, sync::Arc, time::Instant};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -38,7 +38,7 @@ pub enum StageCommand {
     ReportViolation(Fence, String),
     SetPhase(ChainPhase),
     SetPlanEpoch(u64),
-    SetChunkCost(ChunkCost),
+    SetStageSpeeds(Vec<(u32, ComputeSpeed)>),
     /// A chain that takes no requests drops the sender. The estimate omits stored pages, whose root key follows it.
     EstimateRequest {
         scope: CacheScope,
@@ -165,8 +165,8 @@ impl StageDriver {
                 .get_scheduler_mut()
                 .into_iter()
                 .for_each(|scheduler| scheduler.store_prefix(scope, &tokens)),
-            StageCommand::SetChunkCost(cost) => {
-                _ = self.protocol.get_scheduler_mut().map(|scheduler| scheduler.set_chunk_cost(cost))
+            StageCommand::SetStageSpeeds(speeds) => {
+                _ = self.protocol.get_scheduler_mut().map(|scheduler| scheduler.set_stage_speeds(&speeds))
             }
             StageCommand::SetDrafterLink(link) => {
                 self.drafter = link;

@@ -32,7 +32,7 @@ use futures::future::join_all;
 use layerpool_page_store::{PageFormat, PageService};
 use layerpool_transport::{Connection, Service, Transport, write_message};
 use layerpool_types::{
-    Chain, ChainId, ChainPhase, ChunkCost, ContentHash, HopFault, ModelProfile, NodeId, PipelineCounters,
+    Chain, ChainId, ChainPhase, ComputeSpeed, ContentHash, HopFault, ModelProfile, NodeId, PipelineCounters,
 };
 use parking_lot::Mutex;
 use std::{
@@ -333,8 +333,9 @@ impl RunningStage {
         _ = self.commands.send(StageCommand::SetPlanEpoch(epoch));
     }
 
-    pub fn set_chunk_cost(&self, chunk_cost: ChunkCost) {
-        _ = self.commands.send(StageCommand::SetChunkCost(chunk_cost));
+    /// `stages` are the layer counts and speeds of the whole chain.
+    pub fn set_stage_speeds(&self, stages: Vec<(u32, ComputeSpeed)>) {
+        _ = self.commands.send(StageCommand::SetStageSpeeds(stages));
     }
 
     /// Only the first stage connects to it.

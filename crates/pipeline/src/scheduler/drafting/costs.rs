@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 /// A speculative work must be expected to save this fraction of a trip. It costs energy and memory bandwidth, and a needed
 /// row may have to wait for one of its layers.
 const MIN_EXPECTED_SAVING: f32 = 0.05;
-/// The slowest stage's utilization with prompts, as a multiple of that without. See `journal/loaded-chains.md`.
-const UTILIZATION_FACTOR: f32 = 1.4;
+/// The chance that a speculative work displaces a useful one, as a multiple of `per_work`. See `journal/loaded-chains.md`.
+const DISPLACEMENT_FACTOR: f32 = 0.7;
 const NEARLY_CERTAIN_PROBABILITY: f32 = 0.93;
 /// No work can overtake a slower one of its session, so a further row also delays the later works. Fitted in `simulate-chain`.
 const BLOCKING_WEIGHT: f32 = 3.0;
@@ -21,6 +21,8 @@ pub struct DraftCosts {
     pub per_work: f32,
     /// From 0 to 1, how much a further row also counts for the works that it delays.
     pub blocking_share: f32,
+    /// The factor, at least 1, by which busy stages slow each other.
+    pub contention: f32,
 }
 
 impl DraftCosts {
@@ -32,8 +34,8 @@ impl DraftCosts {
     /// A work must be more probable than it is to displace another. `per_work` is also the utilization of the slowest stage by
     /// needed decode rows.
     fn get_min_work_probability(&self) -> f32 {
-        (MIN_EXPECTED_SAVING / (1.0 - self.per_work))
-            .max((UTILIZATION_FACTOR * self.per_work).min(NEARLY_CERTAIN_PROBABILITY))
+        let displacement = DISPLACEMENT_FACTOR * self.contention * self.contention * self.per_work;
+        (MIN_EXPECTED_SAVING / (1.0 - self.per_work)).max(displacement.min(NEARLY_CERTAIN_PROBABILITY))
     }
 
     /// No less probable draft repays its time, in a work of its own or in another. At most 1.
@@ -87,18 +89,18 @@ mod tests {
 
     #[test]
     fn speculative_works_must_be_more_probable_in_a_busier_chain() {
-        let count_works = |per_work| {
-            let costs = DraftCosts { per_row: 0.6, per_work, blocking_share: 1.0 };
+        let count_works = |(per_work, contention)| {
+            let costs = DraftCosts { per_row: 0.6, per_work, blocking_share: 1.0, contention };
             [0.1, 0.3, 0.6, 0.85, 0.97].into_iter().filter(|&probability| costs.is_work_profitable(probability)).count()
         };
-        assert_eq!([0.05, 0.35, 0.8, 1.0].map(count_works), [5, 3, 1, 0]);
+        assert_eq!([(0.05, 1.0), (0.35, 1.0), (0.8, 1.0), (0.8, 1.5), (1.0, 1.0)].map(count_works), [5, 4, 3, 1, 0]);
     }
 
     #[test]
     fn drafts_share_a_work_where_rows_are_cheap_or_no_stage_is_idle() {
         let plan_drafts = |per_row, per_work| {
             let (costs, drafts) = (
-                DraftCosts { per_row, per_work, blocking_share: 1.0 - per_work },
+                DraftCosts { per_row, per_work, blocking_share: 1.0 - per_work, contention: 1.0 },
                 std::iter::repeat(Draft { token: 0, confidence: 0.8 }),
             );
             (costs.select_drafts(drafts, 11).len(), costs.is_work_profitable(0.8))

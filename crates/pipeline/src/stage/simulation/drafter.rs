@@ -114,7 +114,6 @@ fn shared_passes_change_no_output_with_experts_state_or_a_prediction_layer() {
             Vec::from_iter(super::list_seeds(0..6).map(|seed| run_with_drafter(&mut fixture, seed, seed % 2 == 1)));
         assert!(runs.iter().any(|run| run.merged_pass_count > 0), "{architecture}: {runs:?}");
         assert!(runs.iter().any(|run| run.joined_chunk_count > 0), "{architecture}: {runs:?}");
-        println!("COV {:?}", Vec::from_iter(runs.iter().map(|run| (run.merged_pass_count, run.joined_chunk_count))));
     }
 }
 
