@@ -39,3 +39,33 @@ The shipped one also gave 38 of 60, 29 of 40, and 83 of 200 Mbit/s with 2 ms of 
 - One round with little jitter kept a small window small for good (the 16 above).
 - The first rule chose the tunnel from the peer's published link alone. A machine with Wi-Fi and a cable then stayed on Wi-Fi in one CI run, probably because its cable was probed through the tunnel.
   A connection whose own handshake takes under 1.5 ms now stays on TCP.
+
+## One encryption, and full-size packets
+
+QUIC packets now travel behind a header of 9 bytes, and the tunnel compares its peer's key with that of the TCP connection. They have the size of TCP's, and one acknowledgement covers ten or 2 ms.
+One run of each build side by side, on two idle cores each; the three changes were not timed separately. A chunk is 1.8 MB after a pause, timed until its acknowledgement returns.
+
+| Mbit/s; delay and jitter in ms | TCP | Stream, before and after | Chunks | Idle round trip, ms | Beside the stream | Beside the chunks and their pauses |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20; 2, 18 | 2.6 | 13.5, 14.0 | 13.3, 14.1 | 24 | 36, 37 | 35, 33 |
+| 60; 2, 18 | 2.7 | 38, 42 | 35, 37 | 24 | 37, 36 | 32, 33 |
+| 200; 2, 18 | 3.7 | 129, 131 | 73, 78 | 24 | 42, 39 | 28, 25 |
+| 40; 1, 6 | 8.6 | 29, 32 | 29, 30 | 9 | 14, 14 | 12, 12 |
+| 300; 1, 6 | 8.8 | 241, 234 | 162, 170 | 9 | **25, 15** | 9, 10 |
+| 200; 4, 2 | 8.5 | 154, 155 | 122, 125 | 11 | 14, 13 | 11, 11 |
+
+So the earlier 38% was the loaded machine, and streams reach 66 to 81%. Two links miss 60% for chunks, which there last only three to five round trips.
+The delay remains, at 2 to 15 ms. The emulated link never reorders, so on a full one every packet waits for the largest jitter before it, which explains up to half the jitter in each direction.
+Pacing below the measured rate could remove the rest, and was not built.
+
+## The rate that the planner is given
+
+Six laptops with fixed rates and two desktops start together; one run each.
+
+| Shaped Mbit/s | 20 | 40 | 60 | 120 | 200 | 300 |
+| --- | --- | --- | --- | --- | --- | --- |
+| First published, before | 7 | 7 | 45 | 30 | 21 | 206 |
+| After | 15 | 42 | 33 | 91 | 81 | 156 |
+
+The first probes ran on TCP, since the tunnel is chosen by published links, and against other laptops, since no peer had a rate. A node now probes the peers that answer first, and repeats a lossy result through the tunnel before it publishes.
+A check of 64 KiB also failed on any fast wireless link, since it ends within the first windows. The full probe that followed ran under load, and lowered the estimate.

@@ -1,9 +1,12 @@
-# An answer keeps waiting for a standby after its lost machine has returned
+# An answer kept waiting for a standby after its lost machine had returned
 
-Status: open. The answer does not fail.
+Status: fixed.
 
-**How it showed.** `LAYERPOOL_SEEDS=730199..730200` fails `long_answer_and_service_outlast_a_short_fault_during_any_change`, as one of 200 new seeds. A machine is cut off for 29 s while
-the answer waits for a restoration to load. A standby replaces that pending chain, and is still pending 30 s after the machine's return.
+**How it showed.** Seed 730199 failed `long_answer_and_service_outlast_a_short_fault_during_any_change`. A machine was cut off for 29 s while
+the answer waited for a restoration to load. A standby replaced that pending chain, and was still fetching 30 s after the machine's return.
 
-**Cause.** Inferred from the plans: a pending chain that is replaced is removed, so it cannot recover as an active one does, and nothing abandons the standby's slow transfer.
-It is not known whether the seed passed before transfers started without a wait.
+**Cause.** A pending chain that is replaced is removed, so it cannot recover as an active one does, and nothing reconsidered a chain without a fault.
+
+**Fix.** While streams wait for a chain that lacks shards, another chain of their plan replaces it if that has all its shards, as many slots, and loads sooner than the transfer ends.
+
+**Test.** `answer_leaves_a_slowly_fetching_standby_once_the_lost_machine_returns`.

@@ -1,10 +1,13 @@
 # `large-packet-loss` saw no repair on overloaded cores
 
-Status: open, and not traced.
+Status: the likely cause is removed. The failure itself was not reproduced.
 
 **How it showed.** At d3aa88f, while browser tests shared the case's cores, status still said "Serving" 30 s after the fault. All 225 requests completed. The logs were not kept.
 
-**A likely cause, from the code.** Load can make a cable look like Wi-Fi, so that connections use the [tunnel](../wireless-transport.md). Its packets are below the 1,400 bytes that the case drops.
-If the chain's link used it, service simply continued. If only the path check did, that check passed for a path on which TCP was stuck, which would be a regression.
+**Cause, from the code.** Load lengthened the time of a connect, so a cable looked like Wi-Fi and connections used the [tunnel](../wireless-transport.md). Its packets were below the 1,400 bytes that the case drops,
+so a link or a path check could pass where TCP was stuck.
 
-**What to do.** Keep the path check on TCP, since requests always use it. Take a connection's round trip from the kernel, which load does not lengthen. Test both on a Wi-Fi link.
+**Fix.** A tunnel's packets have the size of its TCP connection's, so both fail alike. The round trip comes from the kernel. Windows reports neither here, and keeps the old behaviour.
+Keeping only the check on TCP was rejected: a link in the tunnel would never have asked for one.
+
+**Test.** `large-packet-loss`, and `round_trip_excludes_the_delay_of_the_process`.

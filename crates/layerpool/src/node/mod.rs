@@ -132,8 +132,8 @@ impl Node {
         });
         let loss_directory = directory.clone();
         transport.set_loss_predicate(move |peer, round_trip| loss_directory.needs_tunnel(peer, round_trip));
-        let suspicion_directory = directory.clone();
-        transport.set_suspicion_predicate(move |peer| suspicion_directory.is_suspected_peer(peer));
+        let members = context.membership.watch_members();
+        transport.set_suspicion_predicate(move |peer| peers::is_suspected(&members.borrow(), &peer));
         let exchange = ShardExchange::start_service(store.clone(), transport.clone(), directory.clone());
         let link_directory = directory.clone();
         let estimate_link = Box::new(move |peer| link_directory.estimate_download_path(peer));

@@ -175,7 +175,10 @@ impl PageCache {
         let replicas: BTreeSet<_> =
             active_chains.filter(|_| has_replicas).filter_map(|chain| find_layer_node(&chain.chain, layer)).collect();
         let is_candidate = |node: &NodeId| {
-            *node != self.context.get_id()
+            let own_id = self.context.get_id();
+            // A path that drops large packets answers a lookup, and then stalls the read.
+            *node != own_id
+ && ![(own_id, *node), (*node, own_id)].iter().any(|hop| view.failed_paths.contains(hop))
                 && !replicas.contains(node)
                 && members.get(node).is_some_and(|member| member.state != MemberState::Dead)
         };

@@ -74,19 +74,17 @@ impl GossipDirectory {
             && self.estimate_hop(peer).is_some_and(|link| link.may_lose_packets() && !link.is_wired())
     }
 
-    /// In a large cluster, a refutation takes too long to spread for a suspicion to be evidence.
-    pub fn is_suspected_peer(&self, peer: NodeId) -> bool {
-        let members = self.members.borrow();
-        members.len() <= SMALL_CLUSTER_SIZE
-            && members.get(&peer).is_some_and(|member| member.state != MemberState::Alive)
-    }
-
     /// The path to `peer`, as the two access links in series.
     pub fn estimate_hop(&self, peer: NodeId) -> Option<LinkEstimate> {
         let members = self.members.borrow();
         let links = [members.get(&self.node_id)?.link.uplink, members.get(&peer)?.link.downlink];
         links.into_iter().flatten().filter(|_| peer != self.node_id).reduce(LinkEstimate::join_in_series)
     }
+}
+
+/// In a large cluster, a refutation takes too long to spread for a suspicion to be evidence.
+pub fn is_suspected(members: &MemberMap, node: &NodeId) -> bool {
+    members.len() <= SMALL_CLUSTER_SIZE && members.get(node).is_some_and(|member| member.state != MemberState::Alive)
 }
 
 /// Whether the access link of `node` has been measured as wireless.

@@ -1,13 +1,13 @@
 //! Keeps this node's share of the model on its disk: its backup shards, and whatever a lost copy has supplied.
 
 use super::ShardSupply;
-use crate::node::peers::is_wireless;
+use crate::node::peers::{is_suspected, is_wireless};
 use layerpool_control::{ChainView, ControlView};
 use layerpool_membership::MemberState;
 use layerpool_planner::list_weight_shards;
-use layerpool_store::Priority;
-use layerpool_types::{ChainPhase, ContentHash, ShardKey, ShardSet};
-use std::{sync::Arc, time::Duration};
+use layerpool_store::{Priority, StoreError};
+use layerpool_types::{Chain, ChainPhase, ContentHash, ShardKey, ShardSet};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 
@@ -61,6 +61,7 @@ impl ShardSupply {
             };
             let result = tokio::select! {
                 result = fetch_keys => result,
+                Err(error) = self.fetch_for_suspected_stages(model, &keys) => Err(error),
                 Ok(()) = loss_counts.changed() => continue,
             };
             problem =
@@ -71,6 +72,33 @@ impl ShardSupply {
                 result = loss_counts.changed() => result?,
             }
         }
+    }
+
+    /// While gossip suspects a stage, those of `keys` that its standbys need come at the link's full rate.
+    async fn fetch_for_suspected_stages(&self, model: ContentHash, keys: &ShardSet) -> Result<Infallible, StoreError> {
+        let list_urgent_keys = || keys & &self.list_suspect_cover();
+        let mut members = self.context.membership.watch_members();
+        loop {
+            let urgent_keys = list_urgent_keys();
+            let wait_for_change =
+                async { while members.changed().await.is_ok() && list_urgent_keys() == urgent_keys {} };
+            tokio::select! {
+                Err(error) = self.exchange.fetch_shards(model, &urgent_keys, Priority::Foreground, |_, _| {}) => return Err(error),
+                () = wait_for_change => {}
+            }
+        }
+    }
+
+    /// This node's shards in the standbys that do without the suspected stages of an active chain.
+    fn list_suspect_cover(&self) -> ShardSet {
+        let (view, members) = (self.context.get_view(), self.context.get_members());
+        let has_suspect = |chain: &Chain| chain.stages.iter().any(|stage| is_suspected(&members, &stage.node));
+        let chains = view.chains.iter().filter(|current| {
+            current.phase == ChainPhase::Active && !current.is_replaced && has_suspect(&current.chain)
+        });
+        let standbys =
+            chains.flat_map(|current| view.list_standbys(current.id)).filter(|standby| !has_suspect(standby));
+        standbys.flat_map(|standby| self.context.list_own_shards(&standby)).collect()
     }
 
     /// This node's shards in the standbys that only do without wireless machines, whose loss is by far the most frequent.
