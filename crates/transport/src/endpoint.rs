@@ -273,13 +273,18 @@ impl Transport {
         expected: Option<NodeId>,
         service: Service,
     ) -> Result<Connection, ConnectError> {
-        self.dial_path(path, expected, Purpose { service, is_replacement: false, tunnel_id: None }).await
+        self.connect_with_tunnel_choice(path, expected, service, None).await
     }
 
-    /// Like [`Self::connect_path`], and with a tunnel whatever the loss predicate says.
-    pub async fn connect_tunnel(&self, path: Path, peer: NodeId, service: Service) -> Result<Connection, ConnectError> {
-        self.dial_path(path, Some(peer), Purpose { service, is_replacement: false, tunnel_id: Some(rand::random()) })
-            .await
+    /// Like [`Self::connect_path`]. If `uses_tunnel` is present, it overrides the loss predicate.
+    pub async fn connect_with_tunnel_choice(
+        &self,
+        path: Path,
+        expected: Option<NodeId>,
+        service: Service,
+        uses_tunnel: Option<bool>,
+    ) -> Result<Connection, ConnectError> {
+        self.dial_path(path, expected, Purpose { service, is_replacement: false, tunnel_id: None }, uses_tunnel).await
     }
 
     /// Waits until a better path than that of `connection` leads to its peer, such as a cable that was plugged in, and
@@ -287,7 +292,7 @@ impl Transport {
     pub fn connect_better_path(&self, connection: &Connection) -> impl Future<Output = Connection> + use<> {
         let (transport, peer, process_id) = (self.clone(), connection.peer, connection.peer_process_id);
         let (source, destination) = (connection.local_address.ip(), connection.peer_address);
-        let purpose = Purpose { is_replacement: true, tunnel_id: None, ..connection.purpose };
+        let purpose = Purpose { is_replacement: true, ..connection.purpose };
         let is_current = move |path: &Path| {
             path.destination == destination
                 && path.interface.as_ref().is_none_or(|interface| interface.address == source)
@@ -296,7 +301,7 @@ impl Transport {
             loop {
                 transport.get_clock().sleep_until_tick(PATH_CHECK_INTERVAL).await;
                 for path in transport.list_paths(peer).into_iter().take_while(|path| !is_current(path)) {
-                    if let Ok(connection) = transport.dial_path(path, Some(peer), purpose).await
+                    if let Ok(connection) = transport.dial_path(path, Some(peer), purpose, None).await
                         && connection.peer_process_id == process_id
                     {
                         return connection;
@@ -317,6 +322,7 @@ impl Transport {
         path: Path,
         expected: Option<NodeId>,
         purpose: Purpose,
+        uses_tunnel: Option<bool>,
     ) -> Result<Connection, ConnectError> {
         let address = path.destination;
         let attempt = async {
@@ -324,8 +330,9 @@ impl Transport {
             let socket = self.connect_socket(&path).await.map_err(|error| ConnectError::Io { address, error })?;
             let round_trip = read_tcp_path(&socket).map_or_else(|| start_time.elapsed(), |path| path.round_trip);
             let is_lossy = |peer| self.state.is_lossy_path.read()(peer, round_trip);
-            let needs_tunnel = purpose.service.is_bulk() && expected.is_some_and(is_lossy);
-            let purpose = Purpose { tunnel_id: needs_tunnel.then(rand::random).or(purpose.tunnel_id), ..purpose };
+            let needs_tunnel =
+                uses_tunnel.unwrap_or_else(|| purpose.service.is_bulk() && expected.is_some_and(is_lossy));
+            let purpose = Purpose { tunnel_id: needs_tunnel.then(rand::random), ..purpose };
             let connection = self.state.handshaker.initiate_handshake(socket, address, expected, purpose).await?;
             self.state.move_into_tunnel(connection).await.map_err(|error| ConnectError::Io { address, error })
         };

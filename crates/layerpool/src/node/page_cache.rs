@@ -178,7 +178,7 @@ impl PageCache {
             let own_id = self.context.get_id();
             // A path that drops large packets answers a lookup, and then stalls the read.
             *node != own_id
- && ![(own_id, *node), (*node, own_id)].iter().any(|hop| view.failed_paths.contains(hop))
+                && ![(own_id, *node), (*node, own_id)].iter().any(|hop| view.failed_paths.contains(hop))
                 && !replicas.contains(node)
                 && members.get(node).is_some_and(|member| member.state != MemberState::Dead)
         };

@@ -160,6 +160,11 @@ impl AccessProber {
         }
     }
 
+    /// Whether the published link is that of `interface`, which then carries the traffic.
+    fn is_published_interface(&self, interface: &Interface) -> bool {
+        self.published.uplink.is_some() && self.prober.driver.transport.list_interfaces().first() == Some(interface)
+    }
+
     fn has_member_in_subnet(&self, interface: &Interface) -> bool {
         let members = self.prober.driver.members.borrow();
         let mut addresses = members.values().flat_map(|member| member.addresses.iter()).map(|address| address.ip());
@@ -314,7 +319,9 @@ impl AccessProber {
             return;
         }
         let is_small_cluster = self.prober.is_small_cluster();
-        let mut is_due = now >= state.next_full_time && traffic.allows_routine_probe(is_small_cluster);
+        // One disturbed probe must not leave a cable unused for as long as Wi-Fi is busy.
+        let own_traffic = if self.is_published_interface(interface) { traffic } else { ForegroundTraffic::default() };
+        let mut is_due = now >= state.next_full_time && own_traffic.allows_routine_probe(is_small_cluster);
         if !is_due && now >= state.next_check_time.max(state.earliest_urgent_time) {
             state.next_check_time = now + self.compute_check_interval();
             is_due = traffic.allows_check(is_small_cluster)
@@ -432,17 +439,22 @@ impl AccessProber {
         let routed =
             paths.first().map(|path| Path { interface: Some(interface.clone()), destination: path.destination });
         let path = paths.into_iter().find(uses_interface).or(routed).ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let mut up = self.prober.measure_path(peer, (&path, false), Direction::FromDialer, byte_limit).await?;
-        // Connections choose the tunnel by the published links, and the first plan needs the rate that they will get.
-        let needs_tunnel = self.published.uplink.is_none()
-            && self.prober.is_small_cluster()
-            && self.prober.build_hop_estimate(peer, up).may_lose_packets();
-        if needs_tunnel {
-            let tunneled = self.prober.measure_path(peer, (&path, true), Direction::FromDialer, byte_limit).await?;
-            up.bits_per_second = up.bits_per_second.max(tunneled.bits_per_second);
-            up.byte_count += tunneled.byte_count;
-        }
-        let down = self.prober.measure_path(peer, (&path, needs_tunnel), Direction::ToDialer, byte_limit).await?;
+        // Connections choose the tunnel by the published links. For a link that is not published, both are tried.
+        let is_unpublished =
+            byte_limit > CHECK_BYTES && self.prober.is_small_cluster() && !self.is_published_interface(interface);
+        let measure_direction = async |direction| {
+            let measure_path =
+                |uses_tunnel| self.prober.measure_path(peer, (&path, uses_tunnel), direction, byte_limit);
+            let mut result = measure_path(is_unpublished.then_some(false)).await?;
+            if is_unpublished && self.prober.build_hop_estimate(peer, result).may_lose_packets() {
+                let tunneled = measure_path(Some(true)).await?;
+                result.bits_per_second = result.bits_per_second.max(tunneled.bits_per_second);
+                result.byte_count += tunneled.byte_count;
+            }
+            io::Result::Ok(result)
+        };
+        let (up, down) =
+            (measure_direction(Direction::FromDialer).await?, measure_direction(Direction::ToDialer).await?);
         let rates = Rates { uplink: up.bits_per_second, downlink: down.bits_per_second };
         Ok((rates, up.round_trip.min(down.round_trip), up.byte_count + down.byte_count))
     }

@@ -228,15 +228,14 @@ impl Prober {
     async fn measure_path(
         &self,
         peer: NodeId,
-        (path, needs_tunnel): (&Path, bool),
+        (path, uses_tunnel): (&Path, Option<bool>),
         direction: Direction,
         byte_limit: u64,
     ) -> io::Result<Measurement> {
         retry_while_busy(|| async {
-            let connection = match needs_tunnel {
-                true => self.driver.transport.connect_tunnel(path.clone(), peer, Service::Probe).await?,
-                false => self.driver.transport.connect_path(path.clone(), Some(peer), Service::Probe).await?,
-            };
+            let transport = &self.driver.transport;
+            let connection =
+                transport.connect_with_tunnel_choice(path.clone(), Some(peer), Service::Probe, uses_tunnel).await?;
             self.measure_connection(connection, direction, byte_limit).await
         })
         .await
