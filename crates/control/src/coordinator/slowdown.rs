@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, time::Duration};
 const MAX_SLOW_FRACTION: f64 = 0.4;
 /// Each of its samples has at most this fraction of theirs, and of its own planned or usual speed, whichever is higher.
 const MAX_SAMPLE_FRACTION: f64 = 0.65;
-/// How fast evidence shrinks at normal speed, and without work, relative to its growth while the node is slow.
+/// How fast evidence shrinks at normal speed, and while no node has work, relative to its growth while the node is slow.
 const RECOVERY_RATE: f64 = 3.0;
 const IDLE_RECOVERY_RATE: f64 = 0.1;
 /// A smaller change of a node's speed is not committed.
@@ -47,6 +47,7 @@ impl Slowdowns {
         let elapsed = elapsed.min(Timer::MaxEntryInterval * 2);
         let percentages = list_percentages(step, verdicts);
         let reference = self.find_reference(&percentages);
+        let has_samples = percentages.values().any(Option::is_some);
         let mut records = step.draft.summary.get_row(&()).map(|summary| summary.slowdowns.clone()).unwrap_or_default();
         for (id, record) in &records {
             self.nodes.entry(*id).or_insert_with(|| NodeSpeed::from_record(record));
@@ -54,6 +55,8 @@ impl Slowdowns {
         percentages.keys().for_each(|id| _ = self.nodes.entry(*id).or_default());
         for (id, node) in &mut self.nodes {
             match percentages.get(id) {
+                // Routers avoid a slow replica, apart from one request that measures it again.
+                Some(None) if has_samples => {}
                 Some(percent) => node.record_sample(percent.zip(reference), elapsed),
                 None => node.evidence = Duration::ZERO,
             }
@@ -85,10 +88,11 @@ impl Slowdowns {
     }
 }
 
-/// Every node of a chain that has activated, with its latest sample.
+/// Every node of a chain that has activated or is being repaired, with its latest sample.
 fn list_percentages(step: &Step, verdicts: &Verdicts) -> BTreeMap<NodeId, Option<u16>> {
     let mut percentages = BTreeMap::<NodeId, Option<u16>>::new();
-    let statuses = step.draft.statuses.iter_rows().filter(|(_, status)| !status.is_pending());
+    let statuses =
+        step.draft.statuses.iter_rows().filter(|(_, status)| !status.is_pending() || status.is_pending_repair());
     for observation in statuses.filter_map(|(id, _)| Some(&verdicts.get_verdict(&id)?.observation)) {
         for node in &observation.nodes {
             let percent = percentages.entry(*node).or_default();

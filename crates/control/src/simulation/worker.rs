@@ -191,7 +191,10 @@ impl World {
             has_requests,
             streams: task.streams,
             load,
-            speed_percent: task.streams.is_some_and(|streams| streams.has_streams).then_some(speed_percent),
+            speed_percent: task
+                .streams
+                .is_some_and(|streams| streams.has_streams && speed_percent > 0)
+                .then_some(speed_percent),
         })
     }
 }

@@ -51,6 +51,17 @@ fn varying_slowdown_is_found_among_stages_that_exceed_their_planned_speed() {
 }
 
 #[test]
+fn slow_stage_that_rarely_gets_work_is_replaced() {
+    let mut world = start_answer(1, &WIRED_FLEET);
+    let target = world.find_target();
+    for (speed_percent, seconds) in [(0, 30), (20, 3)].repeat(16) {
+        (world.machines[target].speed_percent, world.answer_start_time) = (speed_percent, Some(world.now));
+        world.run_seconds(seconds);
+    }
+    world.wait_until(5 + LOAD_SECONDS, |world| world.has_replaced_machine(target));
+}
+
+#[test]
 fn stage_with_its_planned_speed_is_not_slow_beside_underestimated_ones() {
     let mut world = start_answer(1, &WIRED_FLEET);
     world.machines[1..].iter_mut().for_each(|machine| machine.speed_percent = 500);
