@@ -62,6 +62,7 @@ Those later runs, one each, had cores of their own:
 | | Result |
 | --- | --- |
 | Forty chats on `synthetic:micro,layers=3`, growing by 7,800 tokens a turn | They had reached 23,000 to 31,000 tokens when the run's 290 s ended. None failed, the cache stayed under 97%, and the longest wait for a first token was 106 s |
+| The same in four turns, with a release build and no time limit | All 40 reached 32,749 tokens within 84 s. None of 160 requests failed, no node exceeded its budget, the longest wait for a first token was 33 s, and five checked answers were exact |
 | 63 short chats beside six pastes | First token p50 0.40 s, at most 0.91 s, with no change to the scheduler. Alone they took 0.15 s, a third of the time above |
 | A chat's whole answer beside 30 `flex` answers, twice | 11% and 6% longer, mostly from 60 ms before its first token |
 | The same beside six `flex` pastes | 10% and 3% longer |

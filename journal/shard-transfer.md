@@ -90,8 +90,9 @@ nodes of the same layers by datagram what they have or are receiving, and takes 
 | --- | --- | --- | --- | --- | --- |
 | 120 | 3 | 1 | 44.6 s; 44.6 s | 1.09 models | 0.6 to 0.9 models |
 | 150 | 6 | 1 | 64.2 s; 64.8 s | 1.06 | 1.5 to 1.6 |
+| 150, with a release build and six cores of its own | 6 | 1 | 43.1 s; 43.7 s | 1.10 | 1.1 to 1.8 |
 
-The second run takes 1.9 times the bound, where the goal is 1.5; I did not find out why. Its uplinks were a third full, so they had no queue and senders were no nearer than by chance.
+The second run takes 1.9 times the bound, where the goal is 1.5. The third takes 1.3 with the same transfer code: the source's link was 93% full throughout, and the cores 88%, so a slower build or a shared core is the limit. Their uplinks were a third full, so they had no queue and senders were no nearer than by chance.
 Neither run therefore shows the locality, which needs `--first-load 100`. Nor are they comparable with the 192 s above, since the planner placed fewer chains.
 
 `plan` assumes one crossing of each uplink for a fleet file. A live cluster's uplinks are unknown to it.
