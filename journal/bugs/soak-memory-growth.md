@@ -9,9 +9,9 @@ Before standby chains, a run with 812 requests on four cores grew by 0.35 MB.
 tokio wakes idle threads in turn, so a few tasks a second kept each below its idle timeout of 10 s. With the 12 disk threads, glibc had 48 arenas, which held 22 MB for 10 MB of allocations,
 and each grew slowly to its own peak.
 
-**Fix.** Idle blocking threads exit after 0.25 s, and disk threads after 1.2 s. That node then has 20 to 25 threads instead of 46.
+**Fix.** Idle blocking threads and disk threads exit after 1.2 s. With 0.25 s, an idle node started a thread every second. That node then has 20 to 25 threads instead of 46.
 
 **Not chosen.** `malloc_trim` returned only 1.6 MB. Fewer arenas would let a preempted low-priority thread hold a lock that the network threads need.
 
-**Test.** One run of the unchanged case had 2,989 requests, and its largest growth was 3.4 MB. That run still failed, because the leader changed while 1,000 other nodes ran on the same machine and disk.
+**Test.** One run of the unchanged case, with 0.25 s for the blocking threads, had 2,989 requests, and its largest growth was 3.4 MB. That run still failed, because the leader changed while 1,000 other nodes ran on the same machine and disk.
 It has not been repeated on an idle machine.

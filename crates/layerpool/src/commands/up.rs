@@ -26,8 +26,9 @@ use std::{net::SocketAddr, path::PathBuf, time::Duration};
 /// Network tasks need little CPU time. A second thread keeps heartbeats going while the first encrypts shards.
 const RUNTIME_THREAD_COUNT: usize = 2;
 /// tokio wakes idle threads in turn. With its default of 10 s, three tasks a second keep the 30 threads of one burst
-/// alive, and the allocator's cache and arena of each grow to 0.4 MB.
-const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_millis(250);
+/// alive, and the allocator's cache and arena of each grow to 0.4 MB. Below a second, an idle node would start a thread
+/// for each periodic check.
+const BLOCKING_THREAD_IDLE_TIMEOUT: Duration = Duration::from_millis(1200);
 const MAX_NAME_BYTES: usize = 63;
 
 #[derive(clap::Args)]
