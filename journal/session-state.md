@@ -54,6 +54,9 @@ the pooling of DeepSeek V4. Unlike there, a row then attends to the positions of
 positions in place, so attention only had to learn that a selection's length depends on the position. No pool crosses a page boundary, so these layers have a state and no snapshot.
 We refuse a decay without a lower bound, and an indexer that drops the unfinished pool, whose first rows would attend to nothing.
 
+The follow-ups above, with `synthetic:glm-flash,layers=4,experts=32`, took 0.8 to 1.2% of 139 s without the prediction layer. Our own time limit ended that run before its answers were compared.
+With the layer in the model and busier cores, they took 0.6 to 2.0% of 194 s, and every answer equalled the reference.
+
 ## Speed
 
 The engine's benchmark with `--layers-only --prefill 512`, on three cores of a busy VM, one run each. The layers have half their experts, so each gets twice its rows.
