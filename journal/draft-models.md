@@ -89,6 +89,12 @@ On one real one-thread node (`synthetic:dense` with 24 layers, drafted by its fi
 At temperature 0 that drafter is useless. While every stream assumed an acceptance of 0.5 anew, the ratios were 0.83, 1.05 and 0.78. Now each request moves the chain's mean by 3% toward 0.5,
 and six successive answers gave 0.93, 0.93, 0.93, 0.81, 1.05 and 1.02, with 25 drafts in the first and 12 in the last. Other programs shared the memory bus.
 
+## Giving up a drafter
+
+A session's credit bounds its own waits, but each request got a new one, so a slow drafter cost a dense stage 7% for good. The chain now keeps one balance, in trips: a predicted token earns 0.5,
+and each token costs 0.05 and its waits. Below zero, all streams are closed for 2,000 tokens. Simulated on one dense stage, a drafter twice the model's size went from 0.934 to 0.996 of the rate without one,
+and one with an acceptance of 0.2 from 0.980 to 0.995. A fixed limit on acceptance would have missed the slow one. A download without progress for 20 s fails like a drafter that no chain reaches, and the leader assigns another node.
+
 ## The cost model
 
 A token waits for `1 - acceptance × (1 - cost)` of a stage's decode time. The cost is the stage's share of the layers, or a row's share of a batch plus 0.25 if that is less,
@@ -97,7 +103,5 @@ Acceptance is observed, with a prior of 0.75. The observed traffic had counted d
 
 ## Not built
 
-- **A second branch for the drafter's second choice.** It needs its own KV pages and sampler state on every stage, and only one chat has the idle time for it. It was not simulated.
+- **A second branch for the drafter's second choice.** It needs its own KV pages and sampler state on every stage, and only one chat has the idle time for it. See [its estimate, and later changes of the policy](loaded-chains.md).
 - **The output head on another machine than the last layer.**
-- **Merging a session's queued works on a stage.**
-- A drafter whose download is blocked by a failed path stays assigned, and status shows it as loading.

@@ -73,6 +73,7 @@ So one session gains, and six sessions' code edits may have lost. The builds did
 ## Later changes
 
 [Draft models](draft-models.md) let nearly certain drafts overtake prompts, and keep their drafts out of a saturated chain's works.
+[A busy chain](loaded-chains.md) issues fewer works, and its queued drafts no longer count as a backlog.
 
 ## Tests
 

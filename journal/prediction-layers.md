@@ -36,6 +36,9 @@ Each sample starts a run. It grows by one position in each idle step of the last
 Each draft is sent at once, so the works leave about one stage apart. When a draft is accepted, a new run starts from the true row. It repeats the drafts in flight without the head, and continues after them.
 Waiting prompts keep two thirds of the stage's time. Where no stage is idle, the drafts that repay a row in the next work are computed before the completion instead.
 
+A step's cost was the shortest time so far, and only a draft measured it. One delayed first step therefore stopped the drafts of a single stage for good. That was found by reading, and probably explains one failure
+of `most_tokens_are_drafted`, which 18 runs on one overloaded core did not repeat. Each token without a draft now lowers the assumed cost by a fifth, until the next step.
+
 ## The head
 
 For GLM-5.3 in Q4_K_M, a token reads 23.9 GB. One draft reads 408 MB of the layer and 781 MB of the head, which is 5.0% of a trip, or one stage of twenty. So drafts leave as fast as twenty stages take them.
