@@ -27,7 +27,7 @@ One run each of `--phases mass-death,few-power-losses`, with 25 nodes on each co
 | Memory beyond the budget: the leader; any other node | | 18.6 MB; 27.6 MB | 30 MB |
 
 The second run's 793 answers were exact; the first run was cut off before its comparison. A repair served about 3 s after its commit. The same outages
-would cost 1.2% of 84 chains, but 1,000 nodes have not been run. The leader returns its free heap after each pool report; its earlier excess at 200 nodes was neither reproduced nor traced.
+would cost 1.2% of 84 chains, and [1,000 nodes](thousand-nodes.md) lost 1.3 to 3.1%. The leader returns its free heap after each pool report; its earlier excess at 200 nodes was neither reproduced nor traced.
 
 The simulator replaces a slow machine while other chains fail every 11 s. On processes, a stage is judged only when it computes for 20 ms in 2 s, and routers avoid a slow chain,
 so it probably got too little work.
@@ -61,8 +61,8 @@ That is well above the documented figures. Gossip, probes and copies of shards h
 
 This is extrapolation, in the order in which I expect trouble.
 
-1. **Every commit reaches every node.** A plan cost the median node 10 kB at 125 nodes, and each loss makes two plans. The penalties are one row, and a removed row resends its table's keys,
+1. **Every commit reaches every node.** A plan cost the median node 10 kB at 125 nodes and 19 kB at 1,000, and each loss makes two plans. The penalties are one row, and a removed row resends its table's keys,
    so that grows with the cluster too. With five times the losses the leader commits without pause, once a second, and each node rebuilds its whole view each time. Chains need partitions with their own logs.
 2. **Standbys.** A repair takes a spare on which about 14 standbys lay, and all are searched again. One report would take longer than the interval between losses. Replicas could do without standbys.
-3. **One decision at a time.** Each builds the whole pool and every standby, so it would take seconds, and a repair waits for the one before it.
+3. **One decision at a time.** A repair waits for the decision before it. At 1,000 nodes most take under 40 ms, but the search for a better whole plan takes 0.5 s, and it grows with the pool.
 4. **Memory,** at 7 kB for each member, exceeds the fixed overhead from about 4,000 nodes. [scale.md](scale.md) has gossip's limits.

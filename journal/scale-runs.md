@@ -149,7 +149,7 @@ At `af1be67`, which also awaits an exited stage for 35 s, 100 deaths took 74.8 s
 
 ## Sustained power losses
 
-`--phases few-power-losses` ran once, with 100 nodes and 200 users on four cores of a busy machine, on a development build shortly after `cabafdf`. The 15 minutes and 1,000 nodes have not been run.
+`--phases few-power-losses` ran once, with 100 nodes and 200 users on four cores of a busy machine, on a development build shortly after `cabafdf`. [Later runs](thousand-nodes.md) had 1,000 nodes.
 
 | Nine losses in 90 s | |
 | --- | --- |

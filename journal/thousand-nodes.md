@@ -30,16 +30,31 @@ A tmpfs syncs for free, so its column is a bound for machines with their own dis
 | Each decision searched every broken chain with the full budget | The chains share one budget | 20 ms of CPU time for each chain, and then 6 |
 | Standbys avoid wireless spares, so the only wired one got those of all chains | At most 24 for each spare | That spare had 407 descriptors at 480 nodes and 163 at 180, and then 43 |
 | Each slow hop stored up to 1,024 inferred pairs, in every context of every decision | An index by node | Not measured apart. The idle leader had 33.4 MB, and then 27.5 |
-| Half of all entries only raised a chain's `min_stream_epoch`, and each pool report caused up to three more | From 256 nodes, both are batched | See below |
-| A replaced standby went to the least used spare, which had to copy its shards: 25 announcements for each loss, and a terabyte at real size | Spares that hold the layers come first | See below |
+| Half of all entries changed only statuses, by the code mostly `min_stream_epoch`, and each pool report caused up to three more | From 256 nodes, both are batched | Not run with 1,000 nodes |
+| A replaced standby went to the least used spare, which had to copy its shards: 25 announcements for each loss, and a terabyte at real size | Spares that hold the layers come first | Not measured |
 | Each commit made every stage scan all chains once for each listing and layer | Once for each layer | It was up to 3.6% of the samples outside compute threads, and grew with the listings |
-| The allocator kept the buffers of the source's 512 connections: 48 MB beyond its budget | It returns them after a burst | See below |
+| The allocator kept the buffers of the source's 512 connections: 48 MB beyond its budget | It returns them after a burst | Not run with 1,000 nodes, and smaller clusters rarely show it |
 
-I first blamed the planner for repairs that took 20 to 45 s. Its jobs took 6 to 40 ms of CPU time. The entries were up to 6 s apart, since the voters synced on the disk on which 1,000 nodes
-synced their pages, at an I/O pressure of 77%. A repair needs four commits. On the tmpfs the same repairs served 9 to 15 s after the loss.
+I first blamed the planner for repairs that took 25 s and more. Its decisions mostly took 6 to 40 ms of CPU time. The entries were up to 6 s apart, since the voters synced on the disk on which 1,000 nodes
+synced their pages, at an I/O pressure of 77%. A repair needs four commits. On the tmpfs the same repairs served 9 to 16 s after the loss.
 
 The first token's median doubles during the losses too, although a loss concerns one chain of 84. Thirty-three nodes share a core, compute threads have the lowest priority, and every commit
 and announcement is work for all nodes at the same moment.
+
+## With all changes
+
+One run each on six cores, while compilers and other tests filled the machine. No request failed, and all answers were exact.
+
+| Nodes | Slots | p95 first token; without faults | p99 gap | Control traffic for each plan | A tenth die |
+| --- | --- | --- | --- | --- | --- |
+| 180, before | 95.5% | 1.90; 0.15 s | 9.1 s | 11.6 kB | |
+| 180 | 95.1% | 2.65; 0.67 s | 11.2 s | 7.3 kB | |
+| 260 | 91.3% | 33.2; 1.79 s | 35.9 s | 11.1 kB | 19.2 s |
+
+So the changes show no gain in latency at this size. With 43 nodes on each core, 199 requests shared 130 slots after the second loss. The slower calm phase was not traced; `--phases load` with 100 nodes completed 901 requests against 962 before.
+
+Idle costs remain above those of 574afca. At 180 nodes, one run each at different times, a spare sends 0.44 kB/s against 0.34, and takes 0.24% of a core against 0.19; a stage takes 0.29% against 0.26.
+In both releases, a plan on trial makes a few stages send 30 kB/s of probes.
 
 ## The size of a plan
 
