@@ -69,3 +69,4 @@ removal of the old chain 7 kB, mostly the keys of the remaining rows. The median
 | With `synthetic:tiny` on 12 chains it showed 20%, was named, and was still there after 330 s and 33 losses | A defect |
 
 Routers give a slow chain one request in 1,000 of its steps. The leader's evidence shrank between those, and a repair of that chain erased it. It now stays while other nodes work, and through a repair.
+With that, on six chains, the stage was replaced after 155 s and 16 losses. That run spared the stage's own chain, because in the run before it a repair had removed the stage by chance.
