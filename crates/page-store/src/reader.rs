@@ -22,7 +22,7 @@ use std::{
 };
 use tokio::{
     task::JoinSet,
-    time::{Instant, timeout, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
@@ -31,6 +31,7 @@ const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
 const FIND_TIMEOUT: Duration = Duration::from_millis(300);
 /// Covers a handshake with retransmissions on lossy Wi-Fi.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+const SOURCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// `parent`, and then the keys of the full pages of `tokens`.
 fn derive_full_keys(parent: PageKey, tokens: &[u32]) -> Vec<PageKey> {
@@ -239,7 +240,23 @@ impl PageReader {
         missing_layers: &mut Vec<u32>,
         page: &mut PageBuffer<'_>,
     ) {
-        if self.try_fetch_layers(source, key, missing_layers, page).await.is_err() {
+        // The node's death or its failed path may become known while a read is stalled.
+        let wait_for_removal = async {
+            while self
+                .service
+                .followers
+                .lock()
+                .iter()
+                .any(|(other, _)| (other.node, other.purpose) == (source.follower.node, CopyPurpose::Serving))
+            {
+                sleep(SOURCE_CHECK_INTERVAL).await;
+            }
+        };
+        let has_failed = tokio::select! {
+            result = self.try_fetch_layers(source, key, missing_layers, page) => result.is_err(),
+            () = wait_for_removal => true,
+        };
+        if has_failed {
             *source.idle_clients.lock() = None;
         }
     }
