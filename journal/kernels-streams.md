@@ -30,3 +30,17 @@ The shipped kernels on that Zen 3, alternating with the old ones in one process.
 | Q5_0, 1 | 1.20, 1.33 | 1.08, 1.19 |
 | Not kept: Q8_0, 3; 4 | 0.46, 1.08; 0.77, 0.89 | |
 | Not kept: Q5_0, 2 | 0.95, 1.08 | |
+
+Two later runs with one row had 1,024, 2,048 and 6,144 columns. The streams of a K type alternate every 32 columns.
+
+| Q8_0 | Q5_0 | Q4_K | Q5_K | Q6_K | IQ4_XS | MXFP4 | Not kept: Q3_K |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1.22 to 1.26 | 1.18 to 1.32 | 0.99 to 1.13 | 1.07 to 1.19 | 1.16 to 1.27, and once 0.86 on a busy core | 0.92 to 1.10 | 0.94 to 1.17 | 0.79 to 0.91 |
+
+A layer of `synthetic:studio,layers=1,experts=32` in the `benchmark` example, in ms before and after, from three alternating runs. Separate runs are noisy: 32 rows hardly use the new path.
+
+| Threads | One row | Two sessions | 32 rows |
+| --- | --- | --- | --- |
+| 1 | 20.8, 21.3, 25.5; 20.5, 16.5, 16.0 | 30.7, 31.3, 35.0; 24.5, 25.2, 30.4 | 143, 143, 162; 146, 168, 147 |
+| 2 | 13.0, 13.4, 17.2; 14.1, 9.3, 12.6 | 18.9, 18.2, 22.4; 20.1, 14.4, 20.6 | 76, 73, 91; 74, 89, 85 |
+| 4 | 8.0, 7.6, 10.0; 7.0, 6.4, 12.3 | 11.9, 10.8, 15.5; **17.1, 12.4, 18.8** | 41, 42, 48; 51, 44, 47 |

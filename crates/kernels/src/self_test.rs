@@ -1,6 +1,6 @@
 //! Checks the kernels against known hashes.
 
-use crate::matrix::MIN_UNPACKED_ROWS;
+use crate::matrix::{MIN_UNPACKED_ROWS, STREAM_COUNT};
 use crate::samples::{SampleGenerator, pack_matrix, quantize_rows};
 use crate::*;
 
@@ -72,6 +72,13 @@ pub fn run_self_test(isa: Isa) -> Result<(), SelfTestError> {
             let kernel = format!("{tensor_type} matrices with batch_size {batch_size}");
             check_results(&kernel, &sample.multiply_rows(batch_size), hash_values(&expected))?;
         }
+        let sample = sample.repeat_first_group();
+        for batch_size in [1, 2] {
+            let rows = products.chunks(MATRIX_ROW_COUNT).take(batch_size);
+            let expected: Vec<f32> = rows.flat_map(|row| row[..GROUP_ROWS].repeat(STREAM_COUNT)).collect();
+            let kernel = format!("{tensor_type} matrices of {STREAM_COUNT} groups with batch_size {batch_size}");
+            check_results(&kernel, &sample.multiply_rows(batch_size), hash_values(&expected))?;
+        }
     }
     check_results("the delta rule", &run_delta_kernels(isa), DELTA_RULE_HASH)?;
     check_results("attention", &run_attention_kernels(isa), ATTENTION_HASH)?;
@@ -126,14 +133,21 @@ impl MatrixSample {
         Self { isa, shape, packed: pack_matrix(isa, &shape, &source_rows), first_row, values, blocks }
     }
 
+    /// A matrix with enough groups for the kernels that read several at once.
+    fn repeat_first_group(self) -> Self {
+        let shape = MatrixShape::new(self.shape.get_tensor_type(), STREAM_COUNT * GROUP_ROWS, MATRIX_COLUMN_COUNT)
+            .expect("MATRIX_COLUMN_COUNT is a multiple of every block size");
+        Self { shape, packed: self.packed[..shape.get_group_bytes()].repeat(STREAM_COUNT), ..self }
+    }
+
     /// The products with `batch_size` rows, which repeat the input rows in order.
     fn multiply_rows(&self, batch_size: usize) -> Vec<f32> {
         let Self { isa, shape, packed, values, blocks, .. } = self;
         let row_indices: Vec<u32> = (0..MATRIX_INPUT_COUNT as u32).cycle().take(batch_size).collect();
         let block_stride = choose_block_stride(MATRIX_COLUMN_COUNT);
         let input = MatrixInput { values, blocks, block_stride, row_indices: Some(&row_indices) };
-        let mut products = vec![0.0; batch_size * MATRIX_ROW_COUNT];
-        let output = OutputRows::new(&mut products, MATRIX_ROW_COUNT);
+        let mut products = vec![0.0; batch_size * shape.get_row_count()];
+        let output = OutputRows::new(&mut products, shape.get_row_count());
         multiply_matrix(*isa, shape, packed, 0..shape.get_group_count(), input, output);
         products
     }

@@ -16,6 +16,7 @@ use std::ops::Range;
 pub(crate) use self::batch::MIN_UNPACKED_ROWS;
 use self::float::FloatKernel;
 use self::quantized::QuantizedKernel;
+pub(crate) use self::streams::STREAM_COUNT;
 use self::tiles::Product;
 use crate::block_format::BlockFormat;
 use crate::input::InputRows;
@@ -86,7 +87,7 @@ impl MatrixShape {
 
     /// A product with `input_row_count` rows is fastest on this CPU if each call has a multiple of this many groups.
     pub fn count_concurrent_groups(&self, input_row_count: usize) -> usize {
-        if streams::is_faster(self, input_row_count) { streams::STREAM_COUNT } else { 1 }
+        if streams::is_faster(self, input_row_count) { STREAM_COUNT } else { 1 }
     }
 
     /// The index of an element among the packed values of a floating-point matrix.

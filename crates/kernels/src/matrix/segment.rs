@@ -47,15 +47,46 @@ pub fn visit_segments<S: Simd, const TYPE: u32>(
 ) {
     let format = const { BlockFormat::from_ggml_id(TYPE) };
     for (block_index, block) in blocks.chunks_exact(format.get_packed_bytes()).enumerate() {
-        let mut block_factors = Aligned([[0.0; GROUP_ROWS]; 2]);
-        let mut buffer = Aligned([MaybeUninit::uninit(); MAX_SUBSCALES * GROUP_ROWS]);
-        let subscales = zero_prefix(&mut buffer.0, format.get_subscale_fields().field_count * LINE_BYTES);
-        if format.subscale_bits > 0 {
-            unpack_block_factors::<S, TYPE>(simd, block, &mut block_factors.0, subscales);
+        visit_blocks::<S, TYPE, 1>(
+            simd,
+            [block],
+            #[inline(always)]
+            |_, index, segment| visit(block_index * format.count_segments() + index, segment),
+        );
+    }
+}
+
+/// Visits the first segment of each of `blocks`, then the second, and so on. `visit` takes the index of the block and
+/// that of the segment in it.
+#[inline(always)]
+pub fn visit_blocks<S: Simd, const TYPE: u32, const BLOCKS: usize>(
+    simd: S,
+    blocks: [&[u8]; BLOCKS],
+    mut visit: impl FnMut(usize, usize, PackedSegment<TYPE>),
+) {
+    let format = const { BlockFormat::from_ggml_id(TYPE) };
+    let subscale_bytes = format.get_subscale_fields().field_count * LINE_BYTES;
+    let mut factors = Aligned([[[0.0; GROUP_ROWS]; 2]; BLOCKS]);
+    let mut buffer = Aligned([[MaybeUninit::uninit(); MAX_SUBSCALES * GROUP_ROWS]; BLOCKS]);
+    let subscales = zero_prefix(buffer.0.as_flattened_mut(), BLOCKS * subscale_bytes);
+    if format.subscale_bits > 0 {
+        for index in 0..BLOCKS {
+            let (block, subscales) = (
+                &blocks[index][..format.get_packed_bytes()],
+                &mut subscales[index * subscale_bytes..][..subscale_bytes],
+            );
+            unpack_block_factors::<S, TYPE>(simd, block, &mut factors.0[index], subscales);
         }
-        for index_in_block in 0..format.count_segments() {
-            let segment = PackedSegment { block, index_in_block, block_factors: &block_factors.0, subscales };
-            visit(block_index * format.count_segments() + index_in_block, segment);
+    }
+    for index_in_block in 0..format.count_segments() {
+        for index in 0..BLOCKS {
+            let (block, subscales) =
+                (&blocks[index][..format.get_packed_bytes()], &subscales[index * subscale_bytes..][..subscale_bytes]);
+            visit(
+                index,
+                index_in_block,
+                PackedSegment { block, index_in_block, block_factors: &factors.0[index], subscales },
+            );
         }
     }
 }

@@ -2,23 +2,24 @@
 //!
 //! Zen 3 has few misses in flight for each stream, and its own prefetcher follows four better than software does one.
 
-use super::quantized::{NO_PREFETCH, add_segment, has_byte_codes};
-use super::segment::visit_segments;
+use super::quantized::{NO_PREFETCH, add_segment};
+use super::segment::visit_blocks;
 use super::tiles::Product;
 use super::{GROUP_ROWS, MatrixShape};
+use crate::block_format::BlockFormat;
 use crate::input::InputRows;
 use crate::prefetch::{CacheLevel, Prefetcher};
 use crate::simd::Simd;
 use crate::tiling::{Aligned, with_constant_rows};
-use crate::{INPUT_BLOCK_COLUMNS, InputBlock, Isa, TensorType};
+use crate::{InputBlock, Isa, TensorType};
 
 pub const STREAM_COUNT: usize = 4;
 
-/// The most input rows for which memory is the limit. Zero for the types with long blocks, which are slow to unpack.
+/// The most input rows for which memory is the limit. Zero for the types that are slow to unpack, and for floats.
 pub const fn get_row_limit(tensor_type: TensorType) -> usize {
-    match tensor_type.get_block_columns() {
-        INPUT_BLOCK_COLUMNS if has_byte_codes(tensor_type.get_ggml_id()) => 2,
-        INPUT_BLOCK_COLUMNS => 1,
+    match BlockFormat::from_tensor_type(tensor_type) {
+        Some(BlockFormat { stored_bits: 8, .. }) => 2,
+        Some(BlockFormat { stored_bits: 4.., .. }) => 1,
         _ => 0,
     }
 }
@@ -55,27 +56,23 @@ fn multiply_groups<S: Simd, const TYPE: u32, const ROWS: usize>(
     product: &mut Product,
     inputs: InputRows<InputBlock>,
 ) {
-    let block_bytes = const { GROUP_ROWS * TensorType::from_ggml_id(TYPE).unwrap().get_block_bytes() };
+    let format = const { BlockFormat::from_ggml_id(TYPE) };
+    let block_bytes = format.get_packed_bytes();
     let group_bytes = product.shape.get_group_bytes();
     let packed = &product.packed[product.groups.start * group_bytes..][..STREAM_COUNT * group_bytes];
     let rows: [_; ROWS] = std::array::from_fn(|row| inputs.get_row(row));
     let mut sums = Aligned([[[0.0; GROUP_ROWS]; ROWS]; STREAM_COUNT]);
     let prefetcher = &mut Prefetcher::new(packed.as_ptr(), 1);
-    for index in 0..group_bytes / block_bytes {
-        let mut blocks = [&rows[0][index]; ROWS];
-        for row in 0..ROWS {
-            blocks[row] = &rows[row][index];
-        }
-        for stream in 0..STREAM_COUNT {
-            visit_segments::<S, TYPE>(
-                simd,
-                &packed[stream * group_bytes + index * block_bytes..][..block_bytes],
-                #[inline(always)]
-                |_, segment| {
-                    add_segment::<S, TYPE, ROWS, NO_PREFETCH>(simd, segment, blocks, &mut sums.0[stream], prefetcher)
-                },
-            );
-        }
+    for block_index in 0..group_bytes / block_bytes {
+        visit_blocks::<S, TYPE, STREAM_COUNT>(
+            simd,
+            std::array::from_fn(|stream| &packed[stream * group_bytes + block_index * block_bytes..][..block_bytes]),
+            #[inline(always)]
+            |stream, index, segment| {
+                let inputs = std::array::from_fn(|row| &rows[row][block_index * format.count_segments() + index]);
+                add_segment::<S, TYPE, ROWS, NO_PREFETCH>(simd, segment, inputs, &mut sums.0[stream], prefetcher)
+            },
+        );
     }
     for (sums, group) in sums.0.iter().zip(product.list_groups(1, 0)) {
         group.write_tile(&mut product.output, 0, *sums);
@@ -92,7 +89,7 @@ mod tests {
     /// Only one CPU model selects these kernels, so the test calls them directly.
     fn assert_equal_to_tiles<const TYPE: u32>() {
         let (tensor_type, output_count, column_count) =
-            (TensorType::from_ggml_id(TYPE).unwrap(), 2 * STREAM_COUNT * GROUP_ROWS - 3, 160);
+            (TensorType::from_ggml_id(TYPE).unwrap(), 2 * STREAM_COUNT * GROUP_ROWS - 3, 512);
         let (shape, mut generator) =
             (&MatrixShape::new(tensor_type, output_count, column_count).unwrap(), SampleGenerator::new(1));
         let (packed, groups) =
@@ -133,7 +130,8 @@ mod tests {
     fn streams_give_the_results_of_tiles() {
         assert_equal_to_tiles::<{ TensorType::Q8_0.get_ggml_id() }>();
         assert_equal_to_tiles::<{ TensorType::Q5_0.get_ggml_id() }>();
-        assert_equal_to_tiles::<{ TensorType::Q4_1.get_ggml_id() }>();
+        assert_equal_to_tiles::<{ TensorType::Q4_K.get_ggml_id() }>();
+        assert_equal_to_tiles::<{ TensorType::Q6_K.get_ggml_id() }>();
         assert_equal_to_tiles::<{ TensorType::MXFP4.get_ggml_id() }>();
     }
 }
