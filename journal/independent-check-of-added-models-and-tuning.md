@@ -58,6 +58,7 @@ Delayed links also reordered 2% of the packets and duplicated 1%. Each row is on
 | 25c8510 | A random DeepSeek V4 | Its prediction layer and that bias | 5 | 114 | 9 |
 | 25c8510 | A random SmolVLM | Images; a draft model | 5 | 176 | 5 |
 | f003d44 | `hybrid` | A draft model and that bias; overlapping faults | 13 | 162 | 22 |
+| 056ba2e, with planning by the busiest stage | `sparse` and `indexed` | A draft model and that bias; unequal budgets; `model set` and `memory` | 13 | 335 | 1 |
 
 No counter shows how many drafts joined a pass.
 
@@ -86,9 +87,11 @@ No counter shows how many drafts joined a pass.
 | The mock chain accepts further samples during a flush (6105fed) | As strict: only dropped works run then |
 | Ctrl-C after a long paste, and three former expected failures (d0b22d9, 7db13cc) | Stricter |
 | The executor's time shares and draft probabilities (f9e6781); the extracted short-fault scenario (ca339b8) | As strict: the tolerances and seeds are unchanged |
+| With planning by the busiest stage: the drafter scenario, a laptop's break-even speed, and the bounds on replans | Stricter. The scenario requires all slots and a takeover again |
+| With it too: the machine with a port stuck at 100 Mbit/s; the real-size studio | Weaker. That machine is 2% faster instead of 4%. The studio has 3,000 s instead of 1,500, other link rates, and no case without a draft model |
 | A mass death's signals and clock (ce0b6ac) | Stricter |
 
 ## Not tried
 
-Anything after f003d44, NEON, real weights of the new architectures, Qwen3.5's images, full disks, old disks and forked histories with added models, and an upgrade from an earlier release, which lacks the command.
+Later commits than those above, NEON, the read paths for Zen 3, real weights of the new architectures, Qwen3.5's images, full disks, old disks and forked histories with added models, and an upgrade from an earlier release, which lacks the command.
 DeepSeek V4's published template was not available: the copy of llama.cpp's repository was refused for its size.
