@@ -2,7 +2,7 @@
 
 ## Problem
 
-With [standby chains](standby-chains.md) no stream failed, but the studio at 1/1000 had gaps of 20 to 38 s. The goal is 8 s plus the reading from local disks. **It is still missed wherever the standby needs laptops.**
+With [standby chains](standby-chains.md) no stream failed, but the studio at 1/1000 had gaps of 20 to 38 s. The goal is 8 s plus the reading from local disks. The last section has the current figures.
 
 ## Profile
 
@@ -68,3 +68,34 @@ One run each, on two to four cores of that host.
 | `wireless-stages-leave` | 7.3 s, with one stream |
 | `repeated-lids` | [Failed](bugs/wireless-takeover-too-slow.md) |
 | `soak` | [Failed](bugs/soak-memory-growth.md) |
+
+## Removing the waits
+
+| Wait | Change |
+| --- | --- |
+| A stream's last page is stored nowhere, and each stage asked every source for it in turn, the lost node too. Those were probably the steps of 1 s | 1. Sources are asked at once, and not if they are suspected or wholly copied |
+| Laptops lacked recent pages and all segments: a round trip for each file, at 5% of the link | 1. Batches, at a quarter of the link |
+| A stage dialed the next again after up to 0.5 s, with five round trips | 2. Its request stays open until that stage starts |
+| 4.5 s of silence | 3. 2.2 s while gossip suspects the peer, in clusters of up to 32. A freeze of 3 s can now cause a cheap takeover |
+| The standby with all slots lacked shards | 4. Its nodes fetch them at full rate from the suspicion on |
+
+Longest gaps, one run each. The first column is a release build, and the others are development builds. No stream failed.
+
+| | Before | 1 | And 2 | And 3 | And 4 |
+| --- | --- | --- | --- | --- | --- |
+| `repeated-lids`, four cores | | 10.0 s | 9.5, 9.6 s | 8.5 s | 6.5 s |
+| Studio: workstation, desktop, leader | 10.3 s | 8.2, 7.2, 9.4 s | | 7.8, 5.8, 7.2 s | |
+
+The studio's nodes shared one core in the first two runs, by mistake, and four in the last. Its three losses follow each other in one cluster.
+
+`large-packet-loss-during-copies` then failed with 25 s. The tunnel had probably hidden that fault from page reads, which now stalled for the restore's 8 s. Leaving out sources behind a failed path gave 22.6 s,
+and ending reads that had already begun gave 17.2 s. Other longest waits: `pause-command` 1.1 s, `change-under-answers` 1.0 s, `standby-after-cut-off` 4.7 s, `wireless-stages-leave` 5.2 s.
+`placement noise` had no replan, and none of 276 requests failed.
+
+### At real size
+
+Two layers of the studio's model on two nodes with two cores each, a spare, and two contexts of 30,000 tokens. The loss was noticed after 2.7 s, the standby was committed after 4.9 s, and it served after 18.2 s, having read
+5.35 GB from a cold disk. **[The streams did not continue](bugs/real-size-standby-lacks-pages.md).** With eight experts and 5,000 tokens, their gap was 6.0 s, of which 3.2 s were the load.
+
+The spare stored 10.7 GB of shards, and needs 4 kB a token for each layer. During the prefills, the stages' page threads took 0.3% of their CPU time.
+Decoding gave 20.4, 23.6 and 25.1 tokens/s with the spare stopped, alternating with 21.6, 24.3 and 24.5 while it copied.

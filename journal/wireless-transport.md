@@ -69,3 +69,9 @@ Six laptops with fixed rates and two desktops start together; one run each.
 
 The first probes ran on TCP, since the tunnel is chosen by published links, and against other laptops, since no peer had a rate. A node now probes the peers that answer first, and repeats a lossy result through the tunnel before it publishes.
 A check of 64 KiB also failed on any fast wireless link, since it ends within the first windows. The full probe that followed ran under load, and lowered the estimate.
+
+## A cable that stayed unused
+
+`traffic_returns_to_a_replugged_cable_with_no_failed_stream` failed in CI again, without logs. On overloaded cores, a replugged cable's only probe read 14 Mbit/s in one direction, which can rank it below Wi-Fi, and the busy chain prevented another.
+That probe could use the tunnel, which a starved process runs ten times slower than TCP. An interface whose link is not the published one is now always probed over TCP first, and again regardless of the other's traffic.
+The test then passed 12 of 12 runs; the failure itself was not reproduced.

@@ -322,6 +322,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A former model's retry draft made a valid request fail](stale-retry-draft.md)
 - [A stalled single node was blamed for its hop to itself](stalled-node-blames-own-hop.md)
 - [A young answer failed at a quick restart if a spare was ready](young-answer-fails-at-restart.md)
+- [An answer kept waiting for a standby after its lost machine had returned](answer-awaits-slow-standby.md)
+- [A takeover that involved laptops took longer than 8 s](wireless-takeover-too-slow.md)
 
 ## Requests were admitted, queued or cancelled unfairly
 
@@ -357,6 +359,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Gossip about a node's earlier process outranked the running one](stale-gossip-outranks-process.md)
 - [Starved members were declared dead again and again](starved-members-cause-gossip-storm.md)
 - [The testbed's starved relay cut off a Wi-Fi cell](starved-relay-cuts-off-cell.md)
+- [`large-packet-loss` saw no repair on overloaded cores](tunnel-hides-large-packet-loss.md)
 
 ## A command raced with another, or reported the wrong state
 
@@ -386,8 +389,6 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 ## Open, and not grouped
 
 - [A drafter that cannot reach the leader's shards stays assigned](drafter-cut-off-from-leader.md)
-- [An answer keeps waiting for a standby after its lost machine has returned](answer-awaits-slow-standby.md)
+- [A real-size takeover did not continue two long answers](real-size-standby-lacks-pages.md)
 - [A PDF's text can reach the model reordered or incomplete](pdf-text-loses-structure.md)
 - [A node's memory grows during the soak](soak-memory-growth.md)
-- [A takeover that involves laptops takes longer than 8 s](wireless-takeover-too-slow.md)
-- [`large-packet-loss` saw no repair on overloaded cores](tunnel-hides-large-packet-loss.md)
