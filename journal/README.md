@@ -13,6 +13,7 @@ the day; `docs/` has the current ones.
 
 - [One algorithm for every instruction set](kernels-lanes.md)
 - [Matrix products](kernels-matrix.md)
+- [Several streams of weights on Zen 3](kernels-streams.md)
 - [Matrix products of real-size layers](kernels-real-size.md)
 - [IQ1 to IQ3 and MXFP4](kernels-codebooks.md)
 - [Attention and the KV cache](kernels-attention.md)
@@ -34,6 +35,7 @@ the day; `docs/` has the current ones.
 ## Models
 
 - [One description for every model format](model-formats.md)
+- [The checkpoints of Kimi K2 to K2.7](kimi-checkpoints.md)
 - [Omitted keys, and changing a stored model's metadata](model-defaults.md)
 - [Verifying and transferring a hub's files](hub-transfers.md)
 - [Synthetic models that behave like real ones](synthetic-models.md)
@@ -60,6 +62,7 @@ the day; `docs/` has the current ones.
 - [Admission by the pages in use](admission.md)
 - [Several works of one session in flight](pipelined-drafts.md)
 - [Draft models](draft-models.md)
+- [Drafts in a chain that is already busy](loaded-chains.md)
 - [Drafts from a model's own prediction layer](prediction-layers.md)
 - [One lease for each stream](stream-leases.md)
 - [Streams that move to another chain](moved-streams.md)
@@ -69,6 +72,7 @@ the day; `docs/` has the current ones.
 
 - [Measuring a node's compute speed](compute-speed.md)
 - [Predicting the main number](cost-model.md)
+- [Planning by the busiest stage](busiest-stage.md)
 - [Predictions for real-size layers and observed traffic](real-size-predictions.md)
 - [Placement on real processes and in simulation](placement-runs.md)
 - [The search for subset, order and cuts](placement-search.md)
@@ -106,6 +110,7 @@ the day; `docs/` has the current ones.
 - [Link probing](link-probing.md)
 - [1,000 nodes, and what would break at 10,000](scale.md)
 - [Runs from 14 to 10,000 nodes](scale-runs.md)
+- [Power losses and a mass death at 1,000 nodes](thousand-nodes.md)
 
 ## Users
 
@@ -136,10 +141,12 @@ the day; `docs/` has the current ones.
 - [Mutation tests of the prefix cache and of memory accounting](mutation-tests.md)
 - [The commits and runs behind the manual's figures](documented-runs.md)
 - [Twelve contradictions in the manual](manual-contradictions.md)
+- [What belongs in the manual](manual.md)
 - [The time of CI](continuous-integration.md)
 - [A benchmark that can show the gain of drafts](chat-benchmark.md)
 - [An independent check of selections, upgrades, admission and standbys](independent-check-of-standbys.md)
 - [An independent check of drafts, session state, images and upgrades](independent-check-of-drafts-and-state.md)
+- [An independent check of added models and of the tuned scheduler and kernels](independent-check-of-added-models-and-tuning.md)
 
 ## Bugs
 

@@ -202,6 +202,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A final message that opened the reasoning was dropped](reasoning-prefill-dropped.md)
 - [Text of a request became control tokens](request-text-becomes-control-token.md)
 - [Text in a tool's result was replaced by a notice](result-text-omitted.md)
+- [A PDF's text reached the model reordered or incomplete](pdf-text-loses-structure.md)
 - [Results of parallel calls were paired by position](results-out-of-order.md)
 - [A model with `split_special_tokens` stopped serving after an upgrade](split-special-tokens-refused.md)
 - [A stop string that names a control token never matched](stop-string-control-token.md)
@@ -229,6 +230,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [JSON within the limits took several times the memory bound](nested-json-memory.md)
 - [Ordinary load took 32 to 49 MB beyond the budget](ordinary-load-exceeds-overhead.md)
 - [Freed page buffers stayed resident](page-buffers-stay-resident.md)
+- [A node's memory grew during the soak](soak-memory-growth.md)
 - [A schema with the integer -2^63 aborted the node](schema-aborts-node.md)
 - [A request that waited for its schema check was silent](schema-queue-is-silent.md)
 - [A schema of 1 kB took unbounded memory and time](schema-unbounded-cost.md)
@@ -345,6 +347,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 ## Gossip, names and connections failed under load or behind a filter
 
 - [Control messages used only the first path](control-uses-one-path.md)
+- [A drafter that cannot reach the leader's shards stays assigned](drafter-cut-off-from-leader.md)
 - [A recorded datagram is accepted again after a restart](datagram-replay.md)
 - [Status omitted a failed path of a slow node](failed-path-not-checked.md)
 - [Four checks failed on overloaded cores](failures-on-overloaded-cores.md)
@@ -388,7 +391,5 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Open, and not grouped
 
-- [A drafter that cannot reach the leader's shards stays assigned](drafter-cut-off-from-leader.md)
 - [A real-size takeover did not continue two long answers](real-size-standby-lacks-pages.md)
-- [A PDF's text can reach the model reordered or incomplete](pdf-text-loses-structure.md)
-- [A node's memory grows during the soak](soak-memory-growth.md)
+- [The scenario of commands on slow disks fails for some seeds](slow-disk-command-seeds.md)
