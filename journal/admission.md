@@ -67,6 +67,7 @@ Those later runs, one each, had cores of their own:
 | A chat's whole answer beside 30 `flex` answers, twice | 11% and 6% longer, mostly from 60 ms before its first token |
 | The same beside six `flex` pastes | 10% and 3% longer |
 | Both with a release build, in three alternating rounds of four answers of 1 s | 7, 13 and 13% beside the answers, and 7, 7 and 3% beside the pastes. The first token is about 30 ms later; the other 50 to 90 ms beside the answers were not traced |
+| Answers of 3 s beside the `flex` answers, three rounds of two | 4% longer on average; the rounds gave -12, 19 and 9% on a busy machine |
 
 ## What is left
 
