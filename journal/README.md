@@ -14,6 +14,7 @@ the day; `docs/` has the current ones.
 - [One algorithm for every instruction set](kernels-lanes.md)
 - [Matrix products](kernels-matrix.md)
 - [Several streams of weights on Zen 3](kernels-streams.md)
+- [Tuning whole layers](kernels-whole-layers.md)
 - [Matrix products of real-size layers](kernels-real-size.md)
 - [IQ1 to IQ3 and MXFP4](kernels-codebooks.md)
 - [Attention and the KV cache](kernels-attention.md)

@@ -44,3 +44,11 @@ A layer of `synthetic:studio,layers=1,experts=32` in the `benchmark` example, in
 | 1 | 20.8, 21.3, 25.5; 20.5, 16.5, 16.0 | 30.7, 31.3, 35.0; 24.5, 25.2, 30.4 | 143, 143, 162; 146, 168, 147 |
 | 2 | 13.0, 13.4, 17.2; 14.1, 9.3, 12.6 | 18.9, 18.2, 22.4; 20.1, 14.4, 20.6 | 76, 73, 91; 74, 89, 85 |
 | 4 | 8.0, 7.6, 10.0; 7.0, 6.4, 12.3 | 11.9, 10.8, 15.5; **17.1, 12.4, 18.8** | 41, 42, 48; 51, 44, 47 |
+
+The loss on four threads was noise. With the path switched off and on for alternate batches on a five-core Zen 3, three runs of a studio layer gave these speeds:
+
+| Threads | One row | Two sessions |
+| --- | --- | --- |
+| 1 | 1.28, 1.17, 1.18 | 1.08, 1.11, 1.09 |
+| 2 | 1.10, 1.08, 1.07 | 1.08, 1.08, 1.11 |
+| 4 | 1.02, 1.06, 1.12 | 1.02, 1.03, 1.02 |

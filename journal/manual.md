@@ -31,3 +31,8 @@ Gossip, and with it the published round trip, follows the system's route. Contro
 **Tokenizers.** `split_special_tokens` and a GGUF file's `add_eos_token` apply to raw prompts only. `add_bos_token` applies only to `LlamaTokenizer`, as in Transformers 4, and otherwise the post-processor decides.
 `special_tokens_map.json` is read if `tokenizer_config.json` has no `added_tokens_decoder` and omits `bos_token` or `eos_token`. A GGUF file with `add_bos_token` gets BOS even if its template has none.
 Its `yarn_beta_fast` and `yarn_beta_slow` apply, which llama.cpp needs as options. Fused tensors are split. With the first template of Qwen3-Instruct-2507, only a request's explicit switch closes `<think>`.
+
+## A newcomer's run
+
+A model that had not seen the project set up two nodes from the manual. Chat, keys, `pause` and embeddings worked, and six sentences were corrected. Three observations remain:
+`keys list` does not count embeddings; redirected output omits the dashboard's key; and after `pause` without a spare, a new request waited for over 40 s, where the reader expected 503 after 15 s.
