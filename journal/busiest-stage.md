@@ -3,6 +3,7 @@
 **This design is not in the product.** It was built and simulated, and is described here in the present tense. Three seeded control scenarios failed with it, and were not traced:
 [commands on slow disks](bugs/slow-disk-command-seeds.md) at seed 39, an election of 2.2 s against a limit of 2 s, and one node's late view of a first plan.
 Its second reader found two of its test changes weaker. Three of its constants were set so that existing tests pass.
+On two fleets of 20 separate machines it measured only 1.06 and 1.04 of 574afca with six chats; the shipped planner gave 1.50 on the first.
 
 The problem: with a draft model, the shipped planner spreads the studio's benchmark over 14 stages, which is [slower than the previous release](chat-benchmark.md#after-tuning).
 

@@ -5,11 +5,8 @@ Its "baseline" is `3bcd3d8`. All of these commits precede the fixes in the `bug-
 
 | Page | Figures | Commit |
 | --- | --- | --- |
-| [Performance](../docs/performance.md) | Twelve layers on six machines; 420 GB on 20; against llama.cpp RPC | `b1b20ef` |
-| | The DeepSeek row | `1f8cbc2` |
-| | The lone prompts of 30,000 and 4,096 tokens | `46a95a4` |
-| | One stage | `e85218b` |
-| [Scale](../docs/scale.md) | Costs | `af1be67` |
+| [Performance](../docs/performance.md) | All; its earlier figures are in `eeb1596` | [By run](chat-benchmark.md#after-tuning) |
+| [Scale](../docs/scale.md) | Costs and failures | [By run](thousand-nodes.md) |
 | [Limits](../docs/limits.md) | Response times | `55df319` |
 
 ## 1,000 nodes
