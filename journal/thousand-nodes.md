@@ -70,3 +70,8 @@ removal of the old chain 7 kB, mostly the keys of the remaining rows. The median
 
 Routers give a slow chain one request in 1,000 of its steps. The leader's evidence shrank between those, and a repair of that chain erased it. It now stays while other nodes work, and through a repair.
 With that, on six chains, the stage was replaced after 155 s and 16 losses. That run spared the stage's own chain, because in the run before it a repair had removed the stage by chance.
+
+## With all changes
+
+The manual's figures are from one run of 3734aaf on 32 idle cores and one disk, in which all 10,290 requests equalled the reference. The mass death took longer than in the run above, and the idle
+traffic was higher. The leader exceeded its budget by 35 MB, against a limit of 30. None of the three is traced.
