@@ -115,7 +115,7 @@ and the kernels gain; and how does llama.cpp RPC with the same draft model compa
 No single machine holds `synthetic:studio` or `synthetic:glm`, so their main numbers need 20 too.
 
 Fleets are as above, at temperature 0.6, with one run of each build in the order shown. Fleet A had Zen 5 and 18 or 6 requests; the others had Zen 3 and 30 or 10.
-"Planner" is f003d44 with [the unmerged planner](busiest-stage.md). Every answer equalled the reference.
+"Planner" is f003d44 with [the unmerged planner](busiest-stage.md). Every checked answer equalled the reference.
 
 | Fleet, seed | Build | Chats | Tokens/s | Ratio | TTFT p50; p95, s | p99 gap, s | Mean; highest utilization, % | A trip's computation, ms |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -131,8 +131,9 @@ Fleets are as above, at temperature 0.6, with one run of each build in the order
 | C, 4 | 574afca | 6 | 1.50 | | 4.3; 20 | 0.85 | 36; 45 | 425 |
 | | Planner | 6 | 1.56 | 1.04 | 6.8; 27 | 1.31 | 53; 75 | 521 |
 | | 8f59124 | 6 | 1.37 | 0.91 | 6.2; 27 | 1.36 | 51; 96 | 519 |
+| | 3734aaf, unchecked | 6 | 1.69 | 1.12 | 5.8; 21 | 1.03 | 50; 77 | 502 |
 
-- With the shipped planner, the machine with the drafter's memory was 94 to 96% busy in every run with six chats. The other planner gave the drafter its own machine and that one six or seven layers.
+- With the shipped planner, the machine with the drafter's memory was the busiest, at 77 to 96%, in every run with six chats. The other planner gave the drafter its own machine and that one six or seven layers.
 - Builds and the VMs' drift are not separated: each ran once, up to 45 minutes after 574afca. A third Zen 3 fleet lost three VMs, and gave no ratio.
 - On A, dropped works took 26 s of the first stage and 1 s of the last, against 19 to 28 s of accepted ones on each.
 - **The studio's shaped hosts** on one Zen 3 gave 0.78, 0.73 and 0.79 of 574afca at 876a489, and 0.78, 0.88 and 1.04 at e02f4ec, which the manual cites. [The policy](loaded-chains.md) changed again afterwards.
