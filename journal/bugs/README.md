@@ -379,6 +379,13 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Status briefly names the wrong cause](status-names-wrong-cause.md)
 - [Status named only some of the machines that were left out for their failures](status-omits-excluded-machine.md)
 
+## Nothing checked a chain against its model
+
+- [`model set --context` on a busy cluster committed chains above the budgets](context-change-exceeds-budgets.md)
+- [After `model set` on a busy cluster, incomplete chains served wrong text](incomplete-chains-serve.md)
+- [Chains of two models aborted one leader after another](mixed-chains-abort-leaders.md)
+- [`model set` to a model with fewer layers aborted the leader of a busy cluster](model-set-aborts-leader.md)
+
 ## Added models lacked what the default model has
 
 - [Two chains of added models had one epoch](added-model-epoch-repeats.md)

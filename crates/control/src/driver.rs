@@ -25,6 +25,7 @@ use tokio::{
 
 /// The node runs every few seconds. A longer pause on the wall clock is a sleep, during which the monotonic clock may stop.
 const MIN_SLEEP_SECONDS: u64 = 60;
+const PLANNER_THREAD_NAME: &str = "planner";
 
 pub type ReplySender = oneshot::Sender<Result<(), ControlError>>;
 type JobSender = std::sync::mpsc::Sender<(PlanJob, oneshot::Sender<PlanOutcome>)>;
@@ -183,7 +184,7 @@ impl Driver {
                 self.node.handle_write_result(now, result.is_ok());
             }
             Completion::PathCheck(hop, result) => self.node.handle_path_check(hop, result),
-            Completion::Plan(outcome) => self.node.handle_plan_outcome(outcome),
+            Completion::Plan(outcome) => self.node.handle_plan_outcome(now, outcome),
             Completion::Hop(hop, result) => self.node.handle_hop_result(now, hop, result),
         }
     }
@@ -193,17 +194,23 @@ pub fn get_unix_seconds() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs())
 }
 
+/// Whether the calling thread runs planner jobs, whose panics it catches.
+pub fn is_planner_thread() -> bool {
+    std::thread::current().name() == Some(PLANNER_THREAD_NAME)
+}
+
 fn spawn_planner_thread() -> JobSender {
     let (sender, jobs): (JobSender, _) = std::sync::mpsc::channel();
-    std::thread::spawn(move || {
+    let run_jobs = move || {
         for (job, reply) in jobs {
             let is_pool_report = job.is_pool_report();
-            _ = reply.send(job.run_planner());
+            _ = reply.send(job.run_and_catch_panic());
             // One follows every change, and the allocator would keep the peak memory of both threads.
             if is_pool_report {
                 layerpool_platform::release_free_heap();
             }
         }
-    });
+    };
+    std::thread::Builder::new().name(PLANNER_THREAD_NAME.into()).spawn(run_jobs).expect("the planner thread starts");
     sender
 }

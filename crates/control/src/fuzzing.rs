@@ -89,7 +89,7 @@ fn advance_node(node: &mut ControlNode, now: Duration) {
             return;
         }
         effects.write.inspect(|_| node.handle_write_result(now, true));
-        effects.plan_jobs.into_iter().for_each(|job| node.handle_plan_outcome(job.run_planner()));
+        effects.plan_jobs.into_iter().for_each(|job| node.handle_plan_outcome(now, job.run_planner()));
     }
 }
 

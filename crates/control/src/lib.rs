@@ -31,6 +31,7 @@ mod view;
 
 pub use access::{AccessView, Link};
 pub use added_models::{AddedModel, AddedModelView};
+pub use driver::is_planner_thread;
 pub use layerpool_planner::Workload;
 pub use listing::ListingView;
 pub use selection::{DraftSelection, ModelSelection, ModelState, Revision, SelectedSource, SelectionChange};

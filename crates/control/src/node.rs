@@ -176,9 +176,9 @@ impl ControlNode {
         self.consensus.handle_write_result(now, is_synced);
     }
 
-    pub fn handle_plan_outcome(&mut self, outcome: PlanOutcome) {
+    pub fn handle_plan_outcome(&mut self, now: Duration, outcome: PlanOutcome) {
         if let Some(coordinator) = &mut self.coordinator {
-            coordinator.handle_plan_outcome(outcome);
+            coordinator.handle_plan_outcome(now, outcome);
         }
     }
 

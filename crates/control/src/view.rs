@@ -278,7 +278,8 @@ pub(crate) fn build_view(
             && resumed_workload.is_some_and(|served| is_chain_for(chain, served));
         let is_activated = pending_workload.is_some_and(|workload| is_complete(chain, workload));
         let phase = if is_resumed || is_activated { ChainPhase::Active } else { status.get_phase() };
-        let is_broken = if leader.is_some() { status.is_broken() } else { has_absent_stage(chain) };
+        let is_broken = if leader.is_some() { status.is_broken() } else { has_absent_stage(chain) }
+            || state.find_chain_error(chain).is_some();
         let mut active_plans = state.plans.iter_rows().rev().filter(|(epoch, _)| *epoch <= state.header.active_epoch);
         let newest_plan = active_plans.find(|(_, plan)| plan.has_same_model(chain));
         ChainView {

@@ -24,12 +24,15 @@ struct Arguments {
 }
 
 /// A node with a dead task or thread must not keep running. llguidance reports some limits by panicking, and installs
-/// a hook in front of this one for the panics that it catches, which `panic = "abort"` would not allow.
+/// a hook in front of this one for the panics that it catches, which `panic = "abort"` would not allow. The planner's threads
+/// catch theirs too: its inputs are committed, so each next leader would abort on them in turn.
 fn abort_on_panic() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         print_panic(panic);
-        std::process::abort();
+        if !layerpool_control::is_planner_thread() {
+            std::process::abort();
+        }
     }));
 }
 

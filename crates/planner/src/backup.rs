@@ -16,7 +16,7 @@ const WELL_CONNECTED_FRACTION: f64 = 0.5;
 /// The shards that each node should fetch in the background: first a second copy of every shard, which replica chains
 /// are for each other, and then the shards of the best standby for each loss.
 pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
-    if inputs.chains.iter().any(|current| current.chain.model != inputs.workload.model) {
+    if inputs.chains.iter().any(|current| !inputs.workload.owns_chain(&current.chain)) {
         return BTreeMap::new();
     }
     let state = PolicyState::default();

@@ -40,6 +40,7 @@ mod slowdown;
 mod speeds;
 mod standby;
 mod traffic;
+mod validation;
 
 pub use added_models::{Vacancy, place_added_model};
 pub use backup::assign_backups;
@@ -62,3 +63,4 @@ pub use repair::{FailureOutcome, assess_failure};
 pub use slowdown::SlowdownSearch;
 pub use standby::{assess_wireless_loss, plan_standbys, plan_takeover};
 pub use traffic::Traffic;
+pub use validation::{ChainError, MemoryCheck, check_chain};

@@ -106,7 +106,8 @@ pub fn compute_node_bytes(profile: &ModelProfile, chains: &[&Chain], node: NodeI
             byte_count += stage.memory.get_total_bytes();
             if chains.last().is_some_and(|last| last.model == chain.model) {
                 let shared = stage.list_shards(chain.get_layer_count()).filter(|&key| !resident.insert(key));
-                byte_count -= shared.filter_map(|key| get_shard(profile, key)).map(|s| s.resident_bytes).sum::<u64>();
+                let shared_bytes: u64 = shared.map(|key| get_shard_resident_bytes(profile, key)).sum();
+                byte_count -= shared_bytes.min(stage.memory.weight_bytes);
             }
         }
     }

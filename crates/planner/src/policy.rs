@@ -2,8 +2,8 @@
 //! voluntary replans.
 
 use crate::{
-    ChainLayout, Change, ChangeKind, CurrentChain, Decision, Hop, Inputs, PlacementError, PolicyState, PoolNode,
-    Workload, compute_stage_memory, compute_wait_seconds,
+    ChainLayout, Change, ChangeKind, CurrentChain, Decision, Hop, Inputs, MemoryCheck, PlacementError, PolicyState,
+    PoolNode, Workload, check_chain, compute_wait_seconds,
     context::{Context, Host, list_nodes},
     demand::{DemandSearch, propose_reclamation, propose_release},
     forced::{build_forced_layout, check_budgets},
@@ -16,7 +16,7 @@ use crate::{
     shortfall::{check_sources, find_shortfall},
     standby::choose_replacement,
 };
-use layerpool_types::{Availability, Chain, ChainId, ChainPhase, ContentHash, NodeId, Stage};
+use layerpool_types::{Availability, Chain, ChainId, ChainPhase, NodeId, Stage};
 use std::{
     collections::{BTreeMap, BTreeSet},
     slice::from_ref,
@@ -37,6 +37,8 @@ const MIN_EXPLORED_TRANSFER_SECONDS: f64 = 60.0;
 /// The leader's working state: caches and the candidate improvements. A new leader starts with a new one.
 #[derive(Clone, Debug, Default)]
 pub struct Planner {
+    /// The workload for which `cache`, `improvement` and `demand` have searched.
+    workload: Option<Workload>,
     cache: Option<Cache>,
     improvement: ImprovementSearch,
     pub slowdown: crate::SlowdownSearch,
@@ -66,8 +68,8 @@ struct Cache {
     error: Option<PlacementError>,
 }
 
-/// The model, sessions and context; and each chain with its `stream_epoch`, its number of standbys and its health.
-type CacheKey = ((ContentHash, u32, u32), Vec<((ChainId, Option<u64>, usize), Health)>);
+/// Each chain with its `stream_epoch`, its number of standbys and its health.
+type CacheKey = Vec<((ChainId, Option<u64>, usize), Health)>;
 /// A node's memory and disk budgets, its availability, and the magnitudes of its link's and its memory's rates.
 type NodeFingerprint = (u64, u64, Availability, [Option<u32>; 2]);
 
@@ -83,6 +85,10 @@ impl Planner {
     /// Proposes changes. It is cheap while `inputs` are unchanged, and repeats a proposal until it is committed.
     pub fn decide_changes(&mut self, state: &PolicyState, now_ms: u64, inputs: Inputs) -> Decision {
         let Inputs { workload, chains, .. } = inputs;
+        if self.workload.as_ref() != Some(workload) {
+            (self.cache, self.improvement, self.demand) = Default::default();
+            self.workload = Some(workload.clone());
+        }
         let healths: Vec<Health> = chains.iter().map(|current| get_health(inputs, current)).collect();
         let is_outdated = is_outdated(state, inputs);
         let is_complete = healths.iter().all(|&health| health == Health::Intact)
@@ -143,15 +149,11 @@ impl Planner {
         inputs: Inputs,
         healths: &[Health],
     ) -> (Vec<Proposal>, Option<PlacementError>) {
-        let workload = inputs.workload;
         let chain_keys = inputs
             .chains
             .iter()
             .map(|current| (current.chain.compute_id(), current.stream_epoch, current.standbys.len()));
-        let key = (
-            (workload.model, workload.session_count, workload.context_tokens),
-            chain_keys.zip(healths.iter().copied()).collect(),
-        );
+        let key: CacheKey = chain_keys.zip(healths.iter().copied()).collect();
         let usable = inputs.pool.nodes.iter().filter(|(_, node)| node.can_hold_layers());
         let fingerprints: BTreeMap<NodeId, NodeFingerprint> =
             usable.map(|(&id, node)| (id, build_fingerprint(node))).collect();
@@ -269,14 +271,14 @@ fn build_fingerprint(node: &PoolNode) -> NodeFingerprint {
 }
 
 fn get_health(inputs: Inputs, current: &CurrentChain) -> Health {
-    let stages = &current.chain.stages;
+    let (stages, is_undercounted) = (&current.chain.stages, is_undercounted(inputs.workload, &current.chain));
     let get_stage_health = |stage: &Stage| match inputs.pool.nodes.get(&stage.node).filter(|node| node.is_present) {
         None => Health::Broken,
         Some(node) => match node.availability {
             Availability::Paused | Availability::MemoryPressure => Health::Broken,
             Availability::Draining => Health::Draining,
             _ if is_over_budget(stages, stage.node, node.budget_bytes) => Health::Draining,
-            _ if is_undercounted(inputs.workload, &current.chain, stage) => Health::Draining,
+            _ if is_undercounted => Health::Draining,
             _ if stage.has_prediction_layer && !inputs.pool.has_prediction_shard() => Health::Draining,
             Availability::Available | Availability::OnBattery => Health::Intact,
         },
@@ -284,19 +286,14 @@ fn get_health(inputs: Inputs, current: &CurrentChain) -> Health {
     stages.iter().map(get_stage_health).fold(if current.is_broken { Health::Broken } else { Health::Intact }, Ord::max)
 }
 
-/// Whether `stage` needs more memory than `chain` assigns to it, as when an earlier release has planned it.
-pub(crate) fn is_undercounted(workload: &Workload, chain: &Chain, stage: &Stage) -> bool {
-    chain.model == workload.model
-        && compute_stage_memory(&workload.profile, stage.get_layers(), chain.slot_count, chain.context_tokens)
-            .get_total_bytes()
-            > stage.memory.get_total_bytes()
+/// Whether a stage needs more memory than `chain` assigns to it, as when an earlier release has planned it.
+fn is_undercounted(workload: &Workload, chain: &Chain) -> bool {
+    chain.model == workload.model && check_chain(&workload.profile, chain, MemoryCheck::Sufficient).is_err()
 }
 
 /// Whether the chains are missing or were made for another workload.
 fn is_outdated(state: &PolicyState, Inputs { workload, chains, .. }: Inputs) -> bool {
-    let differs = |current: &CurrentChain| {
-        current.chain.model != workload.model || current.chain.context_tokens != workload.context_tokens
-    };
+    let differs = |current: &CurrentChain| !workload.owns_chain(&current.chain);
     let has_excess_slots = sum_slots(chains.iter()) > workload.session_count && state.find_demand(workload).is_none();
     chains.is_empty() || chains.iter().any(differs) || has_excess_slots
 }
@@ -349,7 +346,9 @@ fn propose_reload(
     Inputs { workload, pool, chains }: Inputs,
 ) -> Option<Proposal> {
     let rebuild_layout = |CurrentChain { chain, .. }: &CurrentChain| {
-        if !pool.equivalent_models.contains(&chain.model) || chain.context_tokens != workload.context_tokens {
+        if !pool.equivalent_models.contains(&chain.model)
+            || !workload.owns_chain(&Chain { model: workload.model, ..chain.clone() })
+        {
             return None;
         }
         let has_hosts = chain.stages.iter().all(|stage| context.build_host(stage.node).is_some());
@@ -431,9 +430,7 @@ pub(crate) fn describe_repair_cause(context: &Context, chain: &Chain) -> String 
     };
     let causes: BTreeSet<String> = chain.stages.iter().filter_map(|stage| describe_node(stage.node)).collect();
     match causes.is_empty() {
-        true if chain.stages.iter().any(|stage| is_undercounted(context.workload, chain, stage)) => {
-            "this release needs more memory for each stage".to_owned()
-        }
+        true if is_undercounted(context.workload, chain) => "this release needs more memory for each stage".to_owned(),
         true if chain.has_prediction_layer() && !context.pool.has_prediction_shard() => {
             "no machine has the prediction layer".to_owned()
         }

@@ -71,8 +71,11 @@ pub(crate) fn decide_prediction_layer(state: &PolicyState, now_ms: u64, inputs: 
             && state.get_node_penalty(stage.node, now_ms) < IMPROVEMENT_PENALTY_LIMIT
             && inputs.pool.has_prediction_shard();
         let context = may_fit.then(|| Context::new(state, now_ms, inputs))?;
-        let (added, reason) =
-            (vec![context.add_prediction_layer(&chain.into())?], "added the prediction layer".to_owned());
+        // An earlier release may have computed the memory figures of `chain`.
+        let ranges = chain.stages.iter().map(|stage| (stage.node, stage.get_layers()));
+        let layout = context.build_layout(chain.slot_count, ranges);
+        layout.stages.last().filter(|stage| stage.has_prediction_layer)?;
+        let (added, reason) = (vec![layout], "added the prediction layer".to_owned());
         Some(Proposal { kind: ChangeKind::Improvement, replaced: vec![index], added, reason }.into_change(&context))
     };
     Some(Decision { changes: vec![inputs.chains.iter().enumerate().find_map(propose_change)?], ..Decision::default() })

@@ -55,7 +55,7 @@ pub fn assess_failure(inputs: Inputs, node: NodeId) -> FailureOutcome {
     let state = PolicyState::default();
     let context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs }).with_hypothetical_failure();
     let mut chains = inputs.chains.to_vec();
-    chains.retain(|current| current.chain.model == inputs.workload.model);
+    chains.retain(|current| inputs.workload.owns_chain(&current.chain));
     chains.iter_mut().for_each(|current| current.stream_epoch = Some(u64::MAX));
     let inputs = Inputs { pool: &pool, chains: &chains, ..inputs };
     let members = inputs.list_members();

@@ -1,7 +1,7 @@
 //! Replaces a chain whose stage has become slow. The leader has observed that for a while, so no trial follows.
 
 use crate::{
-    ChainLayout, ChangeKind, Decision, Hop, Inputs, PolicyState,
+    ChainLayout, ChangeKind, Decision, Hop, Inputs, PolicyState, Workload,
     context::{Context, count_slots, list_nodes},
     list_hops,
     objective::Horizon,
@@ -26,8 +26,8 @@ const MIN_STANDBY_FRACTION: f64 = 0.7;
 
 #[derive(Clone, Debug, Default)]
 pub struct SlowdownSearch {
-    /// The chains, the slow nodes and the stale hops of the last search.
-    key: (Vec<ChainId>, BTreeSet<NodeId>, BTreeSet<Hop>),
+    /// The chains, the slow nodes, the stale hops and the workload of the last search.
+    key: (Vec<ChainId>, BTreeSet<NodeId>, BTreeSet<Hop>, Option<Workload>),
     next_search_ms: u64,
     proposals: Vec<Proposal>,
 }
@@ -43,7 +43,8 @@ impl SlowdownSearch {
     ) -> Decision {
         let mut context = Context::new(state, now_ms, inputs).with_penalty_limit(IMPROVEMENT_PENALTY_LIMIT);
         let stale_hops = list_stale_hops(inputs, &slow_nodes, now_ms);
-        let key = (inputs.chains.iter().map(|current| current.chain.compute_id()).collect(), slow_nodes, stale_hops);
+        let chain_ids = inputs.chains.iter().map(|current| current.chain.compute_id()).collect();
+        let key = (chain_ids, slow_nodes, stale_hops, Some(inputs.workload.clone()));
         let has_hosts = |proposal: &Proposal| list_nodes(&proposal.added).all(|id| context.build_host(id).is_some());
         if key != self.key || now_ms >= self.next_search_ms || !self.proposals.iter().all(has_hosts) {
             let (mut used_nodes, mut proposals) = (inputs.list_members(), Vec::new());
@@ -77,7 +78,7 @@ fn propose_replacement(
     used_nodes: &BTreeSet<NodeId>,
 ) -> Option<Proposal> {
     let current = Some(&inputs.chains[index]).filter(|current| {
-        current.phase == ChainPhase::Active && !current.is_broken && current.chain.model == inputs.workload.model
+        current.phase == ChainPhase::Active && !current.is_broken && inputs.workload.owns_chain(&current.chain)
     })?;
     let slow_node = current.chain.stages.iter().map(|stage| stage.node).find(|id| slow_nodes.contains(id))?;
     let layouts = [ChainLayout::from(&current.chain)];

@@ -1,12 +1,12 @@
 //! Standby chains: which ones a plan lists, and which one replaces a chain. `journal/standby-chains.md` has the options.
 
 use crate::{
-    ChainLayout, Change, ChangeKind, CurrentChain, Inputs, PolicyState, Pool,
+    ChainLayout, Change, ChangeKind, CurrentChain, Inputs, MemoryCheck, PolicyState, Pool,
     context::{Context, Host, list_nodes, list_slot_counts},
     forced::check_budgets,
     list_hops,
     objective::Horizon,
-    policy::{Proposal, is_undercounted},
+    policy::Proposal,
     repair::{FailureOutcome, RepairGoal, assess_failure, repair_chain},
 };
 use layerpool_types::{Chain, NodeId, ShardSet, Stage};
@@ -78,7 +78,7 @@ fn is_wireless(pool: &Pool, id: &NodeId) -> bool {
 }
 
 /// For each of the chains at `indexes`, the standbys that cover a loss with more slots than its own usable ones do.
-/// The absence of `awaited_nodes` makes none of those unusable.
+/// The absence of `awaited_nodes` makes none of those unusable. A chain of another workload gets none.
 pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet<NodeId>) -> Vec<Vec<ChainLayout>> {
     if inputs.workload.forced_placement.is_some() {
         return vec![Vec::new(); indexes.len()];
@@ -94,6 +94,9 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
 
     let plan_chain = |&index: &usize| {
         let (current, layout) = (&inputs.chains[index], ChainLayout::from(&inputs.chains[index].chain));
+        if !inputs.workload.owns_chain(&current.chain) {
+            return Vec::new();
+        }
         let usable = list_usable_standbys(&context, current, |id| !members.contains(&id), awaited_nodes);
         let mut standbys = Vec::from_iter(usable.into_iter().map(ChainLayout::from));
         let listed_count = standbys.len();
@@ -183,9 +186,9 @@ pub(crate) fn list_usable_standbys<'a>(
             || awaited_nodes.contains(&stage.node) && context.pool.nodes.contains_key(&stage.node)
     };
     let is_usable = |chain: &&Chain| {
-        chain.stages.iter().all(|stage| (is_own(stage.node) || is_spare(stage.node)) && can_run(stage))
+        context.workload.check_chain(chain, MemoryCheck::Sufficient).is_ok()
+            && chain.stages.iter().all(|stage| (is_own(stage.node) || is_spare(stage.node)) && can_run(stage))
             && list_hops(&chain.stages).all(|hop| context.get_usable_hop(hop).is_some())
-            && !chain.stages.iter().any(|stage| is_undercounted(context.workload, chain, stage))
             && check_budgets(context, ChainLayout::from(*chain)).is_ok()
     };
     current.standbys.iter().filter(is_usable).collect()

@@ -1,13 +1,14 @@
 //! Places the added models in what the default model and its drafters leave. This follows every other change of a step,
 //! so the entry that gives their memory to the default model also removes their chain.
 
-use super::{Step, drafters::list_stored_shards, health::Health};
+use super::{Step, drafters::list_stored_shards, health::Health, validation::INVALID_PROPOSAL_TEXT};
 use crate::{
     added_models::{AddedChain, AddedPlacement, FIRST_ADDED_EPOCH},
     members::is_reachable,
 };
 use layerpool_planner::{
-    Vacancy, Workload, get_usable_bytes, list_weight_shards, place_added_model, sum_shard_disk_bytes,
+    MemoryCheck, Vacancy, Workload, check_chain, get_usable_bytes, list_weight_shards, place_added_model,
+    sum_assigned_bytes, sum_shard_disk_bytes,
 };
 use layerpool_types::{AddedStage, Availability, Chain, ChainPhase, NodeId, Stage};
 use std::{collections::BTreeMap, time::Duration};
@@ -43,7 +44,8 @@ pub(super) fn update_added_models(step: &mut Step, health: &Health) {
     }
     let first_epoch = FIRST_ADDED_EPOCH + step.draft.header.epoch + step.draft.version.index * EPOCHS_PER_STATE;
     for ((_, key, workload, mut placement), epoch) in models.into_iter().zip(first_epoch..) {
-        if let Some(chain) = plan_chain(step, epoch, &workload, &placement, &vacancies) {
+        let chain = plan_chain(step, epoch, &workload, &placement, &vacancies);
+        if let Some(chain) = chain.filter(|chain| is_valid_chain(&vacancies, &workload, chain)) {
             occupy_nodes(&mut vacancies, &workload, &chain);
             placement.chains.push(AddedChain {
                 id: chain.compute_id(),
@@ -101,12 +103,24 @@ fn keep_chain(
     let is_current = (chain.slot_count, chain.context_tokens) == (workload.session_count, workload.context_tokens)
         && chain.stages.iter().all(fits);
     let may_drain = *phase != ChainPhase::Pending && chain.stages.iter().all(|stage| fits(stage) || is_on_spare(stage));
-    let is_kept = chain.model == workload.model && (is_current || may_drain);
+    let is_kept = chain.model == workload.model
+        && check_chain(&workload.profile, chain, MemoryCheck::LayersOnly).is_ok()
+        && (is_current || may_drain);
     if is_kept {
         *phase = if is_current { *phase } else { ChainPhase::Draining };
         occupy_nodes(vacancies, workload, chain);
     }
     is_kept
+}
+
+fn is_valid_chain(vacancies: &Vacancies, workload: &Workload, chain: &Chain) -> bool {
+    let fits = |stage: &Stage| {
+        let vacancy = vacancies.get(&stage.node);
+        vacancy.is_some_and(|vacancy| sum_assigned_bytes(&chain.stages, stage.node) <= vacancy.memory_bytes)
+    };
+    let result = workload.check_chain(chain, MemoryCheck::Exact);
+    result.inspect_err(|error| tracing::error!("{INVALID_PROPOSAL_TEXT}: {error}")).is_ok()
+        && chain.stages.iter().all(fits)
 }
 
 fn occupy_nodes(vacancies: &mut Vacancies, workload: &Workload, chain: &Chain) {

@@ -9,8 +9,8 @@ use super::{
     timer::Timer,
 };
 use crate::{message::Message, state::State};
-use layerpool_planner::{ChainLayout, Workload, sum_assigned_bytes};
-use layerpool_types::{NodeId, Stage};
+use layerpool_planner::{ChainLayout, Workload, get_usable_bytes, sum_assigned_bytes};
+use layerpool_types::{NodeId, Stage, format_size};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 struct Part {
@@ -74,7 +74,11 @@ impl Candidate {
 
     pub fn handle_reply(&mut self, from: NodeId, result: Result<u64, String>) {
         if let Some(part) = self.parts.get_mut(&from) {
-            part.reply = Some(result);
+            let check_budget = |budget_bytes| match part.memory_bytes <= get_usable_bytes(budget_bytes) {
+                true => Ok(budget_bytes),
+                false => Err(format!("its budget of {} is below its part", format_size(budget_bytes))),
+            };
+            part.reply = Some(result.and_then(check_budget));
         }
     }
 
@@ -83,6 +87,13 @@ impl Candidate {
         for replacement in &mut self.replacements {
             let own = standbys.iter().filter(|(layout, _)| replacement.added.contains(layout));
             replacement.standbys = own.map(|(_, standbys)| standbys.clone()).collect();
+        }
+    }
+
+    /// Lets the chains commit without standbys, which a later pool report may add.
+    pub fn omit_standbys(&mut self) {
+        for replacement in &mut self.replacements {
+            replacement.standbys = vec![Vec::new(); replacement.added.len()];
         }
     }
 

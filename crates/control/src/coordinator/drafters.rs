@@ -1,10 +1,13 @@
 //! Assigns the draft model to nodes. This follows every other change of a step, so the entry that gives a drafter's
 //! memory to a chain also removes the drafter.
 
-use super::{Step, health::Health};
+use super::{Step, health::Health, succession::list_target_chains};
 use crate::{members::is_reachable, state::State};
-use layerpool_planner::{DrafterAssignments, DrafterInputs, Pool, PoolNode, plan_drafters, sum_shard_disk_bytes};
-use layerpool_types::{DrafterOutcome, NodeId, ShardSet};
+use layerpool_planner::{
+    DrafterAssignments, DrafterInputs, Pool, PoolNode, compute_drafter_memory, get_usable_bytes, plan_drafters,
+    sum_assigned_bytes, sum_shard_disk_bytes,
+};
+use layerpool_types::{DraftModel, DrafterAssignment, DrafterOutcome, NodeId, ShardSet};
 use std::collections::BTreeMap;
 
 pub(super) fn update_drafters(step: &mut Step, health: &Health) {
@@ -34,7 +37,18 @@ fn plan_assignments(step: &Step, health: &Health, current: &DrafterAssignments) 
     let targets = state.list_chains().filter(|(_, chain, status)| chain.model == workload.model && status.is_target());
     // Chains that another model replaces have drafts until they stop serving.
     let drafter_count = targets.count().max(1);
-    Some(plan_drafters(&DrafterInputs { workload, pool, chains, drafter_count, current }))
+    let mut assignments = plan_drafters(&DrafterInputs { workload, pool, chains, drafter_count, current });
+    assignments
+        .retain(|&node, assignment| assignment.page_count == 0 || is_valid_drafter(step, draft, node, assignment));
+    Some(assignments)
+}
+
+/// Whether `assignment` has the memory figures of `draft`, and fits the budget of `node` beside its chains.
+fn is_valid_drafter(step: &Step, draft: &DraftModel, node: NodeId, assignment: &DrafterAssignment) -> bool {
+    let stages = list_target_chains(&step.draft).flat_map(|(_, chain, _)| &chain.stages);
+    let assigned_bytes = sum_assigned_bytes(stages, node) + assignment.memory.get_total_bytes();
+    (assignment.model, assignment.memory) == (draft.hash, compute_drafter_memory(&draft.profile, assignment.page_count))
+        && step.members.get(&node).is_some_and(|member| assigned_bytes <= get_usable_bytes(member.facts.budget_bytes))
 }
 
 /// The shards of each node's stages and backups.

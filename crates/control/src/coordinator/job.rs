@@ -25,6 +25,7 @@ use layerpool_planner::{
 use layerpool_types::{Availability, Chain, ChainId, ChainPhase, NodeFacts, NodeId, ShardKey, ShardSet, StorageFacts};
 use std::{
     collections::{BTreeMap, BTreeSet},
+    panic::AssertUnwindSafe,
     sync::Arc,
 };
 
@@ -70,6 +71,15 @@ pub(super) enum PlanResult {
     Proposal(Planners, Proposal),
     Standbys(u64, Vec<(ChainLayout, Vec<ChainLayout>)>),
     PoolReport(PoolReport),
+    Panic(TaskKind),
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum TaskKind {
+    Decision,
+    /// With the id of the candidate.
+    Standbys(u64),
+    PoolReport,
 }
 
 pub(super) struct Proposal {
@@ -103,6 +113,17 @@ impl Proposal {
 impl PlanJob {
     pub fn is_pool_report(&self) -> bool {
         matches!(self.task, Task::PoolReport)
+    }
+
+    /// A job only reads its own copy of the state, so a panic costs nothing but its result.
+    pub fn run_and_catch_panic(self) -> PlanOutcome {
+        let kind = match self.task {
+            Task::Decision(_) => TaskKind::Decision,
+            Task::Standbys(id, ..) => TaskKind::Standbys(id),
+            Task::PoolReport => TaskKind::PoolReport,
+        };
+        let failure = PlanOutcome { term: self.term, result: PlanResult::Panic(kind) };
+        std::panic::catch_unwind(AssertUnwindSafe(|| self.run_planner())).unwrap_or(failure)
     }
 
     pub fn run_planner(mut self) -> PlanOutcome {

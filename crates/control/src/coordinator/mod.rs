@@ -24,12 +24,15 @@ mod slowdown;
 mod succession;
 mod timer;
 mod transition;
+mod validation;
 mod verdict;
 mod voters;
 
 #[cfg(any(test, fuzzing))]
 pub use hops::list_hops;
 pub use job::{PlanJob, PlanOutcome};
+#[cfg(any(test, fuzzing))]
+pub(crate) use validation::INVALID_PROPOSAL_TEXT;
 
 use crate::{
     NodeRecord, SelectionChange,
@@ -183,8 +186,8 @@ impl Coordinator {
         self.request_step();
     }
 
-    pub fn handle_plan_outcome(&mut self, outcome: PlanOutcome) {
-        if self.planning.handle_outcome(outcome) {
+    pub fn handle_plan_outcome(&mut self, now: Duration, outcome: PlanOutcome) {
+        if self.planning.handle_outcome(now, outcome) {
             self.request_step();
         }
     }
@@ -223,6 +226,7 @@ impl Coordinator {
         let has_barrier = self.barriers.advance_requests(committed.version, step.outbox);
         self.merges.apply_changes(&mut step, &mut self.random);
         self.apply_commands(&mut step);
+        validation::remove_invalid_chains(&mut step.draft);
         self.admit_members(&mut step);
         // A new leader would prolong the wait, since it must first observe the fault itself.
         let awaits_stage = step.draft.summary.get_row(&()).is_some_and(|summary| !summary.awaited_nodes.is_empty());

@@ -6,7 +6,7 @@ use super::{
     grace::{RepairCost, compute_remaining_grace},
     health::Health,
     hops::Hops,
-    job::{PlanJob, PlanOutcome, PlanResult, Planners, PoolReport, Proposal, Task},
+    job::{PlanJob, PlanOutcome, PlanResult, Planners, PoolReport, Proposal, Task, TaskKind},
     paths::Paths,
     preconditions::Preconditions,
     succession::{
@@ -15,9 +15,10 @@ use super::{
     },
     timer::Timer,
     transition::{ends_streams, mark_blocked_chains},
+    validation::{INVALID_PROPOSAL_TEXT, check_layout, retain_valid_standbys},
     verdict::Verdicts,
 };
-use crate::{members::is_reachable, members::lacks_shard_source, node::Effects, state::State};
+use crate::{members::is_reachable, members::lacks_shard_source, node::Effects, state::State, view::is_chain_for};
 use layerpool_membership::HopError;
 use layerpool_planner::{Change, ChangeKind, Hop};
 use layerpool_transport::compute_next_tick;
@@ -57,6 +58,8 @@ pub(super) struct Planning {
     /// `None` while a job has them.
     planners: Option<Planners>,
     proposal: Option<Proposal>,
+    /// The last decision ended in a panic, which status does not show yet.
+    has_panicked: bool,
     pool_report: Option<PoolReport>,
     /// Several only if all are independent.
     candidates: Vec<Candidate>,
@@ -88,6 +91,7 @@ impl Planning {
             start_epoch: committed.header.active_epoch.max(1),
             planners: Some(Planners::default()),
             proposal: None,
+            has_panicked: false,
             pool_report: None,
             candidates: Vec::new(),
             candidate_count: 0,
@@ -125,7 +129,7 @@ impl Planning {
     }
 
     /// Returns whether the next step is urgent.
-    pub fn handle_outcome(&mut self, outcome: PlanOutcome) -> bool {
+    pub fn handle_outcome(&mut self, now: Duration, outcome: PlanOutcome) -> bool {
         match outcome.result {
             _ if outcome.term != self.term => false,
             PlanResult::PoolReport(pool_report) => {
@@ -139,6 +143,17 @@ impl Planning {
                 let is_urgent = !proposal.decision.changes.is_empty() || self.decision_due == Duration::ZERO;
                 (self.planners, self.proposal) = (Some(planners), Some(proposal));
                 is_urgent
+            }
+            PlanResult::Panic(TaskKind::Decision) => {
+                (self.planners, self.has_panicked) = (Some(Planners::default()), true);
+                false
+            }
+            PlanResult::Panic(TaskKind::Standbys(id)) => {
+                self.find_candidate(id).map(Candidate::omit_standbys).is_some()
+            }
+            PlanResult::Panic(TaskKind::PoolReport) => {
+                self.pool_report_time = Some(now);
+                false
             }
         }
     }
@@ -167,6 +182,9 @@ impl Planning {
     ) {
         self.paths.update_paths(step, health, verdicts, &mut effects.path_checks);
         self.update_inputs(step, health, verdicts);
+        if std::mem::take(&mut self.has_panicked) {
+            step.draft.update_summary(|summary| summary.problem = "the planner failed: see the leader's log".into());
+        }
         self.candidates
             .iter_mut()
             .for_each(|candidate| candidate.check_preconditions(&step.draft, &self.inputs.preconditions));
@@ -180,7 +198,10 @@ impl Planning {
         }
         for candidate in &mut self.candidates {
             candidate.request_replies(step);
-            let accepted = candidate.take_accepted(step, health);
+            let mut accepted = candidate.take_accepted(step, health);
+            for standbys in accepted.iter_mut().flat_map(|replacement| &mut replacement.standbys) {
+                retain_valid_standbys(step, &candidate.workload, standbys);
+            }
             if !accepted.is_empty() {
                 commit_plan(step, &candidate.workload, accepted, &self.hops, verdicts);
             }
@@ -259,12 +280,20 @@ impl Planning {
 
     /// New standbys wait like any optional change, and for other changes, which bring their own.
     fn apply_pool_report(&mut self, step: &mut Step, verdicts: &Verdicts, mut pool_report: PoolReport) {
+        self.pool_report_time = Some(step.now);
+        let workload = pool_report.workload.clone();
+        if !self.inputs.preconditions.workloads.contains(&workload) {
+            self.is_pool_report_outdated = true;
+            return;
+        }
         let mut standbys = std::mem::take(&mut pool_report.standbys);
         pool_report.apply_to_state(&mut step.draft);
-        self.pool_report_time = Some(step.now);
         self.is_pool_report_outdated |= !standbys.is_empty();
-        standbys.retain(|id, _| {
-            step.draft.statuses.get_row(id).is_some_and(|status| status.is_target() && status.is_serving())
+        standbys.retain(|id, layouts| {
+            retain_valid_standbys(step, &workload, layouts);
+            !layouts.is_empty()
+                && step.draft.chains.get_row(id).is_some_and(|chain| is_chain_for(chain, &workload))
+                && step.draft.statuses.get_row(id).is_some_and(|status| status.is_target() && status.is_serving())
         });
         if !standbys.is_empty()
             && self.candidates.is_empty()
@@ -333,6 +362,14 @@ impl Planning {
             if decision.changes.is_empty() { Vec::new() } else { list_reserve_chains(&step.draft, &workload) };
         let (mut replacements, mut awaited_nodes) = (Vec::new(), BTreeSet::<&NodeId>::new());
         for change in decision.changes {
+            if let Err(error) =
+                change.added.iter().try_for_each(|layout| check_layout(&workload, &reserve_chains, layout))
+            {
+                problem = format!("{INVALID_PROPOSAL_TEXT}: {error}");
+                tracing::error!("{problem}");
+                self.planners = Some(Planners::default());
+                continue;
+            }
             let replaced: Vec<ChainId> = change.replaced.iter().map(|index| chain_ids[*index]).collect();
             // More slots can wait until the repair has brought service back.
             let mut statuses = replaced.iter().filter_map(|id| step.draft.statuses.get_row(id));

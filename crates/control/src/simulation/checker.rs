@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     ControlView,
-    coordinator::list_hops,
+    coordinator::{INVALID_PROPOSAL_TEXT, list_hops},
     state::{Entry, State, Version},
 };
 use layerpool_planner::get_shard_disk_bytes;
@@ -79,6 +79,11 @@ impl Checker {
             if *self.plans.entry(epoch).or_insert(hash) != hash {
                 return Err(format!("epoch {epoch} names two plans"));
             }
+        }
+        if let Some(summary) =
+            state.summary.get_row(&()).filter(|summary| summary.problem.contains(INVALID_PROPOSAL_TEXT))
+        {
+            return Err(summary.problem.clone());
         }
         let is_descendant = state.version.generation == self.newest.version.generation
             && state.version > self.newest.version

@@ -268,7 +268,7 @@ impl World {
             Input::Gossip(from, message) => process.swim.handle_message(now, from, SOURCE_ADDRESS, message),
             Input::Write(_) => process.control.handle_write_result(now, is_synced),
             Input::PathCheck(hop, result) => process.control.handle_path_check(hop, result),
-            Input::Plan(outcome) => process.control.handle_plan_outcome(outcome),
+            Input::Plan(outcome) => process.control.handle_plan_outcome(now, outcome),
             Input::Hop(hop, result) => process.control.handle_hop_result(now, hop, result),
         });
     }

@@ -14,7 +14,8 @@ use layerpool_engine::{EngineError, LoadedShard, StageModel, TextEncoder, build_
 use layerpool_model::{ModelHeader, ModelMetadata};
 use layerpool_pipeline::{LoadedEncoder, RunningStage, StageResources};
 use layerpool_planner::{
-    compute_node_bytes, compute_vocabulary_bytes, estimate_layer_seconds, get_shard_disk_bytes, get_usable_bytes,
+    MemoryCheck, check_chain, compute_node_bytes, compute_vocabulary_bytes, estimate_layer_seconds,
+    get_shard_disk_bytes, get_usable_bytes,
 };
 use layerpool_store::Priority;
 use layerpool_tokenizer::Vocabulary;
@@ -124,12 +125,9 @@ impl ChainWorker {
     /// Returns `Ok` after freeing its memory for a chain with a higher priority.
     async fn load_and_serve(&mut self) -> anyhow::Result<()> {
         // Kept while the chain serves, so that the API and later chains share its vocabulary.
-        let metadata = self.fetch_shards().await?;
+        let (metadata, own_profile) = self.fetch_shards().await?;
         let (header, vocabulary) = (Arc::new(metadata.header.clone()), Arc::new(metadata.vocabulary.clone()));
-        let profile = match &self.profile {
-            Some(profile) => profile.clone(),
-            None => self.profile.insert(Arc::new(build_profile(&header)?)).clone(),
-        };
+        let profile = self.profile.get_or_insert_with(|| Arc::new(own_profile)).clone();
         let reservation = Arc::new(self.reserve_memory(&profile).await?);
         self.inherited_shards.clear();
         let (worker, id) = (self.worker.clone(), self.id);
@@ -175,8 +173,9 @@ impl ChainWorker {
         self.serve_stages(&stages).await
     }
 
+    /// Checks the chain against the profile of the model's own manifest, which it returns, and then fetches the weights.
     /// While failed paths block the fetch, it continues and is reported as refused, so that the leader can plan around it.
-    async fn fetch_shards(&self) -> anyhow::Result<Arc<ModelMetadata>> {
+    async fn fetch_shards(&self) -> anyhow::Result<(Arc<ModelMetadata>, ModelProfile)> {
         let (fetched_bytes, is_blocked) = (AtomicU64::new(0), AtomicBool::new(self.has_failed));
         let report_progress = |done_bytes, total_bytes| {
             fetched_bytes.store(done_bytes, Ordering::Relaxed);
@@ -187,12 +186,14 @@ impl ChainWorker {
         let fetch = async {
             report_progress(0, 0);
             let metadata = self.worker.shards.fetch_metadata(self.chain.model).await?;
+            let profile = build_profile(&metadata.header)?;
+            check_chain(&profile, &self.chain, MemoryCheck::LayersOnly)?;
             self.worker
                 .shards
                 .exchange
                 .fetch_shards(self.chain.model, &self.keys, Priority::Foreground, report_progress)
                 .await?;
-            Ok(metadata)
+            Ok((metadata, profile))
         };
         let check_paths = async {
             let mut had_problem = false;

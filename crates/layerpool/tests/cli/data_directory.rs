@@ -7,6 +7,7 @@
 //! changes a format migrates them, and adds a fixture of its own.
 
 mod control_state;
+mod invalid_chain;
 mod upgrade;
 
 use anyhow::Result;

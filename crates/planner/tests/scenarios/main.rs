@@ -8,3 +8,4 @@ mod repair;
 mod replans;
 mod simulation;
 mod standbys;
+mod workload_changes;

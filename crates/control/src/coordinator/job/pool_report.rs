@@ -3,16 +3,22 @@
 use super::PlanJob;
 use crate::state::State;
 use layerpool_planner::{
-    ChainLayout, CurrentChain, Inputs, PolicyState, assess_failure, assign_backups, explain_nodes, plan_standbys,
+    ChainLayout, CurrentChain, Inputs, PolicyState, Workload, assess_failure, assign_backups, explain_nodes,
+    plan_standbys,
 };
 use layerpool_types::{ChainId, ChainPhase, ContentHash, NodeId, ShardSet, StorageFacts};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// Each chain member costs one repair search, and in a larger pool no single node is indispensable in practice.
 const MAX_ASSESSED_NODE_COUNT: usize = 32;
 
 /// Results that no request waits for.
 pub(in crate::coordinator) struct PoolReport {
+    /// The workload that the results are for.
+    pub workload: Arc<Workload>,
     reasons: BTreeMap<NodeId, String>,
     /// `None` while a chain is loading or faulty, since the copies would compete with its transfers.
     /// Also `None` if the key is unchanged, so that noise in link estimates moves no copies.
@@ -69,6 +75,7 @@ impl PlanJob {
         let standbys =
             indexes.iter().map(|index| *chain_ids[*index]).zip(plan_standbys(inputs, indexes, &self.awaited_nodes));
         PoolReport {
+            workload: workload.clone(),
             standbys: standbys.filter(|(_, layouts)| !layouts.is_empty()).collect(),
             reasons: explain_nodes(policy, self.clock_ms, inputs),
             backups: (is_stable && is_outdated).then(|| (backup_key, assign_backups(inputs))),

@@ -1,0 +1,90 @@
+//! Checks a chain against its model. The leader and each worker do so independently of the search that produced it.
+
+use crate::{Workload, compute_prediction_memory, compute_stage_memory};
+use layerpool_types::{Chain, ModelProfile, Stage, StageMemory};
+use std::ops::Range;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ChainError {
+    #[error("the chain has another model or context than its workload")]
+    Workload,
+    #[error("the chain has no slot")]
+    NoSlot,
+    #[error("the chain has the layers {ranges:?}, expected each of the model's {layer_count} layers once")]
+    Layers { ranges: Vec<Range<u32>>, layer_count: usize },
+    #[error("stage {0} has a prediction layer, which only the last stage of a model with one can hold")]
+    PredictionLayer(usize),
+    #[error("stage {stage_index} is assigned {assigned:?}, expected {expected:?}")]
+    Memory { stage_index: usize, assigned: StageMemory, expected: StageMemory },
+}
+
+/// How closely the memory figures of a chain must equal those that this release computes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MemoryCheck {
+    /// For a chain that this release has planned.
+    Exact,
+    /// For a listed chain that enters service. An earlier release may have assigned more.
+    Sufficient,
+    /// For a chain in service. The weights and the cache of its layers depend only on the model, the context and the
+    /// slots. The rest depends on the release too, and a chain that lacks some of it serves until it is replaced.
+    LayersOnly,
+}
+
+/// Requires that `chain` has every layer of `profile` once, with the memory for its context and slots.
+pub fn check_chain(profile: &ModelProfile, chain: &Chain, memory_check: MemoryCheck) -> Result<(), ChainError> {
+    check_layers(profile, &chain.stages)?;
+    if chain.slot_count == 0 {
+        return Err(ChainError::NoSlot);
+    }
+    for (stage_index, stage) in chain.stages.iter().enumerate() {
+        let mut expected = compute_stage_memory(profile, stage.get_layers(), chain.slot_count, chain.context_tokens);
+        let layer_cache_bytes = expected.cache_bytes;
+        if stage.has_prediction_layer {
+            let added = compute_prediction_memory(profile, stage.first_layer, chain.slot_count, chain.context_tokens)
+                .filter(|_| stage_index + 1 == chain.stages.len())
+                .ok_or(ChainError::PredictionLayer(stage_index))?;
+            expected.weight_bytes += added.weight_bytes;
+            expected.cache_bytes += added.cache_bytes;
+        }
+        let assigned = stage.memory;
+        let layer_weight_bytes = stage.get_layers().map(|layer| profile.layers[layer as usize].resident_bytes).sum();
+        let holds_layers = assigned.weight_bytes >= layer_weight_bytes && assigned.cache_bytes >= layer_cache_bytes;
+        let is_valid = match memory_check {
+            MemoryCheck::Exact => assigned == expected,
+            MemoryCheck::Sufficient => holds_layers && assigned.get_total_bytes() >= expected.get_total_bytes(),
+            MemoryCheck::LayersOnly => holds_layers,
+        };
+        if !is_valid {
+            return Err(ChainError::Memory { stage_index, assigned, expected });
+        }
+    }
+    Ok(())
+}
+
+fn check_layers(profile: &ModelProfile, stages: &[Stage]) -> Result<(), ChainError> {
+    let layer_count = profile.layers.len();
+    // An embedding model has no layers, and one stage.
+    let append_stage = |end: u32, stage: &Stage| {
+        end.checked_add(stage.layer_count).filter(|&next| stage.first_layer == end && (next > end || stages.len() == 1))
+    };
+    if !stages.is_empty() && stages.iter().try_fold(0, append_stage).is_some_and(|end| end as usize == layer_count) {
+        return Ok(());
+    }
+    let ranges = stages.iter().map(|stage| stage.first_layer..stage.first_layer.saturating_add(stage.layer_count));
+    Err(ChainError::Layers { ranges: ranges.collect(), layer_count })
+}
+
+impl Workload {
+    /// `check_chain` for a chain that must also have this workload's model and context.
+    pub fn check_chain(&self, chain: &Chain, memory_check: MemoryCheck) -> Result<(), ChainError> {
+        match (chain.model, chain.context_tokens) == (self.model, self.context_tokens) {
+            true => check_chain(&self.profile, chain, memory_check),
+            false => Err(ChainError::Workload),
+        }
+    }
+
+    /// Whether a search for this workload may start from `chain`.
+    pub(crate) fn owns_chain(&self, chain: &Chain) -> bool {
+        self.check_chain(chain, MemoryCheck::LayersOnly).is_ok()
+    }
+}
