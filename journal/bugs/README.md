@@ -22,6 +22,11 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Pages and the terminal kept stale state
 
+- [Attachments hid the question and the Send button, and slowed the answer](attachments-obstruct-chat-page.md)
+- [The chat page's notices named the wrong model, limit or cause](chat-notices-name-wrong-cause.md)
+- [The chat page sent a question without its refused attachment](question-sent-without-refused-file.md)
+- [On the chat page, another model answered than the selector showed](chat-page-asks-other-model.md)
+- [The chat page's editor lost typed and pasted text](chat-editor-loses-text.md)
 - [The chat page showed other text than the answer](answer-shown-with-other-text.md)
 - [`layerpool chat` cut a line that was pasted during an answer](chat-cuts-pasted-line.md)
 - [The chat page lost drafts](chat-drafts-lost.md)

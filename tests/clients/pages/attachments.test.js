@@ -2,18 +2,13 @@
 
 import assert from "node:assert/strict";
 import { openTab, testPage } from "./browser.js";
-import { clickButton, completeTurn, getComposer, recordRequests } from "./chat_page.js";
+import { attachFiles, completeTurn, getComposer, recordRequests } from "./chat_page.js";
 
 const CHAT_URL = `${process.env.VISION_URL}/chat`;
 
 /** The model has random weights, and would fill its context. */
 const limitAnswers = (page) =>
   page.route("**/chat/completions", (route) => route.continue({ postData: { ...route.request().postDataJSON(), logit_bias: { 100: 100, 49279: 98 }, seed: 2 } }));
-
-async function attachFiles(page, files) {
-  const [chooser] = await Promise.all([page.waitForEvent("filechooser"), clickButton(page, "Attach file")]);
-  await chooser.setFiles(files);
-}
 
 testPage("an attached and a pasted image are shown, stored and sent with every turn", async (page) => {
   await limitAnswers(page);

@@ -60,3 +60,44 @@ export function recordRequests(page) {
   page.context().on("request", (request) => request.url().endsWith("/chat/completions") && bodies.push(request.postDataJSON()));
   return bodies;
 }
+
+/**
+ * @param {Page} page
+ * @param {{name: string, mimeType: string, buffer: Buffer}[]} files
+ * @returns {Promise<void>}
+ */
+export async function attachFiles(page, files) {
+  const [chooser] = await Promise.all([page.waitForEvent("filechooser"), clickButton(page, "Attach file")]);
+  await chooser.setFiles(files);
+}
+
+/**
+ * Lists these models for the scripted server. As in the API, the first answers for every name that is not listed.
+ * @param {Page} page
+ * @param {{id: string}[]} models Changes to the array apply to later requests.
+ * @returns {Promise<void>}
+ */
+export async function mockModels(page, models) {
+  const describeModel = (model, index) => ({ context_length: 1000, is_default: index === 0, supports_thinking: false, ...model });
+  await page.route("**/v1/models", (route) => route.fulfill({ json: { data: models.map(describeModel) } }));
+  await page.route("**/chat/completions", async (route) => {
+    const request = route.request().postDataJSON();
+    const model = models.find(({ id }) => id === request.model) ?? models[0];
+    if (model.refusal) return route.fulfill({ status: 400, json: { error: { message: "refused", code: model.refusal, retryable: false } } });
+    const messages = request.messages.map(({ role, content }) => ({ role, content: content.at(-1).text ?? content }));
+    const response = await route.fetch({ postData: { ...request, messages } });
+    await route.fulfill({ response, body: (await response.text()).replaceAll(/"model":"[^"]*"/g, `"model":"${model.id}"`) });
+  });
+}
+
+/**
+ * @param {Page} page
+ * @param {string} urlPattern
+ * @returns {Promise<() => void>} Lets the requests pass, which wait until then.
+ */
+export async function holdRequests(page, urlPattern) {
+  let releaseRequests;
+  const release = new Promise((resolve) => (releaseRequests = resolve));
+  await page.route(urlPattern, (route) => release.then(() => route.fallback()));
+  return releaseRequests;
+}

@@ -2,20 +2,21 @@
 
 import { resetKeyDialog } from "../key.js";
 import { addAnswer, addQuestion, createConversation, findActiveAnswer, generateId, listAnswers } from "./conversation.js";
-import { getModel, isThinkingEnabled, listModels } from "./model.js";
+import { findModel, getSelectedModelId, isThinkingEnabled, normalizeModelId } from "./model.js";
 import { openConversation } from "./navigation.js";
 import { updateConversation } from "./storage.js";
 import { activateAnswer } from "./supervisor.js";
 
-/** @import {Answer, Conversation, Draft, Question} from "./conversation.js" */
+/** @import {Answer, Conversation, Draft, Question, RequestOptions} from "./conversation.js" */
 
 /**
+ * @param {string} originId Of the conversation whose selected model is asked.
  * @param {Draft} draft
  * @returns {Promise<boolean>}
  */
-export async function startConversation({ content, attachments }) {
+export async function startConversation(originId, { content, attachments }) {
   const conversation = createConversation(generateId());
-  requestAnswer(conversation, addQuestion(conversation, null, { content, attachments }).id);
+  requestAnswer(conversation, addQuestion(conversation, null, { content, attachments }).id, getModelOptions(originId));
   const isAdded = await updateConversation(conversation.id, () => {}, conversation);
   openConversation(conversation.id);
   return isAdded;
@@ -28,11 +29,12 @@ export async function startConversation({ content, attachments }) {
  * @returns {Promise<boolean>} Whether the question was added.
  */
 export function sendQuestion(conversationId, draft, editedQuestion) {
+  const modelOptions = getModelOptions(conversationId);
   return updateIdleConversation(conversationId, (conversation) => {
     const parentId = editedQuestion ? editedQuestion.parentId : conversation.leafId;
     const question = addQuestion(conversation, parentId, draft);
     if (editedQuestion) question.isStandalone = editedQuestion.isStandalone;
-    requestAnswer(conversation, question.id);
+    requestAnswer(conversation, question.id, modelOptions);
   });
 }
 
@@ -44,13 +46,14 @@ export function sendQuestion(conversationId, draft, editedQuestion) {
  * @returns {Promise<boolean>}
  */
 export function regenerateAnswer(conversationId, answer, firstSentIndex = answer.firstSentIndex) {
+  const modelOptions = getModelOptions(conversationId);
   return updateIdleConversation(conversationId, (conversation) => {
-    requestAnswer(conversation, answer.parentId).firstSentIndex = firstSentIndex;
+    requestAnswer(conversation, answer.parentId, modelOptions).firstSentIndex = firstSentIndex;
   });
 }
 
 /**
- * Continues `answer` with its seed.
+ * Continues `answer` with its seed. If another model is selected, that model writes a new version.
  * @param {string} conversationId
  * @param {Answer} answer
  * @param {number} firstSentIndex
@@ -58,6 +61,7 @@ export function regenerateAnswer(conversationId, answer, firstSentIndex = answer
  */
 export function retryAnswer(conversationId, answer, firstSentIndex = answer.firstSentIndex) {
   resetKeyDialog();
+  if (normalizeModelId(answer.options.model) !== getSelectedModelId(conversationId)) return regenerateAnswer(conversationId, answer, firstSentIndex);
   return updateIdleConversation(conversationId, (conversation) => {
     const storedAnswer = listAnswers(conversation).find(({ id }) => id === answer.id);
     if (storedAnswer) activateAnswer(Object.assign(storedAnswer, { firstSentIndex }));
@@ -86,14 +90,23 @@ function updateIdleConversation(conversationId, applyChange) {
 }
 
 /**
+ * @param {string} conversationId
+ * @returns {Partial<RequestOptions>} What the conversation's controls show.
+ */
+function getModelOptions(conversationId) {
+  const modelId = getSelectedModelId(conversationId);
+  return { model: modelId, enable_thinking: isThinkingEnabled(findModel(modelId)) };
+}
+
+/**
  * @param {Conversation} conversation
  * @param {string} questionId
+ * @param {Partial<RequestOptions>} modelOptions
  * @returns {Answer}
  */
-function requestAnswer(conversation, questionId) {
+function requestAnswer(conversation, questionId, modelOptions) {
   const answer = addAnswer(conversation, questionId);
-  if (listModels().length > 1) answer.options.model = getModel()?.id;
-  answer.options.enable_thinking = isThinkingEnabled();
+  Object.assign(answer.options, modelOptions);
   activateAnswer(answer);
   return answer;
 }

@@ -53,6 +53,7 @@ export class AnswerView {
       createVersionSwitch(answer.id, context),
       content && createCopyButton("quiet", "Copy", () => this.#answer.content),
       canRegenerate && createButton("quiet", "Regenerate", () => regenerateAnswer(context.conversationId, this.#answer)),
+      answer.modelId && createElement("span", "answer-model", answer.modelId),
     ]);
   }
 
@@ -60,29 +61,31 @@ export class AnswerView {
    * @param {MessageContext} context
    * @returns {HTMLElement}
    */
-  #createNotice({ conversationId, isLast, isBusy, isOmitted }) {
+  #createNotice({ conversationId, isLast, isBusy, hasOtherModel, isOmitted }) {
     const { state, content, reasoning, notice } = this.#answer;
     let title = content || reasoning ? "This answer is incomplete." : "This message has no answer.";
     if (state === "refused") title = "Too long: the model has not seen this message.";
     const omission = isOmitted && " Later messages are sent without this turn.";
     const text = createElement("span", "", createElement("strong", "", title), " ", notice, omission);
-    return createElement("div", `notice ${state}`, text, isLast && !isBusy && this.#createRemedies(conversationId));
+    return createElement("div", `notice ${state}`, text, isLast && !isBusy && this.#createRemedies(conversationId, hasOtherModel));
   }
 
   /**
    * @param {string} conversationId
+   * @param {boolean} hasOtherModel
    * @returns {HTMLElement[]}
    */
-  #createRemedies(conversationId) {
+  #createRemedies(conversationId, hasOtherModel) {
     const { state, remedies } = this.#answer;
-    if (state === "stopped" || state === "failed") return [createButton("", "Retry", () => retryAnswer(conversationId, this.#answer))];
+    // `remedies` were computed for the context of the answer's own model.
+    if (state === "stopped" || state === "failed" || hasOtherModel) return [createButton("", "Retry", () => retryAnswer(conversationId, this.#answer))];
     if (!remedies) return [];
     const trimButton = createButton("", "Continue without the oldest messages", () => {
       // A shorter prompt gives other text, so a truncated answer is kept as a version.
       const requestAgain = this.#answer.state === "truncated" ? regenerateAnswer : retryAnswer;
       requestAgain(conversationId, this.#answer, this.#answer.remedies?.firstSentIndex);
     });
-    return [trimButton, createButton("", "Ask in a new chat", () => startConversation(this.#question))];
+    return [trimButton, createButton("", "Ask in a new chat", () => startConversation(conversationId, this.#question))];
   }
 }
 

@@ -3,8 +3,8 @@
 import { createButton, createElement, getElement, updateChildren } from "../dom.js";
 import { sendQuestion, startConversation, stopAnswer } from "./actions.js";
 import { findActiveAnswer } from "./conversation.js";
-import { Editor } from "./editor.js";
-import { getModel, isThinkingEnabled, listModels, selectModel, setThinkingEnabled } from "./model.js";
+import { openEditor } from "./editor.js";
+import { findModel, getSelectedModelId, isThinkingEnabled, listModels, selectModel, setThinkingEnabled } from "./model.js";
 import { getConversation } from "./storage.js";
 
 /** @import {Conversation} from "./conversation.js" */
@@ -15,10 +15,7 @@ thinkingLabel.title = "The model reasons before it answers. That helps with hard
 thinkingSwitch.onchange = () => setThinkingEnabled(thinkingSwitch.checked);
 
 const modelSelector = Object.assign(createElement("select"), { ariaLabel: "Model" });
-modelSelector.onchange = () => {
-  selectModel(modelSelector.value);
-  renderModelControls();
-};
+modelSelector.onchange = () => selectModel(shownId, modelSelector.value);
 
 /** Stop replaces Send at the same coordinates, so it ignores a click this soon after one on Send. */
 const DOUBLE_CLICK_MILLISECONDS = 500;
@@ -39,10 +36,15 @@ export function renderComposer(conversation) {
 
 /** @returns {void} */
 function renderModelControls() {
-  updateChildren(modelSelector, listModels().map(({ id }) => Object.assign(createElement("option", "", id), { value: id })));
-  Object.assign(modelSelector, { hidden: listModels().length < 2, value: getModel()?.id ?? "" });
-  thinkingLabel.hidden = !getModel()?.supports_thinking;
-  thinkingSwitch.checked = Boolean(isThinkingEnabled());
+  const [models, selectedId] = [listModels(), getSelectedModelId(shownId)];
+  const model = findModel(selectedId);
+  const entries = (models ?? []).map(({ id }) => ({ value: id, label: id }));
+  if (!findModel(undefined)) entries.unshift({ value: "", label: "Default model" });
+  if (selectedId && !model) entries.push({ value: selectedId, label: models ? `${selectedId} (not served)` : selectedId });
+  updateChildren(modelSelector, entries.map(({ value, label }) => Object.assign(createElement("option", "", label), { value })));
+  Object.assign(modelSelector, { hidden: entries.length < 2, value: model?.id ?? selectedId ?? "" });
+  thinkingLabel.hidden = !model?.supports_thinking;
+  thinkingSwitch.checked = Boolean(isThinkingEnabled(model));
 }
 
 /**
@@ -58,16 +60,13 @@ function replaceEditor(conversationId) {
   };
   const handleStop = () => performance.now() - sendClickTime > DOUBLE_CLICK_MILLISECONDS && stopAnswer(conversationId);
   const stopButton = Object.assign(createButton("", "Stop", handleStop), { id: "stop" });
-  const editor = new Editor(conversationId, "Message", [modelSelector, thinkingLabel, sendButton, stopButton], (draft) =>
-    getConversation(conversationId) ? sendQuestion(conversationId, draft) : startConversation(draft),
+  const editor = openEditor(conversationId, conversationId, "Message");
+  editor.setControls([modelSelector, thinkingLabel, sendButton, stopButton], (draft) =>
+    getConversation(conversationId) ? sendQuestion(conversationId, draft) : startConversation(conversationId, draft),
   );
   editor.field.id = "draft";
   editor.element.onkeydown = (event) => void (event.key === "Escape" && !event.isComposing && stopAnswer(conversationId));
-  document.ondragover = document.ondrop = (event) => {
-    if (!event.dataTransfer?.types.includes("Files")) return;
-    event.preventDefault();
-    if (event.type === "drop") editor.attachFiles([...event.dataTransfer.files]);
-  };
+  document.ondragover = document.ondrop = (event) => editor.handleDragEvent(event);
   getElement("composer").replaceChildren(editor.element);
   editor.field.focus();
 }

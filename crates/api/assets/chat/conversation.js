@@ -18,6 +18,7 @@
  * @property {?number} progress From 0 to 1, if the notice has a progress bar.
  * @property {?Remedies} remedies Of a truncated or refused answer.
  * @property {RequestOptions} options Sent with every attempt, so that each produces the same text.
+ * @property {string} [modelId] Of the model that wrote the text, as its response named it.
  * @property {number} firstSentIndex Earlier messages of the path are shown, but not sent, because the context was full.
  * @property {number} tokenCount Of the prompt and the answer; zero until the answer ends.
  * @property {string} tabId The only tab that may write an active answer.

@@ -4,55 +4,131 @@ import { createButton, createElement } from "../dom.js";
 import { formatCount } from "../format.js";
 import { createPreview, readAttachment } from "./attachments.js";
 import { deleteDraft, loadDraft, saveDraft } from "./drafts.js";
+import { getSelectedModelId } from "./model.js";
 
 /** @import {Draft} from "./conversation.js" */
 
-export class Editor {
+/** @type {Map<string, Editor>} By draft id, those that are reading a file or submitting. */
+const busyEditors = new Map();
+
+/**
+ * An editor changes its draft after it has read a file or submitted, so no second one is created until then.
+ * @param {string} draftId
+ * @param {string} conversationId
+ * @param {string} label
+ * @returns {Editor}
+ */
+export function openEditor(draftId, conversationId, label) {
+  const editor = busyEditors.get(draftId) ?? new Editor(draftId, conversationId, label);
+  editor.showDraft();
+  return editor;
+}
+
+class Editor {
   field = Object.assign(createElement("textarea"), { rows: 1, placeholder: "Write a message" });
   element = createElement("form", "editor");
   #attachmentList = createElement("ul", "attachments");
   #problem = Object.assign(createElement("p", "editor-problem"), { role: "alert" });
+  #footer = createElement("footer");
+  #fileControls;
   #draftId;
-  #draft;
-  #handleSubmit;
-  /** @type {Promise<unknown>} Of the files that are being read. */
+  #conversationId;
+  /** @type {Draft} */
+  #draft = { content: "", attachments: [] };
+  /** @type {(draft: Draft) => Promise<boolean>} */
+  #handleSubmit = async () => false;
+  /** @type {File[]} Those that are being read. */
+  #unreadFiles = [];
+  /** @type {Promise<unknown>} Of `#unreadFiles`. */
   #pendingFiles = Promise.resolve();
+  #refusedFileCount = 0;
+  #isDiscarded = false;
 
   /**
    * @param {string} draftId
+   * @param {string} conversationId
    * @param {string} label
-   * @param {HTMLElement[]} controls One of them submits the form.
-   * @param {(draft: Draft) => Promise<boolean>} handleSubmit Resolves to whether it has stored the text.
    */
-  constructor(draftId, label, controls, handleSubmit) {
+  constructor(draftId, conversationId, label) {
     this.#draftId = draftId;
-    this.#draft = loadDraft(draftId) ?? { content: "", attachments: [] };
-    this.#handleSubmit = handleSubmit;
+    this.#conversationId = conversationId;
     const { field, element } = this;
     const fileInput = Object.assign(createElement("input"), { type: "file", multiple: true, hidden: true });
     fileInput.onchange = () => this.attachFiles([...(fileInput.files ?? [])]).then(() => (fileInput.value = ""));
     const attachButton = Object.assign(createButton("quiet", "Attach file", () => fileInput.click()), { title: "Text, a PDF or an image" });
-    element.append(this.#attachmentList, field, this.#problem, createElement("footer", "", fileInput, attachButton, controls));
+    this.#fileControls = [fileInput, attachButton];
+    element.append(this.#attachmentList, field, this.#problem, this.#footer);
+    element.ondragover = element.ondrop = (event) => this.handleDragEvent(event);
     element.onsubmit = (event) => {
       event.preventDefault();
       this.#submitDraft();
     };
-    Object.assign(field, { ariaLabel: label, value: this.#draft.content });
+    field.ariaLabel = label;
     field.oninput = () => this.#changeDraft({ content: field.value });
-    field.onpaste = (event) => {
-      // Office programs add a picture of the text that was copied.
-      const files = event.clipboardData?.types.includes("text/rtf") ? [] : [...(event.clipboardData?.files ?? [])];
-      if (files.length === 0) return;
-      event.preventDefault();
-      this.attachFiles(files);
-    };
+    field.onpaste = (event) => this.#handlePaste(event);
     field.onkeydown = (event) => {
       // A touch keyboard has no Shift+Enter, so there Enter breaks the line.
       if (event.key !== "Enter" || event.shiftKey || event.isComposing || matchMedia("(pointer: coarse)").matches) return;
       event.preventDefault();
       this.#submitDraft();
     };
+  }
+
+  /**
+   * Shows the stored draft, unless it is being submitted.
+   * @returns {void}
+   */
+  showDraft() {
+    if (this.field.readOnly) return;
+    if (this.#unreadFiles.length === 0) busyEditors.delete(this.#draftId);
+    this.#draft = loadDraft(this.#draftId) ?? { content: "", attachments: [] };
+    this.field.value = this.#draft.content;
     this.#renderAttachments();
+  }
+
+  /**
+   * @param {HTMLElement[]} controls One of them submits the form.
+   * @param {(draft: Draft) => Promise<boolean>} handleSubmit Resolves to whether it has stored the text.
+   * @returns {void}
+   */
+  setControls(controls, handleSubmit) {
+    this.#footer.replaceChildren(...this.#fileControls, ...controls);
+    this.#handleSubmit = handleSubmit;
+  }
+
+  /**
+   * Also discards the files that are being read, and a submission that waits for them.
+   * @returns {void}
+   */
+  discardDraft() {
+    this.#isDiscarded = true;
+    busyEditors.delete(this.#draftId);
+    deleteDraft(this.#draftId);
+  }
+
+  /**
+   * @param {DragEvent} event
+   * @returns {void}
+   */
+  handleDragEvent(event) {
+    if (!event.dataTransfer?.types.includes("Files")) return;
+    event.preventDefault();
+    event.stopPropagation();
+    if (event.type === "drop") this.attachFiles([...event.dataTransfer.files]);
+  }
+
+  /**
+   * @param {ClipboardEvent} event
+   * @returns {void}
+   */
+  #handlePaste(event) {
+    if (!event.clipboardData?.files.length) return;
+    const [files, text] = [[...event.clipboardData.files], event.clipboardData.getData("text/plain").trim()];
+    // File managers add the files' names, a browser may add an image's address, and office programs add a picture of the text.
+    const hasOnlyFiles = !text || text.split(/[\r\n]+/).every((line) => files.some(({ name }) => line === name || line.endsWith(`/${name}`)));
+    const isFormattedText = event.clipboardData.types.some((type) => ["text/html", "text/rtf"].includes(type)) && !/^https?:\S+$/.test(text);
+    if (hasOnlyFiles) event.preventDefault();
+    if (hasOnlyFiles || !isFormattedText) this.attachFiles(files);
   }
 
   /**
@@ -60,19 +136,39 @@ export class Editor {
    * @returns {Promise<void>}
    */
   async attachFiles(files) {
+    if (this.#unreadFiles.length === 0) this.#problem.textContent = "";
+    this.#unreadFiles.push(...files);
+    this.#updateBusyState();
+    this.#renderAttachments();
     await (this.#pendingFiles = this.#pendingFiles.then(() => this.#readFiles(files)));
   }
 
   /**
-   * @param {File[]} files
+   * @param {File[]} files The first of `#unreadFiles`.
    * @returns {Promise<void>}
    */
   async #readFiles(files) {
-    const results = await Promise.allSettled(files.map(readAttachment));
-    this.#problem.textContent = results.flatMap((result) => (result.status === "rejected" ? result.reason.message : [])).join(" ");
+    const results = await Promise.allSettled(files.map((file) => readAttachment(file, getSelectedModelId(this.#conversationId))));
+    this.#unreadFiles.splice(0, files.length);
+    if (this.#isDiscarded) return;
+    const problems = results.flatMap((result) => (result.status === "rejected" ? result.reason.message : []));
+    this.#refusedFileCount += problems.length;
+    this.#problem.textContent = [this.#problem.textContent, ...problems].filter(Boolean).join(" ");
     const attachments = results.flatMap((result) => (result.status === "fulfilled" ? result.value : []));
     this.#changeDraft({ attachments: [...this.#draft.attachments, ...attachments] });
+    this.#updateBusyState();
     this.field.focus();
+  }
+
+  /**
+   * An editor that has refused a file while it was not shown also stays, so that the refusal is seen.
+   * @returns {void}
+   */
+  #updateBusyState() {
+    if (this.#isDiscarded) return;
+    const hasUnseenProblem = this.#problem.textContent && !this.element.isConnected;
+    if (this.field.readOnly || this.#unreadFiles.length > 0 || hasUnseenProblem) busyEditors.set(this.#draftId, this);
+    else busyEditors.delete(this.#draftId);
   }
 
   /** @returns {boolean} */
@@ -82,15 +178,20 @@ export class Editor {
 
   /** @returns {Promise<void>} */
   async #submitDraft() {
-    if (this.field.readOnly || this.isEmpty()) return;
+    if (this.field.readOnly) return;
     this.field.readOnly = true;
-    await this.#pendingFiles;
-    if (await this.#handleSubmit(this.#draft)) {
+    this.#updateBusyState();
+    const refusedFileCount = this.#refusedFileCount;
+    while (this.#unreadFiles.length > 0) await this.#pendingFiles;
+    const draft = this.#draft;
+    const isComplete = !this.#isDiscarded && this.#refusedFileCount === refusedFileCount && !this.isEmpty();
+    if (isComplete && (await this.#handleSubmit(draft))) {
       deleteDraft(this.#draftId, true);
       this.field.value = this.#problem.textContent = "";
-      this.#changeDraft({ content: "", attachments: [] });
+      this.#changeDraft({ content: "", attachments: this.#draft.attachments.filter((each) => !draft.attachments.includes(each)) });
     }
     this.field.readOnly = false;
+    this.#updateBusyState();
   }
 
   /**
@@ -113,6 +214,7 @@ export class Editor {
       const size = createElement("span", "muted", formatCount(text.length, "character"));
       return createElement("li", "", name, createPreview(attachment) ?? size, Object.assign(removeButton, { ariaLabel: `Remove ${name}` }));
     });
-    this.#attachmentList.replaceChildren(...items);
+    const unreadItems = this.#unreadFiles.map(({ name }) => createElement("li", "muted", `Reading ${name}…`));
+    this.#attachmentList.replaceChildren(...items, ...unreadItems);
   }
 }

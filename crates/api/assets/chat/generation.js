@@ -5,6 +5,7 @@
 import { ApiError, describeError, sendRequest, waitMilliseconds } from "../api.js";
 import { selectServer } from "../failover.js";
 import { buildRequestMessages, extendsText, findActiveAnswer, generateId, listPath } from "./conversation.js";
+import { createMissingModelError, fetchModels, findModel, isSameModel } from "./model.js";
 import { explainOverflow } from "./overflow.js";
 import { ProgressTracker } from "./progress.js";
 import { updateConversation } from "./storage.js";
@@ -49,7 +50,7 @@ export class Generation {
     while (!this.#controller.signal.aborted) {
       try {
         const state = await this.#receiveAnswer();
-        const explanation = state === "complete" ? { notice: "" } : await explainOverflow(this.#path, this.#answer.firstSentIndex);
+        const explanation = state === "complete" ? { notice: "" } : await explainOverflow(this.#path, this.#answer);
         return await this.#storeFields({ state, progress: null, ...explanation });
       } catch (error) {
         if (error instanceof ApiError && !error.body.retryable) {
@@ -68,12 +69,20 @@ export class Generation {
   /** @returns {Promise<"complete" | "truncated" | "refused">} */
   async #receiveAnswer() {
     const body = { messages: buildRequestMessages(this.#path.slice(this.#answer.firstSentIndex)), ...this.#answer.options };
-    const text = { content: "", reasoning: "" };
+    const text = { content: "", reasoning: "", modelId: "" };
     const tracker = new ProgressTracker();
     let finishReason = "";
     this.#hasReceivedChunk = false;
     const silence = new AbortController();
     this.#explainSilence(silence.signal);
+    /** @type {?Partial<Answer>} Of the events that no write has taken yet. */
+    let queuedFields = null;
+    let lastWrite = Promise.resolve();
+    const storeQueuedFields = () => {
+      const fields = queuedFields ?? {};
+      queuedFields = null;
+      return this.#storeText({ ...text }, Boolean(finishReason), fields);
+    };
     try {
       for await (const events of streamChat(body, this.#controller.signal)) {
         if (events.length) silence.abort();
@@ -84,6 +93,7 @@ export class Generation {
             fields = tracker.describeEvent(event);
             continue;
           }
+          if (!text.modelId) text.modelId = this.#checkModel(event.value.model);
           const [choice] = event.value.choices;
           text.content += choice?.delta.content ?? "";
           text.reasoning += choice?.delta.reasoning_content ?? "";
@@ -91,16 +101,33 @@ export class Generation {
           fields = { notice: "", progress: null, tokenCount: event.value.usage?.total_tokens ?? 0 };
           this.#hasReceivedChunk = true;
         }
-        if (events.length) await this.#storeText(text, Boolean(finishReason), fields);
+        if (events.length === 0) continue;
+        // A write copies the whole conversation with its images, so all reads that arrive meanwhile share the next one.
+        if (!queuedFields) lastWrite = lastWrite.then(storeQueuedFields);
+        queuedFields = Object.assign(queuedFields ?? {}, fields);
       }
     } catch (error) {
       if (error instanceof ApiError && ["context_length_exceeded", "body_too_large"].includes(error.body.code)) return "refused";
       throw error;
     } finally {
       silence.abort();
+      await lastWrite;
     }
     // The request sets no token limit, so only the context can have ended it.
     return finishReason === "length" ? "truncated" : "complete";
+  }
+
+  /**
+   * The API gives a request for an unknown name, such as that of a removed model, to the default model.
+   * @param {string} modelId Of the response.
+   * @returns {string} `modelId`. It throws if another model was requested.
+   */
+  #checkModel(modelId) {
+    const requestedId = this.#answer.options.model;
+    // The page's periodic refresh reports a failure.
+    if (findModel(requestedId)?.id !== modelId) fetchModels().catch(() => {});
+    if (requestedId && !isSameModel(requestedId, modelId)) throw createMissingModelError(requestedId);
+    return modelId;
   }
 
   /**
@@ -116,7 +143,7 @@ export class Generation {
   }
 
   /**
-   * @param {AnswerText} text All that the current attempt has received.
+   * @param {AnswerText & {modelId: string}} text All that the current attempt has received.
    * @param {boolean} isFinal
    * @param {Partial<Answer>} fields
    * @returns {Promise<void>}

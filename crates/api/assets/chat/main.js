@@ -6,7 +6,7 @@ import { formatCount } from "../format.js";
 import { renderComposer } from "./composer.js";
 import { createConversation, listPath } from "./conversation.js";
 import { hasPendingDraft, hasUnsavedDraft, loadDraft, loadDrafts, moveDraftToNewChat, retryFailedDrafts } from "./drafts.js";
-import { fetchModel, getModel } from "./model.js";
+import { fetchModels, findModel, getSelectedModelId, listModels } from "./model.js";
 import { NEW_CHAT_ID, getOpenId, openConversation } from "./navigation.js";
 import { renderSidebar, setUpSidebar } from "./sidebar.js";
 import {
@@ -23,6 +23,9 @@ import { renderTranscript, setUpScrolling } from "./transcript.js";
 const MODEL_REFRESH_INTERVAL_MILLISECONDS = 10_000;
 const WRITE_RETRY_INTERVAL_MILLISECONDS = 10_000;
 
+/** Why the latest request for the models has failed. */
+let modelListProblem = "";
+
 /** @returns {void} */
 function renderPage() {
   const id = getOpenId() ?? NEW_CHAT_ID;
@@ -36,15 +39,27 @@ function renderPage() {
   renderTranscript(conversation);
   renderComposer(conversation);
   renderStorageWarning();
+  getElement("model-name").textContent = modelListProblem || describeModel(getSelectedModelId(id));
 
   const answers = listPath(conversation).filter((message) => message.role === "assistant");
-  const tokenCount = answers.findLast((answer) => answer.tokenCount)?.tokenCount;
-  const [contextLength, omittedCount] = [getModel()?.context_length, answers.at(-1)?.firstSentIndex];
+  const { tokenCount, modelId, options } = answers.findLast((answer) => answer.tokenCount) ?? {};
+  const [contextLength, omittedCount] = [findModel(modelId ?? options?.model)?.context_length, answers.at(-1)?.firstSentIndex];
   const notes = [
     tokenCount && contextLength && `${formatCount(tokenCount)} of ${formatCount(contextLength, "token")} used.`,
     omittedCount && `The model no longer sees the first ${omittedCount} messages.`,
   ];
   getElement("context-usage").textContent = notes.filter(Boolean).join(" ");
+}
+
+/**
+ * @param {string | undefined} modelId
+ * @returns {string}
+ */
+function describeModel(modelId) {
+  const model = findModel(modelId);
+  if (model) return `${model.id}, running on your own machines`;
+  if (!listModels()) return "";
+  return modelId ? `${modelId} is not served.` : "The model is not ready yet.";
 }
 
 /** @returns {void} */
@@ -62,10 +77,7 @@ function retryFailedWrites() {
 
 /** @returns {Promise<void>} */
 async function refreshModel() {
-  getElement("model-name").textContent = await fetchModel().then(
-    (model) => (model ? `${model.id}, running on your own machines` : "The model is not ready yet."),
-    describeError,
-  );
+  modelListProblem = await fetchModels().then(() => "", describeError);
   renderPage();
   setTimeout(refreshModel, MODEL_REFRESH_INTERVAL_MILLISECONDS);
 }
@@ -76,6 +88,7 @@ setUpSidebar();
 await Promise.all([loadConversations(), loadDrafts()]);
 watchConversations(renderPage);
 addEventListener("conversationopen", renderPage);
+addEventListener("modelchange", renderPage);
 addEventListener("draftchange", renderStorageWarning);
 addEventListener("conversationdelete", retryFailedWrites);
 // A browser frees the space of a deleted conversation with a delay.

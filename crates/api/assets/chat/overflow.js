@@ -3,7 +3,7 @@
 import { ApiError, fetchJson } from "../api.js";
 import { formatCount } from "../format.js";
 import { buildRequestMessages, formatQuestion } from "./conversation.js";
-import { fetchModel, getModel } from "./model.js";
+import { createMissingModelError, fetchModels, findModel } from "./model.js";
 
 /** @import {Answer, Message, Question} from "./conversation.js" */
 
@@ -16,20 +16,24 @@ const SUGGESTED_QUESTION_FRACTION = 0.8;
 
 /**
  * @param {Message[]} path Ends with the question.
- * @param {number} firstSentIndex Of the request that did not fit.
+ * @param {Answer} answer Whose request did not fit.
  * @returns {Promise<Pick<Answer, "notice" | "remedies">>}
  */
-export async function explainOverflow(path, firstSentIndex) {
+export async function explainOverflow(path, { firstSentIndex, options }) {
+  await fetchModels();
+  const contextCount = findModel(options.model)?.context_length;
+  if (!contextCount) throw options.model ? createMissingModelError(options.model) : new Error("the default model is not listed");
   const questionIndex = path.length - 1;
-  const countFromIndex = (/** @type {number} */ index) => countTokens(path.slice(index));
+  const countFromIndex = (/** @type {number} */ index) => countTokens(options.model, path.slice(index));
   const promptCount = await countFromIndex(firstSentIndex);
   const questionCount = firstSentIndex === questionIndex ? promptCount : await countFromIndex(questionIndex);
-  const contextCount = (await fetchModel())?.context_length ?? 0;
   const limit = `the model holds ${formatCount(contextCount, "token")}, including its answer`;
   if (questionCount === promptCount || questionCount > MAX_QUESTION_FRACTION * contextCount) {
-    const characters = formatCount(formatQuestion(/** @type {Question} */ (path[questionIndex])).length, "character");
-    const size = Number.isFinite(questionCount) ? `${formatCount(questionCount, "token")} (${characters})` : characters;
-    return { notice: `Your message has ${size}, and ${limit}. ${suggestReduction(questionCount, contextCount)}`, remedies: null };
+    const question = /** @type {Question} */ (path[questionIndex]);
+    const imageCount = question.attachments.filter(({ imageUrl }) => imageUrl).length;
+    const parts = formatCount(formatQuestion(question).length, "character") + (imageCount ? ` and ${formatCount(imageCount, "image")}` : "");
+    const size = Number.isFinite(questionCount) ? `${formatCount(questionCount, "token")} (${parts})` : parts;
+    return { notice: `Your message has ${size}, and ${limit}. ${suggestReduction(questionCount, contextCount, imageCount)}`, remedies: null };
   }
 
   // A binary search over turns, each of which is two messages.
@@ -47,21 +51,24 @@ export async function explainOverflow(path, firstSentIndex) {
 /**
  * @param {number} questionCount
  * @param {number} contextCount
+ * @param {number} imageCount
  * @returns {string}
  */
-function suggestReduction(questionCount, contextCount) {
+function suggestReduction(questionCount, contextCount, imageCount) {
   const percent = Math.ceil(100 - (100 * SUGGESTED_QUESTION_FRACTION * contextCount) / questionCount);
   if (percent <= 0) return "Ask for a shorter answer.";
+  if (imageCount) return "Send fewer images or less text, or split it over several chats.";
   return `Shorten it${percent < 100 ? ` by about ${percent}%` : ""}, or split it over several chats.`;
 }
 
 /**
+ * @param {string | undefined} modelId
  * @param {Message[]} path
  * @returns {Promise<number>} Infinite if the text is too large to send.
  */
-async function countTokens(path) {
+async function countTokens(modelId, path) {
   try {
-    return (await fetchJson("/v1/messages/count_tokens", { model: getModel()?.id, messages: buildRequestMessages(path) })).input_tokens;
+    return (await fetchJson("/v1/messages/count_tokens", { model: modelId, messages: buildRequestMessages(path) })).input_tokens;
   } catch (error) {
     if (error instanceof ApiError && error.body.code === "body_too_large") return Infinity;
     throw error;

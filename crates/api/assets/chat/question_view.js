@@ -5,8 +5,8 @@ import { formatCount } from "../format.js";
 import { sendQuestion, stopAnswer } from "./actions.js";
 import { createPreview } from "./attachments.js";
 import { formatQuestion } from "./conversation.js";
-import { deleteDraft, loadDraft, saveDraft } from "./drafts.js";
-import { Editor } from "./editor.js";
+import { loadDraft, saveDraft } from "./drafts.js";
+import { openEditor } from "./editor.js";
 import { createVersionSwitch } from "./versions.js";
 
 /**
@@ -47,21 +47,23 @@ export class QuestionView {
 
   /** @returns {void} */
   #showQuestion() {
-    const files = this.#question.attachments.map((attachment) => {
-      const summary = createElement("summary", "", `${attachment.name} · ${formatCount(attachment.text.length, "character")}`);
-      return createPreview(attachment) ?? createElement("details", "", summary, attachment.text);
-    });
-    this.element.replaceChildren(createElement("div", "message user", files, this.#question.content), this.#actions);
+    const { content, attachments } = this.#question;
+    const files = attachments.flatMap(({ name, text, imageUrl }) =>
+      imageUrl ? [] : createElement("details", "", createElement("summary", "", `${name} · ${formatCount(text.length, "character")}`), text),
+    );
+    const previews = createElement("div", "previews", attachments.map(createPreview));
+    this.element.replaceChildren(previews, createElement("div", "message user", files, content), this.#actions);
   }
 
   /** @returns {void} */
   #showEditor() {
+    const editor = openEditor(this.#question.id, this.#conversationId, "Edited text");
     const cancelButton = createButton("", "Cancel", () => {
-      deleteDraft(this.#question.id);
+      editor.discardDraft();
       this.#showQuestion();
     });
     const controls = [cancelButton, createElement("button", "primary", "Save and ask")];
-    const editor = new Editor(this.#question.id, "Edited text", controls, async (draft) => {
+    editor.setControls(controls, async (draft) => {
       await stopAnswer(this.#conversationId);
       return sendQuestion(this.#conversationId, draft, this.#question);
     });

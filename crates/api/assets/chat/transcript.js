@@ -3,6 +3,7 @@
 import { getElement } from "../dom.js";
 import { AnswerView } from "./answer_view.js";
 import { findActiveAnswer, isTurnOmitted, listPath } from "./conversation.js";
+import { getSelectedModelId, normalizeModelId } from "./model.js";
 import { QuestionView } from "./question_view.js";
 
 /** @import {Answer, Conversation, Question} from "./conversation.js" */
@@ -30,6 +31,7 @@ export function renderTranscript(conversation) {
 
   const versions = Map.groupBy(conversation.messages, (message) => message.parentId);
   const isBusy = Boolean(findActiveAnswer(conversation));
+  const selectedModelId = getSelectedModelId(conversation.id);
   const requestPath = path.slice(0, -1);
   path.forEach((message, index) => {
     if (!entries[index]) {
@@ -42,7 +44,9 @@ export function renderTranscript(conversation) {
     const wasOmitted = index < path.length - 2 && isTurnOmitted(requestPath, index);
     view.element.classList.toggle("omitted", wasOmitted || index < /** @type {Answer} */ (path.at(-1)).firstSentIndex);
     const versionIds = (versions.get(message.parentId) ?? []).map(({ id }) => id);
-    const context = { conversationId: conversation.id, versionIds, isBusy, isLast: index === path.length - 1, isOmitted: isTurnOmitted(path, index) };
+    const hasOtherModel = message.role === "assistant" && normalizeModelId(message.options.model) !== selectedModelId;
+    const [isLast, isOmitted] = [index === path.length - 1, isTurnOmitted(path, index)];
+    const context = { conversationId: conversation.id, versionIds, isBusy, isLast, hasOtherModel, isOmitted };
     entries[index].renderedJson = JSON.stringify([context, message.role === "assistant" && message]);
     if (entries[index].renderedJson === renderedJson) return;
     if (view instanceof QuestionView) view.renderActions(context);

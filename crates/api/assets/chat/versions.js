@@ -10,6 +10,7 @@ import { updateConversation } from "./storage.js";
  * @property {string[]} versionIds Oldest first, with the message's own.
  * @property {boolean} isBusy The conversation has an active answer.
  * @property {boolean} isLast
+ * @property {boolean} hasOtherModel The message is an answer that was requested from another model than the selected one.
  * @property {boolean} isOmitted A request for a new question leaves the message out.
  */
 

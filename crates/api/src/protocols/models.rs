@@ -30,6 +30,7 @@ pub struct ModelDescription {
     lifecycle: &'static str,
     max_input_tokens: u32,
     context_length: u32,
+    is_default: bool,
     is_embedding_model: bool,
     supports_images: bool,
     supports_thinking: bool,
@@ -49,7 +50,7 @@ struct DefaultSampling {
 }
 
 pub async fn list_models(State(state): State<Arc<ApiState>>) -> Json<ModelList> {
-    let data = list_served_models(&state).map(|model| describe_model(&model)).collect();
+    let data = describe_served_models(&state).collect();
     Json(ModelList { object: "list", data, has_more: false })
 }
 
@@ -57,18 +58,19 @@ pub async fn get_model(
     State(state): State<Arc<ApiState>>,
     Path(name): Path<String>,
 ) -> Result<Json<ModelDescription>, ApiError> {
-    match list_served_models(&state).find(|model| model.name == name) {
-        Some(model) => Ok(Json(describe_model(&model))),
+    match describe_served_models(&state).find(|model| model.id == name) {
+        Some(model) => Ok(Json(model)),
         None => Err(ApiError::new(StatusCode::NOT_FOUND, "model_not_found", format!("model {name:?} is not served"))),
     }
 }
 
 /// The default model is the first.
-fn list_served_models(state: &ApiState) -> impl Iterator<Item = Arc<ServedModel>> + use<> {
-    state.backend.get_model().into_iter().chain(state.backend.list_added_models())
+fn describe_served_models(state: &ApiState) -> impl Iterator<Item = ModelDescription> + use<> {
+    let added_models = state.backend.list_added_models().into_iter().map(|model| describe_model(&model, false));
+    state.backend.get_model().map(|model| describe_model(&model, true)).into_iter().chain(added_models)
 }
 
-fn describe_model(model: &ServedModel) -> ModelDescription {
+fn describe_model(model: &ServedModel, is_default: bool) -> ModelDescription {
     let sampling = model.get_default_sampling();
     ModelDescription {
         id: model.name.clone(),
@@ -80,6 +82,7 @@ fn describe_model(model: &ServedModel) -> ModelDescription {
         lifecycle: "active",
         max_input_tokens: model.context_tokens,
         context_length: model.context_tokens,
+        is_default,
         is_embedding_model: model.embedding.is_some(),
         supports_images: model.vision.is_some(),
         supports_thinking: model.template.as_ref().is_ok_and(ChatTemplate::supports_thinking),
