@@ -218,6 +218,10 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Arithmetic or settings differed from another implementation
 
+- [Two RoPE settings were neither applied nor refused](rope-settings-ignored.md)
+- [BERT models whose norms are named `gamma` and `beta` were refused](bert-gamma-and-beta-refused.md)
+- [Settings of embedding models were ignored](embedding-settings-ignored.md)
+- [Qwen3.5's safetensors got wrong token ids for text with combining marks](qwen35-splits-combining-marks.md)
 - [A template spells a small float differently from Transformers](template-float-spelling.md)
 - [Logits are less accurate beyond position 512](long-context-logit-error.md)
 - [Some model settings silently gave another model than in Transformers](model-settings-differ.md)
@@ -403,5 +407,6 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Open, and not grouped
 
+- [Very small FP8 weights lose their scale](small-fp8-weights-lose-scale.md)
 - [A real-size takeover did not continue two long answers](real-size-standby-lacks-pages.md)
 - [The scenario of commands on slow disks fails for some seeds](slow-disk-command-seeds.md)

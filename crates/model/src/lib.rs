@@ -45,4 +45,4 @@ pub use model_file::ModelFile;
 pub use progress::{Activity, Progress, ProgressCallback};
 pub use sampling::SamplingDefaults;
 pub use synthetic::{LatentShape, Preset, PresetVariant, SyntheticSpec, write_generated_file};
-pub use vision::VisionConfig;
+pub use vision::{TOWER_ROPE_BASE, VisionConfig};

@@ -9,7 +9,7 @@ mod format_1;
 
 use crate::error::invalid;
 use crate::{ModelError, ModelHeader, Result, SamplingDefaults};
-use layerpool_tokenizer::Vocabulary;
+use layerpool_tokenizer::{QWEN2_PATTERN, QWEN35_PATTERN, Vocabulary};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io::{BufReader, Read};
@@ -53,7 +53,18 @@ impl ModelMetadata {
     /// The shard in every format, newest first. Each is built on demand. Use one only if a manifest has its hash.
     pub fn list_encodings(&self) -> impl Iterator<Item = MetadataEncoding> {
         let encode_newest = || MetadataEncoding { bytes: self.encode_bytes(), is_incomplete: false };
-        std::iter::once_with(encode_newest).chain(format_1::list_encodings(self))
+        let former_encoding = std::iter::once_with(|| self.encode_with_qwen2_pattern()).flatten();
+        std::iter::once_with(encode_newest).chain(format_1::list_encodings(self)).chain(former_encoding)
+    }
+
+    /// Wire version 9 stored Qwen2's pattern for Qwen3.5's checkpoints.
+    fn encode_with_qwen2_pattern(&self) -> Option<MetadataEncoding> {
+        (self.vocabulary.options.split_patterns == [QWEN35_PATTERN]).then(|| {
+            let mut metadata = self.clone();
+            metadata.vocabulary.options.split_patterns = vec![QWEN2_PATTERN.into()];
+            metadata.update_size();
+            MetadataEncoding { bytes: metadata.encode_bytes(), is_incomplete: true }
+        })
     }
 
     pub fn decode_bytes(bytes: &[u8]) -> Result<Self> {

@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) const IDEFICS_PROJECTOR: &str = "idefics3";
 pub(crate) const QWEN_PROJECTOR: &str = "qwen3vl_merger";
+/// Of the towers that rotate their patches by position.
+pub const TOWER_ROPE_BASE: f32 = 10_000.0;
 /// Attention's time grows with the square of this. Qwen's processor allows 65,536, which take a CPU core three hours.
 const MAX_TILE_PATCHES: usize = 4096;
 /// In pixels, as in Transformers.

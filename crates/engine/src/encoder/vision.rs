@@ -15,7 +15,6 @@ use layerpool_types::{
 };
 use std::sync::Arc;
 
-const ROPE_BASE: f32 = 10_000.0;
 /// A worker that decodes a photograph of 24 megapixels, and the pixels of the images that are being encoded.
 const IMAGE_DECODER_BYTES: u64 = 176 << 20;
 
@@ -105,8 +104,10 @@ impl ImageEncoder {
         );
         let output_length = token_grid.get_area() * tower.output_projection.matrix.shape.get_row_count();
         let pair_count = config.rope_sections.map_or(0, |_| config.encoder.get_head_size() / 4);
-        let frequencies =
-            Vec::from_iter((0..pair_count).map(|pair| libm::powf(ROPE_BASE, -(pair as f32) / pair_count as f32)));
+        let frequencies = Vec::from_iter(
+            (0..pair_count)
+                .map(|pair| libm::powf(layerpool_model::TOWER_ROPE_BASE, -(pair as f32) / pair_count as f32)),
+        );
         let build_table = |coordinate| {
             let mut table = vec![0.0; 2 * pair_count];
             fill_rope_table(Isa::Scalar, coordinate as u32, &frequencies, 1.0, &mut table);

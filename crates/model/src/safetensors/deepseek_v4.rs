@@ -85,7 +85,8 @@ fn normalize_rope(config: &mut Value) -> Result<()> {
     let (parameters, mut fraction) = (config["rope_parameters"].take(), config["partial_rotary_factor"].take());
     let mut scaling =
         [config["rope_scaling"].take(), parameters].into_iter().find(Value::is_object).unwrap_or(json!({}));
-    if scaling["main"].is_object() && scaling["compress"].is_object() {
+    let is_nested = scaling["main"].is_object() && scaling["compress"].is_object();
+    if is_nested {
         let mut main = scaling["main"].take();
         scaling = scaling["compress"].take();
         require_supported(&main, "rope_type", &[json!("default")])?;
@@ -102,7 +103,8 @@ fn normalize_rope(config: &mut Value) -> Result<()> {
         config["qk_rope_head_dim"] = ((head_size * fraction) as u64).into();
     }
     (scaling["rope_theta"], scaling["partial_rotary_factor"]) = (Value::Null, Value::Null);
-    if scaling.get("attention_factor").is_none() {
+    // The nested form has YaRN's usual default.
+    if !is_nested && scaling.get("attention_factor").is_none() {
         scaling["attention_factor"] = json!(1.0);
     }
     config["rope_scaling"] = scaling;

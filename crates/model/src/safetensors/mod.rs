@@ -1,6 +1,6 @@
 //! Hugging Face model directories: `config.json`, a vocabulary and weights in one or several safetensors files.
 
-mod deepseek_v4;
+pub(crate) mod deepseek_v4;
 mod delta_net;
 pub(crate) mod encodings;
 mod hyperparameters;
@@ -12,7 +12,7 @@ mod special_tokens;
 mod tensor_names;
 mod text_encoder;
 mod vision;
-mod vocabulary;
+pub(crate) mod vocabulary;
 
 pub use kimi::TIKTOKEN_NAME;
 pub use text_encoder::{POOLING_NAME, read_text_encoder};
@@ -66,7 +66,7 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     hyperparameters::add_defaults(&mut config, &model_type);
     let hyperparameters = hyperparameters::translate_config(&config, architecture)?;
 
-    let mut read_optional = |name| if file_names.contains(name) { read_json(name, opener) } else { Ok(Value::Null) };
+    let mut read_optional = |name| read_optional_json(name, file_names, opener);
     let tokenizer_config = read_optional("tokenizer_config.json")?;
     let token_map = match special_tokens::needs_token_map(&tokenizer_config) {
         true => read_optional(TOKEN_MAP_NAME)?,
@@ -80,7 +80,8 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
         kimi::read_vocabulary(&read_text(TIKTOKEN_NAME, opener)?, &tokenizer_config, stop_ids)?
     } else {
         let row_count = config["vocab_size"].as_u64().map_or(usize::MAX, |size| size as usize);
-        vocabulary::read_vocabulary(read_json(TOKENIZER_NAME, opener)?, &tokenizer_config, row_count, stop_ids)?
+        let file = read_json(TOKENIZER_NAME, opener)?;
+        vocabulary::read_vocabulary(file, &model_type, &tokenizer_config, row_count, stop_ids)?
     };
     // A processor's template, which has the images, replaces the tokenizer's.
     let has_processor_template = tower.is_some() && file_names.contains(PROCESSOR_TEMPLATE_NAME);
@@ -172,6 +173,11 @@ fn read_text(name: &str, opener: FileOpener) -> Result<String> {
     let text = String::from_utf8(opener(name)?.read_all(name, MAX_JSON_BYTES)?)
         .map_err(|error| invalid!("{name}: {error}"))?;
     Ok(text.strip_prefix(BYTE_ORDER_MARK).map(String::from).unwrap_or(text))
+}
+
+/// Null if `file_names` lacks `name`.
+fn read_optional_json(name: &str, file_names: &BTreeSet<String>, opener: FileOpener) -> Result<Value> {
+    if file_names.contains(name) { read_json(name, opener) } else { Ok(Value::Null) }
 }
 
 /// Parses while it reads, since the text of a `tokenizer.json` alone can exceed the fixed overhead.

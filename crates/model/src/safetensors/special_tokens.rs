@@ -24,7 +24,9 @@ pub fn complete_config(config: &Value, token_map: &Value) -> Value {
     let mut entries = config.as_object().cloned().unwrap_or_default();
     entries.extend(token_map.as_object().cloned().unwrap_or_default());
     let defaults = match get_class_name(config) {
-        "Qwen2Tokenizer" => ["unk_token", "eos_token", "pad_token"].map(|role| (role, "<|endoftext|>")).into(),
+        "Qwen2Tokenizer" | "Qwen3_5Tokenizer" => {
+            ["unk_token", "eos_token", "pad_token"].map(|role| (role, "<|endoftext|>")).into()
+        }
         "LlamaTokenizer" => vec![("unk_token", "<unk>"), ("bos_token", "<s>"), ("eos_token", "</s>")],
         _ => Vec::new(),
     };

@@ -1,7 +1,9 @@
 //! BERT models in the directories of sentence-transformers.
 
+use super::hyperparameters::require_supported;
+use super::special_tokens::get_class_name;
 use super::vision::convert_settings;
-use super::{encodings, read_json, read_weights};
+use super::{encodings, read_json, read_optional_json, read_weights};
 use crate::bytes::Extent;
 use crate::encoder::ShardBuilder;
 use crate::error::{invalid, require};
@@ -17,8 +19,10 @@ use std::collections::{BTreeMap, BTreeSet};
 pub const POOLING_NAME: &str = "1_Pooling/config.json";
 
 /// Applied in order.
-const NAME_REPLACEMENTS: [(&str, &str); 14] = [
+const NAME_REPLACEMENTS: [(&str, &str); 16] = [
     ("bert.", ""),
+    ("LayerNorm.gamma", "LayerNorm.weight"),
+    ("LayerNorm.beta", "LayerNorm.bias"),
     ("embeddings.word_embeddings", "token_embd"),
     ("embeddings.position_embeddings", "position_embd"),
     ("embeddings.token_type_embeddings", "token_types"),
@@ -34,6 +38,17 @@ const NAME_REPLACEMENTS: [(&str, &str); 14] = [
     ("output.LayerNorm", "ln2"),
 ];
 
+/// The keys of `sentence_bert_config.json` whose entries override those of the other files.
+const OVERRIDE_KEYS: [&str; 7] = [
+    "model_args",
+    "tokenizer_args",
+    "config_args",
+    "model_kwargs",
+    "processor_kwargs",
+    "config_kwargs",
+    "processing_kwargs",
+];
+
 /// `None` for another kind of model.
 pub fn read_text_encoder(name: &str, file_names: &BTreeSet<String>, opener: FileOpener) -> Result<Option<ModelFile>> {
     if !file_names.contains(POOLING_NAME) {
@@ -46,6 +61,7 @@ pub fn read_text_encoder(name: &str, file_names: &BTreeSet<String>, opener: File
     if let Some(position_type) = settings["position_embedding_type"].as_str().filter(|&name| name != "absolute") {
         return Err(ModelError::refuse_feature("position_embedding_type", position_type));
     }
+    require_supported(&settings, "is_decoder", &[json!(false)])?;
     let properties = convert_settings([
         ("block_count", &settings["num_hidden_layers"], json!(12)),
         ("embedding_length", &settings["hidden_size"], json!(768)),
@@ -60,14 +76,19 @@ pub fn read_text_encoder(name: &str, file_names: &BTreeSet<String>, opener: File
     let (position_count, vocabulary_size) =
         (properties.get_size("context_length")?, properties.get_size("vocab_size")?);
     let sentence_settings: Value = read_json("sentence_bert_config.json", opener)?;
-    let (vocabulary, mut word_piece) = read_vocabulary(&read_json("tokenizer.json", opener)?, vocabulary_size)?;
+    let model_settings = read_optional_json("config_sentence_transformers.json", file_names, opener)?;
+    refuse_unsupported_settings(&sentence_settings, &model_settings, encoder.hidden_size)?;
+    let tokenizer_config = read_optional_json("tokenizer_config.json", file_names, opener)?;
+    let mut tokenizer: Value = read_json("tokenizer.json", opener)?;
+    apply_tokenizer_class(&mut tokenizer, &tokenizer_config);
+    let (vocabulary, mut word_piece) = read_vocabulary(&tokenizer, vocabulary_size)?;
     word_piece.is_lowercase |= sentence_settings["do_lower_case"] == true;
+    let max_length = sentence_settings["max_seq_length"].as_u64().or(tokenizer_config["model_max_length"].as_u64());
     let text_encoder = TextEncoderConfig {
         encoder: EncoderConfig { normalizes_sums: true, ..encoder },
         word_piece,
         pools_first_token: read_pooling(opener)?,
-        default_context: sentence_settings["max_seq_length"].as_u64().unwrap_or(u64::MAX).min(position_count as u64)
-            as u32,
+        default_context: max_length.unwrap_or(u64::MAX).min(position_count as u64) as u32,
     };
 
     let mut tensors = read_weights(file_names, opener)?;
@@ -103,6 +124,37 @@ pub fn read_text_encoder(name: &str, file_names: &BTreeSet<String>, opener: File
     metadata.update_size();
     extents.insert(ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes()));
     Ok(Some(ModelFile::new(metadata, extents)))
+}
+
+/// Refuses the settings of sentence-transformers that would change a vector.
+fn refuse_unsupported_settings(sentence_settings: &Value, model_settings: &Value, hidden_size: usize) -> Result<()> {
+    let default_prompt = model_settings["default_prompt_name"].as_str().map(|name| &model_settings["prompts"][name]);
+    let truncated_size = model_settings["truncate_dim"].as_u64();
+    let task = sentence_settings["transformer_task"].as_str();
+    let has_entries = |key: &str| sentence_settings[key].as_object().is_some_and(|entries| !entries.is_empty());
+    let conditions = [
+        (model_settings, "default_prompt_name", default_prompt.is_some_and(|prompt| prompt != "")),
+        (model_settings, "truncate_dim", truncated_size.is_some_and(|size| size < hidden_size as u64)),
+        (sentence_settings, "transformer_task", task.is_some_and(|task| task != "feature-extraction")),
+    ];
+    let overrides = OVERRIDE_KEYS.map(|key| (sentence_settings, key, has_entries(key)));
+    match conditions.into_iter().chain(overrides).find(|&(.., is_unsupported)| is_unsupported) {
+        Some((settings, key, _)) => Err(ModelError::refuse_feature(
+            "sentence-transformers setting",
+            format!("{key} = {:.80}", settings[key].to_string()),
+        )),
+        None => Ok(()),
+    }
+}
+
+/// Transformers builds the normalizer of `BertTokenizer` and its aliases from `config` alone.
+fn apply_tokenizer_class(tokenizer: &mut Value, config: &Value) {
+    let uses_file = ["PreTrainedTokenizer", "TokenizersBackend"].contains(&get_class_name(config));
+    if let Some(normalizer) = tokenizer.get_mut("normalizer").and_then(Value::as_object_mut).filter(|_| !uses_file) {
+        normalizer.insert("lowercase".into(), (config["do_lower_case"] != false).into());
+        normalizer.insert("strip_accents".into(), config["strip_accents"].clone());
+        normalizer.insert("handle_chinese_chars".into(), (config["tokenize_chinese_chars"] != false).into());
+    }
 }
 
 /// Returns whether the first token's row is the result.

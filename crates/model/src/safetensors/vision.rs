@@ -1,11 +1,12 @@
 //! The vision tower of a checkpoint, and the settings of its image processor.
 
-use super::read_json;
+use super::hyperparameters::require_supported;
+use super::read_optional_json;
 use crate::assembly::{StoredTensor, StoredTensors};
 use crate::error::{invalid, require};
 use crate::file_set::FileOpener;
 use crate::properties::{Properties, Property};
-use crate::vision::{IDEFICS_PROJECTOR, QWEN_PROJECTOR, StoredTower};
+use crate::vision::{IDEFICS_PROJECTOR, QWEN_PROJECTOR, StoredTower, TOWER_ROPE_BASE};
 use crate::{ModelError, Result};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
@@ -61,7 +62,7 @@ pub fn read_tower(
         Some("qwen3_5" | "qwen3_5_moe") => QWEN_PROJECTOR,
         _ => return Ok(None),
     };
-    let mut read_optional = |name| if file_names.contains(name) { read_json(name, opener) } else { Ok(Value::Null) };
+    let mut read_optional = |name| read_optional_json(name, file_names, opener);
     let processor = match read_optional(PROCESSOR_NAME)?.get("image_processor") {
         Some(processor) => processor.clone(),
         None => read_optional(IMAGE_PROCESSOR_NAME)?,
@@ -148,6 +149,9 @@ fn translate_settings(projector: &str, config: &Value, processor: &Value) -> Res
             .0,
         );
     } else {
+        for settings in [vision, &vision["rope_parameters"]] {
+            require_supported(settings, "rope_theta", &[json!(TOWER_ROPE_BASE), json!(TOWER_ROPE_BASE as u32)])?;
+        }
         let text_config = &config["text_config"];
         let rope = text_config.get("rope_parameters").unwrap_or(&text_config["rope_scaling"]);
         let get_area =

@@ -144,6 +144,7 @@ impl<'de> Visitor<'de> for MergeList {
 /// The embedding has `row_count` rows. `stop_ids` is one token id or a list.
 pub fn read_vocabulary(
     mut file: TokenizerFile,
+    model_type: &str,
     tokenizer_config: &Value,
     row_count: usize,
     stop_ids: &Value,
@@ -153,9 +154,8 @@ pub fn read_vocabulary(
     let mut options = TokenizerOptions { prefers_whole_words: file.model.ignore_merges, ..Default::default() };
     configure_steps(&file, &mut options)?;
     options.splits_special_tokens = tokenizer_config["split_special_tokens"] == true;
-    // This class of Transformers takes only the tokens, the merges and the post-processor from the file.
-    if class_name == "Qwen2Tokenizer" && options.alphabet == Alphabet::Bytes {
-        options.split_patterns = vec![QWEN2_PATTERN.into()];
+    if let Some(pattern) = get_class_pattern(model_type, class_name).filter(|_| options.alphabet == Alphabet::Bytes) {
+        options.split_patterns = vec![pattern.into()];
         (options.composes_characters, options.prefers_whole_words) = (true, false);
     }
     let MergeList(merge_chunks) = std::mem::take(&mut file.model.merges);
@@ -177,6 +177,19 @@ pub fn read_vocabulary(
     });
     options.stop_tokens.extend(list_token_ids(stop_ids));
     Ok(Vocabulary::new(&tokens, MergeSource::Chunks(merge_chunks), options)?)
+}
+
+/// The pattern of the class that Transformers selects, if that class takes only the tokens, the merges and the
+/// post-processor from the file. For some values of `model_type`, Transformers overrides the declared `class_name`.
+fn get_class_pattern(model_type: &str, class_name: &str) -> Option<&'static str> {
+    match (model_type, class_name) {
+        ("glm4_moe" | "granitemoe" | "minimax_m2", _) => None,
+        ("qwen3_5" | "qwen3_5_text" | "qwen3_5_moe" | "qwen3_5_moe_text", _) | (_, "Qwen3_5Tokenizer") => {
+            Some(QWEN35_PATTERN)
+        }
+        (_, "Qwen2Tokenizer") => Some(QWEN2_PATTERN),
+        _ => None,
+    }
 }
 
 /// `ids` is one token id or a list.

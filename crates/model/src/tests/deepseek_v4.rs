@@ -40,6 +40,16 @@ fn unsupported_settings_are_named() {
 }
 
 #[test]
+fn only_the_flat_rope_parameters_default_to_an_attention_factor_of_one() {
+    let yarn = json!({"rope_type": "yarn", "factor": 16});
+    for (parameters, expected) in [(yarn.clone(), Some(1.0)), (json!({"main": {}, "compress": yarn}), None)] {
+        let mut config = json!({"rope_parameters": parameters});
+        crate::safetensors::deepseek_v4::normalize_config(&mut config).unwrap();
+        assert_eq!(config["rope_scaling"]["attention_factor"].as_f64(), expected, "{parameters}");
+    }
+}
+
+#[test]
 fn table_with_a_missing_expert_cannot_be_hashed() {
     let model = open_edited("deepseek4", |_, tensors| {
         let (_, table) = tensors.iter_mut().find(|(name, _)| name.contains("tid2eid")).unwrap();

@@ -6,6 +6,7 @@ mod gguf;
 mod kimi;
 mod metadata;
 mod safetensors;
+mod text_encoder;
 
 use crate::assembly::StoredTensor;
 use crate::properties::Properties;

@@ -268,6 +268,62 @@ fn qwen_tokenizer_class_replaces_the_normalizer_and_the_pre_tokenizer() {
     assert!(compute_manifest(&model) == compute_manifest(&open_files(&files).unwrap()));
 }
 
+#[test]
+fn qwen35_keeps_combining_marks_in_a_word_whatever_class_it_declares() {
+    // The tokens are "b" and the bytes of U+0301, which have no composed form together.
+    let tokenizer = json!({
+        "pre_tokenizer": {"type": "ByteLevel", "add_prefix_space": false},
+        "model": {"vocab": {"b": 0, "Ì": 1, "ģ": 2, "bÌ": 3, "bÌģ": 4}, "merges": ["b Ì", "bÌ ģ"]},
+    });
+    for (model_type, class_name, expected_ids) in [
+        ("qwen3_5", "Qwen2Tokenizer", &[4][..]),
+        ("qwen3_5_moe", "Qwen2TokenizerFast", &[4]),
+        ("qwen3", "Qwen3_5Tokenizer", &[4]),
+        ("qwen3", "Qwen2Tokenizer", &[0, 1, 2]),
+    ] {
+        let (file, config) =
+            (serde_json::from_value(tokenizer.clone()).unwrap(), json!({"tokenizer_class": class_name}));
+        let vocabulary =
+            crate::safetensors::vocabulary::read_vocabulary(file, model_type, &config, 8, &Value::Null).unwrap();
+        assert_eq!(
+            Tokenizer::new(&vocabulary).unwrap().encode_prompt("b\u{301}"),
+            expected_ids,
+            "{model_type}, {class_name}"
+        );
+    }
+}
+
+#[test]
+fn shard_with_the_pattern_of_qwen2_is_an_incomplete_encoding_of_qwen35() {
+    let [former_model, model] = ["Qwen2Tokenizer", "Qwen3_5Tokenizer"]
+        .map(|name| open_with_setting("tokenizer_config.json", "tokenizer_class", json!(name)).unwrap());
+    let former_manifest = compute_manifest(&former_model);
+    assert!(
+        model.find_metadata_encoding(former_manifest.get_shard(ShardKey::Metadata).unwrap()).unwrap().is_incomplete
+    );
+}
+
+#[test]
+fn other_rope_base_of_a_vision_tower_is_refused() {
+    let mut files = build_directory();
+    let config = json!({"model_type": "qwen3_5", "vision_config": {"rope_parameters": {"rope_theta": 100}}});
+    files.insert("config.json".into(), config.to_string().into_bytes());
+    let processor = json!({"image_mean": [0, 0, 0], "image_std": [1, 1, 1]});
+    files.insert("preprocessor_config.json".into(), processor.to_string().into_bytes());
+    assert_error(open_files(&files), "rope_theta = 100");
+}
+
+#[test]
+#[should_panic(expected = "known bug small-fp8-weights-lose-scale")]
+fn small_fp8_weights_keep_their_values() {
+    let values = std::array::from_fn(|index| index as f32 * 1e-7);
+    let mut decoded = [0.0; 32];
+    let block = crate::safetensors::encodings::quantize_block(values);
+    layerpool_kernels::TensorType::Q8_0.dequantize_row(&block, &mut decoded);
+    let is_close = values.iter().zip(decoded).all(|(value, decoded)| (value - decoded).abs() < 0.02 * values[31]);
+    assert!(is_close, "known bug small-fp8-weights-lose-scale: {decoded:?}");
+}
+
 proptest! {
     #[test]
     fn mutated_directory_is_refused_or_usable(file_index in 0..7usize, index: prop::sample::Index, byte in prop_oneof![b'0'..=b'9', any::<u8>()]) {
