@@ -93,7 +93,7 @@ export class Generation {
             fields = tracker.describeEvent(event);
             continue;
           }
-          if (!text.modelId) text.modelId = this.#checkModel(event.value.model);
+          if (!text.modelId && event.value.model) text.modelId = this.#checkModel(event.value.model);
           const [choice] = event.value.choices;
           text.content += choice?.delta.content ?? "";
           text.reasoning += choice?.delta.reasoning_content ?? "";
