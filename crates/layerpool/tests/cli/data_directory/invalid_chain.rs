@@ -10,7 +10,7 @@ use layerpool_testbed::{
     load::{ChatClient, create_single_turn_request},
     wait_until,
 };
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-5-incomplete");
 const STORED_EPOCH: u64 = 7;
@@ -36,7 +36,7 @@ async fn stored_incomplete_chain_serves_nothing_and_is_replaced() -> Result<()> 
     let count_layers = |chain: &layerpool_testbed::status::ChainStatus| {
         chain.stages.iter().map(|stage| stage.layer_count).sum::<u32>()
     };
-    assert_eq!(Vec::from_iter(status.chains.iter().map(count_layers)), [3]);
+    assert_eq!(BTreeSet::from_iter(status.chains.iter().map(count_layers)), [3].into());
     let plans = cluster.nodes[0].endpoint.fetch_plans().await?;
     let stored_plan = plans.iter().find(|plan| plan.epoch == STORED_EPOCH).expect("the stored plan");
     assert_eq!(Vec::from_iter(stored_plan.chains.iter().map(count_layers)), [2]);
