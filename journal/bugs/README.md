@@ -62,6 +62,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Nodes inferred the selected model from their files
 
+- [`layerpool upgrade` ran the first `up --model` again](upgrade-repeats-command-line.md)
 - [Status did not name a requested model's file that had changed](changed-requested-source-not-named.md)
 - [An intact copy was matched with an older, damaged manifest](copy-matched-with-older-manifest.md)
 - [A joiner's copy replaced the cluster's model](copy-replaces-model.md)
@@ -97,6 +98,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Downloads and cached files were trusted, or not retried
 
+- [The service dropped `HF_HUB_OFFLINE`](service-drops-offline-variable.md)
 - [A cleared cache rolled the cluster back to an older commit](cleared-cache-restores-older-commit.md)
 - [A member's damaged download was never replaced](damaged-download-becomes-relay.md)
 - [A download that the disk had damaged was never replaced](damaged-download-kept.md)
@@ -122,6 +124,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Links and revocations had several authorities
 
+- [A TLS link served TLS 1.2, and named `localhost`](tls-link-version-and-name.md)
 - [`approve` sent a join code that a removal had replaced](approve-sends-replaced-code.md)
 - [Two simultaneous removals took a shard's last copies](concurrent-removals.md)
 - [Commands reported a failure and took effect, and two keys got one name](failed-key-command-takes-effect.md)
@@ -249,6 +252,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A full, slow or damaged disk was mishandled
 
+- [A start on a full disk fixed the disk budget at almost zero](full-disk-at-start-fixes-budget.md)
 - [A restart undid commands that ran on a full Btrfs disk](commands-undone-on-full-btrfs.md)
 - [A damaged shard on a full disk was never fetched again](damaged-shard-on-full-disk.md)
 - [Two machines over their `--disk` passed the same layers back and forth](disk-drains-alternate.md)
@@ -375,6 +379,9 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A command raced with another, or reported the wrong state
 
+- [`layerpool upgrade` refused a late machine, missed a symbolic link and interrupted commands](upgrade-ignores-commands-and-late-machines.md)
+- [`layerpool upgrade` waited without a limit, and nothing cancelled it](upgrade-cannot-be-cancelled.md)
+- [A refused `up` stored its options](refused-start-stores-options.md)
 - [An expired pause returned when the clock was set back](expired-pause-returns.md)
 - [A pending handover overwrote a later pause or resume](handover-overwrites-later-command.md)
 - [`--help` and `--version` exited with 0 if their output was lost](help-write-error-ignored.md)

@@ -4,7 +4,7 @@ use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::key_usage::{KeyUsage, KeyUsageTable};
 use axum::http::StatusCode;
-use layerpool_types::{GenerationError, GenerationEvent};
+use layerpool_types::{GenerationError, GenerationEvent, WaitReason};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -62,6 +62,8 @@ struct RequestProgress {
     /// Closes the connection. Present while the client has exceeded the write timeout.
     eviction_token: Option<CancellationToken>,
     queue_position: Option<u32>,
+    /// The latest event has said that no chain can run the request.
+    lacks_chain: bool,
     prompt_tokens: u32,
     output_tokens: u32,
     charged_bytes: u64,
@@ -129,6 +131,16 @@ impl OpenRequests {
         // Not 409, on which the OpenAI SDKs retry.
         let error = ApiError::new(StatusCode::GONE, "request_cancelled", "an administrator cancelled this request");
         self.list_requests().iter().find(|request| request.id == id).map(|each| each.cancellation.set(error)).is_some()
+    }
+
+    /// Ends each request with `error` that is older than `min_age`, has no token yet and waits for a chain.
+    pub fn fail_requests_without_chain(&self, min_age: Duration, error: &GenerationError) {
+        for request in self.list_requests().iter().filter(|request| request.start_time.elapsed() >= min_age) {
+            let progress = request.progress.lock();
+            if progress.lacks_chain && progress.output_tokens == 0 {
+                _ = request.cancellation.set(error.clone().into());
+            }
+        }
     }
 
     /// Ends each request for whose key `find_error` returns an error.
@@ -324,6 +336,8 @@ impl OpenRequest {
         };
         self.key_usage.add_usage(self.caller.key_id.zip(usage));
         progress.queue_position = None;
+        progress.lacks_chain =
+            matches!(event, GenerationEvent::Waiting(WaitReason::ModelLoading | WaitReason::StageUnavailable));
         progress.state = match *event {
             GenerationEvent::Prefill(_) => Some(RequestState::Prefilling),
             GenerationEvent::Queued { position, .. } => {
@@ -382,6 +396,23 @@ impl OpenRequest {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_an_unstarted_request_without_a_chain_is_failed() {
+        let (table, error) = (OpenRequests::default(), GenerationError::Unavailable(String::new()));
+        for (reason, output_tokens, min_age, is_failed) in [
+            (WaitReason::ModelLoading, 0, Duration::ZERO, true),
+            (WaitReason::ModelLoading, 0, Duration::MAX, false),
+            (WaitReason::StageUnavailable, 1, Duration::ZERO, false),
+            (WaitReason::ReadingPages, 0, Duration::ZERO, false),
+        ] {
+            let request = table.open_request(&Caller::from_personal_key("key"), 100).unwrap();
+            request.progress.lock().output_tokens = output_tokens;
+            request.record_event(&GenerationEvent::Waiting(reason));
+            table.fail_requests_without_chain(min_age, &error);
+            assert_eq!(request.cancellation.initialized(), is_failed, "{reason:?}");
+        }
+    }
 
     #[test]
     fn callers_at_their_limits_leave_room_for_others() {

@@ -5,7 +5,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use std::{fmt::Display, io, sync::Arc};
 use tokio_rustls::TlsAcceptor;
 
-/// Reads `files`. Also returns the certificate's first DNS name that is no wildcard.
+/// Reads `files`. Also returns the certificate's first DNS name that is no wildcard and does not name loopback.
 pub async fn load_certificate(files: &TlsFiles) -> io::Result<(TlsAcceptor, Option<String>)> {
     let TlsFiles { certificate_path, key_path } = files;
     let read_file = async |path: &str| tokio::fs::read(path).await.map_err(|error| describe_error(path, "read", error));
@@ -15,14 +15,16 @@ pub async fn load_certificate(files: &TlsFiles) -> io::Result<(TlsAcceptor, Opti
     let chain = chain.map_err(|error| describe_certificate_error(&error))?;
     let leaf = chain.first().ok_or_else(|| describe_certificate_error(&"it has none"))?;
     let leaf = webpki::EndEntityCert::try_from(leaf).map_err(|error| describe_certificate_error(&error))?;
-    let host_name = leaf.valid_dns_names().find(|name| !name.starts_with('*')).map(str::to_owned);
+    let is_loopback = |name: &str| name.split('.').any(|label| label.eq_ignore_ascii_case("localhost"));
+    let host_name = leaf.valid_dns_names().find(|name| !name.starts_with('*') && !is_loopback(name)).map(str::to_owned);
     let key = PrivateKeyDer::from_pem_slice(&read_file(key_path).await?)
         .map_err(|error| describe_error(key_path, "find an unencrypted PEM private key in", error))?;
     #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but cross-compiles without CMake")]
     let provider = Arc::new(rustls::crypto::ring::default_provider());
-    let config = (rustls::ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions())
-        .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
-        .map_err(|error| describe_error(key_path, &format!("use {certificate_path} with the key"), error))?;
+    let config = (rustls::ServerConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13]))
+    .and_then(|builder| builder.with_no_client_auth().with_single_cert(chain, key))
+    .map_err(|error| describe_error(key_path, &format!("use {certificate_path} with the key"), error))?;
     Ok((Arc::new(config).into(), host_name))
 }
 

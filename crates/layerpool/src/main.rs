@@ -6,15 +6,18 @@ mod node;
 
 use clap::Parser;
 use commands::terminal::{check_output, record_output_result, sanitize_text, write_notice};
-use std::process::ExitCode;
+use std::{process::ExitCode, sync::LazyLock};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
 static ALLOCATOR: layerpool_platform::LimitedAllocator = layerpool_platform::LimitedAllocator;
 
+static LONG_VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{} {}", env!("CARGO_PKG_VERSION"), node::upgrade::format_wire_version()));
+
 /// Pools the memory of machines on a LAN to serve one language model.
 #[derive(Parser)]
-#[command(name = "layerpool", version)]
+#[command(name = "layerpool", version, long_version = LONG_VERSION.as_str())]
 struct Arguments {
     #[command(subcommand)]
     command: commands::Command,

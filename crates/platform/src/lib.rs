@@ -37,7 +37,7 @@ pub use power::{IdleSleepBlock, is_on_battery};
 pub use private_file::{is_exclusive_file, read_optional_file, restrict_permissions, write_private_file};
 pub use processor::read_processor_model;
 pub use reserved_file::{create_overwritable_file, open_reserved_file, write_padded_text, write_reserved_file};
-pub use restart::restart_process;
+pub use restart::{find_program_path, read_process_start_time, restart_process};
 pub use service::{install_service, uninstall_service};
 pub use swap::measure_swap_activity;
 pub use tcp_path::{TcpPath, read_tcp_path};

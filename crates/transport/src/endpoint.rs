@@ -115,6 +115,11 @@ impl Transport {
         Ok(transport)
     }
 
+    /// Fails where `bind_address` would. Dropping the result frees `listen_address` again.
+    pub fn reserve_address(listen_address: SocketAddr) -> io::Result<impl Sized> {
+        bind_sockets(listen_address)
+    }
+
     pub fn get_node_id(&self) -> NodeId {
         self.state.node_id
     }

@@ -27,8 +27,7 @@ pub struct NodeFacts {
     pub is_exiting: bool,
     /// This process has received SIGTERM, which often precedes a restart.
     pub is_terminating: bool,
-    /// `None` unless a working executable has replaced the file from which this process was started.
-    pub upgrade_phase: Option<UpgradePhase>,
+    pub upgrade: UpgradeFacts,
     /// Verified shards that this node would also have after a restart, by manifest hash.
     pub holdings: Vec<(ContentHash, ShardSet)>,
     /// Further shards that it still reads from a model file that was deleted or changed. They count as no copy.
@@ -66,10 +65,28 @@ pub struct StorageFacts {
     pub budget_problem: Option<String>,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UpgradeFacts {
+    /// `None` unless the file from which this process was started has been replaced or deleted.
+    pub phase: Option<UpgradePhase>,
+    /// The new executable can talk to nodes that run the present one.
+    pub keeps_wire_version: bool,
+    /// The latest `layerpool upgrade` that this node has taken part in. Each has a higher id than the previous one.
+    pub id: u64,
+    /// Every upgrade up to this id is cancelled.
+    pub cancelled_id: u64,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum UpgradePhase {
+    /// The file cannot be run.
+    Unusable,
     /// The node serves as before, until any member is in a later phase.
     Installed,
+    /// It serves, and waits for its running commands.
+    Requested,
+    /// It serves, and refuses commands that need a plan.
+    Prepared,
     /// It refuses new requests.
     Finishing,
     /// Its API has no open request.

@@ -4,8 +4,7 @@ use super::progress::{ProgressDisplay, get_poll_interval};
 use super::share::format_dashboard_link;
 use super::terminal::sanitize_line;
 use crate::node::{Node, upgrade::Executable};
-use anyhow::Context;
-use layerpool_api::{ApiServer, Backend, Cluster, ClusterState};
+use layerpool_api::{ApiServer, Backend, ClusterState};
 use std::cell::RefCell;
 use std::convert::Infallible;
 use std::time::Duration;
@@ -23,6 +22,7 @@ const TERMINATION_DELAY: Duration = Duration::from_millis(300);
 pub async fn run_foreground(
     node: &Node,
     server: &ApiServer,
+    executable: &Executable,
     source_task: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     let (membership, runtime) = (node.context.membership.clone(), tokio::runtime::Handle::current());
@@ -34,6 +34,7 @@ pub async fn run_foreground(
     let handle_interrupts = async {
         loop {
             ctrl_c().await?;
+            let _command = node.register_command();
             print_line("Draining, so that no stream fails. Press Ctrl-C again to exit at once.");
             tokio::select! {
                 result = ctrl_c() => return Ok(result?),
@@ -44,28 +45,22 @@ pub async fn run_foreground(
     let wait_for_exit = async {
         let handle_source_error = async {
             let Err(error) = source_task.await else { return std::future::pending().await };
+            let _command = node.register_command();
             (node.plan_commands.finish_requests().await, error)
         };
         let result = tokio::select! {
             () = node.plan_commands.wait_for_departure() => Ok(()),
             (_, error) = handle_source_error => Err(error),
         };
+        let _command = node.register_command();
         _ = tokio::time::timeout(CLOSE_TIMEOUT, server.close_connections()).await;
         result
-    };
-    let executable = Executable::find_current()?;
-    let restart_for_upgrade = async {
-        let _refusal = executable.wait_for_restart(&node.context, node.get_open_requests(), &node.plan_commands).await;
-        print_line("Restarting with the new executable.");
-        _ = tokio::time::timeout(CLOSE_TIMEOUT, server.close_connections()).await;
-        Err(layerpool_platform::restart_process(&executable.path))
-            .with_context(|| format!("cannot run {}", executable.path.display()))
     };
     tokio::select! {
         biased;
         result = handle_interrupts => result,
         result = wait_for_exit => result,
-        result = restart_for_upgrade => result,
+        error = node.follow_upgrades(executable, print_line) => Err(error),
         never = show_progress(node, server, &display) => match never {},
     }
 }

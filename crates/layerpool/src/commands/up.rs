@@ -9,9 +9,10 @@ use super::{
 };
 use crate::node::{
     Node,
-    data_directory::{DataDirectory, Settings},
+    data_directory::{DataDirectory, Settings, read_wire_version},
     defaults::check_memory_budget,
     models::{ModelOptions, ModelRequest, ModelSettings, UnfinishedStart, format_absolute_source, parse_draft_source},
+    upgrade::{Executable, RestartState, has_process_run_node},
 };
 use anyhow::{Context, ensure};
 use clap::{ArgAction, builder::BoolishValueParser};
@@ -19,9 +20,13 @@ use layerpool_control::Revision;
 use layerpool_engine::Isa;
 use layerpool_hub::ModelSource;
 use layerpool_planner::ForcedStage;
-use layerpool_transport::{ClusterCredentials, JoinCode};
+use layerpool_transport::{ClusterCredentials, JoinCode, Transport, WIRE_VERSION};
 use layerpool_types::{format_size, parse_budget};
-use std::{net::SocketAddr, path::PathBuf, time::Duration};
+use std::{
+    net::{SocketAddr, TcpListener},
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 /// Network tasks need little CPU time. A second thread keeps heartbeats going while the first encrypts shards.
 const RUNTIME_THREAD_COUNT: usize = 2;
@@ -37,7 +42,7 @@ pub struct UpOptions {
     #[arg(long, value_name = "SOURCE")]
     model: Option<ModelSource>,
     /// A small model with the same vocabulary, whose predictions speed up answers without changing them; or none
-    #[arg(long, value_name = "SOURCE", requires = "model", value_parser = parse_draft_source)]
+    #[arg(long, value_name = "SOURCE", requires = "model")]
     draft: Option<String>,
     /// The number of concurrent chats [default: 6]
     #[arg(long, value_name = "N", requires = "model")]
@@ -106,55 +111,99 @@ struct PlacementFile {
     stage: Vec<ForcedStage>,
 }
 
-pub fn run_up(options: UpOptions) -> anyhow::Result<()> {
+pub fn run_up(mut options: UpOptions) -> anyhow::Result<()> {
+    let executable = Executable::find_current()?;
+    let path = options.node.data_directory.resolve_path()?;
+    let restart_state = RestartState::read_from_environment().or_else(|| {
+        // Later releases than that with wire version 9 store theirs.
+        (has_process_run_node(&path) && read_wire_version(&path) == Some(0)).then(RestartState::default)
+    });
+    let memory_bytes = parse_words(&options.node.memory, parse_budget).context("--memory")?;
+    if restart_state.is_some() {
+        options.remove_cluster_options();
+    } else {
+        memory_bytes.map(check_memory_budget).transpose().context("--memory")?;
+    }
     // The code is parsed here, because a command-line error would repeat the secret.
     let join_code = (!options.join.is_empty()).then(|| options.join.concat().parse::<JoinCode>()).transpose()?;
     let request = options.build_model_request()?;
-    let memory_bytes = parse_words(&options.node.memory, parse_budget).context("--memory")?;
-    memory_bytes.map(check_memory_budget).transpose().context("--memory")?;
     let disk_bytes = parse_words(&options.node.disk, parse_budget).context("--disk")?;
-    let directory = DataDirectory::open_directory(options.node.data_directory.resolve_path()?, memory_bytes)?;
+    // The migration depends on `memory_bytes`, so a refused command must not reach it.
+    check_cluster_id(&path, join_code.as_ref())?;
+    let directory = DataDirectory::open_directory(path, memory_bytes)?;
     ensure!(
         !directory.get_settings().has_left,
         "this machine has left its cluster; delete {} to join one again",
         directory.get_path().display()
     );
     let settings = directory.get_settings();
-    let has_cluster = ClusterCredentials::load_from_directory(directory.get_path())?.is_some();
+    let has_cluster = check_cluster_id(directory.get_path(), join_code.as_ref())?;
     if let Some(request) = request.as_ref().filter(|request| !has_cluster || !settings.models.is_repeated(request)) {
         request.inspect_source().with_context(|| format!("cannot serve {}", request.source))?;
     }
-    let result = directory.update_settings(|settings| {
+    // Nothing is stored before the last check that can refuse the command.
+    directory.apply_settings(|settings| {
         apply_memory_option(settings, memory_bytes);
         settings.disk_bytes = disk_bytes.or(settings.disk_bytes);
+        settings.wire_version = WIRE_VERSION;
         options.node.override_settings(settings);
         if !has_cluster {
             settings.models = ModelSettings::default();
         }
     });
-    // A member whose disk is full must still restart and serve.
-    if let Err(error) = result {
-        tracing::warn!("the options are in force, but the next start may not remember them: {error:#}");
-    }
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(RUNTIME_THREAD_COUNT)
         .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {
+        check_listen_addresses(&directory.get_settings())?;
         let credentials = establish_cluster(&directory, &options, join_code, &request).await?;
         let has_workload_option =
             options.sessions.or(options.context).is_some() || options.placement.is_some() || options.draft.is_some();
         let is_copy = !options.join.is_empty() || !(directory.get_settings().is_creator || has_workload_option);
+        // A member whose disk is full must still restart and serve.
         if let Err(error) = directory.update_settings(|settings| settings.models.apply_start(request.as_ref(), is_copy))
         {
-            tracing::warn!("--model is in force, but the next start may not remember it: {error:#}");
+            tracing::warn!("the options are in force, but the next start may not remember them: {error:#}");
         }
-        run_node(directory, credentials, options.node.compute.get_isa(), request).await
+        let isa = options.node.compute.get_isa();
+        run_node(directory, credentials, isa, request, &executable, restart_state.unwrap_or_default()).await
     });
     // A download or a hash may still be running.
     runtime.shutdown_background();
     result
+}
+
+/// Fails if `join_code` is of another cluster than the data directory `path`. Returns whether that has a cluster.
+fn check_cluster_id(path: &Path, join_code: Option<&JoinCode>) -> anyhow::Result<bool> {
+    let Some(stored) = ClusterCredentials::load_from_directory(path)? else { return Ok(false) };
+    if let Some(JoinCode { credentials, .. }) = join_code {
+        ensure!(
+            stored.cluster_id == credentials.cluster_id,
+            "{} belongs to cluster {} and the join code to cluster {}; pass another --data-dir, or delete it",
+            path.display(),
+            stored.cluster_id,
+            credentials.cluster_id
+        );
+    }
+    Ok(true)
+}
+
+/// Fails if another program has one of the addresses, or this machine lacks it.
+fn check_listen_addresses(settings: &Settings) -> anyhow::Result<()> {
+    let (listen, api_listen) = (settings.get_listen_address(), get_api_address(settings)?);
+    let _sockets = Transport::reserve_address(listen)
+        .with_context(|| format!("cannot listen on {listen}; pass another --listen"))?;
+    TcpListener::bind(api_listen).map(drop).with_context(|| describe_api_error(api_listen))
+}
+
+fn get_api_address(settings: &Settings) -> anyhow::Result<SocketAddr> {
+    Ok(settings.api_listen.map_or_else(|| DEFAULT_API_ADDRESS.parse(), Ok)?)
+}
+
+fn describe_api_error(api_listen: SocketAddr) -> String {
+    format!("cannot serve the API on {api_listen}; pass another --api-listen")
 }
 
 /// Decides which cluster the data directory belongs to, and stores that.
@@ -173,17 +222,10 @@ async fn establish_cluster(
     let credentials = match (stored, join_code) {
         (Some(stored), None) => return Ok(stored),
         (stored, Some(JoinCode { mut credentials, hints })) => {
-            if let Some(stored) = stored {
-                ensure!(
-                    stored.cluster_id == credentials.cluster_id,
-                    "{} belongs to cluster {} and the join code to cluster {}; pass another --data-dir, or delete it",
-                    path.display(),
-                    stored.cluster_id,
-                    credentials.cluster_id
-                );
-                if credentials.is_replaced_in(path)? {
-                    credentials = stored;
-                }
+            if let Some(stored) = stored
+                && credentials.is_replaced_in(path)?
+            {
+                credentials = stored;
             }
             let result = directory.update_settings(|settings| {
                 settings.hints = hints;
@@ -223,10 +265,13 @@ async fn run_node(
     credentials: ClusterCredentials,
     isa: Isa,
     request: Option<ModelRequest>,
+    executable: &Executable,
+    restart_state: RestartState,
 ) -> anyhow::Result<()> {
     let settings = directory.get_settings();
-    let api_listen = settings.api_listen.map_or_else(|| DEFAULT_API_ADDRESS.parse(), Ok)?;
+    let api_listen = get_api_address(&settings)?;
     let node = Node::start_services(directory, credentials, isa).await?;
+    node.apply_restart_state(restart_state);
     let server = layerpool_api::start_cluster_api(
         api_listen,
         node.context.data_directory.get_path(),
@@ -235,7 +280,7 @@ async fn run_node(
         settings.requires_key,
     )
     .await;
-    let server = server.with_context(|| format!("cannot serve the API on {api_listen}; pass another --api-listen"))?;
+    let server = server.with_context(|| describe_api_error(api_listen))?;
     if settings.is_creator {
         // The code holds the cluster's secret, which stays out of log files.
         let is_terminal = std::io::IsTerminal::is_terminal(&std::io::stdout());
@@ -247,12 +292,18 @@ async fn run_node(
         write_output(&format!("On each other machine, run:\n\n  layerpool up --join {code}\n\n"));
     }
     tokio::select! {
-        result = run_foreground(&node, &server, node.shards.clone().run_start_request(request)) => result,
+        result = run_foreground(&node, &server, executable, node.shards.clone().run_start_request(request)) => result,
         error = node.context.membership.wait_for_duplicate() => Err(error.into()),
     }
 }
 
 impl UpOptions {
+    /// Leaves a plain `up` with node options. The files that the others name may have changed since they took effect.
+    fn remove_cluster_options(&mut self) {
+        (self.model, self.draft, self.sessions, self.context, self.placement) = Default::default();
+        (self.new, self.join) = Default::default();
+    }
+
     fn build_model_request(&self) -> anyhow::Result<Option<ModelRequest>> {
         let Some(source) = &self.model else { return Ok(None) };
         let read_placement = |path: &PathBuf| {
@@ -263,7 +314,7 @@ impl UpOptions {
             session_count: self.sessions,
             context_tokens: self.context,
             forced_placement,
-            draft: self.draft.clone(),
+            draft: self.draft.as_deref().map(parse_draft_source).transpose().context("--draft")?,
         };
         Ok(Some(ModelRequest { source: format_absolute_source(source)?, options }))
     }

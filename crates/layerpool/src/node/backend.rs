@@ -129,6 +129,7 @@ impl Backend for Node {
     }
 
     async fn run_command(&self, command: AdminCommand) -> Result<String, AdminError> {
+        let _command = self.owner.command_gate.admit_command(&command).map_err(convert_error)?;
         let result = match command {
             AdminCommand::Invite => {
                 self.require_membership().map(|()| self.context.transport.create_join_code().to_string())
@@ -179,6 +180,7 @@ impl Cluster for Node {
     }
 
     async fn add_personal_key(&self, name: &str, id: KeyId) -> Result<(), AdminError> {
+        let _command = self.register_command();
         self.access.add_personal_key(name, id).await.map_err(convert_error)
     }
 
@@ -187,10 +189,12 @@ impl Cluster for Node {
     }
 
     async fn add_link(&self, id: KeyId, listener: LinkListener) -> Result<(), AdminError> {
+        let _command = self.register_command();
         self.access.add_link(id, listener).await.map_err(convert_error)
     }
 
     async fn revoke_links(&self, own_id: KeyId) -> Result<(), AdminError> {
+        let _command = self.register_command();
         self.access.revoke_links(own_id).await.map_err(convert_error)
     }
 

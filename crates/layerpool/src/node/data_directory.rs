@@ -54,6 +54,8 @@ pub struct Settings {
     /// The node is paused until this time.
     pub pause_end_unix_seconds: Option<u64>,
     pub has_left: bool,
+    /// That of the release that has last run the node, or zero if it is below 10.
+    pub wire_version: u8,
 }
 
 impl Settings {
@@ -161,11 +163,19 @@ pub async fn wait_for_write(write: impl Future<Output = anyhow::Result<()>>) -> 
     result.map_err(|_| anyhow!("the disk has not completed the write within {} s", WRITE_TIMEOUT.as_secs()))?
 }
 
+/// `Settings::wire_version` of `directory`, which is neither locked nor changed. `None` without current settings.
+pub fn read_wire_version(directory: &Path) -> Option<u8> {
+    Some(decode_settings(&fs::read(directory.join(SETTINGS_FILE_NAME)).ok()?).ok()?.wire_version)
+}
+
 fn read_settings(path: &Path) -> anyhow::Result<Settings> {
-    let Some(bytes) = open_reserved_file(path)? else { return Ok(Settings::default()) };
+    open_reserved_file(path)?.map_or_else(|| Ok(Settings::default()), |bytes| decode_settings(&bytes))
+}
+
+fn decode_settings(bytes: &[u8]) -> anyhow::Result<Settings> {
     let describe_error = || format!("{SETTINGS_FILE_NAME} is corrupt");
     let Versioned { format_version, content } =
-        serde_json::from_slice::<Versioned<serde_json::Value>>(&bytes).with_context(describe_error)?;
+        serde_json::from_slice::<Versioned<serde_json::Value>>(bytes).with_context(describe_error)?;
     ensure!(
         format_version == FORMAT_VERSION,
         "it has format version {format_version} and this release reads version {FORMAT_VERSION}; install a newer release"

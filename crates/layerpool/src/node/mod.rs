@@ -9,6 +9,7 @@ mod context;
 mod cpu_shortage;
 pub mod data_directory;
 pub mod defaults;
+mod disk_budget;
 mod doctor;
 mod draft_status;
 mod draft_worker;
@@ -100,8 +101,7 @@ impl Node {
             speed_monitor.inspect_err(|error| tracing::error!("this node will take no layers: {error:#}")).ok();
         let store = Store::open_directory(&path.join("shards"), 0)?;
         let page_store = Arc::new(PageStore::open_directory(&path.join("pages")));
-        let used_bytes = store.get_used_bytes() + page_store.get_status().stored_bytes;
-        let get_default_disk = || layerpool_platform::get_default_disk_budget(&path, used_bytes);
+        let get_default_disk = || disk_budget::measure_default_budget(&store, &page_store);
         let disk_budget_bytes = settings.disk_bytes.map_or_else(get_default_disk, Ok)?;
         store.set_disk_budget(disk_budget_bytes);
         store.attach_cache(Arc::new(page_cache::PageDisk(page_store.clone())));
@@ -125,6 +125,9 @@ impl Node {
         let context = NodeContext::connect_to_cluster(data_directory, credentials, facts, reports.subscribe()).await?;
 
         let transport = &context.transport;
+        if settings.disk_bytes.is_none() {
+            tokio::spawn(disk_budget::raise_default_budget(store.clone(), page_store.clone(), transport.get_clock()));
+        }
         let directory = Arc::new(peers::GossipDirectory {
             node_id: context.get_id(),
             members: context.membership.watch_members(),

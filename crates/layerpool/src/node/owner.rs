@@ -1,6 +1,10 @@
 //! The owner comes first: pauses, the memory limit, the power source and memory pressure decide what the node offers.
 
-use super::{context::NodeContext, ledger::MemoryLedger};
+use super::{
+    context::NodeContext,
+    ledger::MemoryLedger,
+    upgrade::{CommandGate, cancel_upgrade},
+};
 use anyhow::{Context, ensure};
 use layerpool_api::get_unix_seconds;
 use layerpool_platform::{IdleSleepBlock, MemoryPressureMonitor};
@@ -53,12 +57,19 @@ pub struct OwnerControls {
     ledger: Arc<MemoryLedger>,
     limits: watch::Sender<Limits>,
     conditions: Mutex<Conditions>,
+    pub command_gate: CommandGate,
 }
 
 impl OwnerControls {
     pub fn start_service(context: NodeContext, ledger: Arc<MemoryLedger>, budget_bytes: u64) -> Arc<Self> {
         let limits = watch::Sender::new(Limits { budget_bytes, availability: Availability::Available });
-        let controls = Arc::new(Self { context, ledger, limits, conditions: Mutex::default() });
+        let controls = Arc::new(Self {
+            context,
+            ledger,
+            limits,
+            conditions: Mutex::default(),
+            command_gate: CommandGate::default(),
+        });
         // A stored pause takes effect before any chain can load.
         controls.update_conditions(|_| {});
         tokio::spawn(controls.clone().monitor_machine());
@@ -77,6 +88,10 @@ impl OwnerControls {
             conditions.resume_count
         });
         move || self.conditions.lock().resume_count != resume_count
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.conditions.lock().is_draining
     }
 
     /// Runs `commit_removal` if this node still drains, and refuses resumes meanwhile.
@@ -244,7 +259,8 @@ impl OwnerControls {
             Ok(())
         })?;
         self.context.membership.update_facts(|facts| facts.resume_count += 1);
-        self.store_change().await.map(|()| "Resumed. The cluster may use this machine again.".to_owned())
+        let upgrade_outcome = cancel_upgrade(&self.context);
+        self.store_change().await.map(|()| format!("Resumed. The cluster may use this machine again.{upgrade_outcome}"))
     }
 
     pub async fn set_memory_budget(&self, budget_bytes: u64) -> anyhow::Result<String> {

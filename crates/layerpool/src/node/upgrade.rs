@@ -1,147 +1,283 @@
-//! Notices that the executable was replaced, and agrees through gossip on the moment at which such nodes restart.
+//! Agrees through gossip on the moment at which the nodes with a replaced executable restart.
 
-use super::{context::NodeContext, doctor::format_names, names::DisplayNames, replan::PlanCommands};
+mod command_gate;
+mod executable;
+mod restart;
+
+pub use command_gate::{CommandGate, RunningCommand};
+pub use executable::{Executable, format_wire_version};
+pub use restart::{RestartState, has_process_run_node};
+
+use super::{Node, context::NodeContext, doctor::format_names, names::DisplayNames};
 use anyhow::{Context, bail, ensure};
-use layerpool_api::OpenRequests;
+use executable::Replacement;
+use layerpool_api::get_unix_seconds;
 use layerpool_membership::{MemberMap, MemberState};
-use layerpool_types::{ChainPhase, NodeId, UpgradePhase};
+use layerpool_types::{ChainPhase, GenerationError, NodeId, UpgradeFacts, UpgradePhase};
 use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
-use std::process::Command;
-use std::time::{Duration, SystemTime};
+use std::{convert::Infallible, io, time::Duration};
 use tokio::time::sleep;
 
 const FILE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// In this time gossip spreads the last phase of a node that is about to restart.
+/// In this time gossip spreads the last phase of a node that is about to restart, and replies reach their sockets.
 const RESTART_DELAY: Duration = Duration::from_millis(500);
+/// An open request that has waited this long for a chain fails, since the upgrade refuses all others meanwhile.
+const CHAIN_WAIT_TIMEOUT: Duration = Duration::from_secs(15);
 
-/// The path from which this process was started, and the file that it then named.
-pub struct Executable {
-    pub path: PathBuf,
-    stamp: Option<(u64, SystemTime)>,
-}
-
-impl Executable {
-    pub fn find_current() -> anyhow::Result<Self> {
-        let path = std::env::current_exe().context("cannot find this program's executable")?;
-        Ok(Self { stamp: read_stamp(&path), path })
+impl Node {
+    pub fn register_command(&self) -> RunningCommand<'_> {
+        self.owner.command_gate.register_command()
     }
 
-    /// Returns once this node should run the replaced executable. It refuses requests until the result is dropped.
-    pub async fn wait_for_restart(
+    pub fn apply_restart_state(&self, state: RestartState) {
+        update_facts(&self.context, |facts| facts.id = state.upgrade_id);
+        if state.is_draining {
+            _ = self.owner.start_drain();
+        }
+    }
+
+    /// Runs the replaced `executable` once a member has received `layerpool upgrade`. Returns only on a system that
+    /// cannot replace a process.
+    pub async fn follow_upgrades(&self, executable: &Executable, print_line: impl Fn(&str)) -> anyhow::Error {
+        loop {
+            let id = wait_for_command(&self.context, executable).await;
+            let Err(error) = self.run_upgrade(executable, id, &print_line).await;
+            if error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::Unsupported) {
+                return error;
+            }
+            print_line(&format!("The upgrade has stopped: {error:#}. The node keeps running."));
+            update_facts(&self.context, |facts| {
+                (facts.phase, facts.cancelled_id) = (Some(UpgradePhase::Installed), facts.cancelled_id.max(id));
+            });
+        }
+    }
+
+    async fn run_upgrade(
         &self,
-        context: &NodeContext,
-        requests: std::sync::Arc<OpenRequests>,
-        commands: &PlanCommands,
-    ) -> impl Sized + use<> {
-        self.wait_for_command(context).await;
-        publish_phase(context, Some(UpgradePhase::Finishing));
+        executable: &Executable,
+        id: u64,
+        print_line: impl Fn(&str),
+    ) -> anyhow::Result<Infallible> {
+        let _guards = tokio::select! {
+            biased;
+            Err(error) = watch_upgrade(&self.context, executable, id) => return Err(error),
+            guards = self.prepare_restart(executable, id) => guards?,
+        };
+        loop {
+            let was_idle = self.owner.command_gate.is_idle();
+            sleep(RESTART_DELAY).await;
+            if was_idle && self.owner.command_gate.is_idle() {
+                break;
+            }
+        }
+        print_line("Restarting with the new executable.");
+        let state = RestartState { upgrade_id: id, is_draining: self.owner.is_draining() };
+        Err(state.restart_process(&executable.path))
+            .with_context(|| format!("cannot run {}", executable.path.display()))
+    }
+
+    /// Returns once all nodes of the upgrade `id` are idle. This one stays idle until the result is dropped.
+    async fn prepare_restart(&self, executable: &Executable, id: u64) -> anyhow::Result<impl Sized> {
+        let (context, requests) = (&self.context, &self.requests.open_requests);
+        let closed_gate = loop {
+            match self.owner.command_gate.close_if_idle() {
+                Some(closed_gate) => break closed_gate,
+                None => sleep(PHASE_POLL_INTERVAL).await,
+            }
+        };
+        context.data_directory.store_settings().await.context("a restart would lose this machine's settings")?;
+        reach_phase(context, id, UpgradePhase::Prepared).await?;
+        update_facts(context, |facts| facts.phase = Some(UpgradePhase::Finishing));
         let _block = requests.block_admission();
+        let error = GenerationError::Unavailable("the cluster restarts for an upgrade".into());
         while requests.count_unaborted_requests() > 0 {
+            requests.fail_requests_without_chain(CHAIN_WAIT_TIMEOUT, &error);
             sleep(PHASE_POLL_INTERVAL).await;
         }
         // The chains admit until no restarting node has a queued request.
-        reach_phase(context, UpgradePhase::Idle).await;
-        let refusal = commands.finish_requests().await;
-        reach_phase(context, UpgradePhase::Restarting).await;
-        sleep(RESTART_DELAY).await;
-        refusal
+        reach_phase(context, id, UpgradePhase::Idle).await?;
+        let refusal = self.plan_commands.finish_requests().await;
+        check_executable(executable).await?;
+        reach_phase(context, id, UpgradePhase::Restarting).await?;
+        Ok((closed_gate, refusal))
     }
+}
 
-    /// Returns once a working executable is installed, and some member has received `layerpool upgrade`.
-    async fn wait_for_command(&self, context: &NodeContext) {
-        let mut working_stamp = None;
-        loop {
-            context.transport.get_clock().sleep_until_tick(FILE_POLL_INTERVAL).await;
-            let stamp = read_stamp(&self.path).filter(|stamp| Some(*stamp) != self.stamp);
-            if stamp != working_stamp {
-                working_stamp = if stamp.is_some() && can_run(self.path.clone()).await { stamp } else { None };
-                publish_phase(context, working_stamp.map(|_| UpgradePhase::Installed));
+/// Returns the id of an upgrade that is new to this node, once a working executable is installed.
+async fn wait_for_command(context: &NodeContext, executable: &Executable) -> u64 {
+    loop {
+        context.transport.get_clock().sleep_until_tick(FILE_POLL_INTERVAL).await;
+        let replacement = executable.inspect_replacement().await;
+        let phase = replacement.map(|replacement| match replacement {
+            Replacement::Unusable => UpgradePhase::Unusable,
+            Replacement::Working { .. } => UpgradePhase::Installed,
+        });
+        let (running_id, mut accepted_id) = (find_running_id(&context.get_members()), None);
+        update_facts(context, |facts| {
+            facts.keeps_wire_version = replacement == Some(Replacement::Working { keeps_wire_version: true });
+            if !is_running(facts) {
+                facts.phase = phase;
             }
-            if working_stamp.is_some() && has_started(&context.get_members()) {
-                return;
+            if let Some(id) = running_id.filter(|id| *id > facts.id && phase == Some(UpgradePhase::Installed)) {
+                (facts.phase, facts.id) = (Some(UpgradePhase::Requested), id);
             }
+            accepted_id = is_running(facts).then_some(facts.id);
+        });
+        if let Some(id) = accepted_id {
+            return id;
         }
     }
 }
 
-fn read_stamp(path: &Path) -> Option<(u64, SystemTime)> {
-    let metadata = path.metadata().ok()?;
-    Some((metadata.len(), metadata.modified().ok()?))
-}
-
-/// False for a file that is incomplete, or was built for another system.
-async fn can_run(path: PathBuf) -> bool {
-    let result = tokio::task::spawn_blocking(|| Command::new(path).arg("--version").output()).await;
-    matches!(result, Ok(Ok(output)) if output.status.success() && output.stdout.starts_with(b"layerpool "))
-}
-
-fn publish_phase(context: &NodeContext, phase: Option<UpgradePhase>) {
-    context.membership.update_facts(|facts| facts.upgrade_phase = phase);
-}
-
-/// Publishes `phase`, and waits until every live member with a new executable has reached it.
-async fn reach_phase(context: &NodeContext, phase: UpgradePhase) {
-    publish_phase(context, Some(phase));
-    while list_phases(&context.get_members()).any(|(_, other)| other < phase) {
+/// Fails once the upgrade `id` must not continue.
+async fn watch_upgrade(context: &NodeContext, executable: &Executable, id: u64) -> anyhow::Result<Infallible> {
+    loop {
+        check_cancellation(&context.get_members(), id)?;
+        check_executable(executable).await?;
         sleep(PHASE_POLL_INTERVAL).await;
     }
 }
 
-fn list_phases(members: &MemberMap) -> impl Iterator<Item = (NodeId, UpgradePhase)> {
+async fn check_executable(executable: &Executable) -> anyhow::Result<()> {
+    let is_working = matches!(executable.inspect_replacement().await, Some(Replacement::Working { .. }));
+    ensure!(is_working, "{} is no longer a new, working executable", executable.path.display());
+    Ok(())
+}
+
+fn check_cancellation(members: &MemberMap, id: u64) -> anyhow::Result<()> {
+    ensure!(id > find_cancelled_id(members), "`layerpool resume` or a machine that cannot restart has cancelled it");
+    Ok(())
+}
+
+fn update_facts(context: &NodeContext, update: impl FnOnce(&mut UpgradeFacts)) {
+    context.membership.update_facts(|facts| update(&mut facts.upgrade));
+}
+
+/// Publishes `phase`, and waits until every live member that takes part in the upgrade `id` has reached it.
+async fn reach_phase(context: &NodeContext, id: u64, phase: UpgradePhase) -> anyhow::Result<()> {
+    update_facts(context, |facts| facts.phase = Some(phase));
+    loop {
+        let members = context.get_members();
+        check_cancellation(&members, id)?;
+        if list_participants(&members, id).all(|(_, other)| other >= phase) {
+            return Ok(());
+        }
+        sleep(PHASE_POLL_INTERVAL).await;
+    }
+}
+
+fn list_live_facts(members: &MemberMap) -> impl Iterator<Item = (NodeId, UpgradeFacts)> {
     let live_members = members.iter().filter(|(_, member)| member.state != MemberState::Dead);
-    live_members.filter_map(|(id, member)| Some((*id, member.facts.upgrade_phase?)))
+    live_members.map(|(node, member)| (*node, member.facts.upgrade))
 }
 
-fn has_started(members: &MemberMap) -> bool {
-    list_phases(members).any(|(_, phase)| phase > UpgradePhase::Installed)
+/// The live members that have a working new executable.
+fn list_installed_facts(members: &MemberMap) -> impl Iterator<Item = (NodeId, UpgradeFacts)> {
+    list_live_facts(members).filter(|(_, facts)| facts.phase >= Some(UpgradePhase::Installed))
 }
 
-/// Says what `layerpool upgrade` would restart. Fails unless that includes all voters and a complete chain.
-fn check_readiness(context: &NodeContext, members: &MemberMap) -> anyhow::Result<String> {
+/// Omits a member that the upgrade `id` has already restarted, even if it has yet another executable.
+fn list_participants(members: &MemberMap, id: u64) -> impl Iterator<Item = (NodeId, UpgradePhase)> {
+    let participants = list_installed_facts(members).filter(move |(_, facts)| is_running(facts) || facts.id < id);
+    participants.filter_map(|(node, facts)| Some((node, facts.phase?)))
+}
+
+fn is_running(facts: &UpgradeFacts) -> bool {
+    facts.phase >= Some(UpgradePhase::Requested)
+}
+
+fn find_cancelled_id(members: &MemberMap) -> u64 {
+    members.values().map(|member| member.facts.upgrade.cancelled_id).max().unwrap_or(0)
+}
+
+fn find_running_id(members: &MemberMap) -> Option<u64> {
+    let ids = list_live_facts(members).filter(|(_, facts)| is_running(facts)).map(|(_, facts)| facts.id);
+    ids.max().filter(|id| *id > find_cancelled_id(members))
+}
+
+fn format_nodes(context: &NodeContext, members: &MemberMap, nodes: impl IntoIterator<Item = NodeId>) -> String {
     let view = context.get_view();
     let names = DisplayNames::new(&view, members);
-    let format_nodes = |nodes: &BTreeSet<NodeId>| {
-        format_names(&Vec::from_iter(BTreeSet::from_iter(nodes.iter().map(|node| names.get_name(node)))))
-    };
-    let installed = BTreeSet::from_iter(list_phases(members).map(|(node, _)| node));
+    format_names(&Vec::from_iter(BTreeSet::from_iter(nodes.into_iter().map(|node| names.get_name(&node)))))
+}
+
+/// Says what `layerpool upgrade` would restart. Fails unless all voters and a complete chain can then talk to it.
+fn check_readiness(context: &NodeContext, members: &MemberMap) -> anyhow::Result<String> {
+    let view = context.get_view();
+    let installed = BTreeSet::from_iter(list_installed_facts(members).map(|(node, _)| node));
     ensure!(!installed.is_empty(), "no machine has a new executable; replace the file while its node keeps running");
     let other_versions = context.transport.list_other_versions();
-    let is_outdated = |node: &NodeId| !installed.contains(node) && !other_versions.contains_key(node);
+    let keeps_wire_version = list_installed_facts(members).all(|(_, facts)| facts.keeps_wire_version);
+    let is_omitted = |node: &NodeId| !installed.contains(node) && !other_versions.contains_key(node);
+    let is_unusable = |node: &NodeId| {
+        members.get(node).is_some_and(|member| member.facts.upgrade.phase == Some(UpgradePhase::Unusable))
+    };
+    let is_outdated = |node: &NodeId| is_omitted(node) && (!keeps_wire_version || is_unusable(node));
     let chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active);
     let outdated_stages =
         chains.map(|chain| BTreeSet::from_iter(chain.chain.stages.iter().map(|stage| stage.node).filter(is_outdated)));
     let mut needed = outdated_stages.min_by_key(BTreeSet::len).unwrap_or_default();
     needed.extend(view.voters.iter().copied().filter(is_outdated));
     if !needed.is_empty() {
-        bail!("`layerpool upgrade` still needs a running node with the new executable on {}", format_nodes(&needed));
+        let names = format_nodes(context, members, needed);
+        bail!("`layerpool upgrade` still needs a running node with the new executable on {names}");
     }
-    let live_nodes = members.iter().filter(|(_, member)| member.state != MemberState::Dead).map(|(id, _)| *id);
-    let others = BTreeSet::from_iter(live_nodes.filter(is_outdated));
-    let exception = if others.is_empty() { String::new() } else { format!(", but not {}", format_nodes(&others)) };
-    Ok(format!("{}{exception}", format_nodes(&installed)))
+    let others = Vec::from_iter(list_live_facts(members).map(|(node, _)| node).filter(is_omitted));
+    let exception =
+        if others.is_empty() { String::new() } else { format!(", but not {}", format_nodes(context, members, others)) };
+    Ok(format!("{}{exception}", format_nodes(context, members, installed)))
 }
 
 pub fn start_upgrade(context: &NodeContext) -> anyhow::Result<String> {
     let members = context.get_members();
     let names = check_readiness(context, &members)?;
     ensure!(
-        list_phases(&members).any(|(node, _)| node == context.get_id()),
+        list_installed_facts(&members).any(|(node, _)| node == context.get_id()),
         "this machine has no new executable; run the command on one that has"
     );
-    context
-        .membership
-        .update_facts(|facts| facts.upgrade_phase = facts.upgrade_phase.max(Some(UpgradePhase::Finishing)));
-    Ok(format!("Restarting {names}, once the open requests have ended. New ones are refused until then."))
+    let latest_id = members.values().map(|member| member.facts.upgrade.id).fold(find_cancelled_id(&members), u64::max);
+    // The time exceeds the ids that only an absent machine remembers.
+    let id = find_running_id(&members).unwrap_or(get_unix_seconds().max(latest_id + 1));
+    update_facts(context, |facts| {
+        if !is_running(facts) {
+            (facts.phase, facts.id) = (Some(UpgradePhase::Requested), id);
+        }
+    });
+    Ok(format!(
+        "Restarting {names}, once the running commands and the open requests have ended. New requests are refused \
+         until then, and `layerpool resume` cancels the upgrade."
+    ))
+}
+
+/// Returns a sentence for the reply to `layerpool resume`, which is empty unless an upgrade is running.
+pub fn cancel_upgrade(context: &NodeContext) -> &'static str {
+    let members = context.get_members();
+    let Some(id) = find_running_id(&members) else { return "" };
+    if list_participants(&members, id).all(|(_, phase)| phase == UpgradePhase::Restarting) {
+        return " It is too late to cancel the upgrade.";
+    }
+    update_facts(context, |facts| facts.cancelled_id = id);
+    " The upgrade is cancelled."
 }
 
 /// A line for status, while some machine has a new executable.
 pub fn describe_upgrade(context: &NodeContext, members: &MemberMap) -> Option<String> {
-    list_phases(members).next()?;
-    Some(match check_readiness(context, members) {
-        _ if has_started(members) => "the upgrade restarts the cluster once the open requests have ended".to_owned(),
-        Ok(names) => format!("a new executable is installed; `layerpool upgrade` restarts {names}"),
-        Err(error) => error.to_string(),
-    })
+    list_installed_facts(members).next()?;
+    let Some(id) = find_running_id(members) else {
+        return Some(match check_readiness(context, members) {
+            Ok(names) => format!("a new executable is installed; `layerpool upgrade` restarts {names}"),
+            Err(error) => error.to_string(),
+        });
+    };
+    let earliest_phase = list_participants(members, id).map(|(_, phase)| phase).min()?;
+    let nodes = list_participants(members, id).filter(|(_, phase)| *phase == earliest_phase).map(|(node, _)| node);
+    let cause = match earliest_phase {
+        UpgradePhase::Requested => "a running command or Ctrl-C",
+        UpgradePhase::Finishing => "the open requests",
+        UpgradePhase::Idle => "the running answers",
+        _ => "the node",
+    };
+    let names = format_nodes(context, members, nodes);
+    Some(format!("the upgrade waits for {cause} on {names}; `layerpool resume` cancels it"))
 }

@@ -9,6 +9,7 @@
 mod control_state;
 mod invalid_chain;
 mod upgrade;
+mod version_5;
 
 use anyhow::Result;
 use layerpool_testbed::{

@@ -73,8 +73,12 @@ fn service_keeps_its_environment_logs_and_restarts_a_killed_node() {
 
     let data_directory = home.join(".local/share/layerpool");
     fs::write(data_directory.join("admin-key"), "\u{feff}key-saved-by-notepad\r\n").unwrap();
-    let variables =
-        [("HF_TOKEN", "hf_secret"), ("https_proxy", "http://127.0.0.1:9"), ("LAYERPOOL_CACHE_DIR", "cache")];
+    let variables = [
+        ("HF_TOKEN", "hf_secret"),
+        ("HF_HUB_OFFLINE", "1"),
+        ("https_proxy", "http://127.0.0.1:9"),
+        ("LAYERPOOL_CACHE_DIR", "cache"),
+    ];
     let mut install = create_command(home, &["service", "install"]);
     assert!(install.envs(variables).env("OTHER_SECRET", "1").status().unwrap().success());
     let unit_path = home.join(".config/systemd/user/layerpool.service");
@@ -92,7 +96,7 @@ fn service_keeps_its_environment_logs_and_restarts_a_killed_node() {
     wait_until(|| read_log().matches("Ready.").count() == 2);
     wait_for_answer();
     let cache_entry = format!("LAYERPOOL_CACHE_DIR={}/cache", home.display());
-    for entry in ["HF_TOKEN=hf_secret", "https_proxy=http://127.0.0.1:9", &cache_entry] {
+    for entry in ["HF_TOKEN=hf_secret", "HF_HUB_OFFLINE=1", "https_proxy=http://127.0.0.1:9", &cache_entry] {
         assert!(read_environment().split('\0').any(|actual| actual == entry), "{entry}");
     }
     assert!(!read_environment().contains("OTHER_SECRET") && !unit.contains("hf_secret"));

@@ -71,3 +71,27 @@ fn data_directory_of_another_cluster_process_or_release_is_refused() {
     lock.lock().unwrap();
     expect_error(directory.path(), &[], "another layerpool process");
 }
+
+#[test]
+fn refused_start_changes_no_setting() {
+    let directory = tempfile::tempdir().unwrap();
+    let data_directory = directory.path().join("data");
+    ClusterCredentials::generate_random().save_to_directory(&data_directory).unwrap();
+    let expected = r#"{"format_version": 2, "name": "first", "memory_bytes": 100000000}"#;
+    fs::write(data_directory.join("settings.json"), expected).unwrap();
+    let code = JoinCode { credentials: ClusterCredentials::generate_random(), hints: Vec::new() }.to_string();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let used_address = listener.local_addr().unwrap().to_string();
+    for (listen, api_listen, join_code, message) in [
+        ("127.0.0.1:0", "127.0.0.1:0", Some(&code), "belongs to cluster"),
+        (&used_address, "127.0.0.1:0", None, "pass another --listen"),
+        ("127.0.0.1:0", &used_address, None, "pass another --api-listen"),
+    ] {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_layerpool"));
+        command.args(["up", "--name=second", "--memory=900MB", "--listen", listen, "--api-listen", api_listen]);
+        command.args(join_code.map(|code| format!("--join={code}"))).env_remove("LAYERPOOL_JOIN");
+        let output = command.arg("--no-discovery").env("LAYERPOOL_DATA_DIR", &data_directory).output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains(message), "{output:?}");
+        assert_eq!(fs::read_to_string(data_directory.join("settings.json")).unwrap(), expected, "{message}");
+    }
+}

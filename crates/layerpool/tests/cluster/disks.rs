@@ -1,6 +1,7 @@
 //! Disk budgets, full disks and model files that change: the cluster serves or says why not, and plans do not loop.
 
 mod copies;
+mod default_budget;
 
 use anyhow::{Result, ensure};
 use layerpool_testbed::{

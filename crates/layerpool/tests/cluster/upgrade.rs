@@ -1,11 +1,16 @@
 //! `layerpool upgrade`, on real processes over loopback.
 
 use anyhow::{Result, ensure};
-use layerpool_testbed::load::{ChatClient, create_single_turn_request};
-use layerpool_testbed::{Cluster, ClusterOptions, Isolation, Reference, Testbed, status::ClusterStatus, wait_until};
+use layerpool_testbed::load::{ChatClient, RequestRecord, create_single_turn_request};
+use layerpool_testbed::{
+    Cluster, ClusterOptions, Isolation, Node, Reference, Testbed, status::ClusterStatus, wait_until,
+};
+use serde_json::Value;
 use std::{fs, os::unix::fs::PermissionsExt, path::Path, time::Duration};
+use tokio::{sync::watch, task::JoinSet};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+const LONG_ANSWER_TOKENS: usize = 32_768;
 const PROGRAM: &str = env!("CARGO_BIN_EXE_layerpool");
 
 fn install_script(path: &Path, body: &str) -> Result<()> {
@@ -70,4 +75,136 @@ async fn upgrade_restarts_each_node_once_after_the_running_stream() -> Result<()
     Reference::start_processes(&testbed, &options, 1).await?.verify_records(&[first, second]).await?;
     assert_eq!(count_starts(), [1; 3]);
     Ok(())
+}
+
+/// Each node is started through a symbolic link of its own, and any one of them holds the model.
+fn prepare_linked_cluster(node_count: usize) -> Result<Cluster> {
+    let testbed = Testbed::create_uniform(node_count, "1 GB", Isolation::Loopback)?;
+    let options = ClusterOptions::new(PROGRAM, "synthetic:micro", 1, LONG_ANSWER_TOKENS as u32);
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..node_count)?;
+    for node in &mut cluster.nodes {
+        node.binary = node.host_directory.join("layerpool");
+        std::os::unix::fs::symlink(PROGRAM, &node.binary)?;
+    }
+    Ok(cluster)
+}
+
+async fn start_cluster(mut cluster: Cluster) -> Result<Cluster> {
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    Ok(cluster)
+}
+
+/// Replaces the executables of all nodes at `indices`, and runs `upgrade` on the first.
+async fn start_upgrade(cluster: &mut Cluster, indices: &[usize]) -> Result<()> {
+    for index in indices {
+        install_script(&cluster.nodes[*index].binary, &format!("exec {PROGRAM} \"$@\""))?;
+    }
+    let names = Vec::from_iter(indices.iter().map(|index| format!("node-{index}"))).join(", ");
+    let node = &cluster.nodes[indices[0]];
+    let is_ready = async || {
+        let warnings = node.endpoint.fetch_status().await?.warnings;
+        ensure!(warnings.iter().any(|warning| warning.contains(&format!("restarts {names}"))), "{warnings:?}");
+        Ok(())
+    };
+    wait_until("the new executables are known", TIMEOUT, is_ready).await?;
+    node.run_cli(&["upgrade"]).map(drop)
+}
+
+fn count_restarts(node: &Node) -> Result<usize> {
+    Ok(node.read_log()?.matches("Restarting with the new executable").count())
+}
+
+async fn wait_for_restart(node: &Node) -> Result<()> {
+    let has_restarted = async || {
+        ensure!(count_restarts(node)? == 1, "{}", node.read_log()?);
+        node.endpoint.check_health().await
+    };
+    wait_until("the node has restarted", TIMEOUT, has_restarted).await
+}
+
+/// Returns once the answer has begun. It runs for minutes, unless the result is dropped.
+async fn start_long_answer(node: &Node) -> Result<JoinSet<RequestRecord>> {
+    let (client, (sender, mut has_text)) = (ChatClient::new(&node.endpoint, TIMEOUT), watch::channel(false));
+    let request = create_single_turn_request(20, LONG_ANSWER_TOKENS, 1);
+    let task = async move { client.observe_request(request, |_| _ = sender.send(true)).await };
+    let tasks = JoinSet::from_iter([task]);
+    has_text.changed().await?;
+    Ok(tasks)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgrade_of_one_machine_after_another_undoes_no_command() -> Result<()> {
+    let mut cluster = prepare_linked_cluster(2)?;
+    let placement_argument = cluster.testbed.write_placement([("node-0".to_owned(), 96)])?;
+    cluster.nodes[0].role_arguments.push(placement_argument.clone());
+    let mut cluster = start_cluster(cluster).await?;
+    cluster.nodes[1].run_cli(&["drain"])?;
+    cluster.nodes[0].run_cli(&["model", "set", "synthetic:micro,layers=3"])?;
+    cluster.nodes[0].run_cli(&["memory", "900MB"])?;
+    fs::remove_file(placement_argument.trim_start_matches("--placement="))?;
+    for index in [0, 1] {
+        start_upgrade(&mut cluster, &[index]).await?;
+        wait_for_restart(&cluster.nodes[index]).await?;
+        cluster.wait_until_serving(TIMEOUT).await?;
+    }
+    let status: Value = cluster.nodes[1].endpoint.fetch_json("/cluster/status").await?;
+    let find_member = |name: &str| status["members"].as_array().unwrap().iter().find(|member| member["name"] == name);
+    assert_eq!(status["model"]["layer_count"], 3);
+    assert_eq!(find_member("node-0").unwrap()["budget_bytes"], 900_000_000);
+    assert_eq!(find_member("node-1").unwrap()["availability"], "draining");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resume_or_a_deleted_executable_cancels_the_upgrade_on_every_machine() -> Result<()> {
+    let mut cluster = start_cluster(prepare_linked_cluster(2)?).await?;
+    let long_answer = start_long_answer(&cluster.nodes[1]).await?;
+    for is_deleted in [false, true] {
+        start_upgrade(&mut cluster, &[0, 1]).await?;
+        wait_for_warning(&mut cluster, "the open requests on node-1; `layerpool resume` cancels it").await?;
+        let error = cluster.nodes[0].run_cli(&["model", "set", "synthetic:micro,layers=3"]).unwrap_err();
+        assert!(error.to_string().contains("an upgrade is in progress"), "{error}");
+        if is_deleted {
+            fs::remove_file(&cluster.nodes[1].binary)?;
+        } else {
+            assert!(cluster.nodes[0].run_cli(&["resume"])?.contains("The upgrade is cancelled"));
+        }
+        cluster.wait_until_serving(TIMEOUT).await?;
+    }
+    drop(long_answer);
+    for node in &cluster.nodes {
+        ChatClient::new(&node.endpoint, TIMEOUT).complete_request(create_single_turn_request(20, 4, 1)).await?;
+        assert_eq!(count_restarts(node)?, 0);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgrade_waits_for_ctrl_c_and_does_not_restart_that_node() -> Result<()> {
+    let mut cluster = start_cluster(prepare_linked_cluster(1)?).await?;
+    let long_answer = start_long_answer(&cluster.nodes[0]).await?;
+    cluster.nodes[0].interrupt_process()?;
+    start_upgrade(&mut cluster, &[0]).await?;
+    wait_for_warning(&mut cluster, "a running command or Ctrl-C on node-0; `layerpool resume` cancels it").await?;
+    drop(long_answer);
+    cluster.nodes[0].wait_for_clean_exit(TIMEOUT).await?;
+    assert_eq!(count_restarts(&cluster.nodes[0])?, 0);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgrade_waits_for_a_running_model_change() -> Result<()> {
+    let mut cluster = start_cluster(prepare_linked_cluster(1)?).await?;
+    // The command ends only after the former model's answers.
+    let long_answer = start_long_answer(&cluster.nodes[0]).await?;
+    let mut command = cluster.nodes[0].create_cli_command(&["model", "set", "synthetic:micro,layers=3"]);
+    let change = tokio::task::spawn_blocking(move || layerpool_testbed::run_to_completion(&mut command));
+    cluster.wait_for_status("the change has a plan", TIMEOUT, |status| status.epoch > 1).await?;
+    start_upgrade(&mut cluster, &[0]).await?;
+    wait_for_warning(&mut cluster, "a running command or Ctrl-C on node-0; `layerpool resume` cancels it").await?;
+    drop(long_answer);
+    change.await??;
+    wait_for_restart(&cluster.nodes[0]).await
 }

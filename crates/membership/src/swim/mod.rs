@@ -162,7 +162,7 @@ impl Swim {
         if member.addresses != self.local.member.addresses
             || member.facts.availability != self.local.member.facts.availability
             || member.facts.is_exiting != self.local.member.facts.is_exiting
-            || member.facts.upgrade_phase != self.local.member.facts.upgrade_phase
+            || member.facts.upgrade != self.local.member.facts.upgrade
             || member.facts.is_terminating != self.local.member.facts.is_terminating
         {
             self.next_publish_time = now;

@@ -23,7 +23,8 @@ pub enum ServiceCommand {
 pub fn run_service_command(command: ServiceCommand) -> anyhow::Result<()> {
     match command {
         ServiceCommand::Install(data_directory) => {
-            let (program, directory) = (std::env::current_exe()?, std::path::absolute(data_directory.resolve_path()?)?);
+            let (program, directory) =
+                (layerpool_platform::find_program_path()?, std::path::absolute(data_directory.resolve_path()?)?);
             ensure!(
                 ClusterCredentials::load_from_directory(&directory)?.is_some(),
                 "{} belongs to no cluster yet; create or join one with `layerpool up` first",
@@ -46,7 +47,7 @@ pub fn run_service_command(command: ServiceCommand) -> anyhow::Result<()> {
             }
         }
         ServiceCommand::Run(data_directory) => {
-            supervisor::supervise_node(&std::env::current_exe()?, &data_directory.resolve_path()?);
+            supervisor::supervise_node(&layerpool_platform::find_program_path()?, &data_directory.resolve_path()?);
         }
         ServiceCommand::Uninstall => {
             layerpool_platform::uninstall_service()?;

@@ -26,7 +26,7 @@ fn read_fixture(name: &str) -> Result<String> {
     Ok(fs::read_to_string(Path::new(FIXTURE_DIRECTORY).join(name))?.trim().to_owned())
 }
 
-fn prepare_cluster() -> Result<Cluster> {
+pub fn prepare_three_nodes(fixture_directory: &str) -> Result<Cluster> {
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro,layers=3", 1, 256);
     let mut cluster =
         Cluster::prepare_nodes(&Testbed::create_uniform(3, "200 MB", Isolation::Loopback)?, &options, 0..3)?;
@@ -34,14 +34,14 @@ fn prepare_cluster() -> Result<Cluster> {
     let peer_arguments = Vec::from_iter(addresses.map(|address| format!("--peer={address}")));
     for node in &mut cluster.nodes {
         node.role_arguments = peer_arguments.clone();
-        copy_directory(&Path::new(FIXTURE_DIRECTORY).join(&node.name), &node.data_directory)?;
+        copy_directory(&Path::new(fixture_directory).join(&node.name), &node.data_directory)?;
     }
     Ok(cluster)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cluster_of_version_4_keeps_its_plan_and_the_effect_of_every_command() -> Result<()> {
-    let mut cluster = prepare_cluster()?;
+    let mut cluster = prepare_three_nodes(FIXTURE_DIRECTORY)?;
     let reference = Reference::start_processes(&cluster.testbed, &cluster.options, 1).await?;
     let expected_plans: Value = serde_json::from_str(&read_fixture("plans.json")?)?;
     // The second start reads what the first one has migrated.
@@ -77,7 +77,7 @@ async fn cluster_of_version_4_keeps_its_plan_and_the_effect_of_every_command() -
 
 /// `node-1` is left out, since its link has a fixed address.
 fn prepare_first_node() -> Result<Cluster> {
-    let mut cluster = prepare_cluster()?;
+    let mut cluster = prepare_three_nodes(FIXTURE_DIRECTORY)?;
     cluster.nodes.truncate(1);
     Ok(cluster)
 }

@@ -12,7 +12,7 @@ fn create_certificate(node: &Node, name: &str) -> Result<[String; 2]> {
     let mut command = Command::new("openssl");
     command.args("req -x509 -newkey rsa:2048 -nodes -subj /CN=studio -addext".split(' '));
     command
-        .arg(format!("subjectAltName=DNS:*.example,DNS:{HOST_NAME}"))
+        .arg(format!("subjectAltName=DNS:localhost,DNS:*.example,DNS:{HOST_NAME}"))
         .args(["-out", &paths[0], "-keyout", &paths[1]]);
     run_to_completion(&mut command).map(|_| paths)
 }
@@ -45,6 +45,19 @@ async fn link_with_a_certificate_never_serves_plain_http() -> Result<()> {
     stream_over_tls(address, &certificate_path, &key)?;
     assert!(stream_over_tls(address, &certificate_path, "wrong").unwrap_err().to_string().contains("invalid_api_key"));
     assert!(plain_link.fetch_path("/v1/models").await.is_err());
+    for (version, is_accepted) in [("1.3", true), ("1.2", false)] {
+        let mut command = Command::new("curl");
+        command.args([
+            "--silent",
+            "--noproxy",
+            "*",
+            "--insecure",
+            "--tls-max",
+            version,
+            &format!("https://{address}/health"),
+        ]);
+        assert_eq!(run_to_completion(&mut command).is_ok(), is_accepted, "TLS {version}");
+    }
 
     // A renewal, after which the command names no files.
     create_certificate(node, "link")?;
