@@ -98,6 +98,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Downloads and cached files were trusted, or not retried
 
+- [An unsupported `mmproj` file prevented serving the text model](projector-file-refuses-text-model.md)
+- [An upgrade without the hub served nothing, although all weights were cached](offline-upgrade-serves-nothing.md)
 - [The service dropped `HF_HUB_OFFLINE`](service-drops-offline-variable.md)
 - [A cleared cache rolled the cluster back to an older commit](cleared-cache-restores-older-commit.md)
 - [A member's damaged download was never replaced](damaged-download-becomes-relay.md)
@@ -401,6 +403,18 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [After `model set` on a busy cluster, incomplete chains served wrong text](incomplete-chains-serve.md)
 - [Chains of two models aborted one leader after another](mixed-chains-abort-leaders.md)
 - [`model set` to a model with fewer layers aborted the leader of a busy cluster](model-set-aborts-leader.md)
+
+## Shards were deleted or not copied unless a caller listed their model
+
+- [A restart deleted last copies to make room for a tokenizer](restart-evicts-last-copy.md)
+- [A merge deleted the last copies of the model that it then selected](merge-evicts-last-copy.md)
+- [The second copy was assigned to a disk that an added model filled](added-model-blocks-second-copy.md)
+- [`model remove` closed the default model's last copy](model-remove-closes-last-copy.md)
+- [`remove` expelled the only holder of a draft model, or of a copy that was opening](remove-expels-opening-or-draft-copy.md)
+- [An added model got no second copy, and its deleted file was neither copied nor named](added-model-has-no-second-copy.md)
+- [An added or draft model's shards blocked the default model's repair](added-model-blocks-repair.md)
+- [A spare with a read-only disk kept all second copies](read-only-spare-keeps-second-copies.md)
+- [A restarted stage evicted backups and fetched them again](restart-fetches-backups-again.md)
 
 ## Added models lacked what the default model has
 

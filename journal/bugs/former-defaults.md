@@ -26,4 +26,8 @@ right for every model that Qwen publishes. The same holds for Granite's multipli
 **Refusing every such shard is no better.** Shards of later releases have the same bytes too, so it would stop every correctly stored Qwen3 mixture of experts and Granite whose file is gone.
 [The manual](../../docs/model-sources.md#changed-files) states the limit.
 
-**Tests.** `stored_former_default_is_served_and_does_not_match_the_files_that_omit_it` and its neighbours in crates/model/src/tests/metadata.rs.
+**Status names the command.** Known as H11. Each member that has the files compares their settings with the stored ones, and names `model set` after a difference. That now includes a source that is not the member's copy.
+If no member has the files of a selection whose source was not recorded, status says that its settings cannot be checked. That also warns about models that were stored correctly.
+
+**Tests.** `status_names_model_set_if_no_member_can_check_the_settings_of_an_earlier_release` and `status_names_model_set_for_a_source_that_lacks_what_is_expected_of_it` in node/models.
+`stored_former_default_is_served_and_does_not_match_the_files_that_omit_it` and its neighbours in crates/model/src/tests/metadata.rs.

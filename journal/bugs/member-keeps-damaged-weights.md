@@ -12,4 +12,16 @@ Id: upgrade-7 (the remainder of F26). Status: fixed.
 
 **Cost.** A member whose cache of hashes was deleted reads its source once.
 
-**Test.** `hub_sources::cluster_follows_a_member_whose_unverified_weights_the_hub_has_replaced`.
+## Its return
+
+Known as G21. A model-run tester found it again.
+
+**Cause.** Once only a command selected the model, the selection named the damaged hash, and the node merely warned that its file had changed. The test had been changed to assert that.
+
+**Fix.** A node records which model its unverified files hold. When they fail a checksum that has become known, or when a commit's verified weights differ from the selected ones, it gossips the model as damaged.
+No node routes a request to it from then on, and each stores that. The finder selects the verified files with the same options, also for an added model. Its revision directly follows the last one, so a merge prefers any later command.
+
+**Cost.** Requests fail until the intact file is downloaded and loaded. `settings.json` has two further keys, and a node's facts one. Each start reads a hub model's header once more.
+
+**Tests.** `hub_sources::cluster_follows_a_member_whose_unverified_weights_the_hub_has_replaced` replaces `status_names_unverified_weights_that_differ_from_those_of_the_hub`, which asserted the bug.
+`damaged_weights_answer_no_request_while_the_intact_file_is_unavailable` covers the time before the replacement.

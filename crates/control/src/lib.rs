@@ -20,6 +20,7 @@ mod message;
 mod network;
 mod node;
 mod reporter;
+mod retained_models;
 mod selection;
 #[cfg(any(test, fuzzing))]
 #[cfg_attr(not(test), allow(dead_code, reason = "the fuzz target only forms a cluster"))]
@@ -34,6 +35,7 @@ pub use added_models::{AddedModel, AddedModelView};
 pub use driver::is_planner_thread;
 pub use layerpool_planner::Workload;
 pub use listing::ListingView;
+pub use retained_models::RetainedModel;
 pub use selection::{DraftSelection, ModelSelection, ModelState, Revision, SelectedSource, SelectionChange};
 pub use storage::{ReleasedAccess, StorageError, migrate_state};
 pub use view::*;

@@ -291,6 +291,7 @@ impl ControlNode {
         if self.published_view.replace(status) != Some(status) {
             let view = effects.view.insert(build_view(self.id, &self.build_enforced_state(), &self.members, status));
             view.access.uncommitted_revocations = self.consensus.get_unmerged().list_revocations();
+            view.unmerged_models = self.consensus.get_unmerged().list_retained_models();
         }
         let deadlines = [
             self.consensus.get_deadline(),

@@ -40,6 +40,8 @@ pub struct ControlView {
     pub added_models: Vec<crate::AddedModelView>,
     /// That of the latest `model add` or `model remove`.
     pub added_revision: Revision,
+    /// The models of a discarded history that the leader has yet to merge.
+    pub unmerged_models: Vec<crate::RetainedModel>,
     /// `listings` is complete for the plans from this one on.
     pub complete_epoch: u64,
     pub condition: ClusterCondition,

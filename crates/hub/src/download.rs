@@ -30,6 +30,12 @@ impl HubFile {
         self.list_copies().find(|path| open_file(path).is_ok_and(|(_, version)| is_recorded(version)))
     }
 
+    /// Whether a copy was accepted without a checksum, and has not been modified since.
+    pub fn has_unverified_copy(&self) -> bool {
+        let Ok(record) = fs::read_to_string(self.get_record_path()) else { return false };
+        self.list_copies().any(|path| open_file(path).is_ok_and(|(_, version)| record == format_record(&version, None)))
+    }
+
     pub fn get_record_path(&self) -> PathBuf {
         self.get_state_path("verified")
     }

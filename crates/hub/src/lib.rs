@@ -163,6 +163,22 @@ impl Repository {
         Ok((model.get_metadata().clone(), files.iter().any(|file| file.list_copies().next().is_none())))
     }
 
+    pub fn verify_cached_files(&self, quantization: Option<&str>) -> Result<FileVerdict> {
+        let has_checksum = |file: &HubFile| {
+            file.listed.size == 0
+                || file.listed.find_checksum().is_some()
+                || file.list_copies().next().and_then(hugging_face::find_blob_checksum).is_some()
+        };
+        let (_, files) = self.read_unverified_model(quantization)?;
+        for file in files.iter().filter(|file| has_checksum(file) && file.has_unverified_copy()) {
+            file.verify_copies(&ProgressCounter::new(Activity::Verifying, file.listed.size, &|_| {}));
+            if file.find_verified_copy().is_none() {
+                return Ok(FileVerdict::Damaged);
+            }
+        }
+        Ok(if files.into_iter().all(has_checksum) { FileVerdict::Verifiable } else { FileVerdict::Unverified })
+    }
+
     /// Validates the model's headers, then downloads its missing files. If their remaining bytes exceed the download limit
     /// or the free disk space, it scans them instead, and the result reads them from the hub.
     pub fn open_model(&self, quantization: Option<&str>, progress: ProgressCallback) -> Result<ModelFile> {
@@ -274,7 +290,8 @@ impl Repository {
         quantization: Option<&str>,
         mut open_hub_file: impl FnMut(&HubFile) -> Result<Extent>,
     ) -> Result<(ModelFile, Vec<&HubFile>)> {
-        let file_names = self.files.iter().map(|file| file.listed.name.clone()).collect();
+        let is_present = |file: &&HubFile| !self.cache.omits_uncached_files || file.list_copies().next().is_some();
+        let file_names = self.files.iter().filter(is_present).map(|file| file.listed.name.clone()).collect();
         let file_set = FileSet { name: self.name.clone(), source_prefix: format!("hf:{}:", self.name), file_names };
         let mut used_files = BTreeMap::new();
         let model = file_set.read_model(quantization, &mut |name| {

@@ -81,6 +81,19 @@ pub struct ModelCache {
     pub hub_outage_timeout: Duration,
     /// The cache of Hugging Face's own tools. Its files are used in place.
     pub hugging_face_directory: Option<PathBuf>,
+    /// A file without a local copy counts as absent from the repository, so the model may lack optional settings.
+    pub omits_uncached_files: bool,
+}
+
+/// What is known about the files of a hub model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileVerdict {
+    /// A file has no known checksum.
+    Unverified,
+    /// A file that was used without a checksum fails the one that is known now.
+    Damaged,
+    /// `open_model` returns only bytes that match the hub's checksums.
+    Verifiable,
 }
 
 impl ModelCache {
@@ -96,6 +109,7 @@ impl ModelCache {
             is_offline: hugging_face::is_offline(&read_variable),
             hub_outage_timeout: DEFAULT_HUB_OUTAGE_TIMEOUT,
             hugging_face_directory: hugging_face::find_cache_directory(&read_variable),
+            omits_uncached_files: false,
         }
     }
 }
@@ -115,6 +129,13 @@ pub fn inspect_model(source: &ModelSource, cache: &ModelCache) -> Result<(ModelM
         }
         _ => Ok((open_model(source, cache, &|_| {})?.get_metadata().clone(), false)),
     }
+}
+
+/// Verifies the copies that were used without a checksum, and downloads nothing. `None` unless `source` is on a hub. Blocks.
+pub fn verify_cached_files(source: &ModelSource, cache: &ModelCache) -> Result<Option<FileVerdict>> {
+    let ModelSource::Hub { repository, revision, quantization } = source else { return Ok(None) };
+    let repository = Repository::locate_model(cache, repository, revision.as_deref(), quantization.as_deref())?;
+    repository.verify_cached_files(quantization.as_deref()).map(Some)
 }
 
 /// A hub model is verified, and downloaded if it fits. Blocks: do not call it on an async thread.

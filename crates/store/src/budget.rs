@@ -2,7 +2,13 @@
 
 use crate::{Store, StoreError};
 use layerpool_types::ShardKey;
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::Write,
+    path::Path,
+    sync::Arc,
+};
 
 /// Recomputable data on the same disk, which gets the part of the budget that shards leave.
 pub trait DiskCache: Send + Sync {
@@ -75,6 +81,13 @@ impl Store {
             Some(shard_bytes + cache_bytes + free_bytes).filter(|&bytes| bytes < index.budget.configured_bytes);
         drop(index);
         self.update_cache_budget();
+    }
+
+    /// Writes, syncs and deletes a small file beside the shards. Blocks.
+    pub fn test_write(&self) -> Result<(), StoreError> {
+        let path = self.get_shard_directory().join("write-test");
+        let result = File::create(&path).and_then(|mut file| file.write_all(&[0]).and_then(|()| file.sync_data()));
+        result.and(fs::remove_file(&path)).map_err(StoreError::for_path(self.get_shard_directory()))
     }
 
     /// Blocks while the cache shrinks.

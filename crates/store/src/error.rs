@@ -21,7 +21,7 @@ pub enum StoreError {
 
 impl StoreError {
     /// Whether a write has found the disk full.
-    pub(crate) fn is_storage_full(&self) -> bool {
+    pub fn is_storage_full(&self) -> bool {
         matches!(self, Self::File { error, .. } | Self::Io(error) if error.kind() == std::io::ErrorKind::StorageFull)
     }
 

@@ -79,13 +79,17 @@ impl ShardExchange {
     }
 
     /// Removes one file: of a former model if there is one, else an unverified one or a backup. An intact file stays if
-    /// it is pinned or `requested`.
+    /// it is pinned or `requested`. While the current models are unknown, it waits briefly and removes nothing.
     pub(crate) async fn evict_shard(
         &self,
         requested: &Arc<[Shard]>,
         connections: &mut ConnectionCache,
         missing_bytes: u64,
     ) -> Result<(), StoreError> {
+        if self.awaits_current_models() {
+            tokio::time::sleep(crate::exchange::RETRY_INTERVAL).await;
+            return Ok(());
+        }
         if self
             .remove_selected_file(requested, |index, requested| list_unneeded_files(index, requested).first().copied())
             .await?
@@ -93,7 +97,8 @@ impl ShardExchange {
         {
             return Ok(());
         }
-        let backups = list_backups(&self.store.lock_index(), requested);
+        let mut backups = list_backups(&self.store.lock_index(), requested);
+        backups.sort_by_cached_key(|shard| self.rank_backup(shard, requested));
         let mut is_contended = false;
         for shard in backups {
             let Some(_mark) = EvictionMark::mark_shard(&self.store, shard.get_hash()) else {
@@ -119,6 +124,34 @@ impl ShardExchange {
         // Another download of this node is evicting, which may free enough for both.
         tokio::time::sleep(crate::exchange::RETRY_INTERVAL).await;
         Ok(())
+    }
+
+    /// Whether at least two other nodes announce the shard.
+    pub fn has_surplus_copy(&self, model: ContentHash, key: ShardKey) -> bool {
+        self.peers.list_holders(model, key).len() >= 2
+    }
+
+    /// The order of eviction. A fetch must not displace what another fetch would then repeat.
+    fn rank_backup(&self, shard: &Shard, requested: &[Shard]) -> u8 {
+        let (model, key) = (shard.model.hash, shard.get_key());
+        let is_assigned =
+            self.store.lock_index().backups.as_ref().is_some_and(|(hash, keys)| *hash == model && keys.contains(&key));
+        match (is_assigned, self.has_surplus_copy(model, key)) {
+            (false, true) => 0,
+            (false, false) if requested.first().is_some_and(|other| other.model.hash == model) => 1,
+            (true, true) => 2,
+            (_, false) => 3,
+        }
+    }
+
+    /// Whether the pins are unconfirmed, or a peer has the missing manifest of a current model, which may name any file.
+    fn awaits_current_models(&self) -> bool {
+        let index = self.store.lock_index();
+        let unknown_models = Vec::from_iter(index.pins.keys().copied().filter(|hash| !index.models.contains_key(hash)));
+        let are_pins_confirmed = index.are_pins_confirmed;
+        drop(index);
+        !are_pins_confirmed
+            || unknown_models.into_iter().any(|model| !self.peers.list_holders(model, ShardKey::Metadata).is_empty())
     }
 
     async fn find_confirming_peer(&self, shard: &Shard, connections: &mut ConnectionCache) -> Option<NodeId> {
@@ -209,7 +242,7 @@ fn has_idle_unverified_file(index: &Index, hash: ContentHash) -> bool {
 }
 
 fn knows_current_models(index: &Index) -> bool {
-    !index.pins.is_empty() && index.pins.keys().all(|hash| index.models.contains_key(hash))
+    index.are_pins_confirmed && !index.pins.is_empty() && index.pins.keys().all(|hash| index.models.contains_key(hash))
 }
 
 /// Abandoned downloads, and the shards of no current model.

@@ -86,6 +86,10 @@ pub(crate) struct Index {
     /// Nodes that are being removed, and until when their copies justify no eviction.
     pub departures: BTreeMap<NodeId, Instant>,
     pub pins: BTreeMap<ContentHash, ShardSet>,
+    /// Whether `pins` are those of a confirmed state. Until then, any file may be the last copy of a current model.
+    pub are_pins_confirmed: bool,
+    /// The backup shards that are assigned to this node, and their model.
+    pub backups: Option<(ContentHash, ShardSet)>,
     /// Shards for which eviction waits on a peer's confirmation. They are confirmed to nobody meanwhile.
     pub evicting: BTreeSet<ContentHash>,
 }
@@ -175,7 +179,18 @@ impl Store {
         for (model, keys) in pins {
             merged.entry(model).or_default().extend(keys.into_iter().chain([ShardKey::Metadata]));
         }
-        self.lock_index().pins = merged;
+        let mut index = self.lock_index();
+        (index.pins, index.are_pins_confirmed) = (merged, true);
+    }
+
+    /// No file is evicted until the next call of `set_pins`, as after the start. A fetch that needs room waits.
+    pub fn suspend_eviction(&self) {
+        self.lock_index().are_pins_confirmed = false;
+    }
+
+    /// Names the backup shards that are assigned to this node, which are evicted after the other copies of their model.
+    pub fn set_backups(&self, backups: Option<(ContentHash, ShardSet)>) {
+        self.lock_index().backups = backups;
     }
 
     /// Reads a shard and verifies every chunk, so the caller must read all of it. After an `InvalidData` error,

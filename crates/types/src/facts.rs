@@ -57,6 +57,8 @@ pub struct StorageFacts {
     pub is_opening_source: bool,
     /// Why a source that this node was given does not supply all of the cluster's model, and the remedy.
     pub source_problem: Option<String>,
+    /// The models that this node has read from files that fail the hub's checksums. No request is routed to them.
+    pub damaged_models: Vec<ContentHash>,
     /// Why this node cannot store the copies that are assigned to it.
     pub backup_problem: Option<String>,
     /// Why `disk_budget_bytes` is below `--disk`.

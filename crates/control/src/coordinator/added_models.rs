@@ -1,7 +1,9 @@
 //! Places the added models in what the default model and its drafters leave. This follows every other change of a step,
 //! so the entry that gives their memory to the default model also removes their chain.
 
-use super::{Step, drafters::list_stored_shards, health::Health, validation::INVALID_PROPOSAL_TEXT};
+use super::{
+    Step, drafters::list_stored_shards, health::Health, pinned_disk::PinnedDisk, validation::INVALID_PROPOSAL_TEXT,
+};
 use crate::{
     added_models::{AddedChain, AddedPlacement, FIRST_ADDED_EPOCH},
     members::is_reachable,
@@ -37,15 +39,21 @@ pub(super) fn update_added_models(step: &mut Step, health: &Health) {
     }
     // Existing chains go before new ones, and earlier models before later ones.
     models.sort_by_key(|(revision, ..)| *revision);
-    let mut vacancies = list_vacancies(step, health);
+    let mut disk = PinnedDisk::new(&step.draft, step.members);
+    step.draft.drafters.iter_rows().for_each(|(node, drafter)| _ = disk.try_pin_drafter(node, drafter.model));
+    let mut vacancies = list_vacancies(step, health, &disk);
     for (_, _, workload, placement) in &mut models {
         advance_phases(step, placement);
-        placement.chains.retain_mut(|added| keep_chain(&mut vacancies, workload, added));
+        placement
+            .chains
+            .retain_mut(|added| disk.try_pin_chain(&added.chain) && keep_chain(&mut vacancies, workload, added));
     }
     let first_epoch = FIRST_ADDED_EPOCH + step.draft.header.epoch + step.draft.version.index * EPOCHS_PER_STATE;
     for ((_, key, workload, mut placement), epoch) in models.into_iter().zip(first_epoch..) {
         let chain = plan_chain(step, epoch, &workload, &placement, &vacancies);
-        if let Some(chain) = chain.filter(|chain| is_valid_chain(&vacancies, &workload, chain)) {
+        if let Some(chain) =
+            chain.filter(|chain| is_valid_chain(&vacancies, &workload, chain) && disk.try_pin_chain(chain))
+        {
             occupy_nodes(&mut vacancies, &workload, &chain);
             placement.chains.push(AddedChain {
                 id: chain.compute_id(),
@@ -57,7 +65,7 @@ pub(super) fn update_added_models(step: &mut Step, health: &Health) {
     }
 }
 
-fn list_vacancies(step: &Step, health: &Health) -> Vacancies {
+fn list_vacancies(step: &Step, health: &Health, disk: &PinnedDisk) -> Vacancies {
     let (state, mut stored_shards) = (&step.draft, list_stored_shards(&step.draft));
     let is_present = |id| state.is_admitted(id) && is_reachable(step.members, id) && !health.is_silent(step.now, id);
     let members =
@@ -72,7 +80,10 @@ fn list_vacancies(step: &Step, health: &Health) -> Vacancies {
         let vacancy = Vacancy {
             node,
             memory_bytes: get_usable_bytes(facts.budget_bytes),
-            disk_bytes: facts.disk_budget_bytes.saturating_sub(stored_bytes.unwrap_or(0)),
+            disk_bytes: facts
+                .disk_budget_bytes
+                .saturating_sub(stored_bytes.unwrap_or(0))
+                .min(disk.find_free_bytes(node).unwrap_or(u64::MAX)),
             runs_default_model: false,
             bytes_per_second: facts.compute_available_speed()?.read_bytes_per_second,
         };

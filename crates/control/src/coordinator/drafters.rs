@@ -1,7 +1,7 @@
 //! Assigns the draft model to nodes. This follows every other change of a step, so the entry that gives a drafter's
 //! memory to a chain also removes the drafter.
 
-use super::{Step, health::Health, succession::list_target_chains};
+use super::{Step, health::Health, pinned_disk::PinnedDisk, succession::list_target_chains};
 use crate::{members::is_reachable, state::State};
 use layerpool_planner::{
     DrafterAssignments, DrafterInputs, Pool, PoolNode, compute_drafter_memory, get_usable_bytes, plan_drafters,
@@ -24,9 +24,13 @@ fn plan_assignments(step: &Step, health: &Health, current: &DrafterAssignments) 
     let selection = state.get_model()?.get_current();
     let (draft, workload) = (&selection.draft.as_ref()?.model, &*selection.workload);
     let mut stored_shards = list_stored_shards(state);
+    let mut disk = PinnedDisk::new(state, step.members);
     let nodes = step.members.iter().filter(|(id, _)| state.is_admitted(id)).map(|(&id, member)| {
         let has_failed = matches!(member.facts.find_drafter_outcome(draft.hash), Some(DrafterOutcome::Failed(_)));
-        let is_present = is_reachable(step.members, &id) && !health.is_silent(step.now, &id) && !has_failed;
+        let is_present = is_reachable(step.members, &id)
+            && !health.is_silent(step.now, &id)
+            && !has_failed
+            && disk.try_pin_drafter(id, draft.hash);
         let links = (member.link.uplink, member.link.downlink);
         let keys = stored_shards.remove(&id).filter(|_| !member.facts.storage.source_models.contains(&workload.model));
         let other_model_disk_bytes = sum_shard_disk_bytes(&workload.profile, keys.into_iter().flatten());

@@ -2,6 +2,7 @@
 
 mod continuity;
 mod disk_budget;
+mod other_models;
 mod pool_report;
 mod served_repair;
 mod slowdown;
@@ -281,6 +282,8 @@ impl PlanJob {
         for other in self.preconditions.workloads.iter().filter(|other| other.model != workload.model) {
             self.charge_pinned_shards(state, &mut pool, other);
         }
+        let other_model_bytes = self.sum_other_model_bytes(&pool, other_models::DiskUse::Stage);
+        other_models::charge_disks(&mut pool, &other_model_bytes);
         pool
     }
 

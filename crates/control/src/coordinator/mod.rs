@@ -18,6 +18,7 @@ mod job;
 mod merges;
 mod observation;
 mod paths;
+mod pinned_disk;
 mod planning;
 mod preconditions;
 mod slowdown;

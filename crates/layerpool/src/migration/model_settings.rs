@@ -64,6 +64,7 @@ pub fn convert_model_settings(settings: &ReleasedSettings) -> anyhow::Result<Mod
         copied_model: released.source_models.first().copied().filter(|_| released.additional_copy.is_none()),
         copy: released.additional_copy.or(released.model).map(|request| request.source),
         sources: sources.map(|request| request.source).collect(),
+        ..ModelSettings::default()
     })
 }
 

@@ -116,7 +116,7 @@ impl Node {
             availability: Availability::Available,
             model_preparation: None,
             has_model_request,
-            storage: StorageFacts { is_opening_source: !settings.models.sources.is_empty(), ..StorageFacts::default() },
+            storage: StorageFacts { is_opening_source: true, ..StorageFacts::default() },
             has_unloaded_stage: true,
             holdings: store.watch_holdings().borrow().durable.clone(),
             ..NodeFacts::default()

@@ -24,6 +24,7 @@ pub async fn publish_routes(
     loop {
         let (view, member_map) =
             (select_chains(views.borrow_and_update().clone()), members.borrow_and_update().clone());
+        let view = super::models::remove_damaged_chains(&context, view, &member_map);
         let retry_nodes = list_retry_nodes(&context, &view);
         table.send_if_modified(|table| {
             std::mem::replace(table, RoutingTable { retry_nodes, ..build_table(&view, &member_map, table) }) != *table

@@ -99,6 +99,7 @@ impl StatusBuilder {
                 .chain(super::upgrade::describe_upgrade(&self.context, &members))
                 .chain(describe_full_disks(&members, &names))
                 .chain(describe_lost_sources(&members, &names))
+                .chain(self.shards.list_model_warnings(&view, &members))
                 .collect(),
             local: api::LocalStatus {
                 name: names.get_name(&self.context.get_id()),

@@ -1,17 +1,12 @@
 //! Makes this node run exactly its part of the committed chains.
 
 use super::{
-    chain_worker::ChainWorker,
-    context::NodeContext,
-    draft_worker::{find_assignment, list_draft_shards},
-    ledger::MemoryLedger,
-    models::ShardSupply,
-    owner::Limits,
+    chain_worker::ChainWorker, context::NodeContext, ledger::MemoryLedger, models::ShardSupply, owner::Limits,
 };
 use layerpool_control::ControlView;
 use layerpool_engine::Isa;
 use layerpool_pipeline::StageHost;
-use layerpool_types::{ChainId, ChainPhase, ChainReport, ContentHash, ShardKey, ShardSet, WorkerReport};
+use layerpool_types::{ChainId, ChainPhase, ChainReport, WorkerReport};
 use std::{collections::BTreeMap, sync::Arc};
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
@@ -42,8 +37,8 @@ impl Worker {
         let mut running: BTreeMap<ChainId, RunningChain> = BTreeMap::new();
         loop {
             let view = views.borrow_and_update().clone();
+            self.shards.update_pins();
             if view.is_confirmed {
-                self.shards.store.set_pins(self.list_pins(&view));
                 let mut previous = std::mem::take(&mut running);
                 let chains = match self.runs_added_models {
                     true => Vec::from_iter(self.context.list_own_added_chains(&view)),
@@ -111,23 +106,5 @@ impl Worker {
                 result = reports.changed() => result?,
             }
         }
-    }
-
-    fn list_pins(&self, view: &ControlView) -> Vec<(ContentHash, ShardSet)> {
-        let workloads = view
-            .workload
-            .iter()
-            .chain(&view.requested_workload)
-            .chain(view.added_models.iter().map(|model| &model.workload));
-        let mut pins: BTreeMap<_, _> =
-            workloads.map(|workload| (workload.model, ShardSet::from([ShardKey::Metadata]))).collect();
-        for chain in self.context.list_own_chains(view).chain(self.context.list_own_added_chains(view)) {
-            let keys = self.context.list_own_shards(&chain.chain).into_iter().chain([ShardKey::Metadata]);
-            pins.entry(chain.chain.model).or_default().extend(keys);
-        }
-        if let Some((draft, _)) = find_assignment(view, self.context.get_id()) {
-            pins.entry(draft.hash).or_default().extend(list_draft_shards(&draft.profile));
-        }
-        pins.into_iter().collect()
     }
 }

@@ -2,6 +2,7 @@
 
 mod copies;
 mod default_budget;
+mod retained_models;
 
 use anyhow::{Result, ensure};
 use layerpool_testbed::{

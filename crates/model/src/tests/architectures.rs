@@ -24,6 +24,17 @@ fn assert_same_model(architecture: &str, edit: impl FnOnce(&mut Properties, &mut
 }
 
 #[test]
+fn unsupported_projector_file_leaves_the_text_model_unchanged() {
+    let (properties, tensors) = SyntheticSpec::build_small("deepseek2").build_content().unwrap();
+    let mut files = Files::from([("m.gguf".to_owned(), write_gguf(&properties, &tensors))]);
+    let expected = compute_manifest(&open_files(&files).unwrap());
+    let mut projector = Properties::default();
+    projector.set_value("clip.projector_type", "kimik25".to_owned());
+    files.insert("mmproj-F16.gguf".to_owned(), write_gguf(&projector, &NamedTensors::default()));
+    assert_eq!(compute_manifest(&open_files(&files).unwrap()), expected);
+}
+
+#[test]
 fn omitted_expert_groups_are_those_of_the_published_model() {
     for (expert_count, pre_tokenizer, expected) in
         [(256, "gpt-2", (8, 4)), (160, "deepseek-v3", (8, 4)), (384, "kimi-k2", (1, 1)), (64, "kimi-k2", (1, 1))]

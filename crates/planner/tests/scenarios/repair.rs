@@ -222,6 +222,17 @@ fn every_shard_gets_a_second_copy_within_the_disk_budgets() {
 }
 
 #[test]
+fn backups_leave_room_for_stage_shards_that_are_not_announced_yet() {
+    let mut simulation = Simulation::with_studio("moe");
+    simulation.pool.nodes.values_mut().for_each(|node| node.disk_budget_bytes = node.budget_bytes * 3 / 2);
+    simulation.run_until_active();
+    simulation.add_standbys();
+    let expected = assign_backups(simulation.get_inputs());
+    simulation.pool.nodes.values_mut().skip(1).for_each(|node| node.shards.clear());
+    assert_eq!(assign_backups(simulation.get_inputs()), expected);
+}
+
+#[test]
 fn a_failed_hop_is_avoided_without_moving_every_layer() {
     let mut simulation = build_simulation(&["node 5 1.4 50 CABLE"]);
     simulation.run_until_active();

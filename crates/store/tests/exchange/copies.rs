@@ -373,3 +373,30 @@ async fn deletion_on_a_stalled_disk_does_not_block_the_index() {
         assert_eq!(node.read_layer(&model, 0).unwrap(), model.shards[&ShardKey::Layer(0)]);
     }
 }
+
+#[tokio::test]
+async fn fetch_evicts_nothing_until_the_current_models_are_known() {
+    let (model, added) = (TestModel::generate_random(41, 1), TestModel::generate_random(42, 1));
+    let mut nodes = start_nodes(2, &model).await;
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+    nodes[0].sources.lock().clear();
+    nodes[0].add_source(&added);
+    nodes[1].restart_exchange();
+    nodes[1].store.set_disk_budget(LAYER_BYTES);
+    let mut fetch = Box::pin(nodes[1].fetch_layers(&added, &[0]));
+    assert!(timeout(Duration::from_secs(2), &mut fetch).await.is_err());
+    nodes[1].store.set_pins(vec![(model.get_hash(), ShardSet::new()), (added.get_hash(), ShardSet::new())]);
+    assert!(matches!(fetch.await, Err(StoreError::DiskBudget { .. })));
+    assert_eq!(list_keys(&nodes[1].store, model.get_hash()), to_keys(&[0]));
+}
+
+#[tokio::test]
+async fn fetch_of_some_backups_evicts_unassigned_copies_before_the_other_backups() {
+    let model = TestModel::generate_random(43, 4);
+    let nodes = start_nodes(2, &model).await;
+    nodes[1].store.set_disk_budget(3 * LAYER_BYTES);
+    nodes[1].fetch_layers(&model, &[0, 1, 2]).await.unwrap();
+    nodes[1].store.set_backups(Some((model.get_hash(), to_keys(&[0, 1, 3]))));
+    nodes[1].fetch_layers(&model, &[3]).await.unwrap();
+    assert_eq!(list_keys(&nodes[1].store, model.get_hash()), to_keys(&[0, 1, 3]));
+}

@@ -191,6 +191,7 @@ async fn start_nodes(node_count: usize, model: &Arc<TestModel>) -> Vec<Node> {
     let start_node = |transport: Transport| {
         let directory = tempfile::tempdir().unwrap();
         let store = Store::open_directory(directory.path(), u64::MAX).unwrap();
+        store.set_pins(Vec::new());
         let peers = Arc::new(TestDirectory(transport.get_node_id(), announced.clone()));
         let exchange = ShardExchange::start_service(store.clone(), transport.clone(), peers);
         Node { directory, store, exchange, transport, announced: announced.clone(), sources: Mutex::default() }

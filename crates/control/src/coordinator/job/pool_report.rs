@@ -1,10 +1,13 @@
 //! The planner's periodic look at the whole pool: reasons for status, background copies and missing standbys.
 
-use super::PlanJob;
+use super::{
+    PlanJob,
+    other_models::{DiskUse, charge_disks},
+};
 use crate::state::State;
 use layerpool_planner::{
     ChainLayout, CurrentChain, Inputs, PolicyState, Workload, assess_failure, assign_backups, explain_nodes,
-    plan_standbys,
+    plan_standbys, sum_model_disk_bytes,
 };
 use layerpool_types::{ChainId, ChainPhase, ContentHash, NodeId, ShardSet, StorageFacts};
 use std::{
@@ -63,6 +66,21 @@ impl PlanJob {
         for (id, _) in self.members.iter().filter(|(_, member)| lacks_weights(&member.facts.storage)) {
             backup_key = ContentHash::hash_value(&(backup_key, id));
         }
+        // The pool already counts a part of what backups leave to the other models.
+        let mut other_model_bytes = self.sum_other_model_bytes(inputs.pool, DiskUse::Backup);
+        let counted_bytes = self.sum_other_model_bytes(inputs.pool, DiskUse::Stage);
+        let model_bytes = sum_model_disk_bytes(&workload.profile) + workload.profile.metadata_bytes;
+        for (id, byte_count) in &mut other_model_bytes {
+            if inputs.pool.nodes.get(id).is_some_and(|node| model_bytes + *byte_count > node.disk_budget_bytes) {
+                backup_key = ContentHash::hash_value(&(backup_key, id, *byte_count));
+            }
+            *byte_count -= counted_bytes.get(id).unwrap_or(&0);
+        }
+        let assign_free_disk = || {
+            let mut pool = inputs.pool.clone();
+            charge_disks(&mut pool, &other_model_bytes);
+            assign_backups(Inputs { pool: &pool, ..inputs })
+        };
         let old_key = self.state.summary.get_row(&()).and_then(|summary| summary.backup_key);
         let awaits_nodes = self.is_starting
             && inputs.pool.nodes.values().any(|node| !node.is_present || node.speed.and(node.uplink).is_none());
@@ -78,7 +96,7 @@ impl PlanJob {
             workload: workload.clone(),
             standbys: standbys.filter(|(_, layouts)| !layouts.is_empty()).collect(),
             reasons: explain_nodes(policy, self.clock_ms, inputs),
-            backups: (is_stable && is_outdated).then(|| (backup_key, assign_backups(inputs))),
+            backups: (is_stable && is_outdated).then(|| (backup_key, assign_free_disk())),
             indispensable_nodes: nodes
                 .into_iter()
                 .filter(|node| assess_failure(inputs, *node).slot_count == 0)

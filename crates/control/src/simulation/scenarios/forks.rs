@@ -65,6 +65,23 @@ fn recover_quorum(world: &mut World, index: usize) {
 }
 
 #[test]
+fn model_of_a_discarded_history_is_retained_until_the_merge() {
+    let mut world = start_cluster(0, 7);
+    let recovered = (0..7).find(|index| !world.list_voter_machines().contains(index)).unwrap();
+    let voter = *world.list_voter_machines().first().unwrap();
+    isolate_machines(&mut world, &[recovered]);
+    recover_quorum(&mut world, recovered);
+    change_model(&mut world, voter, 1);
+    // The new leader's disk is full, so it cannot commit the merge.
+    world.machines[recovered].is_disk_full = true;
+    world.blocked_pairs.clear();
+    world.wait_until(10, |world| get_view(world, voter).voters == [world.machines[recovered].id]);
+    let (view, model) = (get_view(&world, voter), build_workload(1).model);
+    assert!(view.find_workload(model).is_none());
+    assert!(view.list_retained_models().iter().any(|retained| retained.hash == model));
+}
+
+#[test]
 fn changes_behind_a_partition_survive_a_recovery_and_restarts() {
     for seed in 0..8 {
         let mut world = start_cluster(seed, 7);

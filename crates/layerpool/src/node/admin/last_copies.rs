@@ -2,7 +2,7 @@
 
 use crate::node::{context::NodeContext, names::is_removed};
 use futures::future::join_all;
-use layerpool_control::ControlView;
+use layerpool_control::{ControlView, RetainedModel};
 use layerpool_membership::{Member, MemberMap, MemberState};
 use layerpool_planner::{Workload, get_shard_disk_bytes, list_weight_shards};
 use layerpool_store::ShardExchange;
@@ -16,14 +16,10 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Says how many shards of a current model depend on node `id`, if any, by what the members announce.
 pub fn describe_shard_loss(context: &NodeContext, id: NodeId) -> Option<String> {
     let view = context.get_view();
-    list_workloads(&view).find_map(|workload| {
-        let is_served = view
-            .workload
-            .iter()
-            .chain(view.added_models.iter().map(|model| &model.workload))
-            .any(|served| served.model == workload.model);
-        let holders = list_other_holders(context, &view, workload, id, is_served);
-        format_loss(workload, holders.values().filter(|holders| holders.is_empty()).count())
+    view.list_retained_models().iter().find_map(|model| {
+        let is_served = !model.is_default || view.workload.as_ref().is_some_and(|served| served.model == model.hash);
+        let holders = list_other_holders(context, &view, model, id, is_served);
+        format_loss(model, holders.values().filter(|holders| holders.is_empty()).count())
     })
 }
 
@@ -34,47 +30,37 @@ pub async fn verify_shard_loss(
     view: &ControlView,
     id: NodeId,
 ) -> Option<String> {
-    for workload in list_workloads(view) {
-        if let Some(loss) = verify_model_loss(context, exchange, view, workload, id).await {
+    for model in &view.list_retained_models() {
+        if let Some(loss) = verify_model_loss(context, exchange, view, model, id).await {
             return Some(loss);
         }
     }
     None
 }
 
-/// The served workload, a requested one with another model, and those of the added models.
-fn list_workloads(view: &ControlView) -> impl Iterator<Item = &Workload> {
-    let served_model = view.workload.as_ref().map(|workload| workload.model);
-    let requested = view.requested_workload.iter().filter(move |workload| Some(workload.model) != served_model);
-    requested
-        .chain(&view.workload)
-        .chain(view.added_models.iter().map(|model| &model.workload))
-        .map(|workload| &**workload)
-}
-
 async fn verify_model_loss(
     context: &NodeContext,
     exchange: &ShardExchange,
     view: &ControlView,
-    workload: &Workload,
+    model: &RetainedModel,
     id: NodeId,
 ) -> Option<String> {
-    if view.workload.as_ref().is_none_or(|served| served.model != workload.model) {
-        wait_for_announcements(context, workload).await;
+    if view.workload.as_ref().is_none_or(|served| served.model != model.hash) {
+        wait_for_announcements(context, model).await;
     }
-    let mut unconfirmed = list_other_holders(context, view, workload, id, true);
-    add_stage_nodes(&mut unconfirmed, view, workload, id);
+    let mut unconfirmed = list_other_holders(context, view, model, id, true);
+    add_stage_nodes(&mut unconfirmed, view, model, id);
     while !unconfirmed.is_empty() {
         let lost_count = unconfirmed.values().filter(|holders| holders.is_empty()).count();
         if lost_count > 0 {
-            return format_loss(workload, lost_count);
+            return format_loss(model, lost_count);
         }
         let mut requests = BTreeMap::<NodeId, Vec<(ShardKey, u64)>>::new();
         for (&key, holders) in &mut unconfirmed {
-            requests.entry(holders.remove(0)).or_default().push((key, get_shard_disk_bytes(&workload.profile, key)));
+            requests.entry(holders.remove(0)).or_default().push((key, get_shard_disk_bytes(&model.profile, key)));
         }
         let confirmations =
-            requests.into_iter().map(|(holder, keys)| exchange.confirm_shards(holder, workload.model, keys, id));
+            requests.into_iter().map(|(holder, keys)| exchange.confirm_shards(holder, model.hash, keys, id));
         for key in join_all(confirmations).await.into_iter().flatten() {
             unconfirmed.remove(&key);
         }
@@ -82,11 +68,11 @@ async fn verify_model_loss(
     None
 }
 
-/// Waits until a member has announced each weight shard of `workload`. After the timeout, the others are lost already.
-async fn wait_for_announcements(context: &NodeContext, workload: &Workload) {
+/// Waits until a member has announced each weight shard of `model`. After the timeout, the others are lost already.
+async fn wait_for_announcements(context: &NodeContext, model: &RetainedModel) {
     let is_announced = |members: &Arc<MemberMap>| {
-        let has_sender = |key| members.values().any(|member| member.facts.can_send_shard(workload.model, key));
-        list_weight_shards(&workload.profile).all(has_sender)
+        let has_sender = |key| members.values().any(|member| member.facts.can_send_shard(model.hash, key));
+        list_weight_shards(&model.profile).all(has_sender)
     };
     _ = tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, context.membership.watch_members().wait_for(is_announced))
         .await
@@ -115,7 +101,7 @@ pub async fn is_model_lost(context: &NodeContext, workload: &Workload, source: O
 fn list_other_holders(
     context: &NodeContext,
     view: &ControlView,
-    workload: &Workload,
+    model: &RetainedModel,
     id: NodeId,
     is_announced: bool,
 ) -> BTreeMap<ShardKey, Vec<NodeId>> {
@@ -124,13 +110,13 @@ fn list_other_holders(
         *other_id != id && member.state != MemberState::Dead && !is_removed(view, other_id)
     });
     let list_holders = |key| {
-        let holders = others.clone().filter(|(_, member)| member.facts.has_shard(workload.model, key));
+        let holders = others.clone().filter(|(_, member)| member.facts.has_shard(model.hash, key));
         let mut holders = Vec::from_iter(holders.map(|(&other_id, _)| other_id));
         holders.shuffle(&mut rand::rng());
         (key, holders)
     };
-    let is_held = |&key: &ShardKey| may_hold_shard(&members, id, (workload.model, key), is_announced);
-    list_weight_shards(&workload.profile).chain([ShardKey::Metadata]).filter(is_held).map(list_holders).collect()
+    let is_held = |&key: &ShardKey| may_hold_shard(&members, id, (model.hash, key), is_announced);
+    model.list_shards().filter(is_held).map(list_holders).collect()
 }
 
 /// Without its facts, or while it opens a source, node `id` may hold every shard. So it may one that no member has
@@ -146,15 +132,20 @@ fn may_hold_shard(members: &MemberMap, id: NodeId, (model, key): (ContentHash, S
 }
 
 /// Appends the nodes, other than `id`, whose stages use each shard. They announce a new copy only seconds after loading it.
-fn add_stage_nodes(holders: &mut BTreeMap<ShardKey, Vec<NodeId>>, view: &ControlView, workload: &Workload, id: NodeId) {
+fn add_stage_nodes(
+    holders: &mut BTreeMap<ShardKey, Vec<NodeId>>,
+    view: &ControlView,
+    model: &RetainedModel,
+    id: NodeId,
+) {
     let chains = view
         .chains
         .iter()
         .chain(view.list_added_chains())
-        .filter(|chain| !chain.is_broken && chain.chain.model == workload.model);
+        .filter(|chain| !chain.is_broken && chain.chain.model == model.hash);
     let stages = chains.flat_map(|chain| &chain.chain.stages);
     for stage in stages.filter(|stage| stage.node != id && !is_removed(view, &stage.node)) {
-        for key in stage.list_shards(workload.profile.layers.len() as u32) {
+        for key in stage.list_shards(model.profile.layers.len() as u32) {
             if let Some(nodes) = holders.get_mut(&key).filter(|nodes| !nodes.contains(&stage.node)) {
                 nodes.push(stage.node);
             }
@@ -162,8 +153,8 @@ fn add_stage_nodes(holders: &mut BTreeMap<ShardKey, Vec<NodeId>>, view: &Control
     }
 }
 
-fn format_loss(workload: &Workload, shard_count: usize) -> Option<String> {
-    let name = &workload.profile.name;
+fn format_loss(model: &RetainedModel, shard_count: usize) -> Option<String> {
+    let name = &model.profile.name;
     (shard_count > 0).then(|| format!("no other running machine has {shard_count} of the shards of {name}"))
 }
 
@@ -178,7 +169,7 @@ mod tests {
     fn stage_is_asked_for_a_shard_that_it_has_not_announced() {
         let (model, profile, [departing, other]) =
             (ContentHash([1; 32]), Arc::default(), [1, 2].map(|byte| NodeId([byte; 32])));
-        let workload = Workload { model, profile, session_count: 1, context_tokens: 64, forced_placement: None };
+        let retained = RetainedModel { hash: model, profile, source: None, is_default: true };
         let build_stage = |node, first_layer| Stage {
             node,
             first_layer,
@@ -201,7 +192,7 @@ mod tests {
             hops: Vec::new(),
         }];
         let mut holders = BTreeMap::from([0, 1].map(|layer| (ShardKey::Layer(layer), Vec::new())));
-        add_stage_nodes(&mut holders, &ControlView { chains, ..ControlView::default() }, &workload, departing);
+        add_stage_nodes(&mut holders, &ControlView { chains, ..ControlView::default() }, &retained, departing);
         assert_eq!(Vec::from_iter(holders.into_values()), [vec![], vec![other]]);
     }
 
@@ -229,22 +220,6 @@ mod tests {
             let mut members = MemberMap::new();
             members.insert(id, Member { state: MemberState::Alive, start_id, facts: facts.into(), addresses, link });
             assert!(may_hold_shard(&members, id, (ContentHash([1; 32]), ShardKey::Layer(0)), true));
-        }
-    }
-
-    #[test]
-    fn requested_model_is_checked_beside_the_served_one() {
-        let build_workload = |byte| {
-            let (model, profile) = (ContentHash([byte; 32]), Arc::default());
-            Some(Arc::new(Workload { model, profile, session_count: 1, context_tokens: 64, forced_placement: None }))
-        };
-        for (requested, expected) in [(1, &[1][..]), (2, &[2, 1])] {
-            let view = ControlView {
-                workload: build_workload(1),
-                requested_workload: build_workload(requested),
-                ..ControlView::default()
-            };
-            assert_eq!(Vec::from_iter(list_workloads(&view).map(|workload| workload.model.0[0])), expected);
         }
     }
 }

@@ -1,10 +1,13 @@
-//! Keeps this node's share of the model on its disk: its backup shards, and whatever a lost copy has supplied.
+//! Keeps this node's share of each retained model on its disk: its backup shards, and whatever a lost copy has supplied.
 
 use super::ShardSupply;
-use crate::node::peers::{is_suspected, is_wireless};
-use layerpool_control::{ChainView, ControlView};
+use crate::node::{
+    names::is_removed,
+    peers::{is_suspected, is_wireless},
+};
+use futures::future::try_join_all;
+use layerpool_control::{ChainView, ControlView, RetainedModel};
 use layerpool_membership::MemberState;
-use layerpool_planner::list_weight_shards;
 use layerpool_store::{Priority, StoreError};
 use layerpool_types::{Chain, ChainPhase, ContentHash, ShardKey, ShardSet};
 use std::{convert::Infallible, sync::Arc, time::Duration};
@@ -13,45 +16,65 @@ const RETRY_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, PartialEq)]
 struct Assignment {
-    model: ContentHash,
+    model: RetainedModel,
     backup_keys: ShardSet,
-    /// The shards of this node's active stages, and the metadata.
+    /// The shards of this node's active stages and drafter, and the metadata.
     stage_keys: ShardSet,
 }
 
 impl ShardSupply {
     pub(super) async fn maintain_copies(self: Arc<Self>) {
-        let select_assignment = |view: &ControlView| {
-            let model =
-                view.workload.as_ref().or(view.requested_workload.as_ref()).filter(|_| view.is_confirmed)?.model;
-            let chains = self.context.list_own_chains(view);
-            let chains = chains.filter(|chain| chain.phase == ChainPhase::Active && chain.chain.model == model);
-            let stage_keys = chains.flat_map(|chain| self.context.list_own_shards(&chain.chain));
-            let stage_keys = stage_keys.chain([ShardKey::Metadata]).collect();
-            Some(Assignment { model, backup_keys: view.backup_shards.clone(), stage_keys })
+        let select_assignments = |view: &ControlView| {
+            let models = view.is_confirmed.then(|| view.list_retained_models())?;
+            Some(Vec::from_iter(models.into_iter().map(|model| self.build_assignment(view, model))))
+        };
+        let maintain_assignments = async |assignments: Vec<Assignment>| {
+            self.backup_problems.lock().retain(|model, _| model.is_none());
+            self.update_pins();
+            try_join_all(assignments.into_iter().map(|assignment| self.maintain_assignment(assignment))).await.map(drop)
         };
         tokio::spawn(self.exchange.clone().maintain_budget());
-        self.context
-            .follow_view(select_assignment, async |assignment| self.maintain_assignment(assignment).await)
-            .await;
+        self.context.follow_view(select_assignments, maintain_assignments).await;
+    }
+
+    pub(super) fn set_backup_problem(&self, model: Option<ContentHash>, problem: Option<String>) {
+        match problem {
+            Some(problem) => self.backup_problems.lock().insert(model, problem),
+            None => self.backup_problems.lock().remove(&model),
+        };
+    }
+
+    fn build_assignment(&self, view: &ControlView, model: RetainedModel) -> Assignment {
+        let chains = self.context.list_own_chains(view).chain(self.context.list_own_added_chains(view));
+        let chains = chains.filter(|chain| chain.phase == ChainPhase::Active && chain.chain.model == model.hash);
+        let mut stage_keys = ShardSet::from_iter(chains.flat_map(|chain| self.context.list_own_shards(&chain.chain)));
+        if view.drafters.get(&self.context.get_id()).is_some_and(|drafter| drafter.model == model.hash) {
+            stage_keys.extend(model.list_drafter_shards());
+        }
+        let is_served = view.workload.as_ref().is_some_and(|workload| workload.model == model.hash);
+        if is_served || !stage_keys.is_empty() {
+            stage_keys.insert(ShardKey::Metadata);
+        }
+        let backup_keys = if is_served { view.backup_shards.clone() } else { ShardSet::new() };
+        Assignment { model, backup_keys, stage_keys }
     }
 
     /// Fetches the backup shards. After each loss of a copy it also fetches those of the stages, which are in memory.
     async fn maintain_assignment(
         self: &Arc<Self>,
-        Assignment { model, backup_keys, stage_keys }: Assignment,
+        Assignment { model: retained, backup_keys, stage_keys }: Assignment,
     ) -> anyhow::Result<()> {
-        *self.backup_problem.lock() = None;
+        let model = retained.hash;
         self.wait_for_sources(model).await?;
         let mut loss_counts = self.store.watch_loss_count();
         loop {
             let (mut keys, mut problem) = (backup_keys.clone(), None);
             if *loss_counts.borrow_and_update() > 0 {
                 keys.extend(&stage_keys);
-                let preserved_keys = Vec::from_iter(keys.iter().copied().chain(self.list_unheld_shards(model)));
+                let preserved_keys = Vec::from_iter(keys.iter().copied().chain(self.list_unheld_shards(&retained)));
                 if let Err(error) = self.exchange.preserve_shards(model, &preserved_keys).await {
                     problem = Some(format!("the shards of a deleted or changed model file cannot be kept: {error}"));
-                    self.backup_problem.lock().clone_from(&problem);
+                    self.set_backup_problem(Some(model), problem.clone());
                 }
             }
             let fetch_keys = async {
@@ -64,9 +87,8 @@ impl ShardSupply {
                 Err(error) = self.fetch_for_suspected_stages(model, &keys) => Err(error),
                 Ok(()) = loss_counts.changed() => continue,
             };
-            problem =
-                problem.or(result.err().map(|error| format!("backup copies of layers cannot be stored: {error}")));
-            self.backup_problem.lock().clone_from(&problem);
+            problem = problem.or(result.as_ref().err().map(describe_backup_error));
+            self.set_backup_problem(Some(model), problem.clone());
             tokio::select! {
                 () = tokio::time::sleep(RETRY_DELAY), if problem.is_some() => {}
                 result = loss_counts.changed() => result?,
@@ -114,12 +136,17 @@ impl ShardSupply {
         view.chains.iter().flat_map(list_standbys).flat_map(|standby| self.context.list_own_shards(&standby)).collect()
     }
 
-    /// The weight shards of `model` that no other running member announces.
-    fn list_unheld_shards(&self, model: ContentHash) -> Vec<ShardKey> {
+    /// The shards of `model` that no other running member announces.
+    fn list_unheld_shards(&self, model: &RetainedModel) -> Vec<ShardKey> {
         let (view, members) = (self.context.get_view(), self.context.get_members());
-        let others =
-            members.iter().filter(|(id, member)| **id != self.context.get_id() && member.state != MemberState::Dead);
-        let keys = view.find_workload(model).into_iter().flat_map(|workload| list_weight_shards(&workload.profile));
-        keys.filter(|&key| !others.clone().any(|(_, member)| member.facts.has_shard(model, key))).collect()
+        let others = members.iter().filter(|(id, member)| {
+            **id != self.context.get_id() && member.state != MemberState::Dead && !is_removed(&view, id)
+        });
+        let holders = model.list_holders(others.map(|(&id, member)| (id, &*member.facts)));
+        holders.into_iter().filter(|(_, ids)| ids.is_empty()).map(|(key, _)| key).collect()
     }
+}
+
+pub(super) fn describe_backup_error(error: &StoreError) -> String {
+    format!("backup copies of layers cannot be stored: {error}")
 }

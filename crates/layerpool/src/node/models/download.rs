@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
 /// A download takes hours and is left unattended, so it outlasts a night without a connection.
-const HUB_OUTAGE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
+pub(super) const HUB_OUTAGE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// After this long, status names the hub's error. The caller repeats the attempt.
 const HEADER_OUTAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -64,9 +64,11 @@ impl ShardSupply {
     pub(super) async fn read_source<T: Send + 'static>(
         &self,
         source: ModelSource,
+        omits_uncached_files: bool,
         read: impl FnOnce(ModelFile, ProgressCallback) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
-        let (slot, cache) = (Arc::new(ProgressSlot::default()), self.build_cache(HUB_OUTAGE_TIMEOUT)?);
+        let slot = Arc::new(ProgressSlot::default());
+        let cache = ModelCache { omits_uncached_files, ..self.build_cache(HUB_OUTAGE_TIMEOUT)? };
         // The thread outlives a caller that is cancelled, and its progress must not.
         let weak_slot = Arc::downgrade(&slot);
         self.progress_slots.lock().push(weak_slot.clone());
@@ -97,10 +99,17 @@ impl ShardSupply {
     ) -> anyhow::Result<Option<SourceHandle>> {
         let (source, manifest) = (key.location.parse::<ModelSource>()?, self.fetch_manifest(key.model).await?);
         let is_hub = matches!(source, ModelSource::Hub { .. });
-        if is_hub && !self.check_hub_source(key, source.clone(), &manifest).await? {
-            return Ok(None);
+        let mut omits_uncached_files = false;
+        if is_hub {
+            match self.check_hub_source(key, source.clone(), &manifest).await {
+                Ok(true) => {}
+                Ok(false) => return Ok(None),
+                // The release that selected the model may have read fewer files, so the weights need no hub.
+                Err(_) if self.has_cached_weights(source.clone(), &manifest).await? => omits_uncached_files = true,
+                Err(error) => return Err(error),
+            }
         }
-        let mut may_repair = is_hub && comparison == Comparison::HashesWithRepair;
+        let mut may_repair = is_hub && !omits_uncached_files && comparison == Comparison::HashesWithRepair;
         loop {
             let (store, manifest) = (self.store.clone(), manifest.clone());
             let data_directory = self.context.data_directory.clone();
@@ -125,7 +134,7 @@ impl ShardSupply {
                 }
                 Ok(Some(store.add_source(manifest, &keys, file)?))
             };
-            if let Some(handle) = self.read_source(source.clone(), attach_file).await? {
+            if let Some(handle) = self.read_source(source.clone(), omits_uncached_files, attach_file).await? {
                 return Ok(Some(handle));
             }
             may_repair = false;
@@ -158,7 +167,14 @@ impl ShardSupply {
         Ok(has_shape)
     }
 
-    fn build_cache(&self, hub_outage_timeout: Duration) -> anyhow::Result<ModelCache> {
+    /// Whether the files of `source` that are on this machine have the shape of `manifest`.
+    async fn has_cached_weights(&self, source: ModelSource, manifest: &Manifest) -> anyhow::Result<bool> {
+        let cache = ModelCache { omits_uncached_files: true, ..self.build_cache(Duration::ZERO)? };
+        let result = tokio::task::spawn_blocking(move || inspect_model(&source, &cache)).await?;
+        Ok(result.is_ok_and(|(metadata, _)| has_shard_sizes(&metadata.header, manifest)))
+    }
+
+    pub(super) fn build_cache(&self, hub_outage_timeout: Duration) -> anyhow::Result<ModelCache> {
         let download_limit_bytes =
             self.store.get_disk_budget().configured_bytes.saturating_sub(self.store.get_used_bytes());
         Ok(ModelCache { download_limit_bytes, hub_outage_timeout, ..ModelCache::new(resolve_cache_directory()?) })

@@ -1,6 +1,6 @@
 //! What the `--draft` of a command selects.
 
-use super::{ModelOptions, ModelRequest, OpenedModel, ShardSupply};
+use super::{ModelOptions, ModelRequest, OpenedModel, ShardSupply, download::HUB_OUTAGE_TIMEOUT};
 use crate::node::defaults::resolve_cache_directory;
 use anyhow::{Context, bail};
 use layerpool_control::{DraftSelection, ModelSelection};
@@ -30,15 +30,24 @@ impl ShardSupply {
         if source == NO_DRAFT {
             return Ok(None);
         }
-        let opened = self.open_draft(model, source).await.with_context(|| describe_refusal(source))?;
+        // Nobody waits for an `up`, so it outlasts an outage of the hub like its download.
+        let cache = match selection.source.as_ref().is_some_and(|source| source.start_request.is_some()) {
+            true => self.build_cache(HUB_OUTAGE_TIMEOUT)?,
+            false => ModelCache::new(resolve_cache_directory()?),
+        };
+        let opened = self.open_draft(model, source, cache).await.with_context(|| describe_refusal(source))?;
         let model = DraftModel { hash: opened.workload.model, profile: opened.workload.profile.clone() };
         selection.draft = Some(DraftSelection { model, source: opened.source.clone() }.into());
         Ok(Some(opened))
     }
 
-    async fn open_draft(self: &Arc<Self>, model: ContentHash, source: &str) -> anyhow::Result<OpenedModel> {
+    async fn open_draft(
+        self: &Arc<Self>,
+        model: ContentHash,
+        source: &str,
+        cache: ModelCache,
+    ) -> anyhow::Result<OpenedModel> {
         let (served, location) = (self.fetch_metadata_with_timeout(model).await?, source.to_owned());
-        let cache = ModelCache::new(resolve_cache_directory()?);
         tokio::task::spawn_blocking(move || check_draft_source(&served, &location, &cache)).await??;
         self.open_request(&ModelRequest { source: source.to_owned(), options: ModelOptions::default() }, None).await
     }

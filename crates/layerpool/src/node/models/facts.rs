@@ -2,14 +2,18 @@
 
 use super::{
     ShardSupply,
-    selection::{SourceCondition, SourceRole, describe_source_problem},
+    selection::{SourceCondition, SourceKey, SourceRole, describe_source_problem},
 };
-use crate::node::names::DisplayNames;
+use crate::node::names::{DisplayNames, is_removed};
 use layerpool_api::PreparationStatus;
+use layerpool_control::ControlView;
 use layerpool_membership::{MemberMap, MemberState, SMALL_CLUSTER_SIZE};
 use layerpool_store::Holdings;
 use layerpool_types::{ModelPreparation, StorageFacts, format_size};
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 use tokio::sync::watch;
 
 /// Every change of a fact reaches every member, so progress is published in this many steps.
@@ -78,23 +82,49 @@ impl ShardSupply {
             let store = self.store.clone();
             _ = tokio::task::spawn_blocking(move || store.measure_capacity()).await;
         }
+        let view = self.context.get_view();
         let (budget, conditions) = (self.store.get_disk_budget(), self.list_conditions());
+        // Any other source waits for the manifest, which may be lost with the model.
+        let is_opening = |(key, role, condition): &(SourceKey, _, _)| {
+            *condition == SourceCondition::Opening
+                && (*role == SourceRole::Selected || self.store.find_manifest(key.model).is_some())
+        };
         let capacity_bytes = budget.capacity_bytes.map(round_capacity);
+        let write_problem = self.find_write_problem().await;
         let disk_problem = capacity_bytes.map(|byte_count| {
             let (directory, size) = (self.context.data_directory.get_path().display(), format_size(byte_count));
             format!("the disk of {directory} filled up and holds only {size} of shards; free space there")
         });
         let storage = StorageFacts {
             source_models: self.store.list_source_models(),
-            is_opening_source: conditions
-                .iter()
-                .any(|source| matches!(source, (_, SourceRole::Selected, SourceCondition::Opening))),
-            source_problem: describe_source_problem(&self.context.get_view(), &conditions),
-            backup_problem: self.backup_problem.lock().clone(),
-            disk_problem,
+            // The default view precedes the stored state, which names the sources.
+            is_opening_source: view.nodes.is_empty() || conditions.iter().any(is_opening),
+            damaged_models: self.get_settings().list_own_damaged_models(self.context.get_id()),
+            source_problem: describe_source_problem(&view, &conditions),
+            backup_problem: self.backup_problems.lock().values().next().cloned(),
+            disk_problem: write_problem.clone().or(disk_problem),
             budget_problem: self.find_budget_problem(),
         };
-        (capacity_bytes.unwrap_or(budget.configured_bytes), storage)
+        (write_problem.map(|_| 0).or(capacity_bytes).unwrap_or(budget.configured_bytes), storage)
+    }
+
+    /// From a failed backup until a write succeeds, tests whether the store accepts any file.
+    async fn find_write_problem(&self) -> Option<String> {
+        if self.backup_problems.lock().is_empty() && !self.is_unwritable.load(Ordering::Relaxed) {
+            return None;
+        }
+        let store = self.store.clone();
+        let error = tokio::task::spawn_blocking(move || store.test_write()).await.ok()?.err();
+        // A full disk declares its capacity instead.
+        let error = error.filter(|error| !error.is_storage_full());
+        self.is_unwritable.store(error.is_some(), Ordering::Relaxed);
+        error.map(|error| format!("no shard can be stored: {error}"))
+    }
+
+    /// The warnings about the retained models that no single node's facts state.
+    pub fn list_model_warnings(&self, view: &ControlView, members: &MemberMap) -> Vec<String> {
+        let warnings = [self.describe_damaged_models(view, members), self.describe_missing_copies(view, members)];
+        warnings.into_iter().flatten().chain(describe_unchecked_settings(view, members)).collect()
     }
 
     /// This node's own preparation, or else that of any running member.
@@ -129,5 +159,50 @@ impl ShardSupply {
         Some(format!(
             "{size} of shards in use exceed the --disk of {budget}; they stay until other machines can take its layers"
         ))
+    }
+}
+
+/// An earlier release, which recorded no source, may have stored wrong settings. A member that has the model's files
+/// compares them and reports a difference, so this is for a cluster without such a member.
+fn describe_unchecked_settings(view: &ControlView, members: &MemberMap) -> Option<String> {
+    let selection = view.model.as_ref().filter(|_| view.is_confirmed)?.get_requested();
+    let may_compare = |StorageFacts { source_models, is_opening_source, source_problem, .. }: &StorageFacts| {
+        source_models.contains(&selection.workload.model) || *is_opening_source || source_problem.is_some()
+    };
+    let mut members = members.iter().filter(|(id, _)| !is_removed(view, id));
+    (selection.source.is_none() && !members.any(|(_, member)| may_compare(&member.facts.storage))).then(|| {
+        format!(
+            "an earlier release selected {} and may have stored wrong settings, and no machine has its files to \
+             compare; `layerpool model set SOURCE` reads them again",
+            selection.workload.profile.name
+        )
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layerpool_control::{ModelSelection, ModelState, Revision, Workload};
+    use layerpool_membership::Member;
+    use layerpool_types::{ContentHash, NodeFacts, NodeId};
+
+    #[test]
+    fn status_names_model_set_if_no_member_can_check_the_settings_of_an_earlier_release() {
+        let (model, profile) = (ContentHash([1; 32]), Arc::default());
+        let workload = Workload { model, profile, session_count: 1, context_tokens: 64, forced_placement: None };
+        let state = ModelState::new(ModelSelection::new(Revision::default(), workload, None));
+        let view = ControlView { is_confirmed: true, model: Some(state.into()), ..ControlView::default() };
+        for (source_models, is_named) in [(vec![], true), (vec![model], false)] {
+            let storage = StorageFacts { source_models, ..StorageFacts::default() };
+            let (facts, (start_id, addresses, link)) =
+                (NodeFacts { storage, ..NodeFacts::default() }, Default::default());
+            let mut members = MemberMap::new();
+            members.insert(
+                NodeId([1; 32]),
+                Member { state: MemberState::Alive, start_id, facts: facts.into(), addresses, link },
+            );
+            let warning = describe_unchecked_settings(&view, &members);
+            assert_eq!(warning.is_some_and(|text| text.contains("`layerpool model set SOURCE`")), is_named);
+        }
     }
 }

@@ -6,14 +6,17 @@
 mod added_copies;
 mod backups;
 mod capacity;
+mod damage;
 mod download;
 mod draft;
 mod facts;
+mod pins;
 mod request;
 mod selection;
 mod startup;
 mod supply;
 
+pub use damage::remove_damaged_chains;
 pub use download::convert_progress;
 pub use request::{ModelOptions, ModelRequest, format_absolute_source, parse_draft_source, refuse_embedding_model};
 pub use selection::{ModelSettings, UnfinishedStart};
@@ -29,7 +32,7 @@ use parking_lot::Mutex;
 use selection::SourceKey;
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::AtomicBool},
 };
 use supply::Source;
 use tokio::sync::watch;
@@ -42,7 +45,12 @@ pub struct ShardSupply {
     /// One for each source that is being read, oldest first.
     progress_slots: Mutex<Vec<Weak<ProgressSlot>>>,
     download_shortfall: Mutex<Option<DownloadShortfall>>,
-    backup_problem: Mutex<Option<String>>,
+    /// By model, and under `None` that of `added_copies.rs`.
+    backup_problems: Mutex<BTreeMap<Option<ContentHash>, String>>,
+    /// The last test of a write to the store has failed.
+    is_unwritable: AtomicBool,
+    /// Orders the calls of `update_pins`.
+    pin_lock: Mutex<()>,
     /// Locked while the options of `ModelSettings::unfinished_start` are committed or changed.
     start_lock: tokio::sync::Mutex<()>,
     /// Locked while a shard is decoded.
@@ -58,7 +66,9 @@ impl ShardSupply {
             sources: watch::Sender::default(),
             progress_slots: Mutex::default(),
             download_shortfall: Mutex::default(),
-            backup_problem: Mutex::default(),
+            backup_problems: Mutex::default(),
+            is_unwritable: AtomicBool::default(),
+            pin_lock: Mutex::default(),
             start_lock: tokio::sync::Mutex::default(),
             decoded_metadata: tokio::sync::Mutex::default(),
         });
@@ -67,6 +77,7 @@ impl ShardSupply {
         tokio::spawn(supply.clone().record_served_sources());
         tokio::spawn(supply.clone().maintain_copies());
         tokio::spawn(supply.clone().maintain_added_copies());
+        tokio::spawn(supply.clone().replace_damaged_models());
         tokio::spawn(supply.clone().publish_holdings());
         tokio::spawn(supply.clone().publish_facts());
         supply

@@ -2,7 +2,7 @@
 
 use super::request::{ModelOptions, ModelRequest};
 use crate::node::defaults::DEFAULT_SESSION_COUNT;
-use layerpool_control::{ControlView, ModelSelection, Revision};
+use layerpool_control::{ControlView, ModelSelection, RetainedModel, Revision};
 use layerpool_store::SourceCoverage;
 use layerpool_types::{ContentHash, NodeId};
 use serde::{Deserialize, Serialize};
@@ -22,6 +22,15 @@ pub struct ModelSettings {
     pub copied_model: Option<ContentHash>,
     /// The sources of the selections that were made on this machine and have served, oldest first.
     pub sources: Vec<String>,
+    /// The sources that supply weights. After its selection has ended, one may have the last copy of another model's.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub open_sources: BTreeSet<SourceKey>,
+    /// For each hub source whose files have no known checksums, the model that they hold.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub unverified_models: BTreeMap<String, ContentHash>,
+    /// Each model whose files fail the hub's checksums, and the node that found this.
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub damaged_models: BTreeSet<(ContentHash, NodeId)>,
 }
 
 /// An `up --model` that is not committed yet. `up` alone resumes it.
@@ -71,6 +80,10 @@ impl ModelSettings {
         }
     }
 
+    pub(super) fn list_own_damaged_models(&self, node: NodeId) -> Vec<ContentHash> {
+        self.damaged_models.iter().filter(|(_, finder)| *finder == node).map(|(model, _)| *model).collect()
+    }
+
     /// Records that a selection of `location` serves. Of the earlier sources, only those that `is_used` accepts remain.
     pub(super) fn add_served_source(&mut self, location: String, is_used: impl Fn(&String) -> bool) {
         if self.sources.last() != Some(&location) {
@@ -82,8 +95,8 @@ impl ModelSettings {
 }
 
 /// A source, and the model that it is compared with.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct SourceKey {
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SourceKey {
     pub location: String,
     pub model: ContentHash,
 }
@@ -106,7 +119,7 @@ pub(super) enum HubAccess {
     Download,
 }
 
-/// Pairs each source of `node` with each model that is selected or has a chain, and a draft model with its own.
+/// Pairs each source of `node` with each model that is selected or has a chain, and any other retained model with its own.
 pub(super) fn assign_sources(
     view: &ControlView,
     settings: &ModelSettings,
@@ -143,12 +156,14 @@ pub(super) fn assign_sources(
             assignments.insert(key, (role, access));
         }
     }
-    let drafts = view.model.iter().flat_map(|model| model.iter_selections()).flat_map(|selection| &selection.draft);
-    let added_sources = view.added_models.iter().map(|model| (&model.source, model.workload.model));
-    let sources = drafts.map(|draft| (&draft.source, draft.model.hash)).chain(added_sources);
-    for (source, model) in sources.filter(|(source, _)| source.node == node) {
-        let key = SourceKey { location: source.location.clone(), model };
-        assignments.insert(key, (SourceRole::Selected, HubAccess::Download));
+    for RetainedModel { hash, source, is_default, .. } in view.iter_retained_selections() {
+        let Some(source) = source.filter(|source| source.node == node) else { continue };
+        let key = SourceKey { location: source.location, model: hash };
+        if is_default {
+            assignments.entry(key).or_insert((SourceRole::Selected, HubAccess::Relay));
+        } else {
+            assignments.insert(key, (SourceRole::Selected, HubAccess::Download));
+        }
     }
     assignments
 }
@@ -178,27 +193,37 @@ impl From<SourceCoverage> for SourceCondition {
     }
 }
 
+/// The command that selects `source` in place of `model`.
+fn format_command(view: &ControlView, model: &RetainedModel, source: &str) -> String {
+    match view.added_models.iter().find(|added| added.workload.model == model.hash) {
+        _ if model.is_default => format!("`layerpool model set {source}`"),
+        Some(added) => format!("`layerpool model add {source} --name {:?}`", added.name),
+        None => format!("`layerpool model set --draft {source}`"),
+    }
+}
+
 /// Describes the first of `sources` that lacks what a user expects it to have, those of the requested model first.
 pub(super) fn describe_source_problem(
     view: &ControlView,
     sources: &[(SourceKey, SourceRole, SourceCondition)],
 ) -> Option<String> {
     use {SourceCondition::*, SourceRole::*};
-    let describe_source = |selection: &ModelSelection, (key, role, condition): &(SourceKey, _, _)| {
-        let (location, name) = (&key.location, &selection.workload.profile.name);
-        let command = format!("`layerpool model set {location}`");
+    let describe_source = |selection: &RetainedModel, (key, role, condition): &(SourceKey, _, _)| {
+        let (location, name) = (&key.location, &selection.profile.name);
+        let [command, new_command] =
+            [location.as_str(), "SOURCE"].map(|source| format_command(view, selection, source));
         Some(match (role, condition) {
-            (Other, _) | (_, Opening | Intact) => return None,
-            (Copy, OtherMetadata) if selection.source.is_some() => return None,
+            (Copy | Other, OtherMetadata) if selection.source.is_some() => return None,
             (_, OtherMetadata) => format!(
                 "the template or settings of {location} are not those that {name} was selected with; {command} serves them"
             ),
+            (Other, _) | (_, Opening | Intact) => return None,
             (_, Unreadable(error)) => {
-                format!("cannot open {location}: {error}; restore it, or run `layerpool model set SOURCE`")
+                format!("cannot open {location}: {error}; restore it, or run {new_command}")
             }
             (_, Detached) => format!(
                 "{location} has changed or was deleted while in use, so it no longer counts as a copy of {name}; restore \
-                 it, or run `layerpool model set SOURCE`"
+                 it, or run {new_command}"
             ),
             (Selected, OtherWeights | SomeOtherWeights) => {
                 format!("{location} has changed, and no longer has the weights of {name}; restore it, or run {command}")
@@ -209,9 +234,9 @@ pub(super) fn describe_source_problem(
             (Copy, SomeOtherWeights) => format!("a part of {location} is not used, since it differs from {name}"),
         })
     };
-    view.model.as_ref()?.iter_selections().find_map(|selection| {
-        let mut own_sources = sources.iter().filter(|(key, ..)| key.model == selection.workload.model);
-        own_sources.find_map(|source| describe_source(selection, source))
+    view.iter_retained_selections().find_map(|selection| {
+        let mut own_sources = sources.iter().filter(|(key, ..)| key.model == selection.hash);
+        own_sources.find_map(|source| describe_source(&selection, source))
     })
 }
 
@@ -362,6 +387,8 @@ mod tests {
             (Some(NODE), Selected, Unreadable("no such file".into()), true),
             (Some(NODE), Copy, OtherMetadata, false),
             (None, Copy, OtherMetadata, true),
+            (None, Other, OtherMetadata, true),
+            (Some(NODE), Other, OtherMetadata, false),
             (Some(NODE), Copy, OtherWeights, true),
             (Some(NODE), Copy, Detached, true),
             (Some(NODE), Other, OtherWeights, false),

@@ -8,10 +8,14 @@ use super::{
 use anyhow::Context;
 use layerpool_control::{ControlView, SelectedSource, Workload};
 use layerpool_engine::build_profile;
-use layerpool_hub::ModelSource;
+use layerpool_hub::{FileVerdict, ModelSource};
 use layerpool_store::{Priority, SourceHandle};
 use layerpool_types::{ContentHash, Manifest, ShardSet};
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -69,7 +73,7 @@ impl ShardSupply {
         inherited: Option<&Workload>,
     ) -> anyhow::Result<OpenedModel> {
         let (store, location) = (self.store.clone(), request.source.clone());
-        let hash_source = self.read_source(request.source.parse()?, move |file, report_progress| {
+        let hash_source = self.read_source(request.source.parse()?, false, move |file, report_progress| {
             let manifest = Arc::new(file.compute_manifest(report_progress)?);
             let location = file.get_exact_source().map_or(location, String::from);
             let key = SourceKey { location, model: manifest.compute_hash() };
@@ -79,6 +83,8 @@ impl ShardSupply {
             Ok((key, profile, store.add_source(manifest, &keys, Arc::new(file))?))
         });
         let (key, profile, handle) = hash_source.await?;
+        let is_unverified = self.verify_hub_files(&key.location).await == Some(FileVerdict::Unverified);
+        self.record_unverified_model(&key.location, is_unverified.then_some(key.model));
         let workload = request.options.build_workload(key.model, profile.into(), inherited)?;
         let source =
             SelectedSource { node: self.context.get_id(), location: key.location.clone(), start_request: None };
@@ -95,11 +101,13 @@ impl ShardSupply {
     }
 
     pub(super) fn list_conditions(&self) -> Vec<(SourceKey, SourceRole, SourceCondition)> {
-        let add_condition = |(key, (role, _))| {
-            let condition = self.sources.borrow().get(&key)?.state.get_condition();
-            Some((key, role, condition))
+        let add_condition = |(key, role)| {
+            let condition = self.sources.borrow().get(&key).map(|source| source.state.get_condition());
+            (key, role, condition.unwrap_or(SourceCondition::Opening))
         };
-        self.list_assignments().into_iter().filter_map(add_condition).collect()
+        let kept = self.get_settings().open_sources.into_iter().map(|key| (key, SourceRole::Other));
+        let assigned = self.list_assignments().into_iter().map(|(key, (role, _))| (key, role));
+        BTreeMap::from_iter(kept.chain(assigned)).into_iter().map(add_condition).collect()
     }
 
     pub(super) async fn fetch_manifest(&self, model: ContentHash) -> anyhow::Result<Arc<Manifest>> {
@@ -145,13 +153,55 @@ impl ShardSupply {
             let guarded = sources.iter().filter(|(_, source)| Arc::strong_count(&source.command_guard) > 1);
             let guarded_keys = Vec::from_iter(guarded.map(|(key, _)| key.clone()));
             let assignments = self.list_assignments();
-            sources.retain(|key, _| assignments.contains_key(key) || guarded_keys.contains(key));
-            for key in assignments.into_keys() {
+            let kept_keys =
+                self.close_sources(sources, |key| assignments.contains_key(key) || guarded_keys.contains(key));
+            for key in assignments.into_keys().chain(kept_keys) {
                 let state = SourceState::Opening { deadline: Instant::now() + OPEN_TIMEOUT };
                 sources.entry(key.clone()).or_insert_with(|| self.start_source(key, state, Arc::default()));
             }
             sources.keys().ne(&previous_keys)
         });
+    }
+
+    /// Closes the sources that are not `is_assigned`, except those that have this node's only copy of a shard of a
+    /// retained model. Returns the keys of the sources that may have weights, which the next start examines again.
+    fn close_sources(
+        &self,
+        sources: &mut BTreeMap<SourceKey, Source>,
+        is_assigned: impl Fn(&SourceKey) -> bool,
+    ) -> BTreeSet<SourceKey> {
+        let (view, stored_keys) = (self.context.get_view(), self.get_settings().open_sources);
+        if !view.is_confirmed {
+            return BTreeSet::new();
+        }
+        let models = Vec::from_iter(view.iter_retained_selections().map(|model| model.hash));
+        let mut keys = BTreeSet::from_iter(sources.keys().chain(&stored_keys).cloned());
+        keys.retain(|key| {
+            let state = sources.get(key).map(|source| &source.state);
+            let handle = if let Some(SourceState::Attached(handle)) = state { Some(handle) } else { None };
+            let may_have_weights =
+                state.is_some_and(|state| state.count_weight_shards() > 0) || stored_keys.contains(key);
+            if is_assigned(key) {
+                return may_have_weights;
+            }
+            let is_needed = may_have_weights && self.store.needs_source(key.model, handle, &models);
+            if !is_needed {
+                sources.remove(key);
+            }
+            is_needed
+        });
+        if keys != stored_keys {
+            // A stalled disk must not block the readers of `sources`.
+            let directory = self.context.data_directory.clone();
+            directory.apply_settings(|settings| settings.models.open_sources.clone_from(&keys));
+            tokio::spawn(async move {
+                directory
+                    .store_settings()
+                    .await
+                    .inspect_err(|error| tracing::warn!("cannot store the open sources: {error:#}"))
+            });
+        }
+        keys
     }
 
     /// The committed state forgets a source with its selection, while its chains drain or its weights serve on.
@@ -219,10 +269,32 @@ impl ShardSupply {
             _ if is_copy && !has_changed => Comparison::Samples,
             _ => Comparison::Hashes,
         };
+        let view = self.context.get_view();
+        // A draft model changes no answer.
+        let can_answer = view.find_workload(key.model).is_some()
+            || view.added_models.iter().any(|model| model.workload.model == key.model);
+        let is_checked = role == SourceRole::Selected && can_answer;
+        let verdict = if is_checked { self.verify_hub_files(&key.location).await } else { None };
+        // The download of the intact file may take hours.
+        if verdict == Some(FileVerdict::Damaged)
+            && self.get_settings().unverified_models.get(&key.location) == Some(&key.model)
+        {
+            self.report_damage(key);
+        }
         let state = match self.attach_source(key, comparison).await {
             Ok(handle) => handle.map_or(SourceState::Unused, SourceState::Attached),
             Err(error) => SourceState::Unreadable(format!("{error:#}")),
         };
+        if let (Some(verdict), SourceState::Attached(handle)) = (verdict, &state) {
+            let coverage = handle.get_coverage();
+            let is_unverified = verdict == FileVerdict::Unverified;
+            let has_model = SourceCondition::from(coverage) == SourceCondition::Intact;
+            self.record_unverified_model(&key.location, (is_unverified && has_model).then_some(key.model));
+            // The location names a commit, whose verified files cannot have changed.
+            if !is_unverified && coverage.missing_weight_count > 0 {
+                self.report_damage(key);
+            }
+        }
         if state.count_weight_shards() == 0 {
             return if role == SourceRole::Other { SourceState::Unused } else { state };
         }

@@ -9,7 +9,14 @@ use anyhow::{Context, Result};
 use axum::http::{HeaderMap, StatusCode, Uri, header};
 use axum::response::{IntoResponse, Response};
 use layerpool_platform::format_change_time;
-use layerpool_testbed::{Cluster, Node, faults::Disk, skip_unless_root, status::ClusterStatus, wait_until};
+use layerpool_testbed::{
+    Cluster, Node,
+    faults::Disk,
+    load::{ChatClient, create_single_turn_request},
+    skip_unless_root,
+    status::ClusterStatus,
+    wait_until,
+};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use std::{
@@ -17,6 +24,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 const SOURCE: &str = "hf:studio/model";
@@ -279,8 +287,8 @@ async fn cleared_cache_does_not_restore_an_older_commit_without_the_hub() -> Res
     wait_for_reference_answer(&cluster).await
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn status_names_unverified_weights_that_differ_from_those_of_the_hub() -> Result<()> {
+/// The second node runs `command` offline on a damaged file, and is stopped. Its next start reaches the hub.
+async fn select_damaged_file(command: &[&str]) -> Result<Cluster> {
     let (mut cluster, path) = prepare_file_cluster(2)?;
     start_hub(&mut cluster, &path).await?;
     cluster.nodes[0].role_arguments[1] = "--model=synthetic:micro".into();
@@ -291,14 +299,75 @@ async fn status_names_unverified_weights_that_differ_from_those_of_the_hub() -> 
     content[index] ^= 1;
     let environment = start_offline_use(&mut cluster.nodes[1], &commit[..40], &content)?;
     start_serving(&mut cluster).await?;
-    cluster.nodes[1].run_cli(&["model", "set", SOURCE])?;
-    let epoch = cluster.wait_until_serving(TIMEOUT).await?.epoch;
+    cluster.nodes[1].run_cli(command)?;
+    cluster.wait_until_serving(TIMEOUT).await?;
     cluster.nodes[1].kill_process();
     cluster.nodes[1].environment = environment;
+    Ok(cluster)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cluster_follows_a_member_whose_unverified_weights_the_hub_has_replaced() -> Result<()> {
+    let mut cluster = select_damaged_file(&["model", "set", SOURCE]).await?;
+    let epoch = cluster.wait_until_serving(TIMEOUT).await?.epoch;
+    // An earlier release did not record that the files were unverified.
+    let path = cluster.nodes[1].data_directory.join("settings.json");
+    fs::write(&path, fs::read_to_string(&path)?.replace("unverified_models", "unknown_key"))?;
     cluster.nodes[1].start_process()?;
-    assert_eq!(wait_for_warning(&mut cluster, "no longer has the weights").await?.epoch, epoch);
-    cluster.nodes[1].run_cli(&["model", "set", SOURCE])?;
+    cluster.wait_for_status("the intact weights serve", TIMEOUT, |status| status.epoch > epoch).await?;
     wait_for_reference_answer(&cluster).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_weights_answer_no_request_while_the_intact_file_is_unavailable() -> Result<()> {
+    for command in [&["model", "set", SOURCE][..], &["model", "add", SOURCE, "--name=added"]] {
+        let mut cluster = select_damaged_file(command).await?;
+        let (client, mut request) =
+            (ChatClient::new(&cluster.nodes[0].endpoint, Duration::from_secs(3)), create_single_turn_request(20, 8, 1));
+        request["model"] = "added".into();
+        let request_answer = async || client.complete_request(request.clone()).await.map(drop);
+        wait_until("the damaged weights answer", TIMEOUT, request_answer).await?;
+        // No download can write a directory.
+        let commit = compute_checksum(&fs::read(&cluster.options.model)?);
+        let partial_path = get_repository_directory(&cluster, 1).join(&commit[..40]).join("model.gguf.partial");
+        fs::create_dir_all(&partial_path)?;
+        cluster.nodes[1].start_process()?;
+        wait_for_warning(&mut cluster, "fails the hub's checksum").await?;
+        let result = tokio::time::timeout(Duration::from_secs(3), request_answer()).await;
+        assert!(!matches!(result, Ok(Ok(()))), "the damaged weights have answered");
+        fs::remove_dir(partial_path)?;
+        wait_until("the intact weights answer", TIMEOUT, request_answer).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cached_weights_serve_without_the_hub_although_an_optional_file_is_not_cached() -> Result<()> {
+    let mut cluster = prepare_file_cluster(1)?.0;
+    let node = &mut cluster.nodes[0];
+    let (commit, files) = ("a".repeat(40), layerpool_model::testing::build_directory());
+    let directory = node.host_directory.join("cache/hub/studio/model");
+    fs::create_dir_all(directory.join(&commit))?;
+    files.iter().try_for_each(|(name, bytes)| fs::write(directory.join(&commit).join(name), bytes))?;
+    let mut siblings = Vec::from_iter(files.iter().map(|(name, bytes)| {
+        serde_json::json!({"rfilename": name, "size": bytes.len(), "lfs": {"sha256": compute_checksum(bytes)}})
+    }));
+    let write_listing = |siblings: &[serde_json::Value]| {
+        fs::write(directory.join("main.json"), serde_json::json!({"sha": commit, "siblings": siblings}).to_string())
+    };
+    write_listing(&siblings)?;
+    node.environment.push(("HF_HUB_OFFLINE".into(), "1".into()));
+    node.role_arguments = vec!["--new".into(), format!("--model={SOURCE}"), "--context=64".into()];
+    start_serving(&mut cluster).await?;
+    cluster.nodes[0].kill_process();
+    // This stands for a file that the release that selected the model did not read.
+    assert!(!files.contains_key("chat_template.jinja"));
+    siblings.push(
+        serde_json::json!({"rfilename": "chat_template.jinja", "size": 2, "lfs": {"sha256": compute_checksum(b"{}")}}),
+    );
+    write_listing(&siblings)?;
+    cluster.nodes[0].start_process()?;
+    wait_until("the node serves", TIMEOUT, async || cluster.nodes[0].endpoint.check_health().await).await
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
