@@ -43,3 +43,9 @@ and faults), so the studio's 45 s moved to the clients' group.
 
 Only the direct Python dependencies had been pinned. A new release of an indirect one, httpcore2, failed every model download
 in a new virtual environment while all existing ones worked. `constraints.txt` now pins the rest.
+
+## A command that succeeded beside a frozen stage
+
+A run failed in `run_refused_command` of tests/clients/media, on a commit that had passed before.
+That commit had a first attempt at [confirming commands](bugs/added-model-name-from-stale-view.md), in which a command learned of first stages from gossip.
+Its three new cases froze a stage's node and expected `model add` or `model remove` to fail.

@@ -424,6 +424,11 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Repeating `model add` changed the default embedding model](added-model-order-changes.md)
 - [An added model's conversations were not stored](added-model-pages-not-stored.md)
 - [An added model answered requests for the default model's name](added-model-shadows-default.md)
+- [A node that missed a replacement answered with the former weights](replaced-name-answered-by-former-weights.md)
+- [The default model answered for a removed name, and for a repeated `model` key](default-model-answers-named-request.md)
+- [A request that waited while the context was raised was cut at the former context](queued-request-keeps-former-context.md)
+- [An abandoned `model add` replaced a later command](abandoned-model-add-replaces-later-command.md)
+- [Embeddings were missing from a key's usage](embeddings-missing-from-key-usage.md)
 - [`layerpool memory` failed the stream of an added model](added-model-stream-fails-at-memory.md)
 
 ## Open, and not grouped

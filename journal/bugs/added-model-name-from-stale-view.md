@@ -15,6 +15,37 @@ An embedding request gets the retryable `model_changed`.
 
 **Rejected.** A barrier through the leader for each unknown name. It costs a commit, most clients send such a name, and chains must serve without a quorum.
 
-**Limit.** The name is missed if the first stage has not learned of it either, as when both machines are cut off from the voters. The response's `model` names the model that answered.
+**Test.** `test_node_that_missed_the_addition_never_answers_with_the_default_model` in tests/clients/media/test_added_models.py.
 
-**Test.** `test_node_that_missed_the_addition_never_answers_with_the_default_model` in tests/clients/media/test_added_models.py. The case of embeddings has none.
+## A first stage that missed the command
+
+Known as G19. A model-run tester found it at aaf55d4e: with the stage's machine cut off during `model add`, 8 of 8 requests that reached that machine got the
+default model's text, or the first embedding model's vectors. `model remove` and `model set` had the same gap.
+
+**Cause.** A command succeeded at its commit, and a chain serves without the voters. A machine that is cut off cannot tell whether they are off or have
+changed a name, so either its requests or the command must fail.
+
+| Option | Outcome |
+| --- | --- |
+| A lease: refuse unknown names without a leader | Not built. Most clients send such a name, so chats would fail without a quorum. It does not cover a replaced name |
+| The command waits for every member | Not built. Any laptop that is asleep would fail it |
+| Each first stage gossips its chains and its revision | Built, and dropped. A command missed a stage whose facts had not arrived, or were lost in a restart. See [CI](../continuous-integration.md#a-command-that-succeeded-beside-a-frozen-stage) |
+| **The committed state lists every chain that may still run** | Chosen. Gossip is unchanged |
+
+**Fix.** A chain that leaves the state enters the table `retired_chains`, until one of its nodes reports a state version that includes this, or is removed.
+`name_confirmation.rs` waits until that table has no chain that could answer for the name, and asks the first stage of each such current chain what the name selects there.
+A machine that refuses connections has no process, and counts as confirmed unless another member is absent, since two outdated machines could confirm each other's state after a restart.
+
+`model add` and `model remove` run this check before their commit, so a refusal changes nothing, and again after it. `model set` runs it only once the new model serves, since it is the remedy after a loss.
+Each names the machines after 15 s, and exits with 1.
+
+**Cost.** Availability of commands: `model add` is refused while the first stage of a chain of the default model or of an embedding model is unreachable, or all machines of a replaced one, until they return or are removed.
+`model remove` is refused likewise for the name's own chains. The end of a chain takes one more commit. Reports to the leader carry a version. `control.redb` has a further table, without a new format version.
+
+**The script.** `j9_default_model_answers_added_name.py` requires `model add` to succeed during the partition. It now ends with a set-up error, which quotes the refusal.
+
+**Not covered.** `layerpool remove` and `layerpool recover` declare machines as gone, so the commands no longer wait for them. Waiting after a recovery was tried, and failed `model set` there.
+A chain that was replaced before the upgrade is in no table, but a machine of that release reaches no member. Routes that run on no chain, such as `/v1/models` and `count_tokens`, answer from their node's state.
+
+**Tests.** `test_addition_is_refused_while_a_replaced_chain_may_serve`, `test_removal_is_refused_while_the_models_machine_is_unreachable` and `test_model_set_fails_while_a_chain_of_the_former_model_may_serve`
+in tests/clients/media/test_model_names.py, and `test_addition_is_refused_while_the_first_embedding_model_is_unreachable` in test_embeddings.py.

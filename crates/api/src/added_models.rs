@@ -2,15 +2,9 @@
 
 use crate::{Backend, ClusterState, ServedModel, error::ApiError};
 use axum::http::StatusCode;
-use layerpool_types::{GenerationError, ModelNameHash, format_size};
+use layerpool_types::{GenerationError, ModelNameHash, ModelUse, format_size};
 use serde::{Deserialize, Serialize};
 use std::{fmt, sync::Arc};
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum ModelUse {
-    Generation,
-    Embedding,
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AddedModelStatus {
@@ -46,30 +40,15 @@ impl fmt::Display for AddedModelStatus {
     }
 }
 
-/// Empty if the body has none. The protocol's parser reports a malformed body.
-pub(crate) fn read_model_name(body: &[u8]) -> String {
-    #[derive(Deserialize)]
-    struct Request {
-        model: String,
-    }
-    let json = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-    serde_json::from_slice(json).map(|Request { model }| model).unwrap_or_default()
-}
-
-/// The name in `body`, unless it is that of the selected `model`.
-pub(crate) fn find_unknown_name(body: &[u8], model: &ServedModel) -> Option<ModelNameHash> {
-    Some(ModelNameHash::new(&read_model_name(body))).filter(|name| *name != ModelNameHash::new(&model.name))
-}
-
 /// An unknown `name` selects the default model, or for embeddings the one that was added first.
 pub(crate) async fn select_model(
     backend: &dyn Backend,
-    name: &str,
+    name: ModelNameHash,
     use_case: ModelUse,
 ) -> Result<Arc<ServedModel>, ApiError> {
     let model = match (backend.find_added_model(name, use_case).await, use_case) {
         (Some(model), _) => model,
-        (None, ModelUse::Generation) => backend.get_model(),
+        (None, ModelUse::Generation) => backend.wait_for_model().await,
         (None, ModelUse::Embedding) => {
             let message = "no embedding model is served; add one with `layerpool model add SOURCE`";
             return Err(ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message));

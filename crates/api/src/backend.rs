@@ -1,12 +1,14 @@
 //! What the HTTP layer needs from the node behind it.
 
+use crate::model_name::read_model_name;
 use crate::{AdminCommand, AdminError, ClusterStatus, ModelUse, PlanRecord};
 use layerpool_chat::ChatTemplate;
 use layerpool_grammar::GrammarCompiler;
 use layerpool_model::{ModelError, ModelMetadata, SamplingDefaults, VisionConfig};
 use layerpool_tokenizer::{Tokenizer, WordPieceTokenizer};
 use layerpool_types::{
-    CacheScope, ContentHash, GenerationError, GenerationEvent, GenerationRequest, ModelNameHash, SamplingParameters,
+    CacheScope, ContentHash, GenerationError, GenerationEvent, GenerationRequest, ModelBinding, ModelKey,
+    ModelNameHash, ResolvedName, SamplingParameters,
 };
 use std::sync::Arc;
 use tokio::sync::mpsc;
@@ -17,8 +19,10 @@ pub trait Backend: Send + Sync + 'static {
     /// The model that new requests are tokenized for. The error explains why there is none yet.
     fn get_model(&self) -> Result<Arc<ServedModel>, String>;
 
-    /// Waits for a limited time if a chain serves a model that `get_model` cannot return yet.
-    async fn wait_for_model(&self) {}
+    /// Like `get_model`, but waits for a limited time if a chain has a model that `get_model` cannot return yet.
+    async fn wait_for_model(&self) -> Result<Arc<ServedModel>, String> {
+        self.get_model()
+    }
 
     /// The models beside that of `get_model`.
     fn list_added_models(&self) -> Vec<Arc<ServedModel>> {
@@ -26,25 +30,28 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// The added model `name`, or else for embeddings the first such model. The error explains why it takes no request.
-    async fn find_added_model(&self, _name: &str, _use_case: ModelUse) -> Option<Result<Arc<ServedModel>, String>> {
+    async fn find_added_model(
+        &self,
+        _name: ModelNameHash,
+        _use_case: ModelUse,
+    ) -> Option<Result<Arc<ServedModel>, String>> {
         None
     }
 
-    /// One vector for each of `sequences`, from the embedding model whose manifest hash is `model`.
+    /// One vector for each of `sequences`, from the embedding model of `name`.
     async fn compute_embeddings(
         &self,
-        _model: ContentHash,
-        _unknown_name: Option<ModelNameHash>,
+        _name: ResolvedName,
         _sequences: &[Vec<u32>],
     ) -> Result<Vec<Vec<f32>>, GenerationError> {
         Err(GenerationError::Invalid("only a cluster serves embedding models".into()))
     }
 
-    /// Starts a request that was tokenized for the model whose manifest hash is `model`.
+    /// Starts a request that was tokenized for `model`.
     ///
     /// The response's status line waits for the first event, so a first `Failed` becomes an HTTP error. The
     /// receiver is always drained promptly, however slowly the client reads; dropping it cancels the request.
-    fn start_generation(&self, model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent>;
+    fn start_generation(&self, model: ModelBinding, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent>;
 
     /// Announces that a follow-up will continue `tokens`, a prefix of what a chain of `epoch` has just computed.
     fn store_prefix(&self, _epoch: u64, _scope: CacheScope, _conversation_key: u64, _tokens: Vec<u32>) {}
@@ -76,6 +83,8 @@ pub struct ServedModel {
     pub hash: ContentHash,
     pub name: String,
     pub context_tokens: u32,
+    /// False for the default model.
+    pub is_added: bool,
     pub(crate) tokenizer: Arc<Tokenizer>,
     pub(crate) grammar_compiler: GrammarCompiler,
     pub(crate) sampling_defaults: SamplingDefaults,
@@ -103,12 +112,22 @@ impl ServedModel {
             hash,
             name: metadata.header.name.clone(),
             context_tokens,
+            is_added: false,
             grammar_compiler: GrammarCompiler::new(tokenizer.clone()),
             sampling_defaults: metadata.sampling,
             vision: metadata.header.config.vision,
             tokenizer,
             template,
         })
+    }
+
+    pub fn get_binding(&self) -> ModelBinding {
+        ModelBinding { key: ModelKey { hash: self.hash, context_tokens: self.context_tokens }, is_added: self.is_added }
+    }
+
+    /// `body` is that of a request which has selected this model.
+    pub(crate) fn build_resolved_name(&self, body: &[u8]) -> ResolvedName {
+        ResolvedName { name: read_model_name(body), binding: self.get_binding() }
     }
 
     /// The model's own settings, and OpenAI's defaults where it has none.

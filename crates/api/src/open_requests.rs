@@ -325,16 +325,23 @@ impl OpenRequest {
         self.progress.lock().charged_bytes -= byte_count as u64;
     }
 
+    /// Adds this request and its prompt to the usage of the caller's key.
+    pub fn record_prompt_usage(&self) {
+        let prompt_tokens = self.progress.lock().prompt_tokens.into();
+        self.record_usage(KeyUsage { request_count: 1, prompt_tokens, output_tokens: 0 });
+    }
+
+    fn record_usage(&self, usage: KeyUsage) {
+        self.key_usage.add_usage(self.caller.key_id.map(|id| (id, usage)));
+    }
+
     pub fn record_event(&self, event: &GenerationEvent) {
+        match event {
+            GenerationEvent::Started { .. } => self.record_prompt_usage(),
+            GenerationEvent::Token(_) => self.record_usage(KeyUsage { output_tokens: 1, ..KeyUsage::default() }),
+            _ => {}
+        }
         let progress = &mut *self.progress.lock();
-        let usage = match event {
-            GenerationEvent::Started { .. } => {
-                Some(KeyUsage { request_count: 1, prompt_tokens: progress.prompt_tokens.into(), output_tokens: 0 })
-            }
-            GenerationEvent::Token(_) => Some(KeyUsage { output_tokens: 1, ..KeyUsage::default() }),
-            _ => None,
-        };
-        self.key_usage.add_usage(self.caller.key_id.zip(usage));
         progress.queue_position = None;
         progress.lacks_chain =
             matches!(event, GenerationEvent::Waiting(WaitReason::ModelLoading | WaitReason::StageUnavailable));

@@ -1,7 +1,6 @@
 //! The request into which every protocol is translated, and its tokenization.
 
 use crate::ServedModel;
-use crate::added_models::find_unknown_name;
 use crate::attachments::{RequestImages, ResolvedBody};
 use crate::caller::Caller;
 use crate::error::ApiError;
@@ -115,7 +114,7 @@ impl Request {
             conversation_key: prompt.conversation_key,
             is_follow_up: prompt.is_follow_up,
             is_flex: self.is_flex,
-            unknown_model_name: find_unknown_name(json, &model),
+            resolved_name: Some(model.build_resolved_name(json)),
         };
         let allows_parallel_tool_calls = matches!(&self.input, Input::Chat(input) if input.allows_parallel_tool_calls);
         let Self { seed, stop_strings, is_streamed, .. } = self;

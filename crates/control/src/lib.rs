@@ -21,6 +21,7 @@ mod network;
 mod node;
 mod reporter;
 mod retained_models;
+mod retired_chains;
 mod selection;
 #[cfg(any(test, fuzzing))]
 #[cfg_attr(not(test), allow(dead_code, reason = "the fuzz target only forms a cluster"))]
@@ -36,6 +37,7 @@ pub use driver::is_planner_thread;
 pub use layerpool_planner::Workload;
 pub use listing::ListingView;
 pub use retained_models::RetainedModel;
+pub use retired_chains::ChainSummary;
 pub use selection::{DraftSelection, ModelSelection, ModelState, Revision, SelectedSource, SelectionChange};
 pub use storage::{ReleasedAccess, StorageError, migrate_state};
 pub use view::*;

@@ -34,6 +34,8 @@ pub enum Message {
         start_id: u64,
         sequence: u64,
         report: WorkerReport,
+        /// Of the sender's committed state.
+        version: Version,
     },
     /// Only a leader that has committed in its term sends this.
     ReportReply {

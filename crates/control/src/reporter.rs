@@ -29,6 +29,8 @@ pub struct Reporter {
     start_id: u64,
     report: WorkerReport,
     sequence: u64,
+    /// Of this node's committed state.
+    version: Version,
     /// The leader and the term that the last report went to.
     recipient: Option<(NodeId, u64)>,
     send_due: Duration,
@@ -54,6 +56,7 @@ impl Reporter {
             start_id,
             report: WorkerReport::new(),
             sequence: 0,
+            version: Version::default(),
             recipient: None,
             send_due: Duration::ZERO,
             unanswered_count: 0,
@@ -105,7 +108,12 @@ impl Reporter {
     }
 
     pub fn build_report(&self) -> Message {
-        Message::Report { start_id: self.start_id, sequence: self.sequence, report: self.report.clone() }
+        Message::Report {
+            start_id: self.start_id,
+            sequence: self.sequence,
+            report: self.report.clone(),
+            version: self.version,
+        }
     }
 
     pub fn handle_reply(&mut self, now: Duration, sequence: u64, version: Version) {
@@ -126,6 +134,10 @@ impl Reporter {
     pub fn advance_reporting(&mut self, now: Duration, state: &State, members: &Members, outbox: &mut Outbox) {
         self.is_confirmed |= self.required_version.is_some_and(|version| version <= state.version);
         self.is_confirmed |= self.was_confirmed && now >= self.start_time + WAKE_TIMEOUT;
+        // A node that has drained may exit before its next periodic report.
+        if std::mem::replace(&mut self.version, state.version) != state.version && state.has_retired_stage(self.id) {
+            self.send_due = now;
+        }
         let recipient = state.header.leader.map(|leader| (leader, state.version.term));
         if std::mem::replace(&mut self.recipient, recipient) != recipient {
             (self.send_due, self.unanswered_count, self.alert_due) = (now, 0, None);

@@ -1,7 +1,7 @@
 //! The replicated state. Each Raft entry is a whole state, so there is no log; it travels as a delta.
 
 use crate::{
-    DiscardedHistory, ModelState, NodeRecord, PlanRecord, Revision, Slowdown,
+    ChainSummary, DiscardedHistory, ModelState, NodeRecord, PlanRecord, Revision, Slowdown,
     added_models::{AddedModel, AddedPlacement},
     chain_status::ChainStatus,
     listing::{Listing, ListingId},
@@ -231,6 +231,8 @@ define_state! {
     discarded_histories: u64 => DiscardedHistory,
     /// The confirmed selections that merges have replaced by those of another history.
     discarded_selections: Revision => DiscardedHistory,
+    #[serde(default)]
+    retired_chains: ChainId => ChainSummary,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -7,7 +7,9 @@ use crate::{
     state::State,
 };
 use layerpool_planner::Workload;
-use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, DrafterAssignment, LinkEstimate, NodeId, ShardSet};
+use layerpool_types::{
+    Chain, ChainId, ChainPhase, ContentHash, DrafterAssignment, LinkEstimate, ModelNameHash, NodeId, ShardSet,
+};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -38,10 +40,12 @@ pub struct ControlView {
     /// The nodes that have the draft model of `ModelState::get_current`.
     pub drafters: BTreeMap<NodeId, Arc<DrafterAssignment>>,
     pub added_models: Vec<crate::AddedModelView>,
-    /// That of the latest `model add` or `model remove`.
-    pub added_revision: Revision,
     /// The models of a discarded history that the leader has yet to merge.
     pub unmerged_models: Vec<crate::RetainedModel>,
+    /// That of the latest `model add` or `model remove` of each name, including removed ones.
+    pub added_revisions: Vec<(ModelNameHash, Revision)>,
+    /// Chains that have left the state, and of which no node has reported that it knows this.
+    pub retired_chains: Vec<Arc<crate::ChainSummary>>,
     /// `listings` is complete for the plans from this one on.
     pub complete_epoch: u64,
     pub condition: ClusterCondition,
@@ -112,6 +116,11 @@ impl ControlView {
 
     pub fn list_added_chains(&self) -> impl Iterator<Item = &ChainView> {
         self.added_models.iter().flat_map(|model| &model.chains)
+    }
+
+    /// That of the latest `model add` or `model remove`.
+    pub fn get_added_revision(&self) -> Revision {
+        self.added_revisions.iter().map(|(_, revision)| *revision).max().unwrap_or_default()
     }
 
     pub fn count_serving_slots(&self) -> u32 {
@@ -312,7 +321,10 @@ pub(crate) fn build_view(
         chains,
         listings: state.iter_listings().collect(),
         added_models: if is_removed { Vec::new() } else { crate::added_models::build_views(state) },
-        added_revision: state.added_models.iter_rows().map(|(_, model)| model.revision).max().unwrap_or_default(),
+        added_revisions: (state.added_models.iter_rows())
+            .map(|(_, model)| (ModelNameHash::new(&model.name), model.revision))
+            .collect(),
+        retired_chains: state.retired_chains.iter_rows().map(|(_, chain)| chain.clone()).collect(),
         drafters: state.drafters.iter_rows().filter(|_| !is_removed).map(|(id, row)| (id, row.clone())).collect(),
         complete_epoch: state.header.complete_epoch,
         placement_problem: Some(summary.problem.clone()).filter(|problem| !problem.is_empty()),

@@ -3,11 +3,11 @@
 use crate::{
     executor::compute::ComputeThread,
     ring::heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, limit_time, read_within},
-    routing::table::RoutingTable,
+    routing::{name_resolver::NameResolver, table::RoutingTable},
 };
 use layerpool_engine::TextEncoder;
 use layerpool_transport::{Connection, Service, Transport, write_message};
-use layerpool_types::{ChainId, ContentHash, GenerationError, ModelNameHash};
+use layerpool_types::{ChainId, GenerationError, ResolvedName};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -33,7 +33,7 @@ pub struct LoadedEncoder {
 
 pub struct EmbeddingHost {
     compute: ComputeThread,
-    added_model_names: Arc<Mutex<Vec<ModelNameHash>>>,
+    name_resolver: NameResolver,
     encoders: Mutex<BTreeMap<ChainId, Weak<LoadedEncoder>>>,
 }
 
@@ -41,9 +41,9 @@ impl EmbeddingHost {
     pub(crate) fn start_service(
         transport: &Transport,
         compute: ComputeThread,
-        added_model_names: Arc<Mutex<Vec<ModelNameHash>>>,
+        name_resolver: NameResolver,
     ) -> Arc<Self> {
-        let host = Arc::new(Self { compute, added_model_names, encoders: Mutex::default() });
+        let host = Arc::new(Self { compute, name_resolver, encoders: Mutex::default() });
         let (mut connections, listener) = (transport.listen_for_service(Service::Embeddings), host.clone());
         tokio::spawn(async move {
             while let Some(connection) = connections.recv().await {
@@ -61,10 +61,10 @@ impl EmbeddingHost {
 
     /// A message without vectors is a heartbeat.
     async fn serve_request(self: Arc<Self>, mut connection: Connection) -> io::Result<()> {
-        let (chain, unknown_name, sequences): (ChainId, Option<ModelNameHash>, Vec<Vec<u32>>) =
+        let (chain, name, sequences): (ChainId, ResolvedName, Vec<Vec<u32>>) =
             read_within(&mut connection, OUTAGE_TIMEOUT).await?;
-        if unknown_name.is_some_and(|name| self.added_model_names.lock().contains(&name)) {
-            return Err(io::Error::other("the sender's list of models is outdated"));
+        if !self.name_resolver.has_same_encoder(name) {
+            return Err(io::Error::other("the name selects another model in this node's state"));
         }
         let mut remaining = &sequences[..];
         while !remaining.is_empty() {
@@ -85,25 +85,24 @@ impl EmbeddingHost {
     }
 }
 
-/// A vector depends only on the model and its input, so after a failure any chain of `model` computes the missing ones.
-/// `unknown_name` is as `GenerationRequest::unknown_model_name`.
+/// A vector depends only on the model and its input, so after a failure any chain of that model computes the missing ones.
 pub async fn fetch_embeddings(
     transport: &Transport,
     mut tables: watch::Receiver<RoutingTable>,
-    model: ContentHash,
-    unknown_name: Option<ModelNameHash>,
+    name: ResolvedName,
     sequences: &[Vec<u32>],
 ) -> Result<Vec<Vec<f32>>, GenerationError> {
     let (mut vectors, mut progress_time) = (Vec::new(), Instant::now());
     loop {
-        let route = tables.borrow_and_update().routes.iter().copied().find(|route| route.model == model);
+        let route =
+            tables.borrow_and_update().routes.iter().copied().find(|route| route.model.hash == name.binding.key.hash);
         let fetch_missing = async {
             let route = route.ok_or_else(|| io::Error::other("no machine has loaded it"))?;
             let mut connection =
                 limit_time(SILENCE_TIMEOUT, transport.connect_to_node(route.first_node, Service::Embeddings)).await?;
             limit_time(
                 SILENCE_TIMEOUT,
-                write_message(&mut connection, &(route.chain, unknown_name, &sequences[vectors.len()..])),
+                write_message(&mut connection, &(route.chain, name, &sequences[vectors.len()..])),
             )
             .await?;
             while vectors.len() < sequences.len() {

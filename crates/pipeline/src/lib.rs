@@ -18,6 +18,7 @@ pub use embeddings::{LoadedEncoder, fetch_embeddings};
 pub use executor::StageResources;
 pub use executor::compute::ComputeThread;
 pub use ring::datagram_relay::HopEstimator;
+pub use routing::name_resolver::{NameResolver, fetch_bindings};
 pub use routing::router::Router;
 pub use routing::table::{ResumableChain, Route, RoutingTable};
 pub use scheduler::SchedulerOptions;

@@ -1,6 +1,6 @@
 //! A validated, tokenized request and the events that answer it.
 
-use crate::{ChainId, ContentHash, PromptImages};
+use crate::{ChainId, PromptImages, ResolvedName};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -82,19 +82,8 @@ pub struct GenerationRequest {
     pub is_follow_up: bool,
     /// It runs only while its chain has no session of another tier.
     pub is_flex: bool,
-    /// The name that the client gave, if its node knows no such model and chose the default one. That node's state may
-    /// be outdated, so a first stage that knows the name answers `ModelChanged`.
-    pub unknown_model_name: Option<ModelNameHash>,
-}
-
-/// Equal for names that differ only in letter case or in the whitespace around them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ModelNameHash(pub ContentHash);
-
-impl ModelNameHash {
-    pub fn new(name: &str) -> Self {
-        Self(ContentHash::hash_value(&name.trim().to_ascii_lowercase()))
-    }
+    /// `None` for a request that did not come through the API.
+    pub resolved_name: Option<ResolvedName>,
 }
 
 impl GenerationRequest {
@@ -111,7 +100,7 @@ impl GenerationRequest {
             conversation_key: 0,
             is_follow_up: false,
             is_flex: false,
-            unknown_model_name: None,
+            resolved_name: None,
         }
     }
 }

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import signal
 import subprocess
 import time
 import urllib.request
@@ -51,6 +52,18 @@ class Server:
             )
 
         return wait_until(find_model)
+
+    def wait_for_voters(self, voter_count):
+        wait_until(lambda: len(self.fetch_json("/cluster/status")["voters"]) == voter_count)
+
+    @contextlib.contextmanager
+    def freeze_process(self):
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitpid(self.process.pid, os.WUNTRACED)
+        try:
+            yield
+        finally:
+            self.process.send_signal(signal.SIGCONT)
 
     def kill_process(self):
         self.process.kill()

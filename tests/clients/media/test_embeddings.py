@@ -1,7 +1,9 @@
 """`/v1/embeddings` with the real weights of all-MiniLM-L6-v2."""
 
 import array
+import json
 import math
+import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -45,6 +47,13 @@ def test_vector_is_that_of_sentence_transformers(node):
     assert (response.model, response.usage.prompt_tokens) == (NAME, 7)
     assert response.data[0].embedding[:3] == pytest.approx(FIRST_VALUES, abs=1e-6)
     assert math.hypot(*response.data[0].embedding) == pytest.approx(1)
+
+
+def test_key_usage_includes_embeddings(node):
+    [key] = {word for word in node.run_command("keys", "create", "indexer").split() if word.startswith("lp-")}
+    node.openai.with_options(api_key=key).embeddings.create(model=NAME, input=[SENTENCE] * 2)
+    [row] = (line.split() for line in node.run_command("keys", "list").splitlines() if "indexer" in line)
+    assert row[-3:] == ["1", "14", "0"]
 
 
 def test_vector_does_not_depend_on_the_batch_or_the_format(node):
@@ -102,3 +111,40 @@ def test_request_survives_the_loss_of_the_models_node(tmp_path):
         host.process.send_signal(signal.SIGSTOP)
         assert not vectors.done()
         assert vectors.result() == expected * 3
+
+
+def copy_model_with_other_hash(directory):
+    shutil.copytree(download_model(NAME), directory)
+    (directory / "sentence_bert_config.json").write_text('{"max_seq_length": 128, "do_lower_case": false}')
+    return directory
+
+
+def test_addition_is_refused_while_the_first_embedding_model_is_unreachable(tmp_path):
+    with LocalCluster(tmp_path) as cluster:
+        cluster.start_nodes(["50MB"], "--model", "synthetic:micro", "--context", 128)
+        node = cluster.nodes["node-0"]
+        for name in ["node-1", "node-2"]:
+            cluster.start_node(name, "--memory", "400MB", "--join", node.run_command("invite"))
+        node.wait_for_voters(3)
+        node.run_command("model", "add", download_model(NAME))
+        host = cluster.nodes[node.wait_for_added_model("serving")["nodes"][0]]
+        command = ["model", "add", copy_model_with_other_hash(tmp_path / "other"), "--name", "other"]
+        with host.freeze_process():
+            assert f"because {host.directory.name} cannot be reached" in node.run_refused_command(*command)
+        node.run_command(*command)
+        assert host.openai.embeddings.create(model="other", input=SENTENCE).model == "other"
+
+
+def test_request_fails_at_once_when_its_model_is_replaced(tmp_path):
+    with LocalCluster(tmp_path) as cluster, ThreadPoolExecutor() as executor:
+        [node] = cluster.start_nodes(["400MB"], "--model", "synthetic:micro", "--context", 128)
+        node.run_command("model", "add", download_model(NAME), "--name", "encoder")
+        vectors = executor.submit(embed_texts, node, ["oak " * 120] * 2048)
+        wait_until(lambda: count_prompt_tokens(node))
+        node.run_command("model", "add", copy_model_with_other_hash(tmp_path / "other"), "--name", "encoder")
+        assert vectors.exception().code == "model_changed"
+
+
+def count_prompt_tokens(node):
+    requests = json.loads(node.run_command("status", "--json"))["requests"]["requests"]
+    return sum(request["prompt_tokens"] for request in requests)

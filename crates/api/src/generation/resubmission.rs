@@ -1,15 +1,17 @@
 //! A request that still waits when the model or its context changes is parsed and tokenized again.
 
-use crate::ServedModel;
-use crate::added_models::{ModelUse, read_model_name, select_model};
+use crate::added_models::select_model;
 use crate::attachments::ResolvedBody;
 use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::intake::{RequestSize, resolve_and_parse_body};
+use crate::model_name::read_model_name;
 use crate::open_requests::OpenRequest;
 use crate::request::{Input, Request, ValidRequest};
 use crate::state::ApiState;
+use crate::{ModelUse, ServedModel};
 use axum::body::Bytes;
+use axum::http::StatusCode;
 use layerpool_types::{GenerationError, GenerationEvent};
 use serde_json::Number;
 use std::sync::Arc;
@@ -80,7 +82,7 @@ impl Resubmission {
         let request = resolve_and_parse_body(&state, &caller, permit, self.body.clone(), model, validate_body).await?;
         RequestSize::new(&request, self.encoder_bytes + body_bytes)?.charge_request(&state, open_request)?;
         state.grammar_queue.clone().check_grammar(&request).await?;
-        let events = state.backend.start_generation(request.model.hash, request.generation.clone());
+        let events = state.backend.start_generation(request.model.get_binding(), request.generation.clone());
         let attempt_count = self.attempt_count + 1;
         let resubmission = (attempt_count < MAX_RESUBMISSION_COUNT).then_some(Self { attempt_count, ..self });
         Ok(Submission { request, events, resubmission })
@@ -90,8 +92,11 @@ impl Resubmission {
     async fn wait_for_new_model(&self, earlier: &Arc<ServedModel>) -> Result<Arc<ServedModel>, ApiError> {
         let (name, deadline) = (read_model_name(&self.body), Instant::now() + MODEL_CHANGE_TIMEOUT);
         loop {
-            self.state.backend.wait_for_model().await;
-            let model = select_model(&*self.state.backend, &name, ModelUse::Generation).await?;
+            let model = select_model(&*self.state.backend, name, ModelUse::Generation).await?;
+            if earlier.is_added && !model.is_added {
+                let message = format!("the model {:?} was removed while the request waited", earlier.name);
+                return Err(ApiError::new(StatusCode::NOT_FOUND, "model_not_found", message));
+            }
             if !Arc::ptr_eq(&model, earlier) || Instant::now() >= deadline {
                 return Ok(model);
             }

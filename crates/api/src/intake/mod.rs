@@ -4,18 +4,19 @@ mod middleware;
 
 pub use middleware::{admit_chat_body, receive_admin_body};
 
-use crate::ServedModel;
 use crate::access::confirm_key;
 use crate::activity::RequestTracker;
-use crate::added_models::{ModelUse, read_model_name, select_model};
+use crate::added_models::select_model;
 use crate::attachments::{AttachmentList, ResolvedBody, find_attachments, may_have_attachments};
 use crate::body_queue::{BodyPermit, discard_body, read_charged_body};
 use crate::caller::Caller;
 use crate::error::{ApiError, convert_failure};
 use crate::listener::Connection;
+use crate::model_name::read_model_name;
 use crate::open_requests::OpenRequest;
 use crate::request::ValidRequest;
 use crate::state::ApiState;
+use crate::{ModelUse, ServedModel};
 use axum::body::{Body, Bytes, HttpBody};
 use layerpool_chat::OutputParser;
 use std::sync::Arc;
@@ -82,7 +83,7 @@ pub async fn receive_request<T: Send + 'static>(
         // The body is read even without a model, since a client that is still sending would miss the 503.
         let body = read_charged_body(body, limit_bytes, charge_bytes).await?;
         let name = permit.clone().run_parser(body.clone(), usize::MAX, |body| Ok(read_model_name(body))).await?;
-        let model = select_model(&*state.backend, &name, use_case).await?;
+        let model = select_model(&*state.backend, name, use_case).await?;
         let (request, size) = resolve_and_parse_body(state, caller, permit, body, model, parse_body).await?;
         size.charge_request(state, &tracker.request)?;
         Ok::<_, ApiError>(request)
@@ -126,7 +127,8 @@ async fn admit_request<'a>(
         state.activity.track_request(state.open_requests.open_request(caller, state.capacity.request_count)?);
     connection.attach_request(tracker.request.clone());
     confirm_key(state, caller, CONFIRMATION_TIMEOUT).await.inspect_err(|error| tracker.outcome = error.code)?;
-    state.backend.wait_for_model().await;
+    // The limit of the body depends on the model's context. `select_model` reports the error.
+    _ = state.backend.wait_for_model().await;
     let permit = state.body_queues.acquire_permit(caller.get_queue_key(), body_bytes).await;
     let permit = permit.inspect_err(|error| tracker.outcome = error.code)?;
     Ok((tracker, permit))

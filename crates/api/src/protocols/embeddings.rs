@@ -2,7 +2,6 @@
 
 use super::body::parse_body;
 use super::fields::Fields;
-use crate::added_models::find_unknown_name;
 use crate::caller::Caller;
 use crate::error::{ApiError, convert_failure};
 use crate::intake::{RequestSize, receive_request};
@@ -59,19 +58,20 @@ pub async fn create_embeddings(
     Extension(connection): Extension<Arc<Connection>>,
     body: Body,
 ) -> Result<Response, ApiError> {
-    let ((request, unknown_name), mut tracker) =
+    let ((request, name), mut tracker) =
         receive_request(&state, &caller, &connection, (body, ModelUse::Embedding), |body, model, _| {
-            let unknown_name = find_unknown_name(&body.json, &model);
+            let name = model.build_resolved_name(&body.json);
             let (request, size) = parse_request(parse_body(&body.json)?, model)?;
-            Ok(((request, unknown_name), size))
+            Ok(((request, name), size))
         })
         .await?;
     let result = tokio::select! {
-        result = state.backend.compute_embeddings(request.model.hash, unknown_name, &request.sequences) => result.map_err(ApiError::from),
+        result = state.backend.compute_embeddings(name, &request.sequences) => result.map_err(ApiError::from),
         error = tracker.request.wait_for_cancellation() => Err(error),
     };
     tracker.outcome = result.as_ref().map_or_else(|error| error.code, |_| "embedded");
     let vectors = result?;
+    tracker.request.record_prompt_usage();
     tokio::task::spawn_blocking(move || request.build_response(vectors)).await.map_err(convert_failure)
 }
 

@@ -104,8 +104,8 @@ async fn generate_response(
         .await?;
     // The check is part of the response, so that a stream sends keep-alives while it waits.
     let check = state.grammar_queue.clone().check_grammar(&request);
-    let (backend, model_hash, generation) = (state.backend.clone(), request.model.hash, request.generation.clone());
-    let events = async move { check.await.map(|()| backend.start_generation(model_hash, generation)) };
+    let (backend, model, generation) = (state.backend.clone(), request.model.get_binding(), request.generation.clone());
+    let events = async move { check.await.map(|()| backend.start_generation(model, generation)) };
     let charge = OutputCharge::new(state.open_requests.clone(), tracker.request.clone(), state.capacity.prompt_bytes);
     let (state, caller, encoder_bytes) = (state.clone(), caller.clone(), encoder.count_retained_bytes());
     let resubmission = Resubmission { state, caller, body, parse_body, encoder_bytes, attempt_count: 0 };

@@ -96,11 +96,16 @@ impl Backend for ScriptedBackend {
         self.model.borrow().clone().filter(|_| self.is_serving()).ok_or_else(|| "the script has ended".to_owned())
     }
 
-    async fn wait_for_model(&self) {
+    async fn wait_for_model(&self) -> Result<Arc<ServedModel>, String> {
         self.model.subscribe().wait_for(Option::is_some).await.unwrap();
+        self.get_model()
     }
 
-    fn start_generation(&self, _model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
+    fn start_generation(
+        &self,
+        _model: layerpool_types::ModelBinding,
+        request: GenerationRequest,
+    ) -> mpsc::Receiver<GenerationEvent> {
         let (events, receiver) = mpsc::channel(1);
         let _ = self.jobs.send(Job { request, events, tokenizer: self.tokenizer.clone() });
         receiver

@@ -132,6 +132,8 @@ pub struct Consensus {
     is_diverged: bool,
     /// This node has restarted or recovered, and has accepted no leader's entry since. See `election.rs`.
     may_lack_plans: bool,
+    /// Set by `force_recovery`, until the leader of the new generation takes it.
+    pub is_recovering: bool,
     unix_seconds: u64,
     election_deadline: Duration,
     /// After leading without delivering its entries, this node starts no election until then, even if others fail.
@@ -177,6 +179,7 @@ impl Consensus {
             marker: random.random(),
             is_diverged: false,
             may_lack_plans: !is_new_cluster,
+            is_recovering: false,
             unix_seconds: 0,
             election_deadline: Duration::ZERO,
             abstention_end: Duration::ZERO,
@@ -333,6 +336,7 @@ impl Consensus {
     /// Starts a new generation whose only voter is this node, from the newest entry that it knows.
     pub fn force_recovery(&mut self, now: Duration) {
         self.start_generation(now, self.durable.accepted.version.generation);
+        self.is_recovering = true;
     }
 
     fn start_generation(&mut self, now: Duration, replaced_generation: u64) {

@@ -44,6 +44,7 @@ use crate::{
     members::{Members, is_alive},
     message::{Command, Message, Outbox},
     node::Effects,
+    retired_chains::ReportedVersions,
     state::State,
 };
 use barriers::Barriers;
@@ -115,6 +116,7 @@ pub struct Coordinator {
     demand: DemandMeter,
     health: Health,
     merges: Merges,
+    reported_versions: ReportedVersions,
     verdicts: Verdicts,
     slowdowns: Slowdowns,
     voter_selector: VoterSelector,
@@ -139,6 +141,7 @@ impl Coordinator {
             demand: DemandMeter::new(now),
             health: Health::default(),
             merges: Merges::default(),
+            reported_versions: ReportedVersions::default(),
             verdicts: Verdicts::default(),
             slowdowns: Slowdowns::default(),
             voter_selector: VoterSelector::default(),
@@ -160,10 +163,12 @@ impl Coordinator {
 
     pub fn handle_message(&mut self, now: Duration, from: NodeId, message: Message, consensus: &mut Consensus) {
         match message {
-            Message::Report { start_id, sequence, report } => {
+            Message::Report { start_id, sequence, report, version } => {
+                self.reported_versions.record_version(from, version);
                 let version = consensus.get_committed().version;
                 consensus.outbox.send_message(from, Message::ReportReply { start_id, sequence, version });
-                if !self.health.handle_report(now, from, start_id, sequence, report) {
+                let is_urgent = self.health.handle_report(now, from, start_id, sequence, report);
+                if !is_urgent && !consensus.get_committed().has_retired_stage(from) {
                     return;
                 }
             }
@@ -248,6 +253,8 @@ impl Coordinator {
         added_models::update_added_models(&mut step, &self.health);
 
         let mut draft = step.draft;
+        self.reported_versions.is_recovery |= std::mem::take(&mut consensus.is_recovering);
+        self.reported_versions.update_retired_chains(&committed, &mut draft);
         consensus.outbox = outbox;
         let is_busy = self.health.is_busy(now) || self.planning.is_busy();
         self.step_due = if is_busy {

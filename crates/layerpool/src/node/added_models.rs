@@ -1,16 +1,16 @@
 //! This node's part in the added models: their stages, their routes and their tokenizers.
 
 mod commands;
+mod running_commands;
 mod status;
 
-pub use commands::{add_model, remove_model};
 pub use status::describe_added_models;
 
 use super::{routes::publish_routes, worker::Worker};
 use layerpool_api::ServedModel;
 use layerpool_control::{AddedModelView, ControlView};
 use layerpool_pipeline::{Router, RoutingTable};
-use layerpool_types::{AddedStage, ChainReport, ContentHash, ModelNameHash};
+use layerpool_types::{AddedStage, ChainReport, ContentHash};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -29,6 +29,7 @@ pub struct AddedModels {
     pub router: Router,
     pub routing_table: watch::Receiver<RoutingTable>,
     served_models: watch::Sender<BTreeMap<ModelKey, Arc<ServedModel>>>,
+    running_commands: running_commands::RunningCommands,
 }
 
 impl AddedModels {
@@ -44,7 +45,8 @@ impl AddedModels {
         tokio::spawn(worker.clone().reconcile_chains());
         tokio::spawn(publish_reports(worker.clone()));
         let router = router.with_table(routing_table.clone());
-        let models = Arc::new(Self { worker, router, routing_table, served_models: watch::Sender::default() });
+        let (served_models, running_commands) = Default::default();
+        let models = Arc::new(Self { worker, router, routing_table, served_models, running_commands });
         tokio::spawn(models.clone().load_tokenizers());
         models
     }
@@ -71,8 +73,6 @@ impl AddedModels {
         let (mut views, mut tasks) = (self.worker.context.control.watch_view(), BTreeMap::new());
         loop {
             let keys = Vec::from_iter(views.borrow_and_update().added_models.iter().map(get_model_key));
-            *self.worker.host.added_model_names.lock() =
-                keys.iter().map(|(name, ..)| ModelNameHash::new(name)).collect();
             tasks.retain(|key, _| keys.contains(key));
             self.served_models.send_modify(|models| models.retain(|key, _| keys.contains(key)));
             for key in keys {
@@ -89,7 +89,7 @@ impl AddedModels {
             let metadata = self.worker.shards.fetch_metadata(hash).await?;
             let mut model =
                 tokio::task::spawn_blocking(move || ServedModel::new(hash, &metadata, context_tokens)).await??;
-            model.name = name;
+            (model.name, model.is_added) = (name, true);
             self.served_models.send_modify(|models| _ = models.insert(key.clone(), model.into()));
             layerpool_platform::release_free_heap();
             Ok(())

@@ -2,7 +2,8 @@
 
 use super::models::{ModelOptions, ModelRequest};
 use super::{
-    Node, added_models, admin, doctor,
+    Node, admin, doctor,
+    model_names::{is_default_name, select_added_model},
     names::DisplayNames,
     status::{find_exiting_node, is_chain_intact},
 };
@@ -10,10 +11,10 @@ use layerpool_api::{
     AccessPolicy, AdminCommand, AdminError, Backend, Cluster, ClusterStatus, ModelUse, OpenRequests, PlanRecord,
     RequestSummary, ServedModel,
 };
-use layerpool_control::{AddedModelView, ChainView, ClusterCondition, ControlError};
+use layerpool_control::{ChainView, ClusterCondition, ControlError};
 use layerpool_types::{
-    CacheScope, ChainPhase, ChainReport, ContentHash, GenerationError, GenerationEvent, GenerationRequest, KeyId,
-    LinkListener, ModelNameHash,
+    CacheScope, ChainPhase, ChainReport, GenerationError, GenerationEvent, GenerationRequest, KeyId, LinkListener,
+    ModelBinding, ModelNameHash, ResolvedName,
 };
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -24,65 +25,53 @@ use tokio::{
 /// How long a request waits while this node fetches the tokenizer of a model that other nodes serve.
 const TOKENIZER_TIMEOUT: Duration = Duration::from_secs(30);
 
-impl Node {
-    /// `up --model` or a merge can give the default model the name of an added one, which it then hides.
-    fn is_default_name(&self, name: &str) -> bool {
-        self.get_model().is_ok_and(|model| ModelNameHash::new(&model.name) == ModelNameHash::new(name))
-    }
-}
-
 #[async_trait::async_trait]
 impl Backend for Node {
     fn get_model(&self) -> Result<Arc<ServedModel>, String> {
         self.served_model.borrow().clone()
     }
 
-    async fn wait_for_model(&self) {
-        if self.get_model().is_err() && self.context.get_view().count_serving_slots() > 0 {
-            _ = timeout(TOKENIZER_TIMEOUT, self.served_model.clone().wait_for(Result::is_ok)).await.is_ok();
+    async fn wait_for_model(&self) -> Result<Arc<ServedModel>, String> {
+        let (view, mut models) = (self.context.get_view(), self.served_model.clone());
+        if view.active_epoch > 0
+            && view.chains.iter().any(|chain| !chain.is_broken)
+            && let Ok(Ok(model)) = timeout(TOKENIZER_TIMEOUT, models.wait_for(Result::is_ok)).await
+        {
+            return model.clone();
         }
+        self.get_model()
     }
 
-    fn start_generation(&self, model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
-        let view = self.context.get_view();
-        // The default model can be an added one too, with another context.
-        let token_count = request.prompt.len() + request.max_tokens as usize;
-        let is_default = view
-            .workload
-            .as_ref()
-            .is_some_and(|workload| workload.model == model && token_count <= workload.context_tokens as usize);
-        let is_added = !is_default && view.added_models.iter().any(|added| added.workload.model == model);
-        (if is_added { &self.added_models.router } else { &self.router }).start_request(model, request)
+    fn start_generation(&self, model: ModelBinding, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
+        (if model.is_added { &self.added_models.router } else { &self.router }).start_request(model.key, request)
     }
 
     fn list_added_models(&self) -> Vec<Arc<ServedModel>> {
-        let mut models = self.added_models.list_models();
-        models.retain(|model| !self.is_default_name(&model.name));
+        let (view, mut models) = (self.context.get_view(), self.added_models.list_models());
+        models.retain(|model| !is_default_name(&view, ModelNameHash::new(&model.name)));
         models
     }
 
-    async fn find_added_model(&self, name: &str, use_case: ModelUse) -> Option<Result<Arc<ServedModel>, String>> {
+    async fn find_added_model(
+        &self,
+        name: ModelNameHash,
+        use_case: ModelUse,
+    ) -> Option<Result<Arc<ServedModel>, String>> {
         let view = self.context.get_view();
-        let is_default =
-            |model: &&AddedModelView| use_case == ModelUse::Embedding && model.workload.profile.layers.is_empty();
-        if use_case == ModelUse::Generation && self.is_default_name(name) {
-            return None;
-        }
-        let model = view.find_added_model(name).or_else(|| view.added_models.iter().find(is_default))?;
-        Some(self.added_models.wait_for_model(model).await)
+        Some(self.added_models.wait_for_model(select_added_model(&view, name, use_case)?).await)
     }
 
     async fn compute_embeddings(
         &self,
-        model: ContentHash,
-        unknown_name: Option<ModelNameHash>,
+        name: ResolvedName,
         sequences: &[Vec<u32>],
     ) -> Result<Vec<Vec<f32>>, GenerationError> {
         let (table, mut views) = (self.added_models.routing_table.clone(), self.context.control.watch_view());
-        let has_name = |model: &AddedModelView| unknown_name == Some(ModelNameHash::new(&model.name));
+        let wait_for_change =
+            async { while self.worker.host.name_resolver.has_same_encoder(name) && views.changed().await.is_ok() {} };
         tokio::select! {
-            result = layerpool_pipeline::fetch_embeddings(&self.context.transport, table, model, unknown_name, sequences) => result,
-            _ = views.wait_for(|view| view.added_models.iter().any(has_name)) => Err(GenerationError::ModelChanged),
+            result = layerpool_pipeline::fetch_embeddings(&self.context.transport, table, name, sequences) => result,
+            () = wait_for_change => Err(GenerationError::ModelChanged),
         }
     }
 
@@ -144,9 +133,9 @@ impl Backend for Node {
             AdminCommand::Pause { duration_seconds, handover: false } => self.owner.pause_node(duration_seconds).await,
             AdminCommand::AddModel { source, name, sessions, context_tokens } => {
                 let options = ModelOptions { session_count: sessions, context_tokens, ..ModelOptions::default() };
-                added_models::add_model(&self.context, &self.shards, ModelRequest { source, options }, name).await
+                self.added_models.add_model(ModelRequest { source, options }, name).await
             }
-            AdminCommand::RemoveModel { name } => added_models::remove_model(&self.context, &name).await,
+            AdminCommand::RemoveModel { name } => self.added_models.remove_model(&name).await,
             AdminCommand::Resume => self.owner.resume_node().await,
             AdminCommand::SetMemory { budget_bytes } => self.owner.set_memory_budget(budget_bytes).await,
             AdminCommand::Drain => self.plan_commands.drain_node().await,

@@ -17,7 +17,9 @@ mod fetch_check;
 mod key_usage;
 mod ledger;
 mod metadata;
+mod model_names;
 pub mod models;
+mod name_confirmation;
 mod names;
 mod owner;
 mod page_cache;
@@ -152,6 +154,9 @@ impl Node {
                 extra_session_count: settings.extra_session_count,
             },
         );
+        let views = context.control.watch_view();
+        let resolve_name = move |name, use_case| model_names::resolve_name(&views.borrow(), name, use_case);
+        host.name_resolver.set_function(Box::new(resolve_name));
         let routing_table = watch::Sender::default();
         let router = Router::new(transport.clone(), routing_table.subscribe());
         tokio::spawn(routes::publish_routes(context.clone(), routing_table, std::convert::identity));

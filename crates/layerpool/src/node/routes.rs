@@ -40,7 +40,7 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
     let list_chains = |phase| view.chains.iter().filter(move |chain| chain.phase == phase);
     let build_route = |chain: &ChainView| Route {
         chain: chain.id,
-        model: chain.chain.model,
+        model: chain.chain.get_model_key(),
         first_node: chain.chain.stages[0].node,
         is_broken: chain.is_broken || find_exiting_node(chain, members).is_some(),
     };
@@ -68,7 +68,7 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
         // Without a leader, no pending chain can activate.
         loading_models: list_chains(ChainPhase::Pending)
             .filter(|chain| view.leader.is_some() && !chain.is_broken)
-            .map(|chain| chain.chain.model)
+            .map(|chain| chain.chain.get_model_key())
             .collect(),
         retry_nodes: BTreeSet::new(),
         explanation: describe_exit(view, members).unwrap_or_else(|| view.explanation.clone()),

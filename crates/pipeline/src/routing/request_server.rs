@@ -15,7 +15,10 @@ use crate::{
 };
 use layerpool_page_store::PageKey;
 use layerpool_transport::{Connection, write_message};
-use layerpool_types::{CacheScope, ChainId, GenerationError, GenerationEvent, GenerationRequest, PAGE_TOKENS};
+use layerpool_types::{
+    CacheScope, ChainId, GenerationError, GenerationEvent, GenerationRequest, ModelNameHash, ModelUse, PAGE_TOKENS,
+    ResolvedName,
+};
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, io, sync::Arc, time::Duration};
 use tokio::{
@@ -61,6 +64,8 @@ pub enum RouterMessage<'a> {
     /// These two answer `StreamMessage::FetchTile`.
     TilePart(serde_bytes::ByteBuf),
     TileEnd,
+    /// Answered by `NameBindings`.
+    ResolveName(ModelNameHash),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -118,6 +123,9 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                     .map(|(estimate, root_key)| add_stored_pages(host, estimate, root_key, &prompt, is_follow_up));
                 write_message(&mut writer, &estimate).await?;
             }
+            RouterMessage::ResolveName(name) => {
+                write_message(&mut writer, &host.name_resolver.list_bindings(name)).await?
+            }
             RouterMessage::CopyOutputs(updates) => copies.apply_updates(&host.retry_drafts, updates),
             RouterMessage::StorePrefix { chain, scope, tokens } => {
                 send_command(chain, StageCommand::StorePrefix(scope, tokens.into_owned()));
@@ -132,8 +140,10 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                 let stream = StreamId { router, number: stream_number };
                 let mut request = SubmittedRequest { id, stream, plan_epoch, request: request.into_owned(), earlier };
                 let (tile_requests, tile_recipients) = RemotePixels::attach_source(&mut request.request.images);
-                let name = request.request.unknown_model_name.filter(|_| plan_epoch.is_none());
-                if name.is_some_and(|name| host.added_model_names.lock().contains(&name)) {
+                let is_contradicted = |ResolvedName { name, binding }| {
+                    host.name_resolver.resolve_name(name, ModelUse::Generation) != Some(binding)
+                };
+                if plan_epoch.is_none() && request.request.resolved_name.is_some_and(is_contradicted) {
                     _ = sender.send(GenerationEvent::Failed(GenerationError::ModelChanged));
                 } else {
                     send_command(chain, StageCommand::Submit(Box::new(request), sender));

@@ -19,7 +19,7 @@ use crate::{
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use layerpool_transport::{Connection, Service, Transport, write_message};
 use layerpool_types::{
-    CacheScope, ChainId, ContentHash, GenerationError, GenerationEvent, GenerationRequest, NodeId, WaitReason,
+    CacheScope, ChainId, GenerationError, GenerationEvent, GenerationRequest, ModelKey, NodeId, WaitReason,
 };
 use relay::Relay;
 use std::{borrow::Cow, io, sync::Arc, time::Duration};
@@ -77,8 +77,8 @@ impl Router {
         Self { table, ..self.clone() }
     }
 
-    /// Runs `request` on a chain of the model whose manifest hash is `model`. Dropping the receiver cancels it.
-    pub fn start_request(&self, model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
+    /// Runs `request` on a chain of `model`. Dropping the receiver cancels it.
+    pub fn start_request(&self, model: ModelKey, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
         let (client, events) = mpsc::channel(64);
         let router = self.clone();
         tokio::spawn(async move {
@@ -120,7 +120,7 @@ impl Router {
     /// Until its first token, a request moves to any chain of its model whenever its own fails.
     async fn run_request(
         &self,
-        model: ContentHash,
+        model: ModelKey,
         request: &GenerationRequest,
         client: mpsc::Sender<GenerationEvent>,
     ) -> Result<(), GenerationError> {
@@ -207,7 +207,7 @@ impl Router {
         Err(error)
     }
 
-    async fn run_attempt(&self, model: ContentHash, relay: &mut Relay<'_>) -> Result<(), GenerationError> {
+    async fn run_attempt(&self, model: ModelKey, relay: &mut Relay<'_>) -> Result<(), GenerationError> {
         let mut table = self.table.clone();
         let routes = table.borrow_and_update().list_routes(model);
         // A connection to a silent node takes seconds to fail, and its replacement may be active before then.
@@ -234,7 +234,7 @@ impl Router {
     /// requests from the front of a queue move as there are free slots, and no follow-up leaves its cache.
     async fn find_free_slot(
         &self,
-        (model, chain): (ContentHash, ChainId),
+        (model, chain): (ModelKey, ChainId),
         request: &GenerationRequest,
         queue_position: watch::Receiver<u32>,
     ) -> Offer {

@@ -1,7 +1,7 @@
 //! What a router knows of the committed chains.
 
 use crate::stage::leases::ABSENCE_TIMEOUT;
-use layerpool_types::{ChainId, ChainPhase, ContentHash, NodeId};
+use layerpool_types::{ChainId, ChainPhase, ContentHash, ModelKey, NodeId};
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::Instant;
 
@@ -12,7 +12,7 @@ const RELINK_TIMEOUT: Duration = Duration::from_secs(10 * 60);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
     pub chain: ChainId,
-    pub model: ContentHash,
+    pub model: ModelKey,
     pub first_node: NodeId,
     /// Broken chains are tried only when there is no other, since they may have relinked.
     pub is_broken: bool,
@@ -45,7 +45,7 @@ pub struct RoutingTable {
     /// Of the committed plans. A stream of another epoch is from a history that a merge has discarded.
     pub plan_epochs: Vec<u64>,
     /// The models of the committed chains that are still loading.
-    pub loading_models: Vec<ContentHash>,
+    pub loading_models: Vec<ModelKey>,
     /// The first stages that would get the retries of this node's clients after its loss, and lack their output.
     pub retry_nodes: BTreeSet<NodeId>,
     /// What the cluster is waiting for.
@@ -58,14 +58,14 @@ impl RoutingTable {
     }
 
     /// The intact routes of `model`, or else its broken ones.
-    pub(super) fn list_routes(&self, model: ContentHash) -> Vec<Route> {
+    pub(super) fn list_routes(&self, model: ModelKey) -> Vec<Route> {
         let routes = self.routes.iter().copied().filter(|route| route.model == model);
         let (broken, intact): (Vec<Route>, Vec<Route>) = routes.partition(|route| route.is_broken);
         if intact.is_empty() { broken } else { intact }
     }
 
     /// Whether chains are active, and no active or loading one has `model`.
-    pub(super) fn has_replaced_model(&self, model: ContentHash) -> bool {
+    pub(super) fn has_replaced_model(&self, model: ModelKey) -> bool {
         !self.routes.is_empty() && self.list_routes(model).is_empty() && !self.loading_models.contains(&model)
     }
 }

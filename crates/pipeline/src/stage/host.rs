@@ -16,7 +16,10 @@ use crate::{
         heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
         link::{FrameSender, LinkRequest, OutboundLink, StageAddress},
     },
-    routing::{open_streams::fetch_stream_numbers, request_server::serve_request, retry_drafts::RetryDrafts},
+    routing::{
+        name_resolver::NameResolver, open_streams::fetch_stream_numbers, request_server::serve_request,
+        retry_drafts::RetryDrafts,
+    },
     scheduler::{SchedulerConfig, SchedulerOptions},
     stage::{
         driver::{ExecutorDriver, StageCommand, StageDriver},
@@ -61,8 +64,7 @@ pub struct StageHost {
     relay: RelaySender,
     pub embeddings: Arc<EmbeddingHost>,
     pub drafts: DraftHost,
-    /// Those in this node's committed state. See `GenerationRequest::unknown_model_name`.
-    pub added_model_names: Arc<Mutex<Vec<layerpool_types::ModelNameHash>>>,
+    pub name_resolver: NameResolver,
     pub(crate) page_service: Arc<PageService>,
     pub(crate) retry_drafts: RetryDrafts,
     pub(super) statistics: Arc<Statistics>,
@@ -100,10 +102,10 @@ impl StageHost {
         let (mut links, mut requests) =
             (transport.listen_for_service(Service::ChainLink), transport.listen_for_service(Service::Requests));
         let statistics = Arc::<Statistics>::default();
-        let added_model_names = Arc::<Mutex<_>>::default();
+        let name_resolver = NameResolver::default();
         let host = Arc::new(Self {
-            embeddings: EmbeddingHost::start_service(&transport, compute.clone(), added_model_names.clone()),
-            added_model_names,
+            embeddings: EmbeddingHost::start_service(&transport, compute.clone(), name_resolver.clone()),
+            name_resolver,
             drafts: DraftHost::start_service(&transport, compute.clone(), statistics.clone()),
             transport,
             compute,

@@ -222,7 +222,7 @@ async fn waiting_request_keeps_trying_a_chain_that_has_returned() {
         let chain = Chain { epoch: 1, model: MODEL_HASH, slot_count: 1, context_tokens: 64, stages: Vec::new() };
         let (chain, first_node, start_time) = (chain.compute_id(), NodeId([9; 32]), tokio::time::Instant::now());
         let build_table = |is_broken: bool| RoutingTable {
-            routes: vec![Route { chain, model: MODEL_HASH, first_node, is_broken }],
+            routes: vec![Route { chain, model: MODEL_KEY, first_node, is_broken }],
             resumable_chains: vec![ResumableChain {
                 model: MODEL_HASH,
                 context_tokens: 64,
@@ -237,7 +237,7 @@ async fn waiting_request_keeps_trying_a_chain_that_has_returned() {
         };
         let table = watch::Sender::new(build_table(true));
         let request = make_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 10, 5);
-        let mut events = Router::new(transport, table.subscribe()).start_request(MODEL_HASH, request);
+        let mut events = Router::new(transport, table.subscribe()).start_request(MODEL_KEY, request);
         tokio::time::sleep(Duration::from_secs(30)).await;
         table.send_replace(build_table(!has_returned));
         let event = events.recv().await;

@@ -20,6 +20,8 @@ use std::{sync::Arc, time::Duration};
 use tokio::sync::{mpsc, watch};
 
 const MODEL_HASH: ContentHash = ContentHash([1; 32]);
+const MODEL_KEY: ModelKey = ModelKey { hash: MODEL_HASH, context_tokens: CONTEXT_TOKENS };
+const OTHER_MODEL_KEY: ModelKey = ModelKey { hash: ContentHash([2; 32]), ..MODEL_KEY };
 const LAYER_COUNT: u32 = 8;
 const CONTEXT_TOKENS: u32 = 2048;
 const HOST_COUNT: usize = 4;
@@ -151,7 +153,7 @@ impl Cluster {
 
     fn start_chain(&self, chain: &Arc<Chain>) -> Vec<RunningStage> {
         let route =
-            Route { chain: chain.compute_id(), model: MODEL_HASH, first_node: chain.stages[0].node, is_broken: false };
+            Route { chain: chain.compute_id(), model: MODEL_KEY, first_node: chain.stages[0].node, is_broken: false };
         let resumable = ResumableChain {
             chain: route.chain,
             model: MODEL_HASH,
@@ -171,7 +173,7 @@ impl Cluster {
     }
 
     fn submit_request(&self, node_index: usize, request: &GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
-        self.routers[node_index].start_request(MODEL_HASH, request.clone())
+        self.routers[node_index].start_request(MODEL_KEY, request.clone())
     }
 
     fn generate_expected(&mut self, request: &GenerationRequest) -> Vec<SampledToken> {
@@ -348,14 +350,14 @@ async fn draining_chain_finishes_its_streams_and_follow_ups_find_their_prefix() 
 async fn waiting_request_fails_when_another_model_activates() {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let cluster = Cluster::start_nodes("llama", &mut random).await;
-    cluster.table.send_modify(|table| table.loading_models.push(MODEL_HASH));
+    cluster.table.send_modify(|table| table.loading_models.push(MODEL_KEY));
     let mut events = cluster.submit_request(0, &make_request(&mut random, &[], 10, 5));
     assert_eq!(events.recv().await, Some(GenerationEvent::Queued { position: 0 }));
     assert_eq!(events.recv().await, Some(GenerationEvent::Waiting(layerpool_types::WaitReason::ModelLoading)));
 
     let chain = cluster.build_chain(1, &[(0, 0)]);
     let first_node = chain.stages[0].node;
-    let route = Route { chain: chain.compute_id(), model: ContentHash([2; 32]), first_node, is_broken: false };
+    let route = Route { chain: chain.compute_id(), model: OTHER_MODEL_KEY, first_node, is_broken: false };
     cluster.table.send_replace(RoutingTable { routes: vec![route], ..RoutingTable::default() });
     assert_eq!(collect_outcome(events).await.end, Some(GenerationEvent::Failed(GenerationError::ModelChanged)));
 }
@@ -364,7 +366,7 @@ async fn waiting_request_fails_when_another_model_activates() {
 async fn request_queues_while_only_a_chain_of_another_model_loads() {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let cluster = Cluster::start_nodes("llama", &mut random).await;
-    cluster.table.send_modify(|table| table.loading_models.push(ContentHash([2; 32])));
+    cluster.table.send_modify(|table| table.loading_models.push(OTHER_MODEL_KEY));
     let mut events = cluster.submit_request(0, &make_request(&mut random, &[], 10, 5));
     assert_eq!(events.recv().await, Some(GenerationEvent::Queued { position: 0 }));
     assert_eq!(events.recv().await, Some(GenerationEvent::Waiting(WaitReason::ModelLoading)));

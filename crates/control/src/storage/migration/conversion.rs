@@ -48,6 +48,7 @@ pub fn convert_state(state: &released::State) -> State {
             description: history.description.clone(),
         }),
         discarded_selections: Table::default(),
+        retired_chains: Table::default(),
     }
 }
 

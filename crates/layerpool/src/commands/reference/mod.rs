@@ -114,7 +114,11 @@ impl Backend for ReferenceBackend {
         Ok(self.model.clone())
     }
 
-    fn start_generation(&self, _model: ContentHash, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
+    fn start_generation(
+        &self,
+        _model: layerpool_types::ModelBinding,
+        request: GenerationRequest,
+    ) -> mpsc::Receiver<GenerationEvent> {
         let (sender, receiver) = mpsc::channel(EVENT_CAPACITY);
         let position = (MAX_QUEUE_LENGTH - self.jobs.capacity()) as u32;
         let send_first_event = |event| sender.try_send(event).expect("a new channel has room");

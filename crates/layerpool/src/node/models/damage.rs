@@ -152,7 +152,7 @@ impl ShardSupply {
             SelectionChange::SetAddedModel(Arc::new(AddedModel {
                 selection: Some((build_workload(&old.workload)?, old.source)),
                 name: old.name,
-                revision: view.added_revision.build_successor(0, rand::random()),
+                revision: view.get_added_revision().build_successor(0, rand::random()),
                 first_revision: old.first_revision,
             }))
         } else {

@@ -5,6 +5,7 @@ use crate::node::{
     admin::is_model_lost,
     draft_status::wait_for_drafter,
     models::{ModelOptions, ModelRequest, OpenedModel},
+    name_confirmation::confirm_default_model,
 };
 use anyhow::{Context, bail, ensure};
 use layerpool_control::{ControlError, ControlView, ModelSelection, SelectedSource, SelectionChange, Workload};
@@ -58,11 +59,13 @@ impl PlanCommands {
             Some(opened) => (opened.workload.clone(), Some(opened.source.clone())),
             None => self.inherit_model(&view, options.clone()).await?,
         };
-        if let Some(added) =
-            self.context.get_view().find_added_model(&workload.profile.name).filter(|_| opened.is_some())
-        {
-            bail!("an added model has the name {0}: run `layerpool model remove {0}` first", added.name);
-        }
+        let check_name = |view: &ControlView| match view.find_added_model(&workload.profile.name) {
+            Some(added) if opened.is_some() => {
+                bail!("an added model has the name {0}: run `layerpool model remove {0}` first", added.name)
+            }
+            _ => Ok(()),
+        };
+        check_name(&self.context.get_view())?;
         let mut selection = ModelSelection::new(replaced, workload.clone(), source);
         let _draft = self.shards.select_draft(&mut selection, options.draft.as_deref()).await?;
         // Such a change needs no further resources, and may be what supplies the shards of a cluster that lacks slots.
@@ -82,6 +85,7 @@ impl PlanCommands {
         self.model_changes.subscribe().wait_for(|ids| ids.last() == Some(&id)).await?;
 
         let earlier_view = self.context.get_view();
+        check_name(&earlier_view)?;
         let is_provisional = !needs_no_resources && earlier_view.active_epoch > 0;
         let change = SelectionChange::Select { selection: selection.clone(), replaced, is_provisional };
         match self.context.control.change_selection(change).await {
@@ -89,6 +93,7 @@ impl PlanCommands {
             result => result?,
         }
         let outcome = self.wait_for_selection(&selection, is_provisional, &earlier_view).await?;
+        confirm_default_model(&self.context, &selection).await?;
         let had_draft = earlier_view.model.as_ref().is_some_and(|model| model.get_current().draft.is_some());
         Ok(match wait_for_drafter(&self.context).await {
             Some(description) => format!("{outcome} Draft model: {description}."),

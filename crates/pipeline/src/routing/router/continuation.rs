@@ -5,7 +5,7 @@
 
 use super::{Offer, RETRY_DELAY, Router, relay::Outage};
 use crate::routing::table::{ResumableChain, Route, RoutingTable};
-use layerpool_types::{ChainId, ChainPhase, ContentHash, GenerationError, GenerationRequest};
+use layerpool_types::{ChainId, ChainPhase, GenerationError, GenerationRequest, ModelKey};
 use std::{collections::BTreeSet, time::Duration};
 use tokio::{
     sync::watch,
@@ -18,7 +18,7 @@ const MAX_SEARCH_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A request that is in `outage` on `chain`.
 struct InterruptedStream<'a> {
-    model: ContentHash,
+    model: ModelKey,
     chain: ChainId,
     request: &'a GenerationRequest,
     outage: Outage,
@@ -32,7 +32,7 @@ impl InterruptedStream<'_> {
         table.resumable_chains.iter().filter(move |other| {
             plan_epoch.is_some_and(|epoch| other.chain.is_listed_by(epoch))
                 && other.chain != self.chain
-                && other.model == self.model
+                && other.model == self.model.hash
                 && other.context_tokens as usize >= token_count
                 && other.phase != ChainPhase::Draining
         })
@@ -76,7 +76,7 @@ impl Router {
     /// Returns the chain to which a request should move during an outage of `chain`, or the error that ends it.
     pub(super) async fn find_next_chain(
         &self,
-        (model, chain): (ContentHash, ChainId),
+        (model, chain): (ModelKey, ChainId),
         request: &GenerationRequest,
         mut outages: watch::Receiver<Option<Outage>>,
     ) -> Result<Offer, GenerationError> {
@@ -102,7 +102,7 @@ impl Router {
     /// Returns another chain of its plan that has room while a stream waits for some on `chain`.
     pub(super) async fn find_chain_with_room(
         &self,
-        (model, chain): (ContentHash, ChainId),
+        (model, chain): (ModelKey, ChainId),
         request: &GenerationRequest,
         mut preemptions: watch::Receiver<Option<Outage>>,
     ) -> Offer {

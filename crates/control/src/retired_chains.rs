@@ -1,0 +1,89 @@
+//! The chains that have left the committed state, and that their nodes may still run.
+//!
+//! A chain serves without a leader, so nodes that are cut off keep answering from their last state. One node that has
+//! applied the removal suffices, since it unloads its stage.
+
+use crate::state::{State, Version};
+use layerpool_types::{Chain, ChainId, ModelKey, ModelNameHash, NodeId};
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+
+/// Which requests a chain answers, and where it runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChainSummary {
+    /// `None` for a chain of the default model.
+    pub added_name: Option<ModelNameHash>,
+    pub model: ModelKey,
+    pub is_embedding_model: bool,
+    /// In the order of their stages.
+    pub nodes: Vec<NodeId>,
+}
+
+impl ChainSummary {
+    pub fn new(added_name: Option<&str>, chain: &Chain) -> Self {
+        Self {
+            added_name: added_name.map(ModelNameHash::new),
+            model: chain.get_model_key(),
+            is_embedding_model: chain.get_layer_count() == 0,
+            nodes: chain.stages.iter().map(|stage| stage.node).collect(),
+        }
+    }
+}
+
+/// The committed version that each node has last reported to this leader.
+#[derive(Default)]
+pub(crate) struct ReportedVersions {
+    versions: BTreeMap<NodeId, Version>,
+    /// `layerpool recover` has started this leader's term, and so declared the nodes that stay silent as lost.
+    pub is_recovery: bool,
+}
+
+impl ReportedVersions {
+    pub fn record_version(&mut self, node: NodeId, version: Version) {
+        self.versions.insert(node, version);
+    }
+
+    /// Adds the chains of `committed` that `draft` lacks, and deletes those that can no longer run.
+    pub fn update_retired_chains(&self, committed: &State, draft: &mut State) {
+        for (id, chain) in committed.retired_chains.iter_rows() {
+            let has_applied = |version: &Version| {
+                version.generation == committed.version.generation
+                    && Some(version.index) >= committed.retired_chains.get_changed_index(&id)
+            };
+            if self.is_lost(draft, chain)
+                || chain.nodes.iter().filter_map(|node| self.versions.get(node)).any(has_applied)
+            {
+                draft.retired_chains.remove_row(&id);
+            }
+        }
+        if draft.chains.has_changes() || draft.added_placements.has_changes() {
+            let remaining_ids = BTreeSet::from_iter(list_chains(draft).map(|(id, ..)| id));
+            for (id, added_name, chain) in list_chains(committed).filter(|(id, ..)| !remaining_ids.contains(id)) {
+                let chain = ChainSummary::new(added_name, chain);
+                if !self.is_lost(draft, &chain) {
+                    draft.retired_chains.insert_row(id, chain);
+                }
+            }
+        }
+    }
+
+    /// Whether `layerpool remove` or `layerpool recover` has declared that `chain` will not run again.
+    fn is_lost(&self, state: &State, chain: &ChainSummary) -> bool {
+        chain.nodes.iter().any(|node| state.is_removed(node))
+            || self.is_recovery && !chain.nodes.iter().any(|node| self.versions.contains_key(node))
+    }
+}
+
+impl State {
+    pub fn has_retired_stage(&self, node: NodeId) -> bool {
+        self.retired_chains.iter_rows().any(|(_, chain)| chain.nodes.contains(&node))
+    }
+}
+
+fn list_chains(state: &State) -> impl Iterator<Item = (ChainId, Option<&str>, &Chain)> {
+    let added_chains = state.added_placements.iter_rows().flat_map(|(key, placement)| {
+        let name = state.added_models.get_row(&key).map(|model| model.name.as_str());
+        placement.chains.iter().map(move |added| (added.id, name, &*added.chain))
+    });
+    state.chains.iter_rows().map(|(id, chain)| (id, None, &**chain)).chain(added_chains)
+}

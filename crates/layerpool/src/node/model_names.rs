@@ -1,0 +1,30 @@
+//! Which model a name selects. The API and the first stage both apply these rules, each to its own node's view.
+
+use layerpool_control::{AddedModelView, ControlView, Workload};
+use layerpool_types::{ModelBinding, ModelKey, ModelNameHash, ModelUse};
+
+pub fn get_workload_key(workload: &Workload) -> ModelKey {
+    ModelKey { hash: workload.model, context_tokens: workload.context_tokens }
+}
+
+/// `up --model` or a merge can give the default model the name of an added one, which it then hides.
+pub fn is_default_name(view: &ControlView, name: ModelNameHash) -> bool {
+    view.workload.as_ref().is_some_and(|workload| ModelNameHash::new(&workload.profile.name) == name)
+}
+
+/// The added model `name`, or else for embeddings the first embedding model.
+pub fn select_added_model(view: &ControlView, name: ModelNameHash, use_case: ModelUse) -> Option<&AddedModelView> {
+    let named_model = view.added_models.iter().find(|model| ModelNameHash::new(&model.name) == name);
+    match use_case {
+        ModelUse::Generation => named_model.filter(|_| !is_default_name(view, name)),
+        ModelUse::Embedding => {
+            named_model.or_else(|| view.added_models.iter().find(|model| model.workload.profile.layers.is_empty()))
+        }
+    }
+}
+
+pub fn resolve_name(view: &ControlView, name: ModelNameHash, use_case: ModelUse) -> Option<ModelBinding> {
+    let added_workload = select_added_model(view, name, use_case).map(|model| &model.workload);
+    let workload = added_workload.or(view.workload.as_ref().filter(|_| use_case == ModelUse::Generation))?;
+    Some(ModelBinding { key: get_workload_key(workload), is_added: added_workload.is_some() })
+}

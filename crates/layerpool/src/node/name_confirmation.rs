@@ -1,0 +1,124 @@
+//! Establishes that no chain can answer for a model name from an earlier state.
+//!
+//! Chains serve without a leader, so a commit alone does not reach them. The first stage of each chain in the state is
+//! asked what the name selects. A chain that has left the state counts until one of its nodes reports that to the leader.
+
+use super::{context::NodeContext, model_names::resolve_name, names::DisplayNames};
+use futures::StreamExt;
+use layerpool_control::{ChainSummary, ControlError, ControlView, ModelSelection};
+use layerpool_membership::MemberState;
+use layerpool_pipeline::fetch_bindings;
+use layerpool_transport::Service;
+use layerpool_types::{ModelNameHash, ModelUse, NodeId};
+use std::{collections::BTreeSet, time::Duration};
+use tokio::time::{Instant, sleep, timeout};
+
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_CONCURRENT_QUERY_COUNT: usize = 64;
+const MAX_LISTED_NAME_COUNT: usize = 12;
+
+#[derive(PartialEq)]
+enum QueryResult {
+    /// The name selects the same models there as in this node's view.
+    Current,
+    /// The machine refuses connections, so it has no process.
+    Exited,
+    Unconfirmed,
+}
+
+/// Waits until no chain for which `is_affected` holds can answer for `name` from another state than this node's. After
+/// `CONFIRMATION_TIMEOUT`, the error has the names of the machines that may.
+pub async fn confirm_name(
+    context: &NodeContext,
+    name: ModelNameHash,
+    is_affected: impl Fn(&ChainSummary) -> bool,
+) -> Result<(), String> {
+    let (deadline, mut current_nodes) = (Instant::now() + CONFIRMATION_TIMEOUT, BTreeSet::new());
+    loop {
+        let view = context.get_view();
+        let first_nodes = list_chains(&view).filter(&is_affected).map(|chain| chain.nodes[0]);
+        // Each set needs the confirmation of one node.
+        let mut node_sets =
+            Vec::from_iter(first_nodes.filter(|node| !current_nodes.contains(node)).map(|node| vec![node]));
+        let retired_sets =
+            view.retired_chains.iter().filter(|chain| is_affected(chain)).map(|chain| chain.nodes.clone());
+        let retired_sets = Vec::from_iter(retired_sets);
+        let nodes = BTreeSet::from_iter(node_sets.iter().chain(&retired_sets).flatten().copied());
+        let queries = futures::stream::iter(nodes).map(|node| query_node(context, &view, node, name));
+        let queries = queries.buffer_unordered(MAX_CONCURRENT_QUERY_COUNT).take_until(sleep(CONFIRMATION_TIMEOUT));
+        let results: Vec<_> = queries.collect().await;
+        current_nodes
+            .extend(results.iter().filter(|(_, result)| *result == QueryResult::Current).map(|(node, _)| *node));
+        node_sets.retain(|nodes| !current_nodes.contains(&nodes[0]));
+        node_sets.extend(retired_sets);
+        let is_stopped = |node: &NodeId| {
+            view.nodes.get(node).is_some_and(|record| record.is_removed)
+                || results.contains(&(*node, QueryResult::Exited)) && are_other_nodes_running(context, &view, *node)
+        };
+        node_sets.retain(|nodes| !nodes.iter().any(is_stopped));
+        if node_sets.is_empty() {
+            return Ok(());
+        }
+        if Instant::now() >= deadline {
+            return Err(join_node_names(context, &view, node_sets.iter().map(|nodes| nodes[0]).collect()));
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+/// Waits until no chain of another default model admits requests, if `selection` has begun to serve.
+pub async fn confirm_default_model(context: &NodeContext, selection: &ModelSelection) -> Result<(), ControlError> {
+    let workload = &selection.workload;
+    if context.get_view().workload.as_ref().is_none_or(|served| served.model != workload.model) {
+        return Ok(());
+    }
+    let is_affected = |chain: &ChainSummary| chain.added_name.is_none() && chain.model.hash != workload.model;
+    confirm_name(context, ModelNameHash::new(&workload.profile.name), is_affected).await.map_err(|node_names| {
+        ControlError::Unavailable(format!(
+            "the cluster is set to {workload}, but {node_names} cannot be reached and could keep answering with the former \
+             model: reconnect each, or run `layerpool remove` for it"
+        ))
+    })
+}
+
+fn list_chains(view: &ControlView) -> impl Iterator<Item = ChainSummary> {
+    let added_chains = (view.added_models.iter())
+        .flat_map(|model| model.chains.iter().map(|chain| ChainSummary::new(Some(&model.name), &chain.chain)));
+    view.chains.iter().map(|chain| ChainSummary::new(None, &chain.chain)).chain(added_chains)
+}
+
+async fn query_node(
+    context: &NodeContext,
+    view: &ControlView,
+    node: NodeId,
+    name: ModelNameHash,
+) -> (NodeId, QueryResult) {
+    let expected = [ModelUse::Generation, ModelUse::Embedding].map(|use_case| resolve_name(view, name, use_case));
+    let send_query = async {
+        match context.transport.connect_to_node(node, Service::Requests).await {
+            Ok(connection) => {
+                (fetch_bindings(connection, name).await.ok()? == expected).then_some(QueryResult::Current)
+            }
+            Err(error) => error.is_refusal().then_some(QueryResult::Exited),
+        }
+    };
+    (node, timeout(QUERY_TIMEOUT, send_query).await.ok().flatten().unwrap_or(QueryResult::Unconfirmed))
+}
+
+/// A new process serves only once another member has confirmed its state, which an absent one would do for an outdated state.
+fn are_other_nodes_running(context: &NodeContext, view: &ControlView, node: NodeId) -> bool {
+    let members = context.get_members();
+    let mut other_nodes = view.nodes.iter().filter(|(id, record)| **id != node && !record.is_removed);
+    other_nodes.all(|(id, _)| members.get(id).is_some_and(|member| member.state != MemberState::Dead))
+}
+
+fn join_node_names(context: &NodeContext, view: &ControlView, nodes: BTreeSet<NodeId>) -> String {
+    let display_names = DisplayNames::new(view, &context.get_members());
+    let names = Vec::from_iter(nodes.iter().take(MAX_LISTED_NAME_COUNT).map(|node| display_names.get_name(node)));
+    match nodes.len() - names.len() {
+        0 => names.join(", "),
+        other_count => format!("{} and {other_count} more", names.join(", ")),
+    }
+}

@@ -1,0 +1,47 @@
+//! What model names select in the committed state of a first stage's node.
+
+use crate::{
+    ring::heartbeat::{SILENCE_TIMEOUT, read_within},
+    routing::request_server::RouterMessage,
+};
+use layerpool_transport::{Connection, write_message};
+use layerpool_types::{ModelBinding, ModelNameHash, ModelUse, ResolvedName};
+use std::{
+    io,
+    sync::{Arc, OnceLock},
+};
+
+/// What one name selects for generation, and for embeddings.
+pub type NameBindings = [Option<ModelBinding>; 2];
+
+type ResolveFunction = dyn Fn(ModelNameHash, ModelUse) -> Option<ModelBinding> + Send + Sync;
+
+/// No name selects a model before `set_function`.
+#[derive(Clone, Default)]
+pub struct NameResolver(Arc<OnceLock<Box<ResolveFunction>>>);
+
+impl NameResolver {
+    /// Only the first call has an effect.
+    pub fn set_function(&self, resolve_name: Box<ResolveFunction>) {
+        self.0.get_or_init(|| resolve_name);
+    }
+
+    pub fn resolve_name(&self, name: ModelNameHash, use_case: ModelUse) -> Option<ModelBinding> {
+        self.0.get()?(name, use_case)
+    }
+
+    pub fn list_bindings(&self, name: ModelNameHash) -> NameBindings {
+        [ModelUse::Generation, ModelUse::Embedding].map(|use_case| self.resolve_name(name, use_case))
+    }
+
+    /// Ignores the context length, on which no vector depends.
+    pub fn has_same_encoder(&self, ResolvedName { name, binding }: ResolvedName) -> bool {
+        self.resolve_name(name, ModelUse::Embedding).is_some_and(|current| current.key.hash == binding.key.hash)
+    }
+}
+
+/// Calls `NameResolver::list_bindings` on the peer of `connection`, whose service is `Service::Requests`.
+pub async fn fetch_bindings(mut connection: Connection, name: ModelNameHash) -> io::Result<NameBindings> {
+    write_message(&mut connection, &RouterMessage::ResolveName(name)).await?;
+    read_within(&mut connection, SILENCE_TIMEOUT).await
+}
