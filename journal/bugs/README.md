@@ -198,6 +198,14 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A prompt or a response differed from what its protocol means
 
+- [The orientation of some images was ignored](image-orientation-ignored.md)
+- [A padded JPEG, a padded PDF and a form with a button were refused](readable-files-refused.md)
+- [Strike-outs, rich comments and formatted values of PDFs were lost](pdf-markup-and-formats-lost.md)
+- [Brackets, accents, vertical text and UTF-16LE values of PDFs were garbled](pdf-scripts-and-encodings-garbled.md)
+- [The PDF reader changed exponents and fractions, and read invisible text](pdf-changes-values-and-adds-hidden-text.md)
+- [Values in a PDF left their sentence, label or column](pdf-values-leave-labels.md)
+- [The PDF reader joined words of one character](pdf-joins-single-characters.md)
+- [The PDF reader dropped letters and whole runs](pdf-drops-overlapping-text.md)
 - [`top_logprobs` had the wrong value for two alternatives with one text](alternative-overwritten.md)
 - [BOS and EOS were missing from prompts unless `tokenizer_config.json` named them](boundary-tokens-missing.md)
 - [A chat prompt lacked BOS, and an answer began with a space](chat-bos-and-prefix-space.md)
@@ -433,6 +441,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Open, and not grouped
 
+- [The PDF reader does not interpret drawings](pdf-drawings-not-read.md)
 - [Very small FP8 weights lose their scale](small-fp8-weights-lose-scale.md)
 - [A real-size takeover did not continue two long answers](real-size-standby-lacks-pages.md)
 - [The scenario of commands on slow disks fails for some seeds](slow-disk-command-seeds.md)

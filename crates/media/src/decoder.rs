@@ -1,5 +1,6 @@
 //! PNG, JPEG and WebP files as upright rows of 8-bit RGB.
 
+use crate::orientation::{read_orientation, read_png_orientation};
 use image::metadata::Orientation;
 use image::{ColorType, ImageDecoder, ImageFormat, ImageReader};
 use layerpool_types::{GridSize, PIXEL_BYTES};
@@ -8,7 +9,7 @@ use zune_jpeg::JpegDecoder;
 use zune_jpeg::zune_core::{colorspace::ColorSpace, options::DecoderOptions};
 
 /// Part of an image's hash. Increment it whenever the tiles of any file change, since stored pages depend on them.
-pub const PIXEL_VERSION: u32 = 1;
+pub const PIXEL_VERSION: u32 = 2;
 const MAX_PIXEL_COUNT: usize = 64_000_000;
 const MAX_ASPECT_RATIO: usize = 200;
 
@@ -74,10 +75,14 @@ pub fn decode_image(file: Vec<u8>) -> Result<Bitmap, String> {
     match image::guess_format(&file) {
         Ok(ImageFormat::Jpeg) => decode_jpeg(file),
         Ok(format @ (ImageFormat::Png | ImageFormat::WebP)) => {
+            let png_orientation = (format == ImageFormat::Png).then(|| read_png_orientation(&file));
             let reader = ImageReader::with_format(Cursor::new(file), format);
             let mut decoder = reader.into_decoder().map_err(describe_damage)?;
-            let ((width, height), orientation) =
-                (decoder.dimensions(), decoder.orientation().map_err(describe_damage)?);
+            let orientation = png_orientation.unwrap_or_else(|| {
+                let (exif, xmp) = (decoder.exif_metadata().ok().flatten(), decoder.xmp_metadata().ok().flatten());
+                read_orientation(exif.as_deref(), xmp.as_deref())
+            });
+            let (width, height) = decoder.dimensions();
             let size = GridSize { width: width as usize, height: height as usize };
             let mut bitmap = Bitmap::allocate_pixels(size, decoder.color_type(), orientation)?;
             decoder.read_image(&mut bitmap.bytes).map_err(describe_damage)?;
@@ -89,13 +94,14 @@ pub fn decode_image(file: Vec<u8>) -> Result<Bitmap, String> {
 
 /// `image` would select the decoder's SIMD code by CPU, and would fill in what a damaged file lacks.
 fn decode_jpeg(file: Vec<u8>) -> Result<Bitmap, String> {
-    let options = DecoderOptions::default().set_use_unsafe(false).set_strict_mode(true);
+    let options = DecoderOptions::default().set_use_unsafe(false).set_strict_mode(false);
     let options = options.set_max_width(usize::MAX).set_max_height(usize::MAX).jpeg_set_out_colorspace(ColorSpace::RGB);
     let mut decoder = JpegDecoder::new_with_options(Cursor::new(file), options);
     decoder.decode_headers().map_err(describe_damage)?;
+    // In the headers, this mode would also refuse padding.
+    decoder.set_options(options.set_strict_mode(true));
     let (width, height) = decoder.output_dimensions().ok_or("the image has no frame")?;
-    let orientation = decoder.exif().and_then(|exif| Orientation::from_exif_chunk(exif));
-    let orientation = orientation.unwrap_or(Orientation::NoTransforms);
+    let orientation = read_orientation(decoder.exif().map(Vec::as_slice), decoder.xmp().map(Vec::as_slice));
     let mut bitmap = Bitmap::allocate_pixels(GridSize { width, height }, ColorType::Rgb8, orientation)?;
     decoder.decode_into(&mut bitmap.bytes).map_err(describe_damage)?;
     Ok(bitmap)

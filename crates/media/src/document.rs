@@ -1,12 +1,15 @@
 //! The text of a document.
 
-use crate::pdf::extract_pdf_text;
+use crate::pdf::{extract_pdf_text, find_pdf_start};
 
 /// The file's content decides its format.
-pub fn extract_text(file: Vec<u8>, max_text_bytes: usize) -> Result<String, String> {
-    let text = match file.trim_ascii_start().starts_with(b"%PDF-") {
-        true => extract_pdf_text(file, max_text_bytes)?,
-        false => {
+pub fn extract_text(mut file: Vec<u8>, max_text_bytes: usize) -> Result<String, String> {
+    let text = match find_pdf_start(&file) {
+        Some(offset) => {
+            file.drain(..offset);
+            extract_pdf_text(file, max_text_bytes)?
+        }
+        None => {
             let text = str::from_utf8(&file).ok().filter(|text| !text.contains('\0'));
             normalize_text(text.ok_or("the document is neither a PDF nor UTF-8 text")?)
         }

@@ -3,6 +3,7 @@
 
 mod decoder;
 mod document;
+mod orientation;
 mod pdf;
 mod resample;
 #[cfg(test)]

@@ -150,6 +150,156 @@ def test_form_fields_and_comments_are_beside_their_labels(node):
     ]
 
 
+def draw_text(x, y, text, font_size=12):
+    return b"BT /F %g Tf %g %g Td (%s) Tj ET " % (font_size, x, y, text)
+
+
+def extract_lines(node, file):
+    return [line for line in extract_text(node, file).splitlines()[1:] if line]
+
+
+@pytest.mark.parametrize(
+    ("html", "expected"),
+    [
+        ("<h1 style='font: 32px Liberation Sans; letter-spacing: -0.08em'>Villa Hawaii 111", ["Villa Hawaii 111"]),
+        ("Total <span style='text-shadow: 3px 3px gray'>1100 in full</span> euros", ["Total 1100 in full euros"]),
+        ("Add 10<sup style='position: relative'>-6</sup> g, or 2<sup>n</sup>.<p>End", ["Add 10^-6 g, or 2^n.", "End"]),
+        ("Pay <b style='position: relative'>125</b> euros", ["Pay 125 euros"]),
+        ("<p style='height: 18px; overflow: hidden'>Shown<br><br>Clipped</p>", ["Shown"]),
+        (
+            "Paper <span style='color: white'>blank</span><p style='color: white; background: navy'>Ink",
+            ["Paper", "Ink"],
+        ),
+    ],
+)
+def test_text_is_read_as_chromium_shows_it(node, tmp_path, html, expected):
+    assert extract_lines(node, print_pdf(tmp_path, html)) == expected
+
+
+def test_columns_of_prose_stay_apart(node, tmp_path):
+    words = [f"word{chr(97 + index // 26)}{chr(97 + index % 26)}" for index in range(120)]
+    assert extract_text(node, print_pdf(tmp_path, f"<p style='columns: 2'>{' '.join(words)}")).split()[2:] == words
+
+
+COVER = b"1 g 70 695 100 20 re f 0 g "
+FRACTION = draw_text(72, 700, b"Add 2") + draw_text(106, 705, b"3", 8) + draw_text(106, 696, b"4", 8)
+LABELS = draw_text(72, 700, b"Deposit") + draw_text(72, 680, b"Budget: ________ EUR") + draw_text(72, 660, b"Discount")
+HEADINGS = draw_text(72, 700, b"Debit") + draw_text(172, 700, b"Credit")
+
+
+@pytest.mark.parametrize(
+    ("content", "expected"),
+    [
+        (draw_text(72, 700, b"Total 120") + COVER + draw_text(72, 700, b"Total 450"), ["Total 450"]),
+        (draw_text(72, 700, b"Total 120") + draw_text(700, 700, b"Old price"), ["Total 120"]),
+        (b"BT /F 12 Tf 72 700 Td [(1) -250 (3) -250 (5)] TJ 0 -14 Td 4 Tc (a7) Tj ET", ["1 3 5", "a 7"]),
+        (FRACTION + b"106 702.8 4.5 0.4 re f " + draw_text(114, 700, b"cups"), ["Add 2 3/4 cups"]),
+        (rb"BT /F 12 Tf 72 700 Td [(Andr) -111 (\302) 444 (e)] TJ ET", ["André"]),
+        (
+            LABELS + draw_text(120, 682, b"900") + draw_text(200, 660, b"30"),
+            ["Deposit", "Budget: 900_____ EUR", "Discount 30"],
+        ),
+        (
+            HEADINGS + draw_text(145, 680, b"400") + draw_text(245, 680, b"75") + draw_text(245, 660, b"12"),
+            ["Debit\tCredit", "400\t75", "\t12"],
+        ),
+        (draw_text(72, 700, b"Sum") + b"/Span<</ActualText(88)>> BDC 100 700 14 9 re f EMC", ["Sum 88"]),
+    ],
+    ids=["covered", "outside", "word gaps", "fraction", "accent", "printed form", "alignment", "outlines"],
+)
+def test_text_is_read_as_it_is_drawn(node, content, expected):
+    assert extract_lines(node, build_pdf(content)) == expected
+
+
+def test_invisible_text_is_read_only_as_the_transcript_of_a_scan(node):
+    image = b"q 200 0 0 50 60 680 cm BI /W 2 /H 2 /BPC 8 /CS /G ID aaaa EI Q "
+    content = b"3 Tr " + draw_text(200, 700, b"Scan") + draw_text(72, 500, b"Hidden") + image
+    assert extract_lines(node, build_pdf(content)) == ["Scan"]
+
+
+def test_markup_and_other_encodings_of_values_are_read(node):
+    content = draw_text(72, 700, b"It is not free") + draw_text(72, 660, b"Wood") + draw_text(72, 620, b"Price")
+    annotations = (
+        b"<</Subtype/StrikeOut/Rect[93 697 112 711]>>"
+        b"<</Subtype/Widget/FT/Tx/T(wood)/V<FFFE4F0061006B00>/Rect[200 657 250 672]>>"
+        b"<</Subtype/Text/RC(<body><p>9 &amp; up</p></body>)/Rect[200 617 250 632]>>"
+    )
+    lines = [line.replace("\t", " ") for line in extract_lines(node, build_pdf(content, annotations))]
+    assert lines == ["It is [Struck out: not] not free", "Wood [wood: Oak]", "Price [Comment: 9 & up]"]
+
+
+def replace_font(file, font):
+    return file.replace(b"<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>", font)
+
+
+def add_objects(file, *objects):
+    body = b"".join(b"%d 0 obj\n%s\nendobj\n" % entry for entry in enumerate(objects, 6))
+    return file.replace(b"trailer", body + b"trailer")
+
+
+def build_stream(content, entries=b""):
+    return b"<</Length %d%s>>stream\n%s\nendstream" % (len(content), entries, content)
+
+
+def test_field_gives_its_formatted_value_in_the_font_of_its_form(node):
+    field = b"<</Subtype/Widget/FT/Tx/T(rate)/V(0.15)/AA<</F<<>>>>/AP<</N 6 0 R>>/Rect[200 697 250 712]>>"
+    button = b"<</Subtype/Widget/FT/Btn/Ff 65536/AP<</N 6 0 R>>/Rect[200 597 250 612]>>"
+    file = add_objects(build_pdf(draw_text(72, 700, b"Rate"), field + button), build_stream(b"BT /G 9 Tf (15%) Tj ET"))
+    file = file.replace(b"/Type/Catalog", b"/Type/Catalog/AcroForm<</DR<</Font<</G 5 0 R>>>>>>")
+    assert extract_lines(node, file) == ["Rate [rate: 0.15, shown as 15%]", "15%"]
+
+
+def test_mirrored_glyphs_may_name_the_typed_characters(node):
+    text = "בית (גדול) א < ב"
+    pairs = b"".join(b"<%02x><%04x>" % (code, ord(character)) for code, character in enumerate(text[::-1], 65))
+    unicode_map = b"begincmap 1 begincodespacerange<00><ff>endcodespacerange %d beginbfchar%sendbfchar endcmap"
+    file = build_pdf(draw_text(72, 700, bytes(range(65, 65 + len(text)))))
+    file = replace_font(file, b"<</Type/Font/Subtype/Type1/BaseFont/Courier/ToUnicode 6 0 R>>")
+    assert extract_lines(node, add_objects(file, build_stream(unicode_map % (len(text), pairs)))) == [text]
+
+
+def test_vertical_text_is_one_line(node):
+    descendant = b"<</Subtype/CIDFontType0/CIDSystemInfo<</Registry(Adobe)/Ordering(Japan1)/Supplement 2>>"
+    descendant += b"/BaseFont/HeiseiMin-W3/FontDescriptor<</Flags 6>>>>"
+    font = b"<</Type/Font/Subtype/Type0/Encoding/UniJIS-UCS2-V/DescendantFonts[%s]>>" % descendant
+    file = build_pdf(b"BT /F 12 Tf 300 700 Td <%s> Tj ET" % "木の机".encode("utf-16-be").hex().encode())
+    assert extract_lines(node, replace_font(file, font)) == ["木の机"]
+
+
+def test_page_in_a_font_without_characters_is_refused(node):
+    font = b"<</Type/Font/Subtype/Type3/FontMatrix[.01 0 0 .01 0 0]/FontBBox[0 0 50 70]/FirstChar 1/LastChar 2"
+    font += b"/Widths[50 50]/CharProcs<</g1 6 0 R/one 6 0 R>>/Encoding<</Differences[1/g1/one]>>>>"
+    file = replace_font(build_pdf(b"BT /F 12 Tf 72 700 Td <01010102> Tj ET"), font)
+    with pytest.raises(openai.BadRequestError, match="fonts name no characters"):
+        extract_text(node, add_objects(file, build_stream(b"50 0 0 0 50 70 d1 5 0 40 70 re f")))
+
+
+def test_bytes_around_a_pdf_are_skipped_and_a_text_may_mention_its_header(node, tmp_path):
+    file = print_pdf(tmp_path, "Oak<hr style='break-before: page'>")
+    for prefix, suffix in [(b"\xef\xbb\xbf", b""), (b"Content-Type: application/pdf\n\n", b""), (b"", bytes(8192))]:
+        assert extract_text(node, prefix + file + suffix) == "[Page 1]\nOak\n\n[Page 2 has no text]"
+    assert extract_text(node, b"A file starts with %PDF-1.7") == "A file starts with %PDF-1.7"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
+def test_drawn_check_mark_of_a_printed_form_is_read(node):
+    box, check_mark = draw_text(90, 700, b"Rush") + b"72 698 12 12 re S ", b"74 704 m 77 700 l 82 709 l S"
+    assert extract_text(node, build_pdf(box + check_mark)) != extract_text(node, build_pdf(box))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
+def test_text_below_an_image_is_not_read(node):
+    image = b"q 200 0 0 50 60 680 cm BI /W 2 /H 2 /BPC 8 /CS /G ID aaaa EI Q "
+    assert extract_lines(node, build_pdf(draw_text(72, 700, b"Old") + image + draw_text(72, 500, b"New"))) == ["New"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
+def test_row_with_a_wrapped_cell_keeps_its_columns(node, tmp_path):
+    rows = "<tr><td>Item<td>Debit<td>Credit<tr><td>Low<br>chair<td><td>40<tr><td>Lamp<td>7<td>"
+    lines = extract_lines(node, print_pdf(tmp_path, f"<table border=1>{rows}</table>"))
+    assert "Low chair\t\t40" in lines
+
+
 def test_damaged_page_is_refused_although_a_part_is_readable(node):
     content = b"BT /F 12 Tf (Oak) Tj ET " * 20
     file, stream = build_pdf(content), zlib.compress(content, 1)

@@ -6,6 +6,7 @@ import json
 import os
 import random
 import shutil
+import struct
 import subprocess
 import zlib
 from concurrent.futures import ThreadPoolExecutor
@@ -221,6 +222,33 @@ def test_orientation_is_applied(node, image_format, options):
         file = save_image(draw_noise(4), image_format, exif=exif, **options)
         upright_file = save_image(ImageOps.exif_transpose(Image.open(io.BytesIO(file))))
         assert generate_logprobs(node, build_question(file)) == generate_logprobs(node, build_question(upright_file))
+
+
+def test_orientation_is_read_wherever_pillow_reads_it(node):
+    image = Image.new("RGB", (96, 64), "white")
+    image.paste("black", (0, 0, 32, 16))
+    exif = b"Exif\0\0MM\0*\0\0\0\x08\0\x01" + struct.pack(">HHIII", EXIF_ORIENTATION, 4, 1, 8, 0)
+    xmp = b'<rdf:Description tiff:Orientation="8"/>'
+
+    def append_png_chunk(chunk):
+        file = save_image(image)
+        return (
+            file[:-12] + struct.pack(">I", len(chunk) - 4) + chunk + struct.pack(">I", zlib.crc32(chunk)) + file[-12:]
+        )
+
+    jpeg = save_image(image, "JPEG", quality=100, exif=exif)
+    files = [
+        jpeg,
+        jpeg.replace(b"\xff\xdb", b"\0\0\xff\xdb", 1),
+        save_image(image, "JPEG", quality=100, xmp=xmp),
+        save_image(image, "WEBP", lossless=True, exif=b"Exif\0\0" + exif),
+        save_image(image, "WEBP", lossless=True, xmp=xmp),
+        append_png_chunk(b"eXIf" + exif[6:]),
+        append_png_chunk(b"zTXtRaw profile type exif\0\0" + zlib.compress(b"\nexif\n32\n" + exif.hex().encode())),
+    ]
+    assert all(ImageOps.exif_transpose(Image.open(io.BytesIO(file))).size == (64, 96) for file in files)
+    expected = generate_logprobs(node, build_question(save_image(image.rotate(90, expand=True))))
+    assert [generate_logprobs(node, build_question(file)) == expected for file in files] == [True] * len(files)
 
 
 def test_color_modes_and_jpeg_variants_give_equal_pixels(node):

@@ -29,16 +29,47 @@ pub fn list_annotations<'a>(page: &Dict<'a>) -> Result<Vec<(Rect, Dict<'a>)>, Da
     Ok(annotations)
 }
 
-/// `None` if only its appearance can have text, as for a stamp, a signature or a push button.
-pub fn describe_annotation(annotation: &Dict) -> Option<String> {
+/// `None` if only its appearance can have text, as for a stamp, a signature or a push button. `read_appearance` returns
+/// that text, and `read_area` the page's text in a rectangle.
+pub fn describe_annotation(
+    annotation: &Dict,
+    read_appearance: impl FnOnce() -> Option<String>,
+    read_area: impl Fn(Rect) -> String,
+) -> Option<String> {
+    let describe_comment = || {
+        let plain_text = annotation.get("Contents").and_then(convert_value).filter(|text| !text.trim().is_empty());
+        Some(format!("[Comment: {}]", plain_text.or_else(|| convert_rich_text(annotation.get("RC")?))?))
+    };
     match annotation.get::<Name>("Subtype")?.as_str() {
-        "Widget" => describe_field(annotation),
+        "Widget" => describe_field(annotation, read_appearance),
         "Link" | "Popup" => None,
-        _ => {
-            let text = convert_value(annotation.get("Contents")?).filter(|text| !text.trim().is_empty())?;
-            Some(format!("[Comment: {text}]"))
+        "StrikeOut" => {
+            let text = Vec::from_iter(list_marked_areas(annotation).into_iter().map(read_area)).join(" ");
+            Some(format!("[Struck out: {text}] {}", describe_comment().unwrap_or_default()))
         }
+        _ => describe_comment(),
     }
+}
+
+/// A markup has four points for each line that it spans.
+fn list_marked_areas(annotation: &Dict) -> Vec<Rect> {
+    let numbers = Vec::from_iter(annotation.get::<Array>("QuadPoints").iter().flat_map(Array::iter::<f64>));
+    let areas = Vec::from_iter(numbers.as_chunks().0.iter().map(|&[x0, y0, x1, y1, x2, y2, x3, y3]| {
+        Rect::from_points((x0, y0), (x1, y1)).union_pt((x2, y2)).union_pt((x3, y3))
+    }));
+    let bounds = annotation.get::<object::Rect>("Rect").map(|bounds| bounds.to_kurbo().abs());
+    if areas.is_empty() { Vec::from_iter(bounds) } else { areas }
+}
+
+/// The text of XHTML, with a line for each paragraph.
+fn convert_rich_text(value: Object) -> Option<String> {
+    let source = convert_value(value)?;
+    let document = roxmltree::Document::parse(&source).ok()?;
+    let text = String::from_iter(document.descendants().map(|node| match node.tag_name().name() {
+        "p" | "br" => "\n",
+        _ => node.text().filter(|_| node.is_text()).unwrap_or_default(),
+    }));
+    Some(text.trim().to_owned()).filter(|text| !text.is_empty())
 }
 
 pub fn find_appearance<'a>(annotation: &Dict<'a>) -> Option<Stream<'a>> {
@@ -46,7 +77,7 @@ pub fn find_appearance<'a>(annotation: &Dict<'a>) -> Option<Stream<'a>> {
     appearances.get("N").or_else(|| appearances.get::<Dict>("N")?.get(annotation.get::<Name>("AS")?))
 }
 
-fn describe_field(widget: &Dict) -> Option<String> {
+fn describe_field(widget: &Dict, read_appearance: impl FnOnce() -> Option<String>) -> Option<String> {
     let (flags, value) = (find_inherited::<u32>(widget, "Ff").unwrap_or(0), find_inherited::<Object>(widget, "V"));
     let text = match find_inherited::<Name>(widget, "FT")?.as_str() {
         "Btn" if flags & PUSH_BUTTON_FLAG == 0 => {
@@ -65,7 +96,15 @@ fn describe_field(widget: &Dict) -> Option<String> {
                 value => Vec::from_iter(value),
             };
             let texts = values.into_iter().filter_map(convert_value);
-            Vec::from_iter(texts.map(|text| find_option_label(widget, &text).unwrap_or(text))).join(", ")
+            let text = Vec::from_iter(texts.map(|text| find_option_label(widget, &text).unwrap_or(text))).join(", ");
+            // A format action shows 0.15 as 15%. An empty list box shows its options.
+            let has_format = find_inherited::<Dict>(widget, "AA").is_some_and(|actions| actions.contains_key("F"));
+            let may_differ = has_format || text.is_empty() && find_inherited::<Array>(widget, "Opt").is_none();
+            match may_differ.then(read_appearance).flatten().filter(|shown| !shown.is_empty() && *shown != text) {
+                Some(shown) if text.is_empty() => shown,
+                Some(shown) => format!("{text}, shown as {shown}"),
+                None => text,
+            }
         }
         _ => return None,
     };
@@ -102,10 +141,13 @@ pub fn decode_text_string(bytes: &[u8]) -> String {
         0x80..=0xa0 => SPECIAL_CHARACTERS.chars().nth(usize::from(byte - 0x80)).expect("there are 33 characters"),
         _ => char::from(byte),
     };
+    let decode_utf16 = |bytes: &[u8], read_unit: fn([u8; 2]) -> u16| {
+        String::from_utf16_lossy(&Vec::from_iter(bytes.as_chunks().0.iter().copied().map(read_unit)))
+    };
     let text = match bytes {
-        [0xfe, 0xff, rest @ ..] => {
-            String::from_utf16_lossy(&Vec::from_iter(rest.as_chunks().0.iter().copied().map(u16::from_be_bytes)))
-        }
+        [0xfe, 0xff, rest @ ..] => decode_utf16(rest, u16::from_be_bytes),
+        // The standard lacks this form, but programs write it.
+        [0xff, 0xfe, rest @ ..] => decode_utf16(rest, u16::from_le_bytes),
         [0xef, 0xbb, 0xbf, rest @ ..] => String::from_utf8_lossy(rest).into_owned(),
         _ => bytes.iter().map(decode_byte).collect(),
     };

@@ -1,17 +1,29 @@
-//! Collects the text and the position of each glyph that a content stream draws.
+//! Collects the text and the position of each visible glyph that a content stream draws.
 
 use super::annotations::decode_text_string;
+use super::clusters::{join_accents, join_fractions};
+use super::visibility::{PaintedAreas, is_colorless};
 use hayro_interpret::font::{self, GlyphRun, PositionedGlyph};
-use hayro_interpret::hayro_cmap::BfString;
+use hayro_interpret::hayro_cmap::{BfString, WritingMode};
 use hayro_interpret::hayro_syntax::object::{self, Dict};
-use hayro_interpret::kurbo::{Affine, BezPath, Vec2};
+use hayro_interpret::kurbo::{Affine, BezPath, Rect, Shape, Vec2};
 use hayro_interpret::{BlendMode, ClipPath, Device, DrawMode, DrawProps, Image, ImageDrawProps, SoftMask};
+use std::collections::HashMap;
 use unicode_normalization::UnicodeNormalization;
 
 const UNITS_PER_EM: f64 = 1000.0;
 /// Distances in font sizes.
-const MAX_LETTER_SPACING: f64 = 0.2;
-const MAX_OVERPRINT_SHIFT: f64 = 0.15;
+const MAX_LETTER_SPACING: f64 = 0.21;
+/// Of capitals or other letters that are spaced for emphasis. TeX's space between words is wider.
+const MAX_EMPHASIS_SPACING: f64 = 0.3;
+const MIN_EMPHASIS_GLYPH_COUNT: usize = 3;
+const LETTER_HEIGHT: f64 = 0.5;
+const MAX_SHADOW_SHIFT: f64 = 0.35;
+const MAX_BASELINE_ERROR: f64 = 0.06;
+/// How many earlier glyphs of the same text a glyph is compared with.
+const OVERPRINT_SEARCH_COUNT: usize = 256;
+/// In the page's units.
+const MAX_BAR_THICKNESS: f64 = 1.5;
 
 /// Lengths are in the page's units, on axes that are rotated to `direction`.
 #[derive(Clone)]
@@ -37,6 +49,25 @@ impl Glyph {
         self.direction.dot(other.direction) > 0.9
     }
 
+    /// The box of its lowercase letters, on the page's axes.
+    pub fn get_bounds(&self) -> Rect {
+        let Vec2 { x, y } = self.direction;
+        let bounds = Rect::new(self.left, self.baseline, self.right, self.baseline + LETTER_HEIGHT * self.font_size);
+        Affine::new([x, y, -y, x, 0.0, 0.0]).transform_rect_bbox(bounds)
+    }
+
+    /// Whether `other`, which has the same text, repeats this glyph as its outline or shadow, or to look bold.
+    fn is_repeated_by(&self, other: &Self) -> bool {
+        let shift = Vec2::new((other.left - self.left).abs(), (other.baseline - self.baseline).abs()) / self.font_size;
+        // On one baseline, a doubled letter is most of its width away.
+        let half_width = (self.right - self.left) / self.font_size / 2.0;
+        let max_shift = if shift.y > MAX_BASELINE_ERROR { MAX_SHADOW_SHIFT } else { half_width.min(MAX_SHADOW_SHIFT) };
+        self.is_parallel_to(other)
+            && (other.font_size / self.font_size - 1.0).abs() < MAX_BASELINE_ERROR
+            && shift.x <= max_shift
+            && shift.y < MAX_SHADOW_SHIFT
+    }
+
     /// Expresses the position on the axes of `direction`.
     pub fn rotate_axes(&mut self, direction: Vec2) {
         let origin = self.direction * self.left + self.direction.turn_90() * self.baseline;
@@ -46,62 +77,174 @@ impl Glyph {
     }
 }
 
-#[derive(Default)]
+struct DrawnGlyph {
+    glyph: Glyph,
+    bounds: Rect,
+    /// It is clipped, covered or repeated.
+    is_hidden: bool,
+    is_colorless: bool,
+}
+
+/// A marked-content sequence that has an `ActualText`.
+struct Replacement {
+    text: String,
+    first_glyph_index: usize,
+    /// Of the paths and images in it.
+    drawing_bounds: Option<Rect>,
+}
+
 pub struct GlyphCollector {
-    pub glyphs: Vec<Glyph>,
-    /// The transform and the code of the first glyph of the previous run.
-    previous_run: Option<(Affine, u32)>,
-    /// For each open marked-content sequence, its `ActualText` and the index of its first glyph.
-    open_sequences: Vec<Option<(String, usize)>>,
+    glyphs: Vec<DrawnGlyph>,
+    indices_by_text: HashMap<String, Vec<usize>>,
+    open_sequences: Vec<Option<Replacement>>,
+    areas: PaintedAreas,
+    bars: Vec<Rect>,
+}
+
+impl GlyphCollector {
+    pub fn new(page_bounds: Rect) -> Self {
+        let (glyphs, indices_by_text, open_sequences, bars) = Default::default();
+        Self { glyphs, indices_by_text, open_sequences, areas: PaintedAreas::new(page_bounds), bars }
+    }
+
+    /// In the order in which they were drawn.
+    pub fn into_visible_glyphs(self) -> Vec<Glyph> {
+        let is_visible = |drawn: &DrawnGlyph| {
+            !drawn.is_hidden && (!drawn.is_colorless || drawn.glyph.is_blank() || self.areas.has_backdrop(drawn.bounds))
+        };
+        let mut glyphs = Vec::from_iter(self.glyphs.into_iter().filter(is_visible).map(|drawn| drawn.glyph));
+        join_accents(&mut glyphs);
+        join_fractions(&mut glyphs, &self.bars);
+        glyphs
+    }
+
+    /// It replaces an earlier glyph that it repeats.
+    fn add_glyph(&mut self, glyph: Glyph, mut is_colorless: bool) {
+        let (bounds, indices) = (glyph.get_bounds(), self.indices_by_text.entry(glyph.text.clone()).or_default());
+        let is_hidden = self.areas.is_clipped(bounds);
+        let is_repeated = |&&index: &&usize| {
+            self.glyphs.get(index).is_some_and(|earlier| {
+                !earlier.is_hidden && earlier.glyph.is_repeated_by(&glyph) && earlier.glyph.text == glyph.text
+            })
+        };
+        let recent_indices = &indices[indices.len().saturating_sub(OVERPRINT_SEARCH_COUNT)..];
+        if let Some(&index) = recent_indices.iter().find(is_repeated).filter(|_| !is_hidden) {
+            self.glyphs[index].is_hidden = true;
+            is_colorless &= self.glyphs[index].is_colorless;
+        }
+        indices.push(self.glyphs.len());
+        self.glyphs.push(DrawnGlyph { glyph, bounds, is_hidden, is_colorless });
+    }
+
+    fn add_drawing(&mut self, bounds: Rect) {
+        self.areas.add_backdrop(bounds);
+        if bounds.height() < MAX_BAR_THICKNESS && bounds.width() > bounds.height() {
+            self.bars.push(bounds);
+        }
+        for sequence in self.open_sequences.iter_mut().flatten() {
+            sequence.drawing_bounds = Some(sequence.drawing_bounds.map_or(bounds, |earlier| earlier.union(bounds)));
+        }
+    }
 }
 
 impl Device<'_> for GlyphCollector {
-    fn draw_glyph_run(&mut self, run: &GlyphRun<'_, '_>, properties: DrawProps<'_>, _: &DrawMode) {
-        // A run is drawn twice to be both filled and stroked, or slightly shifted to look bold.
-        let identity = run.glyphs().first().map(|glyph| (properties.transform * glyph.transform(), glyph.char_code()));
-        let runs = std::mem::replace(&mut self.previous_run, identity).zip(identity);
-        if runs.is_some_and(|((previous, previous_code), (current, code))| {
-            let shift = (previous.inverse() * current).translation().length() / UNITS_PER_EM;
-            code == previous_code && shift < MAX_OVERPRINT_SHIFT
-        }) {
-            return;
+    fn draw_glyph_run(&mut self, run: &GlyphRun<'_, '_>, properties: DrawProps<'_>, mode: &DrawMode) {
+        let convert = |glyph| convert_glyph(glyph, properties.transform, run.writing_mode());
+        let glyphs = Vec::from_iter(run.glyphs().iter().filter_map(convert));
+        // The glyphs of a Type 3 font can have colors of their own.
+        let has_own_colors = run.glyphs().first().is_some_and(|glyph| matches!(**glyph, font::Glyph::Type3(_)));
+        let is_colorless = matches!(mode, DrawMode::Invisible) || !has_own_colors && is_colorless(&properties);
+        let spacing = measure_letter_spacing(&glyphs);
+        for glyph in glyphs {
+            self.add_glyph(Glyph { right: glyph.right + spacing * glyph.font_size, ..glyph }, is_colorless);
         }
-        let glyphs = Vec::from_iter(run.glyphs().iter().filter_map(|glyph| convert_glyph(glyph, properties.transform)));
-        // A gap between all glyphs of a run separates no words.
-        let spacing = glyphs.windows(2).map(|pair| pair[1].left - pair[0].right).reduce(f64::min).unwrap_or(0.0);
-        self.glyphs.extend(glyphs.into_iter().map(|glyph| Glyph {
-            right: glyph.right + spacing.clamp(0.0, MAX_LETTER_SPACING * glyph.font_size),
-            ..glyph
-        }));
     }
 
     fn begin_marked_content(&mut self, _: &[u8], properties: Option<&Dict<'_>>) {
         let text = properties.and_then(|properties| properties.get::<object::String>("ActualText"));
-        self.open_sequences.push(text.map(|text| (decode_text_string(text.as_bytes()), self.glyphs.len())));
+        self.open_sequences.push(text.map(|text| Replacement {
+            text: normalize_glyph(&decode_text_string(text.as_bytes())),
+            first_glyph_index: self.glyphs.len(),
+            drawing_bounds: None,
+        }));
     }
 
-    /// `ActualText` replaces glyphs that shaping has substituted or reordered.
+    /// `ActualText` replaces glyphs that shaping has substituted or reordered, or text that is drawn as outlines.
     fn end_marked_content(&mut self) {
-        let Some((text, first_index)) = self.open_sequences.pop().flatten() else { return };
-        let cluster = self.glyphs.drain(first_index..).reduce(|first, glyph| Glyph {
+        let Some(Replacement { text, first_glyph_index, drawing_bounds }) = self.open_sequences.pop().flatten() else {
+            return;
+        };
+        let parts = Vec::from_iter(self.glyphs.drain(first_glyph_index..).filter(|drawn| !drawn.is_hidden));
+        let is_colorless = !parts.is_empty() && parts.iter().all(|drawn| drawn.is_colorless);
+        let cluster = parts.into_iter().map(|drawn| drawn.glyph).reduce(|first, glyph| Glyph {
             left: first.left.min(glyph.left),
             right: first.right.max(glyph.right),
             // A combining mark has no width, and is off the baseline.
             ..if first.right > first.left { first } else { glyph }
         });
-        self.glyphs.extend(cluster.map(|glyph| Glyph { text: normalize_glyph(&text), is_actual_text: true, ..glyph }));
+        let convert_drawing = |Rect { x0: left, x1: right, y0: baseline, y1 }| {
+            let (direction, font_size) = (Vec2::new(1.0, 0.0), (y1 - baseline).max(1.0));
+            Glyph { text: String::new(), is_actual_text: true, direction, left, right, baseline, font_size }
+        };
+        if let Some(glyph) = cluster.or(drawing_bounds.map(convert_drawing)) {
+            self.add_glyph(Glyph { text, is_actual_text: true, ..glyph }, is_colorless);
+        }
     }
 
-    fn draw_path(&mut self, _: &BezPath, _: DrawProps<'_>, _: &DrawMode) {}
-    fn draw_image(&mut self, _: Image<'_, '_>, _: ImageDrawProps<'_>) {}
-    fn push_clip_path(&mut self, _: &ClipPath) {}
-    fn pop_clip(&mut self) {}
-    fn push_transparency_group(&mut self, _: f32, _: Option<SoftMask<'_>>, _: BlendMode, _: bool, _: bool) {}
-    fn pop_transparency_group(&mut self) {}
+    fn draw_path(&mut self, path: &BezPath, properties: DrawProps<'_>, mode: &DrawMode) {
+        let path = properties.transform * path;
+        let is_filled = matches!(mode, DrawMode::Fill(_) | DrawMode::FillAndStroke(..));
+        let covered_area = is_filled.then(|| self.areas.find_covered_area(&path, &properties)).flatten();
+        if let Some(area) = covered_area.filter(|area| area.size().min_side() > MAX_BAR_THICKNESS) {
+            self.glyphs.iter_mut().for_each(|drawn| drawn.is_hidden |= area.contains_rect(drawn.bounds));
+        }
+        if !is_colorless(&properties) {
+            let half_width = match mode {
+                DrawMode::Stroke(stroke) => {
+                    f64::from(stroke.line_width) * properties.transform.determinant().abs().sqrt() / 2.0
+                }
+                _ => 0.0,
+            };
+            self.add_drawing(path.bounding_box().inflate(0.0, half_width));
+        }
+    }
+
+    fn draw_image(&mut self, image: Image<'_, '_>, properties: ImageDrawProps<'_>) {
+        let pixel_bounds = Rect::new(0.0, 0.0, image.width().into(), image.height().into());
+        self.add_drawing(properties.transform.transform_rect_bbox(pixel_bounds));
+    }
+
+    fn push_clip_path(&mut self, clip: &ClipPath) {
+        self.areas.push_clip(&clip.path);
+    }
+
+    fn pop_clip(&mut self) {
+        self.areas.pop_scope();
+    }
+
+    fn push_transparency_group(&mut self, opacity: f32, mask: Option<SoftMask<'_>>, mode: BlendMode, _: bool, _: bool) {
+        self.areas.push_group(opacity == 1.0 && mask.is_none() && mode == BlendMode::Normal);
+    }
+
+    fn pop_transparency_group(&mut self) {
+        self.areas.pop_scope();
+    }
+}
+
+/// The part of the gap between all `glyphs` of a run that separates no words, in font sizes.
+fn measure_letter_spacing(glyphs: &[Glyph]) -> f64 {
+    let gaps = glyphs.windows(2).map(|pair| (pair[1].left - pair[0].right) / pair[0].font_size);
+    let spacing = gaps.reduce(f64::min).unwrap_or(0.0);
+    let is_emphasis = spacing < MAX_EMPHASIS_SPACING
+        && glyphs.len() >= MIN_EMPHASIS_GLYPH_COUNT
+        && glyphs.iter().all(|glyph| glyph.text.starts_with(char::is_alphabetic));
+    // A run without space glyphs separates its words by gaps, also if each word has one character.
+    let is_letter_spacing = spacing < MAX_LETTER_SPACING || is_emphasis || glyphs.iter().any(Glyph::is_blank);
+    if is_letter_spacing { spacing.clamp(0.0, MAX_LETTER_SPACING) } else { 0.0 }
 }
 
 /// `None` for a glyph without an area.
-fn convert_glyph(glyph: &PositionedGlyph, page_transform: Affine) -> Option<Glyph> {
+fn convert_glyph(glyph: &PositionedGlyph, page_transform: Affine, mode: WritingMode) -> Option<Glyph> {
     let [a, b, c, d, x, y] = (page_transform * glyph.transform()).as_coeffs();
     let (x_axis, origin) = (Vec2::new(a, b), Vec2::new(x, y));
     // Unlike `hypot`, a square root is equal on every platform.
@@ -117,7 +260,13 @@ fn convert_glyph(glyph: &PositionedGlyph, page_transform: Affine) -> Option<Glyp
         BfString::String(text) => normalize_glyph(&text),
     };
     let (right, baseline) = (left + scale * f64::from(advance_width.unwrap_or(0.0)), direction.cross(origin));
-    font_size.is_normal().then_some(Glyph { text, is_actual_text: false, direction, left, right, baseline, font_size })
+    let mut glyph = Glyph { text, is_actual_text: false, direction, left, right, baseline, font_size };
+    if mode == WritingMode::Vertical {
+        // The line runs downward, with one em for each glyph.
+        glyph.rotate_axes(-direction.turn_90());
+        (glyph.left, glyph.right) = (glyph.left - font_size, glyph.left);
+    }
+    font_size.is_normal().then_some(glyph)
 }
 
 /// Replaces ligatures and the contextual forms of Arabic letters with the letters that a user types.

@@ -12,10 +12,12 @@ const MAX_WORD_SPACING: f64 = 0.9;
 const MONOSPACE_WIDTHS: RangeInclusive<f64> = 0.45..=0.65;
 const MAX_WIDTH_ERROR: f64 = 0.02;
 const MAX_GLYPHS_PER_SPACE: usize = 30;
+const MAX_UNIT_LETTER_COUNT: usize = 3;
 const MAX_COLUMN_COUNT: usize = 64;
 const MAX_INDENTATION: usize = 80;
 
-pub fn write_lines(lines: Vec<Line>) -> String {
+/// `names_typed_characters` is what the file's producer is known to do with the glyphs that right-to-left text mirrors.
+pub fn write_lines(mut lines: Vec<Line>, names_typed_characters: bool) -> String {
     let glyphs = lines.iter().flatten();
     let directions = glyphs.clone().flat_map(|glyph| list_directions(&glyph.text));
     let page = PageStyle {
@@ -23,6 +25,10 @@ pub fn write_lines(lines: Vec<Line>) -> String {
         has_space_glyphs: glyphs.clone().filter(|glyph| glyph.is_blank()).count() * MAX_GLYPHS_PER_SPACE
             >= glyphs.count(),
     };
+    let bracket_score: i32 = lines.iter().map(|line| page.score_brackets(line)).sum();
+    if bracket_score < 0 || bracket_score == 0 && names_typed_characters {
+        lines.iter_mut().flatten().for_each(|glyph| glyph.is_actual_text = true);
+    }
     let (mut text, mut index) = (String::new(), 0);
     while index < lines.len() {
         let rest = &lines[index..];
@@ -81,7 +87,30 @@ struct Cell<'a> {
     extent: Range<f64>,
 }
 
+impl Cell<'_> {
+    /// It may have a unit, or be a dash that stands for zero.
+    fn is_number(&self) -> bool {
+        let count_glyphs = |is_counted: fn(char) -> bool| {
+            self.glyphs.iter().filter(|glyph| glyph.text.starts_with(is_counted)).count()
+        };
+        count_glyphs(char::is_alphabetic) <= MAX_UNIT_LETTER_COUNT * count_glyphs(char::is_numeric).min(1)
+    }
+}
+
 impl PageStyle {
+    /// For a right-to-left line with a pair of brackets, 1 if the first opens it and -1 if the first closes it.
+    fn score_brackets(&self, line: &Line) -> i32 {
+        if !line.iter().any(|glyph| has_right_to_left_text(&glyph.text)) {
+            return 0;
+        }
+        let text = write_words(line, self.is_right_to_left);
+        let score_pair = |[opening, closing]: [char; 2]| {
+            let (start, end) = text.find(opening).zip(text.find(closing))?;
+            has_right_to_left_text(&text[start.min(end)..start.max(end)]).then_some(if start < end { 1 } else { -1 })
+        };
+        [['(', ')'], ['[', ']']].into_iter().filter_map(score_pair).sum()
+    }
+
     fn write_prose(&self, line: &Line) -> String {
         let indentation = line.iter().take_while(|glyph| glyph.is_blank() && !self.is_right_to_left).count();
         " ".repeat(indentation) + &write_words(line, self.is_right_to_left)
@@ -95,10 +124,13 @@ impl PageStyle {
             let can_be_row = lines[..index].last().map_or(cells.len() > 1, |previous| {
                 line[0].is_parallel_to(&previous[0]) && measure_gap(&previous[0], &line[0]).y.abs() <= MAX_ROW_SPACING
             });
-            let Some(new_columns) = can_be_row.then(|| merge_columns(&columns, &cells)).flatten() else { break };
+            let Some(new_columns) = can_be_row.then(|| merge_columns(&columns, &cells, index == 1)).flatten() else {
+                break;
+            };
             columns = new_columns;
             rows.push(cells);
         }
+        join_number_columns(&mut columns, &rows);
         let write_row = |cells: &Vec<Cell>| {
             let mut texts = Vec::from_iter(columns.iter().map(|column| {
                 let cells = cells.iter().filter(|cell| has_overlap(&cell.extent, column));
@@ -128,7 +160,8 @@ impl PageStyle {
 }
 
 /// The sorted `columns` after a row of `cells`. `None` if that row joins or splits a column, or shares none.
-fn merge_columns(columns: &[Range<f64>], cells: &[Cell]) -> Option<Vec<Range<f64>>> {
+/// Numbers that follow the headings need not share one.
+fn merge_columns(columns: &[Range<f64>], cells: &[Cell], is_after_headings: bool) -> Option<Vec<Range<f64>>> {
     let mut merged = Vec::from_iter(columns.iter().chain(cells.iter().map(|cell| &cell.extent)).cloned());
     merged.sort_by(|left, right| left.start.total_cmp(&right.start));
     merged.dedup_by(|next, column| has_overlap(next, column).then(|| column.end = column.end.max(next.end)).is_some());
@@ -136,8 +169,22 @@ fn merge_columns(columns: &[Range<f64>], cells: &[Cell]) -> Option<Vec<Range<f64
         columns.iter().filter(|column| has_overlap(column, extent)).count() <= 1
             && cells.iter().filter(|cell| has_overlap(&cell.extent, extent)).count() <= 1
     };
-    let shares_column = columns.is_empty() || merged.len() < columns.len() + cells.len();
+    let are_numbers = (2..=columns.len()).contains(&cells.len()) && cells.iter().all(Cell::is_number);
+    let shares_column =
+        columns.is_empty() || merged.len() < columns.len() + cells.len() || is_after_headings && are_numbers;
     (shares_column && merged.len() <= MAX_COLUMN_COUNT && merged.iter().all(is_one_column)).then_some(merged)
+}
+
+/// A spreadsheet aligns numbers to the right and their heading to the left, so the two need not overlap.
+fn join_number_columns(columns: &mut Vec<Range<f64>>, rows: &[Vec<Cell>]) {
+    let has_cell = |row: &[Cell], column: &Range<f64>| row.iter().any(|cell| has_overlap(&cell.extent, column));
+    columns.dedup_by(|next, column| {
+        let mut next_cells = rows.iter().flatten().filter(|cell| has_overlap(&cell.extent, next));
+        let is_one_column = has_cell(&rows[0], column)
+            && rows.iter().all(|row| !(has_cell(row, column) && has_cell(row, next)))
+            && next_cells.all(Cell::is_number);
+        is_one_column.then(|| column.end = next.end).is_some()
+    });
 }
 
 fn has_overlap(left: &Range<f64>, right: &Range<f64>) -> bool {

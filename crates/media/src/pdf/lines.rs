@@ -2,6 +2,7 @@
 
 use super::bidi::{has_right_to_left_text, restore_logical_order};
 use super::glyphs::Glyph;
+use super::late_text::merge_lines;
 use hayro_interpret::kurbo::{Affine, Rect, Vec2};
 use std::ops::RangeInclusive;
 use unicode_normalization::char::is_combining_mark;
@@ -9,7 +10,9 @@ use unicode_normalization::char::is_combining_mark;
 /// Distances between consecutive glyphs, in font sizes.
 pub const KERNING_RANGE: RangeInclusive<f64> = -1.0..=0.15;
 const MIN_SCRIPT_SHIFT: f64 = 0.15;
-const MAX_BASELINE_SHIFT: f64 = 0.7;
+pub const MAX_BASELINE_SHIFT: f64 = 0.7;
+/// The font size of an exponent or an index, as a part of its base's.
+const MAX_SCRIPT_SIZE: f64 = 0.9;
 /// How far the origin of a combining mark can be to the left of its letter's.
 const MAX_MARK_OVERHANG: f64 = 0.1;
 
@@ -41,6 +44,7 @@ pub fn group_lines(glyphs: Vec<Glyph>) -> Vec<Line> {
         }
     }
     lines.retain(|line| !line.iter().all(Glyph::is_blank));
+    let mut lines = merge_lines(lines);
     // Programs draw such a line from either end, or word by word.
     for line in lines.iter_mut().filter(|line| line.iter().any(|glyph| has_right_to_left_text(&glyph.text))) {
         sort_glyphs(line);
@@ -110,7 +114,21 @@ fn select_separator(previous: &Glyph, next: &Glyph) -> Option<&'static str> {
     if !KERNING_RANGE.contains(&gap.x) {
         return Some(" ");
     }
-    // A raised or lowered digit must not join the number before it.
-    let are_digits = previous.text.ends_with(char::is_numeric) && next.text.starts_with(char::is_numeric);
-    (are_digits && gap.y.abs() > MIN_SCRIPT_SHIFT).then_some(if gap.y > 0.0 { "^" } else { " " })
+    if gap.y.abs() <= MIN_SCRIPT_SHIFT {
+        return None;
+    }
+    // An exponent or an index must not join the number before or after it.
+    let (is_after_digit, is_digit) =
+        (previous.text.ends_with(char::is_numeric), next.text.starts_with(char::is_numeric));
+    let are_digits = is_after_digit && is_digit;
+    let (is_smaller, is_larger) =
+        (next.font_size < MAX_SCRIPT_SIZE * previous.font_size, previous.font_size < MAX_SCRIPT_SIZE * next.font_size);
+    let starts_exponent = is_digit
+        || next.text.starts_with(['-', '−', '–', '+'])
+        || is_after_digit && next.text.starts_with(char::is_alphabetic);
+    if gap.y > 0.0 && (is_smaller && starts_exponent && !previous.is_blank() || are_digits && !is_larger) {
+        return Some("^");
+    }
+    let ends_exponent = gap.y < 0.0 && is_larger && is_after_digit && next.text.starts_with(char::is_alphanumeric);
+    (are_digits || ends_exponent).then_some(" ")
 }

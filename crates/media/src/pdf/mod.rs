@@ -2,30 +2,53 @@
 
 mod annotations;
 mod bidi;
+mod clusters;
 mod glyphs;
 mod integrity;
+mod late_text;
 mod layout;
 mod lines;
+mod visibility;
 
-use glyphs::GlyphCollector;
+use glyphs::{Glyph, GlyphCollector};
 use hayro_interpret::hayro_syntax::content::TypedIter;
 use hayro_interpret::hayro_syntax::object::Dict;
 use hayro_interpret::hayro_syntax::page::{Page, Resources};
 use hayro_interpret::hayro_syntax::{LoadPdfError, Pdf};
-use hayro_interpret::kurbo::Affine;
+use hayro_interpret::kurbo::{Affine, Rect};
 use hayro_interpret::{Context, InterpreterCache, InterpreterSettings, InterpreterWarning, RectExt, interpret};
 use integrity::{Damage, IntegrityChecker};
-use lines::Line;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 const END_MARKER: &[u8] = b"%%EOF";
 const END_MARKER_SEARCH_BYTES: usize = 4096;
+const START_MARKER: &[u8] = b"%PDF-";
+const START_MARKER_SEARCH_BYTES: usize = 1024;
+/// They map a glyph that right-to-left text mirrors to the character that was typed.
+const TYPED_CHARACTER_PRODUCERS: [&str; 2] = ["LibreOffice", "OpenOffice"];
+/// No clip applies to an annotation's appearance, which has coordinates of its own.
+const UNLIMITED_BOUNDS: Rect = Rect::new(-1e9, -1e9, 1e9, 1e9);
+
+/// The offset of the header, before which viewers allow other bytes. A text that only mentions the header has none.
+pub fn find_pdf_start(file: &[u8]) -> Option<usize> {
+    let offset =
+        file.windows(START_MARKER.len()).take(START_MARKER_SEARCH_BYTES).position(|bytes| bytes == START_MARKER)?;
+    let prefix = file[..offset].strip_prefix("\u{feff}".as_bytes()).unwrap_or(&file[..offset]);
+    (prefix.trim_ascii().is_empty() || trim_padding(file).ends_with(END_MARKER)).then_some(offset)
+}
+
+fn trim_padding(file: &[u8]) -> &[u8] {
+    &file[..file.iter().rposition(|&byte| byte != 0 && !byte.is_ascii_whitespace()).map_or(0, |index| index + 1)]
+}
 
 /// Stops at the page that exceeds `max_text_bytes`.
 pub fn extract_pdf_text(file: Vec<u8>, max_text_bytes: usize) -> Result<String, String> {
-    let is_truncated =
-        !file.windows(END_MARKER.len()).rev().take(END_MARKER_SEARCH_BYTES).any(|bytes| bytes == END_MARKER);
+    let is_truncated = !trim_padding(&file)
+        .windows(END_MARKER.len())
+        .rev()
+        .take(END_MARKER_SEARCH_BYTES)
+        .any(|bytes| bytes == END_MARKER);
     let defect = if is_truncated { "the PDF is truncated" } else { "the PDF is damaged" };
     let pdf = Pdf::new(file).map_err(|error| match error {
         LoadPdfError::Decryption(_) => "the PDF is protected by a password",
@@ -43,11 +66,22 @@ pub fn extract_pdf_text(file: Vec<u8>, max_text_bytes: usize) -> Result<String, 
         }
         Some(_) => {}
     }
-    let mut reader = PageReader { cache: InterpreterCache::new(), checker: IntegrityChecker::default() };
-    let (mut text, mut text_page_count) = (String::new(), 0);
+    let producer = annotations::decode_text_string(pdf.metadata().producer.as_deref().unwrap_or_default());
+    let mut reader = PageReader {
+        cache: InterpreterCache::new(),
+        checker: IntegrityChecker::default(),
+        form_resources: catalog.get::<Dict>("AcroForm").and_then(|form| form.get("DR")).map(Resources::new),
+        names_typed_characters: TYPED_CHARACTER_PRODUCERS.iter().any(|name| producer.contains(name)),
+    };
+    let (mut text, mut text_page_count, mut has_unreadable_page) = (String::new(), 0, false);
     for (page, page_number) in pdf.pages().iter().zip(1..) {
         let page_text = reader.read_page(page).map_err(|damage| format!("{defect}: page {page_number} {damage}"))?;
-        if page_text.contains(char::is_alphanumeric) {
+        let unreadable_count = page_text.matches(char::REPLACEMENT_CHARACTER).count();
+        if unreadable_count > page_text.matches(char::is_alphanumeric).count() {
+            text +=
+                &format!("[Page {page_number} is mostly unreadable: its fonts name no characters]\n{page_text}\n\n");
+            has_unreadable_page = true;
+        } else if page_text.contains(char::is_alphanumeric) {
             text += &format!("[Page {page_number}]\n{page_text}\n\n");
             text_page_count += 1;
         } else {
@@ -60,6 +94,7 @@ pub fn extract_pdf_text(file: Vec<u8>, max_text_bytes: usize) -> Result<String, 
     match text_page_count {
         1.. if is_truncated && text_page_count < page_count => Err(defect.into()),
         1.. => Ok(text.trim_end().to_owned()),
+        0 if has_unreadable_page => Err("the PDF's fonts name no characters; send its pages as images".into()),
         0 => Err("the PDF has no text; if it is scanned or its text is outlined, send its pages as images".into()),
     }
 }
@@ -67,28 +102,54 @@ pub fn extract_pdf_text(file: Vec<u8>, max_text_bytes: usize) -> Result<String, 
 struct PageReader<'a> {
     cache: InterpreterCache<'a>,
     checker: IntegrityChecker,
+    /// Of the fields whose appearance has none.
+    form_resources: Option<Resources<'a>>,
+    names_typed_characters: bool,
 }
 
 impl<'a> PageReader<'a> {
     fn read_page(&mut self, page: &Page<'a>) -> Result<String, Damage> {
         integrity::check_page_streams(page.raw())?;
-        let mut lines = self.read_lines(page, page.page_stream().unwrap_or_default(), page.resources())?;
+        let page_bounds = page.intersected_crop_box().to_kurbo();
+        let glyphs = self.read_glyphs(page, page.page_stream().unwrap_or_default(), page.resources(), page_bounds)?;
+        let mut lines = lines::group_lines(glyphs.clone());
+        let read_area = |area: Rect| {
+            let is_inside = |glyph: &&Glyph| area.contains(glyph.get_bounds().center());
+            lines::write_words(&Vec::from_iter(glyphs.iter().filter(is_inside).cloned()), false)
+        };
         for (bounds, annotation) in annotations::list_annotations(page.raw())? {
-            let text = match (annotations::describe_annotation(&annotation), annotations::find_appearance(&annotation))
-            {
-                (Some(text), _) => text,
-                (None, Some(stream)) => {
-                    let resources = integrity::select_resources(&stream, page.resources());
-                    layout::write_lines(self.read_lines(page, &integrity::decode_stream(&stream)?, &resources)?)
-                }
-                (None, None) => continue,
+            if !bounds.overlaps(page_bounds) {
+                continue;
+            }
+            let read_appearance = || self.read_appearance(page, &annotation).ok();
+            let text = match annotations::describe_annotation(&annotation, read_appearance, read_area) {
+                Some(text) => text,
+                None => self.read_appearance(page, &annotation)?,
             };
             lines::insert_annotation(&mut lines, bounds, text);
         }
-        Ok(layout::write_lines(lines))
+        Ok(layout::write_lines(lines, self.names_typed_characters))
     }
 
-    fn read_lines(&mut self, page: &Page<'a>, content: &[u8], resources: &Resources<'a>) -> Result<Vec<Line>, Damage> {
+    /// Empty if `annotation` has none.
+    fn read_appearance(&mut self, page: &Page<'a>, annotation: &Dict<'a>) -> Result<String, Damage> {
+        let Some(stream) = annotations::find_appearance(annotation) else { return Ok(String::new()) };
+        let (content, form_resources) = (integrity::decode_stream(&stream)?, self.form_resources.clone());
+        let mut read_glyphs = |default_resources: &Resources<'a>| {
+            self.read_glyphs(page, &content, &integrity::select_resources(&stream, default_resources), UNLIMITED_BOUNDS)
+        };
+        let glyphs =
+            read_glyphs(page.resources()).or_else(|damage| read_glyphs(form_resources.as_ref().ok_or(damage)?))?;
+        Ok(layout::write_lines(lines::group_lines(glyphs), self.names_typed_characters))
+    }
+
+    fn read_glyphs(
+        &mut self,
+        page: &Page<'a>,
+        content: &[u8],
+        resources: &Resources<'a>,
+        bounds: Rect,
+    ) -> Result<Vec<Glyph>, Damage> {
         self.checker.check_content(content, resources)?;
         let has_unreadable_font = Arc::new(AtomicBool::new(false));
         let flag = has_unreadable_font.clone();
@@ -97,11 +158,11 @@ impl<'a> PageReader<'a> {
         let settings = InterpreterSettings { warning_sink, ..InterpreterSettings::default() };
         let mut context =
             Context::new(Affine::IDENTITY, page.media_box().to_kurbo(), &self.cache, page.xref(), settings);
-        let mut collector = GlyphCollector::default();
+        let mut collector = GlyphCollector::new(bounds);
         interpret(TypedIter::new(content), resources, &mut context, &mut collector);
         match has_unreadable_font.load(Relaxed) {
             true => Err(Damage::Font),
-            false => Ok(lines::group_lines(collector.glyphs)),
+            false => Ok(collector.into_visible_glyphs()),
         }
     }
 }

@@ -1,0 +1,106 @@
+//! Moves text that is drawn apart from its line, such as a printed form's values, into that line.
+
+use super::bidi::has_right_to_left_text;
+use super::glyphs::Glyph;
+use super::lines::{KERNING_RANGE, Line, MAX_BASELINE_SHIFT, measure_gap};
+
+/// Distances in font sizes. Columns of prose are further apart than `MAX_ADJACENT_GAP`.
+const MAX_ADJACENT_GAP: f64 = 0.6;
+const MAX_OVERLAP: f64 = 0.15;
+const MAX_PARAGRAPH_LINE_SPACING: f64 = 2.5;
+const MIN_PROSE_WIDTH: f64 = 12.0;
+/// The last characters of a line that asks for a value.
+const LABEL_ENDINGS: [char; 3] = [':', '?', '_'];
+
+/// A line joins an earlier one on its baseline if it fills a gap or touches it. From further away it joins only outside
+/// prose, whose columns stay apart.
+pub fn merge_lines(lines: Vec<Line>) -> Vec<Line> {
+    let lines = Vec::from_iter(lines.into_iter().flat_map(split_at_backward_jumps));
+    let paragraphs = lines.chunk_by(is_same_paragraph);
+    let prose_flags = Vec::from_iter(paragraphs.flat_map(|paragraph| {
+        std::iter::repeat_n(paragraph.iter().filter(|line| is_long(line)).count() > 1, paragraph.len())
+    }));
+    let mut merged = Vec::<(Line, bool)>::new();
+    for (line, is_prose) in lines.into_iter().zip(prose_flags) {
+        let candidates = merged.iter_mut().filter_map(|(target, is_target_prose)| {
+            let distance = measure_distance(target, &line)?;
+            let last = target.iter().rfind(|glyph| !glyph.is_blank())?;
+            let is_label = !*is_target_prose || last.text.ends_with(LABEL_ENDINGS);
+            (distance < MAX_ADJACENT_GAP || is_label && !is_prose).then_some((distance, target))
+        });
+        match candidates.min_by(|left, right| left.0.total_cmp(&right.0)) {
+            Some((_, target)) => insert_glyphs(target, line),
+            None => merged.push((line, is_prose)),
+        }
+    }
+    merged.into_iter().map(|(line, _)| line).collect()
+}
+
+fn split_at_backward_jumps(line: Line) -> Vec<Line> {
+    // Such a line is sorted as a whole.
+    if line.iter().any(|glyph| has_right_to_left_text(&glyph.text)) {
+        return vec![line];
+    }
+    let parts = line.chunk_by(|previous, next| measure_gap(previous, next).x >= *KERNING_RANGE.start());
+    parts.filter(|part| !part.iter().all(Glyph::is_blank)).map(Vec::from).collect()
+}
+
+fn is_same_paragraph(previous: &Line, next: &Line) -> bool {
+    let ((left, right), (next_left, next_right)) = (measure_extent(previous), measure_extent(next));
+    let spacing = -measure_gap(&previous[0], &next[0]).y;
+    (0.0..MAX_PARAGRAPH_LINE_SPACING).contains(&spacing) && next_left < right && left < next_right
+}
+
+fn is_long(line: &Line) -> bool {
+    let letters = line.iter().filter(|glyph| glyph.text.starts_with(char::is_alphabetic));
+    letters.map(|glyph| (glyph.right - glyph.left) / glyph.font_size).sum::<f64>() > MIN_PROSE_WIDTH
+}
+
+fn measure_extent(line: &Line) -> (f64, f64) {
+    line.iter().fold((f64::MAX, f64::MIN), |(left, right), glyph| (left.min(glyph.left), right.max(glyph.right)))
+}
+
+/// The horizontal gap in font sizes. `None` if `line` has another baseline than `target`, or overlaps its text.
+fn measure_distance(target: &Line, line: &Line) -> Option<f64> {
+    let font_size = target[0].font_size.max(line[0].font_size);
+    let smaller_size = target[0].font_size.min(line[0].font_size);
+    let shift = (line[0].baseline - target[0].baseline).abs();
+    if line[0].direction != target[0].direction || shift > MAX_BASELINE_SHIFT * smaller_size.max(font_size / 2.0) {
+        return None;
+    }
+    let mut text_glyphs = (0..target.len()).filter(|&index| !is_filler(target, index));
+    let has_overlap = text_glyphs.any(|index| line.iter().any(|glyph| are_overlapping(&target[index], glyph)));
+    let ((left, right), (line_left, line_right)) = (measure_extent(target), measure_extent(line));
+    (!has_overlap).then(|| (line_left - right).max(left - line_right).max(0.0) / font_size)
+}
+
+/// Whether the glyph only marks where a value is written.
+fn is_filler(line: &Line, index: usize) -> bool {
+    let neighbors = &line[index.saturating_sub(1)..line.len().min(index + 2)];
+    let is_dot = |glyph: &&Glyph| glyph.text == ".";
+    match line[index].text.trim() {
+        "" | "_" | "…" => true,
+        "." => neighbors.iter().filter(is_dot).count() > 1,
+        _ => false,
+    }
+}
+
+fn are_overlapping(first: &Glyph, second: &Glyph) -> bool {
+    let overlap = first.right.min(second.right) - first.left.max(second.left);
+    !second.is_blank() && overlap > MAX_OVERLAP * first.font_size.min(second.font_size)
+}
+
+/// Each glyph of `line` precedes the first of `target` to its right, and replaces the filler below it.
+fn insert_glyphs(target: &mut Line, line: Line) {
+    let mut previous_glyphs = std::mem::take(target).into_iter().peekable();
+    for word in line.chunk_by(|previous, next| KERNING_RANGE.contains(&measure_gap(previous, next).x)) {
+        let (left, right) = (word[0].left, word[word.len() - 1].right);
+        let get_center = |glyph: &Glyph| glyph.left.midpoint(glyph.right);
+        target.extend(std::iter::from_fn(|| previous_glyphs.next_if(|glyph| get_center(glyph) < left)));
+        let is_covered =
+            |glyph: &Glyph| get_center(glyph) < right && glyph.text.trim_matches(['_', '…', '.', ' ']).is_empty();
+        while previous_glyphs.next_if(is_covered).is_some() {}
+        target.extend_from_slice(word);
+    }
+    target.extend(previous_glyphs);
+}
