@@ -13,8 +13,7 @@ positional encoding, so no stored type could change.
   Penalties and the planner's summary are dropped. Format 3 was never released.
 - Format 5 is MessagePack with named fields, so that a new field needs no new format. JSON cannot key a map by a struct. The stored delta's checksum
   is no longer verified, because it covers the positional wire encoding.
-- The first release's link existed only in files, and is imported. A later release's uncommitted link is not, since a stop may have ended it: the
-  log names the `share` command, which prints the same link again.
+- The first release's link existed only in files, and is imported, like a later release's uncommitted one, [unless a stop has ended it](bugs/imported-link-outlasts-stop.md).
 - [An ambiguous memory limit](bugs/upgrade-undoes-memory-command.md) becomes the lower value.
 - Stored pages are deleted, since the numerics changed.
 

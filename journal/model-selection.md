@@ -58,7 +58,6 @@ One external script, `hub_update_ignored.py`, expects a restart to adopt a hub's
 
 - `model set --context` for a first model that has not been downloaded works on the machine that will download it. Other members name that machine.
 - A sole member that has lost `control.redb` has no selection. It needs `up --model` or `model set`.
-- An upgrade drops an `up --model` that was changing the model and had not committed, and logs the command that repeats it.
 
 ## A stalled load blocked `model set`
 

@@ -20,6 +20,8 @@ If `--version` names another wire version, the command needs every voter and one
 The first barrier waits for running commands, and refuses nothing. Two more follow. With only one of them, a stage whose own API was idle would close its chain while another node still had a queued request, and each would wait for the other.
 The process is replaced with `exec`, so a terminal or a service manager sees no exit.
 
+A phase belongs to one numbered command, so a machine that wakes during an old one starts no other.
+
 ## Limits
 
 - New requests are refused from the command until the chain has reloaded, which includes the longest open answer.

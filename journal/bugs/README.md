@@ -49,6 +49,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Code guessed what an earlier release had meant
 
+- [The migration dropped an uncommitted `up --model` and an uncommitted link](migration-drops-uncommitted-commands.md)
 - [A leftover `control.redb` replaced another cluster's state](foreign-control-state.md)
 - [The first release's wrong defaults survive where the model file is gone](former-defaults.md)
 - [An upgrade without the hub could adopt an older commit's metadata](offline-upgrade-adopts-older-metadata.md)
@@ -126,6 +127,11 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Links and revocations had several authorities
 
+- [No command could use a TLS link](commands-trust-no-certificate.md)
+- [Replacing the file `api-key` left the former key valid](replaced-key-file-keeps-link.md)
+- [A link of the first release was valid again after `share --stop`](imported-link-outlasts-stop.md)
+- [A removed machine was a member again after a lost disk and `recover`](removed-machine-returns-after-recovery.md)
+- [Restoring the only voter undid a revocation that no member had stored](restore-undoes-unseen-revocation.md)
 - [A TLS link served TLS 1.2, and named `localhost`](tls-link-version-and-name.md)
 - [`approve` sent a join code that a removal had replaced](approve-sends-replaced-code.md)
 - [Two simultaneous removals took a shard's last copies](concurrent-removals.md)
@@ -262,6 +268,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A full, slow or damaged disk was mishandled
 
+- [A restart undoes an owner's command that the disk could not store](unwritable-disk-loses-command.md)
+- [A stopped terminal or a stalled log file froze a node](blocked-output-stops-node.md)
 - [A start on a full disk fixed the disk budget at almost zero](full-disk-at-start-fixes-budget.md)
 - [A restart undid commands that ran on a full Btrfs disk](commands-undone-on-full-btrfs.md)
 - [A damaged shard on a full disk was never fetched again](damaged-shard-on-full-disk.md)
@@ -389,6 +397,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A command raced with another, or reported the wrong state
 
+- [`layerpool upgrade` ended nodes that could not start again](upgrade-ends-unstartable-node.md)
+- [`leave` beside `remove` lost the last copies of the model](leave-and-remove-lose-model.md)
 - [`layerpool upgrade` refused a late machine, missed a symbolic link and interrupted commands](upgrade-ignores-commands-and-late-machines.md)
 - [`layerpool upgrade` waited without a limit, and nothing cancelled it](upgrade-cannot-be-cancelled.md)
 - [A refused `up` stored its options](refused-start-stores-options.md)

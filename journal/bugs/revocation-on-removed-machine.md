@@ -21,3 +21,7 @@ disk then failed once under load, for an unknown reason, and the change was drop
 
 **Test.** `revocation_fails_on_a_removed_machine` in crates/layerpool/tests/access/durability.rs.
 `uncommitted_revocation_outlasts_the_departure_of_its_origin` there is expected to fail.
+
+**The departure, known as J3, is fixed since.** `leave` first commits the revocations that its node holds, and is refused if it cannot, also on a paused machine.
+`machine_does_not_leave_with_an_uncommitted_revocation` in crates/layerpool/tests/cluster/access/finality.rs covers it. A removed machine now
+[stores its notice](removed-machine-returns-after-recovery.md).

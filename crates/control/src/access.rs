@@ -116,6 +116,12 @@ pub fn build_revoked_record(record: Option<&Arc<KeyRecord>>) -> KeyRecord {
     KeyRecord { is_revoked: true, ..KeyRecord::clone(record) }
 }
 
+/// Rises with every `share --stop`, which also revokes the unshared key of its own node.
+pub fn count_revoked_links(state: &State) -> usize {
+    let is_revoked_link = |record: &KeyRecord| record.is_revoked && matches!(record.kind, KeyKind::Link { .. });
+    state.keys.iter_rows().filter(|(_, record)| is_revoked_link(record)).count()
+}
+
 pub fn get_cache_generation(state: &State) -> u64 {
     state.cache_generation.get_row(&()).map_or(0, |generation| **generation)
 }
@@ -142,6 +148,11 @@ impl Control {
     /// Fails if this node's latest write of its state has failed or is stalled.
     pub async fn check_storage(&self) -> Result<(), ControlError> {
         self.submit_request(Request::CheckStorage).await
+    }
+
+    /// Returns once two members have synced every commit in the view. A sole voter asks `peers`.
+    pub async fn wait_for_second_copy(&self, peers: Vec<NodeId>) -> Result<(), ControlError> {
+        self.submit_request(Request::AwaitSecondCopy(peers)).await
     }
 
     /// Also revokes those `ids` that are not yet stored.

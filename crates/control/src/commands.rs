@@ -29,6 +29,8 @@ pub enum Request {
     /// Concerns only this node, like `CheckStorage`.
     EnforceRevocations(Vec<KeyId>),
     CheckStorage,
+    /// Waits until two members have synced this node's committed state. It asks these ones.
+    AwaitSecondCopy(Vec<NodeId>),
     /// Only passes the barrier.
     Synchronize,
 }
@@ -144,6 +146,18 @@ impl Commands {
             Request::CheckStorage if consensus.can_sync_promptly(now) => return Some(Ok(())),
             Request::CheckStorage => {
                 return Some(Err(ControlError::Unavailable("this machine's disk has not completed the write".into())));
+            }
+            Request::AwaitSecondCopy(peers) => {
+                if consensus.has_second_copy(*pending.required_version.get_or_insert(state.version)) {
+                    return Some(Ok(()));
+                }
+                pending.is_sent = true;
+                if is_due {
+                    consensus.request_synced_versions(peers);
+                }
+                let message = format!("no second machine has stored it within {} s", COMMAND_TIMEOUT.as_secs());
+                return (now >= pending.start_time + COMMAND_TIMEOUT)
+                    .then_some(Err(ControlError::Unavailable(message)));
             }
             // A removal is permanent, so even an outdated state proves it.
             Request::RemoveNode(node) | Request::RemoveCheckedNode(node, _)

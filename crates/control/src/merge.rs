@@ -8,7 +8,7 @@
 
 use crate::{
     AddedModel, DiscardedHistory, ModelState, NodeRecord, Revision, SelectionChange,
-    access::{AccessChange, build_revoked_record, get_cache_generation, lacks_key},
+    access::{AccessChange, build_revoked_record, count_revoked_links, get_cache_generation, lacks_key},
     message::Command,
     state::State,
 };
@@ -34,6 +34,17 @@ pub struct UnmergedChanges {
     /// By the revision of their confirmed selection.
     pub models: BTreeMap<Revision, Arc<ModelState>>,
     pub added_models: BTreeMap<Revision, Arc<AddedModel>>,
+    #[serde(default)]
+    pub imported_link: Option<Box<ImportedLink>>,
+}
+
+/// A link that an earlier release served without having committed it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ImportedLink {
+    pub id: KeyId,
+    pub record: KeyRecord,
+    /// In the state of its node. A state with more has a `share --stop` that could not name this link.
+    pub revoked_link_count: usize,
 }
 
 impl UnmergedChanges {
@@ -84,6 +95,7 @@ impl UnmergedChanges {
     pub fn drop_merged_changes(&mut self, adopted: &State) {
         self.nodes.retain(|id, record| lacks_node(adopted, id, record));
         self.keys.retain(|id, record| lacks_key(adopted, id, record));
+        self.imported_link.take_if(|link| adopted.keys.get_row(&link.id).is_some());
         self.cache_generation.take_if(|generation| *generation <= get_cache_generation(adopted));
         self.replaced_secrets.retain(|secret| lacks_secret(adopted, secret));
         let has_removal = self.nodes.values().any(|record| record.is_removed);
@@ -153,6 +165,10 @@ impl UnmergedChanges {
             } else if lacks_key(state, id, record) {
                 state.keys.insert_row(*id, record.clone());
             }
+        }
+        if let Some(link) = self.imported_link.as_ref().filter(|link| state.keys.get_row(&link.id).is_none()) {
+            let is_revoked = count_revoked_links(state) > link.revoked_link_count;
+            state.keys.insert_row(link.id, KeyRecord { is_revoked, ..link.record.clone() });
         }
         if let Some(generation) = self.cache_generation {
             AccessChange::RaiseCacheGeneration(generation).apply_to_state(state);

@@ -81,6 +81,7 @@ impl ControlNode {
     pub fn new(id: NodeId, durable: DurableState, is_new_cluster: bool, seed: [u8; 32]) -> Self {
         let mut random = ChaCha8Rng::from_seed(seed);
         let start_id = random.random();
+        let is_removed = durable.removed_id == Some(id);
         Self {
             id,
             start_id,
@@ -92,10 +93,10 @@ impl ControlNode {
             commands: Commands::new(id, start_id),
             coordinator: None,
             is_cold_start: !is_new_cluster,
-            exclusion: None,
+            exclusion: is_removed.then_some(Exclusion::Removed),
             other_release_nodes: BTreeSet::new(),
             blocked_voter: None,
-            own_removal: None,
+            own_removal: is_removed.then_some(Command::RepeatRemoval { has_left: false }),
             join_secret: None,
             outdated_version: None,
             merge_due: Duration::ZERO,
@@ -238,6 +239,7 @@ impl ControlNode {
             }
             Message::VoterCannotWrite => return self.blocked_voter = Some(from),
             Message::RemovalNotice { has_left } => {
+                self.consensus.store_own_removal();
                 self.own_removal = Some(Command::RepeatRemoval { has_left });
                 return self.exclusion = Some(Exclusion::Removed);
             }

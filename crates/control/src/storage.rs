@@ -28,6 +28,8 @@ struct Record {
     /// The accepted state, if that is not `committed`.
     accepted: Option<Box<Delta>>,
     unmerged: UnmergedChanges,
+    #[serde(default)]
+    removed_id: Option<NodeId>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -75,7 +77,7 @@ impl Storage {
 
     /// Returns once `state` is synced.
     pub fn save_state(&mut self, state: &DurableState) -> Result<(), StorageError> {
-        let DurableState { term, voted_for, accepted, committed, unmerged } = state;
+        let DurableState { term, voted_for, accepted, committed, unmerged, removed_id } = state;
         let record = Record {
             cluster_id: self.cluster_id,
             term: *term,
@@ -83,6 +85,7 @@ impl Storage {
             committed: State::clone(committed),
             accepted: (accepted.version != committed.version).then(|| accepted.compute_delta(committed.version)),
             unmerged: unmerged.clone(),
+            removed_id: *removed_id,
         };
         Ok(self
             .file
@@ -113,14 +116,15 @@ impl Storage {
 
 /// Returns `None` if `bytes` are corrupt.
 fn decode_record(bytes: &[u8]) -> Option<(ClusterId, DurableState)> {
-    let Record { cluster_id, term, voted_for, committed, accepted, unmerged } = rmp_serde::from_slice(bytes).ok()?;
+    let Record { cluster_id, term, voted_for, committed, accepted, unmerged, removed_id } =
+        rmp_serde::from_slice(bytes).ok()?;
     let committed = Entry::from(committed);
     let accepted = match accepted {
         // The checksum covers the wire encoding, which changes with every added field.
         Some(delta) => committed.apply_unverified_delta(*delta),
         None => committed.clone(),
     };
-    Some((cluster_id, DurableState { term, voted_for, accepted, committed, unmerged }))
+    Some((cluster_id, DurableState { term, voted_for, accepted, committed, unmerged, removed_id }))
 }
 
 #[cfg(test)]

@@ -57,7 +57,7 @@ fn main() -> ExitCode {
     let has_colors = console::colors_enabled_stderr();
     let subscriber = tracing_subscriber::fmt().with_env_filter(filter).with_ansi(has_colors);
     // A failed write would otherwise be reported with `eprintln!`, which panics for the same cause.
-    subscriber.with_writer(std::io::stderr).log_internal_errors(false).init();
+    subscriber.with_writer(|| commands::node_output::LogWriter).log_internal_errors(false).init();
     if arguments.exit_with_stdin {
         std::thread::spawn(|| {
             let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());

@@ -13,10 +13,11 @@ use std::path::Path;
 
 /// The caller holds the lock of `directory`. `memory_option_bytes` is the `--memory` of this start.
 pub fn migrate_directory(directory: &Path, memory_option_bytes: Option<u64>) -> anyhow::Result<()> {
-    let released_settings = settings::read_released_settings(directory)?;
-    if released_settings.is_some() {
+    let mut released_settings = settings::read_released_settings(directory)?;
+    if let Some(released_settings) = &mut released_settings {
         // They hold the results of other numerics. Deleting them first also makes room on a full disk.
         PageStore::open_directory(&directory.join("pages")).set_budget(0);
+        settings::store_replaced_revision(directory, released_settings)?;
     }
     if let Some(credentials) = ClusterCredentials::load_from_directory(directory)? {
         let node = Identity::load_or_create(directory)?.get_node_id();

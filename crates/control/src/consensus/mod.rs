@@ -13,6 +13,7 @@ mod leader_check;
 mod replication;
 #[cfg(test)]
 mod rule_tests;
+mod second_copy;
 #[cfg(test)]
 mod tests;
 mod write_delay;
@@ -93,6 +94,9 @@ pub enum ConsensusMessage {
     },
     /// Asks the leader for an `Append` at once.
     HeartbeatRequest,
+    /// See `second_copy.rs`.
+    SyncedVersionRequest,
+    SyncedVersionReply(Version),
 }
 
 /// Everything that a node keeps on its disk.
@@ -104,6 +108,8 @@ pub struct DurableState {
     pub accepted: Entry,
     pub committed: Entry,
     pub unmerged: UnmergedChanges,
+    /// This node's id, once it has received the notice of its removal.
+    pub removed_id: Option<NodeId>,
 }
 
 enum Role {
@@ -140,6 +146,8 @@ pub struct Consensus {
     abstention_end: Duration,
     last_heartbeat: Option<Heartbeat>,
     synced: Version,
+    /// The highest version that another member has reported as synced.
+    peer_synced: Version,
     /// When the unwritten changes to `durable` are next offered to `poll_write`.
     write_due: Option<Duration>,
     pending_write: Option<PendingWrite>,
@@ -185,6 +193,7 @@ impl Consensus {
             abstention_end: Duration::ZERO,
             last_heartbeat: None,
             synced: durable.accepted.version,
+            peer_synced: Version::default(),
             write_due: None,
             pending_write: None,
             write_failure_time: None,
@@ -219,6 +228,12 @@ impl Consensus {
 
     pub fn add_revocations(&mut self, ids: &[KeyId]) {
         if self.durable.unmerged.add_revocations(ids, &self.durable.committed) {
+            self.mark_dirty();
+        }
+    }
+
+    pub fn store_own_removal(&mut self) {
+        if self.durable.removed_id.replace(self.id) != Some(self.id) {
             self.mark_dirty();
         }
     }
@@ -277,6 +292,8 @@ impl Consensus {
             Confirm { nonce, accepted, base } => self.handle_confirm(from, nonce, accepted, base),
             ConfirmReply { nonce, term, entry } => self.handle_confirm_reply(now, from, nonce, term, entry),
             HeartbeatRequest => self.send_append(now, from, None),
+            SyncedVersionRequest => self.send_message(from, SyncedVersionReply(self.synced)),
+            SyncedVersionReply(version) => self.peer_synced = self.peer_synced.max(version),
             _ if self.confirmation.is_some() => self.request_confirmation(),
             VoteRequest { term, is_pre_vote, accepted } => {
                 self.handle_vote_request(now, from, term, is_pre_vote, accepted);

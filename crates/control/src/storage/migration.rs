@@ -3,8 +3,10 @@
 mod conversion;
 mod types;
 
-use super::{FORMAT_VERSION, Storage, StorageError};
-use crate::{ControlError, consensus::DurableState, state::Entry};
+use super::{FILE_NAME, FORMAT_VERSION, RowFile, Storage, StorageError};
+use crate::{
+    ControlError, Revision, access::count_revoked_links, consensus::DurableState, merge::ImportedLink, state::Entry,
+};
 use conversion::{convert_state, convert_unmerged_changes};
 use layerpool_types::{ClusterId, KeyId, KeyKind, KeyRecord, LinkListener, NodeId};
 use std::{net::SocketAddr, path::Path};
@@ -29,6 +31,18 @@ pub fn migrate_state(
     migrate_file(&mut storage, node, access).map_err(|error| ControlError::Storage { path: storage.file.path, error })
 }
 
+impl Revision {
+    /// The revision that the migration gives to the state in `data_directory`, if that has format 4 and its latest request
+    /// for a model has the released revision `request_index`.
+    pub fn convert_released_index(data_directory: &Path, request_index: u64) -> Option<Self> {
+        let row = RowFile::new(data_directory.join(FILE_NAME)).read_row().ok()??;
+        let (_, Record { committed, .. }, _) = decode_version_4(&row.1).filter(|_| row.0 == 4)?;
+        let stored_index = committed.workloads.get_changed_index(&types::WorkloadRole::Requested).unwrap_or(0);
+        let revision = convert_state(&committed).get_model().map(|model| model.latest_revision);
+        (stored_index == request_index).then(|| revision.unwrap_or_default())
+    }
+}
+
 fn migrate_file(storage: &mut Storage, node: NodeId, access: &ReleasedAccess) -> Result<(), StorageError> {
     let released_row = storage.file.read_row()?.filter(|(version, _)| *version != FORMAT_VERSION);
     let mut state = match &released_row {
@@ -46,16 +60,18 @@ fn migrate_file(storage: &mut Storage, node: NodeId, access: &ReleasedAccess) ->
         }
     };
     state.unmerged.add_revocations(&access.revoked_ids, &state.committed);
-    let is_known = |id: &KeyId| state.accepted.keys.get_row(id).is_some() || state.unmerged.keys.contains_key(id);
+    let enforced = state.build_enforced_state();
+    let is_known = |id: &KeyId| state.accepted.keys.get_row(id).is_some() || enforced.keys.get_row(id).is_some();
     match (access.link.filter(|(id, _)| !is_known(id)), released_row) {
-        // Format 1 has no keys, so its release never committed a link.
-        (Some((id, address)), Some((1, _))) => {
+        (Some((id, address)), Some(_)) => {
             let kind = KeyKind::Link { node, listener: LinkListener { address, tls: None } };
             let created_unix_seconds = crate::driver::get_unix_seconds();
-            state.unmerged.keys.insert(id, KeyRecord { kind, created_unix_seconds, is_revoked: false }.into());
+            let record = KeyRecord { kind, created_unix_seconds, is_revoked: false };
+            let revoked_link_count = count_revoked_links(&enforced);
+            state.unmerged.imported_link = Some(ImportedLink { id, record, revoked_link_count }.into());
         }
-        // A `share --stop` that this node has missed may have ended it.
-        (Some((_, address)), _) => tracing::warn!(
+        // The file is older than the state, which may have a `share --stop` that ended the link.
+        (Some((_, address)), None) => tracing::warn!(
             "this machine's share link was not committed before the upgrade; `layerpool share --listen {address}` opens \
              it again"
         ),
@@ -77,7 +93,7 @@ fn decode_released_record(version: u32, bytes: &[u8]) -> Result<(Option<ClusterI
         decoded.ok_or(StorageError::Corrupt)?;
     let [accepted, committed] = [accepted, committed].map(|state| Entry::from(convert_state(&state)));
     let unmerged = convert_unmerged_changes(unmerged, &committed);
-    Ok((cluster_id, DurableState { term, voted_for, accepted, committed, unmerged }))
+    Ok((cluster_id, DurableState { term, voted_for, accepted, committed, unmerged, removed_id: None }))
 }
 
 fn decode_version_4(bytes: &[u8]) -> Option<(Option<ClusterId>, Record, UnmergedChanges)> {

@@ -47,13 +47,15 @@ impl RowFile {
     }
 
     /// Returns once the row is synced. The first write replaces the file if the disk has space, since a restored file may
-    /// be sparse or copied on write. So does a write to a file that a backup has linked.
+    /// be sparse or copied on write. A write to a file that a backup has linked replaces it or fails.
     pub fn write_row(&mut self, version: u32, bytes: &[u8]) -> Result<(), redb::Error> {
         let is_replaced = !self.path.is_symlink() && (self.database.is_none() || !is_exclusive_file(&self.path));
         if is_replaced {
             self.database = None;
             match self.replace_file(version, bytes) {
-                Err(error) if self.path.exists() => tracing::debug!("cannot replace {}: {error}", self.path.display()),
+                Err(error) if is_exclusive_file(&self.path) => {
+                    tracing::debug!("cannot replace {}: {error}", self.path.display())
+                }
                 result => return result,
             }
         }
@@ -165,6 +167,21 @@ mod tests {
         }
         file.database = None;
         assert_eq!(file.read_row().unwrap(), Some((1, vec![7; 10])));
+    }
+
+    #[cfg(unix)]
+    #[test]
+    fn linked_file_that_cannot_be_replaced_is_not_overwritten() {
+        let directory = tempfile::tempdir().unwrap();
+        let [mut file, backup] = ["original", "backup"].map(|name| RowFile::new(directory.path().join(name)));
+        file.write_row(1, b"earlier").unwrap();
+        fs::hard_link(&file.path, &backup.path).unwrap();
+        // Like a full disk, this prevents a new file.
+        fs::create_dir(file.path.with_extension("new")).unwrap();
+        assert!(file.write_row(1, b"later").is_err());
+        assert_eq!(backup.read_row().unwrap(), Some((1, b"earlier".to_vec())));
+        fs::remove_file(&backup.path).unwrap();
+        file.write_row(1, b"later").unwrap();
     }
 
     #[test]

@@ -68,7 +68,9 @@ impl ApiClient {
         // This fails only if a provider is installed already.
         #[allow(deprecated, reason = "ring lacks post-quantum key exchange, but cross-compiles without CMake")]
         let _ = rustls::crypto::ring::default_provider().install_default();
-        let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).connect_timeout(CONNECT_TIMEOUT).build()?;
+        let builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
+        // Plain HTTP must also work on a system without root certificates.
+        let http = if url.scheme() == "https" { builder } else { builder.tls_certs_only([]) }.build()?;
         Ok(Self { url, key: key.map(|key| trim_value(key).to_owned()), http })
     }
 

@@ -1,14 +1,14 @@
 //! The terminal of a running node: its progress, the address to open, and Ctrl-C.
 
-use super::progress::{ProgressDisplay, get_poll_interval};
+use super::node_output::{flush_output, queue_output};
+use super::progress::get_poll_interval;
 use super::share::format_dashboard_link;
 use super::terminal::sanitize_line;
 use crate::node::{Node, upgrade::Executable};
 use layerpool_api::{ApiServer, Backend, ClusterState};
-use std::cell::RefCell;
 use std::convert::Infallible;
-use std::time::Duration;
-use tokio::signal::ctrl_c;
+use std::{sync::Arc, time::Duration};
+use tokio::{signal::ctrl_c, sync::oneshot};
 
 /// For the responses that remain once the generation requests have ended, such as the reply to `leave`.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,8 +29,12 @@ pub async fn run_foreground(
     layerpool_platform::delay_termination(TERMINATION_DELAY, move || {
         runtime.spawn(async move { membership.update_facts(|facts| facts.is_terminating = true) });
     })?;
-    let display = RefCell::new(ProgressDisplay::default());
-    let print_line = |line: &str| display.borrow().print_line(&sanitize_line(line));
+    let print_line = |line: &str| queue_text(sanitize_line(line));
+    // A restart would lose the queued output.
+    let print_line_now = |line: &str| {
+        print_line(line);
+        flush_output();
+    };
     let handle_interrupts = async {
         loop {
             ctrl_c().await?;
@@ -60,26 +64,36 @@ pub async fn run_foreground(
         biased;
         result = handle_interrupts => result,
         result = wait_for_exit => result,
-        error = node.follow_upgrades(executable, print_line) => Err(error),
-        never = show_progress(node, server, &display) => match never {},
+        error = node.follow_upgrades(executable, print_line_now) => Err(error),
+        never = show_progress(node, server) => match never {},
     }
 }
 
-async fn show_progress(backend: &dyn Backend, server: &ApiServer, display: &RefCell<ProgressDisplay>) -> Infallible {
+fn queue_text(text: String) {
+    queue_output(move |display| display.print_line(&text));
+}
+
+async fn show_progress(backend: &dyn Backend, server: &ApiServer) -> Infallible {
     let url = format!("http://{}/", server.get_address());
     // Keys stay out of log files.
     let admin_key = console::user_attended_stderr().then(|| server.get_admin_key());
     let dashboard_link = format_dashboard_link(&url, admin_key);
-    display.borrow().print_line(&format!("Dashboard: {dashboard_link}"));
+    queue_text(format!("Dashboard: {dashboard_link}"));
     let mut has_served = false;
     loop {
-        let status = backend.get_status();
-        display.borrow_mut().show_status(&status);
+        // A status is large, so at most one is queued.
+        let (status, (sender, completion)) = (Arc::new(backend.get_status()), oneshot::channel());
+        let shown_status = status.clone();
+        queue_output(move |display| {
+            display.show_status(&shown_status);
+            _ = sender.send(());
+        });
+        _ = completion.await;
         if !has_served && backend.is_serving() {
             has_served = true;
             let text =
                 format!("\nReady.\n  OpenAI API: {url}v1\n  Chat:       {url}chat\n  Dashboard:  {dashboard_link}");
-            display.borrow().print_line(&text);
+            queue_text(text);
         }
         let is_loading = !status.pending_chains.is_empty() || status.local.progress.is_some();
         let is_idle = has_served && status.state == ClusterState::Serving && !is_loading;

@@ -9,6 +9,7 @@ mod demo;
 mod foreground;
 mod keys;
 mod model;
+pub mod node_output;
 mod options;
 mod pairing;
 mod plan;

@@ -2,6 +2,7 @@
 
 use super::{
     foreground::run_foreground,
+    node_output::{flush_output, queue_output, start_output_thread},
     options::{ComputeOptions, DEFAULT_API_ADDRESS, DataDirectoryOption},
     pairing::{confirm_new_cluster, pair_machine},
     terminal::write_output,
@@ -172,6 +173,7 @@ pub fn run_up(mut options: UpOptions) -> anyhow::Result<()> {
     });
     // A download or a hash may still be running.
     runtime.shutdown_background();
+    flush_output();
     result
 }
 
@@ -270,6 +272,7 @@ async fn run_node(
 ) -> anyhow::Result<()> {
     let settings = directory.get_settings();
     let api_listen = get_api_address(&settings)?;
+    start_output_thread()?;
     let node = Node::start_services(directory, credentials, isa).await?;
     node.apply_restart_state(restart_state);
     let server = layerpool_api::start_cluster_api(
@@ -281,6 +284,7 @@ async fn run_node(
     )
     .await;
     let server = server.with_context(|| describe_api_error(api_listen))?;
+    node.apply_key_file();
     if settings.is_creator {
         // The code holds the cluster's secret, which stays out of log files.
         let is_terminal = std::io::IsTerminal::is_terminal(&std::io::stdout());
@@ -289,7 +293,9 @@ async fn run_node(
         } else {
             "CODE    (`layerpool invite` prints CODE)".into()
         };
-        write_output(&format!("On each other machine, run:\n\n  layerpool up --join {code}\n\n"));
+        queue_output(move |_| {
+            write_output(&format!("On each other machine, run:\n\n  layerpool up --join {code}\n\n"))
+        });
     }
     tokio::select! {
         result = run_foreground(&node, &server, executable, node.shards.clone().run_start_request(request)) => result,

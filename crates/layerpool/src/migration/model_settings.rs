@@ -25,6 +25,8 @@ struct ReleasedSources {
     replaced_model: Option<ReleasedRequest>,
     is_session_count_omitted: bool,
     unfinished_change: Option<(ReleasedStart, IgnoredAny)>,
+    /// From `store_replaced_revision`. `None` if another command has overtaken `unfinished_change`.
+    replaced_revision: Option<Revision>,
 }
 
 #[derive(Clone, Deserialize)]
@@ -38,17 +40,31 @@ struct ReleasedRequest {
 #[derive(Deserialize)]
 struct ReleasedStart {
     request: ReleasedRequest,
+    session_count: Option<u32>,
+}
+
+impl ReleasedRequest {
+    /// `session_count` is the option of the command. The field of that name also holds a default.
+    fn convert_request(self, session_count: Option<u32>) -> ModelRequest {
+        let Self { source, context_tokens, forced_placement, .. } = self;
+        ModelRequest { source, options: ModelOptions { session_count, context_tokens, forced_placement, draft: None } }
+    }
 }
 
 pub fn convert_model_settings(settings: &ReleasedSettings) -> anyhow::Result<ModelSettings> {
     let released = ReleasedSources::deserialize(settings)?;
-    if let Some((ReleasedStart { request: ReleasedRequest { source, .. } }, _)) = &released.unfinished_change {
-        tracing::warn!("the upgrade has interrupted the change to {source}; `layerpool model set {source}` repeats it");
-    }
+    let change = released.unfinished_change.and_then(|(ReleasedStart { request, session_count }, _)| {
+        let source = &request.source;
+        if released.replaced_revision.is_none() {
+            tracing::warn!(
+                "another command has overtaken the change to {source}; `layerpool model set {source}` repeats it"
+            );
+        }
+        Some(UnfinishedStart::new(request.convert_request(session_count), Some(released.replaced_revision?)))
+    });
     let start_request = released.replaced_model.clone().or(released.model.clone()).map(|request| {
-        let ReleasedRequest { source, session_count, context_tokens, forced_placement } = request;
-        let session_count = Some(session_count).filter(|_| !released.is_session_count_omitted);
-        ModelRequest { source, options: ModelOptions { session_count, context_tokens, forced_placement, draft: None } }
+        let session_count = Some(request.session_count).filter(|_| !released.is_session_count_omitted);
+        request.convert_request(session_count)
     });
     // With the default revision, the command takes effect only if the cluster still has no model.
     let may_be_unfinished =
@@ -60,7 +76,8 @@ pub fn convert_model_settings(settings: &ReleasedSettings) -> anyhow::Result<Mod
     Ok(ModelSettings {
         start_request,
         committed_start: None,
-        unfinished_start: first_request.map(|request| UnfinishedStart::new(request, Some(Revision::default()))),
+        unfinished_start: change
+            .or(first_request.map(|request| UnfinishedStart::new(request, Some(Revision::default())))),
         copied_model: released.source_models.first().copied().filter(|_| released.additional_copy.is_none()),
         copy: released.additional_copy.or(released.model).map(|request| request.source),
         sources: sources.map(|request| request.source).collect(),

@@ -1,6 +1,7 @@
 //! Converts `settings.json` from format 1 to format 2.
 
 use super::model_settings::convert_model_settings;
+use layerpool_control::Revision;
 use layerpool_platform::{read_optional_file, write_padded_text};
 use layerpool_types::format_size;
 use serde_json::{Map, Value};
@@ -15,6 +16,16 @@ pub fn read_released_settings(directory: &Path) -> anyhow::Result<Option<Release
     let bytes = read_optional_file(&directory.join(FILE_NAME))?.unwrap_or_default();
     let settings = serde_json::from_slice::<ReleasedSettings>(&bytes).ok();
     Ok(settings.filter(|settings| settings.get("format_version").is_some_and(|version| version == 1)))
+}
+
+/// Adds the revision that an uncommitted `up --model` is to replace, which only the unconverted control state shows.
+pub fn store_replaced_revision(directory: &Path, settings: &mut ReleasedSettings) -> anyhow::Result<()> {
+    let request_index = settings.get("unfinished_change").and_then(|change| change.get(1)?.as_u64());
+    if let Some(revision) = request_index.and_then(|index| Revision::convert_released_index(directory, index)) {
+        settings.insert("replaced_revision".into(), serde_json::to_value(revision)?);
+        write_padded_text(&directory.join(FILE_NAME), serde_json::to_string_pretty(settings)?)?;
+    }
+    Ok(())
 }
 
 pub fn migrate_settings(

@@ -4,7 +4,12 @@ mod last_copies;
 
 pub use last_copies::{describe_shard_loss, is_model_lost};
 
-use super::{MIN_ID_PREFIX_LENGTH, context::NodeContext, names::DisplayNames};
+use super::{
+    MIN_ID_PREFIX_LENGTH,
+    access::{SecondCopy, wait_for_second_copy},
+    context::NodeContext,
+    names::{DisplayNames, is_removed},
+};
 use anyhow::{Context, bail, ensure};
 use last_copies::verify_shard_loss;
 use layerpool_control::{ControlError, ControlView};
@@ -27,8 +32,9 @@ pub async fn remove_member(
 ) -> anyhow::Result<String> {
     let (id, name) = find_member(context, query.trim())?;
     ensure!(id != context.get_id(), "{name} is this machine; use `layerpool leave`");
-    let loss = describe_shard_loss(context, id).filter(|_| is_forced);
-    if is_forced {
+    let is_repeated = is_removed(&context.get_view(), &id);
+    let loss = describe_shard_loss(context, id).filter(|_| is_forced && !is_repeated);
+    if is_forced || is_repeated {
         context.control.remove_node(id).await?;
     } else if let Some(loss) = remove_unless_needed(context, exchange, id).await? {
         bail!(
@@ -36,24 +42,38 @@ pub async fn remove_member(
                  on another machine that has the model; `--force` removes it regardless"
         );
     }
+    let describe_risk =
+        || format!("{name} is removed, but repeat the command, since the loss of one disk would undo that");
+    if wait_for_second_copy(context).await.with_context(describe_risk)? == SecondCopy::MembersOff {
+        let cause = "every other machine is off; start one, or remove those that are gone for good";
+        return Err(ControlError::Unavailable(cause.into())).with_context(describe_risk);
+    }
     Ok(format!(
         "Removed {name}. Its credentials and the old join code no longer work; `layerpool invite` prints the new code.{}",
         format_loss_warning(loss)
     ))
 }
 
-/// Removes node `id`, or returns the loss that this would cause. The check is repeated after a concurrent removal.
-async fn remove_unless_needed(
+/// Removes node `id`, or returns the loss that this would cause. The check is repeated after a concurrent removal, or a
+/// command about a model.
+pub async fn remove_unless_needed(
     context: &NodeContext,
     exchange: &ShardExchange,
     id: NodeId,
 ) -> Result<Option<String>, ControlError> {
     let count_removals = |view: &ControlView| view.nodes.values().filter(|record| record.is_removed).count();
+    let list_models = |view: &ControlView| {
+        (view.get_latest_revision(), Vec::from_iter(view.added_models.iter().map(|model| model.workload.model)))
+    };
     context.control.synchronize_view().await?;
     loop {
         let view = context.get_view();
         if let Some(loss) = verify_shard_loss(context, exchange, &view, id).await {
             return Ok(Some(loss));
+        }
+        context.control.synchronize_view().await?;
+        if list_models(&context.get_view()) != list_models(&view) {
+            continue;
         }
         let result = context.control.remove_checked_node(id, count_removals(&view)).await;
         if let Err(ControlError::Refused(_)) = result {
@@ -66,13 +86,13 @@ async fn remove_unless_needed(
     }
 }
 
-/// Finds a member by its exact name, or else by its name in another letter case or the start of its id.
+/// Finds a member by its exact name, or else by its name in another letter case or the start of its id. A removed
+/// one matches only if no other does, so that a removal can be repeated.
 fn find_member(context: &NodeContext, query: &str) -> anyhow::Result<(NodeId, String)> {
     let view = context.get_view();
     let names = DisplayNames::new(&view, &context.get_members());
-    let members = view.nodes.iter().filter(|(_, record)| !record.is_removed);
     let lowercase_query = query.to_lowercase();
-    let mut matches: Vec<_> = members
+    let mut matches: Vec<_> = (view.nodes.iter())
         .map(|(&id, record)| (id, names.get_name(&id), &record.name))
         .filter(|(id, name, declared_name)| {
             [name, declared_name].iter().any(|name| name.to_lowercase() == lowercase_query)
@@ -80,6 +100,9 @@ fn find_member(context: &NodeContext, query: &str) -> anyhow::Result<(NodeId, St
         })
         .map(|(id, name, _)| (id, name))
         .collect();
+    if matches.iter().any(|(id, _)| !is_removed(&view, id)) {
+        matches.retain(|(id, _)| !is_removed(&view, id));
+    }
     if matches.iter().any(|(_, name)| name == query) {
         matches.retain(|(_, name)| name == query);
     }

@@ -54,6 +54,8 @@ pub struct Settings {
     /// The node is paused until this time.
     pub pause_end_unix_seconds: Option<u64>,
     pub has_left: bool,
+    /// The key that the file `api-key` had at the last start or `share`.
+    pub link_key_id: Option<layerpool_types::KeyId>,
     /// That of the release that has last run the node, or zero if it is below 10.
     pub wire_version: u8,
 }
@@ -116,6 +118,12 @@ impl DataDirectory {
             .with_context(|| format!("cannot upgrade the data directory {}", path.display()))?;
         let settings = read_settings(&path.join(SETTINGS_FILE_NAME)).with_context(describe_error)?;
         Ok(Self { path, stored_settings: Some(settings.clone()).into(), settings: settings.into(), _lock: lock })
+    }
+
+    /// Fails if `open_directory` would, because the file system has become read-only.
+    pub async fn check_reopening(&self) -> anyhow::Result<()> {
+        let (mut options, path) = (tokio::fs::File::options(), self.path.join("lock"));
+        wait_for_write(async { Ok(options.append(true).create(true).open(path).await.map(drop)?) }).await
     }
 
     pub fn get_path(&self) -> &Path {

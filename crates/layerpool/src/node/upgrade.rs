@@ -86,6 +86,7 @@ impl Node {
                 None => sleep(PHASE_POLL_INTERVAL).await,
             }
         };
+        context.data_directory.check_reopening().await.context("the node could not start again")?;
         context.data_directory.store_settings().await.context("a restart would lose this machine's settings")?;
         reach_phase(context, id, UpgradePhase::Prepared).await?;
         update_facts(context, |facts| facts.phase = Some(UpgradePhase::Finishing));

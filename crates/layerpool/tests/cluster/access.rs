@@ -2,6 +2,7 @@
 
 mod capacity;
 mod durability;
+mod finality;
 mod keys;
 mod limits;
 mod occupancy;

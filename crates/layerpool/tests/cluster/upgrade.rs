@@ -208,3 +208,41 @@ async fn upgrade_waits_for_a_running_model_change() -> Result<()> {
     change.await??;
     wait_for_restart(&cluster.nodes[0]).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_whose_output_is_blocked_serves_and_restarts() -> Result<()> {
+    let mut cluster = prepare_linked_cluster(1)?;
+    let node = &mut cluster.nodes[0];
+    // The node itself holds the other end of the pipe, which is full.
+    let pipe_path = node.host_directory.join("output").display().to_string();
+    let fill_pipe = format!("mkfifo {pipe_path}; exec 3<>{pipe_path}; timeout 1 cat /dev/zero >&3");
+    let program_path = std::mem::replace(&mut node.binary, node.host_directory.join("launcher"));
+    install_script(&node.binary, &format!("{fill_pipe}\nexec {} \"$@\" >&3 2>&3", program_path.display()))?;
+    node.environment.push(("LAYERPOOL_LOG".into(), "info".into()));
+    node.start_process()?;
+    node.binary = program_path;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    start_upgrade(&mut cluster, &[0]).await?;
+    cluster.wait_for_status("no upgrade is pending", TIMEOUT, |status| status.warnings.is_empty()).await?;
+    cluster.wait_until_serving(TIMEOUT).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_could_not_start_again_is_not_restarted() -> Result<()> {
+    let mut cluster = start_cluster(prepare_linked_cluster(2)?).await?;
+    let voter = cluster.wait_until_serving(TIMEOUT).await?.voters.remove(0);
+    let voter_index = cluster.find_node(&voter)?;
+    install_script(&cluster.nodes[voter_index].binary, "echo layerpool 0.1.0")?;
+    install_script(&cluster.nodes[1 - voter_index].binary, &format!("exec {PROGRAM} \"$@\""))?;
+    wait_for_warning(&mut cluster, &format!("with the new executable on {voter}")).await?;
+    // As on a read-only disk, the lock cannot be opened for writing.
+    let lock_path = cluster.nodes[1].data_directory.join("lock");
+    fs::remove_file(&lock_path).and_then(|()| fs::create_dir(&lock_path))?;
+    start_upgrade(&mut cluster, &[0, 1]).await?;
+    let has_stopped = async || {
+        ensure!(cluster.nodes[1].read_log()?.contains("could not start again"), "the upgrade is running");
+        Ok(())
+    };
+    wait_until("the upgrade has stopped", TIMEOUT, has_stopped).await?;
+    cluster.wait_until_serving(TIMEOUT).await.map(drop)
+}

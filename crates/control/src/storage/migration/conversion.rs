@@ -69,6 +69,7 @@ pub fn convert_unmerged_changes(changes: released::UnmergedChanges, committed: &
         discarded_histories: changes.discarded_histories,
         models: changes.workload.iter().map(convert_request).collect(),
         added_models: Default::default(),
+        imported_link: None,
     }
 }
 

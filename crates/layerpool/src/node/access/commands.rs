@@ -1,6 +1,7 @@
 //! The administrator's commands for keys and links. Each succeeds only once its effect is committed.
 
 use super::AccessManager;
+use super::{SecondCopy, wait_for_second_copy};
 use crate::node::MIN_ID_PREFIX_LENGTH;
 use anyhow::{Context, bail, ensure};
 use layerpool_api::get_unix_seconds;
@@ -34,8 +35,15 @@ impl AccessManager {
         Ok(())
     }
 
-    /// Commits a link with the key `id`, unless that is revoked, and moves this node's other links to `listener`.
+    /// `id` is that of the key in this node's key file.
     pub async fn add_link(&self, id: KeyId, listener: LinkListener) -> anyhow::Result<()> {
+        self.context.data_directory.apply_settings(|settings| settings.link_key_id = Some(id));
+        self.context.data_directory.store_settings().await.context("no link was created")?;
+        self.commit_link(id, listener).await
+    }
+
+    /// Commits a link with the key `id`, unless that is revoked, and moves this node's other links to `listener`.
+    pub(super) async fn commit_link(&self, id: KeyId, listener: LinkListener) -> anyhow::Result<()> {
         let (own_node, view) = (self.context.get_id(), self.context.get_view());
         let own_ids = view.access.list_links().filter(|link| link.node == own_node).map(|link| link.id);
         for id in Vec::from_iter(own_ids.filter(|own_id| *own_id != id).chain([id])) {
@@ -59,15 +67,20 @@ impl AccessManager {
             name = key_name;
             Ok(vec![id])
         };
-        self.revoke_keys(select_key).await?;
-        Ok(format!("Revoked the key \"{name}\", and ended its requests."))
+        let warning = match self.revoke_keys(select_key).await? {
+            SecondCopy::MembersOff => {
+                "\nWarning: every other machine is off. Until one returns, losing or restoring this machine's disk undoes this."
+            }
+            _ => "",
+        };
+        Ok(format!("Revoked the key \"{name}\", and ended its requests.{warning}"))
     }
 
     /// Includes the links of removed machines, which keep the gateways open for personal keys.
     pub async fn revoke_links(&self, own_id: KeyId) -> anyhow::Result<()> {
         let select_keys =
             || Ok(self.context.get_view().access.list_links().map(|link| link.id).chain([own_id]).collect());
-        self.revoke_keys(select_keys).await
+        self.revoke_keys(select_keys).await.map(drop)
     }
 
     /// Returns once the policy holds every commit that precedes this call, which takes a quorum.
@@ -80,7 +93,10 @@ impl AccessManager {
     }
 
     /// Refuses the result of `select_keys` at once. It then selects again from the current state, and commits both.
-    async fn revoke_keys(&self, mut select_keys: impl FnMut() -> anyhow::Result<Vec<KeyId>>) -> anyhow::Result<()> {
+    async fn revoke_keys(
+        &self,
+        mut select_keys: impl FnMut() -> anyhow::Result<Vec<KeyId>>,
+    ) -> anyhow::Result<SecondCopy> {
         let control = &self.context.control;
         self.refresh_policy();
         let known_ids = select_keys();
@@ -92,10 +108,14 @@ impl AccessManager {
             control.enforce_revocations(select_keys()?).await?;
             self.commit_revocations().await?;
             self.refresh_policy();
-            Ok(())
+            anyhow::Ok(())
         };
         if let Ok(result) = timeout(REVOCATION_TIMEOUT, commit).await {
-            return result;
+            result?;
+            let result = wait_for_second_copy(&self.context).await;
+            return result.context(
+                "the revocation is in force, but repeat the command, since the loss of one disk would undo it",
+            );
         }
         let effect = match (known_ids, control.check_storage().await) {
             (Err(error), _) => format!("nothing was revoked, since in this machine's state {error}"),

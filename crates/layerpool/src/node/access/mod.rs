@@ -4,10 +4,13 @@
 
 mod commands;
 mod gossip;
+mod key_file;
 mod policy;
 mod reachability;
+mod second_copy;
 
 pub use policy::list_blocked_gateways;
+pub use second_copy::{SecondCopy, wait_for_second_copy};
 
 use super::context::NodeContext;
 use layerpool_api::AccessPolicy;
@@ -28,6 +31,13 @@ pub struct AccessManager {
     name_rank: watch::Sender<Option<u32>>,
     /// As `PolicyInputs::is_cut_off`.
     is_cut_off: watch::Sender<bool>,
+}
+
+impl super::Node {
+    /// To call once the API has started.
+    pub fn apply_key_file(&self) {
+        tokio::spawn(self.access.clone().apply_key_file());
+    }
 }
 
 impl AccessManager {

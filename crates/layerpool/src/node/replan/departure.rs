@@ -2,7 +2,7 @@
 
 use super::{POLL_INTERVAL, PlanCommands};
 use crate::node::{
-    admin::{describe_shard_loss, format_loss_warning},
+    admin::{describe_shard_loss, format_loss_warning, remove_unless_needed},
     context::NodeContext,
 };
 use anyhow::{Context, bail, ensure};
@@ -56,6 +56,10 @@ impl PlanCommands {
         result.context("cannot leave without stopping service (to leave regardless, pause first)")?;
         // The removal ends this node's connections, so its requests finish first.
         let block = self.finish_requests_unless_cancelled(&is_cancelled).await?;
+        let revoked_ids = Vec::from_iter(self.context.get_view().access.uncommitted_revocations.iter().copied());
+        self.context.control.revoke_keys(revoked_ids).await.context(
+            "this machine has not left, since it may be the only one that knows of a revocation; start the voters first",
+        )?;
         let id = self.context.get_id();
         let loss = describe_shard_loss(&self.context, id);
         let is_committed = self.owner.run_departure(self.commit_removal()).await?;
@@ -85,11 +89,19 @@ impl PlanCommands {
         ))
     }
 
-    /// Returns whether a leader has committed this node's removal. Only a paused node leaves without that.
+    /// Returns whether a leader has committed this node's removal. Only a paused node leaves without that, or with the
+    /// last copy of a shard.
     async fn commit_removal(&self) -> anyhow::Result<bool> {
+        if !self.owner.is_paused() {
+            // A successor may have been lost or removed since the drain.
+            return match remove_unless_needed(&self.context, &self.shards.exchange, self.context.get_id()).await? {
+                Some(loss) => bail!("this machine has not left, since {loss} (to leave regardless, pause first)"),
+                None => Ok(true),
+            };
+        }
         match self.context.control.remove_node(self.context.get_id()).await {
             Ok(()) => Ok(true),
-            Err(ControlError::Unavailable(_)) if self.owner.is_paused() => Ok(false),
+            Err(ControlError::Unavailable(_)) => Ok(false),
             Err(error) => Err(error.into()),
         }
     }

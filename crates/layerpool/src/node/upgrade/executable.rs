@@ -13,7 +13,7 @@ type FileStamp = (PathBuf, u64, SystemTime);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Replacement {
-    /// The file is missing or incomplete, or was built for another system.
+    /// The file is missing or incomplete, was built for another system, or is of an earlier release.
     Unusable,
     Working {
         keeps_wire_version: bool,
@@ -43,8 +43,14 @@ impl Executable {
         if let Some((_, replacement)) = self.verified_file.lock().as_ref().filter(|(verified, _)| *verified == stamp) {
             return Some(*replacement);
         }
-        let Some(version) = query_version(self.path.clone()).await else { return Some(Replacement::Unusable) };
-        let replacement = Replacement::Working { keeps_wire_version: version.contains(&format_wire_version()) };
+        let replacement = match query_version(self.path.clone()).await.map(|text| parse_wire_version(&text)) {
+            None => return Some(Replacement::Unusable),
+            Some(Some(version @ WIRE_VERSION..)) => {
+                Replacement::Working { keeps_wire_version: version == WIRE_VERSION }
+            }
+            // An earlier release may be unable to read the data directory.
+            Some(_) => Replacement::Unusable,
+        };
         *self.verified_file.lock() = Some((stamp, replacement));
         Some(replacement)
     }
@@ -53,6 +59,10 @@ impl Executable {
 /// The part of `layerpool --version` from which a running node learns whether it can talk to that executable.
 pub fn format_wire_version() -> String {
     format!("(wire version {WIRE_VERSION})")
+}
+
+fn parse_wire_version(text: &str) -> Option<u8> {
+    text.split_once("(wire version ")?.1.split_once(')')?.0.parse().ok()
 }
 
 fn read_stamp(path: &Path) -> Option<FileStamp> {

@@ -12,14 +12,18 @@ use layerpool_testbed::{
     Cluster, ClusterOptions, Endpoint, Isolation, Reference, Testbed,
     faults::Disk,
     load::{ChatClient, Outcome, create_single_turn_request},
-    skip_unless_root, wait_until,
+    skip_unless_root,
+    status::ClusterStatus,
+    wait_until,
 };
 use layerpool_transport::JoinCode;
 use layerpool_types::KeyId;
-use serde_json::Value;
+use serde_json::{Value, json};
 use std::{fs, path::Path};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-4");
+/// The index of the entry that requested the model.
+const REQUEST_INDEX: u64 = 5;
 const LINK_ADDRESS: &str = "127.57.4.11:21182";
 
 fn read_fixture(name: &str) -> Result<String> {
@@ -27,9 +31,16 @@ fn read_fixture(name: &str) -> Result<String> {
 }
 
 pub fn prepare_three_nodes(fixture_directory: &str) -> Result<Cluster> {
+    prepare_fixture_nodes(fixture_directory, 3)
+}
+
+fn prepare_fixture_nodes(fixture_directory: &str, node_count: usize) -> Result<Cluster> {
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro,layers=3", 1, 256);
-    let mut cluster =
-        Cluster::prepare_nodes(&Testbed::create_uniform(3, "200 MB", Isolation::Loopback)?, &options, 0..3)?;
+    let mut cluster = Cluster::prepare_nodes(
+        &Testbed::create_uniform(node_count, "200 MB", Isolation::Loopback)?,
+        &options,
+        0..node_count,
+    )?;
     let addresses = cluster.nodes.iter().filter_map(|node| node.loopback_address);
     let peer_arguments = Vec::from_iter(addresses.map(|address| format!("--peer={address}")));
     for node in &mut cluster.nodes {
@@ -144,4 +155,54 @@ async fn migration_on_a_full_disk_names_the_cause_and_loses_nothing() -> Result<
     cluster.nodes[0].kill_process();
     disk.free_space()?;
     check_stored_revocation(&mut cluster, "revoked-key").await
+}
+
+/// `node-1` stays off, since its link has a fixed address.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn uncommitted_link_and_change_of_model_take_effect_after_the_migration() -> Result<()> {
+    let mut cluster = prepare_three_nodes(FIXTURE_DIRECTORY)?;
+    cluster.nodes.remove(1);
+    let (directory, address) = (cluster.nodes[0].data_directory.clone(), Testbed::allocate_loopback_address());
+    let mut settings: Value = serde_json::from_str(&read_fixture("node-0/settings.json")?)?;
+    let request = json!({"source": "synthetic:micro,layers=2", "session_count": 6});
+    settings["unfinished_change"] = json!([{"request": request, "session_count": null}, REQUEST_INDEX]);
+    fs::write(directory.join("settings.json"), settings.to_string())?;
+    fs::write(directory.join("share-address"), address.to_string())?;
+    cluster.start_remaining_nodes()?;
+    wait_until("a node leads", TIMEOUT, async || cluster.nodes[0].run_cli(&["recover"])).await?;
+    let has_model = |status: &ClusterStatus| status.model.as_ref().is_some_and(|model| model.layer_count == 2);
+    cluster.wait_for_status("the change has taken effect", TIMEOUT, has_model).await?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let link =
+        Endpoint { address, api_key: Some(read_fixture("node-0/api-key")?), ..cluster.nodes[0].endpoint.clone() };
+    ChatClient::new(&link, TIMEOUT).complete_request(create_single_turn_request(20, 4, 1)).await.map(drop)
+}
+
+/// In `data-directory-1-pair`, the first release's `node-0` is the only voter, and `node-1` has shared a link.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn link_of_the_first_release_does_not_outlast_a_stop_that_its_machine_has_missed() -> Result<()> {
+    let fixture_directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-1-pair");
+    for (is_stopped, expected) in [(false, 200), (true, 401)] {
+        let mut cluster = prepare_fixture_nodes(fixture_directory, 2)?;
+        let directory = cluster.nodes[1].data_directory.clone();
+        fs::write(directory.join("share-address"), Testbed::allocate_loopback_address().to_string())?;
+        let api_key = Some(fs::read_to_string(directory.join("api-key"))?.trim().to_owned());
+        cluster.nodes[0].start_process()?;
+        cluster.wait_until_serving(TIMEOUT).await?;
+        if is_stopped {
+            cluster.nodes[0].run_cli(&["share", "--stop"])?;
+        }
+        cluster.nodes[1].start_process()?;
+        cluster.wait_until_serving(TIMEOUT).await?;
+        // Until the link is merged, the voter does not know its key, which loopback then ignores.
+        let endpoint = Endpoint { api_key, ..cluster.nodes[0].endpoint.clone() };
+        let has_outcome = async || {
+            let is_listed = cluster.nodes[0].run_cli(&["keys", "list"])?.contains("link of node-1");
+            let status_code = endpoint.fetch_path("/v1/models").await?.0;
+            anyhow::ensure!(is_listed || status_code == 401, "the link is not merged");
+            Ok(status_code)
+        };
+        assert_eq!(wait_until("the link is merged", TIMEOUT, has_outcome).await?, expected);
+    }
+    Ok(())
 }

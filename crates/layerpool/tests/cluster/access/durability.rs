@@ -8,14 +8,14 @@ use layerpool_testbed::{
 use std::{fs, os::unix::fs::PermissionsExt};
 
 /// Returns the index of the only voter, and that of the other node.
-async fn find_pair_roles(cluster: &Cluster) -> Result<[usize; 2]> {
+pub async fn find_pair_roles(cluster: &Cluster) -> Result<[usize; 2]> {
     let leader = cluster.nodes[0].endpoint.fetch_status().await?.leader.context("there is no leader")?;
     let leader_index = cluster.find_node(&leader)?;
     Ok([leader_index, 1 - leader_index])
 }
 
 /// Runs a revocation that no leader can commit.
-fn revoke_without_quorum(node: &Node, command: &str) {
+pub fn revoke_without_quorum(node: &Node, command: &str) {
     let message = node.run_cli(&Vec::from_iter(command.split(' '))).expect_err(command).to_string();
     assert!(message.contains("no leader committed") && message.contains("is in force"), "{message}");
 }

@@ -10,9 +10,11 @@ const HOST_NAME: &str = "studio.example";
 fn create_certificate(node: &Node, name: &str) -> Result<[String; 2]> {
     let paths = ["crt", "key"].map(|extension| format!("{}/{name}.{extension}", node.host_directory.display()));
     let mut command = Command::new("openssl");
-    command.args("req -x509 -newkey rsa:2048 -nodes -subj /CN=studio -addext".split(' '));
+    command.args(
+        "req -x509 -newkey rsa:2048 -nodes -subj /CN=studio -addext basicConstraints=CA:FALSE -addext".split(' '),
+    );
     command
-        .arg(format!("subjectAltName=DNS:localhost,DNS:*.example,DNS:{HOST_NAME}"))
+        .arg(format!("subjectAltName=DNS:localhost,DNS:*.example,DNS:{HOST_NAME},IP:{}", node.endpoint.address.ip()))
         .args(["-out", &paths[0], "-keyout", &paths[1]]);
     run_to_completion(&mut command).map(|_| paths)
 }
@@ -43,6 +45,10 @@ async fn link_with_a_certificate_never_serves_plain_http() -> Result<()> {
         node.run_cli(&["share", "--listen", &listen, "--tls-cert", &certificate_path, "--tls-key", &key_path])?;
     assert!(output.contains(&format!("https://{HOST_NAME}:{}/chat#key={key}", address.port())), "{output}");
     stream_over_tls(address, &certificate_path, &key)?;
+    let url = format!("https://{address}");
+    let mut status_command = node.create_cli_command(&["status", "--api", &url, "--api-key", &key]);
+    run_to_completion(status_command.env("SSL_CERT_FILE", &certificate_path))?;
+    assert!(run_to_completion(status_command.env_remove("SSL_CERT_FILE")).is_err());
     assert!(stream_over_tls(address, &certificate_path, "wrong").unwrap_err().to_string().contains("invalid_api_key"));
     assert!(plain_link.fetch_path("/v1/models").await.is_err());
     for (version, is_accepted) in [("1.3", true), ("1.2", false)] {

@@ -1,0 +1,178 @@
+//! A confirmed revocation or removal outlasts the loss of any one disk, and a departure loses none.
+
+use super::{
+    durability::{find_pair_roles, revoke_without_quorum},
+    *,
+};
+use layerpool_testbed::faults::copy_directory;
+use std::fs;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sole_voter_confirms_a_revocation_only_once_the_running_member_has_stored_it() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    let key = create_key(leader, "Ana")?;
+    let backup = leader.host_directory.join("backup");
+    leader.kill_process();
+    copy_directory(&leader.data_directory, &backup)?;
+    leader.start_process()?;
+    wait_until("the leader commits", TIMEOUT, async || create_key(member, "Ben")).await?;
+    // No file can replace a directory.
+    let path = member.data_directory.join("control.redb");
+    let replace_file = async || Ok(fs::remove_file(&path).and_then(|()| fs::create_dir(&path))?);
+    wait_until("a directory has the file's name", TIMEOUT, replace_file).await?;
+    let message = leader.run_cli(&["keys", "revoke", "Ana"]).expect_err("only one disk has it").to_string();
+    assert!(message.contains("is in force") && message.contains("no second machine"), "{message}");
+    fs::remove_dir(path)?;
+    leader.run_cli(&["keys", "revoke", "Ana"])?;
+    [&mut *leader, &mut *member].into_iter().for_each(Node::kill_process);
+    copy_directory(&backup, &leader.data_directory)?;
+    member.start_process()?;
+    leader.start_process()?;
+    wait_for_error_code(&attach_key(&leader.endpoint, &key), Some("key_revoked")).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug restore-undoes-unseen-revocation")]
+async fn revocation_while_every_other_member_is_off_outlasts_a_restore() {
+    let mut cluster = start_loopback_cluster(2).await.unwrap();
+    let indices = find_pair_roles(&cluster).await.unwrap();
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices).unwrap();
+    let endpoint = attach_key(&leader.endpoint, &create_key(leader, "Ana").unwrap());
+    let backup = leader.host_directory.join("backup");
+    [&mut *leader, &mut *member].into_iter().for_each(Node::kill_process);
+    copy_directory(&leader.data_directory, &backup).unwrap();
+    leader.start_process().unwrap();
+    wait_until("the key is revoked", TIMEOUT, async || leader.run_cli(&["keys", "revoke", "Ana"])).await.unwrap();
+    leader.kill_process();
+    copy_directory(&backup, &leader.data_directory).unwrap();
+    member.start_process().unwrap();
+    leader.start_process().unwrap();
+    wait_until("the leader commits", TIMEOUT, async || create_key(member, "Ben")).await.unwrap();
+    let status_code = endpoint.fetch_path("/v1/models").await.unwrap().0;
+    assert_eq!(status_code, 401, "known bug restore-undoes-unseen-revocation");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn removal_is_confirmed_only_once_a_second_remaining_member_has_stored_it() -> Result<()> {
+    let mut cluster = start_loopback_cluster(3).await?;
+    let status = cluster.wait_for_status("there are three voters", TIMEOUT, |status| status.voters.len() == 3).await?;
+    let leader_index = cluster.find_node(&status.leader.context("there is no leader")?)?;
+    let [leader, removed, survivor] =
+        cluster.nodes.get_disjoint_mut([0, 1, 2].map(|step| (leader_index + step) % 3))?;
+    survivor.kill_process();
+    let arguments = ["remove", "--force", &removed.name.clone()];
+    let message = leader.run_cli(&arguments).expect_err("only one disk has it").to_string();
+    assert!(message.contains("is removed, but repeat the command"), "{message}");
+    survivor.start_process()?;
+    wait_until("the removal is confirmed", TIMEOUT, async || leader.run_cli(&arguments)).await?;
+    let parse_credentials = |code: String| code.parse::<layerpool_transport::JoinCode>().map(|code| code.credentials);
+    let expected = parse_credentials(leader.run_cli(&["invite"])?)?;
+
+    [leader, removed, &mut *survivor].into_iter().for_each(Node::kill_process);
+    survivor.start_process()?;
+    wait_until("the survivor leads", TIMEOUT, async || survivor.run_cli(&["recover"])).await?;
+    assert_eq!(parse_credentials(survivor.run_cli(&["invite"])?)?, expected);
+    assert!(survivor.endpoint.fetch_status().await?.members.iter().all(|member| member.name != arguments[2]));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn machine_does_not_leave_with_an_uncommitted_revocation() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    let key = create_key(member, "Ana")?;
+    leader.kill_process();
+    member.run_cli(&["pause"])?;
+    revoke_without_quorum(member, "keys revoke Ana");
+    let message = member.run_cli(&["leave"]).expect_err("no leader can commit").to_string();
+    assert!(message.contains("has not left"), "{message}");
+    leader.start_process()?;
+    wait_until("the machine has left", TIMEOUT, async || member.run_cli(&["leave"])).await?;
+    check_error_code(&attach_key(&leader.endpoint, &key), Some("key_revoked")).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replaced_key_file_revokes_the_former_key_of_the_link() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let [node, other] = cluster.nodes.get_disjoint_mut([0, 1])?;
+    let former_link = share_on_loopback(node)?;
+    let new_key = "a-key-that-the-owner-has-chosen";
+    node.kill_process();
+    fs::write(node.data_directory.join("api-key"), new_key)?;
+    node.start_process()?;
+    let former_key = former_link.api_key.as_ref().unwrap();
+    wait_for_error_code(&attach_key(&other.endpoint, former_key), Some("sharing_ended")).await?;
+    wait_for_error_code(&former_link, Some("sharing_ended")).await?;
+    check_error_code(&attach_key(&former_link, new_key), None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn machine_does_not_leave_once_its_successor_is_lost() -> Result<()> {
+    let mut cluster = prepare_cluster(3, Isolation::Loopback)?;
+    // Only the first two nodes can hold the model's shards.
+    cluster.nodes[2].budget_bytes = 1_000_000;
+    cluster.nodes[2].extra_arguments.push("--disk=100kB".into());
+    let mut cluster = start_nodes(cluster).await?;
+    cluster.wait_for_status("there are three voters", TIMEOUT, |status| status.voters.len() == 3).await?;
+    cluster.nodes[0].run_cli(&["drain"])?;
+    let requests = start_long_requests(&cluster.nodes[0].endpoint, 1);
+    wait_for_requests(&cluster.nodes[0].endpoint, |list| !list.requests.is_empty()).await?;
+    let mut command = cluster.nodes[0].create_cli_command(&["leave"]);
+    let departure = tokio::task::spawn_blocking(move || layerpool_testbed::run_to_completion(&mut command));
+    let is_refusing = async || cluster.nodes[0].endpoint.check_health().await.err().context("it admits requests");
+    wait_until("the command awaits the answer", TIMEOUT, is_refusing).await?;
+    cluster.nodes[1].kill_process();
+    drop(requests);
+    let message = departure.await?.expect_err("no other machine has the model").to_string();
+    assert!(message.contains("has not left"), "{message}");
+    cluster.check_processes()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn removed_machine_repeats_its_removal_to_a_restored_voter() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    let backup = leader.host_directory.join("backup");
+    leader.kill_process();
+    copy_directory(&leader.data_directory, &backup)?;
+    leader.start_process()?;
+    wait_until("the leader commits", TIMEOUT, async || create_key(member, "Ana")).await?;
+    leader.run_cli(&["remove", "--force", &member.name])?;
+    let has_stored_notice = async || {
+        // In MessagePack, 0xc0 is `None`.
+        let (bytes, field) = (fs::read(member.data_directory.join("control.redb"))?, b"removed_id");
+        let is_set = |window: &[u8]| window.starts_with(field) && window[field.len()] != 0xc0;
+        bytes.windows(field.len() + 1).any(is_set).then_some(()).context("it has not")
+    };
+    wait_until("the removed machine has written the notice", TIMEOUT, has_stored_notice).await?;
+    member.terminate_process(TIMEOUT).await?;
+    leader.kill_process();
+    copy_directory(&backup, &leader.data_directory)?;
+    member.start_process()?;
+    leader.start_process()?;
+    let is_removed_again = async || {
+        let status = leader.endpoint.fetch_status().await?;
+        ensure!(status.leader.is_some() && status.members.len() == 1, "{}", status.describe_state());
+        Ok(())
+    };
+    wait_until("the machine is removed again", TIMEOUT, is_removed_again).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug unwritable-disk-loses-command")]
+async fn owner_command_that_cannot_be_stored_outlasts_a_restart() {
+    let mut cluster = start_loopback_cluster(1).await.unwrap();
+    let node = &mut cluster.nodes[0];
+    let paths = ["settings.json", "settings.moved"].map(|name| node.data_directory.join(name));
+    fs::rename(&paths[0], &paths[1]).and_then(|()| fs::create_dir(&paths[0])).unwrap();
+    node.run_cli(&["memory", "900MB"]).expect_err("no file can replace a directory");
+    node.kill_process();
+    fs::remove_dir(&paths[0]).and_then(|()| fs::rename(&paths[1], &paths[0])).unwrap();
+    node.start_process().unwrap();
+    let budget_bytes = cluster.wait_until_serving(TIMEOUT).await.unwrap().members[0].budget_bytes;
+    assert_eq!(budget_bytes, 900_000_000, "known bug unwritable-disk-loses-command");
+}

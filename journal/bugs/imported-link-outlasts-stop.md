@@ -1,0 +1,16 @@
+# A link of the first release was valid again after `share --stop`
+
+Status: fixed. Known as G45.
+
+**Found by** two model-run testers.
+
+**How it showed.** The link's machine was off while the others were upgraded and ran `share --stop`. Its own upgrade then committed the link.
+
+**Cause.** That release kept a link only in files, and a stop revokes the links that the state lists.
+
+**Fix.** The migration stores the link with the number of revoked links that its node knew. Every stop raises that number, in every release, so the leader
+commits the link as revoked if its own state has more. No clock is involved, and a stop under an earlier release counts too.
+
+**Cost.** Any other revocation of a link in that period also ends the imported one, and `share` makes a new one. `control.redb` has a new optional field.
+
+**Test.** `link_of_the_first_release_does_not_outlast_a_stop_that_its_machine_has_missed` in crates/layerpool/tests/cli/data_directory/upgrade.rs.
