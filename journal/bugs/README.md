@@ -175,6 +175,13 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A call or a schema was constrained and parsed by different rules
 
+- [A strict tool made gpt-oss call a function that it had not chosen](strict-tool-invents-call.md)
+- [A strict tool changed text, reasoning and the calls of other tools](strict-tool-changes-text.md)
+- [A constrained tagged call lost the arguments that `additionalProperties` allows](tagged-call-loses-undeclared-arguments.md)
+- [Valid numbers and null could not be written, and February 29 always could](valid-values-masked.md)
+- [DeepSeek's marker tokens were masked, and a Harmony call without its prefix was text](marker-token-masked.md)
+- [A tagged string can violate its length or pattern](tagged-string-not-masked.md)
+- [Output can violate an unsupported keyword of a schema that is not strict](lenient-schema-keyword-ignored.md)
 - [Numbers in a call's arguments were rounded](argument-digits-rounded.md)
 - [JSON inside `arguments` escaped the limit on values](arguments-exceed-value-limit.md)
 - [A bound on a number changed values that had an exponent or a trailing zero](bounded-number-changed.md)
@@ -212,6 +219,15 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Values in a PDF left their sentence, label or column](pdf-values-leave-labels.md)
 - [The PDF reader joined words of one character](pdf-joins-single-characters.md)
 - [The PDF reader dropped letters and whole runs](pdf-drops-overlapping-text.md)
+- [Texts of a history were replaced, dropped or fused](history-text-lost-or-fused.md)
+- [Some cut calls were not continued, and a completed message was](cut-call-not-continued.md)
+- [A long tool loop was flattened, and DeepSeek V4 got a wrong type and no effort](prompt-differs-silently.md)
+- [Four kinds of valid chat request got 400](valid-chat-requests-refused.md)
+- [Follow-ups were computed again, because their prompt changed earlier text](follow-up-differs-from-earlier-prompt.md)
+- [A Codex sub-agent, or a stopped answer of Vercel's SDK, blocked its conversation](responses-items-block-conversation.md)
+- [An answer lost its first indentation, and the argument `a>b` became `a`](indentation-and-argument-name-changed.md)
+- [`thinking.display: "omitted"` returned the reasoning](omitted-thinking-returned.md)
+- [DeepSeek V4's checkpoints and Kimi K2.5 get tools in another form than their publishers'](publisher-wording-differs.md)
 - [`top_logprobs` had the wrong value for two alternatives with one text](alternative-overwritten.md)
 - [BOS and EOS were missing from prompts unless `tokenizer_config.json` named them](boundary-tokens-missing.md)
 - [A chat prompt lacked BOS, and an answer began with a space](chat-bos-and-prefix-space.md)

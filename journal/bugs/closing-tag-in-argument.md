@@ -1,6 +1,6 @@
 # A closing tag inside an argument cut its value
 
-Id: F30. Status: fixed by [one syntax tree](../call-syntax.md), except for a documented limit. Nothing is masked within a value any more, so a tag can follow an unmatched delimiter. A value that contains a delimiter and a valid successor is still cut there, and the request fails where the output shows it. The sections below describe the earlier design.
+Id: F30. Status: partly fixed. Known as J12 and H3. A value that contains a delimiter and a valid successor is still cut there, which [no parser can avoid](#why-the-rest-is-inherent), and the request fails where the output shows it. With `parallel_tool_calls: false`, a tagged call now waits for the next block or the end of the output, so later text reveals a cut there too (`call_that_ends_the_reply_waits_for_the_text_that_shows_its_cut`). That costs the tokens in between. The first sections describe the design before [one syntax tree](../call-syntax.md).
 
 Found by a model-run check of failures that users of other servers have reported. A strict Qwen3-Coder call that wrote
 an XML file with `</parameter>` inside a line delivered the file up to that tag.
@@ -38,4 +38,4 @@ The same holds for a value that contains the end of its call: up to that point t
 Where such text exists, the reply fails. The client therefore gets what the sampled tokens mean in the model's own format, which is also how the model reads them in the next turn.
 
 An escape would need a model that was trained to write it. [The manual](../../docs/api.md#calls) states the limit, and
-`value_that_contains_a_delimiter_and_the_next_argument_is_two_arguments` asserts both the equality of the texts and the result.
+`value_can_contain_a_delimiter_and_the_next_argument` is the expected failure.

@@ -1,6 +1,6 @@
 # The first template of Qwen3-Instruct-2507 counted as a reasoning template
 
-Id: s3-clients, first minor find. Status: fixed. The name is no longer read. With this template, a request that itself turns thinking off gets the closed block, and any other request, also the default of `/v1/messages`, gets the prompt of Transformers. So an Instruct model gets an empty block if a client sends that switch, and `/v1/models` reports no thinking for either kind of model (`request_decides_whether_a_model_with_the_instruct_template_thinks`). The sections below describe the earlier design.
+Id: s3-clients, first minor find. Status: partly fixed. Known as J20 and H20. With this template the prompt is Transformers'. A request that turns thinking off bans the token `<think>` instead of closing a block, which serves both kinds of model, at the cost that an answer must spell that tag in pieces (`request_decides_whether_a_model_with_the_instruct_template_thinks`). `/v1/models` still reports no thinking for either kind, since nothing in their files differs; `model_that_thinks_with_the_instruct_template_reports_it` is the expected failure. The sections below describe earlier designs.
 
 Found by a model-run test of clients, which compared prompts with Transformers' for published templates.
 

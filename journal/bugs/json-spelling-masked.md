@@ -1,6 +1,6 @@
 # A schema masks some spellings of valid JSON values
 
-Id: s4-clients 1 and 5 (the remainder). Status: a limit of masks that docs/api.md states ([why](../call-syntax.md#two-tests-that-had-become-weaker)). `value_with_a_masked_spelling_has_a_plain_one` replaces the expected failures.
+Id: s4-clients 1 and 5 (the remainder). Status: partly fixed. Known as G36, J10 and H9.
 
 **Found by** the model that fixed [escapes](json-escape-corrupted.md) and [exponents](bounded-number-changed.md). The output is valid, and each
 value has an allowed spelling. A model that insists on a masked one can end with another value.
@@ -18,3 +18,15 @@ value has an allowed spelling. A model that insists on a masked one can end with
 - U+007F must be escaped.
 
 **Tests.** `spellings::constant_may_have_an_escape`, `spellings::restricted_number_may_have_a_mantissa_outside_its_range` and `spellings::restricted_number_may_have_a_mantissa_above_10` are expected to fail.
+
+## Numbers of the prompt
+
+**Fix.** In every report the model copied its number. The last 256 numbers with an exponent in the prompt, including its schemas, are now allowed wherever their value is valid.
+
+**Rejected.** Validating bounds after sampling allows every spelling, but makes each value outside a bound an error where the mask now corrects it. A mask that allows every mantissa [turned 8.5 into 8.5e-7](bounded-number-changed.md).
+
+**Remainder.** A spelling that the prompt lacks can still be masked, as can an escape in a constant. `09` is no JSON, and ends as `0`.
+
+**Cost.** A model that starts an invalid number with the first digits of one in the prompt gets that one.
+
+**Tests.** `number_of_the_prompt_can_be_copied_wherever_its_value_is_valid` in crates/chat/tests/chat/spellings.rs. `valid_value_can_have_a_spelling_that_the_prompt_lacks` is the expected failure. `large_constant_that_a_float_holds_exactly_is_generated` now also accepts the prompt's `1e+16`.

@@ -1,6 +1,6 @@
 # A template spells a small float differently from Transformers
 
-Status: fixed for a float by itself. One inside a printed list or dictionary keeps the spelling of minijinja.
+Status: fixed. Known as J17 and H19.
 
 **Found by** a model-run tester, at eeb1596.
 
@@ -8,3 +8,7 @@ Status: fixed for a float by itself. One inside a printed list or dictionary kee
 The other 37 calls gave equal lengths, as did this one in the templates that use `tojson`.
 
 **The cause.** The `string` filter formats a float as Rust does, and not as Python does.
+
+**Fix.** A float is printed as Python prints it, by itself and within a list or dictionary.
+
+**Test.** `environment_behaves_like_transformers` in crates/chat/tests/chat/main.rs.

@@ -10,11 +10,19 @@ use super::syntax::quote_alternatives;
 use regex_syntax::hir::{Class, Hir, HirKind, Look};
 use serde_json::{Value, json};
 
+/// The lexer has a state for each character of a text whose length is limited.
+const MAX_MASKED_LENGTH: u64 = 4096;
+/// Some templates render earlier calls as Python does, and models copy them.
+const PYTHON_CONSTANTS: [(&str, Value); 3] =
+    [("True", Value::Bool(true)), ("False", Value::Bool(false)), ("None", Value::Null)];
+
 /// What a grammar allows as a tagged value. It never requires quotes around a string, which the prompt does not show.
 pub enum ValueForm<'a> {
-    /// The mask cannot apply a length or a pattern that allows `<`: the closing tag after a value that does not match
-    /// yet would become its text. Such a value is validated when the call is complete.
-    AnyText,
+    /// The mask cannot apply a minimum length or a pattern that allows `<`: the closing tag after a value that does not
+    /// match yet would become its text. Such a value is validated when the call is complete.
+    AnyText {
+        max_length: Option<u64>,
+    },
     /// The texts that match this Lark expression, none of which has a `<`.
     RestrictedText(String),
     Json {
@@ -50,10 +58,24 @@ pub fn select_value_form<'a>(
     let is_type_allowed = |example: &Value| alternatives.iter().any(|members| allows_type(members, example));
     let has_other_type = [json!(true), json!(0), json!([]), json!({})].iter().any(is_type_allowed);
     let null = is_type_allowed(&Value::Null).then(|| quote_alternatives(["null"]));
+    let find_max_length =
+        |members: &Alternative| members.iter().filter_map(|member| member["maxLength"].as_u64()).min();
+    let max_length = strings.clone().try_fold(0, |length, members| Some(find_max_length(members)?.max(length)));
+    let max_length = max_length.map(|length| if null.is_some() { length.max("null".len() as u64) } else { length });
+    let max_length = max_length.filter(|&length| !has_other_type && length <= MAX_MASKED_LENGTH);
     let expressions: Option<Vec<String>> = strings.map(build_string_expression).chain(null.map(Some)).collect();
     Ok(expressions
         .filter(|_| !has_other_type)
-        .map_or(ValueForm::AnyText, |each| ValueForm::RestrictedText(each.join(" | "))))
+        .map_or(ValueForm::AnyText { max_length }, |each| ValueForm::RestrictedText(each.join(" | "))))
+}
+
+/// The members of `PYTHON_CONSTANTS` that are valid values of `parameter`.
+pub fn list_python_constants<'a>(function: &'a FunctionSchema<'a>, parameter: &Parameter<'a>) -> Vec<&'a str> {
+    let (validator, alternatives) =
+        (Validator::new(function, true), parameter.alternatives.as_deref().unwrap_or_default());
+    let constants =
+        PYTHON_CONSTANTS.into_iter().filter(|(_, value)| validator.matches_alternatives(value, alternatives));
+    constants.map(|(text, _)| text).collect()
 }
 
 pub fn allows_only_strings(parameter: &Parameter) -> bool {
@@ -131,7 +153,7 @@ pub fn convert_text<'a>(
     let is_valid_json = value.as_ref().is_some_and(accepts_value);
     let is_untyped = is_valid_json && [Value::Null, true.into(), 0.5.into()].iter().all(accepts_value);
     let is_json = match value {
-        _ if !is_constrained && (is_untyped || !is_valid_string) => true,
+        _ if !is_constrained && !is_valid_string => true,
         // A client would read the number 3.10 as 3.1.
         Some(Value::Number(number)) if number.is_f64() && number.to_string() != text && is_valid_string => is_untyped,
         Some(Value::String(_)) => false,

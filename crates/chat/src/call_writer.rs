@@ -1,6 +1,6 @@
 //! Writes the calls of a history in a model's format.
 
-use crate::escape::mark_delimiter;
+use crate::escape::{is_marked_number, mark_delimiter};
 use crate::json::format_json;
 use layerpool_grammar::tool_format::{MISTRAL, ToolFormat};
 use serde_json::Value;
@@ -24,7 +24,8 @@ fn write_call(format: &ToolFormat, call: &Value, index: usize) -> String {
     let arguments = match (&call["function"]["arguments"], argument_delimiters) {
         (Value::Object(arguments), Some([start, middle, end])) => {
             let write_argument = |(name, value): (&String, &Value)| {
-                let middle = format.json_name_end.filter(|_| !value.is_string()).unwrap_or(&middle);
+                let middle =
+                    format.json_name_end.filter(|_| value.as_str().is_none_or(is_marked_number)).unwrap_or(&middle);
                 format!("{start}{name}{middle}{}{end}", write_value(value))
             };
             arguments.iter().map(write_argument).collect()

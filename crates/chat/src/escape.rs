@@ -11,6 +11,7 @@ use super::json_text::{is_inexact_number, rewrite_tokens};
 use layerpool_grammar::tool_format::DSML_TOKEN;
 use layerpool_tokenizer::Tokenizer;
 use regex::Regex;
+use serde::de::IgnoredAny;
 use serde_json::Value;
 use std::borrow::Cow;
 use std::collections::HashSet;
@@ -39,6 +40,10 @@ pub fn escape_message(tokenizer: &Tokenizer, message: &Value) -> Value {
     let mut escaped = escape_value(tokenizer, message.clone());
     for (index, call) in message["tool_calls"].as_array().into_iter().flatten().enumerate() {
         if let Some(json) = call["function"]["arguments"].as_str() {
+            // The history has malformed arguments as a text.
+            if serde_json::from_str::<IgnoredAny>(json).is_err() {
+                continue;
+            }
             let escape_token = |token: &str| match is_inexact_number(token) {
                 true => Some(format!("\"{NUMBER_MARK}{token}{NUMBER_MARK}\"")),
                 false => Some(escape_value(tokenizer, Value::String(serde_json::from_str(token).ok()?)).to_string()),
@@ -66,13 +71,32 @@ fn format_escape(character: char) -> String {
     format!("{ESCAPE}{:0DIGIT_COUNT$x}", u32::from(character))
 }
 
-fn escape_text(tokenizer: &Tokenizer, text: &str) -> String {
+pub fn escape_text(tokenizer: &Tokenizer, text: &str) -> String {
     let escape_character = |text: String, character| text.replace(character, &format_escape(character));
     let mut text = RESERVED_CHARACTERS.into_iter().fold(text.to_owned(), escape_character);
     if text.starts_with(PRIVATE_KEY_PREFIX) {
         text.replace_range(..1, &format_escape('$'));
     }
     escape_control_tokens(tokenizer, &text, |_, _| false)
+}
+
+/// As `escape_text`, but marks the control tokens for whose text `is_marker` holds.
+pub fn escape_text_except(tokenizer: &Tokenizer, text: &str, is_marker: impl Fn(&str) -> bool) -> String {
+    let (mut escaped, mut offset, mut search_offset) = (String::new(), 0, 0);
+    while let Some((range, _)) = tokenizer.find_control_token(&text[search_offset..]) {
+        let (start, end) = (search_offset + range.start, search_offset + range.end);
+        if is_marker(&text[start..end]) {
+            escaped += &format!("{}{TOKEN_MARK}{}", escape_text(tokenizer, &text[offset..start]), &text[start..end]);
+            offset = end;
+        }
+        search_offset = end;
+    }
+    escaped + &escape_text(tokenizer, &text[offset..])
+}
+
+/// Whether `text` stands for a number whose digits a `Value` would not keep.
+pub fn is_marked_number(text: &str) -> bool {
+    text.starts_with(NUMBER_MARK) && text.ends_with(NUMBER_MARK)
 }
 
 /// Escapes each control token, unless `is_genuine` holds for its offset and its id.

@@ -1,19 +1,22 @@
 //! The syntax of a block that no grammar constrains. Names, the order of arguments and whitespace are the model's.
 
+use super::constrained_syntax::TaggedCalls;
 use super::syntax::{Field, FreeLexeme, Lexeme, Node, NodeId, TreeBuilder};
 use super::tagged_arguments::ArgumentTags;
 use super::tool_parser::CallSyntax;
 use layerpool_grammar::tool_format::{TOOL_FORMATS, ToolFormat, UnmarkedCall};
 
-pub fn build_free_syntax(format: &'static ToolFormat) -> CallSyntax {
-    let mut tree = TreeBuilder::default();
-    let own_body = add_block_body(&mut tree, format);
+/// With `tagged_calls`, the syntax has a second root, in which a call of a masked function has the grammar's syntax.
+pub fn build_call_syntax(format: &'static ToolFormat, tagged_calls: Option<TaggedCalls>) -> CallSyntax {
+    let (nodes, masked_call) = tagged_calls.map(|calls| (calls.nodes, calls.call)).unzip();
+    let mut tree = TreeBuilder::from_nodes(nodes.unwrap_or_default());
+    let own_body = add_block_body(&mut tree, format, None);
     let mut bodies = vec![own_body];
     // Models also write the syntax of a related family.
     for other in TOOL_FORMATS.into_iter().filter(|&other| other.start_marker == format.start_marker && other != format)
     {
         let label = tree.add_node(Node::Label(Field::RelatedFormat(other), String::new()));
-        let body = add_block_body(&mut tree, other);
+        let body = add_block_body(&mut tree, other, None);
         bodies.push(tree.add_sequence([label, body]));
     }
     let markers: Vec<NodeId> = format.list_start_markers().map(|marker| tree.add_exact_text(marker)).collect();
@@ -21,11 +24,20 @@ pub fn build_free_syntax(format: &'static ToolFormat) -> CallSyntax {
     let marked_block = tree.add_sequence(parts);
     let unmarked_block = (format.unmarked_call != UnmarkedCall::Never).then_some(own_body);
     let block = tree.add_choice([marked_block].into_iter().chain(unmarked_block));
-    CallSyntax { nodes: tree.into_nodes(), block, reasoning_block: block, is_constrained: false }
+    let masked_block = masked_call.map(|call| {
+        let parts = [tree.add_node(Node::Optional(parts[0])), add_block_body(&mut tree, format, Some(call))];
+        tree.add_sequence(parts)
+    });
+    CallSyntax { nodes: tree.into_nodes(), block, masked_block }
 }
 
 /// All of a block but its start marker.
-fn add_block_body(tree: &mut TreeBuilder, format: &'static ToolFormat) -> NodeId {
+fn add_block_body(tree: &mut TreeBuilder, format: &'static ToolFormat, masked_call: Option<NodeId>) -> NodeId {
+    let start = add_delimiter(tree, format.call_delimiters[0]);
+    let masked_call = masked_call.map(|call| tree.add_sequence([start, call]));
+    if let Some(call) = masked_call.filter(|_| format.call_separator.is_none()) {
+        return call;
+    }
     let calls = if format.call_delimiters[0].starts_with('{') {
         add_field(tree, Field::JsonCalls, FreeLexeme::JsonContainer)
     } else if format.call_delimiters[0].is_empty() {
@@ -33,6 +45,7 @@ fn add_block_body(tree: &mut TreeBuilder, format: &'static ToolFormat) -> NodeId
     } else {
         let (separator, call) =
             (add_delimiter(tree, format.call_separator.unwrap_or_default()), add_call(tree, format));
+        let call = tree.add_choice(masked_call.into_iter().chain([call]));
         let later_call = tree.add_sequence([separator, call]);
         let later_calls = tree.add_node(Node::Repetition(later_call));
         tree.add_sequence([call, later_calls])

@@ -4,8 +4,10 @@ use super::call_writer::{convert_call_id, write_calls};
 use super::json::format_json;
 use layerpool_grammar::tool_format::ToolFormat;
 use serde_json::{Map, Value, json};
-use std::borrow::Cow;
 use std::collections::{BTreeSet, HashMap};
+
+/// The only argument of a call whose arguments are no JSON object. Its value is their text.
+const MALFORMED_ARGUMENTS_NAME: &str = "INVALID_JSON";
 
 /// How a template needs an assistant message with tool calls.
 #[derive(Clone, Copy, Default)]
@@ -17,7 +19,7 @@ pub struct CallEncoding {
 }
 
 impl CallEncoding {
-    /// Arguments that are not a JSON object, as clients leave them after an interrupted call, become an empty object.
+    /// Arguments that are not a JSON object, as clients leave them after an interrupted call, become one argument.
     pub fn encode_calls(self, message: &mut Value) {
         for call in list_calls(message) {
             let arguments = &mut call["function"]["arguments"];
@@ -26,7 +28,7 @@ impl CallEncoding {
                 value => value.as_object().cloned(),
             };
             if !(self.has_text_arguments && arguments.is_string() && object.is_some()) {
-                let object = Value::Object(object.unwrap_or_default());
+                let object = object.map_or_else(|| wrap_malformed_arguments(arguments), Value::Object);
                 *arguments = if self.has_text_arguments { format_json(&object).into() } else { object };
             }
         }
@@ -36,7 +38,12 @@ impl CallEncoding {
     }
 }
 
-fn list_calls(message: &mut Value) -> impl Iterator<Item = &mut Value> {
+fn wrap_malformed_arguments(arguments: &Value) -> Value {
+    let text = arguments.as_str().map_or_else(|| format_json(arguments), str::to_owned);
+    if matches!(text.trim(), "" | "null") { json!({}) } else { json!({MALFORMED_ARGUMENTS_NAME: text}) }
+}
+
+pub fn list_calls(message: &mut Value) -> impl Iterator<Item = &mut Value> {
     message.get_mut("tool_calls").and_then(Value::as_array_mut).into_iter().flatten()
 }
 
@@ -79,44 +86,8 @@ pub fn move_calls_to_content(message: &mut Value, format: &ToolFormat) {
     }
 }
 
-/// Removes the start of a call that `max_tokens` has cut, where the continuation has returned the whole call. That call
-/// is in the same message or the next one. Only letters are compared, since whitespace and indexes can differ.
-pub fn remove_continued_calls<'a>(messages: &'a [Value], format: &ToolFormat) -> Cow<'a, [Value]> {
-    if !messages
-        .iter()
-        .any(|message| message["role"] == "assistant" && get_content(message).contains(format.start_marker))
-    {
-        return Cow::Borrowed(messages);
-    }
-    let mut messages = messages.to_vec();
-    let find_fragment = |text: &str, message: &Value| {
-        let (offset, call) = (text.rfind(format.start_marker)?, message["tool_calls"].get(0)?);
-        let mut written_call = json!({"tool_calls": [call]});
-        move_calls_to_content(&mut written_call, format);
-        let [fragment, call] = [&text[offset..], get_content(&written_call)]
-            .map(|text| text.chars().filter(|character| character.is_alphabetic()).collect::<String>());
-        call.starts_with(&fragment).then(|| text[..offset].trim_end().len())
-    };
-    messages.dedup_by(|message, previous| {
-        let is_continuation = previous["role"] == "assistant"
-            && previous["tool_calls"].is_null()
-            && get_content(message).is_empty()
-            && find_fragment(get_content(previous), message).is_some();
-        if is_continuation {
-            previous["tool_calls"] = message["tool_calls"].take();
-        }
-        is_continuation
-    });
-    for message in &mut messages {
-        if let Some(offset) = find_fragment(get_content(message), message) {
-            message["content"] = get_content(message)[..offset].into();
-        }
-    }
-    Cow::Owned(messages)
-}
-
-/// Moves the texts of the messages at `indexes` to where a template renders them: a message's calls join its text, and
-/// system messages precede the text of the last user message.
+/// Moves the texts of the messages at `indexes` to where a template renders them: a message's calls join its text, a
+/// result becomes a user message, and system messages precede the text of the last user message.
 pub fn relocate_texts(messages: &mut Vec<Value>, indexes: &BTreeSet<usize>, format: &ToolFormat) {
     let mut instructions = json!({"role": "user", "content": ""});
     for (index, mut message) in std::mem::take(messages).into_iter().enumerate() {
@@ -126,6 +97,7 @@ pub fn relocate_texts(messages: &mut Vec<Value>, indexes: &BTreeSet<usize>, form
                 continue;
             }
             move_calls_to_content(&mut message, format);
+            convert_result_to_user_message(&mut message);
         }
         messages.push(message);
     }
@@ -185,6 +157,20 @@ pub fn add_default_fields(tools: &mut Value) -> bool {
     has_changed
 }
 
+/// Converts each `default` beside an `enum` or a `oneOf` to a string, as which gpt-oss's template concatenates it.
+pub fn convert_defaults_to_text(schema: &mut Value) {
+    if (schema["enum"].is_array() || schema["oneOf"].is_array())
+        && let Some(default) = schema.get_mut("default").filter(|default| !default.is_string())
+    {
+        *default = format_json(default).into();
+    }
+    match schema {
+        Value::Object(fields) => fields.values_mut().for_each(convert_defaults_to_text),
+        Value::Array(elements) => elements.iter_mut().for_each(convert_defaults_to_text),
+        _ => {}
+    }
+}
+
 /// Lists the tools at the end of the leading system messages.
 pub fn describe_tools(messages: &mut Vec<Value>, tools: &Value, format: &ToolFormat) {
     let example = write_calls(format, &[json!({"function": {"name": "NAME", "arguments": {"PARAMETER": "VALUE"}}})]);
@@ -208,10 +194,31 @@ pub fn describe_response_schema(messages: &mut Vec<Value>, schema: &Value) {
     }
 }
 
-/// Makes all system messages one, at the start.
-pub fn merge_system_messages(messages: &mut Vec<Value>) {
-    messages.sort_by_key(|message| message["role"] != "system");
-    merge_consecutive_messages(messages, &["system"]);
+fn count_leading_system_messages(messages: &[Value]) -> usize {
+    messages.iter().take_while(|message| message["role"] == "system").count()
+}
+
+/// Makes each system message after a message of another role a user's text, which joins the adjacent ones. It keeps its
+/// position, so that it follows the turns that it is meant to follow, and those stay cached.
+pub fn convert_later_system_messages(messages: &mut Vec<Value>) {
+    let (later_messages, mut follows_converted) = (messages.split_off(count_leading_system_messages(messages)), false);
+    for mut message in later_messages {
+        let is_converted = message["role"] == "system";
+        if is_converted {
+            message = json!({"role": "user", "content": message["content"].take()});
+        }
+        let is_joined = message["role"] == "user" && (is_converted || follows_converted);
+        match messages.last_mut().filter(|previous| is_joined && previous["role"] == "user") {
+            Some(previous) => append_content(previous, "\n\n", get_content(&message)),
+            None => messages.push(message),
+        }
+        follows_converted = is_converted;
+    }
+}
+
+/// Makes an empty user message the first after the system messages.
+pub fn insert_empty_question(messages: &mut Vec<Value>) {
+    messages.insert(count_leading_system_messages(messages), json!({"role": "user", "content": ""}));
 }
 
 /// Leaves only what the strictest templates accept: text messages that alternate between the user and the assistant.
@@ -221,17 +228,22 @@ pub fn flatten_messages(messages: &mut Vec<Value>, format: &ToolFormat) {
         convert_result_to_user_message(message);
     }
     messages.retain(|message| message["role"] != "assistant" || !get_content(message).is_empty());
-    merge_system_messages(messages);
-    let first_index = messages.iter().take_while(|message| message["role"] == "system").count();
-    messages.insert(first_index, json!({"role": "user", "content": ""}));
-    merge_consecutive_messages(messages, &["user", "assistant"]);
+    convert_later_system_messages(messages);
+    insert_empty_question(messages);
+    merge_consecutive_messages(messages, &["system", "user", "assistant"]);
 }
 
+/// A message that follows calls stays apart.
 pub fn merge_consecutive_messages(messages: &mut Vec<Value>, roles: &[&str]) {
     messages.dedup_by(|message, previous| {
-        let is_merged = message["role"] == previous["role"] && roles.iter().any(|&role| message["role"] == role);
+        let is_merged = message["role"] == previous["role"]
+            && previous["tool_calls"].is_null()
+            && roles.iter().any(|&role| message["role"] == role);
         if is_merged {
             append_content(previous, "\n\n", get_content(message));
+            if message["tool_calls"].is_array() {
+                previous["tool_calls"] = message["tool_calls"].take();
+            }
         }
         is_merged
     });

@@ -1,5 +1,6 @@
 //! The Jinja environment that Hugging Face's `apply_chat_template` provides.
 
+use super::escape::is_marked_number;
 use super::json::PythonFormatter;
 use super::{jinja_filters, jinja_modulo};
 use minijinja::syntax::SyntaxConfig;
@@ -33,6 +34,13 @@ pub fn build_environment() -> Result<Environment<'static>, Error> {
     environment.add_test("iterable", |value: &Value| !value.is_none() && value.try_iter().is_ok());
     // Jinja counts everything with a length and an index operator as a sequence.
     environment.add_test("sequence", |value: &Value| value.len().is_some() || value.is_undefined());
+    // A long number passes through the template as a string.
+    environment.add_test("string", |value: &Value| {
+        minijinja::tests::is_string(value) && !value.as_str().is_some_and(is_marked_number)
+    });
+    environment.add_test("number", |value: &Value| {
+        minijinja::tests::is_number(value) || value.as_str().is_some_and(is_marked_number)
+    });
     Ok(environment)
 }
 

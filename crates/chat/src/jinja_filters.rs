@@ -15,6 +15,11 @@ static WORD_PATTERN: LazyLock<Regex> = LazyLock::new(|| Regex::new(r"[\pL\pN_]+"
 static UNPRINTABLE_PATTERN: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r"[\pZ\p{Cf}\p{Co}\p{Cn}--[ ]]").expect("the pattern is valid"));
 
+/// A string or a float in a printed list or dictionary. Group 1 is the float.
+static LITERAL_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r#"(?s)"(?:[^"\\]|\\.)*"|'(?:[^'\\]|\\.)*'|([0-9]+[.e][0-9e+-]+)"#).expect("the pattern is valid")
+});
+
 pub fn add_filters(environment: &mut Environment) {
     environment.add_filter("center", center_text);
     environment.add_filter("wordcount", |text: String| WORD_PATTERN.find_iter(&text).count());
@@ -41,7 +46,14 @@ fn correct_spelling(value: &Value, text: Value) -> Value {
     };
     match (value.kind(), text.as_str()) {
         (ValueKind::Map | ValueKind::Seq, Some(text)) => {
-            UNPRINTABLE_PATTERN.replace_all(text, escape_character).into_owned().into()
+            let correct_float = |literal: &Captures| {
+                let number = literal.get(1).and_then(|number| number.as_str().parse::<f64>().ok());
+                number.map_or_else(|| literal[0].to_owned(), |number| format_json(&number.into()))
+            };
+            UNPRINTABLE_PATTERN
+                .replace_all(&LITERAL_PATTERN.replace_all(text, correct_float), escape_character)
+                .into_owned()
+                .into()
         }
         (ValueKind::Number, _) if !value.is_integer() => {
             let number = f64::try_from(value.clone()).ok().filter(|number| number.is_finite());

@@ -14,6 +14,9 @@ static PYTHON_TOKEN_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
 });
 static PYTHON_ESCAPE_PATTERN: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r#"(?s)\\(?:x([0-9a-f]{2})|U([0-9a-f]{8})|.)|""#).expect("the pattern is valid"));
+static SCIENTIFIC_NUMBER_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?-u)\b(0|[1-9][0-9]{0,16})(\.[0-9]{1,17})?[eE][+-]?[0-9]{1,3}\b").expect("the pattern is valid")
+});
 /// Every decimal with this many digits survives a conversion to `f64`.
 const EXACT_DIGIT_COUNT: usize = f64::DIGITS as usize;
 
@@ -52,6 +55,11 @@ pub fn is_inexact_number(token: &str) -> bool {
 /// Whether parsing `json` into a `Value` would change the digits of a number.
 pub fn has_inexact_number(json: &str) -> bool {
     JSON_TOKEN_PATTERN.find_iter(json).any(|token| is_inexact_number(token.as_str()))
+}
+
+/// The numbers with an exponent in any `text`, without their signs.
+pub fn list_scientific_numbers(text: &str) -> Vec<&str> {
+    SCIENTIFIC_NUMBER_PATTERN.find_iter(text).map(|number| number.as_str()).collect()
 }
 
 /// The compact JSON for a constant, a list or a dictionary as Python prints it.

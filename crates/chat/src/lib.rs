@@ -6,8 +6,10 @@ mod call_order;
 mod call_writer;
 mod code_tracker;
 mod constrained_syntax;
+mod continuation;
 mod escape;
 mod free_syntax;
+mod function_table;
 mod harmony;
 mod history;
 mod images;
@@ -15,6 +17,7 @@ mod jinja;
 mod jinja_filters;
 mod jinja_modulo;
 mod json;
+mod json_rules;
 mod json_text;
 mod marker_parser;
 mod output_grammar;
@@ -29,14 +32,17 @@ mod syntax;
 mod tagged_arguments;
 mod tool_parser;
 
+pub use continuation::has_unfinished_call;
 pub use images::ImageTexts;
 pub use json_text::has_inexact_number;
 pub use output_parser::{OutputEvent, OutputParser};
 pub use renderer::THINKING_VARIABLES;
 
 use assembled_tokens::replace_texts;
+use function_table::FunctionTable;
 use harmony::{HarmonyParser, ReplyStart};
-use layerpool_grammar::{THINK_END, THINK_START, append_continued_text};
+use json_text::list_scientific_numbers;
+use layerpool_grammar::{THINK_END, THINK_START, allow_number_spellings, append_continued_text};
 use layerpool_tokenizer::Tokenizer;
 use marker_parser::{MarkerParser, ReasoningMode};
 use renderer::Renderer;
@@ -71,7 +77,7 @@ pub struct ChatInput {
     pub images: Option<ImageTexts>,
     /// Whether the output continues the last message, which is the assistant's, instead of starting a new one.
     pub continues_final_message: bool,
-    /// In OpenAI's form. If any function is `strict`, all calls are constrained to their schemas.
+    /// In OpenAI's form. The calls of a `strict` function are constrained to its schema.
     pub tools: Vec<Value>,
     pub tool_choice: ToolChoice,
     /// If present, the model sees all tools and can call only these, of which at least one is in `tools`.
@@ -95,9 +101,22 @@ impl ChatInput {
     }
 
     fn is_constrained(&self) -> bool {
-        self.has_forced_format()
-            || self.allowed_function_names.is_some()
-            || self.tools.iter().any(|tool| tool["function"]["strict"] == true)
+        self.has_forced_format() || self.list_masked_functions().next().is_some()
+    }
+
+    fn restricts_function_names(&self) -> bool {
+        self.tool_choice != ToolChoice::Auto || self.allowed_function_names.is_some()
+    }
+
+    /// Whether the arguments of `function` must match its schema.
+    fn is_function_constrained(&self, function: &Value) -> bool {
+        function["strict"] == true || self.restricts_function_names()
+    }
+
+    /// The functions whose calls the grammar describes. Beside a response schema, no call is part of free text.
+    fn list_masked_functions(&self) -> impl Iterator<Item = &Value> {
+        self.list_callable_functions()
+            .filter(|function| self.has_forced_format() || self.is_function_constrained(function))
     }
 
     fn allows_several_calls(&self) -> bool {
@@ -171,32 +190,51 @@ impl ChatTemplate {
         }
     }
 
+    /// The token that must not be sampled, where only that can turn thinking off.
+    pub fn find_banned_token(&self, tokenizer: &Tokenizer, input: &ChatInput) -> Option<u32> {
+        self.select_renderer(input).may_think_unexpectedly(input).then(|| find_start_token(tokenizer))?
+    }
+
+    fn select_renderer(&self, input: &ChatInput) -> &Renderer {
+        self.tool_renderer.as_ref().filter(|_| !input.tools.is_empty()).unwrap_or(&self.default_renderer)
+    }
+
     /// Special-token text in `input` stays text.
     pub fn encode_chat(&self, tokenizer: &Tokenizer, input: &ChatInput) -> Result<ChatPrompt, ChatError> {
         let has_tools = !input.tools.is_empty();
-        let renderer = self.tool_renderer.as_ref().filter(|_| has_tools).unwrap_or(&self.default_renderer);
+        let renderer = self.select_renderer(input);
         let RenderedPrompt { mut text, state, continued_text } = render_prompt(renderer, tokenizer, input)?;
         let image_indexes =
             input.images.as_ref().map_or(Ok(Vec::new()), |images| images.expand_placeholders(&mut text))?;
         let encode_prompt = || tokenizer.encode_with_control_tokens(&text, escape::unescape_text);
+        let add_prompt_numbers = |grammar: &mut String| allow_number_spellings(grammar, list_scientific_numbers(&text));
         let reasoning = match state {
             PromptState::Markers(reasoning) => reasoning,
             PromptState::Harmony(start) => {
-                let build_grammar = || harmony::build_grammar(input, start, &escape::unescape_text(&continued_text));
-                let grammar = input.is_constrained().then(build_grammar).transpose()?;
-                let output_parser = OutputParser::Harmony(HarmonyParser::new(start, has_tools));
+                let continued_text = escape::unescape_text(&continued_text);
+                let mut grammar = input
+                    .is_constrained()
+                    .then(|| harmony::build_grammar(input, start, &continued_text))
+                    .transpose()?;
+                grammar.iter_mut().for_each(add_prompt_numbers);
+                let output_parser = OutputParser::Harmony(HarmonyParser::new(input, start, &continued_text));
                 return Ok(ChatPrompt { tokens: encode_prompt(), image_indexes, output_parser, grammar });
             }
         };
         let format = renderer.tool_format;
         let constraint = input.is_constrained().then(|| output_grammar::build_grammar(input, reasoning, format));
-        let (mut grammar, syntax) = constraint.transpose()?.unzip();
-        let syntax = syntax.unwrap_or_else(|| has_tools.then(|| free_syntax::build_free_syntax(format)));
-        let tool_parser = syntax.map(|syntax| ToolParser::new(format, input.list_callable_functions(), syntax));
+        let (mut grammar, tagged_calls) = constraint.transpose()?.unzip();
+        grammar.iter_mut().for_each(add_prompt_numbers);
+        let syntax = has_tools.then(|| free_syntax::build_call_syntax(format, tagged_calls.flatten()));
+        let tool_parser = syntax.map(|syntax| ToolParser::new(format, FunctionTable::new(input), syntax));
         let mut output_parser = MarkerParser::new(reasoning, tool_parser);
         let continues_text = !continued_text.trim().is_empty() || matches!(reasoning, ReasoningMode::Continued);
-        output_parser.strips_prefix_space = tokenizer.adds_prefix_space() && !continues_text;
+        let has_prefix_space =
+            tokenizer.adds_prefix_space() || renderer.capabilities.answer_prefix.as_deref() == Some(" ");
+        output_parser.strips_prefix_space = has_prefix_space && !continues_text;
+        output_parser.delays_calls = !input.allows_parallel_tool_calls && format.argument_delimiters.is_some();
         output_parser.has_response_schema = input.response_schema.is_some();
+        output_parser.has_forced_format = input.has_forced_format();
         if !continued_text.is_empty() {
             let grammar_text = output_parser.continue_message(&escape::unescape_text(&continued_text), &text);
             grammar.iter_mut().for_each(|grammar| append_continued_text(grammar, &grammar_text));
@@ -226,7 +264,7 @@ enum PromptState {
 
 fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) -> Result<RenderedPrompt, ChatError> {
     let escape = |value: &Value| escape::escape_value(tokenizer, value.clone());
-    let original_messages = history::remove_continued_calls(&input.messages, renderer.tool_format);
+    let original_messages = continuation::remove_continued_calls(input, renderer);
     let mut messages: Vec<Value> =
         original_messages.iter().map(|message| escape::escape_message(tokenizer, message)).collect();
     if let Some(images) = &input.images {
@@ -236,10 +274,29 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
     let tools = if input.tools.is_empty() { Value::Null } else { input.tools.iter().map(escape).collect() };
     // Templates drop or close the reasoning of a message, so unfinished reasoning follows a generation prompt instead.
     let (mut continues_answer, mut answer_prefix, mut reasoning_prefix) = (false, String::new(), None);
-    if let Some(message) = messages.last_mut().filter(|_| input.continues_final_message) {
-        reasoning_prefix = find_unfinished_reasoning(message).map(str::to_owned);
+    let final_message = original_messages.last().filter(|_| input.continues_final_message);
+    let unfinished_call =
+        final_message.and_then(|message| continuation::split_unfinished_call(message, renderer, tokenizer));
+    let mut harmony_call = None;
+    if let Some(([text, call], message)) = unfinished_call.zip(messages.last_mut()) {
+        if renderer.uses_harmony {
+            let reasoning = message["reasoning_content"].as_str().unwrap_or_default().to_owned();
+            harmony_call =
+                Some([reasoning, text.trim_end().to_owned(), escape::resolve_marks(tokenizer, &call, |_| false)]);
+            messages.pop();
+        } else {
+            let has_calls = message["tool_calls"].is_array();
+            message["content"] = if has_calls { text.trim_end() } else { &text }.into();
+            history::move_calls_to_content(message, renderer.tool_format);
+            history::append_content(message, if has_calls { "\n" } else { "" }, &call);
+        }
+    }
+    if let Some(message) = messages.last_mut().filter(|_| input.continues_final_message && harmony_call.is_none()) {
+        history::move_calls_to_content(message, renderer.tool_format);
+        reasoning_prefix =
+            find_unfinished_reasoning(message).map(|text| escape::resolve_marks(tokenizer, text, |_| false));
         if reasoning_prefix.is_none() {
-            answer_prefix = history::get_content(message).to_owned();
+            answer_prefix = escape::resolve_marks(tokenizer, history::get_content(message), |_| false);
         }
         continues_answer = !answer_prefix.trim().is_empty();
         match continues_answer {
@@ -276,6 +333,10 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
     if continues_answer {
         cut_at_continuation_tag(&mut text)?;
     }
+    if let Some([reasoning, commentary, call]) = harmony_call {
+        harmony::continue_call(&mut text, &reasoning, &commentary, &call);
+        return Ok(RenderedPrompt { text, state: PromptState::Harmony(ReplyStart::InCall), continued_text: call });
+    }
     if renderer.uses_harmony {
         let start = match continues_answer {
             true => ReplyStart::InAnswer,
@@ -286,9 +347,7 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
     }
     let is_open = text.trim_end().ends_with(THINK_START);
     let block_start = if is_open { String::new() } else { format!("{THINK_START}\n") };
-    // Models that think and models that do not share the first template of Qwen3-Instruct-2507, so the request decides.
-    let may_think =
-        renderer.has_reasoning && !renderer.capabilities.has_thinking_switch && input.enable_thinking.is_some();
+    let may_think = renderer.may_think_unexpectedly(input) && find_start_token(tokenizer).is_none();
     let lacks_switch = is_open || renderer.capabilities.thinks_without_switch || may_think;
     let reasoning = if continues_answer {
         ReasoningMode::Absent
@@ -298,7 +357,10 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
     } else if text.trim_end().ends_with(THINK_END) {
         ReasoningMode::Absent
     } else if enable_thinking == Some(false) && lacks_switch {
-        text += &format!("{block_start}\n{THINK_END}\n\n");
+        // A follow-up finds the answer in the cache if the block is that of an earlier answer.
+        let closed_block =
+            renderer.capabilities.answer_prefix.clone().filter(|prefix| prefix.trim_end().ends_with(THINK_END));
+        text += &closed_block.unwrap_or_else(|| format!("{block_start}\n{THINK_END}\n\n"));
         ReasoningMode::Absent
     } else if is_open {
         ReasoningMode::Started
@@ -312,6 +374,12 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
         state: PromptState::Markers(reasoning),
         continued_text: reasoning_prefix.unwrap_or(answer_prefix),
     })
+}
+
+/// `None` unless `THINK_START` is one token.
+fn find_start_token(tokenizer: &Tokenizer) -> Option<u32> {
+    let tokens = tokenizer.encode_text(THINK_START);
+    (tokens.len() == 1).then(|| tokens[0])
 }
 
 /// The reasoning, perhaps empty, of an assistant message that has begun it and not its answer.

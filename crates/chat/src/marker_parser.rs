@@ -1,7 +1,7 @@
 //! Parses output in which markers enclose the reasoning and the calls.
 //!
-//! Whitespace next to a marker belongs to the format and is dropped, except that it separates texts around calls; all
-//! other text is passed on unchanged.
+//! Whitespace next to a marker belongs to the format and is dropped, except that it separates texts around calls, or
+//! indents the answer's first line; all other text is passed on unchanged.
 //!
 //! A block in reasoning or in Markdown code is a draft or an example. It is a call only if the model ends its output
 //! with it, and so has merely left the reasoning or the code open, or if nothing after it closes the code.
@@ -18,6 +18,8 @@ use layerpool_grammar::{THINK_END, THINK_START};
 const UNMARKED_JSON_START: &str = "{";
 /// Stands for the part of a continued message that is known to be free text.
 const FREE_TEXT_PLACEHOLDER: &str = ".";
+/// Likewise, where that part ends in Markdown code.
+const OPEN_CODE_PLACEHOLDER: &str = "```\n";
 
 #[derive(Clone, Copy, Debug)]
 pub enum ReasoningMode {
@@ -54,12 +56,14 @@ pub struct MarkerParser {
     /// Whether the last consumed text was a marker, whose following whitespace is dropped.
     follows_marker: bool,
     tool_parser: Option<ToolParser>,
-    /// Whether a space at the start of the output is SentencePiece's prefix, and not text.
+    /// Whether a space at the start of the output belongs to SentencePiece or to the template, and is not text.
     pub(super) strips_prefix_space: bool,
     /// The whitespace at the end of a continued message that the prompt omits, and that the output may still repeat.
     omitted_whitespace: String,
     /// Whether the answer is either JSON or calls, so that a marker after its start is part of a string.
     pub(super) has_response_schema: bool,
+    /// Whether the reply must be JSON or a call.
+    pub(super) has_forced_format: bool,
     /// Follows the answer's text. `None` before there is any.
     code_tracker: Option<CodeTracker>,
     /// The whitespace around the calls since the last text.
@@ -69,6 +73,10 @@ pub struct MarkerParser {
     arguments_end: Option<String>,
     /// Whether there is text since the last call.
     has_later_text: bool,
+    /// Whether the reply ends with its first call. That then waits for the next block or the end of the output, since the
+    /// text before those can show that it has been cut.
+    pub(super) delays_calls: bool,
+    delayed_events: Vec<OutputEvent>,
 }
 
 impl MarkerParser {
@@ -88,10 +96,13 @@ impl MarkerParser {
             strips_prefix_space: false,
             omitted_whitespace: String::new(),
             has_response_schema: false,
+            has_forced_format: false,
             code_tracker: None,
             separator: String::new(),
             arguments_end: None,
             has_later_text: false,
+            delays_calls: false,
+            delayed_events: Vec::new(),
         }
     }
 
@@ -108,8 +119,14 @@ impl MarkerParser {
         (self.output_bytes, self.known_bytes) = (self.buffer.len(), self.buffer.len());
         self.parse_buffer(Progress::Running);
         self.buffer.shrink_to_fit();
-        self.arguments_end = None;
-        [if self.buffer.len() < self.output_bytes { FREE_TEXT_PLACEHOLDER } else { "" }, &self.buffer].concat()
+        (self.arguments_end, self.delayed_events) = (None, Vec::new());
+        let placeholder = if self.is_in_code() { OPEN_CODE_PLACEHOLDER } else { FREE_TEXT_PLACEHOLDER };
+        [if self.buffer.len() < self.output_bytes { placeholder } else { "" }, &self.buffer].concat()
+    }
+
+    /// Whether the buffer starts within Markdown code.
+    fn is_in_code(&self) -> bool {
+        self.code_tracker.as_ref().is_some_and(|tracker| tracker.is_in_code(&self.buffer))
     }
 
     pub(super) fn count_retained_bytes(&self) -> usize {
@@ -143,24 +160,51 @@ impl MarkerParser {
 
     pub(super) fn is_in_answer(&self) -> bool {
         let is_in_call = matches!(self.state, State::ToolBlock { marker } if marker != UNMARKED_JSON_START)
-            && self.clone().parse_all_blocks(true).is_err();
+            && self.clone().parse_all_blocks(Progress::Finished).is_err();
         !self.is_reasoning() && !is_in_call
     }
 
     pub(super) fn parse_buffer(&mut self, progress: Progress) -> Vec<OutputEvent> {
         let mut events = Vec::new();
         loop {
-            if self.follows_marker {
+            if self.follows_marker && self.state == State::BeforeText {
+                let whitespace = &self.buffer[..self.buffer.len() - self.buffer.trim_start().len()];
+                if whitespace.len() == self.buffer.len() && progress == Progress::Running {
+                    return events;
+                }
+                let line_start = whitespace.rfind('\n').filter(|_| whitespace.len() < self.buffer.len());
+                self.buffer.drain(..line_start.map_or(whitespace.len(), |index| index + 1));
+                self.follows_marker = false;
+            } else if self.follows_marker {
                 self.drop_leading_whitespace();
                 self.follows_marker = self.buffer.is_empty();
             }
             if let Some(parser) = &mut self.tool_parser {
                 parser.release_blocks(self.output_bytes - self.buffer.len());
             }
-            match self.advance_state(progress, &mut events) {
+            let mut new_events = Vec::new();
+            let state = self.advance_state(progress, &mut new_events);
+            new_events.into_iter().for_each(|event| self.route_event(event, &mut events));
+            if matches!(state, Some(State::ToolBlock { .. })) || (state.is_none() && progress != Progress::Running) {
+                events.append(&mut self.delayed_events);
+            }
+            match state {
                 Some(state) => self.state = state,
                 None => return events,
             }
+        }
+    }
+
+    /// Appends `event` to `events`, or delays it. An error that follows a delayed call replaces it.
+    fn route_event(&mut self, event: OutputEvent, events: &mut Vec<OutputEvent>) {
+        match event {
+            OutputEvent::InvalidCall(_) if self.has_later_text => {
+                self.delayed_events.clear();
+                events.push(event);
+            }
+            OutputEvent::ToolCall { .. } if self.delays_calls => self.delayed_events.push(event),
+            _ if self.delayed_events.is_empty() => events.push(event),
+            _ => self.delayed_events.push(event),
         }
     }
 
@@ -179,25 +223,19 @@ impl MarkerParser {
                 markers.push(THINK_END);
                 let (text, marker) = self.take_until_marker(&markers, is_final);
                 self.emit_reasoning(text, events);
+                if marker.is_none() && self.has_forced_format && progress == Progress::Finished {
+                    events.push(OutputEvent::InvalidCall(
+                        "the output ends with a malformed call in its reasoning".into(),
+                    ));
+                }
                 if marker? == THINK_END {
                     self.consume_marker(THINK_END);
                     return Some(State::BeforeText);
                 }
-                let is_constrained = self.tool_parser.as_ref()?.is_constrained();
-                if (is_constrained || !self.buffer.contains(THINK_END)) && self.take_final_calls(progress, events)? {
+                if !self.buffer.contains(THINK_END) && self.take_final_calls(progress, events)? {
                     return Some(State::Text);
                 }
-                // The grammar does not end the reasoning at a `THINK_END` within the JSON of a block.
-                let parser = self.tool_parser.as_mut().filter(|_| is_constrained);
-                let remaining_bytes =
-                    match parser.map(|parser| parser.parse_block(&self.buffer, self.output_bytes, is_final, true)) {
-                        Some(Ok((_, rest))) => rest.len(),
-                        Some(Err(Mismatch::Unfinished)) => 0,
-                        Some(Err(Mismatch::Malformed { remaining_bytes })) => remaining_bytes,
-                        None => self.buffer.len(),
-                    };
-                let byte_count = (self.buffer.len() - remaining_bytes).max(self.count_marker_bytes(marker?));
-                let text = self.take_prefix(byte_count);
+                let text = self.take_prefix(self.count_marker_bytes(marker?));
                 self.emit_reasoning(text, events);
                 Some(State::Reasoning)
             }
@@ -245,16 +283,11 @@ impl MarkerParser {
 
     /// Takes the block at the start of the buffer as calls or as text. `None` if more output is needed.
     fn take_block(&mut self, marker: &str, progress: Progress, events: &mut Vec<OutputEvent>) -> Option<()> {
-        let is_in_code = self.code_tracker.as_ref().is_some_and(|tracker| tracker.is_in_code(&self.buffer));
+        let is_in_code = self.is_in_code();
         if is_in_code && self.take_final_calls(progress, events)? {
             return Some(());
         }
-        let block = self.tool_parser.as_mut()?.parse_block(
-            &self.buffer,
-            self.output_bytes,
-            progress != Progress::Running,
-            false,
-        );
+        let block = self.tool_parser.as_mut()?.parse_block(&self.buffer, self.output_bytes, progress, !is_in_code);
         let remaining_bytes = match block.map(|(calls, rest)| (calls, rest.len())) {
             Ok((calls, remaining_bytes)) if !is_in_code || !self.is_example(remaining_bytes, progress)? => {
                 self.emit_calls(&[calls], remaining_bytes, events);
@@ -283,7 +316,7 @@ impl MarkerParser {
         let mut text = String::new();
         while let Some(index) = parser.list_block_starts().into_iter().filter_map(|marker| rest.find(marker)).min() {
             text += &rest[..index];
-            rest = match parser.parse_block(&rest[index..], self.output_bytes, is_final, false) {
+            rest = match parser.parse_block(&rest[index..], self.output_bytes, progress, false) {
                 Ok((_, later_text)) => later_text,
                 Err(Mismatch::Unfinished) if !is_final => "",
                 Err(_) => &rest[index + 1..],
@@ -296,7 +329,7 @@ impl MarkerParser {
     /// Takes the buffer if it consists of blocks with which the model has ended its output, and returns whether it
     /// does. `None` if more output is needed.
     fn take_final_calls(&mut self, progress: Progress, events: &mut Vec<OutputEvent>) -> Option<bool> {
-        match (self.parse_all_blocks(progress != Progress::Running), progress) {
+        match (self.parse_all_blocks(progress), progress) {
             (Ok(_) | Err(Mismatch::Unfinished), Progress::Running) => None,
             (Ok(calls), Progress::Finished) => {
                 self.emit_calls(&calls, 0, events);
@@ -306,10 +339,10 @@ impl MarkerParser {
         }
     }
 
-    fn parse_all_blocks(&mut self, is_final: bool) -> ScanResult<Vec<BlockEvents>> {
-        let (mut blocks, mut text, is_reasoning) = (Vec::new(), self.buffer.as_str(), self.is_reasoning());
+    fn parse_all_blocks(&mut self, progress: Progress) -> ScanResult<Vec<BlockEvents>> {
+        let (mut blocks, mut text) = (Vec::new(), self.buffer.as_str());
         while let Some(parser) = self.tool_parser.as_mut().filter(|_| !text.trim_start().is_empty()) {
-            let (calls, rest) = parser.parse_block(text, self.output_bytes, is_final, is_reasoning)?;
+            let (calls, rest) = parser.parse_block(text, self.output_bytes, progress, false)?;
             blocks.push(calls);
             text = rest;
         }

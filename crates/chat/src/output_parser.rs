@@ -38,7 +38,7 @@ impl OutputParser {
     pub fn count_retained_bytes(&self) -> usize {
         match self {
             Self::Markers(parser) => parser.count_retained_bytes(),
-            Self::Harmony(_) => 0,
+            Self::Harmony(parser) => parser.count_retained_bytes(),
         }
     }
 

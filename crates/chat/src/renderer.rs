@@ -2,15 +2,15 @@
 
 use super::history::{self, CallEncoding};
 use super::jinja_modulo::replace_modulo_operators;
-use super::{ChatError, escape, harmony, images, jinja};
+use super::{ChatError, ChatInput, escape, harmony, images, jinja};
 use layerpool_grammar::tool_format::{HERMES, ToolFormat};
 use layerpool_grammar::{THINK_END, THINK_START};
 use layerpool_tokenizer::Tokenizer;
-use minijinja::Environment;
 use minijinja::value::Serde;
+use minijinja::{Environment, Error, ErrorKind};
 use serde_json::{Map, Value, json};
 use std::borrow::Cow;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 const TEMPLATE_NAME: &str = "chat_template";
 /// Qwen's name for the switch, and DeepSeek's and Granite's.
@@ -21,6 +21,9 @@ const SECOND_PROBE_TEXT: &str = "probe7182";
 /// A variable of Qwen3's templates. Those of its thinking models have a switch or open the block in the prompt. The first
 /// template of Qwen3-Instruct-2507 does neither, and only retains the code that renders earlier reasoning.
 const QWEN3_VARIABLE: &str = "last_query_index";
+
+/// Changes the messages or the tools that a template refuses, and returns whether it has.
+type Repair<'a> = &'a dyn Fn(&mut Vec<Value>, &mut Value) -> bool;
 
 pub struct Renderer {
     environment: Environment<'static>,
@@ -34,20 +37,26 @@ pub struct Renderer {
     pub capabilities: Capabilities,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Capabilities {
     pub has_thinking_switch: bool,
     /// Whether turning the switch off changes the prompt.
     pub is_switch_on_by_default: bool,
     /// Whether the model thinks unless the prompt closes the block.
     pub thinks_without_switch: bool,
+    /// What it writes between the generation prompt and the text of an earlier answer without reasoning. `None` if an
+    /// earlier answer does not start with that prompt.
+    pub answer_prefix: Option<String>,
+    renders_user_message: bool,
     renders_system_message: bool,
     renders_second_system_message: bool,
-    /// Whether it renders a system message that follows a message of another role.
+    /// Whether it renders a system message that follows a message of another role, in that position.
     renders_later_system_message: bool,
     renders_tools: bool,
     /// `None` if the template renders no tool calls.
     call_encoding: Option<CallEncoding>,
+    /// Whether it writes nothing between the texts of consecutive assistant messages.
+    fuses_answers: bool,
     renders_tool_results: bool,
     refuses_two_texts_in_a_turn: bool,
 }
@@ -78,12 +87,19 @@ impl Renderer {
         Ok(renderer)
     }
 
+    /// Whether `input` turns thinking off, and the template does not show whether its model thinks. Both kinds of model
+    /// have the first template of Qwen3-Instruct-2507, and one of them has never seen a closed block.
+    pub fn may_think_unexpectedly(&self, input: &ChatInput) -> bool {
+        let Capabilities { has_thinking_switch, thinks_without_switch, .. } = self.capabilities;
+        input.enable_thinking == Some(false) && self.has_reasoning && !has_thinking_switch && !thinks_without_switch
+    }
+
     /// A copy that marks the control tokens which the template's source spells.
     pub fn mark_control_tokens(&self, tokenizer: &Tokenizer) -> Result<Self, ChatError> {
         let source = escape::mark_control_tokens(tokenizer, self.environment.get_template(TEMPLATE_NAME)?.source());
         let mut environment = self.environment.clone();
         environment.add_template_owned(TEMPLATE_NAME, source)?;
-        Ok(Self { environment, ..*self })
+        Ok(Self { environment, capabilities: self.capabilities.clone(), ..*self })
     }
 
     /// A template's own rendering of tools is used only if the calls that it asks for can be parsed.
@@ -123,7 +139,17 @@ impl Renderer {
             )
         };
         let has_both_probes = |text: String| text.contains(PROBE_TEXT) && text.contains(SECOND_PROBE_TEXT);
+        let probe_answer = build_message("assistant", PROBE_TEXT);
+        let later_system_text = render_systems_around(&[user.clone(), probe_answer.clone()]);
+        let earlier_text = later_system_text.split_once(SECOND_PROBE_TEXT).map_or("", |(text, _)| text);
+        let follow_up_text = render(&[user.clone(), probe_answer, user.clone()], &Value::Null, Some(false));
+        let answer_prefix = follow_up_text.strip_prefix(&off_text).and_then(|text| text.split_once(PROBE_TEXT));
+        let two_answers =
+            [user.clone(), build_message("assistant", PROBE_TEXT), build_message("assistant", SECOND_PROBE_TEXT)];
         Capabilities {
+            answer_prefix: answer_prefix.map(|(prefix, _)| prefix.to_owned()),
+            renders_user_message: render(&[build_message("user", PROBE_TEXT)], &Value::Null, None).contains(PROBE_TEXT),
+            fuses_answers: render(&two_answers, &Value::Null, None).contains(&[PROBE_TEXT, SECOND_PROBE_TEXT].concat()),
             has_thinking_switch: on_text != off_text,
             is_switch_on_by_default: default_text != off_text,
             thinks_without_switch: self.has_reasoning
@@ -131,7 +157,7 @@ impl Renderer {
                 && (!is_qwen3 || default_text.contains(THINK_START)),
             renders_system_message: render(&[system.clone(), user.clone()], &Value::Null, None).contains(PROBE_TEXT),
             renders_second_system_message: has_both_probes(render_systems_around(&[])),
-            renders_later_system_message: has_both_probes(render_systems_around(&[user.clone(), answer.clone()])),
+            renders_later_system_message: earlier_text.matches(PROBE_TEXT).count() > 1,
             renders_tools: has_native_format && render(question, &build_tools(PROBE_TEXT), None).contains(PROBE_TEXT),
             renders_tool_results: has_native_format
                 && renders_tool_turn(call_encoding.unwrap_or_default(), "a", PROBE_TEXT),
@@ -160,13 +186,14 @@ impl Renderer {
         if !capabilities.renders_tools && !tools.is_null() {
             history::describe_tools(&mut messages, &tools.take(), format);
         }
-        let has_later_system_message = !messages.is_sorted_by_key(|message| message["role"] != "system");
-        if !(if has_later_system_message {
-            capabilities.renders_later_system_message
-        } else {
-            capabilities.renders_second_system_message
-        }) {
-            history::merge_system_messages(&mut messages);
+        if !capabilities.renders_later_system_message {
+            history::convert_later_system_messages(&mut messages);
+        }
+        if !capabilities.renders_second_system_message {
+            history::merge_consecutive_messages(&mut messages, &["system"]);
+        }
+        if capabilities.fuses_answers {
+            history::merge_consecutive_messages(&mut messages, &["assistant"]);
         }
         if !capabilities.renders_system_message && messages.first().is_some_and(|message| message["role"] == "system") {
             messages[0]["role"] = "user".into();
@@ -183,53 +210,100 @@ impl Renderer {
                 history::convert_result_to_user_message(message);
             }
         }
-        let render_completely = |messages: &mut Vec<Value>, tools: &Value| {
-            let mut omitted_indexes = self.find_omitted_texts(messages, tools, variables)?;
-            if capabilities.refuses_two_texts_in_a_turn {
-                history::merge_turn_texts(messages, &mut omitted_indexes);
+        let mut result = self.render_completely(&mut messages, &tools, variables);
+        // A template that has run out of fuel has not refused the history.
+        let is_refused =
+            |result: &Result<String, Error>| result.as_ref().is_err_and(|error| error.kind() != ErrorKind::OutOfFuel);
+        let repairs: [Repair; 3] = [
+            &|messages, tools| self.repair_tools(messages, tools, variables),
+            &|messages, _| {
+                let lacks_question = messages.iter().all(|message| message["role"] != "user");
+                lacks_question.then(|| history::insert_empty_question(messages)).is_some()
+            },
+            &|messages, _| {
+                history::flatten_messages(messages, format);
+                true
+            },
+        ];
+        for repair in repairs {
+            if is_refused(&result) && repair(&mut messages, &mut tools) {
+                let next_result = self.render_completely(&mut messages, &tools, variables);
+                result = if is_refused(&next_result) { result } else { next_result };
             }
-            history::relocate_texts(messages, &omitted_indexes, format);
-            self.render_template(messages, tools, variables)
-        };
-        render_completely(&mut messages, &tools).or_else(|error| {
-            if history::add_default_fields(&mut tools)
-                && let Ok(text) = render_completely(&mut messages, &tools)
-            {
-                return Ok(text);
-            }
-            history::flatten_messages(&mut messages, format);
-            render_completely(&mut messages, &tools).map_err(|_| error)
-        })
+        }
+        Ok(result?)
     }
 
-    /// The indexes of the system messages and of the messages with calls whose text the template omits. That depends
-    /// on the conversation: Mistral's templates render the system message only if a user message is last.
-    fn find_omitted_texts(
+    /// Changes the definitions on which the template fails, or else moves them into `messages`. Returns whether it has
+    /// changed anything.
+    fn repair_tools(&self, messages: &mut Vec<Value>, tools: &mut Value, variables: &Map<String, Value>) -> bool {
+        let question = [json!({"role": "user", "content": "a"})];
+        let is_refused = |tools: &Value| self.render_template(&question, tools, variables).is_err();
+        let has_new_fields = history::add_default_fields(tools);
+        if !is_refused(tools) || is_refused(&Value::Null) {
+            return has_new_fields;
+        }
+        history::convert_defaults_to_text(tools);
+        if is_refused(tools) && !self.uses_harmony {
+            history::describe_tools(messages, &tools.take(), self.tool_format);
+        }
+        true
+    }
+
+    /// Fails if the template omits the text of a message wherever that is.
+    fn render_completely(
         &self,
-        messages: &mut [Value],
+        messages: &mut Vec<Value>,
         tools: &Value,
         variables: &Map<String, Value>,
-    ) -> Result<BTreeSet<usize>, ChatError> {
-        let is_probed = |message: &Value| {
-            (message["role"] == "system" || message["tool_calls"].is_array())
-                && !history::get_content(message).trim().is_empty()
-        };
-        let mut indexes: BTreeSet<usize> = (0..messages.len()).filter(|&index| is_probed(&messages[index])).collect();
-        if indexes.is_empty() {
-            return Ok(indexes);
-        }
-        let format_probe = |index| format!("{PROBE_TEXT}{index}.");
-        indexes.iter().for_each(|&index| history::append_content(&mut messages[index], "", &format_probe(index)));
-        let text = self.render_template(messages, tools, variables);
-        for &index in &indexes {
-            if let Value::String(content) = &mut messages[index]["content"] {
-                content.truncate(content.len() - format_probe(index).len());
+    ) -> Result<String, Error> {
+        let mut omitted_indexes = self.find_omitted_texts(messages, tools, variables)?;
+        if !omitted_indexes.is_empty() {
+            if self.capabilities.refuses_two_texts_in_a_turn {
+                history::merge_turn_texts(messages, &mut omitted_indexes);
+            }
+            history::relocate_texts(messages, &omitted_indexes, self.tool_format);
+            if self.capabilities.renders_user_message
+                && let Some(&index) = self.find_omitted_texts(messages, tools, variables)?.first()
+            {
+                let reason = format!("it omits the text of a message with the role {}", messages[index]["role"]);
+                return Err(Error::new(ErrorKind::InvalidOperation, reason));
             }
         }
-        for index in text?.split(PROBE_TEXT).skip(1).filter_map(|tail| tail.split_once('.')?.0.parse().ok()) {
-            indexes.remove(&index);
+        self.render_template(messages, tools, variables)
+    }
+
+    /// The indexes of the messages whose text or calls the template omits. That depends on the conversation: Mistral's templates
+    /// render the system message only if a user message is last.
+    fn find_omitted_texts(
+        &self,
+        messages: &[Value],
+        tools: &Value,
+        variables: &Map<String, Value>,
+    ) -> Result<BTreeSet<usize>, Error> {
+        let (mut probed_messages, mut message_indexes) = (messages.to_vec(), BTreeMap::new());
+        for (message_index, message) in probed_messages.iter_mut().enumerate() {
+            let mut create_probe = || {
+                let probe_index = message_indexes.len();
+                message_indexes.insert(probe_index, message_index);
+                format!("{PROBE_TEXT}{probe_index}.")
+            };
+            if !history::get_content(message).trim().is_empty() {
+                history::append_content(message, "", &create_probe());
+            }
+            for call in history::list_calls(message) {
+                let (probe, function) = (create_probe(), &mut call["function"]);
+                let arguments = json!({"a": probe});
+                function["arguments"] =
+                    if function["arguments"].is_string() { arguments.to_string().into() } else { arguments };
+                function["name"] = probe.into();
+            }
         }
-        Ok(indexes)
+        let text = self.render_template(&probed_messages, tools, variables)?;
+        for index in text.split(PROBE_TEXT).skip(1).filter_map(|tail| tail.split_once('.')?.0.parse().ok()) {
+            message_indexes.remove(&index);
+        }
+        Ok(message_indexes.into_values().collect())
     }
 
     fn render_template(
@@ -237,7 +311,7 @@ impl Renderer {
         messages: &[Value],
         tools: &Value,
         variables: &Map<String, Value>,
-    ) -> Result<String, ChatError> {
+    ) -> Result<String, Error> {
         #[derive(serde::Serialize)]
         struct Context<'a> {
             #[serde(flatten)]
@@ -250,7 +324,7 @@ impl Renderer {
             false => Cow::Borrowed(message),
         };
         let messages = messages.iter().map(convert_message).collect();
-        Ok(self.environment.get_template(TEMPLATE_NAME)?.render(Serde(Context { variables, messages, tools }))?)
+        self.environment.get_template(TEMPLATE_NAME)?.render(Serde(Context { variables, messages, tools }))
     }
 }
 

@@ -4,6 +4,7 @@ use indexmap::IndexMap;
 use serde_json::{Map, Value, json};
 use std::cell::Cell;
 use std::collections::HashSet;
+use std::sync::LazyLock;
 
 pub const MAX_SCHEMA_DEPTH: usize = 64;
 /// References and unions can make the normal form exponentially larger than the schema. These bound it.
@@ -15,6 +16,8 @@ const INDEPENDENT_KEYWORDS: [&str; 6] = ["type", "properties", "required", "addi
 const ANNOTATIONS: [&str; 10] =
     ["title", "description", "default", "examples", "deprecated", "$comment", "$schema", "$id", "$defs", "definitions"];
 
+static NULL_SCHEMA: LazyLock<Value> = LazyLock::new(|| json!({"type": "null"}));
+
 /// Schemas that a value must all match. Their `$ref`, `allOf`, `anyOf` and `oneOf` have been applied, and mean nothing.
 pub type Alternative<'a> = Vec<&'a Value>;
 
@@ -24,6 +27,8 @@ pub struct FunctionSchema<'a> {
     objects: Option<Vec<Alternative<'a>>>,
     /// By name, in the order of the schema.
     pub parameters: IndexMap<&'a str, Parameter<'a>>,
+    /// For the names that `parameters` lacks. `None` unless the schema expects such names.
+    pub additional_parameter: Option<Parameter<'a>>,
     remaining_step_count: Cell<usize>,
 }
 
@@ -40,13 +45,21 @@ impl<'a> FunctionSchema<'a> {
     /// `byte_count` is the length of the schema and of the values to check, and bounds the time of all methods.
     pub fn new(root: &'a Value, byte_count: usize) -> Self {
         let remaining_step_count = Cell::new(MIN_STEP_COUNT + byte_count * STEPS_PER_BYTE);
-        let schema = Self { root, objects: None, parameters: IndexMap::new(), remaining_step_count };
+        let schema =
+            Self { root, objects: None, parameters: IndexMap::new(), additional_parameter: None, remaining_step_count };
         let (objects, mut parameters) = (schema.list_alternatives(&[root]), IndexMap::<&str, Parameter>::new());
         let mut required_names: Option<HashSet<&str>> = None;
+        let mut additional_parameter: Option<Parameter> = None;
         for members in objects.as_deref().unwrap_or(&[vec![root]]) {
             let mut declarations = IndexMap::<&str, Vec<&Value>>::new();
             for (name, property) in members.iter().filter_map(|member| member["properties"].as_object()).flatten() {
                 declarations.entry(name).or_default().push(property);
+            }
+            if let Some(schemas) = list_additional_schemas(members) {
+                for name in list_required_names(members) {
+                    declarations.entry(name).or_insert_with(|| schemas.clone());
+                }
+                additional_parameter.get_or_insert_default().declarations.push(schemas);
             }
             for (name, schemas) in declarations {
                 parameters.entry(name).or_default().declarations.push(schemas);
@@ -56,10 +69,12 @@ impl<'a> FunctionSchema<'a> {
         }
         for (name, parameter) in &mut parameters {
             parameter.is_required = required_names.as_ref().is_some_and(|names| names.contains(name));
+        }
+        for parameter in parameters.values_mut().chain(&mut additional_parameter) {
             let unions = parameter.declarations.iter().map(|schemas| schema.list_alternatives(schemas));
             parameter.alternatives = unions.collect::<Option<Vec<_>>>().map(|unions| unions.concat());
         }
-        Self { objects, parameters, ..schema }
+        Self { objects, parameters, additional_parameter, ..schema }
     }
 
     /// Explains why a call that has the required arguments, and a valid value for each argument, can still be invalid.
@@ -71,9 +86,10 @@ impl<'a> FunctionSchema<'a> {
         {
             return Err(format!("the required property {name:?} is not in properties"));
         }
+        let is_declared = |name: &str| objects.iter().flatten().any(|member| member["properties"].get(name).is_some());
         let find_keyword = |member: &&'a Value| {
             let restricts_other_members = member.get("additionalProperties").is_some_and(|schema| schema != true)
-                && member["properties"].as_object().map_or(0, Map::len) < self.parameters.len();
+                && self.parameters.keys().any(|&name| member["properties"].get(name).is_none() && is_declared(name));
             find_other_keyword(member, &INDEPENDENT_KEYWORDS)
                 .or(restricts_other_members.then_some("additionalProperties"))
         };
@@ -87,25 +103,23 @@ impl<'a> FunctionSchema<'a> {
 
     /// The alternatives for the value of an argument, which need not be declared.
     pub fn list_argument_alternatives(&self, name: &str) -> Vec<Alternative<'a>> {
-        let alternatives = match (self.parameters.get(name), &self.root["additionalProperties"]) {
-            (Some(parameter), _) => parameter.alternatives.clone(),
-            (None, schema) => {
-                Some(schema).filter(|schema| schema.is_object()).and_then(|schema| self.list_alternatives(&[schema]))
-            }
-        };
-        alternatives.unwrap_or_else(|| vec![Vec::new()])
+        let parameter = self.parameters.get(name).or(self.additional_parameter.as_ref());
+        parameter.and_then(|parameter| parameter.alternatives.clone()).unwrap_or_else(|| vec![Vec::new()])
     }
 
     /// The schema of `parameter` as a document of its own.
     pub fn build_standalone_schema(&self, parameter: &Parameter) -> Value {
-        let schema = match &parameter.declarations[..] {
+        self.detach_schema(match &parameter.declarations[..] {
             [schemas] if schemas.len() == 1 => schemas[0].clone(),
             unions => json!({"anyOf": unions.iter().map(|schemas| json!({"allOf": schemas})).collect::<Value>()}),
-        };
+        })
+    }
+
+    /// `schema`, whose references are relative to `root`, as a document of its own.
+    pub fn detach_schema(&self, schema: Value) -> Value {
         if !schema.to_string().contains("\"$ref\"") {
             return schema;
         }
-        // References are relative to `root`, which is no longer the document.
         let text = json!({"allOf": [schema], "$defs": {"root": self.root}}).to_string();
         let schema = text.replace(r##""$ref":"#"##, r##""$ref":"#/$defs/root"##).parse();
         schema.expect("only the content of strings has changed")
@@ -134,6 +148,8 @@ impl<'a> FunctionSchema<'a> {
             alternatives = self.intersect_unions(&alternatives, &union?.concat())?;
         }
         ancestors.pop();
+        // OpenAPI's keyword, which OpenAI's helper for Zod writes, overrides all others.
+        alternatives.extend((schema["nullable"] == true).then(|| vec![&*NULL_SCHEMA]));
         Some(alternatives)
     }
 
@@ -159,14 +175,29 @@ impl<'a> FunctionSchema<'a> {
     }
 }
 
-fn list_required_names<'a>(members: &[&'a Value]) -> impl Iterator<Item = &'a str> {
+/// The schemas for the value of an undeclared name. `None` if `members` forbid such names, or if they declare
+/// `properties` and do not mention others.
+fn list_additional_schemas<'a>(members: &[&'a Value]) -> Option<Vec<&'a Value>> {
+    let has_keyword = |keyword: &str| members.iter().any(|member| member.get(keyword).is_some());
+    let schemas = Vec::from_iter(members.iter().filter_map(|member| member.get("additionalProperties")));
+    if has_keyword("patternProperties") || (schemas.is_empty() && !has_keyword("properties")) {
+        return Some(vec![&Value::Bool(true)]);
+    }
+    (!schemas.is_empty() && !schemas.contains(&&Value::Bool(false))).then_some(schemas)
+}
+
+pub fn is_annotation(keyword: &str) -> bool {
+    ANNOTATIONS.contains(&keyword)
+}
+
+pub fn list_required_names<'a>(members: &[&'a Value]) -> impl Iterator<Item = &'a str> {
     members.iter().filter_map(|member| member["required"].as_array()).flatten().filter_map(Value::as_str)
 }
 
 /// The first keyword of `schema` that restricts values and is not one of `known_keywords`.
 pub fn find_other_keyword<'a>(schema: &'a Value, known_keywords: &[&str]) -> Option<&'a str> {
     let mut keywords = schema.as_object()?.keys().map(String::as_str);
-    keywords.find(|keyword| !ANNOTATIONS.contains(keyword) && !known_keywords.contains(keyword))
+    keywords.find(|keyword| !is_annotation(keyword) && !known_keywords.contains(keyword))
 }
 
 /// The target of `schema` if that is only a reference into `root`, and otherwise `schema`.

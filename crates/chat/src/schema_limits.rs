@@ -4,6 +4,7 @@
 use super::ChatError;
 use super::schema::{MAX_SCHEMA_DEPTH, find_target, resolve_reference};
 use super::schema_validation::translate_pattern;
+use super::string_formats::find_format_pattern;
 use serde_json::{Map, Value, json};
 use std::collections::HashSet;
 
@@ -28,20 +29,14 @@ const BOUNDS: [(&str, f64); 4] =
 const SCHEMA_MAP_KEYWORDS: [&str; 5] = ["properties", "patternProperties", "dependentSchemas", "$defs", "definitions"];
 const DATA_KEYWORDS: [&str; 5] = ["const", "enum", "default", "example", "examples"];
 
-/// `schema` as the text for llguidance. The JSON is on one line: free whitespace costs tokens, and lets a model loop.
-pub fn write_enforced_schema(schema: &Value, is_strict: bool) -> Result<String, ChatError> {
+/// `schema` as an object whose keywords llguidance enforces correctly.
+pub fn adapt_schema(schema: &Value, is_strict: bool) -> Result<Value, ChatError> {
     if is_infinite(schema) {
         return Err(ChatError::Schema("no finite value matches it, since a required part refers to itself".to_owned()));
     }
     let mut schema = if schema.is_object() { schema.clone() } else { json!({"allOf": [schema]}) };
     adapt_keywords(&mut schema, is_strict).map_err(ChatError::Schema)?;
-    schema["x-guidance"] = json!({
-        "item_separator": ", ?",
-        "key_separator": ": ?",
-        "whitespace_flexible": false,
-        "lenient": !is_strict,
-    });
-    Ok(schema.to_string())
+    Ok(schema)
 }
 
 pub fn check_byte_count(byte_count: usize, max_bytes: usize) -> Result<(), ChatError> {
@@ -148,7 +143,55 @@ fn adapt_subschema(schema: &mut Value, context: &Context, outer_required_count: 
             _ => adapt_subschema(value, context, 0)?,
         }
     }
+    correct_keywords(keywords);
     Ok(())
+}
+
+/// Restates the keywords that llguidance applies differently from the validator.
+fn correct_keywords(keywords: &mut Map<String, Value>) {
+    let mut members = Vec::new();
+    // Its `date` has February 29 in every year.
+    if let Some(pattern) = keywords.get("format").and_then(Value::as_str).and_then(find_format_pattern) {
+        keywords.shift_remove("format");
+        members.push(json!({"pattern": pattern}));
+    }
+    let divisors = keywords.get("multipleOf").and_then(Value::as_f64).and_then(list_divisors_by_scale);
+    if let Some(divisors) = divisors.filter(|divisors| divisors.len() > 1) {
+        keywords.shift_remove("multipleOf");
+        members.push(
+            json!({"anyOf": Value::from_iter(divisors.into_iter().map(|divisor| json!({"multipleOf": divisor})))}),
+        );
+    }
+    if !members.is_empty()
+        && let Value::Array(all_members) = keywords.entry("allOf").or_insert(json!([]))
+    {
+        all_members.extend(members);
+    }
+    if keywords.get("nullable") == Some(&Value::Bool(true)) {
+        keywords.shift_remove("nullable");
+        allow_null(keywords);
+    }
+}
+
+/// It moves only the keywords that can exclude null, since a reference may point into the others.
+fn allow_null(keywords: &mut Map<String, Value>) {
+    let take_keyword = |keyword: &str| keywords.shift_remove_entry(keyword);
+    let restrictions: Value =
+        ["type", "enum", "const", "$ref", "allOf", "anyOf", "oneOf"].into_iter().filter_map(take_keyword).collect();
+    keywords.insert("anyOf".to_owned(), json!([restrictions, {"type": "null"}]));
+}
+
+/// `divisor`, and its least multiple with each smaller number of decimals except none: 0.125, 0.25 and 0.5. llguidance's
+/// multiples of 0.25 have two decimals or none, and its ranges have no trailing zeros, so neither would have 7.5.
+fn list_divisors_by_scale(divisor: f64) -> Option<Vec<f64>> {
+    let text = divisor.to_string();
+    let (integer, fraction) = text.split_once('.')?;
+    let (mut digits, mut divisors) = ([integer, fraction].concat().parse::<u32>().ok()?, vec![divisor]);
+    for decimal_count in (1..fraction.len()).rev() {
+        digits /= [10, 5, 2].into_iter().find(|&factor| digits.is_multiple_of(factor)).unwrap_or(1);
+        divisors.push(format!("{digits}e-{decimal_count}").parse().ok()?);
+    }
+    Some(divisors)
 }
 
 /// The distinct names that `schema` and the members of its `allOf` require, including those of a nested `allOf`.

@@ -8,7 +8,7 @@ use std::cell::RefCell;
 use std::collections::HashMap;
 
 /// The keywords that restrict values and are not checked. Those before `uniqueItems` also apply to strings.
-const UNCHECKED_KEYWORDS: [&str; 14] = [
+const UNCHECKED_KEYWORDS: [&str; 13] = [
     "not",
     "if",
     "$dynamicRef",
@@ -17,7 +17,6 @@ const UNCHECKED_KEYWORDS: [&str; 14] = [
     "contains",
     "additionalItems",
     "unevaluatedItems",
-    "patternProperties",
     "propertyNames",
     "dependencies",
     "dependentRequired",
@@ -32,13 +31,33 @@ pub struct Validator<'a> {
     function: &'a FunctionSchema<'a>,
     /// Whether a match must be certain. Otherwise only types, constants and required properties count.
     is_exact: bool,
+    /// The result for a keyword that is not checked, or for a schema beyond the limits.
+    matches_if_unknown: bool,
     /// By pattern. `None` if it does not compile.
     regexes: RefCell<HashMap<&'a str, Option<Regex>>>,
 }
 
 impl<'a> Validator<'a> {
     pub fn new(function: &'a FunctionSchema<'a>, is_exact: bool) -> Self {
-        Self { function, is_exact, regexes: RefCell::default() }
+        Self { function, is_exact, matches_if_unknown: false, regexes: RefCell::default() }
+    }
+
+    /// Whether `value` violates a checked keyword of `schema`, which is a part of `function`.
+    pub fn is_certainly_invalid(function: &'a FunctionSchema<'a>, value: &Value, schema: &'a Value) -> bool {
+        !Self { matches_if_unknown: true, ..Self::new(function, true) }.matches_schema(value, schema, 0)
+    }
+
+    fn matches_schema(&self, value: &Value, schema: &'a Value, depth: usize) -> bool {
+        schema.is_null()
+            || (self.function.list_alternatives(&[schema]))
+                .map_or(self.matches_if_unknown, |alternatives| self.matches_at_depth(value, &alternatives, depth))
+    }
+
+    /// `None` if `pattern` does not compile.
+    fn matches_pattern(&self, text: &str, pattern: &'a str) -> Option<bool> {
+        let mut regexes = self.regexes.borrow_mut();
+        let regex = regexes.entry(pattern).or_insert_with(|| Regex::new(&translate_pattern(pattern)).ok());
+        regex.as_ref().map(|regex| regex.is_match(text))
     }
 
     pub fn matches_alternatives(&self, value: &Value, alternatives: &[Alternative<'a>]) -> bool {
@@ -46,26 +65,31 @@ impl<'a> Validator<'a> {
     }
 
     fn matches_at_depth(&self, value: &Value, alternatives: &[Alternative<'a>], depth: usize) -> bool {
-        depth < MAX_SCHEMA_DEPTH
-            && alternatives.iter().any(|members| members.iter().all(|member| self.matches_member(value, member, depth)))
+        if depth >= MAX_SCHEMA_DEPTH {
+            return self.matches_if_unknown;
+        }
+        alternatives.iter().any(|members| members.iter().all(|member| self.matches_member(value, member, depth)))
     }
 
     fn matches_member(&self, value: &Value, schema: &'a Value, depth: usize) -> bool {
-        let matches_part = |part: &Value, schema: &'a Value| {
-            schema.is_null()
-                || (self.function.list_alternatives(&[schema]))
-                    .is_some_and(|alternatives| self.matches_at_depth(part, &alternatives, depth + 1))
-        };
+        let matches_part = |part: &Value, schema: &'a Value| self.matches_schema(part, schema, depth + 1);
         let matches_item = |(index, item): (usize, &Value)| {
             let positional_schema = schema["prefixItems"].get(index).or(schema["items"].get(index));
             matches_part(item, positional_schema.unwrap_or(&schema["items"]))
         };
         let matches_field = |(name, field): (&String, &Value)| {
-            matches_part(field, schema["properties"].get(name).unwrap_or(&schema["additionalProperties"]))
+            let mut schemas = Vec::from_iter(schema["properties"].get(name));
+            for (pattern, pattern_schema) in schema["patternProperties"].as_object().into_iter().flatten() {
+                let Some(is_match) = self.matches_pattern(name, pattern) else { return self.matches_if_unknown };
+                schemas.extend(is_match.then_some(pattern_schema));
+            }
+            schemas.extend(schemas.is_empty().then_some(&schema["additionalProperties"]));
+            schemas.into_iter().all(|schema| matches_part(field, schema))
         };
         // Comparing addresses first keeps the check of all constants of one `enum` linear.
         let has_value = |constants: &[Value]| {
-            constants.as_ptr_range().contains(&std::ptr::from_ref(value)) || constants.contains(value)
+            constants.as_ptr_range().contains(&std::ptr::from_ref(value))
+                || constants.iter().any(|constant| is_equal(constant, value))
         };
         let mut required_names = schema["required"].as_array().into_iter().flatten().filter_map(Value::as_str);
         matches_type(value, schema)
@@ -78,18 +102,37 @@ impl<'a> Validator<'a> {
     }
 
     fn matches_restrictions(&self, value: &Value, schema: &'a Value) -> bool {
-        let matches_pattern = |text: &str, pattern: &'a str| {
-            let mut regexes = self.regexes.borrow_mut();
-            let regex = regexes.entry(pattern).or_insert_with(|| Regex::new(&translate_pattern(pattern)).ok());
-            regex.as_ref().is_some_and(|regex| regex.is_match(text))
-        };
         let quotient = value.as_f64().zip(schema["multipleOf"].as_f64()).map(|(number, divisor)| number / divisor);
-        UNCHECKED_KEYWORDS.iter().all(|keyword| schema.get(keyword).is_none())
-            && matches_bounds(value, schema)
+        (self.matches_if_unknown || !has_unchecked_keyword(schema))
+            && matches_bounds(value, schema, self.matches_if_unknown)
             && quotient
                 .is_none_or(|quotient| (quotient - quotient.round()).abs() <= quotient.abs() * QUOTIENT_TOLERANCE)
-            && value.as_str().is_none_or(|text| list_patterns(schema).all(|pattern| matches_pattern(text, pattern)))
+            && value.as_str().is_none_or(|text| {
+                list_patterns(schema)
+                    .all(|pattern| self.matches_pattern(text, pattern).unwrap_or(self.matches_if_unknown))
+            })
     }
+}
+
+/// As in JSON Schema, 1 equals 1.0.
+fn is_equal(left: &Value, right: &Value) -> bool {
+    match (left, right) {
+        (Value::Number(left), Value::Number(right)) if left.is_f64() || right.is_f64() => {
+            left.as_f64() == right.as_f64()
+        }
+        (Value::Array(left), Value::Array(right)) => {
+            left.len() == right.len() && left.iter().zip(right).all(|(left, right)| is_equal(left, right))
+        }
+        (Value::Object(left), Value::Object(right)) => {
+            left.len() == right.len()
+                && left.iter().all(|(name, left)| right.get(name).is_some_and(|right| is_equal(left, right)))
+        }
+        _ => left == right,
+    }
+}
+
+pub fn has_unchecked_keyword(schema: &Value) -> bool {
+    UNCHECKED_KEYWORDS.iter().any(|keyword| schema.get(keyword).is_some())
 }
 
 /// A keyword of `schema` that restricts strings and is not checked.
@@ -118,8 +161,7 @@ pub fn matches_type(value: &Value, schema: &Value) -> bool {
     let type_names = schema["type"].as_array().map_or(std::slice::from_ref(&schema["type"]), Vec::as_slice);
     let has_type = |type_name: &str| schema["type"].is_null() || type_names.iter().any(|name| name == type_name);
     match value {
-        // `nullable` is OpenAPI's spelling.
-        Value::Null => has_type("null") || schema["nullable"] == true,
+        Value::Null => has_type("null"),
         Value::Bool(_) => has_type("boolean"),
         Value::Number(number) => {
             has_type("number") || (has_type("integer") && number.as_f64().is_some_and(|number| number.fract() == 0.0))
@@ -130,7 +172,7 @@ pub fn matches_type(value: &Value, schema: &Value) -> bool {
     }
 }
 
-fn matches_bounds(value: &Value, schema: &Value) -> bool {
+fn matches_bounds(value: &Value, schema: &Value, matches_if_unknown: bool) -> bool {
     let (size, [minimum, maximum]) = match value {
         Value::Array(items) => (Some(items.len() as f64), ["minItems", "maxItems"]),
         Value::Object(fields) => (Some(fields.len() as f64), ["minProperties", "maxProperties"]),
@@ -139,7 +181,7 @@ fn matches_bounds(value: &Value, schema: &Value) -> bool {
     };
     let check_bound = |keyword: &str, size: Option<f64>, compare: fn(&f64, &f64) -> bool| {
         size.zip(schema.get(keyword))
-            .is_none_or(|(size, bound)| bound.as_f64().is_some_and(|bound| compare(&size, &bound)))
+            .is_none_or(|(size, bound)| bound.as_f64().map_or(matches_if_unknown, |bound| compare(&size, &bound)))
     };
     check_bound(minimum, size, f64::ge)
         && check_bound(maximum, size, f64::le)

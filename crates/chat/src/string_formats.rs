@@ -1,10 +1,14 @@
-//! The values of JSON Schema's `format` as patterns. llguidance applies its own only to quoted strings.
+//! The values of JSON Schema's `format` as patterns, for the mask and the validator.
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
-/// RFC 3339, with February 29 in every year.
-const DATE: &str = r"\d{4}-((0[1-9]|1[0-2])-(0[1-9]|[12]\d)|(0[13-9]|1[0-2])-30|(0[13578]|1[02])-31)";
+/// RFC 3339, without the year 0, which date parsers refuse.
+const DATE: &str = concat!(
+    r"([1-9]\d{3}|0[1-9]\d\d|00[1-9]\d|000[1-9])-",
+    r"((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)",
+    r"|(\d\d(0[48]|[2468][048]|[13579][26])|(0[48]|[2468][048]|[13579][26])00)-02-29",
+);
 const TIME: &str = r"([01]\d|2[0-3]):[0-5]\d:([0-5]\d|60)(\.\d+)?([Zz]|[+-]([01]\d|2[0-3]):[0-5]\d)";
 const DATE_DURATION: &str = r"(\d+Y(\d+M(\d+D)?)?|\d+M(\d+D)?|\d+D)";
 const TIME_DURATION: &str = r"(T(\d+H(\d+M(\d+S)?)?|\d+M(\d+S)?|\d+S))";
@@ -23,7 +27,7 @@ static PATTERNS: LazyLock<HashMap<&str, String>> = LazyLock::new(|| {
     let patterns = [
         ("date", DATE.to_owned()),
         ("time", TIME.to_owned()),
-        ("date-time", format!("{DATE}[Tt]{TIME}")),
+        ("date-time", format!("({DATE})[Tt]{TIME}")),
         ("duration", format!(r"P({DATE_DURATION}{TIME_DURATION}?|{TIME_DURATION}|\d+W)")),
         ("uuid", format!("{HEX_DIGIT}{{8}}(-{HEX_DIGIT}{{4}}){{3}}-{HEX_DIGIT}{{12}}")),
         ("email", format!(r"{MAILBOX_ATOM}(\.{MAILBOX_ATOM})*@({hostname}|\[{ipv4}\])")),

@@ -91,6 +91,21 @@ impl ArgumentTags {
         split_before(text, |character| matches!(character, '<' | '\n') || self.name_end.starts_with(character))
     }
 
+    /// The name in a whole `head`.
+    pub fn extract_name<'a>(&self, head: &'a str) -> &'a str {
+        let text = head.strip_prefix(self.name_start).unwrap_or(head);
+        text.strip_suffix(self.name_end).or_else(|| text.strip_suffix(self.json_name_end?)).unwrap_or(text)
+    }
+
+    /// `name` and its value `text`, divided anew if they are the parts of a declared name that contains `name_end`.
+    pub fn complete_name<'a>(&self, name: &'a str, text: &'a str, function: &FunctionSchema<'a>) -> (&'a str, &'a str) {
+        let divide_text = |&declared_name: &&'a str| {
+            let suffix = declared_name.strip_prefix(name)?.strip_prefix(self.name_end)?;
+            Some((declared_name, text.strip_prefix(suffix)?.strip_prefix(self.name_end)?))
+        };
+        function.parameters.keys().find_map(divide_text).unwrap_or((name, text))
+    }
+
     /// The name in the head at the start of `text`, and the text after that head.
     fn split_after_head<'a>(&self, text: &'a str) -> ScanResult<(&'a str, &'a str)> {
         let (name, rest) = self.split_after_name(strip_delimiter(text, self.name_start)?)?;

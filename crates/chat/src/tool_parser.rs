@@ -1,14 +1,14 @@
 //! Turns the blocks of one output into calls, with the syntax tree of its request.
 
 use super::argument_type::convert_text;
+use super::function_table::FunctionTable;
 use super::json_text::compact_json;
-use super::output_parser::OutputEvent;
+use super::output_parser::{OutputEvent, Progress};
 use super::scanner::{Mismatch, ScanResult};
 use super::schema::FunctionSchema;
 use super::schema_validation::Validator;
 use super::syntax::{Field, Matcher, Node, NodeId};
 use super::tagged_arguments::ArgumentTags;
-use layerpool_grammar::THINK_END;
 use layerpool_grammar::tool_format::{ToolFormat, UnmarkedCall};
 use serde_json::Value;
 use serde_json::value::RawValue;
@@ -21,34 +21,33 @@ const ENVELOPE_KEYS: [&str; 3] = ["id", "type", "index"];
 #[derive(Clone, Debug)]
 pub struct CallSyntax {
     pub nodes: Vec<Node>,
-    /// The root for a block in the answer.
+    /// The root for a block as a model writes it without a mask.
     pub block: NodeId,
-    pub reasoning_block: NodeId,
-    /// Whether the same tree also masks the model's tokens.
-    pub is_constrained: bool,
+    /// The root for a block of tagged calls as the grammar divides it. It applies where the mask has steered the model.
+    pub masked_block: Option<NodeId>,
 }
 
 #[derive(Clone, Debug)]
 pub struct ToolParser {
     pub format: &'static ToolFormat,
     syntax: CallSyntax,
-    /// By name.
-    functions: BTreeMap<String, Function>,
+    functions: FunctionTable,
     /// By the offset of their start in the output, and by their root.
     blocks: BTreeMap<(usize, NodeId), Block>,
 }
 
 #[derive(Clone, Debug)]
-struct Function {
-    /// JSON text takes a fraction of the memory of a tree.
-    schema: String,
-    is_strict: bool,
+enum Block {
+    Incomplete(Box<Matcher>),
+    Complete { byte_count: usize, calls: Result<Calls, Refusal> },
 }
 
 #[derive(Clone, Debug)]
-enum Block {
-    Incomplete(Box<Matcher>),
-    Complete { byte_count: usize, calls: Result<BlockEvents, Refusal> },
+struct Calls {
+    events: BlockEvents,
+    /// Whether all calls satisfy the request.
+    is_valid: bool,
+    has_discarded_tag: bool,
 }
 
 /// Why a text that matches the syntax is no call.
@@ -57,8 +56,6 @@ enum Refusal {
     Malformed,
     /// An argument may continue after the match.
     Unfinished,
-    /// The match ends with `THINK_END`.
-    Abandoned,
 }
 
 /// An event for each call of a block.
@@ -66,25 +63,12 @@ pub type BlockEvents = Arc<[OutputEvent]>;
 type FieldList<'a> = [(Field, &'a str)];
 
 impl ToolParser {
-    pub fn new<'a>(
-        format: &'static ToolFormat,
-        functions: impl Iterator<Item = &'a Value>,
-        syntax: CallSyntax,
-    ) -> Self {
-        let build_entry = |function: &Value| {
-            let (schema, is_strict) = (function["parameters"].to_string(), function["strict"] == true);
-            Some((function["name"].as_str()?.to_owned(), Function { schema, is_strict }))
-        };
-        Self { format, syntax, functions: functions.filter_map(build_entry).collect(), blocks: BTreeMap::new() }
-    }
-
-    pub fn is_constrained(&self) -> bool {
-        self.syntax.is_constrained
+    pub fn new(format: &'static ToolFormat, functions: FunctionTable, syntax: CallSyntax) -> Self {
+        Self { format, syntax, functions, blocks: BTreeMap::new() }
     }
 
     pub fn count_retained_bytes(&self) -> usize {
-        let node_sizes = self.syntax.nodes.iter().map(Node::count_retained_bytes);
-        self.functions.iter().map(|(name, function)| name.len() + function.schema.len()).chain(node_sizes).sum()
+        self.functions.count_retained_bytes() + self.syntax.nodes.iter().map(Node::count_retained_bytes).sum::<usize>()
     }
 
     /// The texts with which a block can start within other text.
@@ -103,38 +87,81 @@ impl ToolParser {
 
     /// Parses the block at the start of `text`, which is the end of an output of `output_bytes` so far. Returns an event
     /// for each call, and the text after the block. It continues where the last call for that block has stopped.
+    ///
+    /// A block that is valid without a constraint has the same calls with one. If `is_masked`, a block is read as
+    /// the grammar has divided it if it is otherwise invalid, would swallow later calls, or has been steered.
     pub fn parse_block<'a>(
         &mut self,
         text: &'a str,
         output_bytes: usize,
-        is_final: bool,
-        is_reasoning: bool,
+        progress: Progress,
+        is_masked: bool,
     ) -> ScanResult<(BlockEvents, &'a str)> {
+        let is_final = progress != Progress::Running;
+        let result = self.match_block(self.syntax.block, text, output_bytes, is_final);
+        let masked_root = self.syntax.masked_block.filter(|_| is_masked);
+        let is_valid = result.as_ref().is_ok_and(|(calls, _)| calls.is_valid);
+        let is_unfinished = !is_final && matches!(result, Err(Mismatch::Unfinished));
+        let is_longer = |masked_rest: &str| !result.as_ref().is_ok_and(|(_, rest)| rest.len() >= masked_rest.len());
+        let (calls, rest) = match masked_root.map(|root| self.match_block(root, text, output_bytes, is_final)) {
+            Some(Ok((calls, rest))) if calls.is_valid && (calls.has_discarded_tag || is_longer(rest)) => (calls, rest),
+            // No more of a value can follow the end of a call there.
+            Some(Ok((calls, rest))) if self.functions.has_forced_format && is_longer(rest) => (calls, rest),
+            Some(Ok(masked_result)) if !is_valid && !is_unfinished => masked_result,
+            Some(Err(Mismatch::Unfinished)) if !is_final || (progress == Progress::Truncated && !is_valid) => {
+                return Err(Mismatch::Unfinished);
+            }
+            _ => result?,
+        };
+        Ok((calls.events, rest))
+    }
+
+    fn match_block<'a>(
+        &mut self,
+        root: NodeId,
+        text: &'a str,
+        output_bytes: usize,
+        is_final: bool,
+    ) -> ScanResult<(Calls, &'a str)> {
         let (text, syntax) = (text.trim_start(), &self.syntax);
-        let key = (output_bytes - text.len(), if is_reasoning { syntax.reasoning_block } else { syntax.block });
+        let key = (output_bytes - text.len(), root);
         let block =
             self.blocks.entry(key).or_insert_with(|| Block::Incomplete(Matcher::new(&syntax.nodes, key.1).into()));
         if let Block::Incomplete(matcher) = block {
             let byte_count = matcher.match_text(&syntax.nodes, text, is_final)?;
-            let fields = matcher.list_fields(&syntax.nodes, text);
+            let mut fields = matcher.list_fields(&syntax.nodes, text);
+            let has_discarded_tag = fields.extract_if(.., |(field, _)| *field == Field::DiscardedTag).count() > 0;
             let has_marker = self.format.list_start_markers().any(|marker| text.starts_with(marker));
-            let calls = self.convert_fields(&fields, has_marker).map(Arc::from);
+            let calls =
+                self.convert_fields(&fields, has_marker).map(|events| self.check_calls(events, has_discarded_tag));
             self.blocks.insert(key, Block::Complete { byte_count, calls });
         }
         let Block::Complete { byte_count, calls } = &self.blocks[&key] else { unreachable!("the block has matched") };
-        let (block_text, rest) = text.split_at(*byte_count);
+        let rest = &text[*byte_count..];
         calls.clone().map(|calls| (calls, rest)).map_err(|refusal| match refusal {
             Refusal::Malformed => Mismatch::from_remaining_text(rest),
             Refusal::Unfinished => Mismatch::Unfinished,
-            Refusal::Abandoned => {
-                Mismatch::from_remaining_text(&text[block_text.trim_end_matches(THINK_END).trim_end().len()..])
-            }
         })
+    }
+
+    fn check_calls(&self, mut events: Vec<OutputEvent>, has_discarded_tag: bool) -> Calls {
+        let mut is_valid = true;
+        for event in &mut events {
+            let OutputEvent::ToolCall { name, arguments } = event else {
+                is_valid = false;
+                continue;
+            };
+            let violation = self.functions.find_violation(name, arguments);
+            is_valid &= violation.is_none();
+            if let Some(violation) = violation.filter(|violation| violation.is_fatal) {
+                *event = OutputEvent::InvalidCall(violation.reason);
+            }
+        }
+        Calls { events: events.into(), is_valid, has_discarded_tag }
     }
 
     fn convert_fields(&self, fields: &FieldList, has_marker: bool) -> Result<Vec<OutputEvent>, Refusal> {
         let (format, fields) = match fields {
-            [.., (Field::Abandonment, _)] => return Err(Refusal::Abandoned),
             [(Field::RelatedFormat(format), _), fields @ ..] => (*format, fields),
             fields => (self.format, fields),
         };
@@ -148,7 +175,7 @@ impl ToolParser {
         // Without a marker, only a known name distinguishes a call from an answer that resembles one.
         // So it does for GLM's call without arguments, which is one word between the markers.
         let needs_known_name = !has_marker || format != self.format || (format.needs_end_marker() && fields.len() == 1);
-        let is_unknown = |call: &OutputEvent| matches!(call, OutputEvent::ToolCall { name, .. } if !self.functions.contains_key(name));
+        let is_unknown = |call: &OutputEvent| matches!(call, OutputEvent::ToolCall { name, .. } if self.functions.get_function(name).is_none());
         match calls.is_empty() || (needs_known_name && calls.iter().any(is_unknown)) {
             true => Err(Refusal::Malformed),
             false => Ok(calls),
@@ -161,7 +188,7 @@ impl ToolParser {
         name: &str,
         fields: &FieldList,
     ) -> Result<OutputEvent, Refusal> {
-        let name = match format.has_call_index && !self.is_constrained() {
+        let name = match format.has_call_index {
             true => {
                 name.trim_start().rsplit_once(':').filter(|(name, _)| !name.is_empty()).ok_or(Refusal::Malformed)?.0
             }
@@ -175,22 +202,28 @@ impl ToolParser {
 
     /// `fields` are names and values in turn.
     fn convert_tagged_call(&self, tags: ArgumentTags, name: &str, fields: &FieldList) -> Result<OutputEvent, Refusal> {
-        let (schema, schema_bytes) = self.parse_schema(name);
+        let (schema, schema_bytes) = self.functions.parse_schema(name);
         let function =
             FunctionSchema::new(&schema, schema_bytes + fields.iter().map(|(_, text)| text.len()).sum::<usize>());
-        let (arguments, is_constrained) = (fields.as_chunks().0, self.is_constrained());
-        let names: HashSet<&str> = arguments.iter().map(|[(_, name), _]| *name).collect();
+        let read_name = |(field, text)| if field == Field::ArgumentHead { tags.extract_name(text) } else { text };
+        let arguments = Vec::from_iter(fields.as_chunks().0.iter().map(|&[name, (field, text)]| {
+            let (name, text) = tags.complete_name(read_name(name), text, &function);
+            (name, (field, text))
+        }));
+        let names: HashSet<&str> = arguments.iter().map(|&(name, _)| name).collect();
+        let (is_strict, is_constrained) =
+            self.functions.get_function(name).map_or((false, false), |each| (each.is_strict, each.is_constrained));
+        let is_masked = fields.first().is_some_and(|(field, _)| *field == Field::ArgumentHead);
         let validator = Validator::new(&function, is_constrained);
-        let is_strict = self.functions.get(name).is_some_and(|function| function.is_strict);
         let mut members = Vec::new();
-        for &[(_, argument_name), (field, text)] in arguments {
+        for &(argument_name, (field, text)) in &arguments {
             let build_error = |reason: &str| {
                 Ok(OutputEvent::InvalidCall(format!("the argument {argument_name:?} of a call of {name:?} {reason}")))
             };
             let json = if field == Field::JsonValue {
                 compact_json(text).ok_or(Refusal::Malformed)?
             } else if !tags.is_whole_value(text, &names, &function) {
-                return match is_constrained {
+                return match is_masked {
                     true => build_error("has an unclosed tag of the model's call format, so its end is ambiguous"),
                     false => Err(Refusal::Unfinished),
                 };
@@ -214,7 +247,11 @@ impl ToolParser {
             members.push(format!("{}:{json}", Value::from(argument_name)));
         }
         let call = OutputEvent::ToolCall { name: name.to_owned(), arguments: format!("{{{}}}", members.join(",")) };
-        (names.len() == arguments.len()).then_some(call).ok_or(Refusal::Malformed)
+        match names.len() == arguments.len() {
+            true => Ok(call),
+            false if is_masked => Ok(OutputEvent::InvalidCall(format!("a call of {name:?} repeats an argument"))),
+            false => Err(Refusal::Malformed),
+        }
     }
 
     /// `json` is one call or an array of calls.
@@ -227,7 +264,7 @@ impl ToolParser {
             let quoted_arguments = serde_json::from_str::<String>(arguments).ok();
             let arguments = quoted_arguments.as_deref().unwrap_or(arguments);
             if !call.is_empty() {
-                let (schema, schema_bytes) = self.parse_schema(&name);
+                let (schema, schema_bytes) = self.functions.parse_schema(&name);
                 let function = FunctionSchema::new(&schema, schema_bytes);
                 let members: Members = serde_json::from_str(arguments).ok()?;
                 // The model has then written arguments beside the name, or under another key.
@@ -243,12 +280,6 @@ impl ToolParser {
             build_json_call(name, arguments)
         };
         calls.ok()?.into_iter().map(parse_call).collect()
-    }
-
-    /// The schema of a function's parameters, which is null for an unknown one, and the length of its text.
-    fn parse_schema(&self, function_name: &str) -> (Value, usize) {
-        let text = self.functions.get(function_name).map_or("", |function| &function.schema);
-        (text.parse().unwrap_or_default(), text.len())
     }
 }
 

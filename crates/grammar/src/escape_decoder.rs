@@ -3,7 +3,7 @@
 //! llguidance allows `\u` for control characters only, so a model that starts `\u00fc` would be forced into one of them.
 //! Such escapes are therefore decoded before it sees them, and patterns, lengths and names apply to the characters.
 
-use super::{GrammarError, convert_error};
+use super::{GrammarError, convert_error, is_format_marker};
 use llguidance::Matcher;
 use llguidance::toktrie::{SimpleVob, TokEnv};
 use std::ops::RangeInclusive;
@@ -21,6 +21,7 @@ pub struct EscapeTokens {
     byte_tokens: Vec<Option<u32>>,
     /// Those that contain `\/` or `\u`.
     escape_tokens: Vec<u32>,
+    marker_tokens: Vec<u32>,
 }
 
 impl EscapeTokens {
@@ -29,7 +30,9 @@ impl EscapeTokens {
         let byte_tokens = (0..=u8::MAX).map(|byte| trie.token_id(&[byte])).collect();
         let has_escape = |&id: &u32| trie.token(id).windows(2).any(|pair| matches!(pair, br"\/" | br"\u"));
         let escape_tokens = (0..trie.vocab_size() as u32).filter(has_escape).collect();
-        Self { environment, byte_tokens, escape_tokens }
+        let is_marker = |&id: &u32| str::from_utf8(trie.token(id)).is_ok_and(is_format_marker);
+        let marker_tokens = (0..trie.vocab_size() as u32).filter(is_marker).collect();
+        Self { environment, byte_tokens, escape_tokens, marker_tokens }
     }
 }
 
@@ -66,6 +69,11 @@ impl EscapeDecoder {
                 Some((text, _)) if self.is_unchanged(&text, trie.token(id)) => {}
                 result => mask.set(id as usize, result.is_some_and(|(text, _)| self.accepts_text(&text))),
             }
+        }
+        // llguidance forces the tokens of a prefix that two markers share, unless those are at most four.
+        if mask.num_set() == 1 && matches!(self.state, EscapeState::Outside) {
+            let is_valid = |&&id: &&u32| self.matcher.validate_tokens(&[id]).is_ok_and(|count| count == 1);
+            tokens.marker_tokens.iter().filter(is_valid).for_each(|&id| mask.allow_token(id));
         }
         self.matcher.get_error().map_or(Ok(mask), |error| Err(convert_error(error)))
     }

@@ -17,7 +17,8 @@ mod worker_client;
 mod worker_memory;
 mod worker_table;
 
-pub use output_text::{StreamDecoder, THINK_END, THINK_START, get_hidden_text};
+pub use number_spellings::allow_number_spellings;
+pub use output_text::{StreamDecoder, THINK_END, THINK_START, get_hidden_text, is_format_marker};
 pub use worker::run_grammar_worker;
 pub use worker_client::lend_worker_memory;
 pub use worker_memory::count_grammar_worker_bytes;
@@ -33,8 +34,8 @@ use worker_client::{WorkerPool, WorkerSession};
 
 /// Of all schemas of a request.
 pub const MAX_SCHEMA_BYTES: usize = 256 << 10;
-/// A grammar travels with the first chunk of its prompt. The rules of a tagged argument are longer than its schema.
-pub const MAX_GRAMMAR_BYTES: usize = 2 * MAX_SCHEMA_BYTES;
+/// A grammar travels with the first chunk of its prompt. The rules of a property are longer than its schema.
+pub const MAX_GRAMMAR_BYTES: usize = 4 * MAX_SCHEMA_BYTES;
 const MAX_VALID_HASH_COUNT: usize = 256;
 /// Between the Lark text of a grammar, which has no such character, and the text that the output continues.
 const CONTINUED_TEXT_SEPARATOR: char = '\0';

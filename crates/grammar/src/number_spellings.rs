@@ -2,6 +2,9 @@
 //!
 //! llguidance allows neither, so a model that writes `1e-05` would be forced to end after `1`. The added spellings are
 //! derived from the automaton of each compiled lexeme, so each has a value that the lexeme accepts as a plain decimal.
+//!
+//! A mantissa outside the range stays masked, or a model that means 8.5 under a `maximum` of 5 would be forced to add an
+//! exponent. The numbers of the prompt are exempt, so that the model can copy `3e-4` under a `maximum` of 1.
 
 use super::{GrammarError, convert_error};
 use llguidance::derivre::raw::{DerivCache, ExprSet};
@@ -21,11 +24,36 @@ const MAX_GRAMMAR_STATE_COUNT: usize = 10_000;
 /// Of `list_fraction_states`. A large divisor has more.
 const MAX_SEARCHED_STATE_COUNT: usize = 200;
 const DIGITS: RangeInclusive<u8> = b'0'..=b'9';
+/// Starts the Lark comment that lists the prompt's numbers, as the first line of a grammar.
+const NUMBER_LIST_PREFIX: &str = "// numbers: ";
+const MAX_LISTED_NUMBER_COUNT: usize = 256;
 
-/// Extends each JSON lexeme that accepts some fractions, but no exponent.
-pub fn add_number_spellings(lexer: &mut LexerSpec) -> Result<(), GrammarError> {
+/// Lets each JSON number of `grammar` have the last distinct spellings of `numbers`, with either sign, where their values
+/// are valid.
+pub fn allow_number_spellings(grammar: &mut String, numbers: Vec<&str>) {
+    let mut distinct_numbers = FxHashSet::default();
+    let numbers = numbers.into_iter().rev().filter(|&number| distinct_numbers.insert(number));
+    let numbers = Vec::from_iter(numbers.take(MAX_LISTED_NUMBER_COUNT));
+    if !numbers.is_empty() {
+        grammar.insert_str(0, &format!("{NUMBER_LIST_PREFIX}{}\n", numbers.join(" ")));
+    }
+}
+
+/// The spellings that `allow_number_spellings` has added to `grammar`, each with its plain decimal.
+pub fn list_number_spellings(grammar: &str) -> Vec<(String, String)> {
+    let list = grammar.strip_prefix(NUMBER_LIST_PREFIX).and_then(|rest| rest.lines().next()).unwrap_or_default();
+    let spellings = list.split(' ').flat_map(|number| [number.to_owned(), format!("-{number}")]);
+    let add_decimal = |spelling: String| {
+        let decimal = spelling.parse::<f64>().ok().filter(|value| value.is_normal())?.to_string();
+        Some((spelling, decimal))
+    };
+    spellings.filter_map(add_decimal).collect()
+}
+
+/// Extends each JSON lexeme that accepts some fractions, but no exponent, or the decimal of one of `spellings`.
+pub fn add_number_spellings(lexer: &mut LexerSpec, spellings: &[(String, String)]) -> Result<(), GrammarError> {
     let mut builder = SpellingBuilder::new(&mut lexer.regex_builder)?;
-    let extended_regexes = lexer.lexemes.iter().map(|lexeme| builder.extend_lexeme(lexeme));
+    let extended_regexes = lexer.lexemes.iter().map(|lexeme| builder.extend_lexeme(lexeme, spellings));
     let extended_regexes = extended_regexes.collect::<Result<Vec<_>, _>>()?;
     drop(builder);
     // Rules refer to a lexeme by its index, which only an insertion sets.
@@ -81,10 +109,31 @@ impl<'a> SpellingBuilder<'a> {
         })
     }
 
+    fn extend_lexeme(
+        &mut self,
+        lexeme: &LexemeSpec,
+        spellings: &[(String, String)],
+    ) -> Result<Option<RegexAst>, GrammarError> {
+        let Some(start) = parse_lexeme_regex(lexeme).filter(|_| lexeme.class() != LexemeClass::ROOT) else {
+            return Ok(None);
+        };
+        let spellings = spellings.iter().filter(|(spelling, decimal)| {
+            self.accepts_text(start, decimal.as_bytes()) && !self.accepts_text(start, spelling.as_bytes())
+        });
+        let mut alternatives = Vec::from_iter(spellings.map(|(spelling, _)| RegexAst::Literal(spelling.clone())));
+        let regex = self.add_derived_spellings(start)?;
+        if alternatives.is_empty() {
+            return Ok(regex);
+        }
+        alternatives.push(regex.unwrap_or(RegexAst::ExprRef(start)));
+        Ok(Some(RegexAst::Or(alternatives)))
+    }
+
     /// The repetitions are bounded, so that a model cannot loop where the number cannot end.
-    fn extend_lexeme(&mut self, lexeme: &LexemeSpec) -> Result<Option<RegexAst>, GrammarError> {
-        let start = parse_lexeme_regex(lexeme).filter(|_| lexeme.class() != LexemeClass::ROOT);
-        let Some(start) = start.filter(|&start| !self.accepts_text(start, b"1e1")) else { return Ok(None) };
+    fn add_derived_spellings(&mut self, start: ExprRef) -> Result<Option<RegexAst>, GrammarError> {
+        if self.accepts_text(start, b"1e1") {
+            return Ok(None);
+        }
         let fraction_states = self.list_fraction_states(start);
         // Many clients would not read another spelling of an integer as an integer.
         if fraction_states.is_empty() {

@@ -11,9 +11,16 @@ fn is_output_marker(tokenizer: &Tokenizer, text: &str) -> bool {
     if HARMONY_MARKERS.contains(&text) {
         return tokenizer.has_harmony_tokens();
     }
+    is_format_marker(text)
+}
+
+/// Whether a token with this text is a marker in some format of reasoning or tool calls.
+pub fn is_format_marker(text: &str) -> bool {
     let is_bracketed = text.starts_with(['<', '[']) && text.ends_with(['>', ']']);
     (is_bracketed || text == DSML_TOKEN)
-        && ([THINK_START, THINK_END].contains(&text) || TOOL_FORMATS.iter().any(|format| format.contains_text(text)))
+        && ([THINK_START, THINK_END].contains(&text)
+            || HARMONY_MARKERS.contains(&text)
+            || TOOL_FORMATS.iter().any(|format| format.contains_text(text)))
 }
 
 /// What a generated token adds to the text. A control token adds nothing, unless it marks reasoning or tool calls.

@@ -1,7 +1,7 @@
 //! The calls into llguidance.
 
 use super::escape_decoder::{EscapeDecoder, EscapeTokens};
-use super::number_spellings::add_number_spellings;
+use super::number_spellings::{add_number_spellings, list_number_spellings};
 use super::{CONTINUED_TEXT_SEPARATOR, GrammarError, convert_error};
 use crate::output_text::get_output_bytes;
 use layerpool_tokenizer::Tokenizer;
@@ -94,9 +94,10 @@ impl GrammarParserFactory {
         let continued_tokens = self.0.tok_env().tok_trie().greedy_tokenize(continued_text.as_bytes());
         grammar.truncate(rules.len());
         let matcher = Matcher::new(panic_utils::catch_unwind(AssertUnwindSafe(|| {
+            let spellings = list_number_spellings(&grammar);
             let source = GrammarInit::Serialized(TopLevelGrammar::from_lark(grammar));
             let (rules, mut lexer) = source.to_internal(Some(self.0.tok_env().clone()), self.0.limits().clone())?;
-            add_number_spellings(&mut lexer)?;
+            add_number_spellings(&mut lexer, &spellings)?;
             self.0.create_parser_from_init_default(GrammarInit::Internal(rules, lexer))
         })));
         if let Some(error) = matcher.get_error() {

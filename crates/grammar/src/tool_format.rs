@@ -177,12 +177,6 @@ impl ToolFormat {
         self.argument_delimiters.is_some() && self.call_delimiters[2].is_empty()
     }
 
-    /// The text with which every call of `function_name` starts.
-    pub fn build_call_head(&self, function_name: &str) -> String {
-        let [start, middle, _] = self.call_delimiters;
-        [start, function_name, if self.has_call_index { ":" } else { middle }].concat()
-    }
-
     /// Whether `text` is part of a marker or a delimiter.
     pub fn contains_text(&self, text: &str) -> bool {
         let markers = [self.start_marker].into_iter().chain(self.end_marker).chain(self.call_delimiters);

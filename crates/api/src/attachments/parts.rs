@@ -2,6 +2,7 @@
 
 use super::reader::{EncodedFile, FileError};
 use crate::error::ApiError;
+use crate::protocols::replace_lone_surrogates;
 use axum::body::Bytes;
 use layerpool_media::normalize_text;
 use regex::bytes::Regex;
@@ -60,7 +61,7 @@ impl<'a> RawObject<'a> {
     }
 
     fn get_text(&self, name: &str) -> Option<String> {
-        serde_json::from_str(self.get_json(name)).ok()
+        serde_json::from_slice(&replace_lone_surrogates(self.get_json(name).as_bytes())).ok()
     }
 
     fn list_elements(&self, name: &str) -> impl Iterator<Item = (usize, &'a str)> + use<'a> {

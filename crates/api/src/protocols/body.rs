@@ -7,6 +7,7 @@ use crate::request::build_schema_error;
 use axum::http::StatusCode;
 use regex::bytes::{Captures, Regex};
 use serde_json::Value;
+use std::borrow::Cow;
 use std::sync::LazyLock;
 
 /// For tools, schemas and template variables, of which rendering makes several copies. They take over 100,000 tokens.
@@ -42,11 +43,14 @@ pub fn refuse_reserved_key(json: &[u8]) -> Result<(), ApiError> {
 }
 
 /// Half of a surrogate pair becomes U+FFFD. JavaScript clients send one when they cut a text inside an emoji.
-pub fn parse_body(bytes: &[u8]) -> Result<Fields, ApiError> {
-    let bytes = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes);
+pub fn replace_lone_surrogates(json: &[u8]) -> Cow<'_, [u8]> {
     let replace_escape =
         |captures: &Captures| captures.get(1).map_or(&br"\ufffd"[..], |valid| valid.as_bytes()).to_vec();
-    let json = ESCAPE_PATTERN.replace_all(bytes, replace_escape);
+    ESCAPE_PATTERN.replace_all(json, replace_escape)
+}
+
+pub fn parse_body(bytes: &[u8]) -> Result<Fields, ApiError> {
+    let json = replace_lone_surrogates(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes));
     refuse_reserved_key(&json)?;
     let mut body = serde_json::from_slice(&json).map_err(|error| {
         ApiError::new(StatusCode::BAD_REQUEST, "invalid_json", format!("the request body is not valid JSON: {error}"))

@@ -8,9 +8,9 @@ use crate::body_queue::count_values;
 use crate::error::ApiError;
 use crate::request::Input;
 use axum::http::StatusCode;
-use layerpool_chat::{ChatInput, ResponseSchema, THINKING_VARIABLES, ToolChoice};
+use layerpool_chat::{ChatInput, ResponseSchema, THINKING_VARIABLES, ToolChoice, has_unfinished_call};
 use serde_json::{Map, Value, json};
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 /// OpenAI's namespace for tools that have none.
 const DEFAULT_NAMESPACE: &str = "functions";
@@ -27,6 +27,8 @@ const RESERVED_VARIABLES: [&str; 4] = ["messages", "tools", "add_generation_prom
 /// What each protocol spells in its own way. Messages and tools have the form of OpenAI's chat completions.
 pub struct Conversation {
     pub messages: Vec<Value>,
+    /// `None` if every message is a turn of its own.
+    pub boundaries: Option<MessageBoundaries>,
     pub tools: Vec<Value>,
     pub tool_selection: ToolSelection,
     pub allows_parallel_tool_calls: bool,
@@ -37,6 +39,16 @@ pub struct Conversation {
     pub default_thinking: Option<bool>,
     pub reasoning_effort: Option<String>,
     pub verbosity: Option<String>,
+}
+
+/// By the index of a message, what the client has stated about the one before it. The last index is after all messages.
+pub type MessageBoundaries = HashMap<usize, Boundary>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Boundary {
+    Completed,
+    /// `max_tokens` has cut it.
+    Incomplete,
 }
 
 pub struct ToolSelection {
@@ -85,7 +97,12 @@ impl Conversation {
             allowed_function_names: self.tool_selection.allowed_names,
             variables,
         };
-        input.continues_final_message = take_continuation_switch(fields, &input)?;
+        let last_boundary = self.boundaries.as_ref().and_then(|boundaries| boundaries.get(&input.messages.len()));
+        input.continues_final_message =
+            take_continuation_switch(fields, &input, last_boundary == Some(&Boundary::Completed))?;
+        if let Some(boundaries) = &self.boundaries {
+            input.messages = merge_assistant_messages(input.messages, boundaries, input.continues_final_message);
+        }
         Ok(Input::Chat(Box::new(input)))
     }
 
@@ -131,9 +148,12 @@ fn take_thinking_switch(
     Ok(switches.into_iter().flatten().next())
 }
 
-/// A final assistant message is continued by default, as in llama.cpp and in Anthropic's protocol.
-fn take_continuation_switch(fields: &mut Fields, input: &ChatInput) -> Result<bool, ApiError> {
-    let is_answer = |message: &Value| message["role"] == "assistant" && message["tool_calls"].is_null();
+/// A final assistant message is continued by default, as in llama.cpp and in Anthropic's protocol, unless `is_completed`.
+fn take_continuation_switch(fields: &mut Fields, input: &ChatInput, is_completed: bool) -> Result<bool, ApiError> {
+    let is_answer = |message: &Value| {
+        message["role"] == "assistant"
+            && (message["tool_calls"].is_null() || message["content"].as_str().is_some_and(has_unfinished_call))
+    };
     let can_continue = input.messages.last().is_some_and(is_answer) && !input.has_forced_format();
     let continues: Option<bool> = fields.take_optional("continue_final_message")?;
     let omits_prompt = fields.take_optional::<bool>("add_generation_prompt")?.map(|adds_prompt| !adds_prompt);
@@ -143,26 +163,30 @@ fn take_continuation_switch(fields: &mut Fields, input: &ChatInput) -> Result<bo
     }
     match continues.or(omits_prompt) {
         Some(true) if !can_continue => {
-            let reason = "only a final assistant message without tool calls can be continued, and not with a response schema or a forced tool call";
+            let reason = "only a final assistant message that does not end with a whole call can be continued, and not with a response schema or a forced tool call";
             Err(fields.build_error(name, reason))
         }
-        switch => Ok(switch.unwrap_or(can_continue)),
+        switch => Ok(switch.unwrap_or(can_continue && !is_completed)),
     }
 }
 
-/// Consecutive assistant messages are one turn, as when a client appends each part of an answer that `max_tokens` has cut.
-/// A message stays apart if it follows calls, if its reasoning follows text, or if `turn_start_indexes` has its index.
-pub fn merge_assistant_messages(
-    messages: impl Iterator<Item = Value>,
-    turn_start_indexes: &HashSet<usize>,
-) -> Vec<Value> {
-    let mut merged: Vec<Value> = Vec::new();
-    for (index, message) in messages.enumerate() {
+/// Joins the parts of an answer that `max_tokens` has cut: a message and an incomplete one before it, and if `is_continued`
+/// all final assistant messages. Other consecutive assistant messages are one turn only if at most one has text.
+/// A message stays apart if it follows calls or a completed message, or if its reasoning follows text.
+fn merge_assistant_messages(messages: Vec<Value>, boundaries: &MessageBoundaries, is_continued: bool) -> Vec<Value> {
+    let final_count =
+        messages.iter().rev().take_while(|message| is_continued && message["role"] == "assistant").count();
+    let (first_final_index, mut merged) = (messages.len() - final_count, Vec::<Value>::new());
+    for (index, message) in messages.into_iter().enumerate() {
+        let boundary = boundaries.get(&index).copied();
+        let is_next_part = boundary == Some(Boundary::Incomplete) || index > first_final_index;
         let is_same_turn = |previous: &&mut Value| {
             (previous["role"] == "assistant" && message["role"] == "assistant")
-                && !turn_start_indexes.contains(&index)
-                && previous["tool_calls"].is_null()
+                && boundary != Some(Boundary::Completed)
+                && (previous["tool_calls"].is_null()
+                    || (is_next_part && previous["content"].as_str().is_some_and(has_unfinished_call)))
                 && (message["reasoning_content"].is_null() || previous["content"] == "")
+                && (is_next_part || previous["content"] == "" || message["content"] == "")
         };
         let Some(previous) = merged.last_mut().filter(is_same_turn) else {
             merged.push(message);
@@ -171,7 +195,11 @@ pub fn merge_assistant_messages(
         for key in ["content", "reasoning_content", "tool_calls"] {
             match (previous.get_mut(key), &message[key]) {
                 (_, Value::Null) => {}
-                (Some(Value::String(text)), Value::String(suffix)) => text.push_str(suffix),
+                (Some(Value::String(text)), Value::String(suffix)) => {
+                    let is_adjacent = is_next_part || text.is_empty() || suffix.is_empty();
+                    text.extend([if is_adjacent { "" } else { "\n\n" }, suffix]);
+                }
+                (Some(Value::Array(calls)), Value::Array(later_calls)) => calls.extend_from_slice(later_calls),
                 (_, value) => previous[key] = value.clone(),
             }
         }
@@ -210,6 +238,8 @@ pub fn take_result_text(fields: &mut Fields, name: &str) -> Result<String, ApiEr
 fn convert_text_part(mut fields: Fields) -> Result<String, ApiError> {
     match fields.take_required::<String>("type")?.as_str() {
         "text" | "input_text" | "output_text" | "summary_text" | "reasoning_text" => fields.take_required("text"),
+        // Codex has the plain text of a message between agents there.
+        "encrypted_content" => fields.take_required("encrypted_content"),
         "refusal" => fields.take_required("refusal"),
         part_type => Err(fields.build_error("type", format!("only text is supported, got {part_type:?}"))),
     }
@@ -305,7 +335,11 @@ pub fn take_tool_selection(fields: &mut Fields) -> Result<ToolSelection, ApiErro
 }
 
 /// Takes the format `name`. Its schema is in the object itself or in its field `json_schema`.
-pub fn take_response_schema(fields: &mut Fields, name: &str) -> Result<Option<ResponseSchema>, ApiError> {
+pub fn take_response_schema(
+    fields: &mut Fields,
+    name: &str,
+    is_strict_by_default: bool,
+) -> Result<Option<ResponseSchema>, ApiError> {
     let Some(mut format) = fields.take_object(name)? else { return Ok(None) };
     let format_type = format.take_choice("type", &["text", "json_object", "json_schema"])?;
     let mut definition = format.take_object("json_schema")?.unwrap_or(format);
@@ -320,7 +354,7 @@ pub fn take_response_schema(fields: &mut Fields, name: &str) -> Result<Option<Re
     if let Some(description) = join_paragraphs(descriptions) {
         schema["description"] = description.into();
     }
-    Ok(Some(ResponseSchema { schema, is_strict: definition.take_optional("strict")?.unwrap_or(true) }))
+    Ok(Some(ResponseSchema { schema, is_strict: definition.take_optional("strict")?.unwrap_or(is_strict_by_default) }))
 }
 
 /// The name that the model sees.

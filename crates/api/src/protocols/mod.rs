@@ -16,6 +16,7 @@ mod parameters;
 mod responses;
 mod result_parts;
 
+pub use body::replace_lone_surrogates;
 use responses::Responses;
 
 use crate::caller::Caller;

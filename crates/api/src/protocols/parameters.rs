@@ -9,6 +9,8 @@ use layerpool_types::{RepetitionPenalty, SamplingParameters};
 use serde_json::{Map, Number, Value, json};
 use std::collections::BTreeMap;
 
+/// It outweighs any `logit_bias` of the client.
+const BANNING_BIAS: f32 = -1000.0;
 const MAX_STOP_COUNT: usize = 64;
 const MAX_STOP_BYTES: usize = 256;
 const MAX_LOGIT_BIAS_COUNT: usize = 1024;
@@ -46,10 +48,13 @@ pub fn build_request(
     model: &ServedModel,
 ) -> Result<Request, ApiError> {
     refuse_unimplemented_parameters(&mut fields)?;
+    let (seed, mut sampling) = take_sampling(&mut fields, model)?;
     if let Input::Chat(input) = &input {
         check_argument_size(&input.messages, parameter_names.input, model)?;
+        let banned_token =
+            model.template.iter().find_map(|template| template.find_banned_token(&model.tokenizer, input));
+        sampling.logit_bias.extend(banned_token.map(|id| (id, BANNING_BIAS)));
     }
-    let (seed, sampling) = take_sampling(&mut fields, model)?;
     let request = Request {
         input,
         parameter_names,

@@ -32,6 +32,8 @@ const TEXT_SUBTYPE_SUFFIXES: [&str; 8] = ["json", "jsonl", "xml", "yaml", "toml"
 /// Where a part holds further parts.
 const CONTENT_POINTERS: [&str; 2] = ["/content", "/source/content"];
 const TEXT_PART_FIELDS: [&str; 7] = ["type", "text", "cache_control", "citations", "annotations", "logprobs", "_meta"];
+/// A part with further fields is a record, which loses only its base64 data.
+const MEDIA_PART_FIELDS: [&str; 6] = ["type", "source", "data", "url", "detail", "cache_control"];
 /// Bounds the memory for parsing a result that is a string.
 const MAX_SERIALIZED_VALUE_COUNT: usize = 4096;
 const MIN_MEDIA_BYTES: usize = 256;
@@ -142,7 +144,30 @@ fn is_binary_media_type(media_type: &str) -> bool {
         && !TEXT_SUBTYPE_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
 }
 
+/// Whether `element` is a part with media and nothing else that the model could use, such as a name or a URL.
 fn is_binary_part(element: &Value) -> bool {
+    let is_part_field = |(name, value): (&String, &Value)| {
+        let name = name.as_str();
+        value.is_null()
+            || is_media_name(name)
+            || [&MEDIA_PART_FIELDS[..], &MEDIA_TYPE_FIELDS, &BINARY_FIELDS].concat().contains(&name)
+    };
+    has_media(element)
+        && element.as_object().is_some_and(|fields| fields.iter().all(is_part_field))
+        && !has_reference(element)
+}
+
+fn has_reference(value: &Value) -> bool {
+    match value {
+        Value::String(text) => text.contains("://") && !text.starts_with("data:"),
+        Value::Object(fields) => {
+            fields.contains_key("file_id") || fields.contains_key("filename") || fields.values().any(has_reference)
+        }
+        _ => false,
+    }
+}
+
+fn has_media(element: &Value) -> bool {
     let Some((type_name, fields)) = element["type"].as_str().zip(element.as_object()) else { return false };
     let has_payload = fields.len() == 1
         || element["url"].as_str().is_some_and(|url| url.starts_with("data:"))

@@ -3,6 +3,7 @@
 mod access;
 mod chat_format;
 mod connections;
+mod histories;
 mod memory_cluster;
 mod model_changes;
 mod parameters;

@@ -87,7 +87,7 @@ async fn final_assistant_message_is_continued_unless_a_new_one_is_requested() {
 }
 
 #[tokio::test]
-async fn consecutive_assistant_messages_are_one_turn_in_anthropics_protocol() {
+async fn final_assistant_messages_are_one_turn_in_anthropics_protocol() {
     let mut fixture = Fixture::start_server(None).await;
     let messages = json!([
         {"role": "user", "content": "Count"},
@@ -100,7 +100,11 @@ async fn consecutive_assistant_messages_are_one_turn_in_anthropics_protocol() {
     ]);
     let body = json!({"messages": messages, "max_tokens": 5});
     let prompt = fixture.start_job("/v1/messages", body).await.0.get_prompt_text();
-    assert!(prompt.contains("assistant\n1, 2, 3<|im_end|>") && prompt.ends_with("assistant\n4, 5, 6"), "{prompt}");
+    assert!(
+        prompt.contains("assistant\n1, 2<|im_end|>\n<|im_start|>assistant\n, 3<|im_end|>")
+            && prompt.ends_with("assistant\n4, 5, 6"),
+        "{prompt}"
+    );
 }
 
 #[tokio::test]

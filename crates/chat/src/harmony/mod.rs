@@ -11,8 +11,18 @@ pub use grammar::build_grammar;
 pub use history::separate_calls;
 pub use parser::HarmonyParser;
 
+use crate::scanner::{JsonScanner, Mismatch};
+use regex::Regex;
+use std::sync::LazyLock;
+
+static CALL_HEADER_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(<\|channel\|>[a-z]+)? to=[^\s<]+(<\|channel\|>[a-z]+)? ?(<\|constrain\|>)?[a-z]*<\|message\|>")
+        .expect("the pattern is valid")
+});
+
 pub const CHANNEL_MARKER: &str = "<|channel|>";
 const BODY_MARKER: &str = "<|message|>";
+pub const HEADER_MARKERS: [&str; 3] = [CHANNEL_MARKER, "<|constrain|>", BODY_MARKER];
 const RECIPIENT_MARKER: &str = " to=";
 const FUNCTION_PREFIX: &str = "functions.";
 const END_MARKER: &str = "<|end|>";
@@ -31,6 +41,30 @@ pub enum ReplyStart {
     InReasoning,
     HeaderAfterReasoning,
     InAnswer,
+    /// In the arguments of a call.
+    InCall,
+}
+
+/// The offset in `text` of a call's header that no further message follows. The parser returns such a call as text if
+/// `max_tokens` has cut it.
+pub fn find_unfinished_call(text: &str) -> Option<usize> {
+    let header = CALL_HEADER_PATTERN.find(text)?;
+    let body = text[header.end()..].trim_start();
+    matches!(JsonScanner::default().strip_value(body, true), Err(Mismatch::Unfinished)).then_some(header.start())
+}
+
+pub fn strip_header(message: &str) -> &str {
+    message.split_once(BODY_MARKER).map_or(message, |(_, body)| body)
+}
+
+/// Extends `prompt`, which ends before the first header, by the messages of a reply that ends in `call`.
+pub fn continue_call(prompt: &mut String, reasoning: &str, commentary: &str, call: &str) {
+    for (header, body) in [(REASONING_HEADER, reasoning), (COMMENTARY_HEADER, commentary)] {
+        if !body.is_empty() {
+            prompt.extend([header, BODY_MARKER, body, SEPARATOR]);
+        }
+    }
+    prompt.push_str(call);
 }
 
 /// Extends `prompt`, which ends before the first header, by reasoning to continue or by an empty reasoning message.

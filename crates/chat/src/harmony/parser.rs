@@ -1,8 +1,11 @@
 //! Converts the messages of a reply to reasoning, text and calls.
 
 use super::{
-    BODY_MARKER, CHANNEL_MARKER, END_MARKER, FUNCTION_PREFIX, REASONING_HEADER, RECIPIENT_MARKER, ReplyStart, SEPARATOR,
+    BODY_MARKER, CHANNEL_MARKER, COMMENTARY_HEADER, END_MARKER, FUNCTION_PREFIX, REASONING_HEADER, RECIPIENT_MARKER,
+    ReplyStart, SEPARATOR,
 };
+use crate::ChatInput;
+use crate::function_table::FunctionTable;
 use crate::json_text::compact_json;
 use crate::output_parser::{OutputEvent, Progress};
 use crate::scanner::JsonScanner;
@@ -26,20 +29,32 @@ pub struct HarmonyParser {
     state: State,
     /// Output whose meaning is not known yet.
     buffer: String,
-    has_tools: bool,
+    functions: FunctionTable,
+    /// Whether the text must be only JSON, so that commentary counts as reasoning.
+    has_response_schema: bool,
+    /// Of the start of the buffer, which the client has as the text of a continued call.
+    known_bytes: usize,
     /// For the text and for the reasoning, what precedes its next part. `None` before its first.
     paragraph_breaks: [Option<&'static str>; 2],
 }
 
 impl HarmonyParser {
-    pub(crate) fn new(start: ReplyStart, has_tools: bool) -> Self {
+    /// `continued_text` is the start of the message in which the prompt ends.
+    pub(crate) fn new(input: &ChatInput, start: ReplyStart, continued_text: &str) -> Self {
         let state = match start {
             ReplyStart::FirstHeader | ReplyStart::HeaderAfterReasoning => State::Header { scanned_bytes: 0 },
             ReplyStart::InReasoning => State::Body { is_reasoning: true },
             ReplyStart::InAnswer => State::Body { is_reasoning: false },
+            ReplyStart::InCall => State::Call,
         };
         let paragraph_breaks = [false, true].map(|is_reasoning| (state == State::Body { is_reasoning }).then_some(""));
-        Self { state, buffer: String::new(), has_tools, paragraph_breaks }
+        let buffer = if state == State::Call { continued_text.to_owned() } else { String::new() };
+        let (functions, has_response_schema) = (FunctionTable::new(input), input.response_schema.is_some());
+        Self { state, known_bytes: buffer.len(), buffer, functions, has_response_schema, paragraph_breaks }
+    }
+
+    pub(crate) fn count_retained_bytes(&self) -> usize {
+        self.functions.count_retained_bytes() + self.buffer.len()
     }
 
     pub(crate) fn is_reasoning(&self) -> bool {
@@ -62,7 +77,9 @@ impl HarmonyParser {
             State::Body { is_reasoning } => self.take_body(is_reasoning, progress, &mut events),
             State::Call if progress == Progress::Running => None,
             State::Call => {
-                events.extend(self.take_call());
+                let (call, known_bytes) = (self.take_call(), std::mem::take(&mut self.known_bytes));
+                self.buffer.drain(..if call.is_some() { 0 } else { known_bytes });
+                events.extend(call);
                 Some(State::Body { is_reasoning: false })
             }
         } {
@@ -87,7 +104,8 @@ impl HarmonyParser {
         if header.contains(RECIPIENT_MARKER) {
             return Some(State::Call);
         }
-        let is_reasoning = header.starts_with(REASONING_HEADER);
+        let is_reasoning =
+            header.starts_with(REASONING_HEADER) || (self.has_response_schema && header.starts_with(COMMENTARY_HEADER));
         self.buffer.drain(..header.len() + BODY_MARKER.len());
         Some(State::Body { is_reasoning })
     }
@@ -114,14 +132,19 @@ impl HarmonyParser {
 
     /// Takes nothing unless the message has a function as its recipient and a JSON object as its whole body.
     fn take_call(&mut self) -> Option<OutputEvent> {
-        let (header, body) = self.buffer.split_once(BODY_MARKER).filter(|_| self.has_tools)?;
+        let (header, body) = self.buffer.split_once(BODY_MARKER).filter(|_| !self.functions.is_empty())?;
         let recipient =
             header.split_once(RECIPIENT_MARKER)?.1.split(|character| !is_name_character(character)).next()?;
-        let name = recipient.strip_prefix(FUNCTION_PREFIX).filter(|name| !name.is_empty())?.to_owned();
+        // Only a known name distinguishes a function without its prefix from a built-in tool.
+        let bare_name = self.functions.get_function(recipient).map(|_| recipient);
+        let name = recipient.strip_prefix(FUNCTION_PREFIX).or(bare_name).filter(|name| !name.is_empty())?.to_owned();
         let rest = JsonScanner::default().strip_value(body.trim_start(), true).ok()?.trim_start();
         let arguments = compact_json(body[..body.len() - rest.len()].trim()).filter(|json| json.starts_with('{'))?;
         let byte_count = (rest.is_empty() || rest.starts_with(END_MARKER)).then_some(self.buffer.len() - rest.len())?;
         self.buffer.drain(..byte_count);
-        Some(OutputEvent::ToolCall { name, arguments })
+        Some(match self.functions.find_violation(&name, &arguments).filter(|violation| violation.is_fatal) {
+            Some(violation) => OutputEvent::InvalidCall(violation.reason),
+            None => OutputEvent::ToolCall { name, arguments },
+        })
     }
 }

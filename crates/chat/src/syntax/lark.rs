@@ -1,6 +1,6 @@
 //! Writes a syntax tree in llguidance's variant of Lark.
 
-use super::{Lexeme, Node};
+use super::{ArgumentList, Lexeme, Node};
 use serde_json::Value;
 
 /// A longer sequence or literal gets a rule, so that its users share it.
@@ -25,12 +25,14 @@ pub fn write_rules(nodes: &[Node], rules: &mut String) -> Vec<String> {
             Node::Repetition(child) => ("", format!("({})*", expressions[*child])),
             Node::Capture(_, child) => ("", expressions[*child].clone()),
             Node::Label(..) => ("", String::new()),
+            Node::Arguments(list) => ("", write_argument_rules(list, id, &expressions, rules)),
         };
         let is_concatenation = matches!(
             node,
             Node::Sequence(_)
                 | Node::Capture(..)
                 | Node::Label(..)
+                | Node::Arguments(_)
                 | Node::Lexeme(Lexeme::Literal { is_lazy: false, .. })
         );
         if is_concatenation && definition.len() <= MAX_INLINE_BYTES {
@@ -43,16 +45,38 @@ pub fn write_rules(nodes: &[Node], rules: &mut String) -> Vec<String> {
     expressions
 }
 
+/// Returns the expression for `list`, which is the node `id`.
+fn write_argument_rules(list: &ArgumentList, id: usize, expressions: &[String], rules: &mut String) -> String {
+    let [end, early_end, late_end] = [list.end, list.early_end, list.late_end].map(|node| &expressions[node]);
+    let (complete, exhausted) = (list.order.write_complete_condition(), list.order.write_exhausted_condition());
+    *rules += &format!("a{id}::_: {end} %if {complete}");
+    for (index, &(argument, is_unquoted)) in list.arguments.iter().enumerate() {
+        let next_rule = if is_unquoted { 'u' } else { 'a' };
+        *rules += &format!(" | {} {next_rule}{id}{}", expressions[argument], list.order.write_transition(index));
+    }
+    *rules +=
+        &format!("\nu{id}::_: a{id}::_ | {early_end} a{id}::_ %if not({complete}) | {late_end} %if {exhausted}\n");
+    format!("a{id}::0")
+}
+
 fn write_lexeme(lexeme: &Lexeme) -> String {
     match lexeme {
         Lexeme::Literal { text, .. } => quote_text(text),
-        Lexeme::Text { parts, excluded_start } => {
-            let parts: Vec<String> = parts.iter().map(|part| format!("TEXT {}", quote_text(part))).collect();
+        Lexeme::Text { parts, excluded_start, limit } => {
             let exclusion = excluded_start.map(|start| format!(" & ~({} TEXT)", quote_text(start)));
-            format!("({}){}", parts.join(" "), exclusion.unwrap_or_default())
+            let limit = limit.zip(parts.last()).map(|((length, padding), end)| {
+                format!(" & (/(?s:.{{0,{length}}})/ {})", quote_alternatives([end, &[padding, end].concat()]))
+            });
+            let parts: Vec<String> = parts.iter().map(|part| format!("TEXT {}", quote_text(part))).collect();
+            format!("({}){}{}", parts.join(" "), exclusion.unwrap_or_default(), limit.unwrap_or_default())
+        }
+        Lexeme::UndeclaredHead { tags, declared_names, end } => {
+            let exclusion = quote_alternatives(declared_names.iter().map(String::as_str).chain([""]));
+            let name = format!(r"/[^<\n{}]*/ & ~{exclusion}", &end[..1]);
+            format!("{} ({name}) {}", quote_text(tags.name_start), quote_text(end))
         }
         Lexeme::RestrictedText { expression, end } => format!("({expression}) {}", quote_text(end)),
-        Lexeme::Json { schema } => format!("%json {schema}"),
+        Lexeme::Json { expression } => expression.clone(),
         Lexeme::Free(lexeme) => unreachable!("{lexeme:?} is in the syntax of constrained output"),
     }
 }

@@ -17,20 +17,28 @@ pub enum Lexeme {
     Text {
         parts: Vec<String>,
         excluded_start: Option<&'static str>,
+        /// The mask allows this many characters, and then only this padding and the last part.
+        limit: Option<(u64, &'static str)>,
     },
     /// Lazy. A text up to the first `end`. The mask restricts it to the Lark `expression`, which matches no `end`.
     RestrictedText {
         expression: String,
         end: &'static str,
     },
-    /// A JSON value, which the mask restricts to `schema`.
+    /// Whitespace and a JSON value, which the mask restricts to the Lark `expression`.
     Json {
-        schema: String,
+        expression: String,
+    },
+    /// Lazy. The head of an argument whose name is not one of `declared_names`. It ends with `end`.
+    UndeclaredHead {
+        tags: Box<ArgumentTags>,
+        declared_names: Vec<String>,
+        end: &'static str,
     },
     Free(FreeLexeme),
 }
 
-/// Occurs only in the syntax of output that no grammar constrains, and so may look ahead.
+/// Occurs only in the syntax that no grammar is written from, and so may look ahead.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum FreeLexeme {
     /// This text, with any whitespace before its words and tags.
@@ -60,17 +68,22 @@ impl Lexeme {
     pub fn is_lazy(&self) -> bool {
         match self {
             Self::Literal { is_lazy, .. } => *is_lazy,
-            Self::Text { .. } | Self::RestrictedText { .. } | Self::Free(FreeLexeme::BlockBoundary(_)) => true,
+            Self::Text { .. }
+            | Self::RestrictedText { .. }
+            | Self::UndeclaredHead { .. }
+            | Self::Free(FreeLexeme::BlockBoundary(_)) => true,
             Self::Json { .. } | Self::Free(_) => false,
         }
     }
 
     pub fn count_heap_bytes(&self) -> usize {
         match self {
-            Self::Text { parts, .. } => parts.iter().map(|text| size_of::<String>() + text.len()).sum(),
+            Self::Text { parts, .. } | Self::UndeclaredHead { declared_names: parts, .. } => {
+                parts.iter().map(|text| size_of::<String>() + text.len()).sum()
+            }
             Self::Literal { text, .. }
             | Self::RestrictedText { expression: text, .. }
-            | Self::Json { schema: text } => text.len(),
+            | Self::Json { expression: text } => text.len(),
             Self::Free(_) => size_of::<ArgumentTags>(),
         }
     }
@@ -86,7 +99,14 @@ impl Lexeme {
             }
             Self::Text { parts, .. } => state.skip_parts(text, parts),
             Self::RestrictedText { end, .. } => state.skip_parts(text, &[end]),
-            Self::Json { .. } => state.json.strip_value(text, is_final),
+            Self::Json { .. } => state.json.strip_value(text.trim_start(), is_final),
+            Self::UndeclaredHead { tags, declared_names, end } => {
+                let (name, rest) = tags.split_after_name(strip_literal(text, tags.name_start)?)?;
+                match name.is_empty() || declared_names.iter().any(|declared_name| declared_name == name) {
+                    true => Err(Mismatch::from_remaining_text(text)),
+                    false => strip_literal(rest, end),
+                }
+            }
             Self::Free(lexeme) => lexeme.strip_from(text, state, is_final),
         }
     }

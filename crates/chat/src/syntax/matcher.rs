@@ -23,7 +23,8 @@ pub struct Matcher {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Frame {
     node: NodeId,
-    finished_child_count: usize,
+    /// For arguments, the state of their `MemberOrder` instead.
+    finished_child_count: u64,
     /// The index of the frame that continues after `node`.
     parent: Option<usize>,
 }
@@ -117,7 +118,7 @@ impl Matcher {
                 path.last_mark = Some(self.marks.len() - 1);
             }
             let mut continue_at = |frame| pending.push(Path { frame, ..path });
-            let mut enter_next_child = |children: &[NodeId]| match children.get(finished_child_count) {
+            let mut enter_next_child = |children: &[NodeId]| match children.get(finished_child_count as usize) {
                 Some(&child) => {
                     let parent = self.add_frame(node, finished_child_count + 1, parent);
                     self.add_frame(child, 0, parent)
@@ -133,6 +134,22 @@ impl Matcher {
                     children.iter().rev().for_each(|&child| continue_at(self.add_frame(child, 0, parent)));
                 }
                 Node::Optional(child) => [parent, self.add_frame(*child, 0, parent)].into_iter().for_each(continue_at),
+                Node::Arguments(list) => {
+                    let (order, state) = (&list.order, finished_child_count);
+                    continue_at(match order.is_complete(state) {
+                        true => self.add_frame(list.end, 0, parent),
+                        false => self.add_frame(list.early_end, 0, path.frame),
+                    });
+                    if order.is_exhausted(state) {
+                        continue_at(self.add_frame(list.late_end, 0, parent));
+                    }
+                    for (index, &(argument, _)) in list.arguments.iter().enumerate() {
+                        if let Some(next_state) = order.advance_state(state, index) {
+                            let next_frame = self.add_frame(node, next_state, parent);
+                            continue_at(self.add_frame(argument, 0, next_frame));
+                        }
+                    }
+                }
                 Node::Repetition(child) => {
                     [parent, self.add_frame(*child, 0, path.frame)].into_iter().for_each(continue_at);
                 }
@@ -140,7 +157,7 @@ impl Matcher {
         }
     }
 
-    fn add_frame(&mut self, node: NodeId, finished_child_count: usize, parent: Option<usize>) -> Option<usize> {
+    fn add_frame(&mut self, node: NodeId, finished_child_count: u64, parent: Option<usize>) -> Option<usize> {
         Some(self.frames.insert_full(Frame { node, finished_child_count, parent }).0)
     }
 }

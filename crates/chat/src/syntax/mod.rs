@@ -7,10 +7,12 @@
 mod lark;
 mod lexeme;
 mod matcher;
+mod member_order;
 
 pub use lark::{quote_alternatives, quote_text, write_rules};
 pub use lexeme::{FreeLexeme, Lexeme};
 pub use matcher::Matcher;
+pub use member_order::{MemberOrder, Occurrence};
 
 use indexmap::IndexSet;
 use layerpool_grammar::tool_format::ToolFormat;
@@ -30,6 +32,23 @@ pub enum Node {
     Capture(Field, NodeId),
     /// Matches no text, and gives the field this value.
     Label(Field, String),
+    Arguments(Box<ArgumentList>),
+}
+
+/// The tagged arguments of a constrained call, in any order, and its end.
+///
+/// A mask within a tag after an unquoted string would make the model's second choice part of that string. So the model
+/// may write a tag that the schema refuses there, which is discarded, and is steered after it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ArgumentList {
+    /// Each with whether it is an unquoted string.
+    pub arguments: Vec<(NodeId, bool)>,
+    pub order: MemberOrder,
+    pub end: NodeId,
+    /// A discarded `end` while a required argument is missing.
+    pub early_end: NodeId,
+    /// The discarded start of an argument when none is left, and `end`.
+    pub late_end: NodeId,
 }
 
 /// A part of the result of parsing a block.
@@ -42,13 +61,15 @@ pub enum Field {
     FunctionName,
     JsonArguments,
     ArgumentName,
+    /// An argument's name, with the delimiters around it.
+    ArgumentHead,
     JsonValue,
     /// An unquoted value, with its padding and closing tag.
     RawValue,
     /// Likewise, after a head which states that the value is not a string.
     RawJson,
-    /// The reasoning has ended within the block.
-    Abandonment,
+    /// The mask has steered the model after a tag that the schema refuses.
+    DiscardedTag,
 }
 
 impl Node {
@@ -58,6 +79,7 @@ impl Node {
                 Self::Lexeme(lexeme) => lexeme.count_heap_bytes(),
                 Self::Sequence(children) | Self::Choice(children) => size_of_val(&children[..]),
                 Self::Label(_, text) => text.len(),
+                Self::Arguments(list) => size_of::<ArgumentList>() + 2 * size_of_val(&list.arguments[..]),
                 Self::Optional(_) | Self::Repetition(_) | Self::Capture(..) => 0,
             }
     }
@@ -103,8 +125,8 @@ impl TreeBuilder {
         }
     }
 
-    pub fn count_nodes(&self) -> usize {
-        self.0.len()
+    pub fn from_nodes(nodes: Vec<Node>) -> Self {
+        Self(nodes.into_iter().collect())
     }
 
     pub fn into_nodes(self) -> Vec<Node> {

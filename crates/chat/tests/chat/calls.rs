@@ -158,15 +158,13 @@ fn constrained_call_can_end_the_reasoning() {
                 [Reasoning(mention.into()), call(), call()]
             );
             assert_eq!(parse_reasoning(format!("{block} b</think>{block}")), [Reasoning(format!("{block} b")), call()]);
-            assert!(!is_output_allowed(&source, &input, &block.replace('2', "true")), "{family}");
+            let invalid_block = block.replace('2', "true");
+            assert!(matches!(parse_reasoning(invalid_block.clone())[..], [InvalidCall(_)]), "{family}");
+            assert_eq!(parse_reasoning(format!("{invalid_block}</think>{block}")), [Reasoning(invalid_block), call()]);
         }
-        // The grammar does not constrain a block with other whitespace, so that is no call.
-        let draft = r#"<tool_call>{"name":"find","arguments":{"days":true}}</tool_call>"#;
-        let events = parse_allowed_output(HERMES, &input, &format!("<think>{draft}{JSON_CALL}"));
-        assert_eq!(events, [Reasoning(draft.into()), call()]);
-        let block = JSON_CALL.replace(r#""days": 2"#, r#""code": "</think>""#);
-        let events = parse_allowed_output(HERMES, &input, &format!("<think>{block} b{block}"));
-        assert_eq!(events, [Reasoning(format!("{block} b")), build_call(json!({"code": "</think>"}))]);
+        let compact_block = r#"<tool_call>{"name":"find","arguments":{"days":true}}</tool_call>"#;
+        let events = parse_allowed_output(HERMES, &input, &format!("<think>{compact_block}{JSON_CALL}"));
+        assert!(matches!(events[..], [InvalidCall(_), _]), "{events:?}");
     }
 }
 
@@ -182,7 +180,7 @@ fn end_of_reasoning_within_a_string_abandons_a_constrained_draft() {
         let closing_tag = if [GLM, GLM_4_7].contains(&family) { "</arg_value>" } else { "</parameter>" };
         let nested_draft = write_tagged_call(family, &[("tags", "[\"a@")]);
         for value in ["@", "a\nno.\n@", &format!("a\n{closing_tag}\nb@"), &nested_draft] {
-            for arguments in [&[("path", value)][..], &[("tags", "[\"</think>\"]"), ("path", "a"), ("code", value)]] {
+            for arguments in [&[("path", value)][..], &[("tags", "[\"a\"]"), ("path", "a"), ("code", value)]] {
                 let draft = write_tagged_call(family, arguments);
                 let draft = draft.split_once('@').unwrap().0;
                 for (answer, expected) in [(block.as_str(), call.clone()), ("b", Text("b".into()))] {
@@ -197,10 +195,11 @@ fn end_of_reasoning_within_a_string_abandons_a_constrained_draft() {
 }
 
 #[test]
-fn truncated_constrained_call_is_not_parsed_in_a_related_format() {
-    let input = build_find_input(json!({"code": {"type": "string"}}), true);
-    let output = "<tool_call>find\n<arg_key>code</arg_key>\n<arg_value>a</arg_value></tool_call> b";
-    assert_eq!(parse_output(GLM, &input, output), [Text(output.into())]);
+fn constrained_call_in_a_related_format_is_validated() {
+    let input = build_find_input(json!({"days": {"type": "integer"}}), true);
+    let write_call = |days| write_tagged_call(QWEN_CODER, &[("days", days)]);
+    assert_eq!(parse_allowed_output(HERMES, &input, &write_call("2")), [build_call(json!({"days": 2}))]);
+    assert!(matches!(parse_allowed_output(HERMES, &input, &write_call("a"))[..], [InvalidCall(_)]));
 }
 
 #[test]
@@ -263,6 +262,10 @@ fn every_constrained_output_with_calls_in_its_reasoning_parses_to_valid_calls() 
             let output = generate_text(prompt.grammar.as_ref().unwrap(), &fragments, &mut random);
             let mut events = parse_output(&source, &input, &output);
             events.retain(|event| !matches!(event, Reasoning(_)));
+            // Reasoning is not masked, so an invalid call that ends it fails the reply.
+            if !output.contains("</think>") && events.iter().any(|event| matches!(event, InvalidCall(_))) {
+                continue;
+            }
             assert!(events.len() == 1 || (allows_parallel_tool_calls && events.len() > 1), "{source}: {output:?}");
             // The fragments can start a call within a value without quotes.
             if TAGGED_FAMILIES.contains(&family) {
@@ -597,13 +600,74 @@ fn bounded_number_can_have_an_exponent() {
 }
 
 #[test]
-fn constrained_properties_have_the_order_of_the_schema() {
-    let mut schema = json!({"type": "object", "properties": {"city": {}, "name": {}}});
-    assert!(is_response_allowed(schema.clone(), r#"{"city": 1, "name": 2}"#));
-    assert!(is_response_allowed(schema.clone(), r#"{"name": 2}"#));
-    assert!(!is_response_allowed(schema.clone(), r#"{"name": 2, "city": 1}"#));
-    // The manual's remedy keeps the model from skipping a property.
-    schema["required"] = json!(["city"]);
-    assert!(is_response_allowed(schema.clone(), r#"{"city": null, "name": 2}"#));
-    assert!(!is_response_allowed(schema, r#"{"name": 2}"#));
+fn required_properties_of_a_response_have_the_order_of_the_schema() {
+    let schema =
+        json!({"type": "object", "properties": {"city": {}, "age": {}, "name": {}}, "required": ["city", "name"]});
+    for (output, expected) in [
+        (r#"{"city": 1, "age": 3, "name": 2}"#, true),
+        (r#"{"city": 1, "name": 2, "age": 3, "other": 4}"#, true),
+        (r#"{"age": 3, "city": 1, "name": 2}"#, true),
+        (r#"{"name": 2, "city": 1}"#, false),
+        (r#"{"name": 2}"#, false),
+        (r#"{"city": 1, "age": 3, "name": 2, "age": 3}"#, false),
+        ("{\"city\": 1,\n\"name\": 2}", false),
+    ] {
+        assert_eq!(is_response_allowed(schema.clone(), output), expected, "{output}");
+    }
+}
+
+#[test]
+fn optional_property_can_follow_a_later_one() {
+    let schema = json!({"type": "object", "properties": {"city": {}, "name": {}}});
+    assert!(is_response_allowed(schema, r#"{"name": 2, "city": 1}"#));
+}
+
+#[test]
+#[should_panic(expected = "known bug calls-lost-or-invented")]
+fn example_in_a_fence_that_is_never_closed_is_text() {
+    let output = format!("A call looks like this:\n```xml\n{JSON_CALL}");
+    assert_eq!(parse_output(HERMES, &build_input(), &output), [Text(output)], "known bug calls-lost-or-invented");
+}
+
+#[test]
+#[should_panic(expected = "known bug optional-property-cannot-follow")]
+fn optional_property_can_follow_a_later_one_beside_pattern_properties() {
+    let schema = json!({"type": "object", "properties": {"city": {}, "name": {}}, "patternProperties": {"^x": {}}});
+    assert!(is_response_allowed(schema, r#"{"name": 2, "city": 1}"#), "known bug optional-property-cannot-follow");
+}
+
+#[test]
+fn nullable_allows_null_beside_any_keyword() {
+    for mut schema in
+        [json!({"type": "number"}), json!({"type": "string", "enum": ["a"]}), json!({"allOf": [{"const": 1}]})]
+    {
+        schema["nullable"] = true.into();
+        assert!(
+            is_response_allowed(schema.clone(), "null") && !is_response_allowed(schema.clone(), "true"),
+            "{schema}"
+        );
+        let events = parse_allowed_output(
+            GLM,
+            &build_find_input(json!({"a": schema}), true),
+            &write_tagged_call(GLM, &[("a", "null")]),
+        );
+        assert_eq!(events, [build_call(json!({"a": null}))]);
+    }
+}
+
+#[test]
+fn argument_name_can_contain_the_end_of_its_tag() {
+    for is_strict in [false, true] {
+        let input = build_find_input(json!({"a>b": {"type": "integer"}}), is_strict);
+        let events = parse_allowed_output(QWEN_CODER, &input, &write_tagged_call(QWEN_CODER, &[("a>b", "1")]));
+        assert_eq!(events, [build_call(json!({"a>b": 1}))]);
+    }
+}
+
+#[test]
+fn first_line_after_the_reasoning_keeps_its_indentation() {
+    for (whitespace, expected) in [("\n\n    ", "    x"), (" ", "x"), (" \n", "x")] {
+        let events = parse_output(HERMES, &build_input(), &format!("<think>a</think>{whitespace}x"));
+        assert_eq!(events, [Reasoning("a".into()), Text(expected.into())]);
+    }
 }

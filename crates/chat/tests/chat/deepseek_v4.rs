@@ -68,3 +68,15 @@ fn history_joins_results_and_keeps_reasoning_only_with_tools() {
     assert_eq!(events, [Reasoning("t".into()), build_call(json!({"days": 2}))]);
     assert!(render_template(&format!("{DEEPSEEK_4}{PLAIN}"), &input).unwrap().contains(&block));
 }
+
+#[test]
+fn reasoning_effort_changes_the_prompt_only_with_thinking() {
+    for (enable_thinking, expected_count) in [(true, 3), (false, 1)] {
+        let prompts = ["low", "high", "max"].map(|effort| {
+            let mut input = ChatInput { enable_thinking: Some(enable_thinking), ..build_history(&[("user", "q")]) };
+            input.variables.insert("reasoning_effort".to_owned(), effort.into());
+            render_template(TEMPLATE, &input).unwrap()
+        });
+        assert_eq!(std::collections::HashSet::from(prompts).len(), expected_count);
+    }
+}

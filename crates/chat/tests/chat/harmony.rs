@@ -3,15 +3,15 @@
 use super::*;
 
 /// Like gpt-oss's template, it renders only a message's first call, and names a result after the latest call.
-const HARMONY: &str = "{% set last = namespace(name=none) %}{{ tools[0].function.name if tools }}{% for m in messages %}\
+pub const HARMONY: &str = "{% set last = namespace(name=none) %}{{ tools[0].function.name if tools }}{% for m in messages %}\
     {% if m.tool_calls %}{% set call = m.tool_calls[0].function %}{% set last.name = call.name %}\
     [{{ m.thinking }}<|channel|>{{ call.name }}{{ call.arguments | tojson }}]\
     {% else %}[{{ last.name if m.role == 'tool' else m.role }}]{{ m.content }};{% endif %}{% endfor %}\
     {{ '<|start|>assistant' if add_generation_prompt }}";
-const NEXT: &str = "<|end|><|start|>assistant";
-const ANALYSIS: &str = "<|channel|>analysis<|message|>";
-const FINAL: &str = "<|channel|>final<|message|>";
-const CALL: &str = "<|channel|>commentary to=functions.find <|constrain|>json<|message|>";
+pub const NEXT: &str = "<|end|><|start|>assistant";
+pub const ANALYSIS: &str = "<|channel|>analysis<|message|>";
+pub const FINAL: &str = "<|channel|>final<|message|>";
+pub const CALL: &str = "<|channel|>commentary to=functions.find <|constrain|>json<|message|>";
 
 fn build_tool_input(is_strict: bool) -> ChatInput {
     ChatInput { enable_thinking: None, ..build_find_input(json!({"code": {"type": "string"}}), is_strict) }
@@ -34,6 +34,7 @@ fn channels_become_reasoning_text_and_calls() {
             " to=functions.find<|channel|>commentary json",
             "<|channel|>commentary to=functions.find<|constrain|>json",
             "<|channel|>commentary to=functions.find",
+            "<|channel|>commentary to=find <|constrain|>json",
         ] {
             assert_eq!(parse(format!("{header}<|message|>{arguments}")), [build_call(arguments.clone())]);
         }
@@ -85,9 +86,9 @@ fn the_grammar_enforces_the_tool_choice_and_the_schemas() {
         (format!("{FINAL}12"), [true, false, false, true]),
         (format!("{FINAL}twelve"), [true, false, false, false]),
         (format!("{CALL}{{\"code\": 1}}"), [false; 4]),
-        (format!("{}{{}}", CALL.replace("find", "other")), [false; 4]),
+        (format!("{}{{}}", CALL.replace("find", "other")), [true, false, false, false]),
         (format!("{FINAL}12{NEXT}{CALL}{{\"code\": 1}}"), [false; 4]),
-        (format!("{ANALYSIS}a"), [false; 4]),
+        (format!("{ANALYSIS}a"), [true, false, false, false]),
     ] {
         assert_eq!(inputs.each_ref().map(|input| is_output_allowed(HARMONY, input, &output)), expected, "{output}");
     }

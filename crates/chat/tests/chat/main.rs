@@ -1,8 +1,10 @@
 //! Chat templates and the parsing of replies, with minimal templates in each family's style.
 
 mod calls;
+mod constraints;
 mod deepseek_v4;
 mod harmony;
+mod histories;
 mod prompts;
 mod spellings;
 mod syntax;
@@ -13,7 +15,7 @@ use OutputEvent::{InvalidCall, Reasoning, Text, ToolCall};
 use layerpool_chat::*;
 use layerpool_grammar::*;
 use layerpool_model::*;
-use layerpool_tokenizer::Tokenizer;
+use layerpool_tokenizer::{Alphabet, MergeSource, SpacePrefix, TokenKind, Tokenizer, TokenizerOptions, Vocabulary};
 use proptest::prelude::*;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
@@ -55,6 +57,17 @@ const PLAIN: &str =
 static TOKENIZER: LazyLock<Arc<Tokenizer>> = LazyLock::new(|| {
     Arc::new(Tokenizer::new(&Preset::Micro.get_spec().open_model().unwrap().get_metadata().vocabulary).unwrap())
 });
+
+/// Its tokens are the bytes, `markers` of `kind`, and a stop token.
+fn build_tokenizer(markers: &[&str], kind: TokenKind) -> Arc<Tokenizer> {
+    let byte_texts = Vec::from_iter((0..=u8::MAX).map(|byte| format!("<0x{byte:02X}>")));
+    let tokens =
+        byte_texts.iter().map(|text| (text.as_str(), TokenKind::Byte)).chain(markers.iter().map(|&text| (text, kind)));
+    let tokens = Vec::from_iter(tokens.chain([("<|im_end|>", TokenKind::Control)]));
+    let options = TokenizerOptions { alphabet: Alphabet::Characters(SpacePrefix::Never), ..Default::default() };
+    let vocabulary = Vocabulary::new(&tokens, MergeSource::Scores(vec![0.0; tokens.len()]), options).unwrap();
+    Arc::new(Tokenizer::new(&vocabulary).unwrap())
+}
 
 fn build_input() -> ChatInput {
     let properties = json!({"code": {"type": "string"}, "days": {"type": "integer"}, "exact": {"type": "boolean"}});
@@ -148,6 +161,7 @@ fn environment_behaves_like_transformers() {
         ("{{ 'a,b,c'.rsplit(',', 1) }}{{ 'a,b'.partition(',')[2] }}", "['a,b', 'c']b"),
         ("{{ {'a': [], 'b': [{}, 1e-7]} | tojson(separators=(',', ':')) }}", r#"{"a":[],"b":[{},1e-07]}"#),
         ("{{ ['é🙂'] | tojson(ensure_ascii=true) }}", r#"["\u00e9\ud83d\ude42"]"#),
+        ("{{ [1e-7, '0.00001', {'a': -1e16}, 2.50, 3] }}", "[1e-07, '0.00001', {'a': -1e+16}, 2.5, 3]"),
         ("{{ {'a': [true, none, 'b']} | string }}", "{'a': [True, None, 'b']}"),
     ] {
         assert_eq!(render_template(source, &build_input()).unwrap(), expected);
@@ -196,7 +210,7 @@ fn conversation_with_tools_selects_the_tool_template() {
 
 #[test]
 fn calls_are_encoded_as_the_template_needs_them_whatever_their_arguments() {
-    for (expression, expected, expected_if_malformed) in [
+    for (expression, expected, expected_if_empty) in [
         ("f.name ~ f.arguments | items | list | length", "find1", "find0"),
         ("m.content.strip() + f.name + f.arguments", r#"find{"days":2}"#, "find{}"),
         ("f.name + f.arguments if m.content is none", r#"find{"days":2}"#, "find{}"),
@@ -205,9 +219,9 @@ fn calls_are_encoded_as_the_template_needs_them_whatever_their_arguments() {
         let source = [QWEN_CODER, head, expression, " }}{% endfor %}"].concat();
         let mut input = build_input();
         assert_eq!(render_template(&source, &input).unwrap(), expected);
-        for malformed in [json!(""), json!("null"), json!("{\"days\": "), json!("[1]"), Value::Null] {
-            input.messages[0]["tool_calls"][0]["function"]["arguments"] = malformed;
-            assert_eq!(render_template(&source, &input).unwrap(), expected_if_malformed);
+        for arguments in [json!(""), json!("null"), Value::Null] {
+            input.messages[0]["tool_calls"][0]["function"]["arguments"] = arguments;
+            assert_eq!(render_template(&source, &input).unwrap(), expected_if_empty);
         }
     }
 }
@@ -229,7 +243,7 @@ fn history_that_a_template_refuses_is_flattened() {
         "{{% for m in messages %}}{{{{ raise_exception('') if m.role != loop.cycle('user', 'assistant') }}}}{{% endfor %}}{PLAIN}"
     );
     let input = build_history(&[("system", "a"), ("assistant", "b"), ("tool", "c"), ("user", "d"), ("system", "e")]);
-    let expected = "[user]a\n\ne;[assistant]b;[user]<tool_response>\nc\n</tool_response>\n\nd;[assistant]";
+    let expected = "[user]a;[assistant]b;[user]<tool_response>\nc\n</tool_response>\n\nd\n\ne;[assistant]";
     assert_eq!(render_template(&source, &input).unwrap(), expected);
 }
 
@@ -434,7 +448,7 @@ fn every_text_that_a_grammar_allows_parses_to_what_was_requested() {
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
     let tools = vec![
         json!({"function": {"name": "find", "parameters": build_schema(), "strict": true}}),
-        json!({"function": {"name": "find_all"}}),
+        json!({"function": {"name": "find_all", "strict": true}}),
     ];
     let response_schema = Some(ResponseSchema { schema: build_schema(), is_strict: true });
     let base = ChatInput { tools, allows_parallel_tool_calls: true, ..build_history(&[("user", "")]) };
@@ -449,9 +463,15 @@ fn every_text_that_a_grammar_allows_parses_to_what_was_requested() {
         FAMILIES.iter().flat_map(|source| cases.iter().map(move |case| (source, case)))
     {
         let grammar = ChatTemplate::new(source, None).unwrap().encode_chat(&TOKENIZER, input).unwrap().grammar.unwrap();
-        let mut total_call_count = 0;
+        let (format, mut total_call_count) = (tool_format::ToolFormat::detect_format(source).unwrap(), 0);
+        // No mask applies to free text before the whole head of a call.
+        let [start, middle, _] = format.call_delimiters;
+        let name = if format.has_call_index { "find:0" } else { "find" };
+        let tag = if middle.is_empty() { "<arg_key>" } else { middle };
+        let head = ["</think>", format.start_marker, format.list_delimiters[0], start, name, tag].concat();
+        let fragments = Vec::from_iter((!input.has_forced_format()).then_some(head.as_str()));
         for _ in 0..30 {
-            let output = generate_text(&grammar, &[], &mut random);
+            let output = generate_text(&grammar, &fragments, &mut random);
             let (mut answer, mut call_count) = (String::new(), 0);
             for event in parse_output(source, input, &output) {
                 call_count += usize::from(matches!(event, ToolCall { .. }));
@@ -467,7 +487,12 @@ fn every_text_that_a_grammar_allows_parses_to_what_was_requested() {
                     }
                 }
             }
-            assert!(call_counts.contains(&call_count) && !answer.contains("find"), "{source}: {output:?}");
+            // In free text, a malformed call of another name makes its whole block text.
+            let can_be_text = !input.has_forced_format() && format.call_separator.is_some();
+            assert!(
+                call_counts.contains(&call_count) && (can_be_text || !answer.contains("find")),
+                "{source}: {output:?}"
+            );
             match call_count {
                 _ if !input.has_forced_format() => {}
                 0 => check_arguments(&answer),

@@ -3,15 +3,15 @@
 use super::*;
 
 /// Renders calls with their names and arguments, and no ids.
-const CALL_TEMPLATE: &str = "{# <tool_call> #}{% for m in messages %}{{ m.content }}\
+pub const CALL_TEMPLATE: &str = "{# <tool_call> #}{% for m in messages %}{{ m.content }}\
     {% for call in m.tool_calls %}{{ call.function.name }}{{ call.function.arguments | tojson }}{% endfor %};{% endfor %}";
 
-fn build_call_message(ids: &[&str], arguments: &str) -> Value {
+pub fn build_call_message(ids: &[&str], arguments: &str) -> Value {
     let build_call = |id| json!({"id": id, "type": "function", "function": {"name": id, "arguments": arguments}});
     json!({"role": "assistant", "content": "", "tool_calls": ids.iter().map(build_call).collect::<Value>()})
 }
 
-fn build_result(id: &str) -> Value {
+pub fn build_result(id: &str) -> Value {
     json!({"role": "tool", "content": id.to_uppercase(), "tool_call_id": id})
 }
 
@@ -208,6 +208,12 @@ fn qwen3_template_without_a_switch_or_an_open_block_does_not_think() {
 fn request_decides_whether_a_model_with_the_instruct_template_thinks() {
     let source = "{% set last_query_index = 0 %}{# <think></think> #}a";
     let build_input = |enable_thinking| ChatInput { enable_thinking, ..build_history(&[("user", "")]) };
+    let (template, tokenizer) =
+        (ChatTemplate::new(source, None).unwrap(), build_tokenizer(&["<think>"], TokenKind::Added));
+    assert_eq!(template.encode_chat(&tokenizer, &build_input(Some(false))).unwrap().tokens, tokenizer.encode_text("a"));
+    let banned_tokens = [Some(false), None].map(|switch| template.find_banned_token(&tokenizer, &build_input(switch)));
+    assert_eq!(banned_tokens, [Some(256), None]);
+    // Without such a token, only a closed block can turn thinking off.
     assert_eq!(render_template(source, &build_input(Some(false))).unwrap(), "a<think>\n\n</think>\n\n");
     for input in [None, Some(true)].map(build_input) {
         assert_eq!(render_template(source, &input).unwrap(), "a");
@@ -288,4 +294,23 @@ fn continuation_completes_a_truncated_call() {
     let (content, output) = HERMES_CALL.split_at(HERMES_CALL.len() / 2);
     let events = parse_continuation_with_tools(HERMES, content, output);
     assert_eq!(events, [build_call(json!({}))]);
+}
+
+#[test]
+#[should_panic(expected = "known bug publisher-wording-differs")]
+fn kimi_template_gets_its_tools_as_typescript() {
+    let source = format!("{KIMI}{{{{ tools_ts_str or tools | tojson }}}}");
+    let prompt = render_template(&source, &build_input()).unwrap();
+    assert!(prompt.contains("type find = "), "known bug publisher-wording-differs: {prompt}");
+}
+
+#[test]
+#[should_panic(expected = "known bug instruct-template-counted-as-reasoning")]
+fn model_that_thinks_with_the_instruct_template_reports_it() {
+    let source = "{% set last_query_index = 0 %}{# <think></think> #}a";
+    assert_eq!(parse_output(source, &build_history(&[("user", "")]), "<think>b</think>c")[0], Reasoning("b".into()));
+    assert!(
+        ChatTemplate::new(source, None).unwrap().supports_thinking(),
+        "known bug instruct-template-counted-as-reasoning"
+    );
 }

@@ -82,15 +82,27 @@ fn every_allowed_escape_leads_to_a_valid_string() {
     }
 }
 
-#[test]
-fn value_with_a_masked_spelling_has_a_plain_one() {
-    for (schema, masked, plain) in [
+fn list_unusual_spellings() -> [(Value, &'static str, &'static str); 4] {
+    [
         (json!({"enum": ["München", "Mainz"]}), r#""M\u00fcnchen""#, r#""München""#),
         (json!({"type": "number", "maximum": 1}), "3e-4", "0.0003"),
         (json!({"type": "number", "minimum": 0}), "25e3", "25000"),
         (json!({"type": "integer"}), "1e3", "1000"),
-    ] {
-        assert_eq!([masked, plain].map(|text| is_value_allowed(&schema, text)), [false, true], "{schema}");
+    ]
+}
+
+#[test]
+fn value_with_a_masked_spelling_has_a_plain_one() {
+    for (schema, _, plain) in list_unusual_spellings() {
+        assert!(is_value_allowed(&schema, plain), "{schema}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug json-spelling-masked")]
+fn valid_value_can_have_a_spelling_that_the_prompt_lacks() {
+    for (schema, spelling, _) in list_unusual_spellings() {
+        assert!(is_value_allowed(&schema, spelling), "known bug json-spelling-masked: {schema} masks {spelling}");
     }
 }
 
@@ -179,5 +191,47 @@ fn every_allowed_number_is_valid() {
             let value = generate_value(&schema, "[]0159.eE+-", &mut random);
             assert!(is_valid(value.as_f64().unwrap()), "{schema} {value}");
         }
+    }
+}
+
+#[test]
+fn every_valid_multiple_can_be_written() {
+    for (divisor, step_count) in [(0.25, 250), (0.125, 125), (0.04, 40), (0.15, 150), (0.5, 500)] {
+        let schema = json!({"type": "number", "multipleOf": divisor, "minimum": -1.2, "maximum": 1.5});
+        for thousandths in (-1300..=1600).step_by(25).chain((-1200..=1500).step_by(40)) {
+            let expected = thousandths % step_count == 0 && (-1200..=1500).contains(&thousandths);
+            let text = (f64::from(thousandths) / 1000.0).to_string();
+            assert_eq!(is_value_allowed(&schema, &text), expected, "{text} as a multiple of {divisor}");
+        }
+    }
+}
+
+#[test]
+fn february_29_needs_a_leap_year() {
+    for (year, expected) in [(2027, false), (2028, true), (2000, true), (2100, false), (1996, true)] {
+        for (name, time) in [("date", ""), ("date-time", "T10:00:00Z")] {
+            let (schema, text) = (json!({"type": "string", "format": name}), format!("{year}-02-29{time}"));
+            assert_eq!(is_value_allowed(&schema, &format!("\"{text}\"")), expected, "{text}");
+            let input = build_find_input(json!({"a": schema}), true);
+            assert_eq!(is_output_allowed(GLM, &input, &write_tagged_call(GLM, &[("a", &text)])), expected, "{text}");
+        }
+    }
+}
+
+#[test]
+fn number_of_the_prompt_can_be_copied_wherever_its_value_is_valid() {
+    for (schema, number, expected) in [
+        (json!({"type": "number", "maximum": 1}), "3e-4", true),
+        (json!({"type": "number", "minimum": -1}), "-3e-4", true),
+        (json!({"type": "number", "minimum": 100}), "1.5e2", true),
+        (json!({"type": "number", "minimum": 0}), "25e3", true),
+        (json!({"type": "integer"}), "1e3", true),
+        (json!({"enum": [1e-5, 1]}), "1e-05", true),
+        (json!({"type": "integer"}), "3e-4", false),
+        (json!({"type": "number", "maximum": 1}), "25e3", false),
+    ] {
+        let response_schema = Some(ResponseSchema { schema: schema.clone(), is_strict: true });
+        let input = ChatInput { response_schema, ..build_history(&[("user", "Try 3e-4, 1.5e2, 25e3 or 1e3.")]) };
+        assert_eq!(is_output_allowed(PLAIN, &input, number), expected, "{schema} {number}");
     }
 }

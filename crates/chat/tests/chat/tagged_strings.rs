@@ -125,7 +125,10 @@ fn unquoted_string_with_an_invalid_length_or_pattern_fails_a_strict_call() {
             let expected = build_call(json!({"a": text, "b": null, "c": "null"}));
             assert_eq!(parse_allowed_output(family, &input, &output), [expected]);
         }
-        for text in ["", "abcd", "abc\n", "\"ab\"", "x"] {
+        for output in ["abcd", "abc\n", "\"ab\""].map(|text| write_tagged_call(family, &[("a", text)])) {
+            assert!(!is_output_allowed(family, &input, &output) && !is_output_allowed(family, &lenient_input, &output));
+        }
+        for text in ["", "x"] {
             let output = write_tagged_call(family, &[("a", text)]);
             let reason = format!("the argument \"a\" of a call of \"find\" does not match its schema: {}", json!(text));
             assert_eq!(parse_allowed_output(family, &input, &output), [InvalidCall(reason)]);
@@ -234,11 +237,37 @@ fn value_that_contains_the_end_of_its_call_fails_the_reply() {
 }
 
 #[test]
-fn value_that_contains_a_delimiter_and_the_next_argument_is_two_arguments() {
+fn call_that_ends_the_reply_waits_for_the_text_that_shows_its_cut() {
+    let input = build_find_input(json!({"code": {"type": "string"}}), false);
+    for family in TAGGED_FAMILIES {
+        let call = write_tagged_call(family, &[("code", "@")]);
+        let events =
+            parse_output(family, &input, &call.replace('@', &format!("a{} b", call.split_once('@').unwrap().1)));
+        assert!(!input.allows_parallel_tool_calls && matches!(events[0], InvalidCall(_)), "{events:?}");
+        let mut parser =
+            ChatTemplate::new(family, None).unwrap().encode_chat(&TOKENIZER, &input).unwrap().output_parser;
+        assert_eq!(parser.push_text(&format!("{call}\n{}", &call[..20])), [build_call(json!({"code": "@"}))]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug closing-tag-in-argument")]
+fn value_can_contain_a_delimiter_and_the_next_argument() {
     for is_strict in [false, true] {
         let input = build_find_input(json!({"code": {"type": "string"}, "path": {"type": "string"}}), is_strict);
-        let output = write_tagged_call(QWEN_CODER, &[("code", "a\n</parameter>\n<parameter=path>\nb")]);
-        assert_eq!(output, write_tagged_call(QWEN_CODER, &[("code", "a"), ("path", "b")]));
-        assert_eq!(parse_allowed_output(QWEN_CODER, &input, &output), [build_call(json!({"code": "a", "path": "b"}))]);
+        let value = "a\n</parameter>\n<parameter=path>\nb";
+        let events = parse_allowed_output(QWEN_CODER, &input, &write_tagged_call(QWEN_CODER, &[("code", value)]));
+        let is_correct = events == [build_call(json!({"code": value}))] || matches!(events[..], [InvalidCall(_)]);
+        assert!(is_correct, "known bug closing-tag-in-argument: {events:?}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug tagged-string-not-masked")]
+fn mask_enforces_a_minimum_length_of_an_unquoted_string() {
+    let input = build_find_input(json!({"a": {"type": "string", "minLength": 3}}), true);
+    assert!(
+        !is_output_allowed(GLM, &input, &write_tagged_call(GLM, &[("a", "b")])),
+        "known bug tagged-string-not-masked"
+    );
 }

@@ -82,10 +82,11 @@ fn take_chat_input(fields: &mut Fields) -> Result<Input, ApiError> {
     })?;
     let conversation = Conversation {
         messages: label_users(fields.take_objects("messages", convert_message)?),
+        boundaries: None,
         tools,
         tool_selection: chat_input::take_tool_selection(fields)?,
         allows_parallel_tool_calls: fields.take_optional("parallel_tool_calls")?.unwrap_or(true),
-        response_schema: chat_input::take_response_schema(fields, "response_format")?,
+        response_schema: chat_input::take_response_schema(fields, "response_format", false)?,
         enable_thinking: None,
         default_thinking: None,
         reasoning_effort: fields.take_optional("reasoning_effort")?,

@@ -2,7 +2,7 @@
 
 mod response;
 
-use super::chat_input::{self, Conversation, ToolSelection, merge_assistant_messages};
+use super::chat_input::{self, Conversation, MessageBoundaries, ToolSelection};
 use super::fields::Fields;
 use super::{Protocol, parameters};
 use crate::ServedModel;
@@ -40,22 +40,21 @@ impl Protocol for Messages {
         }
         let tools = fields.take_objects("tools", |tool| convert_tool(tool, &history.loaded_tool_names))?;
         let mut output_config = fields.take_object_or_empty("output_config")?;
-        let beta_schema = chat_input::take_response_schema(&mut fields, "output_format")?;
+        let beta_schema = chat_input::take_response_schema(&mut fields, "output_format", true)?;
         let conversation = Conversation {
-            messages: system
-                .into_iter()
-                .chain(merge_assistant_messages(history.turns.into_iter().flatten(), &HashSet::new()))
-                .collect(),
+            messages: system.into_iter().chain(history.turns.into_iter().flatten()).collect(),
+            boundaries: Some(MessageBoundaries::new()),
             tools: tools.into_iter().flatten().collect(),
             tool_selection: ToolSelection { choice: tool_choice, allowed_names: None },
             allows_parallel_tool_calls,
-            response_schema: chat_input::take_response_schema(&mut output_config, "format")?.or(beta_schema),
+            response_schema: chat_input::take_response_schema(&mut output_config, "format", true)?.or(beta_schema),
             enable_thinking: None,
             // Clients that did not ask for thinking take the first block for the answer.
             default_thinking: Some(false),
             reasoning_effort: history.effort.or(output_config.take_optional("effort")?),
             verbosity: None,
         };
+        let encoder = MessageEncoder::new(fields.get_value("thinking")["display"] == "omitted");
         let input = conversation.build_input(&mut fields, PARAMETER_NAMES.input)?;
         let user_id: Option<String> = fields.take_object_or_empty("metadata")?.take_optional("user_id")?;
         // This permits the server to shorten the history, which it never does.
@@ -70,7 +69,7 @@ impl Protocol for Messages {
             (Some(user), Some(user_id)) => Some(json!([user, user_id]).to_string()),
             (user, user_id) => user_id.or(user.clone()),
         };
-        Ok((Request { user, ..request }, MessageEncoder::default()))
+        Ok((Request { user, ..request }, encoder))
     }
 
     fn build_error_body(error: &ApiError) -> Value {
@@ -142,7 +141,10 @@ fn convert_message(mut fields: Fields) -> Result<Vec<Value>, ApiError> {
     fields.convert_objects("content", blocks, |mut block| {
         match block.take_choice("type", &["text", "thinking", "redacted_thinking", "tool_use", "tool_result"])? {
             "text" => texts.push(block.take_required("text")?),
-            "thinking" => reasoning_texts.push(block.take_required("thinking")?),
+            "thinking" => {
+                let omitted_text = block.get_value("signature").as_str().and_then(response::decode_signature);
+                reasoning_texts.push(omitted_text.map_or_else(|| block.take_required("thinking"), Ok)?);
+            }
             "tool_use" => {
                 let id = block.take_optional("id")?;
                 calls.push(chat_input::take_tool_call(&mut block, id, "input")?);

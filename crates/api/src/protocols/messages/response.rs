@@ -10,10 +10,13 @@ use serde_json::{Value, json};
 
 /// Never verified. Some clients send reasoning back only if it has a signature.
 const SIGNATURE: &str = "unsigned";
+/// Starts a signature that has the reasoning in hexadecimal, so that the model gets it back although `thinking` is empty.
+const OMITTED_SIGNATURE_PREFIX: &str = "omitted:";
 
-#[derive(Default)]
 pub struct MessageEncoder {
     blocks: Vec<Block>,
+    /// For `thinking.display: "omitted"`.
+    omits_reasoning: bool,
 }
 
 #[derive(Serialize)]
@@ -48,15 +51,17 @@ impl Encoder for MessageEncoder {
             events += &match (event, &self.blocks[index].kind) {
                 (BlockEvent::Start, kind) => encode_named_event(
                     "content_block_start",
-                    json!({"index": index, "content_block": build_block(kind, "")}),
+                    json!({"index": index, "content_block": self.build_block(kind, "")}),
                 ),
+                (BlockEvent::Delta(_), BlockKind::Reasoning) if self.omits_reasoning => String::new(),
                 (BlockEvent::Delta(text), BlockKind::Reasoning) => {
                     encode_delta(json!({"type": "thinking_delta", "thinking": text}))
                 }
                 (BlockEvent::Delta(text), BlockKind::Text) => encode_delta(json!({"type": "text_delta", "text": text})),
                 (BlockEvent::Delta(text), _) => encode_delta(json!({"type": "input_json_delta", "partial_json": text})),
                 (BlockEvent::End, BlockKind::Reasoning) => {
-                    encode_delta(json!({"type": "signature_delta", "signature": SIGNATURE})) + &encode_stop()
+                    let signature = self.build_signature(&self.blocks[index].text);
+                    encode_delta(json!({"type": "signature_delta", "signature": signature})) + &encode_stop()
                 }
                 (BlockEvent::End, _) => encode_stop(),
             };
@@ -85,6 +90,17 @@ impl Encoder for MessageEncoder {
 }
 
 impl MessageEncoder {
+    pub fn new(omits_reasoning: bool) -> Self {
+        Self { blocks: Vec::new(), omits_reasoning }
+    }
+
+    fn build_signature(&self, reasoning: &str) -> String {
+        match self.omits_reasoning {
+            true => OMITTED_SIGNATURE_PREFIX.to_owned() + &hex::encode(reasoning),
+            false => SIGNATURE.to_owned(),
+        }
+    }
+
     fn build_message(&self, completion: &Completion, stop_reason: Option<&StopReason>) -> Message {
         let (stop_reason, stop_sequence) = stop_reason.map(convert_stop_reason).unzip();
         let fields = json!({
@@ -99,24 +115,33 @@ impl MessageEncoder {
             "plan_hash": completion.plan_hash,
             "seed": completion.request.seed,
         });
-        Message { fields, content: self.blocks.iter().map(|block| build_block(&block.kind, &block.text)).collect() }
+        Message {
+            fields,
+            content: self.blocks.iter().map(|block| self.build_block(&block.kind, &block.text)).collect(),
+        }
+    }
+
+    /// With an empty `text`, the start of a streamed block.
+    fn build_block(&self, kind: &BlockKind, text: &str) -> ContentBlock {
+        let mut input = None;
+        let fields = match kind {
+            BlockKind::Reasoning => {
+                let signature = if text.is_empty() { String::new() } else { self.build_signature(text) };
+                json!({"type": "thinking", "thinking": if self.omits_reasoning { "" } else { text }, "signature": signature})
+            }
+            BlockKind::Text => json!({"type": "text", "text": text}),
+            BlockKind::ToolCall { id, name } => {
+                input = RawValue::from_string(if text.is_empty() { "{}" } else { text }.to_owned()).ok();
+                json!({"type": "tool_use", "id": id, "name": name})
+            }
+        };
+        ContentBlock { fields, input }
     }
 }
 
-/// With an empty `text`, the start of a streamed block.
-fn build_block(kind: &BlockKind, text: &str) -> ContentBlock {
-    let mut input = None;
-    let fields = match kind {
-        BlockKind::Reasoning => {
-            json!({"type": "thinking", "thinking": text, "signature": if text.is_empty() { "" } else { SIGNATURE }})
-        }
-        BlockKind::Text => json!({"type": "text", "text": text}),
-        BlockKind::ToolCall { id, name } => {
-            input = RawValue::from_string(if text.is_empty() { "{}" } else { text }.to_owned()).ok();
-            json!({"type": "tool_use", "id": id, "name": name})
-        }
-    };
-    ContentBlock { fields, input }
+/// The reasoning in the signature of a block whose `thinking` was omitted.
+pub fn decode_signature(signature: &str) -> Option<String> {
+    String::from_utf8(hex::decode(signature.strip_prefix(OMITTED_SIGNATURE_PREFIX)?).ok()?).ok()
 }
 
 /// Returns `stop_reason` and `stop_sequence`.

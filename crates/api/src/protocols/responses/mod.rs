@@ -3,7 +3,7 @@
 mod response;
 mod tools;
 
-use super::chat_input::{self, Conversation};
+use super::chat_input::{self, Boundary, Conversation, MessageBoundaries};
 use super::fields::Fields;
 use super::{Protocol, parameters};
 use crate::ServedModel;
@@ -18,8 +18,15 @@ use std::collections::HashSet;
 use tools::ToolList;
 
 const PARAMETER_NAMES: ParameterNames = ParameterNames { input: "input", stop: "stop", response_schema: "text.format" };
-const ITEM_TYPES: [&str; 6] =
-    ["message", "reasoning", "function_call", "custom_tool_call", "function_call_output", "custom_tool_call_output"];
+const ITEM_TYPES: [&str; 7] = [
+    "message",
+    "agent_message",
+    "reasoning",
+    "function_call",
+    "custom_tool_call",
+    "function_call_output",
+    "custom_tool_call_output",
+];
 
 #[derive(Clone)]
 pub struct Responses {
@@ -44,17 +51,18 @@ impl Protocol for Responses {
         let mut reasoning = fields.take_object_or_empty("reasoning")?;
         let mut tools = ToolList::default();
         tools.take_tools(&mut fields)?;
-        let mut messages = self.take_messages(&mut fields, scope, &mut tools)?;
+        let (mut messages, boundaries) = self.take_messages(&mut fields, scope, &mut tools)?;
         if reasoning.get_value("context") == "current_turn" {
             remove_earlier_reasoning(&mut messages);
         }
         encoder.tool_identities = tools.identities;
         let conversation = Conversation {
             messages,
+            boundaries: Some(boundaries),
             tools: tools.functions,
             tool_selection: chat_input::take_tool_selection(&mut fields)?,
             allows_parallel_tool_calls: fields.take_optional("parallel_tool_calls")?.unwrap_or(true),
-            response_schema: chat_input::take_response_schema(&mut text, "format")?,
+            response_schema: chat_input::take_response_schema(&mut text, "format", false)?,
             enable_thinking: reasoning.take_optional("enabled")?,
             default_thinking: None,
             reasoning_effort: reasoning.take_optional("effort")?,
@@ -73,7 +81,7 @@ impl Responses {
         fields: &mut Fields,
         scope: CacheScope,
         tools: &mut ToolList,
-    ) -> Result<Vec<Value>, ApiError> {
+    ) -> Result<(Vec<Value>, MessageBoundaries), ApiError> {
         let instructions = fields.take_optional::<String>("instructions")?;
         let mut messages = Vec::from_iter(instructions.map(|text| json!({"role": "system", "content": text})));
         let items = match fields.take_required("input")? {
@@ -81,7 +89,7 @@ impl Responses {
             Value::Array(items) => items,
             _ => return Err(fields.build_error("input", "expected a string or an array of items")),
         };
-        let mut turn_start_indexes = HashSet::new();
+        let mut boundaries = MessageBoundaries::new();
         let mut previous_phase = Value::Null;
         let mut add_item = |mut item: Fields| {
             if item.get_value("type") == "additional_tools" {
@@ -89,15 +97,16 @@ impl Responses {
             }
             let (status, phase) = (item.get_value("status"), item.get_value("phase"));
             let is_completed = status == "completed" || (status.is_null() && !phase.is_null());
+            let boundary = is_completed
+                .then_some(Boundary::Completed)
+                .or((status == "incomplete").then_some(Boundary::Incomplete));
             if std::mem::replace(&mut previous_phase, phase.clone()) != *phase && !phase.is_null() {
-                turn_start_indexes.insert(messages.len());
+                boundaries.insert(messages.len(), Boundary::Completed);
             }
-            append_item(&mut messages, item)?;
-            if is_completed {
-                turn_start_indexes.insert(messages.len());
-            } else {
-                turn_start_indexes.remove(&messages.len());
-            }
+            let follows_incomplete = boundaries.get(&messages.len()) == Some(&Boundary::Incomplete);
+            append_item(&mut messages, item, follows_incomplete)?;
+            boundaries.remove(&messages.len());
+            boundaries.extend(boundary.map(|boundary| (messages.len(), boundary)));
             Ok(())
         };
         let mut referenced_ids = HashSet::new();
@@ -120,7 +129,7 @@ impl Responses {
                 }
             }
         })?;
-        Ok(chat_input::merge_assistant_messages(messages.into_iter(), &turn_start_indexes))
+        Ok((messages, boundaries))
     }
 }
 
@@ -148,7 +157,7 @@ fn refuse_unimplemented_parameters(fields: &mut Fields) -> Result<(), ApiError> 
 }
 
 /// Reasoning, text and calls are separate items, which in this order form one assistant message.
-fn append_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiError> {
+fn append_item(messages: &mut Vec<Value>, mut item: Fields, follows_incomplete: bool) -> Result<(), ApiError> {
     let item_type = match item.get_value("type") {
         Value::Null => "message",
         _ => item.take_choice("type", &ITEM_TYPES)?,
@@ -163,13 +172,19 @@ fn append_item(messages: &mut Vec<Value>, mut item: Fields) -> Result<(), ApiErr
             match previous_answer.filter(|message| role == "assistant" && is_same_turn(message)) {
                 Some(message) => {
                     let earlier_content = message["content"].as_str().unwrap_or_default();
-                    let has_separator =
-                        earlier_content.is_empty() || content.chars().next().is_none_or(char::is_whitespace);
+                    let has_separator = follows_incomplete
+                        || earlier_content.is_empty()
+                        || content.chars().next().is_none_or(char::is_whitespace);
                     message["content"] =
                         [earlier_content, &content].join(if has_separator { "" } else { "\n\n" }).into();
                 }
                 None => messages.push(json!({"role": role, "content": content})),
             }
+        }
+        // Codex's agents send them to each other.
+        "agent_message" => {
+            let content = chat_input::take_text(&mut item, "content")?.unwrap_or_default();
+            messages.push(json!({"role": "user", "content": content}));
         }
         "reasoning" => {
             let texts = [chat_input::take_text(&mut item, "content")?, chat_input::take_text(&mut item, "summary")?];

@@ -24,6 +24,8 @@ pub struct ResponseEncoder {
     item_cache: Option<(ItemCache, CacheScope)>,
     pub tool_identities: ToolIdentities,
     blocks: Vec<Block>,
+    /// Of the last block, until it ends.
+    open_item_id: Option<String>,
     status: &'static str,
     sequence_number: u64,
 }
@@ -81,6 +83,18 @@ impl Encoder for ResponseEncoder {
     }
 }
 
+/// A client refers to an item whose stream it has stopped, or which has failed, as to any other.
+impl Drop for ResponseEncoder {
+    fn drop(&mut self) {
+        if let (Some(id), Some(block), Some((cache, scope))) =
+            (self.open_item_id.take(), self.blocks.last(), &self.item_cache)
+        {
+            let item = self.build_item(&id, &block.kind, Some(&block.text), "incomplete");
+            cache.insert_item(*scope, id, &item);
+        }
+    }
+}
+
 impl ResponseEncoder {
     pub fn new(request: &Fields, item_cache: Option<(ItemCache, CacheScope)>) -> Self {
         let defaults = json!({
@@ -99,6 +113,7 @@ impl ResponseEncoder {
             item_cache,
             tool_identities: ToolIdentities::new(),
             blocks: Vec::new(),
+            open_item_id: None,
             status: "in_progress",
             sequence_number: 0,
         }
@@ -123,6 +138,7 @@ impl ResponseEncoder {
             let (block, first_event_index) = (&self.blocks[index], events.len());
             let id = build_item_id(completion, index, &block.kind);
             if let BlockEvent::Start = block_event {
+                self.open_item_id = Some(id.clone());
                 events.push((
                     "output_item.added",
                     json!({"item": self.build_item(&id, &block.kind, None, "in_progress")}),
@@ -133,6 +149,7 @@ impl ResponseEncoder {
                 events.push((name, data));
             }
             if let BlockEvent::End = block_event {
+                self.open_item_id = None;
                 let item = self.build_final_item(completion, index);
                 if let Some((cache, scope)) = &self.item_cache {
                     cache.insert_item(*scope, id, &item);

@@ -272,7 +272,9 @@ async fn large_constant_that_a_float_holds_exactly_is_generated() -> Result<()> 
     let cluster = start_node().await?;
     for (constant, expected) in [(json!(1e16), "10000000000000000"), (json!(1_i64 << 60), "1152921504606846976")] {
         let record = send_schema(&cluster.nodes[0], json!({"enum": [constant]}), true).await;
-        assert_eq!(record.text.split('.').next(), Some(expected), "{:?}", record.outcome);
+        // The prompt spells the first constant with an exponent, which the model may copy.
+        let text = record.text.replace("1e+16", "10000000000000000");
+        assert_eq!(text.split('.').next(), Some(expected), "{:?}", record.outcome);
     }
     Ok(())
 }

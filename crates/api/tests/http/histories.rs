@@ -1,0 +1,148 @@
+//! Every text of a history reaches the prompt apart from its neighbours, in every protocol.
+
+use crate::{CHAT_PATH, Fixture, MESSAGES_PATH, RESPONSES_PATH, build_chat, read_json};
+use reqwest::Method;
+use serde_json::{Value, json};
+
+async fn render_prompt(path: &str, body: Value) -> String {
+    Fixture::start_server(None).await.start_job(path, body).await.0.get_prompt_text()
+}
+
+fn build_message(role: &str, content: impl Into<Value>) -> Value {
+    json!({"role": role, "content": content.into()})
+}
+
+#[tokio::test]
+async fn assistant_messages_are_joined_only_where_they_are_continued() {
+    let (question, parts) = (build_message("user", "Q"), ["12", "3"].map(|text| build_message("assistant", text)));
+    for (path, name) in [(RESPONSES_PATH, "input"), (MESSAGES_PATH, "messages")] {
+        for (body, is_joined) in [
+            (json!({name: [question, parts[0], parts[1], question]}), false),
+            (json!({name: [question, parts[0], parts[1]], "continue_final_message": false}), false),
+            (json!({name: [question, parts[0], parts[1]]}), true),
+        ] {
+            let prompt = render_prompt(path, body).await;
+            assert!(prompt.contains("12") && prompt.contains('3') && prompt.contains("123") == is_joined, "{prompt}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn completed_final_message_is_not_continued_by_default() {
+    for (status, switch, is_continued) in
+        [("completed", None, false), ("completed", Some(true), true), ("incomplete", None, true)]
+    {
+        let answer = json!({"role": "assistant", "content": "A", "status": status});
+        let body = json!({"input": [build_message("user", "Q"), answer], "continue_final_message": switch});
+        assert_eq!(render_prompt(RESPONSES_PATH, body).await.ends_with('A'), is_continued, "{status}");
+    }
+}
+
+#[tokio::test]
+async fn message_with_a_call_and_the_start_of_another_is_continued() {
+    let (fragment, question) = ("<tool_call>\n{\"name\": \"g", build_message("user", "Q"));
+    let mut answer = build_message("assistant", fragment);
+    answer["tool_calls"] = json!([{"function": {"name": "f", "arguments": "{}"}}]);
+    let blocks = json!([{"type": "tool_use", "name": "f", "input": {}}, {"type": "text", "text": fragment}]);
+    let call = json!({"type": "function_call", "name": "f", "arguments": "{}", "status": "completed"});
+    let item = json!({"role": "assistant", "content": fragment, "status": "incomplete"});
+    for (path, body) in [
+        (CHAT_PATH, json!({"messages": [question, answer]})),
+        (MESSAGES_PATH, json!({"messages": [question, build_message("assistant", blocks)]})),
+        (RESPONSES_PATH, json!({"input": [question, call, item]})),
+    ] {
+        let prompt = render_prompt(path, body).await;
+        assert!(prompt.ends_with(&format!("\"f\", \"arguments\": {{}}}}\n</tool_call>\n{fragment}")), "{prompt}");
+    }
+}
+
+#[tokio::test]
+async fn record_in_a_result_keeps_its_fields() {
+    for record in [
+        json!({"type": "image", "name": "KEPT", "image_url": "/hero.png"}),
+        json!({"type": "image_url", "image_url": {"url": "https://example.com/KEPT.png"}}),
+        json!({"type": "file", "file_id": "KEPT"}),
+        json!({"type": "document", "source": {"url": "https://example.com"}, "text": "KEPT"}),
+        json!({"type": "audio", "mimeType": "audio/wav", "data": "BINARY".repeat(50), "transcript": "KEPT"}),
+        json!({"type": "resource", "resource": {"uri": "file:///KEPT", "blob": "BINARY".repeat(50)}}),
+    ] {
+        let prompt = render_prompt(CHAT_PATH, json!({"messages": [build_message("tool", json!([record]))]})).await;
+        assert!(prompt.contains("KEPT") && !prompt.contains("BINARY"), "{prompt}");
+    }
+}
+
+#[tokio::test]
+async fn message_between_codex_agents_reaches_the_prompt() {
+    let parts =
+        json!([{"type": "input_text", "text": "Task:"}, {"type": "encrypted_content", "encrypted_content": "Count."}]);
+    let prompt = render_prompt(RESPONSES_PATH, json!({"input": [{"type": "agent_message", "content": parts}]})).await;
+    assert!(prompt.contains("user\nTask:\nCount."), "{prompt}");
+}
+
+#[tokio::test]
+async fn item_of_a_stopped_stream_can_be_referenced() {
+    let mut fixture = Fixture::start_server(None).await;
+    let (job, response) = fixture.start_job(RESPONSES_PATH, json!({"input": "Q", "stream": true})).await;
+    job.send_events(job.build_answer("PARTIAL.").into_iter().take(8)).await;
+    let (mut response, mut events) = (response.await, String::new());
+    while !events.contains("\"delta\":\"L\"") {
+        events += str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap();
+    }
+    drop(response);
+    job.events.closed().await;
+    let id = events.split_once("\"item_id\":\"").unwrap().1.split('"').next().unwrap();
+    let body = json!({"input": [{"type": "item_reference", "id": id}, build_message("user", "R")]});
+    let build_probe =
+        || fixture.build_request(Method::POST, RESPONSES_PATH).json(&json!({"input": body["input"], "n": 2}));
+    // The encoder is dropped after the job. A request with `n` is refused for that parameter once the item is there.
+    let wait_for_item = async {
+        while read_json(build_probe().send().await.unwrap()).await["error"]["code"] == "item_not_found" {
+            tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(20), wait_for_item).await.unwrap();
+    assert!(fixture.start_job(RESPONSES_PATH, body).await.0.get_prompt_text().contains("assistant\nPARTIAL<"));
+}
+
+#[tokio::test]
+async fn omitted_reasoning_is_not_returned_and_reaches_the_next_prompt() {
+    let suffix = "{# </think> #}{% for m in messages %}{{ m.reasoning_content }}{% endfor %}";
+    let (backend, jobs) = crate::ScriptedBackend::create_with_metadata(|metadata| {
+        metadata.chat_template.as_mut().unwrap().push_str(suffix)
+    });
+    let mut fixture = Fixture::start_with_backend(backend, jobs, None).await;
+    let mut body = build_chat(json!({"thinking": {"type": "adaptive", "display": "omitted"}, "stream": true}));
+    let events = fixture.request_answer(MESSAGES_PATH, body.clone(), "<think>Ü</think>A").await.text().await.unwrap();
+    assert!(events.contains("signature_delta") && !events.contains('Ü'), "{events}");
+    body["stream"] = false.into();
+    let blocks =
+        read_json(fixture.request_answer(MESSAGES_PATH, body, "<think>Ü</think>A").await).await["content"].take();
+    assert_eq!(blocks[0]["thinking"], "");
+    let body = json!({"messages": [build_message("assistant", blocks), build_message("user", "R")]});
+    assert!(fixture.start_job(MESSAGES_PATH, body).await.0.get_prompt_text().contains('Ü'));
+}
+
+#[tokio::test]
+async fn response_schema_is_strict_only_on_request() {
+    let mut fixture = Fixture::start_server(None).await;
+    let format = json!({"type": "json_schema", "schema": {"type": "array", "uniqueItems": true}});
+    for (path, body) in [
+        (CHAT_PATH, build_chat(json!({"response_format": format}))),
+        (RESPONSES_PATH, json!({"input": "Q", "text": {"format": format}})),
+    ] {
+        assert!(fixture.start_job(path, body).await.0.request.sampling.grammar.is_some());
+    }
+}
+
+#[tokio::test]
+async fn half_of_an_emoji_in_a_text_document_becomes_a_replacement_character() {
+    let mut fixture = Fixture::start_server(None).await;
+    let part = r#"{"type": "document", "title": "b\ud83d", "source": {"type": "text", "data": "a\ud83d"}}"#;
+    let body = format!(r#"{{"messages": [{{"role": "user", "content": [{part}]}}]}}"#);
+    let mut response = tokio::spawn(fixture.build_request(Method::POST, MESSAGES_PATH).body(body).send());
+    let prompt = tokio::select! {
+        job = fixture.jobs.recv() => job.unwrap().get_prompt_text(),
+        response = &mut response => panic!("refused: {response:?}"),
+    };
+    assert!(prompt.contains("a\u{fffd}") && prompt.contains("b\u{fffd}"), "{prompt}");
+}

@@ -1,0 +1,81 @@
+//! The functions of a request, and the check of a complete call. No mask applies in reasoning, in Markdown code or to an
+//! unusual spelling of a call's head, so every call of a constrained function is validated.
+
+use super::ChatInput;
+use super::schema::FunctionSchema;
+use super::schema_validation::Validator;
+use serde_json::Value;
+use std::collections::BTreeMap;
+
+#[derive(Clone, Debug)]
+pub struct FunctionTable {
+    /// By name.
+    functions: BTreeMap<String, Function>,
+    /// Whether `tool_choice` forbids other names.
+    restricts_names: bool,
+    /// Whether the grammar allows no text after a call.
+    pub has_forced_format: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Function {
+    /// JSON text takes a fraction of the memory of a tree.
+    schema: String,
+    pub is_strict: bool,
+    pub is_constrained: bool,
+}
+
+/// Why a call does not satisfy the request.
+pub struct Violation {
+    pub reason: String,
+    /// Whether the reply must fail. The schema of a function that is not `strict` only guides sampling.
+    pub is_fatal: bool,
+}
+
+impl FunctionTable {
+    pub fn new(input: &ChatInput) -> Self {
+        let build_entry = |function: &Value| {
+            let (schema, is_strict) = (function["parameters"].to_string(), function["strict"] == true);
+            let is_constrained = input.is_function_constrained(function);
+            Some((function["name"].as_str()?.to_owned(), Function { schema, is_strict, is_constrained }))
+        };
+        let functions = input.list_callable_functions().filter_map(build_entry).collect();
+        Self {
+            functions,
+            restricts_names: input.restricts_function_names(),
+            has_forced_format: input.has_forced_format(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.functions.is_empty()
+    }
+
+    pub fn get_function(&self, name: &str) -> Option<&Function> {
+        self.functions.get(name)
+    }
+
+    pub fn count_retained_bytes(&self) -> usize {
+        self.functions.iter().map(|(name, function)| name.len() + function.schema.len()).sum()
+    }
+
+    /// The schema of a function's parameters, which is null for an unknown one, and the length of its text.
+    pub fn parse_schema(&self, name: &str) -> (Value, usize) {
+        let text = self.functions.get(name).map_or("", |function| &function.schema);
+        (text.parse().unwrap_or_default(), text.len())
+    }
+
+    /// `arguments` is a JSON object.
+    pub fn find_violation(&self, name: &str, arguments: &str) -> Option<Violation> {
+        let Some(function) = self.functions.get(name) else {
+            let reason = format!("tool_choice does not allow the function {name:?}");
+            return self.restricts_names.then_some(Violation { reason, is_fatal: true });
+        };
+        let value: Value = function.is_constrained.then(|| arguments.parse().ok())??;
+        let (schema, schema_bytes) = self.parse_schema(name);
+        let normal_form = FunctionSchema::new(&schema, schema_bytes + arguments.len());
+        let reason = format!("the arguments of a call of {name:?} do not match its schema: {arguments}");
+        Validator::is_certainly_invalid(&normal_form, &value, &schema)
+            .then_some(Violation { reason, is_fatal: function.is_strict })
+    }
+}

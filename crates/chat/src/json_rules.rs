@@ -1,0 +1,320 @@
+//! The Lark rules for JSON values. llguidance's `%json` has a fixed order of properties, so a model that starts with a
+//! later one could not write an earlier optional one. Objects and arrays therefore get rules from this file, and `%json`
+//! is left with the scalars, and with the containers that have one of `DELEGATED_KEYWORDS`.
+
+use super::ChatError;
+use super::schema::{Alternative, FunctionSchema, is_annotation, list_required_names};
+use super::schema_limits::{adapt_schema, check_byte_count};
+use super::schema_validation::{Validator, has_unchecked_keyword, list_constant_sets, matches_type};
+use super::syntax::{MemberOrder, Occurrence, quote_alternatives, quote_text};
+use indexmap::IndexSet;
+use layerpool_grammar::MAX_GRAMMAR_BYTES;
+use serde_json::{Value, json};
+use std::collections::{HashMap, HashSet};
+
+/// One space, or a line break with its indentation. A longer run would let a model loop.
+const WHITESPACE_PATTERN: &str = r" |\n{1,2}[ \t]{0,24}";
+/// The separators end where those of `%json` do, since the lexer does not backtrack. A string has llguidance's escapes.
+const TERMINALS: &str = r#"COMMA: /, ?/
+COLON: /: ?/
+STRING: /"([^"\\\x00-\x1F\x7F]|\\["\\bfnrt]|\\u00([01][0-9a-fA-F]|7[fF]))*"/
+"#;
+const DELEGATED_KEYWORDS: [&str; 6] =
+    ["const", "enum", "patternProperties", "minProperties", "maxProperties", "prefixItems"];
+/// The normal form has applied them.
+const COMBINING_KEYWORDS: [&str; 4] = ["$ref", "allOf", "anyOf", "oneOf"];
+const OBJECT_KEYWORDS: [&str; 3] = ["properties", "required", "additionalProperties"];
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum JsonStyle {
+    /// The client gets the text. It is on one line, and required properties have the schema's order.
+    Response,
+    /// The client gets it without its whitespace.
+    Arguments,
+}
+
+/// The rules for all JSON values of one grammar. They define the terminals `WS`, `COMMA` and `COLON`.
+pub struct JsonRules {
+    pub rules: String,
+    rule_count: usize,
+    /// By definition.
+    names: HashMap<String, String>,
+    /// The expression for each schema that has been added.
+    expressions: HashMap<(String, bool, JsonStyle), String>,
+}
+
+impl JsonRules {
+    pub fn new() -> Self {
+        let rules = format!("WS: /{WHITESPACE_PATTERN}/\n{TERMINALS}");
+        Self { rules, rule_count: 0, names: HashMap::new(), expressions: HashMap::new() }
+    }
+
+    /// Returns the expression for the values of `schema`.
+    pub fn add_schema(&mut self, schema: &Value, is_strict: bool, style: JsonStyle) -> Result<String, ChatError> {
+        let schema = adapt_schema(schema, is_strict)?;
+        let key = (schema.to_string(), is_strict, style);
+        if let Some(expression) = self.expressions.get(&key) {
+            return Ok(expression.clone());
+        }
+        let function = FunctionSchema::new(&schema, key.0.len());
+        let (names, pending_values, rules) = (HashMap::new(), Vec::new(), String::new());
+        let mut writer =
+            ValueWriter { output: self, function: &function, is_strict, style, names, pending_values, rules };
+        let expression = has_unordered_object(&schema, style).then(|| writer.write_root(&schema)).flatten();
+        let expression = match expression {
+            // llguidance refuses a `oneOf` whose members can overlap. It checks this alternative, which never matches.
+            Some(expression) if is_strict && key.0.contains("\"oneOf\"") => {
+                let (name, check) = (self.create_name(), self.add_delegated_value(schema.clone(), is_strict, style));
+                self.rules += &format!("{name}::_: {expression} | {check} %if bit_set(0)\n");
+                format!("{name}::0")
+            }
+            Some(expression) => expression,
+            None => self.add_delegated_value(schema.clone(), is_strict, style),
+        };
+        check_byte_count(self.rules.len(), MAX_GRAMMAR_BYTES)?;
+        self.expressions.insert(key, expression.clone());
+        Ok(expression)
+    }
+
+    fn add_delegated_value(&mut self, mut schema: Value, is_strict: bool, style: JsonStyle) -> String {
+        schema["x-guidance"] = json!({"whitespace_flexible": false, "lenient": !is_strict});
+        // A grammar can have thousands of scalars, which need no further options.
+        if !matches!(schema["type"].as_str(), Some("string" | "integer" | "number" | "boolean")) {
+            let options = &mut schema["x-guidance"];
+            (options["item_separator"], options["key_separator"]) = (", ?".into(), ": ?".into());
+            options["whitespace_pattern"] = (style == JsonStyle::Arguments).then_some(WHITESPACE_PATTERN).into();
+        }
+        let definition = format!("%json {schema}");
+        if !self.names.contains_key(&definition) {
+            let name = self.create_name();
+            self.rules += &format!("{name}: {definition}\n");
+            self.names.insert(definition.clone(), name);
+        }
+        self.names[&definition].clone()
+    }
+
+    fn create_name(&mut self) -> String {
+        self.rule_count += 1;
+        format!("j{}", self.rule_count)
+    }
+}
+
+/// Whether `schema` has an object whose properties `style` allows in another order than `%json` does.
+fn has_unordered_object(schema: &Value, style: JsonStyle) -> bool {
+    let is_unordered = schema["properties"].as_object().is_some_and(|properties| {
+        let required_names: HashSet<&str> = list_required_names(&[schema]).collect();
+        properties.len() + usize::from(schema["additionalProperties"] != false) > 1
+            && (style == JsonStyle::Arguments || properties.keys().any(|name| !required_names.contains(name.as_str())))
+    });
+    let fields = schema.as_object().into_iter().flat_map(|fields| fields.values());
+    is_unordered || fields.chain(schema.as_array().into_iter().flatten()).any(|part| has_unordered_object(part, style))
+}
+
+/// Writes the rules of one schema. A method returns `None` if the schema must be left to `%json` as a whole.
+struct ValueWriter<'a> {
+    output: &'a mut JsonRules,
+    function: &'a FunctionSchema<'a>,
+    is_strict: bool,
+    style: JsonStyle,
+    /// By the addresses of a value's alternatives. That ends the cycles of references.
+    names: HashMap<Vec<Vec<*const Value>>, String>,
+    /// The names and alternatives of the values that have no rule yet.
+    pending_values: Vec<(String, Vec<Alternative<'a>>)>,
+    /// They join `output` only if all can be written.
+    rules: String,
+}
+
+impl<'a> ValueWriter<'a> {
+    fn write_root(&mut self, root: &'a Value) -> Option<String> {
+        let expression = self.add_value(&[root])??;
+        while let Some((name, alternatives)) = self.pending_values.pop() {
+            let definition = self.write_alternatives(&alternatives)?;
+            self.rules += &format!("{name}: {definition}\n");
+            (self.rules.len() + self.output.rules.len() <= MAX_GRAMMAR_BYTES).then_some(())?;
+        }
+        self.output.rules += &self.rules;
+        Some(expression)
+    }
+
+    /// The expression for the values that match all of `schemas`. The inner `None` means that there are none.
+    fn add_value(&mut self, schemas: &[&'a Value]) -> Option<Option<String>> {
+        let (mut alternatives, validator) =
+            (self.function.list_alternatives(schemas)?, Validator::new(self.function, false));
+        alternatives.retain(|members| match members.iter().copied().flat_map(list_constant_sets).next() {
+            Some(constants) => {
+                constants.iter().any(|constant| validator.matches_alternatives(constant, std::slice::from_ref(members)))
+            }
+            None => !list_type_names(members).is_empty(),
+        });
+        for members in &mut alternatives {
+            members.retain(|member| list_restrictions(member).next().is_some());
+        }
+        if alternatives.is_empty() {
+            return Some(None);
+        }
+        if alternatives.iter().all(|members| self.list_container_types(members).is_empty()) {
+            return self.write_alternatives(&alternatives).map(Some);
+        }
+        let addresses = alternatives.iter().map(|members| members.iter().copied().map(std::ptr::from_ref).collect());
+        let name = self.names.entry(addresses.collect()).or_insert_with(|| {
+            let name = self.output.create_name();
+            self.pending_values.push((name.clone(), alternatives));
+            name
+        });
+        Some(Some(name.clone()))
+    }
+
+    /// The types of `members` that get their rules from this file.
+    fn list_container_types(&self, members: &Alternative) -> Vec<&'static str> {
+        let has_keyword = |keywords: &[&str]| {
+            members.iter().any(|member| keywords.iter().any(|&keyword| member.get(keyword).is_some()))
+        };
+        let is_delegated = has_keyword(&DELEGATED_KEYWORDS)
+            || members
+                .iter()
+                .any(|member| member["items"].is_array() || (self.is_strict && has_unchecked_keyword(member)));
+        let mut type_names = list_type_names(members);
+        type_names.retain(|&name| match name {
+            "object" => !is_delegated && has_keyword(&OBJECT_KEYWORDS),
+            "array" => !is_delegated && has_keyword(&["items"]),
+            _ => false,
+        });
+        type_names
+    }
+
+    fn write_alternatives(&mut self, alternatives: &[Alternative<'a>]) -> Option<String> {
+        let (mut expressions, mut delegated_schemas) = (Vec::new(), Vec::new());
+        for members in alternatives {
+            let (container_types, mut other_types) = (self.list_container_types(members), list_type_names(members));
+            for &name in &container_types {
+                expressions.push(if name == "object" {
+                    self.write_object(members)?
+                } else {
+                    self.write_array(members)?
+                });
+            }
+            other_types.retain(|name| !container_types.contains(name));
+            let is_applied = |keyword: &str| {
+                container_types.contains(&if OBJECT_KEYWORDS.contains(&keyword) {
+                    "object"
+                } else if keyword == "items" {
+                    "array"
+                } else {
+                    ""
+                })
+            };
+            let copy_member = |member: &&Value| {
+                let keywords = list_restrictions(member).filter(|(keyword, _)| !is_applied(keyword));
+                keywords.map(|(keyword, value)| (keyword.clone(), value.clone())).collect::<Value>()
+            };
+            let type_restriction = (!container_types.is_empty()).then(|| json!({"type": other_types}));
+            if !other_types.is_empty() {
+                delegated_schemas
+                    .push(join_schemas("allOf", members.iter().map(copy_member).chain(type_restriction).collect()));
+            }
+        }
+        if !delegated_schemas.is_empty() {
+            let schema = self.function.detach_schema(join_schemas("anyOf", delegated_schemas));
+            expressions.push(self.output.add_delegated_value(schema, self.is_strict, self.style));
+        }
+        Some(expressions.join(" | "))
+    }
+
+    fn write_object(&mut self, members: &Alternative<'a>) -> Option<String> {
+        let declared_names =
+            members.iter().filter_map(|member| member["properties"].as_object()).flat_map(|map| map.keys());
+        let names: IndexSet<&str> = declared_names.map(String::as_str).chain(list_required_names(members)).collect();
+        let required_names: HashSet<&str> = list_required_names(members).collect();
+        let (mut properties, mut occurrences) = (Vec::new(), Vec::new());
+        let quote_name = |name: &str| Value::from(name).to_string();
+        for &name in &names {
+            let find_schema =
+                |member: &&'a Value| member["properties"].get(name).or(member.get("additionalProperties"));
+            match (
+                self.add_value(&Vec::from_iter(members.iter().filter_map(find_schema)))?,
+                required_names.contains(name),
+            ) {
+                (None, true) => return None,
+                (None, false) => {}
+                (Some(value), is_required) => {
+                    properties.push((quote_text(&quote_name(name)), value));
+                    occurrences.push(if is_required { Occurrence::Required } else { Occurrence::Optional });
+                }
+            }
+        }
+        let additional_schemas = Vec::from_iter(members.iter().filter_map(|member| member.get("additionalProperties")));
+        let (name, space) = (self.output.create_name(), self.get_whitespace());
+        if let Some(value) = self.add_value(&additional_schemas)? {
+            if names.is_empty() {
+                let property = format!("STRING {space} COLON {space} {value} {space}");
+                return Some(format!("\"{{\" {space} ({property} (COMMA {space} {property})*)? \"}}\""));
+            }
+            let terminal = name.to_uppercase();
+            self.rules +=
+                &format!("{terminal}: STRING & ~{}\n", quote_alternatives(names.iter().copied().map(quote_name)));
+            properties.push((terminal, value));
+            // Where the schema merely does not forbid other names, a model that misspells a required one is steered.
+            let is_expected = self.style == JsonStyle::Arguments && !additional_schemas.is_empty();
+            occurrences.push(if is_expected { Occurrence::Repeated } else { Occurrence::Trailing });
+        }
+        if properties.is_empty() {
+            return Some(format!("\"{{\" {space} \"}}\""));
+        }
+        let order = MemberOrder::new(&occurrences, self.style == JsonStyle::Response);
+        let write_property = |(index, (key, value)): (usize, &(String, String))| {
+            format!("{key} COLON {space} {value} {name}n{}", order.write_transition(index))
+        };
+        let (complete, exhausted) = (order.write_complete_condition(), order.write_exhausted_condition());
+        self.rules += &format!(
+            "{name}::_: {}\n{name}n::_: {space} \"}}\" %if {complete} | {space} COMMA {space} {name}::_ %if not({exhausted})\n",
+            Vec::from_iter(properties.iter().enumerate().map(write_property)).join(" | ")
+        );
+        Some(format!("\"{{\" {space} ({name}::0{})", if order.is_complete(0) { " | \"}\"" } else { "" }))
+    }
+
+    fn write_array(&mut self, members: &Alternative<'a>) -> Option<String> {
+        let list_counts = |keyword: &str| {
+            let counts = members.iter().filter_map(|member| member.get(keyword));
+            counts.map(|count| i32::try_from(count.as_u64()?).ok()).collect::<Option<Vec<i32>>>()
+        };
+        let minimum = list_counts("minItems")?.into_iter().max().unwrap_or(0);
+        let maximum = list_counts("maxItems")?.into_iter().min();
+        let item = self.add_value(&Vec::from_iter(members.iter().filter_map(|member| member.get("items"))))?;
+        let space = self.get_whitespace();
+        let Some(item) = item.filter(|_| maximum.is_none_or(|maximum| maximum >= minimum.max(1))) else {
+            return (minimum == 0).then(|| format!("\"[\" {space} \"]\""));
+        };
+        let range =
+            format!("{},{}", minimum.max(1) - 1, maximum.map_or(String::new(), |maximum| (maximum - 1).to_string()));
+        let later_items = (maximum != Some(1)).then(|| format!("(COMMA {space} {item} {space}){{{range}}}"));
+        let items = format!("{item} {space} {}", later_items.unwrap_or_default());
+        Some(format!("\"[\" {space} ({items}){} \"]\"", if minimum == 0 { "?" } else { "" }))
+    }
+
+    fn get_whitespace(&self) -> &'static str {
+        if self.style == JsonStyle::Arguments { "WS?" } else { "" }
+    }
+}
+
+fn list_restrictions(member: &Value) -> impl Iterator<Item = (&String, &Value)> {
+    let keywords = member.as_object().into_iter().flatten();
+    keywords.filter(|(keyword, _)| !is_annotation(keyword) && !COMBINING_KEYWORDS.contains(&keyword.as_str()))
+}
+
+/// The types that all of `members` allow. `number` also stands for `integer`.
+fn list_type_names(members: &Alternative) -> Vec<&'static str> {
+    let examples = [
+        ("null", Value::Null),
+        ("boolean", json!(true)),
+        ("number", json!(0)),
+        ("string", json!("")),
+        ("array", json!([])),
+        ("object", json!({})),
+    ];
+    let is_allowed = |example: &Value| members.iter().all(|member| matches_type(example, member));
+    examples.into_iter().filter_map(|(name, example)| is_allowed(&example).then_some(name)).collect()
+}
+
+fn join_schemas(keyword: &str, mut schemas: Vec<Value>) -> Value {
+    if schemas.len() > 1 { json!({keyword: schemas}) } else { schemas.pop().unwrap_or(json!({})) }
+}

@@ -1,0 +1,215 @@
+//! Every text, result and argument of a history reaches the prompt in its order, and a cut reply is continued.
+
+use super::harmony::{ANALYSIS, CALL, HARMONY, NEXT};
+use super::prompts::{CALL_TEMPLATE, build_call_message, build_result};
+use super::*;
+
+fn build_message(role: &str, content: &str) -> Value {
+    json!({"role": role, "content": content})
+}
+
+fn render_messages(source: &str, messages: Vec<Value>) -> Result<String, ChatError> {
+    render_template(source, &ChatInput { messages, ..Default::default() })
+}
+
+#[test]
+fn text_beside_a_call_survives_a_later_answer_in_harmony() {
+    // As gpt-oss's template, it omits the reasoning before an answer.
+    let source = HARMONY.replace("m.thinking", "m.thinking if messages[-1].role == 'tool'");
+    let mut call = build_call_message(&["f"], "{}");
+    call["content"] = "Names".into();
+    let messages = vec![call, build_result("f"), build_message("assistant", "Free"), build_message("user", "Which?")];
+    let expected = "[assistant]Names;[<|channel|>f{}][f]F;[assistant]Free;[user]Which?;<|start|>assistant";
+    assert_eq!(render_messages(&source, messages).unwrap(), expected);
+}
+
+#[test]
+fn malformed_arguments_reach_the_prompt() {
+    for arguments in ["{\"city\": \"Par", "[1]", "{\"a\": 12345678901234567890123, <|im_end|>"] {
+        for source in [CALL_TEMPLATE, PLAIN, &CALL_TEMPLATE.replace("arguments | tojson", "arguments + ''")] {
+            let prompt = render_messages(source, vec![build_call_message(&["f"], arguments)]).unwrap();
+            assert!(prompt.contains(&json!(arguments).to_string()), "{prompt}");
+        }
+    }
+}
+
+#[test]
+fn second_call_reaches_a_template_that_renders_only_the_first() {
+    let source = CALL_TEMPLATE.replace("in m.tool_calls", "in (m.tool_calls or [])[:1]");
+    let prompt = render_messages(&source, vec![build_call_message(&["first", "second"], "{}")]).unwrap();
+    assert!(prompt.contains("first") && prompt.contains("second"), "{prompt}");
+}
+
+#[test]
+fn text_that_a_template_omits_is_moved_or_refused() {
+    let source =
+        "{# <tool_call> #}{% for m in messages if m.role != 'tool' or m == messages[-1] %}{{ m.content }};{% endfor %}";
+    let prompt =
+        render_messages(source, vec![build_message("user", "Q"), build_result("a"), build_result("b")]).unwrap();
+    assert_eq!(prompt, "Q;<tool_response>\nA\n</tool_response>;B;");
+    let messages = vec![build_message("user", "Q"), build_message("assistant", "A"), build_message("user", "R")];
+    let error = render_messages("{{ messages[-1].content }}", messages).unwrap_err();
+    assert!(error.to_string().contains("omits the text of a message"), "{error}");
+}
+
+#[test]
+fn later_system_message_keeps_its_position() {
+    let guard = "{{ raise_exception('') if messages[1:] | selectattr('role', 'equalto', 'system') | list }}";
+    let hoisting_source = "{% for m in messages if m.role == 'system' %}[system]{{ m.content }};{% endfor %}"
+        .to_owned()
+        + &PLAIN.replace("in messages", "in messages if m.role != 'system'");
+    for source in [format!("{guard}{PLAIN}"), hoisting_source] {
+        let input =
+            build_history(&[("system", "S"), ("user", "Q"), ("assistant", "A"), ("system", "T"), ("user", "R")]);
+        assert_eq!(
+            render_template(&source, &input).unwrap(),
+            "[system]S;[user]Q;[assistant]A;[user]T\n\nR;[assistant]"
+        );
+    }
+}
+
+#[test]
+fn history_without_a_question_is_accepted() {
+    let guard = "{% for m in messages if m.role == 'user' and not m.content.startswith('<tool_response>') %}\
+        {% else %}{{ raise_exception('no query') }}{% endfor %}";
+    let prompt =
+        render_messages(&format!("{guard}{CALL_TEMPLATE}"), vec![build_message("system", "S"), build_result("a")]);
+    assert_eq!(prompt.unwrap(), "S;;A;");
+}
+
+#[test]
+fn history_that_exhausts_the_fuel_is_refused_and_not_flattened() {
+    let scan = "{% for m in messages if m.tool_calls %}{% for a in range(99999) %}{% for b in range(99999) %}{{ '' }}\
+        {% endfor %}{% endfor %}{% endfor %}";
+    let source = format!("{{% if messages | length > 5 %}}{scan}{{% endif %}}{CALL_TEMPLATE}");
+    let messages = (0..3).flat_map(|_| [build_call_message(&["f"], "{}"), build_result("f")]).collect();
+    assert!(render_messages(&source, messages).unwrap_err().to_string().contains("fuel"));
+}
+
+#[test]
+fn tool_on_which_the_template_fails_is_accepted() {
+    let input = build_find_input(json!({"dpi": {"enum": [72, 300], "default": 300}, "a": {"default": 1}}), false);
+    let body = "{% for tool in tools or [] %}{{ tool.function.name }}{% for p in tool.function.parameters.properties.values() %}\
+        {{ ':' + p.default if p.enum else p.default | tojson }}{% endfor %}{% endfor %}";
+    assert!(render_template(&format!("{body}{HARMONY}"), &input).unwrap().starts_with("find:3001"));
+    let source = format!("{{# <tool_call> #}}{}{PLAIN}", body.replace(" if p.enum else p.default | tojson", ""));
+    assert!(render_template(&source, &input).unwrap().contains("You can call these tools"));
+}
+
+#[test]
+fn long_number_in_an_earlier_call_is_no_string() {
+    let native_source = "{# <｜DSML｜tool_calls> #}{% for m in messages %}{% for call in m.tool_calls %}{{ call.function.name }}\
+        {% for value in call.function.arguments.values() %}string=\"{{ value is string | tojson }}\">{{ value }}{% endfor %}{% endfor %}{% endfor %}";
+    for source in [native_source, &format!("{DEEPSEEK_4}{PLAIN}")] {
+        let prompt = render_messages(source, vec![build_call_message(&["f"], r#"{"a": 51.507351234567891}"#)]).unwrap();
+        assert!(prompt.contains("string=\"false\">51.507351234567891"), "{prompt}");
+    }
+}
+
+#[test]
+fn follow_up_starts_with_the_earlier_prompt_and_output() {
+    let closed_block = "{% for m in messages %}[{{ m.role }}]{{ '<think></think>' if m.role == 'assistant' }}{{ m.content }}{% endfor %}[assistant]<think>";
+    let prefix_space = "{% for m in messages %}{{ m.role }}: {{ m.content }};{% endfor %}assistant:";
+    for (source, output) in [(closed_block, "Yes"), (prefix_space, " Yes")] {
+        let build_input = |messages| ChatInput { enable_thinking: Some(false), ..build_history(messages) };
+        let (first, second) =
+            (build_input(&[("user", "Q")]), build_input(&[("user", "Q"), ("assistant", "Yes"), ("user", "R")]));
+        assert_eq!(parse_output(source, &first, output), [Text("Yes".into())]);
+        assert!(
+            render_template(source, &second).unwrap().starts_with(&(render_template(source, &first).unwrap() + output))
+        );
+    }
+}
+
+fn continue_message(input: &ChatInput, message: Value) -> ChatInput {
+    ChatInput { messages: vec![build_message("user", "Q"), message], continues_final_message: true, ..input.clone() }
+}
+
+#[test]
+fn cut_call_is_continued_in_harmony() {
+    let (arguments, messages) =
+        (r#"{"code": "a b"}"#, format!("{ANALYSIS}So{NEXT}<|channel|>commentary<|message|>Now{NEXT}"));
+    for (is_strict, offset) in
+        [false, true].into_iter().flat_map(|is_strict| (0..arguments.len()).map(move |offset| (is_strict, offset)))
+    {
+        let (head, tail) = arguments.split_at(offset);
+        let message =
+            json!({"role": "assistant", "reasoning_content": "So", "content": format!("Now\n\n{CALL}{head}")});
+        let mut input = continue_message(&build_find_input(json!({"code": {"type": "string"}}), is_strict), message);
+        assert!(
+            render_template(HARMONY, &input).unwrap().ends_with(&format!("<|start|>assistant{messages}{CALL}{head}"))
+        );
+        assert_eq!(parse_allowed_output(HARMONY, &input, tail), [build_call(json!({"code": "a b"}))]);
+        let mut parser =
+            ChatTemplate::new(HARMONY, None).unwrap().encode_chat(&TOKENIZER, &input).unwrap().output_parser;
+        let events = [parser.push_text(" "), parser.finish_truncated_output()].concat();
+        assert_eq!(events, [Text(" ".into())]);
+        input.messages.push(build_call_message(&["find"], arguments));
+        input.continues_final_message = false;
+        assert!(!render_template(HARMONY, &input).unwrap().contains("to=functions"));
+    }
+}
+
+#[test]
+fn cut_second_call_is_continued_and_then_rendered_once() {
+    let (source, mut input) =
+        (format!("{QWEN_CODER}{PLAIN}"), build_find_input(json!({"code": {"type": "string"}}), true));
+    let [first, second] = ["b d", "b c"].map(|code| write_tagged_call(QWEN_CODER, &[("code", code)]));
+    let (head, tail) = second.split_at(second.find(" c").unwrap());
+    let mut message = build_call_message(&["find"], r#"{"code": "b d"}"#);
+    message["content"] = format!("Both.\n\n{head}").into();
+    assert!(has_unfinished_call(head) && !has_unfinished_call(&second));
+    input = continue_message(&input, message);
+    assert!(render_template(&source, &input).unwrap().ends_with(&format!("[assistant]Both.\n{first}\n{head}")));
+    assert_eq!(parse_allowed_output(&source, &input, tail), [build_call(json!({"code": "b c"}))]);
+    input.messages.push(build_call_message(&["find"], r#"{"code": "b c"}"#));
+    input.continues_final_message = false;
+    assert!(
+        render_template(&source, &input)
+            .unwrap()
+            .ends_with(&format!("[assistant]Both.\n{first}\n{second};[assistant]"))
+    );
+}
+
+#[test]
+fn markers_of_a_continued_call_are_control_tokens() {
+    let markers = ["<|tool_calls_section_begin|>", "<|tool_call_begin|>", "<|tool_call_argument_begin|>"];
+    let (tokenizer, [start, call, arguments]) = (build_tokenizer(&markers, TokenKind::Control), markers);
+    let message =
+        build_message("assistant", &format!("{call}{start}{call}functions.find:0{arguments}{{\"code\": \"<|im_end|>"));
+    let input = continue_message(&build_find_input(json!({"code": {"type": "string"}}), false), message);
+    let mut prompt =
+        ChatTemplate::new(&format!("{KIMI}{PLAIN}"), None).unwrap().encode_chat(&tokenizer, &input).unwrap();
+    prompt.tokens.retain(|&id| tokenizer.is_control_token(id));
+    assert!(prompt.tokens.ends_with(&[258, 256, 257, 258]) && !prompt.tokens.contains(&259), "{:?}", prompt.tokens);
+    let events = parse_pieces(&prompt.output_parser, vec!["\"}<|tool_call_end|><|tool_calls_section_end|>"]);
+    assert_eq!(events, [build_call(json!({"code": "<|im_end|>"}))]);
+}
+
+#[test]
+fn answers_stay_apart_in_a_template_that_writes_nothing_between_them() {
+    let input = build_history(&[("user", "Q"), ("assistant", "12"), ("assistant", "3")]);
+    let source = "{% for m in messages %}{{ m.content }}{{ ';' if m.role == 'user' }}{% endfor %}";
+    assert_eq!(render_template(source, &input).unwrap(), "Q;12\n\n3");
+}
+
+#[test]
+fn call_reaches_a_template_that_takes_the_first_message_for_a_question() {
+    let source =
+        CALL_TEMPLATE.replace("{% for m in messages %}", "{{ messages[0].content }}{% for m in messages[1:] %}");
+    let prompt = render_messages(&source, vec![build_call_message(&["first"], "{}"), build_result("first")]).unwrap();
+    assert!(prompt.contains("first"), "{prompt}");
+}
+
+#[test]
+#[should_panic(expected = "known bug history-text-lost-or-fused")]
+fn text_beside_a_call_keeps_its_order_in_a_template_that_needs_alternating_roles() {
+    let source = "{# [TOOL_CALLS] #}{% for m in messages if m.role != 'tool' and not m.tool_calls %}\
+        {{ raise_exception('roles') if (m.role == 'user') != (loop.index0 is even) }}{% endfor %}\
+        {% for m in messages %}{{ m.tool_calls[0].function.name if m.tool_calls else m.content }}{% endfor %}";
+    let mut call = build_call_message(&["f"], "{}");
+    call["content"] = "1".into();
+    let messages = vec![build_message("user", "?"), call, build_result("f"), build_message("assistant", "2")];
+    let prompt = render_messages(source, messages).unwrap();
+    assert!(prompt.find('1').unwrap() < prompt.find('F').unwrap(), "known bug history-text-lost-or-fused: {prompt}");
+}
