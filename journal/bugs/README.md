@@ -437,6 +437,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [After `model set` on a busy cluster, incomplete chains served wrong text](incomplete-chains-serve.md)
 - [Chains of two models aborted one leader after another](mixed-chains-abort-leaders.md)
 - [`model set` to a model with fewer layers aborted the leader of a busy cluster](model-set-aborts-leader.md)
+- [An entry of `/cluster/plans` changed after its commit](plan-entry-changes.md)
 
 ## Shards were deleted or not copied unless a caller listed their model
 
@@ -463,7 +464,9 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A request that waited while the context was raised was cut at the former context](queued-request-keeps-former-context.md)
 - [An abandoned `model add` replaced a later command](abandoned-model-add-replaces-later-command.md)
 - [Embeddings were missing from a key's usage](embeddings-missing-from-key-usage.md)
-- [`layerpool memory` failed the stream of an added model](added-model-stream-fails-at-memory.md)
+- [A short outage ended an added model's streams, and the model followed a failing machine](added-model-short-outages.md)
+- [Commands failed the streams of an added model](added-model-stream-fails-at-memory.md)
+- [Waits for an added model had no limit](added-model-waits-without-limit.md)
 
 ## Open, and not grouped
 

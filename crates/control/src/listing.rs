@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
 
 /// Plans and ended listings that no stream needs are kept up to these numbers.
-const PLAN_HISTORY_LENGTH: usize = 64;
+pub(crate) const PLAN_HISTORY_LENGTH: usize = 64;
 const ENDED_LISTING_COUNT: usize = 32;
 /// A chain that outlives many spares keeps the standbys of this many plans.
 const MAX_CURRENT_LISTING_COUNT: usize = 8;

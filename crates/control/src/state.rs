@@ -219,6 +219,9 @@ define_state! {
     added_models: ContentHash => AddedModel,
     added_placements: ContentHash => AddedPlacement,
     plans: u64 => PlanRecord,
+    /// Each has one chain of an added model.
+    #[serde(default)]
+    added_plans: u64 => PlanRecord,
     policy: () => PolicyState,
     summary: () => Summary,
     keys: KeyId => KeyRecord,

@@ -40,6 +40,10 @@ pub struct ControlView {
     /// The nodes that have the draft model of `ModelState::get_current`.
     pub drafters: BTreeMap<NodeId, Arc<DrafterAssignment>>,
     pub added_models: Vec<crate::AddedModelView>,
+    /// They finish their requests after `model remove`. Each has the name of its model.
+    pub removed_model_chains: Vec<(String, ChainView)>,
+    /// The most recent plans of added models, oldest first.
+    pub added_plans: Vec<Arc<PlanRecord>>,
     /// The models of a discarded history that the leader has yet to merge.
     pub unmerged_models: Vec<crate::RetainedModel>,
     /// That of the latest `model add` or `model remove` of each name, including removed ones.
@@ -86,9 +90,9 @@ impl ControlView {
         self.workload.iter().chain(&self.requested_workload).find(|workload| workload.model == model)
     }
 
-    /// `None` once the plan has left `plans`.
+    /// `None` once the plan has left `plans` or `added_plans`.
     pub fn find_plan_hash(&self, epoch: u64) -> Option<String> {
-        self.plans.iter().rfind(|plan| plan.epoch == epoch).map(|plan| plan.compute_hash())
+        self.added_plans.iter().chain(&self.plans).rfind(|plan| plan.epoch == epoch).map(|plan| plan.compute_hash())
     }
 
     /// Every chain on which a request of `plan` may run, unless some have left the history.
@@ -115,7 +119,10 @@ impl ControlView {
     }
 
     pub fn list_added_chains(&self) -> impl Iterator<Item = &ChainView> {
-        self.added_models.iter().flat_map(|model| &model.chains)
+        self.added_models
+            .iter()
+            .flat_map(|model| &model.chains)
+            .chain(self.removed_model_chains.iter().map(|(_, chain)| chain))
     }
 
     /// That of the latest `model add` or `model remove`.
@@ -309,6 +316,7 @@ pub(crate) fn build_view(
     chains.sort_by_key(|chain| chain.epoch);
     let requested_workload = state.get_requested_workload().cloned();
     let summary = state.summary.get_row(&()).cloned().unwrap_or_default();
+    let gossip = leader.is_none().then_some(members);
     let mut view = ControlView {
         is_confirmed,
         leader,
@@ -320,11 +328,17 @@ pub(crate) fn build_view(
         model: state.get_model().cloned(),
         chains,
         listings: state.iter_listings().collect(),
-        added_models: if is_removed { Vec::new() } else { crate::added_models::build_views(state) },
         added_revisions: (state.added_models.iter_rows())
             .map(|(_, model)| (ModelNameHash::new(&model.name), model.revision))
             .collect(),
         retired_chains: state.retired_chains.iter_rows().map(|(_, chain)| chain.clone()).collect(),
+        added_models: if is_removed { Vec::new() } else { crate::added_models::build_views(state, gossip) },
+        removed_model_chains: if is_removed {
+            Vec::new()
+        } else {
+            crate::added_models::list_removed_chains(state, gossip)
+        },
+        added_plans: state.added_plans.iter_rows().map(|(_, plan)| plan.clone()).collect(),
         drafters: state.drafters.iter_rows().filter(|_| !is_removed).map(|(id, row)| (id, row.clone())).collect(),
         complete_epoch: state.header.complete_epoch,
         placement_problem: Some(summary.problem.clone()).filter(|problem| !problem.is_empty()),

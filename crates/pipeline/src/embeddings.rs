@@ -23,12 +23,26 @@ use tokio::{
 /// How long a request waits without progress, which covers the loss of the model's node and a load elsewhere.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(45);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// An exiting node repeats its suspension of admission more often than this.
+const SUSPENSION_DURATION: Duration = Duration::from_secs(3);
 
 /// It serves until it is dropped.
 pub struct LoadedEncoder {
-    pub encoder: Arc<TextEncoder>,
+    encoder: Arc<TextEncoder>,
     /// See `StageResources::reservation`.
-    pub reservation: Arc<dyn Send + Sync>,
+    reservation: Arc<dyn Send + Sync>,
+    /// Each open request has a receiver. The value is the time until which new requests are refused.
+    requests: watch::Sender<Instant>,
+}
+
+impl LoadedEncoder {
+    pub fn new(encoder: Arc<TextEncoder>, reservation: Arc<dyn Send + Sync>) -> Self {
+        Self { encoder, reservation, requests: watch::Sender::new(Instant::now()) }
+    }
+
+    pub async fn wait_until_idle(&self) {
+        self.requests.closed().await;
+    }
 }
 
 pub struct EmbeddingHost {
@@ -59,6 +73,17 @@ impl EmbeddingHost {
         encoders.insert(chain, Arc::downgrade(encoder));
     }
 
+    /// As `StageHost::suspend_admission`. Returns `None` unless `chain` has an encoder here.
+    pub(crate) fn suspend_admission(&self, chain: ChainId) -> Option<bool> {
+        let loaded = self.find_encoder(chain).ok()?;
+        loaded.requests.send_replace(Instant::now() + SUSPENSION_DURATION);
+        Some(loaded.requests.is_closed())
+    }
+
+    fn find_encoder(&self, chain: ChainId) -> io::Result<Arc<LoadedEncoder>> {
+        Ok(self.encoders.lock().get(&chain).and_then(Weak::upgrade).ok_or(io::ErrorKind::NotFound)?)
+    }
+
     /// A message without vectors is a heartbeat.
     async fn serve_request(self: Arc<Self>, mut connection: Connection) -> io::Result<()> {
         let (chain, name, sequences): (ChainId, ResolvedName, Vec<Vec<u32>>) =
@@ -66,9 +91,13 @@ impl EmbeddingHost {
         if !self.name_resolver.has_same_encoder(name) {
             return Err(io::Error::other("the name selects another model in this node's state"));
         }
+        let request_guard = self.find_encoder(chain)?.requests.subscribe();
+        if Instant::now() < *request_guard.borrow() {
+            return Err(io::Error::other("this node is exiting"));
+        }
         let mut remaining = &sequences[..];
         while !remaining.is_empty() {
-            let loaded = self.encoders.lock().get(&chain).and_then(Weak::upgrade).ok_or(io::ErrorKind::NotFound)?;
+            let loaded = self.find_encoder(chain)?;
             let (sequence_count, pass) =
                 (remaining.len(), loaded.encoder.start_pass(&mut remaining).map_err(io::Error::other)?);
             let mut computation = std::pin::pin!(self.compute.run_encoder_pass(pass, loaded.reservation.clone()));

@@ -57,7 +57,7 @@ pub use inputs::*;
 pub use memory::*;
 pub use objective::compute_wait_seconds;
 pub use pass_time::estimate_layer_seconds;
-pub use penalty::PolicyState;
+pub use penalty::{IMPROVEMENT_PENALTY_LIMIT, PolicyState};
 pub use policy::{Planner, estimate_transfer_seconds};
 pub use repair::{FailureOutcome, assess_failure};
 pub use slowdown::SlowdownSearch;

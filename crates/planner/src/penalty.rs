@@ -15,7 +15,7 @@ const SAME_FAILURE_MS: u64 = 20_000;
 const NEGLIGIBLE_PENALTY: f64 = 0.05;
 
 /// At or above this penalty a node joins no chain for the sake of speed. One failure exceeds it for 154 s.
-pub(crate) const IMPROVEMENT_PENALTY_LIMIT: f64 = 0.7;
+pub const IMPROVEMENT_PENALTY_LIMIT: f64 = 0.7;
 /// At or above this penalty a node joins no chain for the sake of slots that no request awaits. One failure stays below it.
 pub(crate) const RESTORATION_PENALTY_LIMIT: f64 = 1.05;
 

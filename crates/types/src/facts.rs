@@ -43,8 +43,6 @@ pub struct NodeFacts {
     pub storage: StorageFacts,
     /// With the hash of the draft model. A failure outlasts its assignment by some minutes.
     pub drafter_outcome: Option<(ContentHash, DrafterOutcome)>,
-    /// For the added models' chains that have a stage here, once that has loaded or failed.
-    pub added_stages: Vec<(crate::ChainId, AddedStage)>,
     /// The recent requests of the chains that begin on this node.
     pub traffic: TrafficTotals,
 }
@@ -95,13 +93,6 @@ pub enum UpgradePhase {
     Idle,
     /// Its stages have no stream.
     Restarting,
-}
-
-/// The slowly changing part of a `ChainReport`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum AddedStage {
-    Linked { has_requests: bool },
-    Failed(String),
 }
 
 /// What a node does with a model source before it asks the cluster to serve it.

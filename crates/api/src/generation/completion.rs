@@ -210,6 +210,8 @@ impl Completion {
 
     fn handle_event(&mut self, event: GenerationEvent) -> Result<Update, ApiError> {
         let is_started = self.epoch.is_some();
+        // This node may learn of the plan later than the first stage.
+        self.plan_hash = self.plan_hash.take().or_else(|| self.backend.find_plan_hash(self.epoch?));
         let is_at_limit = self.output_token_count == self.request.generation.max_tokens;
         match event {
             GenerationEvent::Failed(error) => Err(error.into()),

@@ -1,207 +1,229 @@
-//! Places the added models in what the default model and its drafters leave. This follows every other change of a step,
-//! so the entry that gives their memory to the default model also removes their chain.
+//! Moves the added models' chains through their phases, by the default model's verdicts and timers. This follows every
+//! other change of a step, so the entry that gives their memory to the default model also drains or removes their chain.
+
+mod placement;
 
 use super::{
-    Step, drafters::list_stored_shards, health::Health, pinned_disk::PinnedDisk, validation::INVALID_PROPOSAL_TEXT,
+    Step,
+    grace::{RepairCost, compute_remaining_grace},
+    health::Health,
+    paths::Paths,
+    timer::Timer,
+    transition::{has_drain_ended, is_outage_final},
+    verdict::{Verdict, Verdicts},
 };
 use crate::{
-    added_models::{AddedChain, AddedPlacement, FIRST_ADDED_EPOCH},
-    members::is_reachable,
+    added_models::{AddedChain, AddedModel, AddedPlacement},
+    members::lacks_shard_source,
+    state::State,
 };
-use layerpool_planner::{
-    MemoryCheck, Vacancy, Workload, check_chain, get_usable_bytes, list_weight_shards, place_added_model,
-    sum_assigned_bytes, sum_shard_disk_bytes,
-};
-use layerpool_types::{AddedStage, Availability, Chain, ChainPhase, NodeId, Stage};
-use std::{collections::BTreeMap, time::Duration};
+use layerpool_planner::{MemoryCheck, Workload, check_chain, is_over_budget};
+use layerpool_types::{ChainPhase, ContentHash, NodeId};
+use placement::Capacity;
+use std::{collections::BTreeSet, sync::Arc};
 
-/// A failure keeps a model off its node for this long.
-const FAILURE_PERIOD: Duration = Duration::from_secs(60);
-/// Each state has an epoch for each added model. A merge of histories can exceed their usual limit.
-const EPOCHS_PER_STATE: u64 = 100;
+pub(super) struct AddedModels {
+    verdicts: Verdicts,
+    /// The nodes on which a draining chain holds memory that is assigned to another.
+    pub blocked_nodes: BTreeSet<NodeId>,
+}
 
-/// Of the nodes that are present and have not freed their memory.
-type Vacancies = BTreeMap<NodeId, Vacancy>;
+impl AddedModels {
+    pub fn new() -> Self {
+        Self { verdicts: Verdicts::for_added_models(), blocked_nodes: BTreeSet::new() }
+    }
 
-pub(super) fn update_added_models(step: &mut Step, health: &Health) {
-    let mut models = Vec::new();
-    for (key, model) in step.draft.added_models.clone().iter_rows() {
-        match &model.selection {
-            Some((workload, _)) => {
-                let placement = step.draft.added_placements.get_row(&key).map(|row| AddedPlacement::clone(row));
-                models.push((model.first_revision, key, workload.clone(), placement.unwrap_or_default()));
-            }
-            None => step.draft.added_placements.remove_row(&key),
+    pub fn update_models(&mut self, step: &mut Step, health: &mut Health, paths: &Paths, default_verdicts: &Verdicts) {
+        self.verdicts.update_chains(step, health, paths);
+        self.blocked_nodes.clear();
+        let mut models = list_models(&step.draft);
+        if models.is_empty() {
+            return;
         }
-    }
-    if models.is_empty() {
-        return;
-    }
-    // Existing chains go before new ones, and earlier models before later ones.
-    models.sort_by_key(|(revision, ..)| *revision);
-    let mut disk = PinnedDisk::new(&step.draft, step.members);
-    step.draft.drafters.iter_rows().for_each(|(node, drafter)| _ = disk.try_pin_drafter(node, drafter.model));
-    let mut vacancies = list_vacancies(step, health, &disk);
-    for (_, _, workload, placement) in &mut models {
-        advance_phases(step, placement);
-        placement
-            .chains
-            .retain_mut(|added| disk.try_pin_chain(&added.chain) && keep_chain(&mut vacancies, workload, added));
-    }
-    let first_epoch = FIRST_ADDED_EPOCH + step.draft.header.epoch + step.draft.version.index * EPOCHS_PER_STATE;
-    for ((_, key, workload, mut placement), epoch) in models.into_iter().zip(first_epoch..) {
-        let chain = plan_chain(step, epoch, &workload, &placement, &vacancies);
-        if let Some(chain) =
-            chain.filter(|chain| is_valid_chain(&vacancies, &workload, chain) && disk.try_pin_chain(chain))
-        {
-            occupy_nodes(&mut vacancies, &workload, &chain);
-            placement.chains.push(AddedChain {
-                id: chain.compute_id(),
-                chain: chain.into(),
-                phase: ChainPhase::Pending,
+        let mut capacity = Capacity::new(step, health);
+        // Existing chains go before new ones, and earlier models before later ones.
+        for (_, model, placement) in &mut models {
+            self.advance_phases(step, placement);
+            self.reserve_chains(step, &mut capacity, model.find_workload(), placement);
+        }
+        let has_pending_chain =
+            models.iter().flat_map(|(.., placement)| &placement.chains).any(|added| added.phase == ChainPhase::Pending);
+        for (.., placement) in &mut models {
+            placement.chains.retain(|added| {
+                added.phase != ChainPhase::Draining
+                    || self.continue_drain(step, &mut capacity, (default_verdicts, has_pending_chain), added)
             });
         }
-        step.draft.added_placements.insert_row(key, placement);
-    }
-}
-
-fn list_vacancies(step: &Step, health: &Health, disk: &PinnedDisk) -> Vacancies {
-    let (state, mut stored_shards) = (&step.draft, list_stored_shards(&step.draft));
-    let is_present = |id| state.is_admitted(id) && is_reachable(step.members, id) && !health.is_silent(step.now, id);
-    let members =
-        step.members.iter().filter(|(id, member)| is_present(id) && !member.facts.availability.has_freed_memory());
-    let mut vacancies = Vacancies::from_iter(members.filter_map(|(&node, member)| {
-        let facts = &member.facts;
-        let workload =
-            state.get_requested_workload().filter(|workload| !facts.storage.source_models.contains(&workload.model));
-        let stored_bytes = workload
-            .zip(stored_shards.remove(&node))
-            .map(|(workload, keys)| sum_shard_disk_bytes(&workload.profile, keys));
-        let vacancy = Vacancy {
-            node,
-            memory_bytes: get_usable_bytes(facts.budget_bytes),
-            disk_bytes: facts
-                .disk_budget_bytes
-                .saturating_sub(stored_bytes.unwrap_or(0))
-                .min(disk.find_free_bytes(node).unwrap_or(u64::MAX)),
-            runs_default_model: false,
-            bytes_per_second: facts.compute_available_speed()?.read_bytes_per_second,
-        };
-        Some((node, vacancy))
-    }));
-    let stages = state.chains.iter_rows().flat_map(|(_, chain)| &chain.stages).map(|stage| (stage.node, stage.memory));
-    let drafters = state.drafters.iter_rows().filter(|(_, drafter)| drafter.page_count > 0);
-    for (node, memory) in stages.chain(drafters.map(|(node, drafter)| (node, drafter.memory))) {
-        if let Some(vacancy) = vacancies.get_mut(&node) {
-            vacancy.memory_bytes = vacancy.memory_bytes.saturating_sub(memory.get_total_bytes());
-            vacancy.runs_default_model = true;
+        let mut records = Vec::new();
+        for (_, model, placement) in &mut models {
+            let Some(workload) = model.find_workload() else { continue };
+            let epoch = step.draft.get_next_added_epoch() + records.len() as u64;
+            let added = self.place_chain(step, &mut capacity, (epoch, workload), placement);
+            records.extend(added.map(|added| (model.name.clone(), added.chain.clone())));
         }
-    }
-    vacancies
-}
-
-/// A chain that a lowered budget or new options have outdated finishes its streams, unless the default model may
-/// need its memory.
-fn keep_chain(
-    vacancies: &mut Vacancies,
-    workload: &Workload,
-    AddedChain { chain, phase, .. }: &mut AddedChain,
-) -> bool {
-    let fits = |stage: &Stage| {
-        vacancies.get(&stage.node).is_some_and(|vacancy| stage.memory.get_total_bytes() <= vacancy.memory_bytes)
-    };
-    let is_on_spare = |stage: &Stage| vacancies.get(&stage.node).is_some_and(|vacancy| !vacancy.runs_default_model);
-    let is_current = (chain.slot_count, chain.context_tokens) == (workload.session_count, workload.context_tokens)
-        && chain.stages.iter().all(fits);
-    let may_drain = *phase != ChainPhase::Pending && chain.stages.iter().all(|stage| fits(stage) || is_on_spare(stage));
-    let is_kept = chain.model == workload.model
-        && check_chain(&workload.profile, chain, MemoryCheck::LayersOnly).is_ok()
-        && (is_current || may_drain);
-    if is_kept {
-        *phase = if is_current { *phase } else { ChainPhase::Draining };
-        occupy_nodes(vacancies, workload, chain);
-    }
-    is_kept
-}
-
-fn is_valid_chain(vacancies: &Vacancies, workload: &Workload, chain: &Chain) -> bool {
-    let fits = |stage: &Stage| {
-        let vacancy = vacancies.get(&stage.node);
-        vacancy.is_some_and(|vacancy| sum_assigned_bytes(&chain.stages, stage.node) <= vacancy.memory_bytes)
-    };
-    let result = workload.check_chain(chain, MemoryCheck::Exact);
-    result.inspect_err(|error| tracing::error!("{INVALID_PROPOSAL_TEXT}: {error}")).is_ok()
-        && chain.stages.iter().all(fits)
-}
-
-fn occupy_nodes(vacancies: &mut Vacancies, workload: &Workload, chain: &Chain) {
-    for stage in &chain.stages {
-        let vacancy = vacancies.get_mut(&stage.node).expect("the stage's node is present");
-        let disk_bytes = sum_shard_disk_bytes(&workload.profile, stage.list_shards(chain.get_layer_count()));
-        vacancy.memory_bytes = vacancy.memory_bytes.saturating_sub(stage.memory.get_total_bytes());
-        vacancy.disk_bytes = vacancy.disk_bytes.saturating_sub(disk_bytes);
-        vacancy.bytes_per_second /= 2;
-    }
-}
-
-/// Applies what the stages report through gossip.
-fn advance_phases(step: &Step, AddedPlacement { chains, failures }: &mut AddedPlacement) {
-    failures.retain(|_, (time_ms, _)| step.get_age(*time_ms) < FAILURE_PERIOD);
-    chains.retain_mut(|AddedChain { id, chain, phase }| {
-        let find_report = |stage: &Stage| {
-            let facts =
-                Some(&step.members.get(&stage.node)?.facts).filter(|facts| !facts.availability.has_freed_memory())?;
-            facts.added_stages.iter().find(|(chain_id, _)| chain_id == id).map(|(_, report)| report)
-        };
-        for stage in &chain.stages {
-            if let Some(AddedStage::Failed(reason)) = find_report(stage) {
-                failures.insert(stage.node, (step.clock_ms, reason.clone()));
-                return false;
+        drop(capacity);
+        for (key, model, placement) in models {
+            match model.selection.is_none() && placement.chains.is_empty() {
+                true => step.draft.added_placements.remove_row(&key),
+                false => step.draft.added_placements.insert_row(key, placement),
             }
         }
-        match (*phase, find_report(&chain.stages[0])) {
-            (ChainPhase::Pending, Some(AddedStage::Linked { .. })) => *phase = ChainPhase::Active,
-            (ChainPhase::Draining, Some(AddedStage::Linked { has_requests: false })) => return false,
-            _ => {}
+        records.into_iter().for_each(|(name, chain)| step.draft.record_added_plan(&name, chain, step.unix_seconds));
+    }
+
+    fn get_verdict(&self, added: &AddedChain) -> &Verdict {
+        self.verdicts.get_verdict(&added.id).expect("each committed chain has a verdict")
+    }
+
+    /// Records outages and failures, activates the chains that have linked, and removes those that cannot.
+    fn advance_phases(&self, step: &Step, AddedPlacement { chains, failures }: &mut AddedPlacement) {
+        failures.retain(|_, (time_ms, _)| step.get_age(*time_ms) < Timer::AddedModelExclusion.get_duration());
+        chains.retain_mut(|added| {
+            let verdict = self.get_verdict(added);
+            let (observation, is_pending) = (&verdict.observation, added.phase == ChainPhase::Pending);
+            let find_facts = |node: &NodeId| step.members.get(node).map(|member| &member.facts);
+            let has_freed_memory = |node| find_facts(node).is_some_and(|facts| facts.availability.has_freed_memory());
+            // A declaration already keeps the model off its node, and only for as long as it lasts.
+            let is_declared = |node| {
+                has_freed_memory(node)
+                    || find_facts(node)
+                        .is_some_and(|facts| is_over_budget(&added.chain.stages, *node, facts.budget_bytes))
+            };
+            let refusals = verdict.refusals.iter().filter(|(node, _)| !is_declared(node));
+            failures.extend(refusals.map(|(node, reason)| (*node, (step.clock_ms, reason.clone()))));
+            if is_pending {
+                for (from, to) in verdict.failed_hops.keys() {
+                    let reason = format!("its path to {} failed", step.draft.get_node_name(to));
+                    failures.insert(*from, (step.clock_ms, reason));
+                }
+                let lacks_source = |node: &NodeId| lacks_shard_source(step.members, &added.chain, *node);
+                added.phase = if observation.is_linked { ChainPhase::Active } else { added.phase };
+                return !verdict.is_faulty()
+                    && (observation.is_fetched() || !observation.nodes.iter().any(lacks_source));
+            }
+            verdict.record_outage(&mut added.outage_start_ms, step.clock_ms);
+            // After a lowered budget, the streams continue on their chain.
+            verdict.refusals.is_empty() || observation.is_linked && !verdict.refusals.keys().any(has_freed_memory)
+        });
+        let newest_index = chains.iter().rposition(|added| added.phase == ChainPhase::Active).unwrap_or(0);
+        chains[..newest_index].iter_mut().for_each(|added| added.start_drain(step.clock_ms));
+    }
+
+    /// Reserves the memory of the chains that `workload` keeps, and drains the others. It is `None` after a removal.
+    fn reserve_chains(
+        &self,
+        step: &Step,
+        capacity: &mut Capacity,
+        workload: Option<&Arc<Workload>>,
+        placement: &mut AddedPlacement,
+    ) {
+        let newest_id = placement.chains.last().map(|added| added.id);
+        placement.chains.retain_mut(|added| {
+            let workload = workload.filter(|workload| workload.model == added.chain.model);
+            let is_invalid = |workload: &Arc<Workload>| {
+                check_chain(&workload.profile, &added.chain, MemoryCheck::LayersOnly).is_err()
+            };
+            if workload.is_some_and(is_invalid) || !capacity.disk.try_pin_chain(&added.chain) {
+                return false;
+            }
+            let options = workload.map(|workload| (workload.session_count, workload.context_tokens));
+            let is_current = options == Some((added.chain.slot_count, added.chain.context_tokens))
+                && (added.phase != ChainPhase::Draining || Some(added.id) == newest_id)
+                && capacity.fits_chain(&added.chain);
+            match added.phase {
+                ChainPhase::Pending if !is_current => return false,
+                ChainPhase::Draining if is_current => (added.phase, added.drain_start_ms) = (ChainPhase::Active, 0),
+                _ if !is_current => added.start_drain(step.clock_ms),
+                _ => {}
+            }
+            if is_current && self.is_replaceable(step, added, 0.0) {
+                capacity.occupy_nodes(&added.chain);
+                return step.get_age(added.outage_start_ms.unwrap_or(step.clock_ms)) < Timer::MaxGrace.get_duration();
+            } else if let Some(workload) = workload.filter(|_| is_current) {
+                capacity.reserve_nodes(&added.chain, workload);
+            }
+            true
+        });
+    }
+
+    /// Whether the draining chain `added` may keep its memory. Only a planned change of a serving model waits for it.
+    fn continue_drain(
+        &mut self,
+        step: &Step,
+        capacity: &mut Capacity,
+        (default_verdicts, has_pending_chain): (&Verdicts, bool),
+        added: &AddedChain,
+    ) -> bool {
+        let (verdict, state) = (self.get_verdict(added), &step.draft);
+        let blocked_nodes = capacity.list_overflowing_nodes(&added.chain);
+        let has_serving_chain = state.statuses.iter_rows().any(|(_, status)| status.is_serving());
+        let delays_service = state.list_chains().any(|(id, chain, status)| {
+            let is_loaded =
+                |node| default_verdicts.get_verdict(&id).is_some_and(|verdict| verdict.observation.is_loaded(node));
+            let is_urgent = match status.is_pending() {
+                true => status.is_pending_repair() || !has_serving_chain,
+                false => status.is_broken(),
+            };
+            is_urgent && chain.stages.iter().any(|stage| blocked_nodes.contains(&stage.node) && !is_loaded(&stage.node))
+        });
+        let is_awaited = has_pending_chain || state.statuses.iter_rows().any(|(_, status)| status.is_pending());
+        let has_ended = delays_service
+            || has_drain_ended(step, verdict, added.drain_start_ms, is_awaited && !blocked_nodes.is_empty())
+            || is_outage_final(step, &added.build_status(), verdict, || verdict.stream_epoch.is_some());
+        if !has_ended {
+            capacity.occupy_nodes(&added.chain);
+            self.blocked_nodes.extend(blocked_nodes);
         }
-        true
-    });
-    let newest_index = chains.iter().rposition(|added| added.phase == ChainPhase::Active).unwrap_or(0);
-    chains[..newest_index].iter_mut().for_each(|added| added.phase = ChainPhase::Draining);
+        !has_ended
+    }
+
+    /// Whether `added` is faulty, and has had the time to recover that a replacement with this transfer allows.
+    fn is_replaceable(&self, step: &Step, added: &AddedChain, transfer_seconds: f64) -> bool {
+        let verdict = self.get_verdict(added);
+        let cost =
+            RepairCost { ends_streams: verdict.stream_epoch.is_some(), transfer_seconds, ..RepairCost::default() };
+        verdict.is_faulty() && compute_remaining_grace(step, &added.build_status(), verdict, cost).is_zero()
+    }
+
+    /// Adds a chain if `placement` needs or gains from one. A faulty chain that it replaces ends with its streams.
+    fn place_chain<'a>(
+        &self,
+        step: &Step,
+        capacity: &mut Capacity,
+        (epoch, workload): (u64, &Arc<Workload>),
+        placement: &'a mut AddedPlacement,
+    ) -> Option<&'a AddedChain> {
+        let newest = placement.chains.last().filter(|added| added.phase != ChainPhase::Draining);
+        let faulty = newest.filter(|added| self.is_replaceable(step, added, 0.0));
+        let current = newest.filter(|_| faulty.is_none());
+        if current.is_some_and(|added| added.outage_start_ms.is_some()) {
+            return None;
+        }
+        let failed_hops = Vec::from_iter(faulty.iter().flat_map(|added| self.get_verdict(added).failed_hops.keys()));
+        let current_chain = current.map(|added| &*added.chain);
+        let chain = capacity.plan_chain((epoch, workload), current_chain, &placement.failures, &failed_hops)?;
+        let transfer_seconds = capacity.estimate_transfer_seconds(workload, &chain);
+        if faulty.is_some_and(|added| !self.is_replaceable(step, added, transfer_seconds))
+            || !capacity.disk.try_pin_chain(&chain)
+        {
+            return None;
+        }
+        if newest.is_some_and(|added| faulty.is_some() || added.phase == ChainPhase::Pending) {
+            placement.chains.pop();
+        }
+        capacity.reserve_nodes(&chain, workload);
+        placement.chains.push(AddedChain::new(chain));
+        placement.chains.last()
+    }
 }
 
-/// The chain for a model that has none, or whose newest should leave a draining machine or those of the default model.
-fn plan_chain(
-    step: &Step,
-    epoch: u64,
-    workload: &Workload,
-    placement: &AddedPlacement,
-    vacancies: &Vacancies,
-) -> Option<Chain> {
-    let get_availability = |node| step.members[&node].facts.availability;
-    let rank_stages = |stages: &[Stage]| {
-        let is_draining = stages.iter().any(|stage| get_availability(stage.node) == Availability::Draining);
-        (is_draining, stages.iter().any(|stage| vacancies[&stage.node].runs_default_model))
-    };
-    let current_chain = placement.chains.last().filter(|added| added.phase != ChainPhase::Draining);
-    let current_rank = current_chain.map(|added| rank_stages(&added.chain.stages));
-    let holders = step.members.iter().filter(|(id, _)| is_reachable(step.members, id));
-    let has_source = |key| holders.clone().any(|(_, member)| member.facts.can_send_shard(workload.model, key));
-    if current_rank == Some((false, false)) || !list_weight_shards(&workload.profile).all(has_source) {
-        return None;
-    }
-    let is_candidate = |vacancy: &Vacancy| {
-        get_availability(vacancy.node) == Availability::Available && !placement.failures.contains_key(&vacancy.node)
-    };
-    let candidates = Vec::from_iter(vacancies.values().copied().filter(is_candidate));
-    let has_path =
-        |left, right| step.draft.list_failed_paths().all(|path| path != (left, right) && path != (right, left));
-    let stages = place_added_model(workload, &candidates, has_path)?;
-    current_rank.is_none_or(|rank| rank_stages(&stages) < rank).then_some(Chain {
-        epoch,
-        model: workload.model,
-        slot_count: workload.session_count,
-        context_tokens: workload.context_tokens,
-        stages,
-    })
+/// The models that are selected or still have a chain, in the order of their addition.
+fn list_models(state: &State) -> Vec<(ContentHash, Arc<AddedModel>, AddedPlacement)> {
+    let models = state.added_models.iter_rows().filter_map(|(key, model)| {
+        let placement = state.added_placements.get_row(&key).map(|row| AddedPlacement::clone(row));
+        (model.selection.is_some() || placement.is_some()).then(|| (key, model.clone(), placement.unwrap_or_default()))
+    });
+    let mut models = Vec::from_iter(models);
+    models.sort_by_key(|(_, model, _)| model.first_revision);
+    models
 }

@@ -4,10 +4,10 @@
 use super::{Step, health::Health, pinned_disk::PinnedDisk, succession::list_target_chains};
 use crate::{members::is_reachable, state::State};
 use layerpool_planner::{
-    DrafterAssignments, DrafterInputs, Pool, PoolNode, compute_drafter_memory, get_usable_bytes, plan_drafters,
-    sum_assigned_bytes, sum_shard_disk_bytes,
+    DrafterAssignments, DrafterInputs, Pool, PoolNode, compute_drafter_memory, get_required_budget_bytes,
+    get_usable_bytes, plan_drafters, sum_assigned_bytes, sum_shard_disk_bytes,
 };
-use layerpool_types::{DraftModel, DrafterAssignment, DrafterOutcome, NodeId, ShardSet};
+use layerpool_types::{ChainPhase, DraftModel, DrafterAssignment, DrafterOutcome, NodeId, ShardSet};
 use std::collections::BTreeMap;
 
 pub(super) fn update_drafters(step: &mut Step, health: &Health) {
@@ -41,7 +41,20 @@ fn plan_assignments(step: &Step, health: &Health, current: &DrafterAssignments) 
     let targets = state.list_chains().filter(|(_, chain, status)| chain.model == workload.model && status.is_target());
     // Chains that another model replaces have drafts until they stop serving.
     let drafter_count = targets.count().max(1);
-    let mut assignments = plan_drafters(&DrafterInputs { workload, pool, chains, drafter_count, current });
+    let plan_on_pool = |pool| plan_drafters(&DrafterInputs { workload, pool, chains, drafter_count, current });
+    // An added model yields its memory only if the draft model fits nowhere else.
+    let mut remaining_pool = pool.clone();
+    for added in state.iter_added_chains().filter(|added| added.phase != ChainPhase::Draining) {
+        for stage in &added.chain.stages {
+            let added_bytes = get_required_budget_bytes(stage.memory.get_total_bytes());
+            let node = remaining_pool.nodes.entry(stage.node);
+            node.and_modify(|node| node.budget_bytes = node.budget_bytes.saturating_sub(added_bytes));
+        }
+    }
+    let mut assignments = plan_on_pool(&remaining_pool);
+    if assignments.is_empty() {
+        assignments = plan_on_pool(pool);
+    }
     assignments
         .retain(|&node, assignment| assignment.page_count == 0 || is_valid_drafter(step, draft, node, assignment));
     Some(assignments)

@@ -47,6 +47,7 @@ use crate::{
     retired_chains::ReportedVersions,
     state::State,
 };
+use added_models::AddedModels;
 use barriers::Barriers;
 use demand::DemandMeter;
 use health::Health;
@@ -112,6 +113,7 @@ pub struct Coordinator {
     /// Nodes to remove, with the time of the latest request, whether the node leaves by itself, and the condition.
     removals: BTreeMap<NodeId, (Duration, bool, Option<usize>)>,
     access_changes: Vec<AccessChange>,
+    added_models: AddedModels,
     barriers: Barriers,
     demand: DemandMeter,
     health: Health,
@@ -137,6 +139,7 @@ impl Coordinator {
             selection_changes: Vec::new(),
             removals: BTreeMap::new(),
             access_changes: Vec::new(),
+            added_models: AddedModels::new(),
             barriers: Barriers::default(),
             demand: DemandMeter::new(now),
             health: Health::default(),
@@ -246,11 +249,11 @@ impl Coordinator {
         if raises_stream_epochs {
             self.stream_epoch_due = now + Timer::StreamEpochInterval * (committed.get_timeout_factor() - 1);
         }
-        transition::advance_chains(&mut step, &self.verdicts, raises_stream_epochs);
+        transition::advance_chains(&mut step, &self.verdicts, &self.added_models.blocked_nodes, raises_stream_epochs);
         self.demand.update_demand(&mut step, &self.verdicts);
         self.planning.advance_planning(&mut step, &mut self.health, &self.verdicts, effects);
         drafters::update_drafters(&mut step, &self.health);
-        added_models::update_added_models(&mut step, &self.health);
+        self.added_models.update_models(&mut step, &mut self.health, &self.planning.paths, &self.verdicts);
 
         let mut draft = step.draft;
         self.reported_versions.is_recovery |= std::mem::take(&mut consensus.is_recovering);

@@ -66,6 +66,8 @@ define_timers! {
     OwnHopTimeout = 40_000,
     /// A node that refused or stalled for a reason that its declared budgets do not show gets no layers for this long.
     RefusalExclusion = 30_000,
+    /// Cluster clock. The same for one added model, whose failure excludes the node for no other model.
+    AddedModelExclusion = 60_000,
     /// The delay of a plan that names a node on which the last two have failed.
     MinBackoff = 1_000,
     /// Further failures double that delay up to this.

@@ -62,14 +62,20 @@ fn list_subjects<'a>(
     subjects.collect()
 }
 
-pub(super) fn advance_chains(step: &mut Step, verdicts: &Verdicts, raises_stream_epochs: bool) {
+/// On `blocked_nodes`, the chain of an added model still finishes its requests.
+pub(super) fn advance_chains(
+    step: &mut Step,
+    verdicts: &Verdicts,
+    blocked_nodes: &BTreeSet<NodeId>,
+    raises_stream_epochs: bool,
+) {
     let recovered_ids = record_outages(step, verdicts);
     record_stream_epochs(&mut step.draft, verdicts, raises_stream_epochs);
     for subject in list_subjects(&step.draft, verdicts, ChainStatus::is_pending) {
         advance_pending_chain(&mut step.draft, &subject, &recovered_ids);
     }
     update_served_workload(step, verdicts);
-    let waiting_nodes = list_waiting_nodes(&step.draft, verdicts);
+    let waiting_nodes = list_waiting_nodes(&step.draft, verdicts, blocked_nodes);
     for subject in list_subjects(&step.draft, verdicts, |status| !status.is_target()) {
         let is_memory_needed = subject.holds_any_node(&waiting_nodes);
         match subject.status.state {
@@ -86,14 +92,10 @@ fn record_outages(step: &mut Step, verdicts: &Verdicts) -> Vec<ChainId> {
     let mut recovered_ids = Vec::new();
     for Subject { id, verdict, .. } in list_subjects(&step.draft, verdicts, |status| !status.is_pending()) {
         step.draft.statuses.update_row(id, |status| {
-            if verdict.observation.is_interrupted {
-                status.outage_start_ms.get_or_insert(step.clock_ms);
-            } else if verdict.observation.is_linked {
-                status.outage_start_ms = None;
-                if status.state == ChainState::Replaced {
-                    status.state = ChainState::Active;
-                    recovered_ids.push(id);
-                }
+            verdict.record_outage(&mut status.outage_start_ms, step.clock_ms);
+            if verdict.observation.is_linked && status.state == ChainState::Replaced {
+                status.state = ChainState::Active;
+                recovered_ids.push(id);
             }
         });
     }
@@ -187,10 +189,11 @@ fn update_served_workload(step: &mut Step, verdicts: &Verdicts) {
 }
 
 /// The nodes on which a pending chain needs nothing more than an older chain's memory.
-fn list_waiting_nodes(state: &State, verdicts: &Verdicts) -> BTreeSet<NodeId> {
+fn list_waiting_nodes(state: &State, verdicts: &Verdicts, blocked_nodes: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     let pending = list_subjects(state, verdicts, ChainStatus::is_pending).into_iter();
     let fetched = pending.map(|subject| &subject.verdict.observation).filter(|observation| observation.is_fetched());
     fetched
+        .filter(|observation| !blocked_nodes.iter().any(|node| observation.is_waiting(node)))
         .flat_map(|observation| observation.nodes.iter().filter(|node| observation.is_waiting(node)))
         .copied()
         .collect()
@@ -241,14 +244,9 @@ fn advance_drain(
     let drain_age = step.get_age(start_ms);
     let has_lasted = |timer: Timer| drain_age >= timer.get_duration();
     let has_serving_chain = step.draft.statuses.iter_rows().any(|(_, status)| status.is_serving());
-    let is_overdue = match is_memory_needed && !has_serving_chain {
-        true => has_lasted(Timer::BlockingDrainTimeout),
-        false => has_lasted(Timer::DrainTimeout) && subject.verdict.stream_epoch.is_none(),
-    };
     let pending_continuation = find_continuation(&step.draft, subject);
     let continuation = pending_continuation.filter(|_| is_memory_needed);
-    if !subject.verdict.observation.has_requests
-        || is_overdue
+    if has_drain_ended(step, subject.verdict, start_ms, is_memory_needed && !has_serving_chain)
         || has_lost_streams(step, verdicts, subject)
         || continuation.or(find_faster_chain(&step.draft, subject)).is_some_and(|id| can_move_streams(subject, id))
     {
@@ -285,6 +283,16 @@ fn advance_drain(
     }
 }
 
+/// Whether a drain that began at `start_ms` has no request left, or has timed out. One that `is_blocking` keeps others waiting.
+pub(super) fn has_drain_ended(step: &Step, verdict: &Verdict, start_ms: u64, is_blocking: bool) -> bool {
+    let has_lasted = |timer: Timer| step.get_age(start_ms) >= timer.get_duration();
+    let is_overdue = match is_blocking {
+        true => has_lasted(Timer::BlockingDrainTimeout),
+        false => has_lasted(Timer::DrainTimeout) && verdict.stream_epoch.is_none(),
+    };
+    !verdict.observation.has_requests || is_overdue
+}
+
 /// The oldest pending chain that needs nodes of `subject` and can continue streams of its model.
 fn find_continuation(state: &State, subject: &Subject) -> Option<ChainId> {
     let chains = state.list_chains();
@@ -317,20 +325,28 @@ fn make_outgoing(state: &mut State, subject: &Subject, continuation: Option<Chai
     activate_plan(state, continuation.map_or(0, |id| id.epoch));
 }
 
-/// Whether an interrupted chain that gets no repair has no stream that could still complete on it.
-/// One that cannot start to reload, for lack of shards or memory, is awaited no longer than an absent stage.
 fn has_lost_streams(step: &Step, verdicts: &Verdicts, Subject { id, status, verdict, .. }: &Subject) -> bool {
-    let observation = &verdict.observation;
-    let Some(start_ms) = status.outage_start_ms.filter(|_| observation.is_interrupted) else { return false };
-    if verdict.is_faulty() {
+    is_outage_final(step, status, verdict, || {
         // The chain may recover before another has fetched its shards.
         let pending = list_subjects(&step.draft, verdicts, ChainStatus::is_pending).into_iter();
         let fetching_ids =
             Vec::from_iter(pending.filter(|other| !other.verdict.observation.is_fetched()).map(|other| other.id));
-        let cost = RepairCost {
-            ends_streams: ends_streams(&step.draft, *id, verdict, &fetching_ids),
-            ..RepairCost::default()
-        };
+        ends_streams(&step.draft, *id, verdict, &fetching_ids)
+    })
+}
+
+/// Whether an interrupted chain that gets no repair has no stream that could still complete on it.
+/// One that cannot start to reload, for lack of shards or memory, is awaited no longer than an absent stage.
+pub(super) fn is_outage_final(
+    step: &Step,
+    status: &ChainStatus,
+    verdict: &Verdict,
+    ends_streams: impl FnOnce() -> bool,
+) -> bool {
+    let observation = &verdict.observation;
+    let Some(start_ms) = status.outage_start_ms.filter(|_| observation.is_interrupted) else { return false };
+    if verdict.is_faulty() {
+        let cost = RepairCost { ends_streams: ends_streams(), ..RepairCost::default() };
         return compute_remaining_grace(step, status, verdict, cost).is_zero();
     }
     let is_reloading = observation.is_fetched() && !observation.has_waiting_node();

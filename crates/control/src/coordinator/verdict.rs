@@ -11,7 +11,7 @@ use layerpool_types::{
     Availability, Chain, ChainId, ChainPhase, ChainReport, HopFault, MAX_DOWNLOAD_COUNT, NodeFacts, NodeId,
     StreamSummary,
 };
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 /// A hard disk's rate while it reads several files at once.
 const SLOW_DISK_BYTES_PER_SECOND: u64 = 50_000_000;
@@ -32,6 +32,8 @@ pub(super) struct Verdict {
     pub stream_epoch: Option<u64>,
     /// When every stage last had its shards, or else when this leader first saw the chain.
     pub fetched_time: Duration,
+    /// The chain of an added model. Its faults exclude no node from the default model's plans, and delay none of those.
+    is_added: bool,
     history: History,
 }
 
@@ -42,35 +44,57 @@ struct History {
     progress_time: Duration,
     hop_faults: HopFaults,
     streams: Option<StreamSummary>,
+    /// The nodes that are blamed for a stall of an added model's chain.
+    stalled_nodes: Vec<NodeId>,
 }
 
 #[derive(Default)]
-pub(super) struct Verdicts(BTreeMap<ChainId, Verdict>);
+pub(super) struct Verdicts {
+    verdicts: BTreeMap<ChainId, Verdict>,
+    has_added_chains: bool,
+}
 
 impl Verdicts {
+    /// The default is for the chains of the default model.
+    pub fn for_added_models() -> Self {
+        Self { has_added_chains: true, ..Self::default() }
+    }
+
     /// Returns `None` for a chain that the current step has added.
     pub fn get_verdict(&self, id: &ChainId) -> Option<&Verdict> {
-        self.0.get(id)
+        self.verdicts.get(id)
     }
 
     pub fn find_oldest_stream_epoch(&self) -> Option<u64> {
-        self.0.values().filter_map(|verdict| verdict.stream_epoch).min()
+        self.verdicts.values().filter_map(|verdict| verdict.stream_epoch).min()
     }
 
     pub fn update_chains(&mut self, step: &mut Step, health: &mut Health, paths: &Paths) {
         let state = step.draft.clone();
-        let is_committed = |id: &ChainId| state.chains.get_row(id).is_some();
-        let ended = self.0.iter().filter(|(id, _)| !is_committed(id)).map(|(_, verdict)| verdict);
-        for verdict in ended.filter(|verdict| verdict.history.phase == Some(ChainPhase::Pending)) {
+        let is_added = self.has_added_chains;
+        let chains: BTreeMap<ChainId, (&Chain, Arc<ChainStatus>)> = match is_added {
+            true => state
+                .iter_added_chains()
+                .map(|added| (added.id, (&*added.chain, added.build_status().into())))
+                .collect(),
+            false => state.list_chains().map(|(id, chain, status)| (id, (&**chain, status.clone()))).collect(),
+        };
+        let is_committed = |id: &ChainId| chains.contains_key(id);
+        let ended = self.verdicts.iter().filter(|(id, _)| !is_committed(id)).map(|(_, verdict)| verdict);
+        for verdict in ended.filter(|verdict| !is_added && verdict.history.phase == Some(ChainPhase::Pending)) {
             for (node, reason) in verdict.list_faulty_nodes(step) {
                 health.record_failed_plan(step.now, node, reason);
             }
         }
-        self.0.retain(|id, _| is_committed(id));
-        for (id, chain, status) in state.list_chains() {
+        self.verdicts.retain(|id, _| is_committed(id));
+        for (&id, &(chain, ref status)) in &chains {
             let observation = Observation::from_reports(step, health, paths, (id, chain, status));
             observation.request_reports(step, health, status.get_phase());
-            let verdict = self.0.entry(id).or_insert_with(|| Verdict { fetched_time: step.now, ..Verdict::default() });
+            let verdict = self.verdicts.entry(id).or_insert_with(|| Verdict {
+                fetched_time: step.now,
+                is_added,
+                ..Verdict::default()
+            });
             verdict.record_observation(step, health, status, observation);
             verdict.update_failed_hops(step, health, status);
             let find_refusal = |node: &NodeId| Some((*node, verdict.check_refusal(step, health, id, chain, *node)?));
@@ -79,7 +103,7 @@ impl Verdicts {
             verdict.fault_time = verdict.is_faulty().then(|| verdict.fault_time.unwrap_or(step.now));
         }
         // Spares may have failed together with the stages, and each one in a repair costs `Timer::BudgetReplyTimeout`.
-        if self.0.values().any(|verdict| !verdict.observation.is_linked) {
+        if self.verdicts.values().any(|verdict| !verdict.observation.is_linked) {
             let members = step.members;
             for id in members.keys().filter(|id| is_alive(members, id) && state.is_admitted(id)) {
                 health.request_report(step, *id, Timer::MaxReportAge.get_duration());
@@ -101,6 +125,15 @@ impl Verdict {
         !self.refusals.is_empty() || !self.observation.silent_nodes.is_empty() || !self.failed_hops.is_empty()
     }
 
+    /// Starts or ends the outage of a chain that has activated.
+    pub fn record_outage(&self, outage_start_ms: &mut Option<u64>, clock_ms: u64) {
+        if self.observation.is_interrupted {
+            outage_start_ms.get_or_insert(clock_ms);
+        } else if self.observation.is_linked {
+            *outage_start_ms = None;
+        }
+    }
+
     /// Whether a stage has reported the chain's streams. Otherwise `stream_epoch` is an assumption.
     pub fn has_stream_report(&self) -> bool {
         self.history.streams.is_some()
@@ -117,7 +150,7 @@ impl Verdict {
     fn record_observation(&mut self, step: &Step, health: &mut Health, status: &ChainStatus, observation: Observation) {
         let (history, phase) = (&mut self.history, status.get_phase());
         let is_new_phase = history.phase.replace(phase) != Some(phase);
-        if is_new_phase && phase == ChainPhase::Active {
+        if is_new_phase && phase == ChainPhase::Active && !self.is_added {
             observation.nodes.iter().for_each(|node| health.record_activation(*node));
         }
         if is_new_phase || observation.reports != self.observation.reports {
@@ -170,7 +203,10 @@ impl Verdict {
         if let Some(ChainReport::Refused { reason }) = observation.reports.get(&node) {
             if facts.is_some_and(|facts| supplies_only_replacement(&step.draft, facts, chain)) {
                 health.readmit_node(node, id);
-            } else if declared_reason.is_none() && facts.is_none_or(|facts| facts.storage.disk_problem.is_none()) {
+            } else if !self.is_added
+                && declared_reason.is_none()
+                && facts.is_none_or(|facts| facts.storage.disk_problem.is_none())
+            {
                 health.exclude_node(step, node, Timer::RefusalExclusion, Some(id), reason.clone());
             }
             return Some(reason.clone());
@@ -178,7 +214,9 @@ impl Verdict {
         if observation.is_linked {
             health.readmit_node(node, id);
         }
-        let is_stalled = observation.is_interrupted && self.is_stalled(step.now, chain) && health.is_excluded(&node);
+        let is_blamed =
+            if self.is_added { self.history.stalled_nodes.contains(&node) } else { health.is_excluded(&node) };
+        let is_stalled = observation.is_interrupted && self.is_stalled(step.now, chain) && is_blamed;
         let removal = step.draft.is_removed(&node).then_some("it was removed");
         declared_reason.or(is_stalled.then_some(STALL_REASON)).or(removal).map(str::to_owned)
     }
@@ -214,6 +252,8 @@ impl Verdict {
             stalled.extend(chain.stages.first().map(|stage| &stage.node).filter(|_| stalled.is_empty()));
             if stalled.iter().any(|node| lacks_shard_source(step.members, chain, **node)) {
                 return self.history.progress_time = step.now;
+            } else if self.is_added {
+                return self.history.stalled_nodes = stalled.into_iter().copied().collect();
             }
             for node in stalled {
                 health.exclude_node(step, *node, Timer::RefusalExclusion, Some(id), STALL_REASON.into());

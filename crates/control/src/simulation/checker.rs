@@ -1,18 +1,17 @@
 //! The invariants that every committed state must satisfy, and the definition of a recovered cluster.
 
-use super::{
-    machine::{KV_BYTES_PER_TOKEN, LAYER_COUNT, build_workload},
-    selections::SelectionRecord,
-    world::World,
-};
+use super::{machine::build_workload, selections::SelectionRecord, world::World};
 use crate::{
     ControlView,
     coordinator::{INVALID_PROPOSAL_TEXT, list_hops},
     state::{Entry, State, Version},
 };
 use layerpool_planner::get_shard_disk_bytes;
-use layerpool_types::{Chain, ChainId, ChainPhase, ChainReport, ContentHash, NodeId};
-use std::collections::{BTreeMap, BTreeSet};
+use layerpool_types::{Chain, ChainId, ChainPhase, ChainReport, ContentHash, ModelProfile, NodeId};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 #[derive(Default)]
 pub struct Checker {
@@ -74,7 +73,7 @@ impl Checker {
     }
 
     fn check_new_state(&mut self, state: &State) -> Result<(), String> {
-        for (epoch, plan) in state.plans.iter_rows().rev().take(2) {
+        for (epoch, plan) in state.plans.iter_rows().rev().take(2).chain(state.added_plans.iter_rows()) {
             let hash = ContentHash::hash_value(plan);
             if *self.plans.entry(epoch).or_insert(hash) != hash {
                 return Err(format!("epoch {epoch} names two plans"));
@@ -111,25 +110,52 @@ impl Checker {
                 }
             }
         }
+        for added in state.iter_added_chains() {
+            if self.known_chains.insert(added.id) {
+                check_layers(&added.chain)?;
+                added.chain.stages.iter().try_for_each(|stage| check_budget(state, stage.node))?;
+            }
+            let has_loaded =
+                added.chain.stages.iter().all(|stage| self.loaded_stages.contains(&(added.id, stage.node)));
+            if added.phase != ChainPhase::Pending && !has_loaded {
+                return Err(format!("the added chain {} is active before its stages have loaded", added.id));
+            } else if state.added_plans.get_row(&added.id.epoch).is_none_or(|plan| plan.chains != [added.chain.clone()])
+            {
+                return Err(format!("no plan lists the added chain {}", added.id));
+            }
+        }
         if active_models.len() > 1 { Err("chains of two models are active".into()) } else { Ok(()) }
     }
 }
 
-fn check_layers(chain: &Chain) -> Result<(), String> {
-    let is_complete = chain.stages.iter().flat_map(|stage| stage.get_layers()).eq(0..LAYER_COUNT);
-    if is_complete { Ok(()) } else { Err(format!("a chain of epoch {} does not cover each layer once", chain.epoch)) }
+/// The true profile, as opposed to the committed one.
+fn get_profile(chain: &Chain) -> Arc<ModelProfile> {
+    build_workload(chain.model.0[0]).profile
 }
 
-/// Counts weights and cache from the model itself, without the planner's accounting.
+fn check_layers(chain: &Chain) -> Result<(), String> {
+    let layer_count = get_profile(chain).layers.len() as u32;
+    match chain.stages.iter().flat_map(|stage| stage.get_layers()).eq(0..layer_count) {
+        true => Ok(()),
+        false => Err(format!("a chain of epoch {} does not cover each of {layer_count} layers once", chain.epoch)),
+    }
+}
+
+/// Counts weights and cache from each chain's model, without the planner's accounting.
 fn check_budget(state: &State, node: NodeId) -> Result<(), String> {
-    let profile = build_workload(0).profile;
     let mut assigned_bytes = state.drafters.get_row(&node).map_or(0, |drafter| drafter.memory.get_total_bytes());
-    for (_, chain, status) in state.list_chains() {
-        for stage in chain.stages.iter().filter(|stage| status.is_target() && stage.node == node) {
-            assigned_bytes +=
-                stage.list_shards(LAYER_COUNT).map(|key| get_shard_disk_bytes(&profile, key)).sum::<u64>();
-            assigned_bytes +=
-                u64::from(stage.layer_count * chain.slot_count * chain.context_tokens) * KV_BYTES_PER_TOKEN;
+    let targets = state.list_chains().filter(|(_, _, status)| status.is_target()).map(|(_, chain, _)| chain);
+    // A new chain may wait for the memory of a draining or a faulty one.
+    let added_chains = state
+        .iter_added_chains()
+        .filter(|added| added.phase != ChainPhase::Draining && added.outage_start_ms.is_none());
+    for chain in targets.chain(added_chains.map(|added| &added.chain)) {
+        for stage in chain.stages.iter().filter(|stage| stage.node == node) {
+            let profile = get_profile(chain);
+            let keys = stage.list_shards(profile.layers.len() as u32);
+            assigned_bytes += keys.map(|key| get_shard_disk_bytes(&profile, key)).sum::<u64>();
+            assigned_bytes += u64::from(stage.layer_count * chain.slot_count * chain.context_tokens)
+                * profile.layers[0].kv_bytes_per_token;
         }
     }
     match state.nodes.get_row(&node).map_or(0, |record| record.budget_bytes) {

@@ -17,7 +17,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 pub const LAYER_COUNT: u32 = 12;
 pub const SESSION_COUNT: u32 = 6;
 pub const CONTEXT_TOKENS: u32 = 1024;
-pub const KV_BYTES_PER_TOKEN: u64 = 512;
+const KV_BYTES_PER_TOKEN: u64 = 512;
 
 pub const WIRED_LINK: LinkEstimate =
     LinkEstimate { bits_per_second: 1_000_000_000, round_trip_microseconds: 300, loss_per_million: 0 };
@@ -33,7 +33,8 @@ const SPEED: ComputeSpeed = ComputeSpeed {
     error_percent: 0,
 };
 
-/// Both models need the same memory. Model 1 has many short sessions, for which the planner prefers replica chains.
+/// Models 0 to 4 need the same memory. Model 1 has many short sessions, for which the planner prefers replica chains.
+/// Model 3 has twice the layers, and model 4 half. Later ones have a quarter, for draft models and added models.
 pub fn build_workload(model_index: u8) -> Workload {
     let build_shard = |bytes, kv_bytes_per_token| ShardProfile {
         disk_bytes: bytes,
@@ -43,10 +44,17 @@ pub fn build_workload(model_index: u8) -> Workload {
         kv_bytes_per_token,
         ..ShardProfile::default()
     };
+    let (layer_count, layer_size_percent) = match model_index {
+        0..3 => (LAYER_COUNT, 100),
+        3 => (2 * LAYER_COUNT, 50),
+        4 => (LAYER_COUNT / 2, 200),
+        _ => (LAYER_COUNT / 4, 100),
+    };
+    let layer = build_shard(100_000 * layer_size_percent, KV_BYTES_PER_TOKEN * layer_size_percent / 100);
     let profile = ModelProfile {
         name: format!("model-{model_index}"),
         embedding: build_shard(100_000, 0),
-        layers: vec![build_shard(10_000_000, KV_BYTES_PER_TOKEN); LAYER_COUNT as usize],
+        layers: vec![layer; layer_count as usize],
         head: build_shard(100_000, 0),
         activation_bytes_per_token: 1024,
         max_batch_rows: 32,

@@ -20,7 +20,21 @@ impl World {
             let indexes = Vec::from_iter(chain.stages.iter().map(|stage| get_machine_index(stage.node)));
             format!("chain {id} on {indexes:?}: {:?}\n", status.state)
         });
-        plans.chain(chains).collect()
+        let added_chains = state.iter_added_chains().map(|added| {
+            let indexes = Vec::from_iter(added.chain.stages.iter().map(|stage| get_machine_index(stage.node)));
+            format!("added chain {} on {indexes:?}: {:?}\n", added.id, added.phase)
+        });
+        plans.chain(chains).chain(added_chains).collect()
+    }
+
+    /// The active chain of each added model, if its first stage has linked.
+    pub fn list_serving_added_chains(&self) -> Vec<&crate::added_models::AddedChain> {
+        let chains = self.checker.newest.iter_added_chains().filter(|added| {
+            let report =
+                self.find_process(added.chain.stages[0].node).and_then(|process| process.worker.report.get(&added.id));
+            added.phase == ChainPhase::Active && matches!(report, Some(ChainReport::Loaded { is_linked: true, .. }))
+        });
+        chains.collect()
     }
 
     pub fn get_epoch(&self) -> u64 {

@@ -55,12 +55,29 @@ impl World {
     /// Selects model 0 with `model` as its draft model.
     #[cfg(test)]
     pub fn select_draft(&mut self, model: layerpool_types::DraftModel) {
-        let (_, mut request) = self.build_selection(0, super::build_workload(0), false);
+        let request = self.start_draft_command(super::build_workload(0), model);
+        self.run_request(0, request).unwrap();
+    }
+
+    /// Like `start_model_command` on machine 0, with `model` as the draft model.
+    #[cfg(test)]
+    pub fn start_draft_command(&mut self, workload: Workload, model: layerpool_types::DraftModel) -> Request {
+        let (_, mut request) = self.build_selection(0, workload, false);
         if let Request::ChangeSelection(SelectionChange::Select { selection, .. }) = &mut request {
             selection.draft = Some(crate::DraftSelection { model, source: selection.source.clone().unwrap() }.into());
             self.checker.selections.0.push(selection.clone());
         }
-        self.run_request(0, request).unwrap();
+        request
+    }
+
+    /// The request of a `model add` on machine 0, or without a `workload` that of a `model remove`.
+    #[cfg(test)]
+    pub fn build_addition(&self, name: &str, workload: Option<Workload>) -> Request {
+        let revision = crate::Revision::default().build_successor(self.now.as_millis() as u64, 0);
+        let source = SelectedSource { node: self.machines[0].id, location: name.into(), start_request: None };
+        let selection = workload.map(|workload| (workload.into(), source));
+        let model = crate::AddedModel { name: name.into(), revision, first_revision: revision, selection };
+        Request::ChangeSelection(SelectionChange::SetAddedModel(model.into()))
     }
 
     /// Returns once the command is committed.

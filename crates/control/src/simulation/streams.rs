@@ -17,6 +17,8 @@ pub struct Streams {
     /// The value of `World::answer_start_time` for which `running` started.
     start_time: Option<Duration>,
     pub running: Vec<Stream>,
+    /// The chains of added models that have a stream. It cannot move, so it fails with its chain.
+    pub added_chain_ids: Vec<ChainId>,
     pub move_count: usize,
     pub failure_count: usize,
 }
@@ -25,8 +27,9 @@ impl Streams {
     /// What the first stage of `chain` knows. With `is_idle`, that chain's streams have ended.
     pub fn summarize_chain(&mut self, chain: &ChainView, is_idle: bool) -> StreamSummary {
         self.running.retain(|stream| !is_idle || stream.chain_id != chain.id);
-        let mut summary =
-            StreamSummary { has_streams: false, oldest_epoch: chain.request_epoch, has_early_stream: false };
+        self.added_chain_ids.retain(|id| !is_idle || *id != chain.id);
+        let has_streams = self.added_chain_ids.contains(&chain.id);
+        let mut summary = StreamSummary { has_streams, oldest_epoch: chain.request_epoch, has_early_stream: false };
         for stream in self.running.iter_mut().filter(|stream| stream.chain_id == chain.id && !chain.is_replaced) {
             stream.is_early |= chain.phase == ChainPhase::Draining;
             summary.has_streams = true;
@@ -50,6 +53,8 @@ impl World {
             });
             self.streams.running = streams.collect();
         }
+        let is_lost = |id: &mut ChainId| state.iter_added_chains().all(|added| added.id != *id);
+        self.streams.failure_count += self.streams.added_chain_ids.extract_if(.., is_lost).count();
         let chains = || state.list_chains().filter(|(_, _, status)| status.state != ChainState::Replaced);
         self.streams.running.retain_mut(|stream| {
             let is_listed = |chain: &Chain| chain.epoch <= stream.epoch && chain.can_exchange_streams(&stream.chain);

@@ -50,7 +50,7 @@ impl World {
         let (id, mut report) = (self.machines[index].id, WorkerReport::new());
         let view = self.get_process(index).view.clone();
         let is_own = |chain: &&ChainView| view.is_confirmed && chain.chain.stages.iter().any(|stage| stage.node == id);
-        let own_chains: Vec<&ChainView> = view.chains.iter().filter(is_own).collect();
+        let own_chains: Vec<&ChainView> = view.chains.iter().chain(view.list_added_chains()).filter(is_own).collect();
         self.get_process(index).worker.tasks.retain(|id, _| own_chains.iter().any(|chain| chain.id == *id));
         // The workers of a node's chains race for its memory. Here the newest wins, which is the worst order.
         for chain in own_chains.into_iter().rev() {
@@ -71,8 +71,9 @@ impl World {
             };
             let mut activity = self.get_process(index).worker.tasks.entry(chain.id).or_insert(task).activity;
             let last_report = &self.get_process(index).worker.report;
-            let is_preempted =
-                view.chains.iter().any(|other| chain.phase.is_preempted_by(other.phase, last_report.get(&other.id)));
+            let is_default = view.chains.iter().any(|other| other.id == chain.id);
+            let is_preempted = is_default
+                && view.chains.iter().any(|other| chain.phase.is_preempted_by(other.phase, last_report.get(&other.id)));
             if is_preempted {
                 activity = Activity::Fetching;
             }
@@ -157,7 +158,8 @@ impl World {
         let is_ring_closed = !chain.chain.stages.iter().all(|stage| is_loaded(stage.node));
         let first_node = chain.chain.stages[0].node;
         let serving_count = self.checker.newest.statuses.iter_rows().filter(|(_, status)| status.is_serving()).count();
-        let takes_requests = id == first_node && chain.phase == ChainPhase::Active;
+        let is_default = self.checker.newest.chains.get_row(&chain.id).is_some();
+        let takes_requests = id == first_node && chain.phase == ChainPhase::Active && is_default;
         let request_count = u32::from(takes_requests) * self.request_count / serving_count.max(1) as u32;
         let running_count = request_count.min(chain.chain.slot_count);
         let load = ChainUsage { running_count, queued_count: request_count - running_count, ..ChainUsage::default() };

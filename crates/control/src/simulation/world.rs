@@ -120,7 +120,11 @@ impl World {
     }
 
     pub fn install_model_files(&mut self, index: usize) {
-        for workload in [build_workload(0), build_workload(1)] {
+        self.install_models(index, 0..2);
+    }
+
+    pub fn install_models(&mut self, index: usize, model_indexes: std::ops::Range<u8>) {
+        for workload in model_indexes.map(build_workload) {
             let shards = list_weight_shards(&workload.profile).chain([ShardKey::Metadata]);
             self.machines[index].shards.insert(workload.model, shards.collect());
         }

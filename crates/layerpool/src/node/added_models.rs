@@ -10,7 +10,7 @@ use super::{routes::publish_routes, worker::Worker};
 use layerpool_api::ServedModel;
 use layerpool_control::{AddedModelView, ControlView};
 use layerpool_pipeline::{Router, RoutingTable};
-use layerpool_types::{AddedStage, ChainReport, ContentHash};
+use layerpool_types::ContentHash;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokio::{sync::watch, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -35,7 +35,7 @@ pub struct AddedModels {
 impl AddedModels {
     /// `worker` and `router` are those of the default model.
     pub fn start_service(worker: &Worker, router: &Router) -> Arc<Self> {
-        let worker = Arc::new(Worker { runs_added_models: true, reports: watch::Sender::default(), ..worker.clone() });
+        let worker = Arc::new(Worker { runs_added_models: true, ..worker.clone() });
         let (table_sender, routing_table) = watch::channel(RoutingTable::default());
         tokio::spawn(publish_routes(worker.context.clone(), table_sender, |view| {
             let (chains, explanation) =
@@ -43,7 +43,6 @@ impl AddedModels {
             Arc::new(ControlView { chains, explanation, leader: view.leader, ..ControlView::default() })
         }));
         tokio::spawn(worker.clone().reconcile_chains());
-        tokio::spawn(publish_reports(worker.clone()));
         let router = router.with_table(routing_table.clone());
         let (served_models, running_commands) = Default::default();
         let models = Arc::new(Self { worker, router, routing_table, served_models, running_commands });
@@ -95,27 +94,5 @@ impl AddedModels {
             Ok(())
         };
         self.worker.context.follow_view(|_| Some(key.clone()), load_model).await;
-    }
-}
-
-/// Keeps `NodeFacts::added_stages` current.
-async fn publish_reports(worker: Arc<Worker>) -> Result<(), watch::error::RecvError> {
-    let (mut reports, mut published_stages) = (worker.reports.subscribe(), Vec::new());
-    loop {
-        let stages = Vec::from_iter(reports.borrow_and_update().iter().filter_map(|(&id, report)| {
-            let stage = match *report {
-                ChainReport::Refused { ref reason } => AddedStage::Failed(reason.clone()),
-                ChainReport::Loaded { hop_fault: Some(_), .. } => {
-                    AddedStage::Failed("its link to the next stage has failed".into())
-                }
-                ChainReport::Loaded { is_linked: true, has_requests, .. } => AddedStage::Linked { has_requests },
-                _ => return None,
-            };
-            Some((id, stage))
-        }));
-        if std::mem::replace(&mut published_stages, stages.clone()) != stages {
-            worker.context.membership.update_facts(|facts| facts.added_stages = stages);
-        }
-        reports.changed().await?;
     }
 }

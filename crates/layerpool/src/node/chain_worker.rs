@@ -21,7 +21,7 @@ use layerpool_store::Priority;
 use layerpool_tokenizer::Vocabulary;
 use layerpool_types::{
     Availability, Chain, ChainId, ChainPhase, ChainReport, ChainUsage, ContentHash, MIN_PATH_BITS_PER_SECOND,
-    ModelProfile, ShardKey, ShardSet, format_size,
+    ModelProfile, ShardKey, ShardSet, StreamSummary, format_size,
 };
 use std::{
     convert::Infallible,
@@ -147,7 +147,7 @@ impl ChainWorker {
         let shards = self.load_shards(profile, &header, &reservation).await?;
         if header.config.text_encoder.is_some() {
             let encoder = Arc::new(TextEncoder::new(&header.config, &shards)?);
-            return self.serve_embeddings(Arc::new(LoadedEncoder { encoder, reservation })).await;
+            return self.serve_embeddings(Arc::new(LoadedEncoder::new(encoder, reservation))).await;
         }
         let mut stages = Vec::new();
         for (stage_index, stage) in self.worker.context.list_own_stages(&self.chain) {
@@ -274,19 +274,21 @@ impl ChainWorker {
         self.worker.load_shards(self.chain.model, header, reservation, report_shard).await
     }
 
-    /// It never reports requests, since any chain can continue them.
-    async fn serve_embeddings(&self, encoder: Arc<LoadedEncoder>) -> anyhow::Result<Infallible> {
+    /// It reports no streams, since any chain of the model can continue its requests. A drain still waits for them.
+    async fn serve_embeddings(&mut self, encoder: Arc<LoadedEncoder>) -> anyhow::Result<Infallible> {
         self.worker.host.embeddings.add_encoder(self.id, &encoder);
-        let (hop_fault, streams, speed_percent, load) = Default::default();
-        self.publish_report(ChainReport::Loaded {
-            is_linked: true,
-            has_requests: false,
-            load,
-            hop_fault,
-            streams,
-            speed_percent,
-        });
-        std::future::pending().await
+        let streams = Some(StreamSummary { has_streams: false, oldest_epoch: self.id.epoch, has_early_stream: false });
+        let build_report = |has_requests| {
+            let (hop_fault, speed_percent, load) = Default::default();
+            ChainReport::Loaded { is_linked: true, has_requests, load, hop_fault, streams, speed_percent }
+        };
+        loop {
+            self.publish_report(build_report(true));
+            self.phases.wait_for(|phase| *phase == ChainPhase::Draining).await?;
+            encoder.wait_until_idle().await;
+            self.publish_report(build_report(false));
+            self.phases.wait_for(|phase| *phase != ChainPhase::Draining).await?;
+        }
     }
 
     async fn serve_stages(&mut self, stages: &[(usize, RunningStage)]) -> anyhow::Result<Infallible> {
@@ -364,9 +366,9 @@ impl Worker {
         mut report_shard: impl FnMut(ShardKey),
     ) -> anyhow::Result<Vec<Arc<LoadedShard>>> {
         let load_resident = |index: usize| {
-            let (worker, header, reservation) = (self.clone(), header.clone(), reservation.clone());
+            // A read can block for as long as its source hangs, and then keeps only its own shard charged.
+            let (worker, header, shard) = (self.clone(), header.clone(), reservation.shards[index].clone());
             run_at_lowest_priority(move || {
-                let shard = &reservation.shards[index];
                 let mut weights = shard.weights.lock();
                 if weights.is_none() {
                     let mut reader = worker.shards.store.open_shard(model, shard.key)?;

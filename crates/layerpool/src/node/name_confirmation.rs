@@ -86,7 +86,9 @@ pub async fn confirm_default_model(context: &NodeContext, selection: &ModelSelec
 fn list_chains(view: &ControlView) -> impl Iterator<Item = ChainSummary> {
     let added_chains = (view.added_models.iter())
         .flat_map(|model| model.chains.iter().map(|chain| ChainSummary::new(Some(&model.name), &chain.chain)));
-    view.chains.iter().map(|chain| ChainSummary::new(None, &chain.chain)).chain(added_chains)
+    let removed_chains =
+        view.removed_model_chains.iter().map(|(name, chain)| ChainSummary::new(Some(name), &chain.chain));
+    view.chains.iter().map(|chain| ChainSummary::new(None, &chain.chain)).chain(added_chains).chain(removed_chains)
 }
 
 async fn query_node(

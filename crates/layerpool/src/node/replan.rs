@@ -9,9 +9,10 @@ use super::{
 };
 use anyhow::{Context, bail, ensure};
 use departure::RequestRefusal;
-use layerpool_control::ControlView;
+use layerpool_control::{ChainView, ControlView};
 use layerpool_pipeline::StageHost;
-use layerpool_types::ChainPhase;
+use layerpool_planner::sum_assigned_bytes;
+use layerpool_types::{ChainPhase, format_size};
 use model_change::RunningChanges;
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -82,7 +83,12 @@ impl PlanCommands {
         self.wait_for_plan(|_| is_cancelled() || !self.owner.has_own_layers())
             .await
             .context("the other machines cannot take this one's layers now, so service needs it")?;
-        self.wait_for_added_models(&is_cancelled).await;
+        poll_views(
+            || self.build_added_view(),
+            |view| is_cancelled() || self.owner.is_paused() || view.chains.is_empty(),
+        )
+        .await
+        .context("the other machines cannot take this one's added models now")?;
         tokio::select! {
             _ = tokio::time::timeout(PAGE_COPY_TIMEOUT, self.page_cache.pages.wait_until_copied()) => {}
             () = wait_for_cancellation(&is_cancelled) => {}
@@ -90,22 +96,31 @@ impl PlanCommands {
         Ok(())
     }
 
-    /// Waits while added models move off this node. One that has no room elsewhere stays, and does not fail a drain.
-    async fn wait_for_added_models(&self, is_cancelled: impl Fn() -> bool) {
-        let start_time = Instant::now();
-        while !is_cancelled() {
-            let view = self.context.get_view();
-            let is_moving = |own: &layerpool_control::ChainView| {
-                let has_successor = view
-                    .list_added_chains()
-                    .any(|other| other.chain.model == own.chain.model && other.epoch > own.epoch);
-                has_successor || start_time.elapsed() < BLOCKED_TIMEOUT
-            };
-            if !self.context.list_own_added_chains(&view).any(is_moving) {
-                return;
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
+    /// The view in which the added models that have a stage here take the place of the default model.
+    fn build_added_view(&self) -> Arc<ControlView> {
+        let view = self.context.get_view();
+        let is_own = |chain: &ChainView| self.context.list_own_stages(&chain.chain).next().is_some();
+        let models = Vec::from_iter(view.added_models.iter().filter(|model| model.chains.iter().any(is_own)));
+        let removed_chains = view.removed_model_chains.iter().map(|(_, chain)| chain).filter(|chain| is_own(chain));
+        let chains = Vec::from_iter(models.iter().flat_map(|model| &model.chains).chain(removed_chains).cloned());
+        let stages = chains.iter().filter(|chain| !chain.is_broken).flat_map(|chain| &chain.chain.stages);
+        let shortfall_bytes = sum_assigned_bytes(stages, self.context.get_id());
+        let explanation = match view.missing_voters.is_empty() {
+            true => format!(
+                "no other machine has {} free for {}: add one, or run `layerpool model remove`",
+                format_size(shortfall_bytes),
+                Vec::from_iter(models.iter().map(|model| model.name.as_str())).join(", ")
+            ),
+            false => view.explanation.clone(),
+        };
+        Arc::new(ControlView {
+            is_awaiting_stage: view.leader.is_some() && chains.iter().any(|chain| chain.is_broken),
+            missing_voters: view.missing_voters.clone(),
+            chains,
+            shortfall_bytes,
+            explanation,
+            ..ControlView::default()
+        })
     }
 
     /// Pauses once other nodes serve this one's layers. If they cannot, the node serves on as before.

@@ -154,7 +154,8 @@ impl RequestDirectory {
         let mut requests = collected.list_requests();
         requests.insert(self.context.get_id(), self.open_requests.list_summaries());
         let page_counts = collected.0.values().filter_map(|parts| Some(parts.values().next()?.1.used_page_count));
-        let used_page_count = page_counts.chain([count_used_pages(&self.chain_reports.borrow())]).map(u64::from).sum();
+        let used_page_count =
+            page_counts.chain([self.count_used_pages(&self.chain_reports.borrow())]).map(u64::from).sum();
         ClusterRequests { requests, used_page_count }
     }
 
@@ -163,12 +164,12 @@ impl RequestDirectory {
             let mut chain_reports = self.chain_reports.clone();
             tokio::select! {
                 () = self.open_requests.wait_for_arrival() => {}
-                Ok(_) = chain_reports.wait_for(|reports| count_used_pages(reports) > 0) => {}
+                Ok(_) = chain_reports.wait_for(|reports| self.count_used_pages(reports) > 0) => {}
             }
             let mut has_requests = true;
             while has_requests {
                 let (summaries, collector) = (self.open_requests.list_summaries(), self.select_collector());
-                let used_page_count = count_used_pages(&self.chain_reports.borrow());
+                let used_page_count = self.count_used_pages(&self.chain_reports.borrow());
                 has_requests = !summaries.is_empty() || used_page_count > 0;
                 if collector != self.context.get_id() {
                     encode_reports(&summaries, used_page_count).for_each(|bytes| {
@@ -210,14 +211,15 @@ impl RequestDirectory {
         };
         timeout(QUERY_TIMEOUT, exchange).await?
     }
-}
 
-fn count_used_pages(reports: &WorkerReport) -> u32 {
-    let count_pages = |report: &ChainReport| match report {
-        ChainReport::Loaded { load, .. } => load.used_page_count,
-        _ => 0,
-    };
-    reports.values().map(count_pages).sum()
+    /// Of the default model's chains.
+    fn count_used_pages(&self, reports: &WorkerReport) -> u32 {
+        let count_pages = |chain: &layerpool_control::ChainView| match reports.get(&chain.id) {
+            Some(ChainReport::Loaded { load, .. }) => load.used_page_count,
+            _ => 0,
+        };
+        self.context.get_view().chains.iter().map(count_pages).sum()
+    }
 }
 
 /// Yields at least one datagram, so that the collector learns of the last request's end.

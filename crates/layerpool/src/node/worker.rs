@@ -19,7 +19,7 @@ struct RunningChain {
 /// What the workers of all of this node's chains share.
 #[derive(Clone)]
 pub struct Worker {
-    /// The default model's chains have a worker of their own, whose reports go to the leader.
+    /// The default model's chains have a worker of their own. Both write to the same `reports`.
     pub runs_added_models: bool,
     pub context: NodeContext,
     pub shards: Arc<ShardSupply>,
@@ -60,7 +60,7 @@ impl Worker {
                 self.host
                     .retain_leases(|id| view.chains.iter().chain(view.list_added_chains()).any(|chain| chain.id == id));
                 if !previous.is_empty() {
-                    self.reports.send_modify(|reports| reports.retain(|id, _| running.contains_key(id)));
+                    self.reports.send_modify(|reports| reports.retain(|id, _| !previous.contains_key(id)));
                 }
             }
             if views.changed().await.is_err() {

@@ -172,7 +172,7 @@ impl StageHost {
                 stage.status.borrow().is_idle
             })
             .min();
-        match is_idle {
+        match is_idle.or_else(|| self.embeddings.suspend_admission(chain)) {
             Some(is_idle) => is_idle,
             None => self.count_stored_leases(chain).await == 0,
         }

@@ -1,5 +1,6 @@
 //! The tests that run on the simulator, by subject.
 
+mod added_models;
 mod change_faults;
 mod churn;
 mod commands;
@@ -12,6 +13,7 @@ mod lasting_faults;
 mod leader_changes;
 mod overlapping_repairs;
 mod random_faults;
+mod random_models;
 mod removals;
 mod running_answers;
 mod single_faults;

@@ -23,6 +23,7 @@ pub fn convert_state(state: &released::State) -> State {
     State {
         drafters: Table::default(),
         added_models: Table::default(),
+        added_plans: Default::default(),
         added_placements: Table::default(),
         version: Version { generation, voter_epoch, index, term },
         header: convert_header(&state.header),

@@ -2,38 +2,56 @@
 
 use super::{DisplayNames, StatusBuilder, describe_chain};
 use layerpool_api as api;
-use layerpool_control::PlanRecord;
+use layerpool_control::{ControlView, PlanRecord};
+use layerpool_membership::MemberMap;
 use layerpool_types::Chain;
 
 impl StatusBuilder {
+    /// The added models' plans come first, so that the last entry is the default model's newest.
     pub fn list_plans(&self) -> Vec<api::PlanRecord> {
         let (view, members) = (self.context.get_view(), self.context.get_members());
         let names = DisplayNames::new(&view, &members);
-        let describe_recorded = |plan: &PlanRecord, chain: &Chain| match view
-            .chains
-            .iter()
-            .find(|current| *current.chain == *chain && current.epoch <= plan.epoch)
-        {
-            Some(current) => self.describe_current_chain(current, &members, &names),
-            None => api::ChainStatus { epoch: plan.epoch, ..describe_chain(chain, api::ChainState::Retired, &names) },
-        };
-        let plans = view.plans.iter();
-        plans.map(|plan| describe_plan(plan, plan.chains.iter().map(|chain| describe_recorded(plan, chain)))).collect()
+        let plans = view.added_plans.iter().chain(&view.plans);
+        plans.map(|plan| self.describe_record(&view, &members, &names, plan)).collect()
     }
 
     pub fn find_plan(&self, epoch: u64) -> Option<api::PlanRecord> {
         let (view, members) = (self.context.get_view(), self.context.get_members());
         let names = DisplayNames::new(&view, &members);
+        if let Some(plan) = view.added_plans.iter().find(|plan| plan.epoch == epoch) {
+            return Some(self.describe_record(&view, &members, &names, plan));
+        }
         let plan = view.plans.iter().find(|plan| plan.epoch == epoch)?;
         let newest_chains = view.list_plan_chains(view.plans.last()?)?;
         let chains = view.list_plan_chains(plan)?.into_iter().map(|(id, chain)| {
             match view.chains.iter().find(|current| current.id == id) {
-                Some(current) => self.describe_current_chain(current, &members, &names),
+                Some(current) => {
+                    api::ChainStatus { epoch: id.epoch, ..self.describe_current_chain(current, &members, &names) }
+                }
                 None if newest_chains.contains_key(&id) => describe_chain(&chain, api::ChainState::Standby, &names),
                 None => describe_chain(&chain, api::ChainState::Retired, &names),
             }
         });
         Some(describe_plan(plan, chains))
+    }
+
+    /// Each chain has the epoch of `plan`, so that only its state changes after the commit.
+    fn describe_record(
+        &self,
+        view: &ControlView,
+        members: &MemberMap,
+        names: &DisplayNames,
+        plan: &PlanRecord,
+    ) -> api::PlanRecord {
+        let describe_recorded = |chain: &Chain| {
+            let mut chains = view.chains.iter().chain(view.list_added_chains());
+            let status = match chains.find(|current| *current.chain == *chain && current.epoch <= plan.epoch) {
+                Some(current) => self.describe_current_chain(current, members, names),
+                None => describe_chain(chain, api::ChainState::Retired, names),
+            };
+            api::ChainStatus { epoch: plan.epoch, ..status }
+        };
+        describe_plan(plan, plan.chains.iter().map(|chain| describe_recorded(chain)))
     }
 }
 

@@ -1,0 +1,220 @@
+//! Added models under faults and beside the default model's changes.
+
+use crate::{
+    Workload,
+    simulation::{
+        WIRED_LINK, World, build_workload,
+        machine::{compute_budget_bytes, get_machine_index},
+        steps::{FAULTS, Fault, build_other_workload},
+    },
+};
+use layerpool_types::{Availability, ChainId, ChainPhase, DraftModel};
+use std::time::Duration;
+
+/// It needs the memory of three layers of model 0.
+const ADDED_INDEX: u8 = 6;
+const STREAM_SECONDS: u64 = 100;
+
+/// Machine 0 has the files and no memory, and machine 1 serves the default model. The others become available afterwards,
+/// and the added model starts an answer. `layer_counts` has the capacity of each machine from 1 on.
+fn start_added_answer(layer_counts: &[u32]) -> World {
+    let fleet = Vec::from_iter([0].iter().chain(layer_counts).map(|&count| (count.min(12), WIRED_LINK)));
+    let mut world = World::new(1, &fleet, None);
+    world.machines[1].budget_bytes = compute_budget_bytes(12) / 12 * u64::from(layer_counts[0]) + 12;
+    world.install_models(0, 0..8);
+    world.publish_facts(1);
+    (2..fleet.len()).for_each(|index| world.set_availability(index, Availability::Paused));
+    world.wait_until(10, World::has_recovered);
+    (2..fleet.len()).for_each(|index| world.set_availability(index, Availability::Available));
+    world.run_seconds(15);
+    set_added_model(&mut world, Some(build_workload(ADDED_INDEX)));
+    world.wait_until(10, |world| find_serving_chain(world).is_some());
+    world.request_time = Duration::from_secs(STREAM_SECONDS);
+    world.streams.added_chain_ids.extend(find_serving_chain(&world));
+    world.run_seconds(2);
+    world
+}
+
+fn set_added_model(world: &mut World, workload: Option<Workload>) {
+    let request = world.build_addition("added", workload);
+    world.run_request(0, request).unwrap();
+}
+
+fn find_serving_chain(world: &World) -> Option<ChainId> {
+    world.list_serving_added_chains().first().map(|added| added.id)
+}
+
+fn list_added_machines(world: &World) -> Vec<usize> {
+    let stages = world.checker.newest.iter_added_chains().flat_map(|added| &added.chain.stages);
+    stages.map(|stage| get_machine_index(stage.node)).collect()
+}
+
+/// Requires that the default model serves until the added model's answer has completed, and its chain has ended.
+fn assert_answer_completes(world: &mut World) {
+    let id = world.streams.added_chain_ids[0];
+    world.assert_throughout(STREAM_SECONDS - 5, |world| world.streams.failure_count == 0 && world.is_fully_serving());
+    world.wait_until(30, |world| world.checker.newest.iter_added_chains().all(|added| added.id != id));
+    world.run_seconds(1);
+    assert_eq!(world.streams.failure_count, 0);
+}
+
+#[test]
+fn answer_outlasts_a_short_outage_of_each_stage() {
+    for (fault, stage_index) in FAULTS.into_iter().flat_map(|fault| [(fault, 0), (fault, 1)]) {
+        let mut world = start_added_answer(&[12, 2, 2, 2]);
+        let (id, target) = (find_serving_chain(&world), list_added_machines(&world)[stage_index]);
+        world.start_fault(fault, target);
+        world.run_seconds(25);
+        assert!(world.get_process(0).view.list_added_chains().any(|chain| chain.is_broken), "{fault:?}");
+        world.end_fault(target);
+        world.wait_until(8, |world| find_serving_chain(world) == id);
+        world.assert_throughout(60, |world| find_serving_chain(world) == id && world.streams.failure_count == 0);
+    }
+}
+
+#[test]
+fn lasting_outage_moves_the_model_and_excludes_no_healthy_machine() {
+    for fault in FAULTS {
+        let mut world = start_added_answer(&[12, 2, 2, 2]);
+        let (id, machines) = (find_serving_chain(&world), list_added_machines(&world));
+        world.start_fault(fault, machines[1]);
+        world.wait_until(50, |world| find_serving_chain(world).is_some_and(|other| Some(other) != id));
+        assert!(list_added_machines(&world).contains(&machines[0]) && world.streams.failure_count == 1);
+    }
+}
+
+#[test]
+fn model_does_not_move_to_a_machine_that_keeps_failing() {
+    let mut world = start_added_answer(&[16, 4]);
+    world.kill_processes([2]);
+    world.wait_until(50, |world| list_added_machines(world) == [1]);
+    for _ in 0..4 {
+        world.start_process(2);
+        world.assert_throughout(20, |world| list_added_machines(world) == [1]);
+        world.kill_processes([2]);
+        world.run_seconds(10);
+    }
+    world.start_process(2);
+    world.wait_until(1300, |world| list_added_machines(world) == [2]);
+}
+
+#[test]
+fn planned_change_waits_for_the_answer_and_keeps_the_default_model_serving() {
+    let changes: [fn(&mut World); 2] = [
+        |world| world.set_availability(1, Availability::Draining),
+        // The new chain needs the old one's machine too.
+        |world| world.select_workload(0, Workload { context_tokens: 4096, ..build_other_workload() }),
+    ];
+    for start_change in changes {
+        let mut world = start_added_answer(&[12, 12]);
+        start_change(&mut world);
+        world.wait_until(10, |world| {
+            world.checker.newest.iter_added_chains().any(|added| added.phase == ChainPhase::Draining)
+        });
+        world.run_seconds(1);
+        world.request_time = Duration::ZERO;
+        assert_answer_completes(&mut world);
+        world.wait_until(30, |world| world.has_all_slots() && world.list_stage_machines().contains(&2));
+    }
+}
+
+#[test]
+fn repair_of_the_default_model_does_not_wait_for_the_answer() {
+    for is_draining in [false, true] {
+        let mut world = start_added_answer(&[12, 12]);
+        if is_draining {
+            world.set_availability(1, Availability::Draining);
+            world.run_seconds(10);
+        }
+        world.start_fault(Fault::Kill, 1);
+        world.wait_until(25, |world| world.list_stage_machines() == [2] && world.is_fully_serving());
+    }
+}
+
+#[test]
+fn answer_outlasts_each_command_that_ends_its_chain() {
+    let commands: [fn(&mut World); 4] = [
+        |world| set_added_model(world, None),
+        |world| set_added_model(world, Some(build_workload(ADDED_INDEX + 1))),
+        |world| set_added_model(world, Some(Workload { context_tokens: 512, ..build_workload(ADDED_INDEX) })),
+        |world| {
+            world.machines[1].budget_bytes = compute_budget_bytes(12);
+            world.publish_facts(1);
+        },
+    ];
+    for (run_command, has_successor) in commands.into_iter().zip([false, true, true, false]) {
+        let mut world = start_added_answer(&[16]);
+        run_command(&mut world);
+        world.run_seconds(2);
+        let chains = world.checker.newest.iter_added_chains();
+        assert_eq!(chains.filter(|added| added.phase != ChainPhase::Draining).count(), usize::from(has_successor));
+        assert_answer_completes(&mut world);
+        world.run_seconds(5);
+        assert_eq!(find_serving_chain(&world).is_some(), has_successor);
+    }
+}
+
+#[test]
+fn chain_stays_beside_a_change_that_shares_its_weights_and_beside_a_draft_model() {
+    let mut world = start_added_answer(&[19]);
+    let id = find_serving_chain(&world);
+    world.request_time = Duration::from_secs(5);
+    world.select_workload(0, Workload { session_count: 5, ..build_workload(0) });
+    world.assert_throughout(30, |world| find_serving_chain(world) == id);
+    assert!(world.has_all_slots());
+
+    for (larger_index, layer_counts) in [(2, [12, 5, 3]), (3, [12, 3, 5])] {
+        let mut world = start_added_answer(&layer_counts);
+        world.request_time = Duration::ZERO;
+        set_added_model(&mut world, None);
+        world.run_seconds(2);
+        set_added_model(&mut world, Some(Workload { context_tokens: 2048, ..build_workload(ADDED_INDEX) }));
+        world.run_seconds(5);
+        assert_eq!(list_added_machines(&world), [larger_index]);
+        let (id, Workload { model: hash, profile, .. }) = (find_serving_chain(&world), build_workload(5));
+        world.select_draft(DraftModel { hash, profile });
+        world.assert_throughout(10, |world| id.is_some() && find_serving_chain(world) == id);
+        assert!(world.checker.newest.drafters.iter_rows().any(|(_, drafter)| drafter.page_count > 0));
+    }
+}
+
+#[test]
+fn transfer_that_stalls_or_loses_its_source_is_aborted_and_excludes_no_machine_for_the_default_model() {
+    for is_source_lost in [false, true] {
+        let mut world = start_added_answer(&[12, 12]);
+        world.request_time = Duration::ZERO;
+        world.ticks_per_shard = u32::MAX;
+        let workload = build_workload(ADDED_INDEX + 1);
+        set_added_model(&mut world, Some(workload.clone()));
+        world.run_seconds(5);
+        assert_eq!(list_added_machines(&world), [2]);
+        if is_source_lost {
+            world.machines[0].shards.remove(&workload.model);
+            world.publish_facts(0);
+        }
+        world.wait_until(if is_source_lost { 5 } else { 125 }, |world| list_added_machines(world).is_empty());
+        world.ticks_per_shard = 1;
+        world.set_availability(1, Availability::Draining);
+        world.wait_until(15, |world| world.list_stage_machines() == [2]);
+    }
+}
+
+#[test]
+fn epochs_do_not_repeat_after_a_restore_of_the_only_voter() {
+    let mut world = World::new(1, &[(12, WIRED_LINK)], None);
+    world.machines[0].budget_bytes *= 2;
+    world.install_models(0, 0..8);
+    world.wait_until(10, World::has_recovered);
+    let disk_count = world.machines[0].disks.len();
+    world.checker.expects_fork = true;
+    let epochs = [ADDED_INDEX, ADDED_INDEX + 1].map(|model_index| {
+        world.unix_seconds += 1000;
+        world.machines[0].disks.truncate(disk_count);
+        world.start_process(0);
+        world.run_seconds(15);
+        set_added_model(&mut world, Some(build_workload(model_index)));
+        world.run_seconds(5);
+        world.get_process(0).view.list_added_chains().next().unwrap().epoch
+    });
+    assert!(epochs[0] < epochs[1], "{epochs:?}");
+}
