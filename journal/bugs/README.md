@@ -17,6 +17,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [The test of a 21 GB model had its allowance doubled](peak-memory-allowance-doubled.md)
 - [`testbed scale` aborted after a quick repair](scale-check-precedes-death.md)
 - [`testbed scale` ended at a refused status request](scale-run-queries-stopped-node.md)
+- [Four seeds of the simulator outlasted their scenarios' limits](simulator-seeds-outlast-limits.md)
 - [The stage-failure cases allow 38 s for the error](stage-failure-error-limit.md)
 - [Nine mutants of the prefix cache survived](surviving-cache-mutants.md)
 
@@ -155,6 +156,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A history forked, or a voter was lost
 
+- [Voters with slow disks split one election after another](slow-disk-command-seeds.md)
 - [A creator without `control.redb` started a second history](creator-restarts-history.md)
 - [One dead voter of three and one restart stop all planning](dead-voter-and-restart-stop-planning.md)
 - [After a disk fault, a pair's vote stays on the spare](handover-moves-pair-vote.md)
@@ -327,6 +329,9 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Failures and running streams were inferred from timers
 
+- [Short connection resets replaced a working chain by an equal one](equal-chain-replaces-working-one.md)
+- [A chain was replaced before the streams of its predecessor had reached it](moving-streams-have-no-lease.md)
+- [After `model set --sessions`, an answer failed although its plan listed a ready standby](standby-unused-after-change-of-sessions.md)
 - [A blocked drain asked to switch on the draining machine](blocked-drain-names-itself.md)
 - [A change committed at the moment of a stage's return, and failed its streams](change-commits-at-stage-return.md)
 - [One long answer blocked new requests during a change](drain-blocks-new-requests.md)
@@ -473,4 +478,3 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [The PDF reader does not interpret drawings](pdf-drawings-not-read.md)
 - [Very small FP8 weights lose their scale](small-fp8-weights-lose-scale.md)
 - [A real-size takeover did not continue two long answers](real-size-standby-lacks-pages.md)
-- [The scenario of commands on slow disks fails for some seeds](slow-disk-command-seeds.md)

@@ -6,11 +6,10 @@ use crate::{
     capacity::Capacity,
     context::{Context, count_slots, list_nodes, list_slot_counts},
     penalty::IMPROVEMENT_PENALTY_LIMIT,
-    policy::{Health, Proposal, describe_repair_cause, sum_slots},
+    policy::{Health, Proposal, sum_slots},
     replicas::{MIN_REPLICA_SLOT_COUNT, SPARE_PERCENT, pack_replicas},
-    standby::list_usable_standbys,
 };
-use layerpool_types::{Chain, ChainPhase, NodeId};
+use layerpool_types::{ChainPhase, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{collections::BTreeSet, slice::from_ref};
 
@@ -132,37 +131,6 @@ fn propose_releases(context: &Context, inputs: Inputs, mut surplus_count: u32) -
 
 pub(crate) fn propose_release(index: usize, reason: String) -> Proposal {
     Proposal { kind: ChangeKind::Release, replaced: vec![index], added: Vec::new(), reason }
-}
-
-/// If the streams of the broken chain at `index` can only continue on a standby whose spares later chains have taken,
-/// replaces those chains too. Their own streams may use that standby, which is older.
-pub(crate) fn propose_reclamation(
-    context: &Context,
-    inputs: Inputs,
-    healths: &[Health],
-    index: usize,
-) -> Option<Proposal> {
-    let (chains, stream_epoch) = (inputs.chains, inputs.chains[index].stream_epoch?);
-    let surplus_count = sum_slots(chains.iter()).saturating_sub(inputs.workload.session_count);
-    let others = || (0..chains.len()).filter(move |&other| other != index);
-    let takes_streams = |other: usize| healths[other] != Health::Broken && chains[other].chain.epoch <= stream_epoch;
-    if surplus_count == 0 || healths[index] != Health::Broken || others().any(takes_streams) {
-        return None;
-    }
-    let attach_overlapping_chains = |standby: &Chain| {
-        let nodes = BTreeSet::from_iter(standby.stages.iter().map(|stage| stage.node));
-        let overlaps = |&other: &usize| chains[other].chain.stages.iter().any(|stage| nodes.contains(&stage.node));
-        let indexes = Vec::from_iter(others().filter(overlaps));
-        (sum_slots(indexes.iter().map(|&other| &chains[other])), indexes, ChainLayout::from(standby))
-    };
-    let standbys = list_usable_standbys(context, &chains[index], |_| true, &BTreeSet::new());
-    let listed = standbys.into_iter().filter(|standby| standby.epoch <= stream_epoch);
-    let (lost_count, mut replaced, layout) = listed.map(attach_overlapping_chains).min_by_key(|option| option.0)?;
-    replaced.insert(0, index);
-    let cause = describe_repair_cause(context, &chains[index].chain);
-    let reason = format!("{cause}; its standby takes the machines of an added chain");
-    let proposal = Proposal { kind: ChangeKind::Repair, replaced, added: vec![layout], reason };
-    (1..=surplus_count).contains(&lost_count).then_some(proposal)
 }
 
 /// The speed and the index of each chain, slowest first.

@@ -43,7 +43,8 @@ impl ChainReport {
     /// The report without what changes all the time while the chain serves.
     pub fn omit_samples(&self) -> Self {
         let mut report = self.clone();
-        if let Self::Loaded { speed_percent, load, .. } = &mut report {
+        if let Self::Loaded { speed_percent, load, streams, .. } = &mut report {
+            streams.iter_mut().for_each(|streams| streams.router_bits = 0);
             (*speed_percent, *load) = (None, ChainUsage::default());
         }
         report
@@ -70,6 +71,15 @@ pub struct StreamSummary {
     pub oldest_epoch: u64,
     /// A stream was there while the chain drained, or has come with earlier output.
     pub has_early_stream: bool,
+    /// The union of `compute_router_bit` for the nodes that have the streams' clients.
+    pub router_bits: u64,
+}
+
+impl StreamSummary {
+    /// Several nodes share each bit.
+    pub fn compute_router_bit(router: NodeId) -> u64 {
+        1 << (router.0[0] % 64)
+    }
 }
 
 impl ChainPhase {

@@ -3,7 +3,7 @@
 //! A node cannot tell whether its disk is an old copy. If a committed plan is lost, a voter of every later quorum has
 //! lost it too, by a restart or a recovery. So a leader that such a voter elects continues the epochs from the clock.
 
-use super::{Consensus, ConsensusMessage, Role};
+use super::{Consensus, ConsensusMessage, ELECTION_TIMEOUT, Role};
 use crate::state::{Header, State, Version};
 use layerpool_types::NodeId;
 use rand::Rng;
@@ -76,7 +76,7 @@ impl Consensus {
             self.send_after_write(candidate, reply);
         } else {
             if is_granted && candidate != self.id {
-                self.yield_to_candidate(now, candidate);
+                self.yield_to_candidate(now, candidate, term);
             }
             self.send_message(candidate, reply);
         }
@@ -130,11 +130,19 @@ impl Consensus {
 
     /// Two campaigns at once would split the votes, which costs a whole election timeout. So this node postpones its
     /// own, and of two simultaneous pre-votes the one of the lower id continues.
-    fn yield_to_candidate(&mut self, now: Duration, candidate: NodeId) {
+    fn yield_to_candidate(&mut self, now: Duration, candidate: NodeId, term: u64) {
         if candidate < self.id && matches!(self.role, Role::Candidate(Campaign { votes: None, .. })) {
             (self.role, self.election_deadline) = (Role::Follower, now);
         }
-        self.election_deadline = self.election_deadline.max(now + CAMPAIGN_DEFERRAL);
+        // The candidate asks for votes only after a write, which may be why the last term elected nobody. The longer
+        // deferral applies once for each term, so that a candidate that receives no reply cannot prevent every campaign.
+        let failed_term_count = self.durable.term.saturating_sub(self.durable.accepted.version.term);
+        let deferral = match failed_term_count.checked_sub(1).filter(|_| term > self.deferred_term) {
+            Some(exponent) => ELECTION_TIMEOUT.start * (1 << exponent.min(MAX_BACKOFF_EXPONENT)),
+            None => CAMPAIGN_DEFERRAL,
+        };
+        self.deferred_term = self.deferred_term.max(term);
+        self.election_deadline = self.election_deadline.max(now + deferral);
     }
 
     /// A vote takes two writes in sequence, which slow disks do not complete within one election timeout.

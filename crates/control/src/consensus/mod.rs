@@ -142,6 +142,8 @@ pub struct Consensus {
     pub is_recovering: bool,
     unix_seconds: u64,
     election_deadline: Duration,
+    /// The highest term for which this node has granted a pre-vote to another.
+    deferred_term: u64,
     /// After leading without delivering its entries, this node starts no election until then, even if others fail.
     abstention_end: Duration,
     last_heartbeat: Option<Heartbeat>,
@@ -190,6 +192,7 @@ impl Consensus {
             is_recovering: false,
             unix_seconds: 0,
             election_deadline: Duration::ZERO,
+            deferred_term: 0,
             abstention_end: Duration::ZERO,
             last_heartbeat: None,
             synced: durable.accepted.version,

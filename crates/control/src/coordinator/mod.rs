@@ -6,6 +6,7 @@
 //! its state. `planning` then asks the planner, waits as `grace` says, checks the `candidate`, and `succession` adds it.
 
 mod added_models;
+mod arrivals;
 mod barriers;
 mod candidate;
 mod demand;

@@ -16,11 +16,11 @@ use super::{
     timer::Timer,
     transition::{ends_streams, mark_blocked_chains},
     validation::{INVALID_PROPOSAL_TEXT, check_layout, retain_valid_standbys},
-    verdict::Verdicts,
+    verdict::{Verdict, Verdicts},
 };
 use crate::{members::is_reachable, members::lacks_shard_source, node::Effects, state::State, view::is_chain_for};
 use layerpool_membership::HopError;
-use layerpool_planner::{Change, ChangeKind, Hop};
+use layerpool_planner::{ChainLayout, Change, ChangeKind, Hop};
 use layerpool_transport::compute_next_tick;
 use layerpool_types::{Availability, Chain, ChainId, LinkEstimate, NodeId};
 use std::{
@@ -375,6 +375,7 @@ impl Planning {
             let mut statuses = replaced.iter().filter_map(|id| step.draft.statuses.get_row(id));
             if change.kind == ChangeKind::Restoration && statuses.any(|status| status.is_pending())
                 || is_optional(&change) && replaced.iter().any(|id| is_resuming(step, verdicts, id))
+                || only_ends_streams(step, verdicts, &replaced, &change.added)
             {
                 continue;
             }
@@ -469,7 +470,7 @@ impl Planning {
     }
 }
 
-/// Whether streams wait for the chain `id` to load, so that replacing it would end them.
+/// Whether streams wait for the chain `id` to load, or for their router to reach it, so that replacing it would end them.
 fn is_resuming(step: &Step, verdicts: &Verdicts, id: &ChainId) -> bool {
     verdicts.get_verdict(id).zip(step.draft.statuses.get_row(id)).is_some_and(|(verdict, status)| {
         // At first a returned stage reports no shards.
@@ -484,8 +485,24 @@ fn is_resuming(step: &Step, verdicts: &Verdicts, id: &ChainId) -> bool {
         let is_reloading = status.outage_start_ms.is_some_and(may_reload)
             && (verdict.observation.is_fetched()
                 || !step.draft.chains.get_row(id).is_some_and(|chain| has_lost_source(chain)));
-        (status.is_pending() || is_reloading) && !verdict.is_faulty() && verdict.stream_epoch.is_some()
+        (status.is_pending() || is_reloading || verdict.awaits_router())
+            && !verdict.is_faulty()
+            && verdict.stream_epoch.is_some()
     })
+}
+
+/// Whether `added` equals the chain `replaced`, which has streams and reconnects by itself if that is possible.
+fn only_ends_streams(step: &Step, verdicts: &Verdicts, replaced: &[ChainId], added: &[ChainLayout]) -> bool {
+    let ([id], [layout]) = (replaced, added) else { return false };
+    let is_reconnecting = |verdict: &Verdict| {
+        !verdict.failed_hops.is_empty() && verdict.refusals.is_empty() && verdict.stream_epoch.is_some()
+    };
+    verdicts.get_verdict(id).is_some_and(is_reconnecting)
+        && step.draft.statuses.get_row(id).is_some_and(|status| !status.is_pending())
+        && step.draft.chains.get_row(id).is_some_and(|chain| {
+            ChainLayout::from(&**chain) == *layout
+                && step.draft.get_requested_workload().is_some_and(|workload| is_chain_for(chain, workload))
+        })
 }
 
 fn describe_backoff(step: &Step, health: &Health, node: &NodeId) -> Option<String> {

@@ -109,6 +109,8 @@ define_timers! {
     CostlyGrace = 10_000,
     /// Cluster clock. The least wait before streams are given up. It covers a freeze or a restart of 30 s.
     StreamGrace = 35_000,
+    /// The streams of a lost chain have reached a linked chain of their plan within this time.
+    StreamMoveTimeout = 5_000,
     /// Cluster clock. Bounds the wait before a long transfer.
     MaxGrace = 60_000,
     /// The least wait for a fault that begins at least this long after the outage.

@@ -1,6 +1,9 @@
 //! Judges each chain by its observations over time: which nodes and hops are at fault, and which streams it has.
 
-use super::{Step, health::Health, hop_faults::HopFaults, observation::Observation, paths::Paths, timer::Timer};
+use super::{
+    Step, arrivals::Arrival, health::Health, hop_faults::HopFaults, observation::Observation, paths::Paths,
+    timer::Timer,
+};
 use crate::{
     chain_status::{ChainState, ChainStatus},
     members::{is_alive, lacks_shard_source},
@@ -8,8 +11,8 @@ use crate::{
 };
 use layerpool_planner::{Hop, is_over_budget};
 use layerpool_types::{
-    Availability, Chain, ChainId, ChainPhase, ChainReport, HopFault, MAX_DOWNLOAD_COUNT, NodeFacts, NodeId,
-    StreamSummary,
+    Availability, Chain, ChainId, ChainPhase, ChainReport, ContentHash, HopFault, MAX_DOWNLOAD_COUNT, NodeFacts,
+    NodeId, StreamSummary,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -32,6 +35,8 @@ pub(super) struct Verdict {
     pub stream_epoch: Option<u64>,
     /// When every stage last had its shards, or else when this leader first saw the chain.
     pub fetched_time: Duration,
+    /// The model and the context.
+    model_key: Option<(ContentHash, u32)>,
     /// The chain of an added model. Its faults exclude no node from the default model's plans, and delay none of those.
     is_added: bool,
     history: History,
@@ -44,6 +49,7 @@ struct History {
     progress_time: Duration,
     hop_faults: HopFaults,
     streams: Option<StreamSummary>,
+    arrivals: Vec<Arrival>,
     /// The nodes that are blamed for a stall of an added model's chain.
     stalled_nodes: Vec<NodeId>,
 }
@@ -86,7 +92,8 @@ impl Verdicts {
                 health.record_failed_plan(step.now, node, reason);
             }
         }
-        self.verdicts.retain(|id, _| is_committed(id));
+        let ended = self.verdicts.extract_if(.., |id, _| !is_committed(id));
+        let lost_chains = Vec::from_iter(ended.filter(|(_, verdict)| verdict.observation.is_interrupted));
         for (&id, &(chain, ref status)) in &chains {
             let observation = Observation::from_reports(step, health, paths, (id, chain, status));
             observation.request_reports(step, health, status.get_phase());
@@ -95,6 +102,16 @@ impl Verdicts {
                 is_added,
                 ..Verdict::default()
             });
+            verdict.model_key = Some((chain.model, chain.context_tokens));
+            for (lost_id, lost) in lost_chains.iter().filter(|(_, lost)| lost.model_key == verdict.model_key) {
+                let Some(epoch) = lost.stream_epoch.filter(|epoch| id.is_listed_by(*epoch)) else { continue };
+                // A pending chain has the other streams in its committed state.
+                let routers =
+                    if status.predecessor == Some(*lost_id) { lost.list_absent_routers() } else { Vec::new() };
+                if !status.is_pending() || !routers.is_empty() {
+                    verdict.history.arrivals.push(Arrival::new(step.now, epoch, routers));
+                }
+            }
             verdict.record_observation(step, health, status, observation);
             verdict.update_failed_hops(step, health, status);
             let find_refusal = |node: &NodeId| Some((*node, verdict.check_refusal(step, health, id, chain, *node)?));
@@ -139,6 +156,20 @@ impl Verdict {
         self.history.streams.is_some()
     }
 
+    /// Whether streams of the chain's predecessor can move here only once their router returns.
+    pub fn awaits_router(&self) -> bool {
+        self.history.arrivals.iter().any(|arrival| !arrival.absent_routers.is_empty())
+    }
+
+    /// The silent stages that may have the clients of the chain's streams. A process that has exited has none.
+    fn list_absent_routers(&self) -> Vec<NodeId> {
+        let streams = self.history.streams.filter(|_| !self.observation.has_exited_stage());
+        let is_router = |node: &NodeId| {
+            streams.is_some_and(|streams| streams.router_bits & StreamSummary::compute_router_bit(*node) != 0)
+        };
+        self.observation.silent_nodes.iter().copied().filter(is_router).collect()
+    }
+
     /// The nodes that make the chain faulty, each with the reason.
     fn list_faulty_nodes(&self, step: &Step) -> BTreeMap<NodeId, String> {
         let silent = self.observation.silent_nodes.iter().map(|node| (*node, "it stopped answering".to_owned()));
@@ -167,6 +198,8 @@ impl Verdict {
             // No stage has told this leader, so it assumes that the chain is in use.
             (_, None) => Some(status.min_stream_epoch),
         };
+        history.arrivals.retain_mut(|arrival| arrival.advance_time(step, health, observation.is_linked));
+        self.stream_epoch = history.arrivals.iter().map(|arrival| arrival.epoch).chain(self.stream_epoch).min();
         self.observation = observation;
     }
 

@@ -2,6 +2,7 @@
 
 use std::{
     ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
     sync::atomic::{AtomicU64, Ordering},
 };
 
@@ -19,10 +20,13 @@ pub fn collect_failures(
     run_seed: impl Fn(u64) -> Result<(), String> + Sync,
 ) -> Vec<(u64, String)> {
     let (next_seed, failure_count) = (AtomicU64::new(seeds.start), AtomicU64::new(0));
+    // A failed assertion prints its own message, without the seed.
+    let run_and_catch_panic =
+        |seed| catch_unwind(AssertUnwindSafe(|| run_seed(seed))).unwrap_or_else(|_| Err("it panicked".to_owned()));
     let run_seeds = || {
         std::iter::repeat_with(|| next_seed.fetch_add(1, Ordering::Relaxed))
             .take_while(|seed| *seed < seeds.end && failure_count.load(Ordering::Relaxed) < max_failure_count)
-            .filter_map(|seed| Some((seed, run_seed(seed).err()?)))
+            .filter_map(|seed| Some((seed, run_and_catch_panic(seed).err()?)))
             .inspect(|_| _ = failure_count.fetch_add(1, Ordering::Relaxed))
             .collect::<Vec<_>>()
     };

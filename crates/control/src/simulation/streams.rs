@@ -2,7 +2,7 @@
 
 use super::world::World;
 use crate::{ChainView, chain_status::ChainState};
-use layerpool_types::{Chain, ChainId, ChainPhase, StreamSummary};
+use layerpool_types::{Chain, ChainId, ChainPhase, NodeId, StreamSummary};
 use std::{sync::Arc, time::Duration};
 
 pub struct Stream {
@@ -19,6 +19,9 @@ pub struct Streams {
     pub running: Vec<Stream>,
     /// The chains of added models that have a stream. It cannot move, so it fails with its chain.
     pub added_chain_ids: Vec<ChainId>,
+    /// The node that has the clients of `running`. Its streams move only while machine 0 can reach it.
+    pub router: Option<NodeId>,
+    is_router_absent: bool,
     pub move_count: usize,
     pub failure_count: usize,
 }
@@ -29,11 +32,14 @@ impl Streams {
         self.running.retain(|stream| !is_idle || stream.chain_id != chain.id);
         self.added_chain_ids.retain(|id| !is_idle || *id != chain.id);
         let has_streams = self.added_chain_ids.contains(&chain.id);
-        let mut summary = StreamSummary { has_streams, oldest_epoch: chain.request_epoch, has_early_stream: false };
-        for stream in self.running.iter_mut().filter(|stream| stream.chain_id == chain.id && !chain.is_replaced) {
+        let mut summary =
+            StreamSummary { has_streams, oldest_epoch: chain.request_epoch, has_early_stream: false, router_bits: 0 };
+        let has_leases = !chain.is_replaced || self.is_router_absent;
+        for stream in self.running.iter_mut().filter(|stream| stream.chain_id == chain.id && has_leases) {
             stream.is_early |= chain.phase == ChainPhase::Draining;
             summary.has_streams = true;
             summary.oldest_epoch = summary.oldest_epoch.min(stream.epoch);
+            summary.router_bits = self.router.map_or(0, StreamSummary::compute_router_bit);
             summary.has_early_stream |= stream.is_early;
         }
         summary
@@ -55,6 +61,11 @@ impl World {
         }
         let is_lost = |id: &mut ChainId| state.iter_added_chains().all(|added| added.id != *id);
         self.streams.failure_count += self.streams.added_chain_ids.extract_if(.., is_lost).count();
+        self.streams.is_router_absent =
+            self.streams.router.is_some_and(|router| !self.can_nodes_connect(self.machines[0].id, router));
+        if self.streams.is_router_absent {
+            return;
+        }
         let chains = || state.list_chains().filter(|(_, _, status)| status.state != ChainState::Replaced);
         self.streams.running.retain_mut(|stream| {
             let is_listed = |chain: &Chain| chain.epoch <= stream.epoch && chain.can_exchange_streams(&stream.chain);

@@ -277,7 +277,12 @@ impl ChainWorker {
     /// It reports no streams, since any chain of the model can continue its requests. A drain still waits for them.
     async fn serve_embeddings(&mut self, encoder: Arc<LoadedEncoder>) -> anyhow::Result<Infallible> {
         self.worker.host.embeddings.add_encoder(self.id, &encoder);
-        let streams = Some(StreamSummary { has_streams: false, oldest_epoch: self.id.epoch, has_early_stream: false });
+        let streams = Some(StreamSummary {
+            has_streams: false,
+            oldest_epoch: self.id.epoch,
+            has_early_stream: false,
+            router_bits: 0,
+        });
         let build_report = |has_requests| {
             let (hop_fault, speed_percent, load) = Default::default();
             ChainReport::Loaded { is_linked: true, has_requests, load, hop_fault, streams, speed_percent }

@@ -62,6 +62,10 @@ impl LeaseTable {
             has_streams: !self.leases.is_empty(),
             oldest_epoch: self.leases.values().map(|lease| lease.plan_epoch).fold(plan_epoch, u64::min),
             has_early_stream: self.leases.values().any(|lease| lease.is_early),
+            router_bits: self
+                .leases
+                .keys()
+                .fold(0, |bits, stream| bits | StreamSummary::compute_router_bit(stream.router)),
         }
     }
 

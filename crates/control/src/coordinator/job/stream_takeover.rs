@@ -3,9 +3,10 @@
 use super::{PlanJob, Proposal, is_chain_for};
 use crate::chain_status::ChainState;
 use layerpool_planner::{
-    Change, CurrentChain, Decision, Inputs, PolicyState, Workload, estimate_transfer_seconds, plan_takeover,
+    Change, CurrentChain, Decision, Inputs, PolicyState, Workload, estimate_transfer_seconds, plan_reclamation,
+    plan_takeover,
 };
-use layerpool_types::{Availability, Chain, ChainId};
+use layerpool_types::{Availability, Chain, ChainId, ChainPhase};
 use std::cell::LazyCell;
 
 impl PlanJob {
@@ -75,11 +76,8 @@ impl PlanJob {
         let chain_ids = Vec::from_iter(self.preconditions.chains.keys().copied());
         let is_successor =
             |other| self.state.statuses.get_row(other).is_some_and(|status| status.predecessor == Some(id));
-        let index = chain_ids.iter().position(|other| chain_ids.len() == 1 || is_successor(other))?;
-
-        let (mut chains, mut standbys) = (chains.to_vec(), self.list_stream_standbys(chain, stream_epoch));
-        standbys.retain(|standby| standby.slot_count <= chains[index].chain.slot_count);
-        chains[index].standbys = standbys;
+        let successor_index = chain_ids.iter().position(|other| chain_ids.len() == 1 || is_successor(other));
+        let standbys = self.list_stream_standbys(chain, stream_epoch);
         // A node that awaits these streams anyway may keep serving them.
         let mut pool = self.build_pool(workload);
         for stage in chain.stages.iter().filter(|stage| self.is_draining_stage(&stage.node)) {
@@ -88,8 +86,26 @@ impl PlanJob {
             }
         }
         let reason = format!("the draining chain {id} has lost a stage, and its answers need a standby");
-        let change =
-            plan_takeover(policy, self.clock_ms, Inputs { workload, pool: &pool, chains: &chains }, index, reason)?;
+        let replace_successor = |index: usize| {
+            let mut chains = chains.to_vec();
+            chains[index].standbys.clone_from(&standbys);
+            plan_takeover(
+                policy,
+                self.clock_ms,
+                Inputs { workload, pool: &pool, chains: &chains },
+                index,
+                reason.clone(),
+            )
+        };
+        // After a change of sessions, the standbys may need the machines of several chains.
+        let replace_overlapping_chains = || {
+            let (standbys, stream_epoch) = (standbys.clone(), Some(stream_epoch));
+            let draining =
+                CurrentChain { standbys, stream_epoch, ..CurrentChain::new(Chain::clone(chain), ChainPhase::Draining) };
+            let inputs = Inputs { workload, pool: &pool, chains: &[chains, &[draining]].concat() };
+            plan_reclamation(policy, self.clock_ms, inputs, reason.clone()).filter(|_| chains.len() > 1)
+        };
+        let change = successor_index.and_then(replace_successor).or_else(replace_overlapping_chains)?;
         Some(Proposal {
             preconditions: self.preconditions.clone(),
             workload: workload.clone(),

@@ -130,6 +130,11 @@ fn answer_leaves_a_slowly_fetching_standby_once_the_lost_machine_returns() {
 }
 
 #[test]
+fn answer_outlasts_the_loss_of_a_stage_that_its_draining_chain_shares_with_the_successor() {
+    run_short_fault(900_197).unwrap();
+}
+
+#[test]
 fn service_returns_within_ninety_seconds_of_a_lasting_fault_during_any_change() {
     assert_seeds_pass(40, |seed| {
         let mut scenario = Scenario::start_fault(seed, 4)?;

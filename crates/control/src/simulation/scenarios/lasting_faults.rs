@@ -82,17 +82,24 @@ fn commands_commit_while_a_minority_of_voters_is_faulty() {
 
 #[test]
 fn commands_commit_while_every_quorum_has_a_slow_disk() {
-    assert_seeds_pass(40, |seed| {
-        let mut world = World::start_serving(seed, &[(12, WIRED_LINK); 3], true);
-        let (write_milliseconds, timeout_seconds) = if seed % 2 == 0 { (500, 15) } else { (2000, 60) };
-        let slow_disk = VoterFault::SlowDisk { write_milliseconds };
-        world.inject_voter_fault(1, slow_disk);
-        match seed / 2 % 2 {
-            0 => world.inject_voter_fault(2, VoterFault::Frozen),
-            _ => [0, 2].into_iter().for_each(|index| world.inject_voter_fault(index, slow_disk)),
-        }
-        world.require_election_and_commit(0, timeout_seconds)
-    });
+    assert_seeds_pass(40, commit_on_slow_disks);
+}
+
+#[test]
+fn voters_with_slow_disks_do_not_split_one_term_after_another() {
+    [298, 414, 900_330].into_iter().try_for_each(commit_on_slow_disks).unwrap();
+}
+
+fn commit_on_slow_disks(seed: u64) -> Result<(), String> {
+    let mut world = World::start_serving(seed, &[(12, WIRED_LINK); 3], true);
+    let (write_milliseconds, timeout_seconds) = if seed.is_multiple_of(2) { (500, 15) } else { (2000, 60) };
+    let slow_disk = VoterFault::SlowDisk { write_milliseconds };
+    world.inject_voter_fault(1, slow_disk);
+    match seed / 2 % 2 {
+        0 => world.inject_voter_fault(2, VoterFault::Frozen),
+        _ => [0, 2].into_iter().for_each(|index| world.inject_voter_fault(index, slow_disk)),
+    }
+    world.require_election_and_commit(0, timeout_seconds)
 }
 
 #[test]

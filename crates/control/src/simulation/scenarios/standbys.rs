@@ -6,9 +6,10 @@ use crate::{
         WIRED_LINK, World, build_workload,
         machine::{SESSION_COUNT, WIRELESS_LINK, get_machine_index},
         seeds::assert_seeds_pass,
-        steps::{FAULTS, Fault, WIRED_FLEET, build_shorter_workload},
+        steps::{FAULTS, Fault, WIRED_FLEET, build_host_fleet, build_shorter_workload},
     },
 };
+use layerpool_planner::ForcedStage;
 use layerpool_types::{Availability, ChainPhase, LinkEstimate};
 use std::time::Duration;
 
@@ -236,4 +237,58 @@ fn repair_does_not_wait_for_that_of_another_chain() {
         world.run_for(Duration::from_millis(500)).unwrap();
     }
     assert!(!world.list_chain_ids().contains(&id));
+}
+
+#[test]
+fn answer_continues_on_its_standby_after_a_change_of_sessions() {
+    for (session_count, host_count) in [(2, 4), (2, 6), (2 * SESSION_COUNT, 6)] {
+        for (fault, stage_index) in FAULTS.into_iter().zip([0, 1, 2, 1]) {
+            let mut world = start_answer(1, &build_host_fleet(host_count));
+            let machines = world.list_stage_machines();
+            world.select_workload(0, Workload { session_count, ..build_workload(0) });
+            world.run_seconds(40);
+            assert_eq!(world.streams.move_count, 0);
+            world.start_fault(fault, machines[stage_index]);
+            assert_takeover(&mut world);
+            world.end_fault(machines[stage_index]);
+            world.assert_throughout(60, |world| world.streams.failure_count == 0);
+            world.answer_start_time = None;
+            world.request_time = Duration::ZERO;
+            world.wait_until(300, |world| world.count_serving_slots() == session_count);
+        }
+    }
+}
+
+#[test]
+fn chain_with_an_answer_is_not_replaced_by_an_equal_one() {
+    let forced_stages = ["node-1", "node-2"].map(|node| ForcedStage { node: node.into(), layer_count: 6 });
+    let mut world = World::start_serving(1, &[(0, WIRED_LINK), (12, WIRED_LINK), (12, WIRED_LINK)], true);
+    world.select_workload(0, Workload { forced_placement: Some(forced_stages.into()), ..build_workload(0) });
+    world.run_seconds(30);
+    world.answer_start_time = Some(world.now);
+    world.run_seconds(2);
+    let chain_ids = world.list_chain_ids();
+    world.blocked_pairs.extend([(1, 2), (2, 1)]);
+    world.assert_throughout(30, |world| world.list_chain_ids() == chain_ids);
+    world.blocked_pairs.clear();
+    world.wait_until(10, World::is_answer_running);
+}
+
+#[test]
+fn standby_awaits_the_answer_of_the_machine_that_is_cut_off() {
+    for (fault, seconds) in [(Fault::Partition, 20), (Fault::Freeze, 45)] {
+        // The spare arrives after the answer's plan, whose standbys therefore have fewer slots.
+        let mut world =
+            World::start_unprotected_answer(1, &[&[(0, WIRED_LINK)], &TIGHT_FLEET[..], &[(5, WIRED_LINK)]].concat());
+        let target = world.list_stage_machines()[1];
+        world.streams.router = Some(world.machines[target].id);
+        world.run_seconds(1);
+        world.start_fault(fault, target);
+        world.run_seconds(seconds);
+        assert!(world.count_serving_slots() > 0);
+        world.end_fault(target);
+        world.wait_until(10, |world| world.streams.move_count > 0 && world.is_answer_running());
+        world.answer_start_time = None;
+        world.wait_until(60, World::has_all_slots);
+    }
 }

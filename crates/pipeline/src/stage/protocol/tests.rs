@@ -182,7 +182,8 @@ fn last_stage_knows_the_streams_during_an_outage_of_the_first() {
     ring.stages.iter_mut().for_each(|stage| stage.handle_plan_epoch(20));
     ring.submit_request(0, EarlierOutput::default());
     ring.stages.iter_mut().for_each(|stage| stage.handle_plan_epoch(30));
-    let summary = StreamSummary { has_streams: true, oldest_epoch: 20, has_early_stream: false };
+    let router_bits = StreamSummary::compute_router_bit(STREAM.router);
+    let summary = StreamSummary { has_streams: true, oldest_epoch: 20, has_early_stream: false, router_bits };
     assert_eq!(ring.stages[2].get_status().streams, Some(summary));
     assert_eq!(ring.wait_until_drained(0), None);
     ring.stages[2].handle_break("an outage".into(), ring.now);
