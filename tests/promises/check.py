@@ -37,6 +37,13 @@ def collect_chains(events):
     return {chain_id: stages for status in events["status"] for chain_id, stages in status["chains"].items()}
 
 
+def collect_chain_models(events):
+    """The `model` event of each chain, by id. It is empty for a run that has one model."""
+    models = {model["context"]: model for model in events["model"]}
+    contexts = (pair for status in events["status"] for pair in status.get("contexts", {}).items())
+    return {chain_id: models[context] for chain_id, context in contexts if context in models}
+
+
 def check_plans(events):
     """An epoch stands for one plan, whose chains cover every layer once within the budgets."""
     plans, budgets, layer_counts = {}, Counter(), set()
@@ -46,6 +53,7 @@ def check_plans(events):
             if plans.setdefault(epoch, chains) != chains:
                 yield f"epoch {epoch} is both {plans[epoch]} and {chains}"
     planned_chains = [(f"epoch {epoch}", stages) for epoch, chains in plans.items() for stages in chains]
+    models = collect_chain_models(events)
     for name, stages in planned_chains + list(collect_chains(events).items()):
         next_layer, assigned_bytes = 0, Counter()
         for node, first_layer, layer_count, byte_count in stages:
@@ -54,7 +62,9 @@ def check_plans(events):
                 yield f"{name} skips a layer or exceeds the budget of {node}: {stages}"
             next_layer += layer_count
         layer_counts.add(next_layer)
-    if len(layer_counts) != 1:
+        if name in models and next_layer != models[name]["layer_count"]:
+            yield f"chain {name} has {next_layer} layers, expected {models[name]['layer_count']}"
+    if len(layer_counts) != 1 and not models:
         yield f"the chains have {layer_counts} layers"
     for fault in events["fault"]:
         epoch = max((status["epoch"] for status in events["status"] if status["time"] < fault["start_time"]), default=0)
@@ -160,8 +170,17 @@ def compare_records(record, expected):
             yield f"{describe_request(record)}: {name} is {record.get(name)!r:.400}, expected {expected.get(name)!r:.400}"
 
 
-def compare_with_reference(records, options):
-    command = [options.binary, "reference", f"--model={options.model}", f"--context={options.context}"]
+def group_by_model(records, events, options):
+    """By the source and the context of the chain on which each request started."""
+    models, groups = collect_chain_models(events), defaultdict(list)
+    for record in records:
+        model = models.get(record["chains"][0]["id"]) if record["chains"] else None
+        groups[(model["source"], model["context"]) if model else (options.model, options.context)].append(record)
+    return groups
+
+
+def compare_with_reference(source, context, records, options):
+    command = [options.binary, "reference", f"--model={source}", f"--context={context}"]
     command += [f"--threads={options.threads}", "--api-listen=127.0.0.1:0"]
     violations = []
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
@@ -227,8 +246,9 @@ if __name__ == "__main__":
     part_number, part_count = map(int, options.part.split("/"))
     records = list(filter(has_output, events["request"]))[part_number - 1 :: part_count]
     with ThreadPoolExecutor(options.processes) as executor:
-        shares = (records[index :: options.processes] for index in range(options.processes))
-        for differences in executor.map(lambda share: compare_with_reference(share, options), shares):
+        groups, step = group_by_model(records, events, options), options.processes
+        shares = ((*model, group[index::step]) for model, group in groups.items() for index in range(step))
+        for differences in executor.map(lambda share: compare_with_reference(*share, options), shares):
             print("".join(line + "\n" for line in differences), end="")
             violations += differences
     byte_count = sum(len(record["text"] + record["call"]) for record in records)

@@ -12,6 +12,7 @@ from functools import partial
 from pathlib import Path
 
 from client import CHAT, fetch_json, record_request
+from model_changes import ModelChanges
 from nodes import ADMIN_KEY, PACKET_RULES, Node
 from record import KEY_LIFETIME_SECONDS, Recorder, add_load_options
 from traffic import generate_text
@@ -21,6 +22,8 @@ FIXED_OVERHEAD_BYTES = 64 << 20
 PLANNED_KINDS = ["drain", "sessions"]
 # With a second fault, these can leave no majority of voters that have their disks.
 SOLITARY_KINDS = [*PLANNED_KINDS, "empty-disk", "kill-all"]
+# The first two could lose the only copy of a model that has just been selected, and the third needs two sessions.
+MODEL_CHANGE_EXCLUSIONS = ["old-disk", "empty-disk", "sessions"]
 PROBE_TOKENS = 256
 
 
@@ -111,6 +114,7 @@ class FaultRun:
             candidates.remove(node)
             choices = self.list_faults(node)
             excluded_kinds = SOLITARY_KINDS * (fault_count - 1) + [kind for kind, _, _ in faults]
+            excluded_kinds += MODEL_CHANGE_EXCLUSIONS * self.options.model_changes
             kind = self.generator.choice([kind for kind in choices if kind not in excluded_kinds])
             faults.append((kind, node, choices[kind]()))
         return faults
@@ -154,9 +158,15 @@ class FaultRun:
             self.start_nodes()
             status = wait_until(self.fetch_recovered_status)
             _, self.probe_key = self.recorder.create_key()
+            changes = ModelChanges(self.options, self.nodes[0], self.recorder)
+            if self.options.model_changes:
+                changes.start_changes()
             self.recorder.start_load(self.options)
             deadline = time.time() + self.options.duration
             while time.time() < deadline:
+                if self.options.model_changes:
+                    changes.change_model()
+                    status = wait_until(self.fetch_recovered_status)
                 status = self.run_round(status)
             self.recorder.stop_load()
         finally:
@@ -183,6 +193,7 @@ if __name__ == "__main__":
     parser.add_argument("--sessions", type=int, default=4)
     parser.add_argument("--memory", type=int, default=110_000_000, metavar="BYTES", help="each node's budget")
     parser.add_argument("--duration", type=float, default=600, metavar="SECONDS")
+    parser.add_argument("--model-changes", action="store_true", help="select another model before each fault")
     add_load_options(parser)
     # `testbed exec` pins this process to one host's core, and the nodes would inherit that.
     os.sched_setaffinity(0, os.sched_getaffinity(os.getppid()))

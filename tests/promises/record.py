@@ -106,7 +106,7 @@ class Recorder:
         return [epoch, sorted(chain["id"] for chain in plan["chains"]) if code == 200 else []]
 
     def observe_node(self, node):
-        previous = None
+        previous, known_epochs = None, set()
         while not self.stop_event.wait(POLL_SECONDS):
             start_time = time.time()
             replies = [fetch_json(node, self.admin_key, f"/cluster/{name}", timeout=2) for name in ("status", "plans")]
@@ -116,12 +116,13 @@ class Recorder:
             (_, status), (_, plans) = replies
             current = {name: status[name] for name in ("epoch", "state", "explanation", "leader")}
             current["budgets"] = {member["name"]: member["budget_bytes"] for member in status["members"]}
-            current["plans"] = [
-                [plan["epoch"], [list_stages(chain) for chain in plan["chains"]]] for plan in plans[-3:]
-            ]
-            chains = status["chains"] + status["pending_chains"]
+            plans = [plan for plan in plans if plan in plans[-3:] or plan["epoch"] not in known_epochs]
+            known_epochs.update(plan["epoch"] for plan in plans)
+            current["plans"] = [[plan["epoch"], [list_stages(chain) for chain in plan["chains"]]] for plan in plans]
+            chains = status["chains"] + status["pending_chains"] + [chain for plan in plans for chain in plan["chains"]]
             current["chains"] = {chain["id"]: list_stages(chain) for chain in chains}
-            current["listings"] = [self.fetch_listing(node, plan["epoch"]) for plan in plans[-3:]]
+            current["contexts"] = {chain["id"]: chain["context_tokens"] for chain in chains}
+            current["listings"] = [self.fetch_listing(node, plan["epoch"]) for plan in plans]
             if current != previous:
                 self.write_event({"type": "status", "node": node} | current)
             previous = current

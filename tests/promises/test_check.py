@@ -1,7 +1,7 @@
 """The checker reports a hit in another scope, an unlisted chain, and a broken connection to a node that runs."""
 
 import pytest
-from check import check_cache, check_chains, check_outcomes, read_events
+from check import check_cache, check_chains, check_outcomes, check_plans, read_events
 
 PROMPT = "x" * 200
 
@@ -54,3 +54,11 @@ def test_stream_moves_only_to_a_chain_that_its_plan_listed(chain_ids, is_reporte
 def test_plan_that_gains_a_chain_after_its_commit_is_reported():
     statuses = [{"plans": [], "chains": {}, "listings": [[2, ids]]} for ids in (["2-a"], ["2-a", "2-b"])]
     assert any(check_chains(create_events(status=statuses)))
+
+
+@pytest.mark.parametrize(("layer_count", "is_reported"), [(20, False), (12, True)])
+def test_chain_needs_the_layers_of_its_own_model(layer_count, is_reported):
+    models = [{"context": 100, "layer_count": 12}, {"context": 200, "layer_count": 20}]
+    chains = {"1-a": [["a", 0, 12, 1]], "2-a": [["a", 0, layer_count, 1]]}
+    status = {"budgets": {"a": 1}, "plans": [], "chains": chains, "contexts": {"1-a": 100, "2-a": 200}}
+    assert any(check_plans(create_events(status=[status], model=models))) == is_reported

@@ -5,7 +5,7 @@ use anyhow::{Result, ensure};
 use layerpool_fleet::Fleet;
 use layerpool_testbed::faults::{Checkpoint, History, Recorder, Verdict, observe_node, observe_reachability};
 use layerpool_testbed::load::{LoadOptions, LoadSummary, RunningLoad, get_unix_time};
-use layerpool_testbed::{ClusterOptions, Reference, Testbed, TestbedOptions};
+use layerpool_testbed::{ClusterOptions, Testbed, TestbedOptions};
 use tokio::task::JoinSet;
 
 #[derive(clap::Args)]
@@ -46,8 +46,7 @@ pub async fn run_record(options: RecordOptions) -> Result<()> {
     // The testbed only runs the reference and keeps the logs.
     let testbed = Testbed::create_for_fleet(Fleet::load_studio(), &options.testbed)?;
     std::fs::write(testbed.get_log_path("timeline"), history.format_timeline())?;
-    let verdict =
-        Verdict::judge_history(&history, &Reference::start_processes(&testbed, &options.cluster, 2).await?).await?;
+    let verdict = Verdict::judge_history(&history, &testbed, &options.cluster).await?;
     println!("{verdict}");
     ensure!(verdict.completed_count > 0, "none of {} requests completed", verdict.request_count);
     ensure!(verdict.violations.is_empty(), "{} violations", verdict.violations.len());

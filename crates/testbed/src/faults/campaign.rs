@@ -4,6 +4,7 @@ use super::changes::RunningChange;
 use super::harness::{CONTEXT_TOKENS, Harness};
 use super::history::{Outage, OutageKind, get_host_name};
 use super::injection::{ActiveFault, FaultKind};
+use super::model_changes::ModelChanges;
 use crate::load::get_unix_time;
 use crate::status::{ChainStatus, ClusterStatus};
 use crate::wait_until;
@@ -38,6 +39,10 @@ pub struct CampaignOptions {
     /// Injects each fault during a drain, a lower memory budget, a `model set` or a restoration of slots, on slow links
     #[arg(long = "during-changes")]
     pub is_during_changes: bool,
+    /// Precedes each fault with a change to a model of another depth and context, beside chains on demand or replicas, a
+    /// draft model and an added model. The default faults then leave the disks intact
+    #[arg(long = "model-changes", conflicts_with = "is_during_changes")]
+    pub has_model_changes: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +68,15 @@ enum Phase {
 
 const ROLES: [Role; 6] =
     [Role::FirstStage, Role::MiddleStage, Role::LastStage, Role::Leader, Role::ClientNode, Role::ModelSource];
+/// A restored or erased disk could lose the only copy of a model that has just been selected.
+const MODEL_CHANGE_KINDS: [FaultKind; 6] = [
+    FaultKind::Kill,
+    FaultKind::Pause,
+    FaultKind::Partition,
+    FaultKind::OutboundLoss,
+    FaultKind::HopCut,
+    FaultKind::OwnerPause,
+];
 const PHASES: [Phase; 6] =
     [Phase::Load, Phase::Activation, Phase::Prefill, Phase::Prefill, Phase::Decode, Phase::Decode];
 
@@ -73,13 +87,22 @@ pub async fn run_campaign(
     options: &CampaignOptions,
     counts: &mut BTreeMap<String, usize>,
 ) -> Result<()> {
-    let kinds = if options.kinds.is_empty() { FaultKind::value_variants() } else { &options.kinds };
+    let default_kinds = if options.has_model_changes { &MODEL_CHANGE_KINDS } else { FaultKind::value_variants() };
+    let kinds = if options.kinds.is_empty() { default_kinds } else { &options.kinds };
     if kinds.contains(&FaultKind::ClockJump) {
         harness.enable_clock_jumps()?;
     }
     let mut status = harness.form_cluster().await?;
-    harness.start_load(&harness.list_started_nodes());
+    let mut model_changes =
+        options.has_model_changes.then(|| ModelChanges::start_changes(harness, &status)).transpose()?;
+    if model_changes.is_none() {
+        harness.start_load(&harness.list_started_nodes());
+    }
     for _ in 0..options.fault_count {
+        if let Some(model_changes) = &mut model_changes {
+            *counts.entry(model_changes.change_model(harness).await?).or_default() += 1;
+            status = harness.wait_until_recovered().await?;
+        }
         for node_index in harness.list_started_nodes() {
             if !harness.get_snapshot_path(node_index).exists() {
                 harness.take_snapshot(node_index)?;

@@ -104,6 +104,11 @@ impl Checker<'_> {
         for plan in &self.history.plans {
             let first = *first_plans.entry(plan.epoch).or_insert(plan);
             let is_same_record = (first.unix_seconds, &first.reason) == (plan.unix_seconds, &plan.reason);
+            let [first_chains, chains] =
+                [first, plan].map(|plan| Vec::from_iter(plan.chains.iter().map(|chain| (&chain.id, chain.epoch))));
+            self.check_promise(first_chains == chains, Promise::DurablePlan, || {
+                format!("the entry of plan {} has both {first_chains:?} and {chains:?}", plan.epoch)
+            });
             self.check_promise(is_same_record, Promise::DurablePlan, || {
                 format!("epoch {} is both {:?} and {:?}", plan.epoch, first.reason, plan.reason)
             });
@@ -127,19 +132,19 @@ impl Checker<'_> {
             return self.check_promise(false, Promise::Recovery, || "no node ever reported a model".to_owned());
         };
         for chain in self.chains.clone().into_values().flat_map(BTreeMap::into_values) {
+            let (layer_count, min_weight_bytes) = match self.history.find_chain_model(chain) {
+                Some(model) => (model.layer_count, model.min_weight_bytes),
+                None => (model.layer_count, model.weight_bytes),
+            };
             let extend_range = |end, stage: &StageStatus| (stage.first_layer == end).then_some(end + stage.layer_count);
             self.check_promise(
-                chain.stages.iter().try_fold(0, extend_range) == Some(model.layer_count),
+                chain.stages.iter().try_fold(0, extend_range) == Some(layer_count),
                 Promise::CompleteChain,
-                || format!("{} does not cover each layer once", chain.describe_placement()),
+                || format!("{} does not cover each of {layer_count} layers once", chain.describe_placement()),
             );
             let weight_bytes: u64 = chain.stages.iter().map(|stage| stage.weight_bytes).sum();
-            self.check_promise(weight_bytes >= model.weight_bytes, Promise::MemoryBudget, || {
-                format!(
-                    "{} counts {weight_bytes} of {} bytes of weights",
-                    chain.describe_placement(),
-                    model.weight_bytes
-                )
+            self.check_promise(weight_bytes >= min_weight_bytes, Promise::MemoryBudget, || {
+                format!("{} counts {weight_bytes} of {min_weight_bytes} bytes of weights", chain.describe_placement())
             });
             for stage in &chain.stages {
                 let layers = stage.first_layer..stage.first_layer + stage.layer_count;
@@ -273,7 +278,7 @@ impl Checker<'_> {
 
 #[cfg(test)]
 mod tests {
-    use super::super::history::{Checkpoint, Observation, Outage};
+    use super::super::history::{Checkpoint, Observation, Outage, SelectedModel};
     use super::*;
     use crate::status::{ClusterStatus, ModelStatus};
 
@@ -362,6 +367,11 @@ mod tests {
         check_defect(Promise::MemoryBudget, |history| history.peak_memory_bytes.extend([("a".to_owned(), 1 << 30)]));
         check_defect(Promise::CompleteChain, |history| {
             history.observations[0].status.chains[0].stages[1].first_layer = 2
+        });
+        check_defect(Promise::CompleteChain, |history| {
+            let model =
+                SelectedModel { source: String::new(), context_tokens: 10, layer_count: 3, min_weight_bytes: 0 };
+            history.models.push(model);
         });
         check_defect(Promise::CompleteChain, |history| {
             history.outages.push(Outage {

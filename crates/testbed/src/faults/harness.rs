@@ -12,9 +12,7 @@ use crate::load::{
     ChatClient, LoadOptions, Outcome, RequestRecord, RunningLoad, create_single_turn_request, get_unix_time,
 };
 use crate::status::ClusterStatus;
-use crate::{
-    Cluster, ClusterOptions, Endpoint, Node, Reference, Testbed, TestbedOptions, synthesize_model, wait_until,
-};
+use crate::{Cluster, ClusterOptions, Endpoint, Node, Testbed, TestbedOptions, synthesize_model, wait_until};
 use anyhow::{Context, Result, ensure};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -328,8 +326,7 @@ impl Harness {
         let history = std::mem::take(&mut *self.recorder.lock());
         let timeline_path = self.testbed.get_log_path("timeline");
         std::fs::write(&timeline_path, history.format_timeline())?;
-        let reference = Reference::start_processes(&self.testbed, &self.cluster.options, 2).await?;
-        let mut verdict = Verdict::judge_history(&history, &reference).await?;
+        let mut verdict = Verdict::judge_history(&history, &self.testbed, &self.cluster.options).await?;
         verdict.violations.extend(violations);
         if !verdict.violations.is_empty() {
             std::fs::write(timeline_path.with_file_name("history.json"), serde_json::to_vec(&history)?)?;

@@ -1,7 +1,7 @@
 //! The record of a fault run. Times are seconds since the Unix epoch, and hosts are named as in the fleet.
 
 use crate::load::{RequestRecord, get_unix_time};
-use crate::status::{ClusterStatus, PlanRecord};
+use crate::status::{ChainStatus, ClusterStatus, PlanRecord};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +15,9 @@ pub struct History {
     #[serde(default)]
     pub preset: String,
     pub session_count: u32,
+    /// Empty if the run has only the model that its cluster starts with.
+    #[serde(default)]
+    pub models: Vec<SelectedModel>,
     /// The largest `--memory` that each host was given.
     pub budgets: BTreeMap<String, u64>,
     /// The most anonymous resident memory that was sampled on each host.
@@ -30,6 +33,15 @@ pub struct History {
     pub checkpoints: Vec<Checkpoint>,
     /// (time, what the harness did).
     pub notes: Vec<(f64, String)>,
+}
+
+/// A model that the harness has selected or added. No two have the same context, so that identifies a chain's model.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SelectedModel {
+    pub source: String,
+    pub context_tokens: u32,
+    pub layer_count: u32,
+    pub min_weight_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +97,16 @@ pub fn format_time(unix_time: f64) -> String {
 }
 
 impl History {
+    pub fn find_chain_model(&self, chain: &ChainStatus) -> Option<&SelectedModel> {
+        self.models.iter().find(|model| model.context_tokens == chain.context_tokens)
+    }
+
+    /// The model of the plan under which `record` ran.
+    pub fn find_request_model(&self, record: &RequestRecord) -> Option<&SelectedModel> {
+        let plan = self.plans.iter().find(|plan| Some(plan.epoch) == record.get_epoch())?;
+        self.find_chain_model(plan.chains.first()?)
+    }
+
     pub fn add_note(&mut self, text: impl Into<String>) {
         self.notes.push((get_unix_time(), text.into()));
     }

@@ -13,6 +13,7 @@ mod fleets;
 mod harness;
 mod history;
 mod injection;
+mod model_changes;
 mod observer;
 mod slots;
 mod verdict;

@@ -7,7 +7,7 @@ use crate::status::{ClusterStatus, LocalStatus, PlanRecord};
 use std::time::Duration;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The newest plans whose full lists are read after each change.
+/// The newest plans whose full lists are read again after each change.
 const LISTED_PLAN_COUNT: usize = 3;
 
 /// Adds each change in the status and the plans of `endpoint` to the history, until the future is dropped.
@@ -24,7 +24,10 @@ pub async fn observe_node(endpoint: Endpoint, recorder: Recorder) {
         previous = status.clone();
         recorder.lock().observations.push(Observation { time: get_unix_time(), host: endpoint.name.clone(), status });
         let plans = endpoint.fetch_plans().await.unwrap_or_default();
-        for epoch in Vec::from_iter(plans.iter().rev().take(LISTED_PLAN_COUNT).map(|plan| plan.epoch)) {
+        let is_known = |epoch: u64| recorder.lock().listings.iter().any(|(known, _)| *known == epoch);
+        let epochs = plans.iter().rev().map(|plan| plan.epoch).enumerate();
+        let epochs = epochs.filter(|&(index, epoch)| index < LISTED_PLAN_COUNT || !is_known(epoch));
+        for (_, epoch) in Vec::from_iter(epochs) {
             if let Ok(plan) = endpoint.fetch_json::<PlanRecord>(&format!("/cluster/plans/{epoch}")).await {
                 recorder.lock().listings.insert((epoch, plan.chains.into_iter().map(|chain| chain.id).collect()));
             }

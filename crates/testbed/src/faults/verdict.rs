@@ -2,10 +2,10 @@
 
 use super::checker::{Promise, Violation, check_history};
 use super::history::History;
-use crate::Reference;
-use crate::load::Outcome;
+use crate::load::{Outcome, RequestRecord};
+use crate::{ClusterOptions, Reference, Testbed};
 use anyhow::Result;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Debug, Default)]
 pub struct Verdict {
@@ -19,10 +19,14 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    pub async fn judge_history(history: &History, reference: &Reference) -> Result<Self> {
+    /// Compares each request with the reference of its plan's model. `options` has the model that the cluster starts with.
+    pub async fn judge_history(history: &History, testbed: &Testbed, options: &ClusterOptions) -> Result<Self> {
         let mut violations = check_history(history);
-        let mismatches = reference.find_mismatches(&history.requests).await?;
-        violations.extend(mismatches.into_iter().map(|detail| Violation { promise: Promise::ExactOutput, detail }));
+        for ((model, context_tokens), records) in group_distinct_records(history, options) {
+            let options = ClusterOptions { model: model.to_owned(), context_tokens, ..options.clone() };
+            let mismatches = Reference::start_processes(testbed, &options, 2).await?.find_mismatches(&records).await?;
+            violations.extend(mismatches.into_iter().map(|detail| Violation { promise: Promise::ExactOutput, detail }));
+        }
         let requests = history.requests.iter();
         Ok(Self {
             violations,
@@ -42,6 +46,24 @@ impl Verdict {
         self.token_count += other.token_count;
         self.plan_count += other.plan_count;
     }
+}
+
+/// By source and context. Of equal responses to one request, only the first needs a comparison.
+fn group_distinct_records<'a>(
+    history: &'a History,
+    options: &'a ClusterOptions,
+) -> BTreeMap<(&'a str, u32), Vec<RequestRecord>> {
+    let (mut groups, mut known_responses) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
+    for record in &history.requests {
+        let model = history.find_request_model(record).map(|model| (model.source.as_str(), model.context_tokens));
+        let model = model.unwrap_or((&options.model, options.context_tokens));
+        let counts = record.usage.map(|usage| (usage.prompt_tokens, usage.completion_tokens));
+        let RequestRecord { request, text, logprobs, finish_reason, outcome, .. } = record;
+        if known_responses.insert(format!("{:?}", (model, request, text, logprobs, finish_reason, outcome, counts))) {
+            groups.entry(model).or_default().push(record.clone());
+        }
+    }
+    groups
 }
 
 impl std::fmt::Display for Verdict {
