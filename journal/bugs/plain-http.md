@@ -1,21 +1,28 @@
-# Keys and prompts cross the LAN in the clear
+# Keys and prompts cross the LAN in the clear, and a proxy looks like a local client
 
-Id: KB17. Status: fixed by [TLS for links](../durable-commands.md#tls) and `up --require-key`. Both are options, for the reasons below.
+Id: KB17. Status: fixed for links, and for a proxy with a service's account on Linux. Open for other proxies. Known as J32.
 
 **Found by** a model's review of the manual.
 
-**How it shows.** `share` serves plain HTTP under an unauthenticated `.local` name, although the manual assumes a hostile LAN.
+**How it shows.** `share` served plain HTTP under an unauthenticated `.local` name, although the manual assumes a hostile LAN.
 A proxy in front of the keyless loopback address that rewrites `Host` gives its clients chat without a key.
 
-**Cause.** The API has no TLS. On loopback it recognized the machine's owner by `Host` and `Origin` alone.
+**Cause.** The API had no TLS. On loopback it recognized the machine's owner by `Host` and `Origin` alone. The first remedies,
+[TLS for links](../durable-commands.md#tls) and `up --require-key`, were off by default.
 
-**Fix.** A request on loopback needs a key if a forwarding header names a client or a host other than loopback. Every entry
-counts, so a client cannot hide behind one that it adds. The pages still load, and ask for the key.
+**Fix.** A new link on another address than loopback needs a certificate or `--plain-http`, and the dashboard asks. Existing links, and a cluster that has one,
+need nothing. A request on loopback needs a key if a forwarding header names a client or a host other than loopback; every entry counts. On Linux it also
+does if the kernel says that a system account owns the connecting socket, as with the packaged nginx, Apache and HAProxy.
 
-**Cost.** A proxy that authenticates remote clients itself must add a key. A proxy with local clients is unaffected.
+**Rejected.** A self-signed certificate by default: browsers and SDKs refuse it, and a user who clicks through is not protected from the same network. A key for
+all HTTP/1.0 requests, which nginx sends by default: local clients use that version too.
 
-**Why no default.** Browsers trust no certificate for a `.local` name unless each user installs one. A proxy that adds no
-forwarding header, as nginx by default, sends the same bytes as a local client, which is promised chat without a key.
+**What remains.** A proxy that runs as root or as a person, or on macOS or Windows, and adds no header sends the same bytes from the same account as a local client,
+which is promised chat without a key. It needs `--require-key`.
 
-**Tests.** `remote_client_of_a_proxy_that_rewrites_host_needs_a_key` in crates/api/tests/http/access.rs.
-`crates/layerpool/tests/cluster/access/tls.rs` covers both options.
+**Cost.** Scripts that create a plain link need the option, and a local service with its own account needs a key. One netlink query for each loopback connection.
+Five reproduction scripts run `share` without the option, and now end in their set-up: `j77_link_clients_share_cache_scope`, `linked_key_file_overwritten`,
+`leave_confirmed_before_commit`, `kb4_full_btrfs` and `sharing_reported_off`. The test helper `start_sharing` and sharing.test.js pass the option; no assertion changed.
+
+**Tests.** crates/layerpool/tests/cluster/access/safe_defaults.rs, where `client_of_a_proxy_that_runs_as_the_owner_needs_a_key` is expected to fail;
+`remote_client_of_a_proxy_that_rewrites_host_needs_a_key` in crates/api/tests/http/access.rs; and tls.rs beside the first.

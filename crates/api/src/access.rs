@@ -25,6 +25,10 @@ const NEW_KEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Bounds the connections that invalid keys can occupy.
 static NEW_KEY_PERMITS: Semaphore = Semaphore::const_new(16);
 
+/// Marks a request from a service's account on this machine, which may relay remote clients without saying so.
+#[derive(Clone)]
+pub struct PresumedProxy;
+
 /// What a request may do. Every request has one as an extension, and a `Caller` too unless it is `Denied`.
 #[derive(Clone)]
 pub enum Permission {
@@ -51,7 +55,9 @@ pub async fn authenticate_request(
 ) -> Result<Response, ApiError> {
     let identify = |headers: &HeaderMap| identify_caller(&state, headers, peer.ip().to_canonical());
     let mut identity = identify(request.headers());
-    let needs_key = exposure != Exposure::Loopback || is_forwarded_from_network(request.headers());
+    let is_proxied =
+        request.extensions().get::<PresumedProxy>().is_some() || is_forwarded_from_network(request.headers());
+    let needs_key = exposure != Exposure::Loopback || is_proxied;
     // An unconfirmed state may lack a key that has since been created and revoked, which loopback refuses too.
     if identity.is_none() && (needs_key || state.policy.borrow().is_unconfirmed) {
         identity = match wait_for_new_key(&state, request.headers()).await {

@@ -74,6 +74,9 @@ pub struct ShareRequest {
     pub listen: Option<SocketAddr>,
     /// `None` keeps the files of this node's link, if it has any.
     pub tls: Option<layerpool_types::TlsFiles>,
+    /// Allows a link that other machines reach without TLS. A cluster that has one needs no further consent.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub plain_http: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Exposure {
-    /// Chat and status need no key, unless a proxy names a remote client. `Host` must name loopback.
+    /// Chat and status need no key, unless they come through a proxy. `Host` must name loopback.
     Loopback,
     /// Chat and status need a key.
     Network,

@@ -69,6 +69,11 @@ impl Sharing {
             Some(files) => Some(LinkTls { host_name: load_certificate(&files).await.map_err(refuse)?.1, files }),
             None => None,
         };
+        if tls.is_none() && !listen.ip().is_loopback() && !request.plain_http && !self.has_plain_link() {
+            let message = "a link without a certificate sends keys and prompts over the network unencrypted; pass \
+                           --tls-cert and --tls-key, or --plain-http on a network that you trust";
+            return Err(AdminError::Refused(message.into()).into());
+        }
         let link = LinkListener { address: self.check_address(listen).await.map_err(refuse)?, tls };
         self.replace_revoked_key();
         self.store_key().await.map_err(convert_failure)?;
@@ -90,6 +95,13 @@ impl Sharing {
             sharing: policy.sharing.clone(),
             warning: None,
         })
+    }
+
+    /// Whether other machines already reach this node's link, or the cluster's gateways, without TLS.
+    fn has_plain_link(&self) -> bool {
+        let policy = self.state.policy.borrow();
+        policy.link.as_ref().is_some_and(|link| link.tls.is_none() && !link.address.ip().is_loopback())
+            || policy.sharing.urls.iter().any(|url| url.starts_with("http://"))
     }
 
     /// Ends sharing in the whole cluster.

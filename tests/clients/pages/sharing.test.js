@@ -16,7 +16,7 @@ let [url, key] = ["", ""];
 before(async () => {
   for (const [index, node] of nodes.entries()) await node.createNamespace("bridge0", `${TEST_SUBNET}${10 + index}`);
   await startCluster(nodes, "300MB");
-  [, url, key] = (await nodes[2].runCli("share")).match(/(http:\S+)\/chat#key=(\S+)/);
+  [, url, key] = (await nodes[2].runCli("share", "--plain-http")).match(/(http:\S+)\/chat#key=(\S+)/);
   const fetchSharing = () => fetch(`${url}/cluster/sharing`, { headers: { Authorization: `Bearer ${key}` } });
   await waitUntil(async () => (await (await fetchSharing()).json()).urls.length === nodes.length);
 });

@@ -17,7 +17,9 @@ const SHARE_ADDRESS = "0.0.0.0:7182";
 /** @returns {void} */
 export function setUpPeople() {
   bindForm("key-form", () => getField("key-name").readOnly || showResult(RESULT_ID, createKey()));
-  getElement("start-sharing").onclick = () => showResult(RESULT_ID, startSharing());
+  getElement("start-sharing").onclick = () => {
+    if (confirm("Share over plain HTTP? Anyone on your network can then read keys and prompts.")) showResult(RESULT_ID, startSharing());
+  };
   getElement("stop-sharing").onclick = () => {
     if (!confirm("Stop sharing? Only the cluster’s own machines can chat then.")) return;
     showResult(RESULT_ID, fetchJson("/admin/share", { listen: null }, null).then(describeWarning));
@@ -75,7 +77,7 @@ async function createKey() {
 
 /** @returns {Promise<string>} */
 async function startSharing() {
-  const reply = await fetchJson("/admin/share", { listen: SHARE_ADDRESS }, null);
+  const reply = await fetchJson("/admin/share", { listen: SHARE_ADDRESS, plain_http: true }, null);
   showKey("The link for everyone", "Anyone on your network who has it can chat.", reply.chat_key, reply.sharing);
   return describeWarning(reply);
 }

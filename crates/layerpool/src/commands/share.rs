@@ -20,8 +20,11 @@ pub struct ShareOptions {
     /// The certificate's unencrypted PEM private key
     #[arg(long, value_name = "FILE", requires = "tls_cert")]
     tls_key: Option<PathBuf>,
+    /// Share without a certificate, although anyone on the network can then read keys and prompts
+    #[arg(long, conflicts_with = "tls_cert")]
+    plain_http: bool,
     /// Stop sharing on all machines, and revoke the keys of all share links
-    #[arg(long, conflicts_with_all = ["listen", "tls_cert"])]
+    #[arg(long, conflicts_with_all = ["listen", "tls_cert", "plain_http"])]
     stop: bool,
 }
 
@@ -33,7 +36,8 @@ pub async fn run_share(options: ShareOptions) -> anyhow::Result<()> {
         }
         None => None,
     };
-    let request = ShareRequest { listen: (!options.stop).then_some(options.listen), tls };
+    let request =
+        ShareRequest { listen: (!options.stop).then_some(options.listen), tls, plain_http: options.plain_http };
     let ShareReply { address, tls, chat_key, sharing, warning } =
         options.client.build_client()?.post_json("/admin/share", &request).await?;
     if let Some(warning) = warning {

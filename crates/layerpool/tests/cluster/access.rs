@@ -6,6 +6,7 @@ mod finality;
 mod keys;
 mod limits;
 mod occupancy;
+mod safe_defaults;
 mod schemas;
 mod sharing;
 mod tls;
@@ -51,7 +52,7 @@ fn attach_key(endpoint: &Endpoint, key: &str) -> Endpoint {
 
 /// Returns the address and the key of the first link that `layerpool share` prints.
 fn start_sharing(node: &Node, listen: &str) -> Result<(String, String)> {
-    let output = node.run_cli(&["share", "--listen", listen])?;
+    let output = node.run_cli(&["share", "--plain-http", "--listen", listen])?;
     let link = output.split_whitespace().find_map(|word| word.strip_prefix("http://")?.split_once("/chat#key="));
     link.map(|(address, key)| (address.to_owned(), key.to_owned())).context("the output has no link")
 }

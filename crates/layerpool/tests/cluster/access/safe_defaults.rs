@@ -1,0 +1,67 @@
+//! Without an option, no key crosses the network unencrypted, and a reverse proxy's clients need a key.
+
+use super::*;
+use layerpool_testbed::{run_to_completion, skip_unless_root};
+use std::{os::unix::process::CommandExt, process::Command};
+use tokio::net::{TcpListener, TcpStream};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_link_without_a_certificate_needs_consent() -> Result<()> {
+    if skip_unless_root("new_link_without_a_certificate_needs_consent") {
+        return Ok(());
+    }
+    let cluster = start_nodes(prepare_cluster(1, Isolation::Namespaces)?).await?;
+    let node = &cluster.nodes[0];
+    node.run_cli(&["share", "--listen=127.0.0.1:7183"])?;
+    for _ in 0..2 {
+        let message = node.run_cli(&["share"]).expect_err("the link would be unencrypted").to_string();
+        assert!(message.contains("--plain-http"), "{message}");
+        let output = node.run_cli(&["share", "--plain-http"])?;
+        assert_eq!(node.run_cli(&["share"])?, output);
+        node.run_cli(&["share", "--stop"])?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn account_of_a_service_needs_a_key_on_loopback() -> Result<()> {
+    if skip_unless_root("account_of_a_service_needs_a_key_on_loopback") {
+        return Ok(());
+    }
+    let cluster = start_loopback_cluster(1).await?;
+    let node = &cluster.nodes[0];
+    let (key, url) = (create_key(node, "Ana")?, format!("http://{}/v1/models", node.endpoint.address));
+    for (user_id, key, expected) in
+        [(33, "", "401"), (65534, "", "401"), (33, &key, "200"), (1000, "", "200"), (0, "", "200")]
+    {
+        let mut command = Command::new("curl");
+        command.args([
+            "--disable",
+            "--silent",
+            "--noproxy",
+            "*",
+            "--output",
+            "/dev/null",
+            "--write-out",
+            "%{http_code}",
+        ]);
+        command.args(["--header", &format!("x-api-key: {key}"), &url]).uid(user_id);
+        assert_eq!(run_to_completion(&mut command)?.trim(), expected, "user {user_id}, key {key:?}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug plain-http")]
+async fn client_of_a_proxy_that_runs_as_the_owner_needs_a_key() {
+    let cluster = start_loopback_cluster(1).await.unwrap();
+    let endpoint = cluster.nodes[0].endpoint.clone();
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy = Endpoint { address: listener.local_addr().unwrap(), ..endpoint.clone() };
+    tokio::spawn(async move {
+        let (mut client, mut server) = (listener.accept().await?.0, TcpStream::connect(endpoint.address).await?);
+        tokio::io::copy_bidirectional(&mut client, &mut server).await
+    });
+    let status_code = proxy.fetch_path("/v1/models").await.unwrap().0;
+    assert_eq!(status_code, 401, "known bug plain-http");
+}
