@@ -420,6 +420,9 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 - [`layerpool upgrade` ended nodes that could not start again](upgrade-ends-unstartable-node.md)
 - [`leave` beside `remove` lost the last copies of the model](leave-and-remove-lose-model.md)
+- [The dashboard's figures were wrong for added models, drafts and waiting answers](dashboard-figures-wrong.md)
+- [The pause dialog was skipped or wrong](pause-dialog-wrong.md)
+- [Status and the dashboard called a loss covered that was not](status-calls-loss-covered.md)
 - [`layerpool upgrade` refused a late machine, missed a symbolic link and interrupted commands](upgrade-ignores-commands-and-late-machines.md)
 - [`layerpool upgrade` waited without a limit, and nothing cancelled it](upgrade-cannot-be-cancelled.md)
 - [A refused `up` stored its options](refused-start-stores-options.md)

@@ -65,6 +65,7 @@ impl Activity {
             request,
             previous_time: Instant::now(),
             has_token: false,
+            is_running: false,
             outcome: "cancelled",
         }
     }
@@ -102,6 +103,7 @@ pub struct RequestTracker {
     /// Of the arrival, then of the latest token.
     previous_time: Instant,
     has_token: bool,
+    is_running: bool,
     pub outcome: &'static str,
 }
 
@@ -122,9 +124,20 @@ impl RequestTracker {
             sample.token_count += 1;
             if is_first {
                 sample.first_token_seconds = Some(seconds.max(sample.first_token_seconds.unwrap_or_default()));
-                sample.waiting_count -= 1;
-                sample.running_count += 1;
             }
+        });
+        self.set_running(true);
+    }
+
+    /// An answer waits again after a preemption or during an outage.
+    pub fn set_running(&mut self, is_running: bool) {
+        if std::mem::replace(&mut self.is_running, is_running) == is_running {
+            return;
+        }
+        self.activity.update_sample(|Sample { running_count, waiting_count, .. }| {
+            let (former, current) =
+                if is_running { (waiting_count, running_count) } else { (running_count, waiting_count) };
+            (*former, *current) = (*former - 1, *current + 1);
         });
     }
 }
@@ -132,7 +145,7 @@ impl RequestTracker {
 impl Drop for RequestTracker {
     fn drop(&mut self) {
         self.activity.requests.get_or_create(&[("outcome", self.outcome)]).inc();
-        self.activity.update_sample(|sample| match self.has_token {
+        self.activity.update_sample(|sample| match self.is_running {
             true => sample.running_count -= 1,
             false => sample.waiting_count -= 1,
         });
@@ -156,6 +169,8 @@ mod tests {
         let summaries: Vec<_> = activity.list_samples().iter().map(summarize).collect();
         assert_eq!(summaries, [(0, None, 1), (0, None, 1), (2, Some(2.5), 0)]);
 
+        tracker.set_running(false);
+        assert_eq!((activity.get_current_sample().waiting_count, activity.get_current_sample().running_count), (1, 0));
         drop(tracker);
         tokio::time::advance(Duration::from_secs(86_400)).await;
         let samples = activity.list_samples();

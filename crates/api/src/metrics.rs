@@ -43,8 +43,8 @@ pub async fn get_metrics(
         ("dead_members", "Members that are down", count_members(MemberState::Dead)),
         ("budget_bytes", "This node's memory budget", local_member.map_or(0, |member| member.budget_bytes)),
         ("assigned_bytes", "Memory assigned to this node", local_member.map_or(0, |member| member.assigned_bytes)),
-        ("waiting_requests", "Open requests that have no token yet", sample.waiting_count as u64),
-        ("running_requests", "Open requests that have a token", sample.running_count as u64),
+        ("waiting_requests", "Open requests that have no token yet, or wait to continue", sample.waiting_count as u64),
+        ("running_requests", "Open requests that produce output", sample.running_count as u64),
     ];
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));

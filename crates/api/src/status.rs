@@ -79,6 +79,9 @@ pub struct MemberStatus {
     pub budget_bytes: u64,
     /// Weights, cache and scratch of all stages on this node; zero while it has freed its memory.
     pub assigned_bytes: u64,
+    /// The part of `assigned_bytes` that added models have.
+    #[serde(default)]
+    pub added_model_bytes: u64,
     /// Why the node is or is not used.
     pub reason: String,
     pub version: String,
@@ -182,6 +185,12 @@ pub struct LossCoverage {
     pub slot_count: u32,
     /// The shards that this chain's machines have not copied yet.
     pub missing_bytes: u64,
+}
+
+impl LossCoverage {
+    pub fn is_ready(&self) -> bool {
+        self.slot_count > 0 && self.missing_bytes == 0
+    }
 }
 
 /// The node that answered.

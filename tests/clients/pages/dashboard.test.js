@@ -162,6 +162,52 @@ testPage("the pause dialog opens for a pending stage, and follows the requests",
   await page.locator("dialog").getByText("1 answer, for Cy").waitFor();
 });
 
+/** Opens the dashboard of a machine with layers, after `changeStatus` has edited its status. */
+async function openWithStatus(page, changeStatus, requests = []) {
+  const node = await findLastStageNode();
+  const status = { ...(await node.fetchState()), indispensable_nodes: [] };
+  changeStatus(status, status.members.find(({ name }) => name === node.name));
+  const list = { running_count: 0, waiting_count: requests.length, tokens_per_second: 0, is_complete: true, requests };
+  await page.route("**/cluster/status", (route) => route.fulfill({ json: status }));
+  await page.route("**/cluster/requests", (route) => route.fulfill({ json: list }));
+  await page.route("**/admin/command", (route) => route.abort());
+  await page.goto(node.dashboardLink);
+}
+
+const describeAddedModel = (nodeName) => ({ name: "coder", state: "serving", weight_bytes: 1, nodes: [nodeName], problem: null });
+
+testPage("a machine's row has its standby's limits and its added model's memory, and the draft model is named", async (page) => {
+  await openWithStatus(page, (status, member) => {
+    status.chains.forEach((chain) => (chain.slot_count = 6));
+    status.coverage = [{ node: member.name, slot_count: 4, missing_bytes: 0 }];
+    status.added_models = [describeAddedModel(member.name)];
+    status.draft = { name: "tiny", weight_bytes: 1, problem: null, drafters: [] };
+    member.added_model_bytes = member.budget_bytes / 4;
+  });
+  const row = page.locator("#machines li", { hasText: "this machine" });
+  assert.match(await row.innerText(), /standby ready \(4 of 6 slots\), but not for coder/i);
+  assert.equal(await row.locator("i.added").evaluate((segment) => segment.style.width), "25%");
+  assert.match(await page.locator("#facts").innerText(), /tiny, .*loading/);
+});
+
+testPage("the pause dialog opens on a machine that runs only an added model, and names it", async (page) => {
+  const requests = [{ id: "1", user: "Cy", state: "waiting", elapsed_seconds: 1, output_tokens: 0, tokens_per_second: null }];
+  const moveStages = (status, member) => {
+    status.chains.forEach((chain) => (chain.stages = chain.stages.map((stage) => ({ ...stage, node: "other" }))));
+    Object.assign(status, { pending_chains: [], added_models: [describeAddedModel(member.name)] });
+  };
+  await openWithStatus(page, moveStages, requests);
+  await clickButton(page, "Pause");
+  assert.match(await page.locator("dialog").innerText(), /may interrupt 1 answer.*coder will not answer/s);
+});
+
+testPage("the pause dialog offers no handover without a leader", async (page) => {
+  await openWithStatus(page, (status) => (status.leader = null));
+  await clickButton(page, "Pause");
+  assert.match(await page.locator("dialog").innerText(), /nobody gets an answer/);
+  assert.equal(await page.getByRole("button", { name: "Hand over first" }).count(), 0);
+});
+
 testPage("a link on a specific address is shown, and can be stopped", async (page) => {
   await nodes[1].runCli("share", "--listen=127.0.0.1:0");
   await page.goto(nodes[0].dashboardLink);

@@ -9,6 +9,15 @@ import { formatQuantity } from "../format.js";
 
 /**
  * @param {AddedModel[]} models
+ * @param {string} nodeName
+ * @returns {string[]} The names of those that have a stage on that node.
+ */
+export function listHostedModels(models, nodeName) {
+  return models.filter(({ nodes }) => nodes.includes(nodeName)).map(({ name }) => name);
+}
+
+/**
+ * @param {AddedModel[]} models
  * @returns {void}
  */
 export function showAddedModels(models) {

@@ -2,6 +2,7 @@
 
 import { createElement, getElement, getField, updateChildren } from "../dom.js";
 import { formatQuantity } from "../format.js";
+import { listHostedModels } from "./added_models.js";
 import { createBadge, describeState } from "./status.js";
 
 /** @import {Member, Stage, Status} from "./status.js" */
@@ -47,7 +48,11 @@ function describeCoverage(member, status) {
   const loss = status.coverage.find(({ node }) => node === member.name);
   if (!loss || status.indispensable_nodes.includes(member.name)) return undefined;
   if (!loss.slot_count) return "no standby";
-  return loss.missing_bytes ? `standby lacks ${formatQuantity(loss.missing_bytes, "B")}` : "standby ready";
+  if (loss.missing_bytes) return `standby lacks ${formatQuantity(loss.missing_bytes, "B")}`;
+  const slotCount = status.chains.find((chain) => chain.stages.some(({ node }) => node === member.name))?.slot_count ?? 0;
+  const slots = loss.slot_count < slotCount ? ` (${loss.slot_count} of ${slotCount} slots)` : "";
+  const addedNames = listHostedModels(status.added_models, member.name);
+  return `standby ready${slots}${addedNames.length ? `, but not for ${addedNames.join(", ")}` : ""}`;
 }
 
 /**
@@ -93,15 +98,19 @@ function createMemoryBar(member, status, largestBudget) {
   const findStages = (chains) => chains.flatMap((chain) => chain.stages.filter((stage) => stage.node === member.name));
   const activeStages = findStages(status.chains);
   const stages = activeStages.length ? activeStages : findStages(status.pending_chains);
-  const drafter = status.draft?.drafters.find(({ node }) => node === member.name);
+  const drafter = status.draft?.drafters.find(({ node, state }) => node === member.name && state !== "backup");
   /** @type {[string, "weight_bytes" | "cache_bytes" | "scratch_bytes"][]} */
   const parts = [["weights", "weight_bytes"], ["cache", "cache_bytes"], ["scratch", "scratch_bytes"]];
   const bar = createElement("div", "memory");
-  const descriptions = parts.map(([label, field]) => {
-    const byteCount = stages.reduce((sum, stage) => sum + stage[field], drafter?.memory[field] ?? 0);
-    bar.appendChild(createElement("i", label)).style.width = `${(100 * byteCount) / Math.max(1, member.budget_bytes)}%`;
+  /** @type {(className: string, label: string, byteCount: number) => string} */
+  const addSegment = (className, label, byteCount) => {
+    bar.appendChild(createElement("i", className)).style.width = `${(100 * byteCount) / Math.max(1, member.budget_bytes)}%`;
     return `${formatQuantity(byteCount, "B")} of ${label}`;
-  });
+  };
+  const descriptions = parts.map(([label, field]) =>
+    addSegment(label, label, stages.reduce((sum, stage) => sum + stage[field], drafter?.memory[field] ?? 0)),
+  );
+  if (member.added_model_bytes) descriptions.push(addSegment("added", "added models", member.added_model_bytes));
   bar.style.width = `${(100 * member.budget_bytes) / largestBudget}%`;
   return Object.assign(bar, { role: "img", title: descriptions.join(", ") });
 }

@@ -105,7 +105,7 @@ function showOverview(status) {
     ["Paused", pausedCount ? String(pausedCount) : null],
     ["Pooled memory", formatQuantity(status.pooled_bytes, "B")],
     ["Model", model && formatQuantity(model.weight_bytes, "B")],
-    ["Draft model", status.draft && formatQuantity(status.draft.weight_bytes, "B")],
+    ["Draft model", status.draft && describeDraftModel(status.draft)],
     ["Drafts accepted", status.draft_acceptance === null ? null : `${Math.round(100 * status.draft_acceptance)}%`],
     ["Session slots", model && `${slotCount} of ${model.sessions}`],
     ["Context", model && formatCount(model.context_tokens)],
@@ -113,6 +113,15 @@ function showOverview(status) {
   const createFact = (/** @type {(?string)[]} */ [label, value]) =>
     value && createElement("div", "", createElement("dt", "", label), createElement("dd", "", value));
   updateChildren("facts", facts.map(createFact));
+}
+
+/**
+ * @param {NonNullable<Status["draft"]>} draft
+ * @returns {string}
+ */
+function describeDraftModel({ name, weight_bytes, problem, drafters }) {
+  const state = drafters.some((drafter) => drafter.state === "serving") ? "serving" : problem ? "waiting" : "loading";
+  return `${name}, ${formatQuantity(weight_bytes, "B")}, ${state}`;
 }
 
 /**

@@ -3,6 +3,7 @@
 import { fetchJson } from "../api.js";
 import { createButton, createElement, openDialog, updateChildren } from "../dom.js";
 import { formatCount } from "../format.js";
+import { listHostedModels } from "./added_models.js";
 import { describeState } from "./status.js";
 
 /** @import {RequestList, Status} from "./status.js" */
@@ -17,7 +18,8 @@ export async function confirmPause() {
   /** @type {[Status, RequestList]} */
   const [status, requestList] = await Promise.all([fetchJson("/cluster/status"), fetchJson("/cluster/requests")]);
   const stages = [...status.chains, ...status.pending_chains].flatMap((chain) => chain.stages);
-  if (!stages.some((stage) => stage.node === status.local.name)) return { handover: false };
+  const { name } = status.local;
+  if (!stages.some((stage) => stage.node === name) && listHostedModels(status.added_models, name).length === 0) return { handover: false };
   return new Promise((resolve) => {
     openPrompt = { dialog: openDialog(...createContent(status, requestList)), resolve };
     openPrompt.dialog.addEventListener("close", () => resolve(null));
@@ -41,15 +43,22 @@ export function refreshPauseDialog(status, requestList) {
 function createContent(status, requestList) {
   const { name } = status.local;
   const { requests } = requestList;
-  const isInEveryChain = status.chains.every((chain) => chain.stages.some((stage) => stage.node === name));
+  const hostedNames = listHostedModels(status.added_models, name);
+  const isInEveryChain =
+    status.chains.every((chain) => chain.stages.some((stage) => stage.node === name)) && hostedNames.length === status.added_models.length;
   const verb = isInEveryChain ? "interrupts" : "may interrupt";
-  const users = new Intl.ListFormat("en").format(new Set(requests.map(({ user }) => user ?? "someone")));
+  const listFormat = new Intl.ListFormat("en");
+  const users = listFormat.format(new Set(requests.map(({ user }) => user ?? "someone")));
   let interruption = requestList.is_complete ? "Nobody is using this machine right now." : "Others may be using this machine.";
   if (requests.length) interruption = `Pausing now ${verb} ${formatCount(requests.length, "answer")}, for ${users}.`;
-  const canHandOver = !status.indispensable_nodes.includes(name);
-  const advice = canHandOver
-    ? "A handover moves its part of the model to other machines first, which can take minutes. Then it pauses."
-    : "The other machines cannot hold the model without this one, so nobody gets an answer until it resumes.";
+  const isIndispensable = status.indispensable_nodes.includes(name);
+  const canHandOver = !isIndispensable && Boolean(status.leader);
+  let advice = "A handover moves its part of the model to other machines first, which can take minutes. Then it pauses.";
+  if (!status.leader) advice = "Too many machines are off to move its part of the model. For that part, nobody gets an answer until it resumes.";
+  if (isIndispensable) advice = "The other machines cannot hold the model without this one, so nobody gets an answer until it resumes.";
+  // The default model's layers displace an added model also from another machine.
+  const addedNames = listFormat.format(status.added_models.map((model) => model.name));
+  const displacement = `If the other machines lack room, ${addedNames} will not answer until this one resumes.`;
   const uncertainty = "Whether the other machines can hold the model is not known right now. If not, nobody gets an answer until this one resumes.";
 
   /** @type {(className: string, label: string, choice: Choice) => HTMLElement} */
@@ -63,6 +72,7 @@ function createContent(status, requestList) {
     createElement("p", requests.length ? "notice" : "", interruption),
     Object.assign(createElement("p", "notice", uncertainty), { hidden: !canHandOver || isPlanStable(status) }),
     createElement("p", "", advice),
+    Object.assign(createElement("p", "", displacement), { hidden: !addedNames }),
     createElement("footer", "", [
       createChoice("quiet", "Cancel", null),
       createChoice("", "Pause now", { handover: false }),

@@ -19,6 +19,7 @@ import { formatQuantity } from "../format.js";
  * @property {string} version
  * @property {number} budget_bytes
  * @property {number} assigned_bytes
+ * @property {number} added_model_bytes
  * @property {?Link} link
  *
  * @typedef {object} Status

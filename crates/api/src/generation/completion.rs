@@ -217,7 +217,10 @@ impl Completion {
             GenerationEvent::Failed(error) => Err(error.into()),
             GenerationEvent::Queued { position } if !is_started => Ok(Update::Queued { position }),
             GenerationEvent::Prefill(progress) => Ok(Update::Prefill(progress)),
-            GenerationEvent::Waiting(reason) => Ok(Update::Waiting(reason)),
+            GenerationEvent::Waiting(reason) => {
+                self.tracker.set_running(false);
+                Ok(Update::Waiting(reason))
+            }
             GenerationEvent::Started { epoch, cached_tokens } if !is_started => {
                 (self.epoch, self.cached_token_count) = (Some(epoch), cached_tokens);
                 self.plan_hash = self.backend.find_plan_hash(epoch);

@@ -23,7 +23,7 @@ pub fn format_coverage(status: &ClusterStatus) -> String {
         (!losses.is_empty()).then(|| format!("{label} for the loss of {}", losses.join(", ")))
     };
     let groups = [
-        format_group("ready", |loss| loss.slot_count > 0 && loss.missing_bytes == 0),
+        format_group("ready", |loss| loss.is_ready()),
         format_group("not fully copied", |loss| loss.missing_bytes > 0),
         format_group("none", |loss| loss.slot_count == 0),
     ];

@@ -59,6 +59,9 @@ impl StatusBuilder {
             }
         }
         let (coverage, wireless_coverage) = coverage::describe_coverage(&view, &members, &names);
+        // The leader assesses these only once a minute, and a ready standby disproves its result.
+        let mut indispensable_nodes = Vec::from_iter(view.indispensable_nodes.iter().map(|id| names.get_name(id)));
+        indispensable_nodes.retain(|name| !coverage.iter().any(|loss| loss.node == *name && loss.is_ready()));
         api::ClusterStatus {
             cluster_id: self.context.transport.get_cluster_id().to_string(),
             state,
@@ -83,7 +86,7 @@ impl StatusBuilder {
             members: member_statuses,
             chains,
             pending_chains: describe_chains(true),
-            indispensable_nodes: view.indispensable_nodes.iter().map(|id| names.get_name(id)).collect(),
+            indispensable_nodes,
             coverage,
             wireless_coverage,
             foreign_clusters: incompatible_peers
@@ -327,6 +330,7 @@ fn describe_members(view: &ControlView, members: &MemberMap, names: &DisplayName
             let stages = model.chains.iter().flat_map(|chain| &chain.chain.stages).filter(|stage| stage.node == *id);
             stages.map(|stage| (model.name.as_str(), stage.memory))
         });
+        status.added_model_bytes = added_stages.clone().map(|(_, memory)| memory.get_total_bytes()).sum();
         for (index, (name, memory)) in
             drafter.map(|drafter| ("the draft model", drafter.memory)).into_iter().chain(added_stages).enumerate()
         {
@@ -337,7 +341,7 @@ fn describe_members(view: &ControlView, members: &MemberMap, names: &DisplayName
             status.assigned_bytes += memory.get_total_bytes();
         }
         if status.availability.has_freed_memory() {
-            status.assigned_bytes = 0;
+            (status.assigned_bytes, status.added_model_bytes) = (0, 0);
         }
         correct_reason(&mut status, view.leader.is_some());
         status

@@ -1,6 +1,7 @@
 //! Tells the planner what traffic the chains that begin on this node have had recently.
 
 use super::context::NodeContext;
+use layerpool_control::ControlView;
 use layerpool_pipeline::StageHost;
 use layerpool_types::TrafficTotals;
 use std::{
@@ -34,13 +35,34 @@ impl TrafficWindow {
         self.snapshots.retain(|&(time, _)| now - time <= WINDOW_DURATION);
         totals.combine_fields(self.snapshots[0].1, u64::saturating_sub)
     }
+
+    /// The predictions in `totals` no longer count.
+    fn forget_predictions(&mut self, totals: TrafficTotals) {
+        for (_, snapshot) in &mut self.snapshots {
+            (snapshot.predicted_tokens, snapshot.matched_tokens) = (totals.predicted_tokens, totals.matched_tokens);
+        }
+    }
 }
 
 pub async fn publish_traffic(context: NodeContext, host: Arc<StageHost>) {
     let mut window = TrafficWindow::new(Instant::now());
+    let get_models = |view: &ControlView| {
+        let selection = view.model.as_ref()?.get_current();
+        Some((selection.workload.model, selection.draft.as_ref().map(|draft| draft.model.hash)))
+    };
+    let mut views = context.control.watch_view();
+    let mut models = get_models(&views.borrow());
     loop {
-        let member_count = context.get_members().len() as u32;
-        tokio::time::sleep(MIN_SAMPLE_INTERVAL.max(SAMPLE_INTERVAL_PER_MEMBER * member_count)).await;
+        let interval = MIN_SAMPLE_INTERVAL.max(SAMPLE_INTERVAL_PER_MEMBER * context.get_members().len() as u32);
+        let change = views.wait_for(|view| get_models(view) != models);
+        match tokio::time::timeout(interval, change).await.map(|result| result.map(|view| get_models(&view))) {
+            Ok(Ok(new_models)) => {
+                models = new_models;
+                window.forget_predictions(host.get_counters().traffic);
+            }
+            Ok(Err(_)) => return,
+            Err(_) => {}
+        }
         let traffic = window.record_totals(Instant::now(), host.get_counters().traffic);
         context.membership.update_facts(|facts| facts.traffic = traffic);
     }
@@ -49,6 +71,17 @@ pub async fn publish_traffic(context: NodeContext, host: Arc<StageHost>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn predictions_of_a_former_draft_model_do_not_count() {
+        let now = Instant::now();
+        let mut window = TrafficWindow::new(now);
+        let build_totals =
+            |count| TrafficTotals { request_count: count, predicted_tokens: count, ..Default::default() };
+        window.forget_predictions(build_totals(7));
+        let totals = window.record_totals(now, build_totals(10));
+        assert_eq!((totals.request_count, totals.predicted_tokens), (10, 3));
+    }
 
     #[test]
     fn requests_count_for_one_week() {

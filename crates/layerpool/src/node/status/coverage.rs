@@ -34,8 +34,11 @@ pub(super) fn describe_coverage(
             Some((standby.stages.iter().map(|stage| sum_missing_bytes(&standby, stage)).sum::<Option<u64>>()?, standby))
         }));
         let describe_loss = |node: String, is_lost: &dyn Fn(&NodeId) -> bool| {
-            let covering =
-                usable.iter().filter(|(_, standby)| !standby.stages.iter().any(|stage| is_lost(&stage.node)));
+            // A takeover is a commit.
+            let has_quorum = keeps_quorum(view, members, is_lost);
+            let covering = usable
+                .iter()
+                .filter(|(_, standby)| has_quorum && !standby.stages.iter().any(|stage| is_lost(&stage.node)));
             let counts = covering.map(|(missing_bytes, standby)| (standby.slot_count, *missing_bytes));
             let best = counts.max_by_key(|&(slot_count, missing_bytes)| (Reverse(missing_bytes), slot_count));
             let (slot_count, missing_bytes) = best.unwrap_or_default();
@@ -52,4 +55,9 @@ pub(super) fn describe_coverage(
     }
     losses.sort_by(|a, b| a.node.cmp(&b.node));
     (losses, wireless_loss)
+}
+
+fn keeps_quorum(view: &ControlView, members: &MemberMap, is_lost: &dyn Fn(&NodeId) -> bool) -> bool {
+    let is_running = |node: &NodeId| members.get(node).is_some_and(|member| member.state != MemberState::Dead);
+    2 * view.voters.iter().filter(|node| is_running(node) && !is_lost(node)).count() > view.voters.len()
 }
