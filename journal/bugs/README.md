@@ -50,6 +50,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Code guessed what an earlier release had meant
 
+- [An upgrade changed the stages, although the changelog said that it kept the plan](upgrade-moves-layers.md)
 - [The migration dropped an uncommitted `up --model` and an uncommitted link](migration-drops-uncommitted-commands.md)
 - [A leftover `control.redb` replaced another cluster's state](foreign-control-state.md)
 - [The first release's wrong defaults survive where the model file is gone](former-defaults.md)
