@@ -16,6 +16,8 @@ pub struct Caller {
     pub key_id: Option<KeyId>,
     queue_key: u64,
     scope_key: [u8; 32],
+    /// Other people may have the same `scope_key`.
+    has_shared_key: bool,
 }
 
 impl Caller {
@@ -29,7 +31,9 @@ impl Caller {
     pub fn from_shared_key(key: &str, address: IpAddr, machine_id: &str, headers: &HeaderMap) -> Self {
         let address = address.to_canonical();
         let machine_id = if address.is_loopback() { machine_id } else { "" };
-        Self::from_identity(key, &[address.to_string().as_bytes(), machine_id.as_bytes()], &list_forwarders(headers))
+        let address = address.to_string();
+        let location = [address.as_bytes(), machine_id.as_bytes()];
+        Self { has_shared_key: true, ..Self::from_identity(key, &location, &list_forwarders(headers)) }
     }
 
     /// A client on loopback that presented no key, or only `unknown_key`. `node_secret` differs on each node, since
@@ -49,6 +53,7 @@ impl Caller {
             key_id: None,
             queue_key: u64::from_le_bytes(std::array::from_fn(|index| queue_hash[index])),
             scope_key: hash_parts(&derive_hash("layerpool cache scope 1"), claims.iter().copied()),
+            has_shared_key: false,
         }
     }
 
@@ -67,6 +72,12 @@ impl Caller {
     pub fn derive_cache_scope(&self, labels: &[Option<String>]) -> CacheScope {
         let labels = labels.iter().map(|label| label.as_deref().unwrap_or_default().as_bytes());
         CacheScope(hash_parts(&self.scope_key, labels))
+    }
+
+    /// Whether another person can enter the scope of a request with `cache_salt`. The other labels are no secrets, and an
+    /// empty salt gives the same scope as none.
+    pub fn has_shared_scope(&self, cache_salt: Option<&str>) -> bool {
+        self.has_shared_key && cache_salt.is_none_or(str::is_empty)
     }
 }
 

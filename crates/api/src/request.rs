@@ -101,6 +101,8 @@ impl Request {
             penalty.prompt_tokens =
                 prompt.tokens[prompt_token_count.saturating_sub(penalty.window_tokens as usize)..].to_vec();
         }
+        let checkpoint_position = (caller.has_shared_scope(self.cache_salt.as_deref()))
+            .then(|| (prompt_token_count - count_suffix_tokens(&self.input, &prompt.tokens, &model)) as u32);
         let cache_labels = vec![self.user, self.safety_identifier, self.cache_salt];
         let images = images.tag_prompt(&mut prompt.tokens, &prompt.image_indexes, &model.tokenizer);
         let generation = GenerationRequest {
@@ -111,6 +113,7 @@ impl Request {
             sampling,
             user_key: caller.get_queue_key(),
             cache_scope: caller.derive_cache_scope(&cache_labels),
+            checkpoint_position,
             conversation_key: prompt.conversation_key,
             is_follow_up: prompt.is_follow_up,
             is_flex: self.is_flex,
@@ -174,6 +177,22 @@ impl Request {
         let has_response_schema = matches!(&self.input, Input::Chat(input) if input.response_schema.is_some());
         if has_response_schema { self.parameter_names.response_schema } else { "tools" }
     }
+}
+
+/// The last of `tokens` that the template has added after the final message. A follow-up may lack them, such as those
+/// that open the reasoning. They are found as the common suffix with the prompt for another message.
+fn count_suffix_tokens(input: &Input, tokens: &[u32], model: &ServedModel) -> usize {
+    let (Input::Chat(input), Ok(template)) = (input, &model.template) else { return 0 };
+    let other_input = ChatInput {
+        messages: vec![json!({"role": "user", "content": "~"})],
+        unix_seconds: input.unix_seconds,
+        enable_thinking: input.enable_thinking,
+        default_thinking: input.default_thinking,
+        variables: input.variables.clone(),
+        ..ChatInput::default()
+    };
+    let other_tokens = template.encode_chat(&model.tokenizer, &other_input).map_or(Vec::new(), |prompt| prompt.tokens);
+    tokens[1..].iter().rev().zip(other_tokens.iter().rev()).take_while(|(token, other)| token == other).count()
 }
 
 pub fn build_schema_error(parameter_name: &'static str, reason: impl std::fmt::Display) -> ApiError {

@@ -71,6 +71,11 @@ impl PageKey {
         Self { chained_hash: blake3::derive_key("layerpool state snapshot", &self.chained_hash), ..*self }
     }
 
+    /// The key of the file which records that a whole prompt or answer ends with this page, which need not be full.
+    pub fn derive_checkpoint(&self) -> Self {
+        Self { chained_hash: blake3::derive_key("layerpool checkpoint", &self.chained_hash), ..*self }
+    }
+
     pub(crate) fn derive_name(&self) -> PageName {
         let hash = blake3::derive_key("layerpool page name", &self.chained_hash);
         PageName { format_tag: self.format_tag, hash: std::array::from_fn(|index| hash[index]) }

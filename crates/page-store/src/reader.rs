@@ -31,6 +31,8 @@ const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
 const FIND_TIMEOUT: Duration = Duration::from_millis(300);
 /// Covers a handshake with retransmissions on lossy Wi-Fi.
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
+/// One lookup of checkpoints has a name for each token of this many pages: 40 kB.
+const CHECKPOINT_LOOKUP_PAGE_COUNT: usize = 32;
 const SOURCE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// `parent`, and then the keys of the full pages of `tokens`.
@@ -55,6 +57,23 @@ impl PageService {
         let partial_keys = derive_partial_keys(keys[page_count], &tokens[page_count * PAGE_LENGTH..]);
         let partial_index = self.find_pages(&partial_keys).await.into_iter().rposition(|is_stored| is_stored);
         page_count * PAGE_LENGTH + partial_index.map_or(0, |index| index + 1)
+    }
+
+    /// The number of leading `tokens` up to the last stored checkpoint. They follow the page of `parent`.
+    ///
+    /// It looks up no page, so its duration does not reveal which other prefixes of `tokens` are stored.
+    pub async fn find_last_checkpoint(self: &Arc<Self>, parent: PageKey, tokens: &[u32]) -> usize {
+        let pages = Vec::from_iter(derive_full_keys(parent, tokens).into_iter().zip(tokens.chunks(PAGE_LENGTH)));
+        for (index, pages) in pages.chunks(CHECKPOINT_LOOKUP_PAGE_COUNT).enumerate().rev() {
+            let keys = pages.iter().flat_map(|(parent, tokens)| {
+                (1..=tokens.len()).map(|length| parent.derive_child(&tokens[..length]).derive_checkpoint())
+            });
+            let is_stored = self.find_pages(&Vec::from_iter(keys)).await;
+            if let Some(offset) = is_stored.into_iter().rposition(|is_stored| is_stored) {
+                return index * CHECKPOINT_LOOKUP_PAGE_COUNT * PAGE_LENGTH + offset + 1;
+            }
+        }
+        0
     }
 
     /// As `count_stored_tokens`, but only for `layer` on this node's disk. Performs no I/O.

@@ -23,6 +23,8 @@ pub enum DraftCommand {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DraftStream {
     pub cache_scope: CacheScope,
+    /// In a shared scope, the tokens that the chain may reuse. Earlier drafts would reveal a longer cached prefix.
+    pub max_cached_count: Option<usize>,
     /// The prompt, and from `output_start` on the output so far.
     pub tokens: Vec<u32>,
     pub output_start: usize,

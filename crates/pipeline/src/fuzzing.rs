@@ -84,6 +84,7 @@ fn list_streams() -> Vec<Vec<u8>> {
     }
     let estimate = RouterMessage::EstimateRequest {
         is_follow_up: true,
+        has_shared_scope: false,
         chain: fence.chain,
         scope: Default::default(),
         prompt: Cow::Borrowed(&[1, 2]),

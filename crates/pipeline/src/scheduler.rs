@@ -4,6 +4,7 @@
 
 mod admission;
 pub mod batch_sizing;
+mod checkpoints;
 mod chunking;
 mod draft_balance;
 mod draft_link;
@@ -169,6 +170,14 @@ pub enum Output {
         parent: PageKey,
         tokens: Vec<u32>,
     },
+    /// As `FindPages`, but for the tokens up to the last stored checkpoint.
+    FindCheckpoint {
+        slot: u32,
+        parent: PageKey,
+        tokens: Vec<u32>,
+    },
+    /// For the first stage's disk.
+    StoreCheckpoint(PageKey),
     /// Asks which of `keys` are stored.
     FindSnapshots {
         slot: u32,
@@ -309,10 +318,10 @@ impl Scheduler {
     }
 
     pub fn build_estimate(&self, scope: CacheScope, prompt: &[u32], conversation_key: u64) -> ChainEstimate {
+        let root_key = self.config.page_format.derive_root_key(scope);
         let (cached_tokens, cached_conversation) =
-            self.cache.find_prefix(self.config.page_format.derive_root_key(scope), prompt);
-        let stored_tokens =
-            self.recent_conversations.find_length(scope, conversation_key).filter(|&length| length < prompt.len());
+            self.cache.find_prefix(root_key, prompt, Some(checkpoints::hash_prompt(prompt)));
+        let stored_tokens = self.recent_conversations.find_length(scope, conversation_key, prompt);
         ChainEstimate {
             uncached_tokens: (prompt.len() - cached_tokens.max(stored_tokens.unwrap_or(0))) as u32,
             holds_conversation: cached_conversation == Some(conversation_key) || stored_tokens.is_some(),

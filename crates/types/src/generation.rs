@@ -76,6 +76,9 @@ pub struct GenerationRequest {
     /// Requests with equal keys share one turn in the queue.
     pub user_key: u64,
     pub cache_scope: CacheScope,
+    /// Present if several people may share `cache_scope`: the end of the client's own text in `prompt`. Such a request
+    /// reuses cached KV only up to an earlier request's `checkpoint_position`, or up to the end of its output.
+    pub checkpoint_position: Option<u32>,
     /// Equal for all turns of one conversation, so that routing can send them to the chain that caches their prefix.
     pub conversation_key: u64,
     /// Whether the prompt shows an earlier turn, whose chain is then worth a longer search.
@@ -97,6 +100,7 @@ impl GenerationRequest {
             sampling: SamplingParameters::default(),
             user_key: 0,
             cache_scope: CacheScope::default(),
+            checkpoint_position: None,
             conversation_key: 0,
             is_follow_up: false,
             is_flex: false,

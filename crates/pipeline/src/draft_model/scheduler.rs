@@ -48,6 +48,8 @@ struct Stream {
     stop_tokens: Vec<u32>,
     demand: DraftDemand,
     table: PageTable,
+    /// Limits the prefix that `table` takes from the cache.
+    max_cached_count: usize,
     /// Otherwise it waits for pages, and gets no drafts.
     has_pages: bool,
     /// Below the length of `tokens`.
@@ -128,7 +130,8 @@ impl DraftScheduler {
     pub fn handle_command(&mut self, id: DraftStreamId, command: DraftCommand) -> Option<DraftRun> {
         match command {
             DraftCommand::Open(stream) if !stream.tokens.is_empty() => {
-                let DraftStream { cache_scope, tokens, end_position, stop_tokens, demand, .. } = *stream;
+                let DraftStream { cache_scope, max_cached_count, tokens, end_position, stop_tokens, demand, .. } =
+                    *stream;
                 self.remove_stream(id);
                 let stream = Stream {
                     tokens,
@@ -137,6 +140,7 @@ impl DraftScheduler {
                     stop_tokens,
                     demand,
                     table: PageTable::new(self.page_format.derive_root_key(cache_scope)),
+                    max_cached_count: max_cached_count.unwrap_or(usize::MAX),
                     has_pages: false,
                     computed_count: 0,
                     pass: None,
@@ -229,12 +233,13 @@ impl DraftScheduler {
             let length = (stream.tokens.len() + headroom).min(stream.end_position).max(stream.tokens.len());
             free_count += stream.table.pages.len();
             if length.div_ceil(PAGE_LENGTH) > free_count {
+                stream.max_cached_count = stream.max_cached_count.max(stream.table.confirmed_count);
                 self.cache.release_table(&mut stream.table);
                 (stream.has_pages, stream.computed_count, stream.pass) = (false, 0, None);
                 continue;
             }
             if !std::mem::replace(&mut stream.has_pages, true) {
-                let token_count = stream.count_known_tokens() - 1;
+                let token_count = stream.max_cached_count.min(stream.count_known_tokens() - 1);
                 self.cache.acquire_prefix(&mut stream.table, &stream.tokens[..token_count], false);
                 stream.computed_count = stream.table.confirmed_count;
             }

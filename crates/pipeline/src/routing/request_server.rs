@@ -13,6 +13,7 @@ use crate::{
     scheduler::{ChainEstimate, EarlierOutput},
     stage::{StageCommand, host::StageHost, leases::StreamId, request_table::SubmittedRequest},
 };
+use futures::future::OptionFuture;
 use layerpool_page_store::PageKey;
 use layerpool_transport::{Connection, write_message};
 use layerpool_types::{
@@ -41,6 +42,8 @@ pub enum RouterMessage<'a> {
         prompt: Cow<'a, [u32]>,
         conversation_key: u64,
         is_follow_up: bool,
+        /// See `GenerationRequest::checkpoint_position`.
+        has_shared_scope: bool,
     },
     /// Answered by `StreamMessage`s. Closing the connection cancels the request.
     Submit {
@@ -80,15 +83,20 @@ pub enum StreamMessage {
 }
 
 /// A scheduler knows no conversation from before its own start, as after a restart or in a new chain. The disk does.
-fn add_stored_pages(
+async fn add_stored_pages(
     host: &StageHost,
-    mut estimate: ChainEstimate,
-    root_key: PageKey,
-    prompt: &[u32],
+    (mut estimate, root_key): (ChainEstimate, PageKey),
+    prompt: Arc<[u32]>,
     is_follow_up: bool,
+    has_shared_scope: bool,
 ) -> ChainEstimate {
     if !estimate.holds_conversation {
-        let stored_count = host.page_service.count_local_tokens(root_key, prompt, 0);
+        let mut stored_count = host.page_service.count_local_tokens(root_key, &prompt, 0);
+        if has_shared_scope {
+            let (service, tokens) = (host.page_service.clone(), prompt.clone());
+            let lookup = async move { service.find_last_checkpoint(root_key, &tokens).await };
+            stored_count = stored_count.min(host.page_service.spawn_task(lookup).await.unwrap_or(0));
+        }
         estimate.uncached_tokens = estimate.uncached_tokens.min((prompt.len() - stored_count) as u32);
         // A page is unfinished only where a prompt or an answer has ended, which may also be a shared prefix.
         estimate.holds_conversation = is_follow_up && !stored_count.is_multiple_of(PAGE_TOKENS as usize);
@@ -111,16 +119,21 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
             | RouterMessage::ReleaseLease
             | RouterMessage::TilePart(_)
             | RouterMessage::TileEnd => {}
-            RouterMessage::EstimateRequest { chain, scope, prompt, conversation_key, is_follow_up } => {
+            RouterMessage::EstimateRequest {
+                chain,
+                scope,
+                prompt,
+                conversation_key,
+                is_follow_up,
+                has_shared_scope,
+            } => {
                 let (prompt, (reply, result)) = (Arc::<[u32]>::from(prompt), oneshot::channel());
                 send_command(
                     chain,
                     StageCommand::EstimateRequest { scope, prompt: prompt.clone(), conversation_key, reply },
                 );
-                let estimate = result
-                    .await
-                    .ok()
-                    .map(|(estimate, root_key)| add_stored_pages(host, estimate, root_key, &prompt, is_follow_up));
+                let add_pages = |reply| add_stored_pages(host, reply, prompt, is_follow_up, has_shared_scope);
+                let estimate = OptionFuture::from(result.await.ok().map(add_pages)).await;
                 write_message(&mut writer, &estimate).await?;
             }
             RouterMessage::ResolveName(name) => {

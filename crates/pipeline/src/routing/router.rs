@@ -295,6 +295,7 @@ impl Router {
             prompt: Cow::Borrowed(&request.prompt),
             conversation_key: request.conversation_key,
             is_follow_up: request.is_follow_up,
+            has_shared_scope: request.checkpoint_position.is_some(),
         };
         write_message(&mut connection, &message).await.ok()?;
         let estimate: Option<ChainEstimate> = read_within(&mut connection, SILENCE_TIMEOUT).await.ok()?;

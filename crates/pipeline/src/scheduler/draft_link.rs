@@ -45,6 +45,8 @@ impl Scheduler {
                 Some(sent_count) => DraftCommand::Advance(tokens[sent_count..].to_vec(), demand),
                 None => DraftCommand::Open(Box::new(DraftStream {
                     cache_scope: session.request.cache_scope,
+                    max_cached_count: (session.request.checkpoint_position)
+                        .map(|_| session.count_reusable_tokens(&self.cache)),
                     tokens: tokens.clone(),
                     output_start: session.stream.output_start,
                     end_position: session.get_final_length() - 1,

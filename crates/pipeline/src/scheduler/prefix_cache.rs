@@ -3,7 +3,7 @@
 
 use crate::ring::frame::{PageAllocation, PageCopy};
 use layerpool_page_store::PageKey;
-use layerpool_types::PAGE_TOKENS;
+use layerpool_types::{ContentHash, PAGE_TOKENS};
 use std::collections::BTreeSet;
 
 pub const PAGE_LENGTH: usize = PAGE_TOKENS as usize;
@@ -19,6 +19,10 @@ struct Page {
     is_sealed: bool,
     /// Of the session that last wrote to the page.
     conversation_key: u64,
+    /// The `PageTable::prompt_hash` of that session.
+    prompt_hash: Option<ContentHash>,
+    /// The lengths of `tokens` at which a whole prompt or answer of a shared scope ends.
+    checkpoint_lengths: BTreeSet<usize>,
     parent: Option<u32>,
     children: Vec<u32>,
     reference_count: u32,
@@ -28,6 +32,14 @@ struct Page {
 impl Page {
     fn derive_key(&self) -> PageKey {
         self.parent_key.expect("the page is confirmed").derive_child(&self.tokens)
+    }
+
+    /// How many of its first `shared_length` tokens a request for the prompt of `prompt_hash` may reuse.
+    fn count_reusable_tokens(&self, shared_length: usize, prompt_hash: Option<ContentHash>) -> usize {
+        if self.prompt_hash.is_none() || self.prompt_hash == prompt_hash {
+            return shared_length;
+        }
+        self.checkpoint_lengths.range(..=shared_length).next_back().copied().unwrap_or(0)
     }
 }
 
@@ -45,6 +57,8 @@ pub struct PrefixCache {
 pub struct PageTable {
     /// Of the session's cache scope.
     pub root_key: PageKey,
+    /// Of the client's prompt. Present only in a shared scope.
+    pub prompt_hash: Option<ContentHash>,
     pub pages: Vec<u32>,
     /// Positions whose KV every layer has confirmed.
     pub confirmed_count: usize,
@@ -56,7 +70,14 @@ pub struct PageTable {
 
 impl PageTable {
     pub fn new(root_key: PageKey) -> Self {
-        Self { root_key, pages: Vec::new(), confirmed_count: 0, page_copy: None, allocations: Vec::new() }
+        Self {
+            root_key,
+            prompt_hash: None,
+            pages: Vec::new(),
+            confirmed_count: 0,
+            page_copy: None,
+            allocations: Vec::new(),
+        }
     }
 }
 
@@ -79,10 +100,29 @@ impl PrefixCache {
         }
     }
 
-    /// The length of the longest cached prefix of `tokens`, and the conversation that computed its end.
-    pub fn find_prefix(&self, root_key: PageKey, tokens: &[u32]) -> (usize, Option<u64>) {
-        let Match { token_count, last_page } = self.find_longest_match(root_key, tokens);
+    /// The length of the longest cached prefix of `tokens` that a request for the prompt of `prompt_hash` may reuse, and
+    /// the conversation that computed its end. In a shared scope, the prefix of another prompt ends at a checkpoint.
+    pub fn find_prefix(
+        &self,
+        root_key: PageKey,
+        tokens: &[u32],
+        prompt_hash: Option<ContentHash>,
+    ) -> (usize, Option<u64>) {
+        let limit_length = |page: &Page, length| page.count_reusable_tokens(length, prompt_hash);
+        let Match { token_count, last_page } = self.find_limited_match(root_key, tokens, limit_length);
         (token_count, last_page.map(|index| self.pages[index as usize].conversation_key))
+    }
+
+    /// Records a checkpoint after the first `token_count` confirmed tokens of `table`, and returns the key of its page.
+    pub fn add_checkpoint(&mut self, table: &PageTable, token_count: usize) -> PageKey {
+        let index = (token_count - 1) / PAGE_LENGTH;
+        let (page, length) = (&mut self.pages[table.pages[index] as usize], token_count - index * PAGE_LENGTH);
+        page.checkpoint_lengths.insert(length);
+        page.parent_key.expect("the page is confirmed").derive_child(&page.tokens[..length])
+    }
+
+    pub fn has_shared_scope(&self, allocation: PageAllocation) -> bool {
+        self.pages[allocation.page as usize].prompt_hash.is_some()
     }
 
     /// The page that holds the last of `tokens`, if all of them are cached.
@@ -145,6 +185,7 @@ impl PrefixCache {
             let page = &mut self.pages[index as usize];
             page.tokens.extend_from_slice(&page_tokens[page.tokens.len()..]);
             (page.parent_key, page.conversation_key) = (Some(parent_key), conversation_key);
+            page.prompt_hash = table.prompt_hash;
         }
         table.confirmed_count = tokens.len();
         if let Some(copy) = table.page_copy.take() {
@@ -176,7 +217,8 @@ impl PrefixCache {
 
     /// Empties `table`. No work of the session may be in flight.
     pub fn release_table(&mut self, table: &mut PageTable) {
-        let table = std::mem::replace(table, PageTable::new(table.root_key));
+        let empty_table = PageTable { prompt_hash: table.prompt_hash, ..PageTable::new(table.root_key) };
+        let table = std::mem::replace(table, empty_table);
         let copy_source = table.page_copy.map(|copy| copy.source);
         for index in copy_source.into_iter().chain(table.pages.into_iter().rev()) {
             self.release_page(index);
@@ -199,16 +241,28 @@ impl PrefixCache {
         index.map_or(table.root_key, |index| self.pages[index as usize].derive_key())
     }
 
-    /// Sessions that computed one prefix at the same time leave equal siblings, so the search follows all of them.
     fn find_longest_match(&self, root_key: PageKey, tokens: &[u32]) -> Match {
+        self.find_limited_match(root_key, tokens, |_, shared_length| shared_length)
+    }
+
+    /// `limit_length` says where in a page's shared tokens the match may end.
+    ///
+    /// Sessions that computed one prefix at the same time leave equal siblings, so the search follows all of them.
+    fn find_limited_match(
+        &self,
+        root_key: PageKey,
+        tokens: &[u32],
+        limit_length: impl Fn(&Page, usize) -> usize,
+    ) -> Match {
         let mut best = Match::default();
         let roots = self.roots.iter().filter(|&&index| self.pages[index as usize].parent_key == Some(root_key));
         let mut candidates: Vec<(u32, usize)> = roots.map(|&index| (index, 0)).collect();
         while let Some((index, start)) = candidates.pop() {
             let page = &self.pages[index as usize];
             let shared_length = page.tokens.iter().zip(&tokens[start..]).take_while(|(a, b)| a == b).count();
-            if shared_length > 0 && start + shared_length > best.token_count {
-                best = Match { token_count: start + shared_length, last_page: Some(index) };
+            let length = limit_length(page, shared_length);
+            if length > 0 && start + length > best.token_count {
+                best = Match { token_count: start + length, last_page: Some(index) };
             }
             if shared_length == PAGE_LENGTH {
                 candidates.extend(page.children.iter().map(|&child| (child, start + PAGE_LENGTH)));

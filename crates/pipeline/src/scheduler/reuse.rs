@@ -2,13 +2,14 @@
 
 use super::{
     Output, Scheduler,
+    checkpoints::hash_prompt,
     session::{Session, SessionState},
 };
 use crate::{
     ring::frame::{PageMessage, RestoreRequest, RestoreResult},
     scheduler::prefix_cache::PAGE_LENGTH,
 };
-use layerpool_types::{CacheHits, CacheScope, GenerationEvent, WaitReason};
+use layerpool_types::{CacheHits, CacheScope, ContentHash, GenerationEvent, WaitReason};
 use std::{collections::VecDeque, time::Instant};
 
 const MAX_CONVERSATION_COUNT: usize = 1024;
@@ -17,7 +18,7 @@ const MAX_CONVERSATION_COUNT: usize = 1024;
 const SEGMENTED_PAGE_COUNT: usize = 2;
 
 impl Scheduler {
-    /// Answers `Output::FindPages`.
+    /// Answers `Output::FindPages` or `FindCheckpoint`.
     pub fn handle_found_pages(&mut self, slot: u32, stored_count: usize, now: Instant) {
         let Some(session) =
             self.slots[slot as usize].as_ref().filter(|session| session.state == SessionState::FindingPages)
@@ -25,8 +26,8 @@ impl Scheduler {
             return;
         };
         let token_count = session.table.confirmed_count + stored_count;
-        let (cached_count, _) = self.cache.find_prefix(session.table.root_key, session.get_cacheable_tokens());
-        if token_count <= cached_count || session.exit_reason.is_some() {
+        let cached_count = session.count_reusable_tokens(&self.cache);
+        if token_count.min(session.prompt_length - 1) <= cached_count || session.exit_reason.is_some() {
             self.start_running(slot as usize, now);
         } else {
             self.start_reading(slot, token_count);
@@ -85,9 +86,9 @@ impl Scheduler {
         let SessionState::ReadingPages { token_count } = session.state else { return };
         let restored_count = result.page_count as usize * PAGE_LENGTH + result.segment_row_count as usize;
         let end = token_count.min(session.table.confirmed_count + restored_count);
-        let (cached_count, _) = self.cache.find_prefix(session.table.root_key, &session.request.prompt[..end]);
-        let remote_count = (end - cached_count).min(result.remote_page_count as usize * PAGE_LENGTH);
-        session.restored_tokens = (end - cached_count - remote_count, remote_count);
+        let read_count = end.min(session.prompt_length - 1).saturating_sub(session.count_reusable_tokens(&self.cache));
+        let remote_count = read_count.min(result.remote_page_count as usize * PAGE_LENGTH);
+        session.restored_tokens = (read_count - remote_count, remote_count);
         self.cache.confirm_tokens(&mut session.table, &session.request.prompt[..end], session.request.conversation_key);
         self.start_running(result.slot as usize, now);
         self.advance_sessions(now);
@@ -104,16 +105,13 @@ impl Scheduler {
     pub(super) fn search_prefix(&mut self, slot: usize, now: Instant) {
         let mut session = self.slots[slot].take().expect("the slot is occupied");
         let tokens = &session.request.prompt[..session.prompt_length - 1];
-        let (cached_count, _) = self.cache.find_prefix(session.table.root_key, tokens);
+        let cached_count = session.count_reusable_tokens(&self.cache);
         let sources = self.slots.iter().flatten().filter(|other| {
             let is_computing =
                 other.exit_reason.is_none() && !matches!(other.state, SessionState::AwaitingPrefix { .. });
             is_computing && other.request.cache_scope == session.request.cache_scope
         });
-        let count_shared = |other: &Session| {
-            other.request.prompt[..other.prompt_length].iter().zip(tokens).take_while(|(a, b)| a == b).count()
-        };
-        session.state = match sources.map(|other| (count_shared(other), other.stream.id)).max() {
+        session.state = match sources.map(|other| (session.count_shared_tokens(other), other.stream.id)).max() {
             Some((token_count, source)) if token_count >= cached_count + PAGE_LENGTH => {
                 SessionState::AwaitingPrefix { source, token_count }
             }
@@ -129,6 +127,11 @@ impl Scheduler {
         match session.state {
             // All rows of an interrupted stream were stored, and a lookup would not find the segments.
             SessionState::FindingPages if session.has_output() => self.start_reading(slot as u32, token_count),
+            SessionState::FindingPages if session.request.checkpoint_position.is_some() => {
+                let (parent, tokens) =
+                    (self.cache.get_last_key(&session.table), session.request.prompt[start..].into());
+                self.outputs.push_back(Output::FindCheckpoint { slot: slot as u32, parent, tokens });
+            }
             SessionState::FindingPages => {
                 let (parent, tokens) =
                     (self.cache.get_last_key(&session.table), session.get_cacheable_tokens()[start..].to_vec());
@@ -175,7 +178,7 @@ impl Scheduler {
         let session = self.slots[slot].as_mut().expect("the slot is occupied");
         // A page copy references its source too, which must fit the reservation.
         let may_copy = session.prompt_length.div_ceil(PAGE_LENGTH) < session.reserved_page_count as usize;
-        let tokens = &session.request.prompt[..max_cached_count.min(session.prompt_length - 1)];
+        let tokens = &session.request.prompt[..max_cached_count.min(session.count_reusable_tokens(&self.cache))];
         self.cache.acquire_prefix(&mut session.table, tokens, may_copy);
         (session.cached_tokens, session.issued_count) = (session.table.confirmed_count, session.table.confirmed_count);
         (session.state, session.running_since, session.progress_reported_at) = (SessionState::Running, now, now);
@@ -191,19 +194,32 @@ impl Scheduler {
 
 /// The lengths of the conversations that this chain has stored, so that routing finds them after their eviction.
 #[derive(Default)]
-pub(super) struct RecentConversations(VecDeque<((CacheScope, u64), usize)>);
+pub(super) struct RecentConversations(VecDeque<RecentConversation>);
+
+struct RecentConversation {
+    key: (CacheScope, u64),
+    token_count: usize,
+    /// In a shared scope, the position and the hash of the prefix that a follow-up must have.
+    checkpoint: Option<(usize, ContentHash)>,
+}
 
 impl RecentConversations {
     pub fn record_session(&mut self, session: &Session) {
         let key = (session.request.cache_scope, session.request.conversation_key);
         if session.table.confirmed_count >= PAGE_LENGTH {
-            self.0.retain(|(other, _)| *other != key);
+            let hash_prefix = |position| (position, hash_prompt(&session.request.prompt[..position]));
+            let checkpoint = session.get_checkpoint_position().map(hash_prefix);
+            self.0.retain(|other| other.key != key);
             self.0.truncate(MAX_CONVERSATION_COUNT - 1);
-            self.0.push_front((key, session.table.confirmed_count));
+            self.0.push_front(RecentConversation { key, token_count: session.table.confirmed_count, checkpoint });
         }
     }
 
-    pub fn find_length(&self, scope: CacheScope, conversation_key: u64) -> Option<usize> {
-        self.0.iter().find(|(key, _)| *key == (scope, conversation_key)).map(|&(_, length)| length)
+    /// The stored tokens of the conversation, if `prompt` can be its follow-up.
+    pub fn find_length(&self, scope: CacheScope, conversation_key: u64, prompt: &[u32]) -> Option<usize> {
+        let conversation = self.0.iter().find(|conversation| conversation.key == (scope, conversation_key))?;
+        let has_prefix = |(position, hash)| prompt.get(..position).map(hash_prompt) == Some(hash);
+        (conversation.token_count < prompt.len() && conversation.checkpoint.is_none_or(has_prefix))
+            .then_some(conversation.token_count)
     }
 }

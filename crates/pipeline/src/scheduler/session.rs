@@ -2,6 +2,7 @@
 
 use super::{
     Output, RequestId, SchedulerConfig,
+    checkpoints::hash_prompt,
     draft_wait::DraftWait,
     drafting::{Calibration, RetryDrafter, StreamDrafts},
     ranking::Turn,
@@ -228,11 +229,13 @@ pub(super) struct Session {
 impl Session {
     pub fn new(waiting: WaitingRequest, config: &SchedulerConfig, now: Instant) -> Self {
         let root_key = config.page_format.derive_root_key(waiting.request.cache_scope);
+        let prompt = &waiting.request.prompt[..waiting.stream.output_start];
+        let prompt_hash = waiting.request.checkpoint_position.map(|_| hash_prompt(prompt));
         Self {
             reserved_page_count: waiting.count_needed_pages(RESERVED_TOKENS, config),
             stream: waiting.stream,
             prompt_length: waiting.request.prompt.len(),
-            table: PageTable::new(root_key),
+            table: PageTable { prompt_hash, ..PageTable::new(root_key) },
             snapshots: SessionSnapshots::default(),
             request: waiting.request,
             state: SessionState::Running,

@@ -15,7 +15,7 @@ impl Scheduler {
     /// Call this once all available pages of the session's prefix are in memory.
     pub(super) fn search_snapshot(&mut self, slot: usize, now: Instant) {
         let session = self.slots[slot].as_mut().expect("the slot is occupied");
-        let (cached_count, _) = self.cache.find_prefix(session.table.root_key, session.get_cacheable_tokens());
+        let cached_count = session.count_reusable_tokens(&self.cache);
         let tokens = &session.request.prompt[..cached_count - cached_count % PAGE_LENGTH];
         self.cache.acquire_prefix(&mut session.table, tokens, false);
         let mut keys = Vec::new();
@@ -90,7 +90,8 @@ impl Scheduler {
         if shared_count >= position + MIN_BRANCH_DISTANCE && !session.has_output() {
             session.snapshots.add_branch(shared_count);
         }
-        session.snapshots.add_branch(session.stream.output_start.saturating_sub(TEMPLATE_SUFFIX_TOKENS));
+        let message_end = session.stream.output_start.saturating_sub(TEMPLATE_SUFFIX_TOKENS);
+        session.snapshots.add_branch(session.get_checkpoint_position().unwrap_or(message_end));
         let peer_count = session.restored_tokens.1.min(position);
         session.restored_tokens = (session.restored_tokens.0.min(position - peer_count), peer_count);
         if let Some(SnapshotTarget { position, allocation }) =

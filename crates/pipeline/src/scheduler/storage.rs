@@ -32,18 +32,25 @@ impl StoredPrefix {
     }
 }
 
-/// The key of the page that ends with the last of `tokens`, unless that page is full or the first, which no lookup needs.
+/// The key of the page that ends with the last of `tokens`.
+fn derive_last_key(root_key: PageKey, tokens: &[u32]) -> PageKey {
+    tokens.chunks(PAGE_LENGTH).fold(root_key, |key, tokens| key.derive_child(tokens))
+}
+
+/// As `derive_last_key`, unless that page is full or the first, which no lookup needs.
 fn derive_partial_key(root_key: PageKey, tokens: &[u32]) -> Option<PageKey> {
-    (tokens.len() > PAGE_LENGTH && !tokens.len().is_multiple_of(PAGE_LENGTH))
-        .then(|| tokens.chunks(PAGE_LENGTH).fold(root_key, |key, tokens| key.derive_child(tokens)))
+    (tokens.len() > PAGE_LENGTH && !tokens.len().is_multiple_of(PAGE_LENGTH)).then(|| derive_last_key(root_key, tokens))
 }
 
 impl Scheduler {
     /// Stores the last page of `tokens` under their key, if memory has them. The page's later rows do not matter.
     pub fn store_prefix(&mut self, scope: CacheScope, tokens: &[u32]) {
         let root_key = self.config.page_format.derive_root_key(scope);
-        let page = self.cache.find_last_page(root_key, tokens).zip(derive_partial_key(root_key, tokens));
-        let Some(page) = page.filter(|_| self.is_linked) else { return };
+        let Some(allocation) = self.cache.find_last_page(root_key, tokens).filter(|_| self.is_linked) else { return };
+        if self.cache.has_shared_scope(allocation) && tokens.len() >= PAGE_LENGTH {
+            self.outputs.push_back(Output::StoreCheckpoint(derive_last_key(root_key, tokens).derive_checkpoint()));
+        }
+        let Some(page) = derive_partial_key(root_key, tokens).map(|key| (allocation, key)) else { return };
         self.outputs.push_back(Output::Pages(PageMessage::Store(StoreRequest {
             pages: vec![page],
             segment: None,
@@ -69,8 +76,9 @@ impl Session {
         let mut request = self.list_new_pages(cache, page_start, now);
         // A repeated prompt, or a follow-up with another answer, lacks the tokens that name the page at the release.
         if end == self.prompt_length && !self.has_output() {
-            let key = derive_partial_key(self.table.root_key, self.get_cacheable_tokens());
-            request.pages.extend(key.map(|key| (cache.get_allocation(&self.table, (end - 1) / PAGE_LENGTH), key)));
+            let token_count = self.get_checkpoint_position().unwrap_or(end - 1);
+            let key = derive_partial_key(self.table.root_key, &self.request.prompt[..token_count]);
+            request.pages.extend(key.map(|key| (cache.get_allocation(&self.table, token_count / PAGE_LENGTH), key)));
         }
         let positions = self.stored.position_count..end;
         let is_due = now - self.stored.extended_at >= SEGMENT_INTERVAL

@@ -3,6 +3,7 @@
 
 mod admission;
 mod cancellation;
+mod checkpoints;
 mod durability;
 mod resumption;
 mod reuse;
@@ -98,6 +99,7 @@ struct MockChain {
     page_versions: BTreeMap<u32, u64>,
     states: snapshots::MockStates,
     disk: Vec<(PageKey, MockPage)>,
+    checkpoints: Vec<PageKey>,
     segments: HashMap<PageKey, (Range<usize>, MockPage)>,
     /// The time of requests and completions, ahead of the real clock. Each completion adds `step_duration`.
     clock: Instant,
@@ -130,6 +132,7 @@ impl MockChain {
             page_versions: BTreeMap::new(),
             states: Default::default(),
             disk: Vec::new(),
+            checkpoints: Vec::new(),
             segments: HashMap::new(),
             clock: Instant::now() + Duration::from_secs(3600),
             step_duration: storage::SEGMENT_INTERVAL / 8,
@@ -218,6 +221,13 @@ impl MockChain {
                 }
                 self.scheduler.handle_found_pages(slot, stored_count, self.clock);
             }
+            Output::FindCheckpoint { slot, parent, tokens } => {
+                let is_stored = |&count: &usize| {
+                    let key = tokens[..count].chunks(PAGE_LENGTH).fold(parent, |key, tokens| key.derive_child(tokens));
+                    self.checkpoints.contains(&key.derive_checkpoint())
+                };
+                self.scheduler.handle_found_pages(slot, (1..=tokens.len()).rfind(is_stored).unwrap_or(0), self.clock);
+            }
             Output::Pages(PageMessage::Restore(RestoreRequest { slot, pages, segment_keys, .. })) => {
                 self.page_versions.extend(pages.iter().map(|(allocation, _)| (allocation.page, allocation.version)));
                 let restored = pages.iter().map_while(|(allocation, key)| {
@@ -255,9 +265,11 @@ impl MockChain {
                 Output::Pages(PageMessage::Store(request)) => self.pending_writes.push_back(request),
                 Output::Drafter(..) => unreachable!("the chain has no draft model"),
                 Output::Pages(PageMessage::StoreSnapshot(request)) => self.states.pending_writes.push(request),
-                Output::Pages(_) | Output::FindPages { .. } | Output::FindSnapshots { .. } => {
-                    self.pending_reads.push_back(output)
-                }
+                Output::StoreCheckpoint(key) => self.checkpoints.push(key),
+                Output::Pages(_)
+                | Output::FindPages { .. }
+                | Output::FindCheckpoint { .. }
+                | Output::FindSnapshots { .. } => self.pending_reads.push_back(output),
                 Output::TokenOutcome(_) => {}
                 Output::CacheHits(hits) => self.hits.push(hits),
             }

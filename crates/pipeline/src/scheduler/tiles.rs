@@ -102,7 +102,10 @@ impl Scheduler {
         for (session, index) in waiting.into_iter().take(free_count) {
             let needs_only_end =
                 session.request.images.tiles[index].get_positions().end <= session.issued_count + PAGE_LENGTH;
-            let hash = needs_only_end.then(|| session.hash_tile(index));
+            // In a shared scope, a tile of which no row was cached may be another person's.
+            let may_reuse = session.request.checkpoint_position.is_none()
+                || session.request.images.tiles[index].start_position < session.cached_tokens;
+            let hash = (needs_only_end && may_reuse).then(|| session.hash_tile(index));
             let rows = self.tile_ends.iter().find(|end| Some(end.0) == hash).map(|(_, rows)| rows.clone());
             session.open_tile = Some(OpenTile { index, rows });
         }

@@ -67,6 +67,7 @@ impl Scheduler {
         }
         let GenerationRequest { prompt, conversation_key, .. } = &session.request;
         let confirmed_tokens = &prompt[..work.end_position.min(session.count_valid_rows())];
+        let previous_count = session.table.confirmed_count;
         self.cache.confirm_tokens(&mut session.table, confirmed_tokens, *conversation_key);
         let is_prompt = work.end_position <= session.prompt_length;
         if is_sampled && !session.in_flight.is_empty() {
@@ -78,6 +79,7 @@ impl Scheduler {
         if is_prompt {
             self.report_progress(slot as usize, now);
         }
+        self.record_checkpoints(slot as usize, previous_count);
         self.confirm_snapshots(slot as usize, id, now);
         self.advance_sessions(now);
         Ok(())

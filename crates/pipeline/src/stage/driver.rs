@@ -221,6 +221,8 @@ impl StageDriver {
         match output {
             Output::Event(id, event) => _ = self.clients.get(&id).map(|client| client.send(event)),
             Output::FindPages { slot, parent, tokens } => self.pages.start_lookup(slot, parent, tokens),
+            Output::FindCheckpoint { slot, parent, tokens } => self.pages.start_checkpoint_lookup(slot, parent, tokens),
+            Output::StoreCheckpoint(key) => self.pages.store_checkpoint(key),
             Output::Pages(PageMessage::Store(request)) => self.pages.writer.store_pages(&request),
             Output::Pages(PageMessage::Restore(request)) => self.pages.start_restore(request),
             Output::Pages(PageMessage::Restored(result)) => self.pages.finish_restore(result),

@@ -21,7 +21,7 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use layerpool_engine::{KvRowLayout, PageAccess, StageModel};
-use layerpool_page_store::{PageKey, PageReader, PageService, SegmentLocations};
+use layerpool_page_store::{PageKey, PageReader, PageService, PageStore, SegmentLocations, WriteStamp};
 use layerpool_types::{Chain, ModelProfile, PAGE_TOKENS, Stage, StateAccess};
 use snapshots::StageSnapshots;
 use std::{
@@ -31,7 +31,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
-    time::Duration,
+    time::{Duration, SystemTime},
 };
 use tokio::{
     sync::{Semaphore, oneshot},
@@ -60,6 +60,10 @@ pub struct StagePages {
     memory: Arc<PageMemory>,
     pub writer: PageWriter,
     snapshots: Arc<StageSnapshots>,
+    /// As the page store numbers it.
+    checkpoint_layer: u32,
+    /// One for each queued write. Behind a slow disk, further checkpoints are not stored.
+    checkpoint_permits: Arc<Semaphore>,
     /// By slot, until the result of the previous stages arrives.
     restores: HashMap<u32, AbortOnDropHandle<RestoreResult>>,
     outcomes: FuturesUnordered<BoxFuture<'static, Option<PageOutcome>>>,
@@ -118,8 +122,18 @@ impl StagePages {
         let (writer, _writer_guard) = PageWriter::start_task(memory.clone(), write_buffer_count);
         let (layers, layer_bytes) =
             (profile.locate_snapshot_layers(stage.get_layers()), model.get_snapshot_part_bytes());
+        let checkpoint_layer = memory.layers.clone().next().unwrap_or(layers.start);
         let snapshots = Arc::new(StageSnapshots::new(memory.clone(), layers, layer_bytes, chain.slot_count));
-        Self { memory, writer, snapshots, restores: HashMap::new(), outcomes: FuturesUnordered::new(), _writer_guard }
+        Self {
+            memory,
+            writer,
+            snapshots,
+            checkpoint_layer,
+            checkpoint_permits: Arc::new(Semaphore::new(2 * chain.get_max_session_count() as usize)),
+            restores: HashMap::new(),
+            outcomes: FuturesUnordered::new(),
+            _writer_guard,
+        }
     }
 
     /// Safe to cancel. Returns `None` if nothing is pending.
@@ -152,6 +166,25 @@ impl StagePages {
         let task = self.memory.service.spawn_task(async move {
             if has_pages { service.count_stored_tokens(parent, &tokens).await } else { tokens.len() }
         });
+        self.await_lookup(slot, task);
+    }
+
+    pub fn start_checkpoint_lookup(&mut self, slot: u32, parent: PageKey, tokens: Vec<u32>) {
+        let service = self.memory.service.clone();
+        let task = self.memory.service.spawn_task(async move { service.find_last_checkpoint(parent, &tokens).await });
+        self.await_lookup(slot, task);
+    }
+
+    /// Writes a file whose name alone matters. It belongs to one of the stage's layers, so that backups copy it.
+    pub fn store_checkpoint(&self, key: PageKey) {
+        let (service, layers) = (self.memory.service.clone(), self.checkpoint_layer..self.checkpoint_layer + 1);
+        let Ok(permit) = self.checkpoint_permits.clone().try_acquire_owned() else { return };
+        let stamp = WriteStamp { generation: service.get_store().get_generation(), used_at: SystemTime::now() };
+        let write_file = move |store: &PageStore| (store.write_page(&key, layers, &mut [0], stamp), permit).0;
+        drop(self.memory.service.spawn_task(async move { service.run_blocking(write_file).await }).detach());
+    }
+
+    fn await_lookup(&mut self, slot: u32, task: AbortOnDropHandle<usize>) {
         self.outcomes.push(Box::pin(async move {
             Some(PageOutcome::Found { slot, token_count: timeout(LOOKUP_TIMEOUT, task).await.unwrap_or(Ok(0)).ok()? })
         }));

@@ -22,8 +22,7 @@ async fn cached_tokens_reveal_a_prompt_only_to_its_sender_on_any_node() -> Resul
     let people = [
         (attach_key(first, &ana_key), attach_key(second, &ana_key), json!({})),
         (attach_key(second, &ben_key), attach_key(first, &ben_key), json!({})),
-        (link.clone(), remote_link.clone(), json!({})),
-        (link.clone(), remote_link.clone(), json!({"user": "x"})),
+        (link.clone(), remote_link.clone(), json!({"user": "x", "cache_salt": "x"})),
         (link, remote_link, json!({"cache_salt": "x"})),
         (first.clone(), first.clone(), json!({})),
         (second.clone(), second.clone(), json!({})),
@@ -38,6 +37,41 @@ async fn cached_tokens_reveal_a_prompt_only_to_its_sender_on_any_node() -> Resul
     let mut search = std::process::Command::new("grep");
     let exit_status = search.args(["-rqF", &ana_key]).arg(cluster.testbed.get_directory()).status()?;
     assert_eq!(exit_status.code(), Some(1), "a file holds a personal key");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn clients_of_one_link_behind_one_address_cannot_confirm_a_part_of_a_prompt() -> Result<()> {
+    let cluster = start_loopback_cluster(2).await?;
+    let link = share_on_loopback(&cluster.nodes[0])?;
+    let remote_link = Endpoint { api_key: link.api_key.clone(), ..cluster.nodes[1].endpoint.clone() };
+    for fields in [json!({}), json!({"user": "x"}), json!({"user": "y", "cache_salt": ""})] {
+        // Each scope begins with the previous one's whole prompt.
+        for salary in ["73412", "10000", "73000", "73419", "7341"] {
+            assert_eq!(count_cached_tokens(&link, salary, fields.clone()).await?, 0, "{salary} with {fields}");
+        }
+        assert!(count_cached_tokens(&remote_link, "73412", fields).await? > 50);
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn follow_up_in_a_shared_scope_is_cached_after_a_restart() -> Result<()> {
+    let mut cluster = start_loopback_cluster(1).await?;
+    let link = share_on_loopback(&cluster.nodes[0])?;
+    let count_tokens = async |messages: &[Value]| {
+        let record = ChatClient::new(&link, TIMEOUT).complete_request(create_chat_request(messages, 2, 1)).await?;
+        record.usage.context("the stream has no usage")
+    };
+    let question = create_message("user", &"Is this a long question? ".repeat(10));
+    count_tokens(std::slice::from_ref(&question)).await?;
+    let expected = count_tokens(&[question.clone(), create_message("assistant", "Yes."), question.clone()]).await?;
+    assert!(expected.cached_tokens >= 249, "{expected:?}");
+    cluster.nodes[0].terminate_process(TIMEOUT).await?;
+    cluster.nodes[0].start_process()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let usage = count_tokens(&[question.clone(), create_message("assistant", "Yet no."), question]).await?;
+    assert_eq!(usage.cached_tokens, expected.cached_tokens);
     Ok(())
 }
 

@@ -74,6 +74,7 @@ pub(super) fn inject_random_faults(mut chain: MockChain, seed: u64) -> MockChain
         let mut request = create_request(&mut random, &prefix, added_count, max_tokens);
         request.user_key = random.random_range(0..6u64).saturating_sub(3);
         request.cache_scope = CacheScope([request.user_key as u8; 32]);
+        request.checkpoint_position = (request.user_key == 1).then(|| request.prompt.len().saturating_sub(2) as u32);
         let mut draft_tokens = generate_expected(&request);
         draft_tokens.truncate(random.random_range(0..400usize).saturating_sub(200));
         if let Some(token) = draft_tokens.get_mut(random.random_range(0..150)) {

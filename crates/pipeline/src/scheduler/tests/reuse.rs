@@ -38,7 +38,7 @@ fn only_a_needed_page_evicts_and_then_the_end_of_the_oldest_conversation() {
     for (position_count, expected_counts) in [(64, [128, 64]), (64, [128, 64]), (65, [64, 64]), (129, [0, 64])] {
         cache.extend_table(&mut table, position_count);
         cache.release_table(&mut table);
-        assert_eq!([1, 2].map(|token| cache.find_prefix(table.root_key, &[token; 200]).0), expected_counts);
+        assert_eq!([1, 2].map(|token| cache.find_prefix(table.root_key, &[token; 200], None).0), expected_counts);
     }
 }
 
@@ -47,7 +47,7 @@ fn longest_of_several_branches_matches_in_any_order() {
     for lengths in [[10, 100, 70], [100, 70, 10], [70, 10, 100]] {
         let mut cache = PrefixCache::new(6, 0);
         lengths.into_iter().for_each(|length| cache_tokens(&mut cache, &vec![1; length], length as u64));
-        assert_eq!(cache.find_prefix(create_table().root_key, &[1; 200]), (100, Some(100)));
+        assert_eq!(cache.find_prefix(create_table().root_key, &[1; 200], None), (100, Some(100)));
     }
 }
 
@@ -199,7 +199,7 @@ fn newest_of_equal_branches_names_the_conversation() {
     let mut cache = PrefixCache::new(4, 0);
     (1..=2).for_each(|conversation_key| cache_tokens(&mut cache, &[1; 100], conversation_key));
     for length in [30, 64, 100] {
-        assert_eq!(cache.find_prefix(create_table().root_key, &vec![1; length]), (length, Some(2)));
+        assert_eq!(cache.find_prefix(create_table().root_key, &vec![1; length], None), (length, Some(2)));
     }
 }
 

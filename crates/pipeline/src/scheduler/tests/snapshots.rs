@@ -7,7 +7,8 @@ use crate::{
 };
 use layerpool_types::{MAX_TENTATIVE_ROWS, SnapshotAllocation};
 
-const STATE_CONFIG: SchedulerConfig = SchedulerConfig { snapshot_count: 8, context_tokens: 16_384, ..SLOW_CONFIG };
+pub(super) const STATE_CONFIG: SchedulerConfig =
+    SchedulerConfig { snapshot_count: 8, context_tokens: 16_384, ..SLOW_CONFIG };
 
 #[derive(Default)]
 pub(super) struct MockStates {

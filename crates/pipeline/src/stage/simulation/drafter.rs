@@ -135,6 +135,7 @@ fn drafts_equal_the_reference_after_rewinds_evictions_and_reuse() {
                 streams.insert(step_index, (tokens.clone(), VecDeque::new()));
                 let stream = DraftStream {
                     cache_scope: Default::default(),
+                    max_cached_count: None,
                     output_start: tokens.len(),
                     tokens,
                     end_position: CONTEXT_TOKENS as usize - 1,
