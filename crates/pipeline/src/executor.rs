@@ -298,7 +298,7 @@ impl Executor {
             self.finish_flushes();
             return Ok(());
         }
-        if self.run_idle_drafts(pool, started_at)? {
+        if self.run_idle_drafts(pool, started_at) {
             return Ok(());
         }
         let model = &mut self.resources.model;
@@ -353,7 +353,7 @@ impl Executor {
     fn finish_layer(&mut self, pool: &mut ComputePool, batch: &Batch) -> Result<(), Violation> {
         let mut jobs = self.queue.finish_layer(batch);
         let fence = self.fence.expect("jobs exist only under a fence");
-        jobs.iter_mut().try_for_each(|job| self.store_prediction_rows(pool, job))?;
+        jobs.iter_mut().for_each(|job| self.store_prediction_rows(pool, job));
         jobs.iter().for_each(|job| self.context.store_work(&mut self.resources.model, fence, &job.work));
         if batch.layer + 1 == self.chain.get_layer_count() {
             return self.complete_jobs(pool, jobs);
@@ -383,7 +383,7 @@ impl Executor {
             }
         })?;
         let head_time = self.measure_time_since(started_at);
-        self.start_drafts(pool, &jobs)?;
+        self.start_drafts(pool, &jobs);
         for mut job in jobs {
             self.queue.record_timing(&mut job, head_time, self.context.get_time());
             let Slot { sampler: Some(sampler), predictor, .. } = &mut self.slots[job.work.slot as usize] else {

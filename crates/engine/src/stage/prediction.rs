@@ -234,8 +234,9 @@ impl StageModel {
         let (rows, start, session) =
             (segment.activations.chunks_exact(row_width), segment.start_position, segment.state.state_index);
         let window = require_layer(&mut self.prediction)?.windows.get_mut(session as usize);
-        // No pool crosses a page boundary, so without a window an empty snapshot continues any cached prefix.
-        let source_snapshot = window.is_none().then_some(0);
+        // No pool crosses a page boundary, so without a window an empty snapshot continues any cached prefix. It also
+        // invalidates the earlier positions, at which drafts may still start, so only a session's first rows use it.
+        let mut source_snapshot = (window.is_none() && previous_row.is_none()).then_some(0);
         let origin =
             window.map_or(0, |window| window.add_positions(start..start + tokens.len() as u32, previous_row.is_some()));
         let skipped_count = origin.saturating_sub(start) as usize;
@@ -253,7 +254,7 @@ impl StageModel {
                 state: StateAccess {
                     state_index: 2 * session,
                     tentative_count: MAX_TENTATIVE_ROWS,
-                    source_snapshot,
+                    source_snapshot: source_snapshot.take(),
                     ..Default::default()
                 },
             };

@@ -135,7 +135,17 @@ impl SessionPredictor {
 }
 
 impl Executor {
-    pub(super) fn store_prediction_rows(&mut self, pool: &mut ComputePool, job: &mut Job) -> Result<(), EngineError> {
+    /// No output depends on a draft, so the sessions of `slots` continue without them.
+    fn stop_drafts(&mut self, slots: &[u32], error: &EngineError) {
+        tracing::error!(?slots, "the prediction layer stops drafting for these sessions: {error}");
+        slots.iter().for_each(|&slot| self.slots[slot as usize].predictor = None);
+    }
+
+    pub(super) fn store_prediction_rows(&mut self, pool: &mut ComputePool, job: &mut Job) {
+        self.try_store_prediction_rows(pool, job).unwrap_or_else(|error| self.stop_drafts(&[job.work.slot], &error));
+    }
+
+    fn try_store_prediction_rows(&mut self, pool: &mut ComputePool, job: &mut Job) -> Result<(), EngineError> {
         let (Job { work, activations, .. }, model) = (job, &mut self.resources.model);
         let (Slot { predictor: Some(predictor), page_table, .. }, Some(request)) =
             (&mut self.slots[work.slot as usize], &work.prediction)
@@ -153,18 +163,22 @@ impl Executor {
     }
 
     /// Starts a run for each of `jobs` that has given a sample, and computes the drafts for their completions.
-    pub(super) fn start_drafts(&mut self, pool: &mut ComputePool, jobs: &[Job]) -> Result<(), EngineError> {
-        let (model, mut works) = (&mut self.resources.model, Vec::new());
+    pub(super) fn start_drafts(&mut self, pool: &mut ComputePool, jobs: &[Job]) {
+        let mut works = Vec::new();
         for Job { work, activations, .. } in jobs {
+            let model = &mut self.resources.model;
             if let Slot { predictor: Some(predictor), page_table, .. } = &mut self.slots[work.slot as usize]
                 && let (None, Some((position, _)), Some(request)) =
                     (&predictor.run, predictor.latest_sample, &work.prediction)
                 && let Some(row_index) = position.checked_sub(work.start_position + 1)
                 && let Some(row) = activations.chunks(model.get_row_width()).nth(row_index as usize)
             {
-                predictor.run = Some((model.start_drafts(work.slot, row, position - 1, page_table)?, request.costs));
                 predictor.rows[0] = Some((position - 1, row.to_vec()));
                 works.push(work);
+                match model.start_drafts(work.slot, row, position - 1, page_table) {
+                    Ok(state) => predictor.run = Some((state, request.costs)),
+                    Err(error) => self.stop_drafts(&[work.slot], &error),
+                }
             }
         }
         loop {
@@ -174,9 +188,9 @@ impl Executor {
                 predictor.is_some_and(|predictor| predictor.needs_early_draft(&self.draft_history, step_fraction))
             });
             if works.is_empty() {
-                return Ok(());
+                return;
             }
-            self.advance_runs(pool, &Vec::from_iter(works.iter().map(|work| work.slot)))?;
+            self.advance_runs(pool, &Vec::from_iter(works.iter().map(|work| work.slot)));
         }
     }
 
@@ -191,9 +205,9 @@ impl Executor {
     }
 
     /// Returns whether it has taken this step. It precedes the jobs that this stage's samples have rejected.
-    pub(super) fn run_idle_drafts(&mut self, pool: &mut ComputePool, now: Instant) -> Result<bool, EngineError> {
+    pub(super) fn run_idle_drafts(&mut self, pool: &mut ComputePool, now: Instant) -> bool {
         let slots = Vec::from_iter(self.list_idle_drafts());
-        let Some(fence) = self.fence.filter(|_| !slots.is_empty()) else { return Ok(false) };
+        let Some(fence) = self.fence.filter(|_| !slots.is_empty()) else { return false };
         let mut works = self.queue.slots.iter().filter_map(|jobs| Some(&jobs.front()?.work));
         let has_prompt = works.clone().any(|work| !work.is_decode());
         let is_accepted = |work: &Work| {
@@ -201,9 +215,9 @@ impl Executor {
             work.is_decode() && Row::new(work, 0).is_accepted(predictor.and_then(|predictor| predictor.latest_sample))
         };
         if works.any(is_accepted) || (has_prompt && now < self.draft_history.prompt_deadline) {
-            return Ok(false);
+            return false;
         }
-        self.advance_runs(pool, &slots)?;
+        self.advance_runs(pool, &slots);
         self.draft_history.prompt_deadline = now + (1 + PROMPT_TIME_RATIO) * self.measure_time_since(now);
         for slot in slots {
             if let Some(run) =
@@ -212,11 +226,15 @@ impl Executor {
                 self.context.send_frame(Frame::Drafts(fence, slot, run));
             }
         }
-        Ok(true)
+        true
     }
 
     /// Advances the runs of `slots` by one position. Only those that have repeated their drafts pass the output head.
-    fn advance_runs(&mut self, pool: &mut ComputePool, slots: &[u32]) -> Result<(), EngineError> {
+    fn advance_runs(&mut self, pool: &mut ComputePool, slots: &[u32]) {
+        self.try_advance_runs(pool, slots).unwrap_or_else(|error| self.stop_drafts(slots, &error));
+    }
+
+    fn try_advance_runs(&mut self, pool: &mut ComputePool, slots: &[u32]) -> Result<(), EngineError> {
         let (model, started_at) = (&mut self.resources.model, self.context.get_time());
         let selected = self.slots.iter_mut().zip(0..).filter(|(_, index)| slots.contains(index));
         let (mut states, mut tokens, mut outputs) = (Vec::new(), Vec::new(), Vec::new());

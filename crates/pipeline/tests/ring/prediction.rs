@@ -1,6 +1,7 @@
 //! Chains whose last stage drafts with the model's prediction layer.
 
 use super::*;
+use layerpool_engine::Segment;
 
 async fn start_cluster(architecture: &str, random: &mut ChaCha8Rng) -> Cluster {
     let spec = SyntheticSpec { has_prediction_layer: true, ..SyntheticSpec::build_small(architecture) };
@@ -60,4 +61,43 @@ async fn chains_with_and_without_the_layer_read_each_others_pages() {
         let store = cluster.page_services[1].get_store();
         assert_eq!(store.touch_page(&key, LAYER_COUNT..LAYER_COUNT + 1, std::time::UNIX_EPOCH), has_prediction_layer);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn drafts_start_at_any_unverified_row_of_a_layer_with_pools() {
+    let cluster = start_cluster("glm5-next", &mut ChaCha8Rng::seed_from_u64(0)).await;
+    let model = StageModel::new(cluster.model.get_header(), 0..LAYER_COUNT, cluster.shards.clone(), 2).unwrap();
+    let mut model = model.with_prediction_layer(&cluster.shards, 1).unwrap();
+    let (mut pool, row) = (ComputePool::new(1, Isa::detect_best()).unwrap(), vec![0.5; model.get_row_width()]);
+    // A retry's chunk of one token and 32 drafts, and speculative works that leave the last layer together.
+    for row_counts in [&[40, 33][..], &[40, 1, 1, 1]] {
+        let mut start_position = 0;
+        for &row_count in row_counts {
+            let activations = &mut row.repeat(row_count);
+            let segment = Segment { activations, start_position, page_table: &[0, 1], state: Default::default() };
+            let previous_row = (start_position > 0).then_some(&row[..]);
+            model.store_prediction_rows(&mut pool, &segment, &vec![50; row_count], previous_row).unwrap();
+            start_position += row_count as u32;
+        }
+        let mut state = model.start_drafts(0, &row, 40, &[0, 1]).unwrap();
+        model.advance_drafts(&mut pool, &mut [&mut state], &[50]).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn failing_prediction_layer_costs_only_its_drafts() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut cluster = start_cluster("glm5-next", &mut random).await;
+    let chain = cluster.build_chain(1, &[(0, 0), (1, 4)]);
+    let mut stages = cluster.start_chain(&chain);
+    stages.pop();
+    // This model lacks the layer, so each use of it fails.
+    let (header, layers) = (cluster.model.get_header(), chain.stages[1].get_layers());
+    let model = StageModel::new(header, layers, cluster.shards.clone(), chain.get_page_count()).unwrap();
+    let resources = StageResources { model: model.with_slots(chain.slot_count).unwrap(), reservation: Arc::new(()) };
+    let mut profile = cluster.profile.clone();
+    profile.prediction = None;
+    stages.push(cluster.hosts[1].start_stage(chain.clone(), 1, resources, &profile));
+    let request = make_predictable_request(&mut random, &[]);
+    assert_eq!(collect_outcome(cluster.submit_request(0, &request)).await.tokens, cluster.generate_expected(&request));
 }
