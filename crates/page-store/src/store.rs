@@ -28,7 +28,7 @@ const BACKDATED_AGE: Duration = Duration::from_secs(60);
 /// Bounds the index, which takes about 200 bytes of memory for each file.
 const MAX_FILE_COUNT: usize = 100_000;
 
-/// Every method but `get_status`, `get_generation`, `has_budget` and `set_capacity` may block.
+/// Every method but `get_status`, `get_generation`, `begin_generation`, `has_budget` and `set_capacity` may block.
 pub struct PageStore {
     directory: PathBuf,
     /// Held while files are created or deleted, and taken before `index`.
@@ -106,14 +106,27 @@ impl PageStore {
 
     /// Deletes all pages unless they are of `generation`, which counts the cluster's clearings.
     pub fn set_generation(&self, generation: u64) {
-        let _writer = self.writer.lock();
-        if self.get_generation() != generation {
-            // Deleting the files can take a minute, during which no request may find them.
-            self.lock_index().remove_all_files();
-            self.generation.store(generation, Relaxed);
-            self.delete_other_generations();
-            self.used_bytes.store(0, Relaxed);
+        if self.begin_generation(generation) {
+            self.delete_cleared_pages();
         }
+    }
+
+    /// The part of `set_generation` that waits for no disk: afterwards no lookup finds a page of another generation.
+    /// Returns whether `generation` is new.
+    pub fn begin_generation(&self, generation: u64) -> bool {
+        let mut index = self.lock_index();
+        let is_new = self.generation.swap(generation, Relaxed) != generation;
+        if is_new {
+            index.remove_all_files();
+        }
+        is_new
+    }
+
+    /// The rest of `set_generation`, which can take a minute.
+    pub fn delete_cleared_pages(&self) {
+        let _writer = self.writer.lock();
+        self.delete_other_generations();
+        self.update_index(|_| ());
     }
 
     /// Returns once the pages occupy at most `budget_bytes`.
@@ -274,16 +287,23 @@ impl PageStore {
         if !fits_limit(&self.lock_index(), byte_count, limit_bytes) {
             return false;
         }
-        let result = fs::create_dir_all(self.get_generation_path())
-            .and_then(|()| write_page_file(&self.get_file_path(id), ciphertext, authenticators))
+        // The generation may change during the write. `delete_cleared_pages` then deletes the file.
+        let directory = self.directory.join(stamp.generation.to_string());
+        let path = directory.join(id.format_file_name());
+        let result = fs::create_dir_all(directory)
+            .and_then(|()| write_page_file(&path, ciphertext, authenticators))
             .and_then(|file| file.set_modified(stamp.used_at));
         if let Err(error) = result {
             tracing::debug!("cannot store a KV page: {error}");
             self.delete_file(&writer, id);
             return false;
         }
-        self.undeleted_files.lock().remove(&self.get_file_path(id));
-        self.update_index(|index| index.insert_file(id, byte_count, stamp.used_at));
+        self.undeleted_files.lock().remove(&path);
+        self.update_index(|index| {
+            if stamp.generation == self.get_generation() {
+                index.insert_file(id, byte_count, stamp.used_at);
+            }
+        });
         self.written_bytes.fetch_add(byte_count, Relaxed);
         writer.unsynced_files.push(id);
         true

@@ -296,3 +296,30 @@ fn page_that_a_clearing_cannot_delete_is_deleted_later() {
     disk.store.delete_expired(SystemTime::now());
     assert_eq!((path.exists(), disk.store.get_status().stored_bytes), (false, 0));
 }
+
+#[cfg(unix)]
+#[test]
+fn clearing_hides_all_pages_while_a_write_is_stalled() {
+    use std::io::Read;
+    let disk = Disk::create_empty();
+    disk.write_page(&derive_key(1), 0..4, 0);
+    let path = disk.list_files().remove(0);
+    disk.store.delete_segments(&[derive_key(1)], 0..4);
+    disk.write_page(&derive_key(0), 0..4, 0);
+    // A write to a named pipe stalls until its bytes are read.
+    assert!(std::process::Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let stamp = WriteStamp { generation: 0, used_at: SystemTime::now() };
+    std::thread::scope(|scope| {
+        scope.spawn(|| disk.store.write_page(&derive_key(1), 0..4, &mut vec![0; 4 << 20], stamp));
+        let mut pipe = fs::File::open(&path).unwrap();
+        scope.spawn(|| disk.store.set_generation(1));
+        let start_time = std::time::Instant::now();
+        while disk.has_page(0) && start_time.elapsed() < Duration::from_secs(20) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        let has_cleared_page = disk.has_page(0);
+        pipe.read_to_end(&mut Vec::new()).unwrap();
+        assert!(!has_cleared_page);
+    });
+    assert_eq!((disk.store.get_status().stored_bytes, disk.list_files()), (0, Vec::new()));
+}

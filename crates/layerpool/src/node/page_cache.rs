@@ -62,10 +62,12 @@ impl PageCache {
         };
         self.context
             .follow_view(select_generation, async |generation| {
-                if generation != self.pages.get_store().get_generation() {
+                // The store goes first, so that no request reads a page back into the cleared memory.
+                if self.pages.get_store().begin_generation(generation) {
                     self.host.clear_cache();
                     self.router.clear_cache();
-                    self.pages.run_blocking(move |store| store.set_generation(generation)).await;
+                    let pages = self.pages.clone();
+                    tokio::spawn(async move { pages.run_blocking(PageStore::delete_cleared_pages).await });
                 }
                 Ok(())
             })
