@@ -199,8 +199,9 @@ pub struct ChainEstimate {
     /// The cached prefix is an earlier turn of this conversation, not merely a system prompt that many share.
     pub holds_conversation: bool,
     pub slot_count: u32,
-    /// Running plus queued.
+    /// Running plus queued, without the flex tier.
     pub request_count: u32,
+    pub flex_request_count: u32,
     /// The request would start at once.
     pub has_room: bool,
     /// The observed time of a decode step. Zero if unknown.
@@ -322,11 +323,14 @@ impl Scheduler {
         let (cached_tokens, cached_conversation) =
             self.cache.find_prefix(root_key, prompt, Some(checkpoints::hash_prompt(prompt)));
         let stored_tokens = self.recent_conversations.find_length(scope, conversation_key, prompt);
+        let load = self.get_load();
+        let request_count = load.running_count + load.queued_count;
         ChainEstimate {
             uncached_tokens: (prompt.len() - cached_tokens.max(stored_tokens.unwrap_or(0))) as u32,
             holds_conversation: cached_conversation == Some(conversation_key) || stored_tokens.is_some(),
             slot_count: self.config.slot_count,
-            request_count: (self.count_running() + self.count_queued()) as u32,
+            request_count,
+            flex_request_count: (self.count_running() + self.count_queued()) as u32 - request_count,
             has_room: self.has_room_for(prompt.len()),
             token_seconds: self.ring_times.round_trip,
             prompt_token_seconds: self.prefill_rate.estimate_duration(0..prompt.len()).as_secs_f32()

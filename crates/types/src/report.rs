@@ -51,11 +51,11 @@ impl ChainReport {
     }
 }
 
-/// The requests that a first stage has.
+/// The requests that a first stage has, without those of the flex tier.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainUsage {
     pub running_count: u32,
-    /// Includes preempted requests, but none of the flex tier.
+    /// Includes preempted requests.
     pub queued_count: u32,
     /// The KV pages of the running sessions.
     pub used_page_count: u32,

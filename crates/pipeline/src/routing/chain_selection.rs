@@ -22,6 +22,13 @@ pub fn rank_routes(routes: &mut [Route], scope: CacheScope, conversation_key: u6
 }
 
 impl ChainEstimate {
+    /// The estimate for a flex request, which waits for every other request.
+    pub fn include_flex_requests(self) -> Self {
+        let request_count = self.request_count + self.flex_request_count;
+        let has_room = self.has_room && self.request_count == 0 && request_count < self.slot_count;
+        Self { request_count, has_room, ..self }
+    }
+
     /// Whether further chains need not be asked.
     pub fn ends_search(&self, is_follow_up: bool) -> bool {
         if is_follow_up {
@@ -78,6 +85,7 @@ mod tests {
             holds_conversation: false,
             slot_count: 6,
             request_count,
+            flex_request_count: 0,
             has_room: request_count < 6,
             token_seconds,
             prompt_token_seconds: 0.0,

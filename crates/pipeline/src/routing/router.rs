@@ -299,7 +299,8 @@ impl Router {
         };
         write_message(&mut connection, &message).await.ok()?;
         let estimate: Option<ChainEstimate> = read_within(&mut connection, SILENCE_TIMEOUT).await.ok()?;
-        Some(Offer { chain: route.chain, connection, estimate: estimate? })
+        let estimate = if request.is_flex { estimate?.include_flex_requests() } else { estimate? };
+        Some(Offer { chain: route.chain, connection, estimate })
     }
 }
 

@@ -57,19 +57,36 @@ impl Scheduler {
         let count_request = |waiting: &WaitingRequest| usize::from(!waiting.request.is_flex);
         let suspended_count: usize = self.suspended_requests.iter().map(count_request).sum();
         ChainUsage {
-            running_count: self.count_running() as u32,
+            running_count: self.list_ordinary_sessions().count() as u32,
             queued_count: (suspended_count + self.queue.sum_weights(count_request)) as u32,
             used_page_count: self.cache.count_used_pages() as u32,
             has_session_limit: self.config.has_session_limit,
         }
     }
 
-    /// Whether a request with `prompt_length` tokens would start without waiting or preempting.
+    /// Those that are not of the flex tier.
+    fn list_ordinary_sessions(&self) -> impl Iterator<Item = &Session> {
+        self.slots.iter().flatten().filter(|session| !session.request.is_flex)
+    }
+
+    /// Moves request `id` from the flex tier to the ordinary one, unless it is still in the queue.
+    pub fn promote_request(&mut self, id: RequestId, now: Instant) {
+        let sessions = self.slots.iter_mut().flatten().map(|session| (&session.stream, &mut session.request));
+        let suspended = self.suspended_requests.iter_mut().map(|waiting| (&waiting.stream, &mut waiting.request));
+        let request = sessions.chain(suspended).find(|(stream, _)| stream.id == id);
+        if request.is_some_and(|(_, request)| std::mem::take(&mut request.is_flex)) {
+            self.admit_requests(now);
+            self.advance_sessions(now);
+        }
+    }
+
+    /// Whether a request with `prompt_length` tokens would start without waiting, and preempt only flex requests.
     pub(super) fn has_room_for(&self, prompt_length: usize) -> bool {
         let page_counts =
-            self.slots.iter().flatten().map(|session| session.count_needed_pages(HEADROOM_TOKENS, &self.config));
-        self.count_queued() == 0
-            && self.count_running() < self.slots.len()
+            self.list_ordinary_sessions().map(|session| session.count_needed_pages(HEADROOM_TOKENS, &self.config));
+        let load = self.get_load();
+        load.queued_count == 0
+            && (load.running_count as usize) < self.slots.len()
             && page_counts.sum::<u32>() + count_session_pages(prompt_length + HEADROOM_TOKENS, &self.config)
                 <= self.config.count_pages()
     }

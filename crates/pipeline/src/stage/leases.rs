@@ -80,6 +80,13 @@ impl LeaseTable {
         self.renewal_times.remove(&stream);
     }
 
+    /// Moves the lease of `stream`, which has no output, to the plan `plan_epoch` if that is later.
+    pub fn advance_lease(&mut self, stream: StreamId, plan_epoch: u64) {
+        if let Some(lease) = self.leases.get_mut(&stream).filter(|lease| lease.plan_epoch < plan_epoch) {
+            (lease.plan_epoch, self.has_changed) = (plan_epoch, true);
+        }
+    }
+
     /// A lease that is already detached keeps its expiry.
     pub fn detach_lease(&mut self, stream: StreamId, now: Instant) {
         self.renewal_times.entry(stream).or_insert(now);

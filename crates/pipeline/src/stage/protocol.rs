@@ -101,6 +101,8 @@ pub struct StageProtocol {
     requests: Option<RequestTable>,
     /// The plan to which a request belongs if it gets its first token now.
     plan_epoch: u64,
+    /// The plan, the phase or the requests have changed since the latest `RequestTable::update_requests`.
+    has_outdated_requests: bool,
     leases: LeaseTable,
     /// The `may_grant` of the latest `Frame::Leases` of this incarnation that the stage has sent or received.
     may_grant: Option<bool>,
@@ -129,6 +131,7 @@ impl StageProtocol {
             is_last: config.address.stage_index + 1 == config.stage_count,
             requests: is_first.then(|| RequestTable::new(config.address.chain, config.scheduler)),
             plan_epoch: config.address.chain.epoch,
+            has_outdated_requests: false,
             leases,
             may_grant: None,
             has_received_leases: false,
@@ -166,6 +169,7 @@ impl StageProtocol {
 
     pub fn poll_action(&mut self, now: Instant) -> Option<Action> {
         if self.actions.is_empty() {
+            self.update_requests(now);
             // A lease precedes its stream's work around the ring, so every stage has it before the first token exists.
             let output = self.requests.as_mut().and_then(|requests| requests.poll_output(&mut self.leases));
             self.publish_leases();

@@ -24,6 +24,7 @@ pub struct SubmittedRequest {
 
 struct Connection {
     stream: StreamId,
+    has_output: bool,
     /// Its lease remains, since the last events may still be lost.
     is_finished: bool,
 }
@@ -74,7 +75,7 @@ impl RequestTable {
         now: Instant,
     ) -> ChainEstimate {
         let estimate = self.scheduler.build_estimate(scope, prompt, conversation_key);
-        let is_stale = estimate.request_count == 0
+        let is_stale = estimate.request_count + estimate.flex_request_count == 0
             && self
                 .disconnection_time
                 .is_some_and(|time| (now - time).as_secs_f32() > SPEED_LIFETIME_STEPS * estimate.token_seconds);
@@ -98,7 +99,8 @@ impl RequestTable {
         match plan_epoch.or(admission_epoch).filter(|_| has_served) {
             Some(epoch) if self.chain.is_listed_by(epoch) => {
                 leases.attach_lease(stream, Lease { plan_epoch: epoch, is_early: plan_epoch.is_some() });
-                self.connections.insert(id, Connection { stream, is_finished: false });
+                self.connections
+                    .insert(id, Connection { stream, has_output: plan_epoch.is_some(), is_finished: false });
                 self.scheduler.handle_request(id, request, earlier, now);
             }
             Some(epoch) => self.refuse_request(id, format!("plan {epoch} does not list chain {}", self.chain)),
@@ -106,9 +108,24 @@ impl RequestTable {
         }
     }
 
+    /// Keeps the requests from delaying a planned change. One without output belongs to the plan `plan_epoch`. A flex
+    /// request that holds an earlier plan, or a draining chain, no longer waits for all others.
+    pub fn update_requests(&mut self, plan_epoch: u64, leases: &mut LeaseTable, now: Instant) {
+        for (&id, connection) in &self.connections {
+            if !connection.has_output {
+                leases.advance_lease(connection.stream, plan_epoch);
+            }
+            let is_outdated =
+                leases.get_leases().get(&connection.stream).is_some_and(|lease| lease.plan_epoch < plan_epoch);
+            if is_outdated || self.phase == Some(ChainPhase::Draining) {
+                self.scheduler.promote_request(id, now);
+            }
+        }
+    }
+
     /// The request's connection has ended. Unless its lease `is_released`, the router may resume the stream.
     pub fn handle_disconnection(&mut self, id: RequestId, is_released: bool, leases: &mut LeaseTable, now: Instant) {
-        let Some(Connection { stream, is_finished }) = self.connections.remove(&id) else { return };
+        let Some(Connection { stream, is_finished, .. }) = self.connections.remove(&id) else { return };
         self.disconnection_time = Some(now);
         match is_released {
             true => leases.release_lease(stream),
@@ -122,6 +139,9 @@ impl RequestTable {
     pub fn poll_output(&mut self, leases: &mut LeaseTable) -> Option<Output> {
         let output = self.scheduler.poll_output().or_else(|| self.refusals.pop_front())?;
         match &output {
+            Output::Event(id, GenerationEvent::Started { .. }) => {
+                self.connections.entry(*id).and_modify(|connection| connection.has_output = true);
+            }
             Output::Event(id, GenerationEvent::Finished(_)) => {
                 self.connections.entry(*id).and_modify(|connection| connection.is_finished = true);
             }

@@ -250,3 +250,19 @@ fn request_from_a_replaced_chain_precedes_the_later_requests_of_its_scope() {
     (0..=6).for_each(|_| _ = clients.submit_request(1, 10, 100));
     assert_eq!(clients.chain.events[&6].last(), Some(&GenerationEvent::Queued { position: 1 }));
 }
+
+#[test]
+fn flex_requests_count_as_load_only_for_other_flex_requests() {
+    let mut clients = Clients::new(STRICT_CONFIG, 0);
+    (0..7).for_each(|_| _ = clients.submit_modified(20, 300, |request| request.is_flex = true));
+    for ordinary_count in [0, 1] {
+        clients.run_steps(60);
+        let (scheduler, prompt) = (&clients.chain.scheduler, [1; 20]);
+        let (load, estimate) = (scheduler.get_load(), scheduler.build_estimate(CacheScope::default(), &prompt, 0));
+        assert_eq!((load.running_count, load.queued_count), (ordinary_count, 0));
+        assert_eq!((estimate.request_count, estimate.has_room), (ordinary_count, true));
+        let estimate = estimate.include_flex_requests();
+        assert_eq!((estimate.request_count, estimate.has_room), (ordinary_count + 7, false));
+        clients.submit_request(1, 20, 300);
+    }
+}

@@ -40,17 +40,26 @@ impl StageProtocol {
             self.leases.mark_leases_as_early();
         }
         requests.set_phase(phase);
+        self.has_outdated_requests = true;
     }
 
     /// `epoch` is the newest plan that has activated.
     pub fn handle_plan_epoch(&mut self, epoch: u64) {
         self.plan_epoch = epoch.max(self.address.chain.epoch);
+        self.has_outdated_requests = true;
     }
 
     pub fn handle_request(&mut self, request: SubmittedRequest, now: Instant) {
         let admission_epoch = self.is_admitting().then_some(self.plan_epoch);
         if let Some(requests) = &mut self.requests {
             requests.handle_request(request, admission_epoch, &mut self.leases, now);
+            self.has_outdated_requests = true;
+        }
+    }
+
+    pub(super) fn update_requests(&mut self, now: Instant) {
+        if let Some(requests) = self.requests.as_mut().filter(|_| std::mem::take(&mut self.has_outdated_requests)) {
+            requests.update_requests(self.plan_epoch, &mut self.leases, now);
         }
     }
 

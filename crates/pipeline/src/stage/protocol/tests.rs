@@ -203,3 +203,25 @@ fn work_is_lost_once_two_consecutive_audits_miss_it() {
     });
     assert_eq!(verdicts, [false, false, false, false, false, false, true]);
 }
+
+#[test]
+fn waiting_flex_request_delays_no_planned_change() {
+    for has_output in [false, true] {
+        let mut ring = TestRing::new(2, &[Pending, Active]);
+        ring.submit_request(0, EarlierOutput::default());
+        let (stream, plan_epoch) = (StreamId { number: 8, ..STREAM }, has_output.then_some(CHAIN.epoch));
+        let request = GenerationRequest { is_flex: true, ..GenerationRequest::new(vec![2; 5], 3) };
+        let earlier = if has_output { create_earlier_output() } else { EarlierOutput::default() };
+        ring.stages[0].handle_request(SubmittedRequest { id: 1, stream, plan_epoch, request, earlier }, ring.now);
+        ring.perform_actions();
+        assert_eq!(ring.stages[0].get_status().load.running_count, 1);
+        ring.stages[0].handle_plan_epoch(CHAIN.epoch + 1);
+        ring.perform_actions();
+        // The request belongs to the new plan, or else runs so that it ends.
+        let expected = if has_output { (CHAIN.epoch, 2) } else { (CHAIN.epoch + 1, 1) };
+        assert_eq!(
+            (ring.stored_leases[1][&stream].plan_epoch, ring.stages[0].get_status().load.running_count),
+            expected
+        );
+    }
+}
