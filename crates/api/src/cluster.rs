@@ -54,6 +54,8 @@ pub struct AccessPolicy {
     /// Where this node serves the cluster's share, if it is one of the gateways.
     pub gateway_listen: Option<SocketAddr>,
     pub sharing: SharingStatus,
+    /// Increases with each `layerpool cache clear`.
+    pub cache_generation: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,10 +1,12 @@
 //! Recent output items, in memory. By default, Vercel's AI SDK sends an earlier answer back as only its id.
 
+use crate::cluster::AccessPolicy;
 use layerpool_types::CacheScope;
 use parking_lot::Mutex;
 use serde_json::Value;
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use tokio::sync::watch;
 
 /// About a million generated tokens.
 const CAPACITY_BYTES: usize = 4 << 20;
@@ -24,6 +26,16 @@ struct Entries {
 }
 
 impl ItemCache {
+    /// Deletes all items whenever the cluster's cache is cleared, until the sender of `policy` is dropped.
+    pub fn follow_cache_generation(&self, mut policy: watch::Receiver<AccessPolicy>) {
+        let (cache, mut generation) = (self.clone(), policy.borrow().cache_generation);
+        tokio::spawn(async move {
+            while let Ok(policy) = policy.wait_for(|policy| policy.cache_generation != generation).await {
+                (generation, *cache.0.lock()) = (policy.cache_generation, Entries::default());
+            }
+        });
+    }
+
     pub fn insert_item(&self, scope: CacheScope, id: String, item: &Value) {
         let (text, mut entries) = (item.to_string(), self.0.lock());
         entries.byte_count += text.len();

@@ -74,6 +74,7 @@ async fn start_server(
         shutdown: CancellationToken::new(),
         files,
     });
+    state.item_cache.follow_cache_generation(state.policy.clone());
     let exposure = if listen.ip().is_loopback() && !requires_key { Exposure::Loopback } else { Exposure::Network };
     let router = build_router(&state, exposure, Some(Sharing::start_service(state.clone()).await.build_router()));
     let listener = Listener::bind_address(listen, exposure, router, None, &state.connections, &state.shutdown);

@@ -39,6 +39,7 @@ impl PolicyInputs<'_> {
             keys: self.describe_keys(&names),
             link: self.find_own_link(),
             gateway_listen: None,
+            cache_generation: self.view.access.cache_generation,
             sharing: SharingStatus { cluster_id: self.cluster_id.to_string(), ..SharingStatus::default() },
         };
         if let Some((port, gateways)) = self.select_gateways() {

@@ -76,6 +76,26 @@ async fn follow_up_in_a_shared_scope_is_cached_after_a_restart() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cache_clear_deletes_the_items_of_responses() -> Result<()> {
+    let cluster = start_loopback_cluster(1).await?;
+    let url = format!("http://{}/v1/responses", cluster.nodes[0].endpoint.address);
+    let request_response = async |input: Value| {
+        let body = json!({"input": input, "max_output_tokens": 16, "seed": 1});
+        reqwest::Client::new().post(&url).json(&body).send().await?.json::<Value>().await
+    };
+    let id = request_response("Hello".into()).await?["output"][0]["id"].take();
+    let input = json!([{"type": "item_reference", "id": id}, {"role": "user", "content": "Again"}]);
+    assert_eq!(request_response(input.clone()).await?["error"], Value::Null);
+    cluster.nodes[0].run_cli(&["cache", "clear"])?;
+    wait_until("the item is deleted", TIMEOUT, async || {
+        let response = request_response(input.clone()).await?;
+        ensure!(response["error"]["code"] == "item_not_found", "{response}");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn administrator_sees_cancels_and_revokes_from_another_node() -> Result<()> {
     let mut cluster = start_loopback_cluster(3).await?;
     let observer = &cluster.nodes[2];
