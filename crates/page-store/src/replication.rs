@@ -23,7 +23,10 @@ use std::{
     },
     time::{Duration, SystemTime},
 };
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, sleep_until},
+};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// While segments arrive, which stages store at this interval.
@@ -31,6 +34,8 @@ const SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers the last writes of a stopped stage, and the listing that follows them.
 const LATE_WRITE_PERIOD: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
+/// Each attempt to copy to a disk that refuses writes transfers the files again, so its delay doubles up to this.
+const MAX_WRITE_RETRY_DELAY: Duration = Duration::from_secs(300);
 /// Small files are requested together up to these limits, since a round trip for each could not keep up on Wi-Fi.
 const MAX_BATCH_BYTES: u64 = 256 << 10;
 const MAX_BATCH_FILE_COUNT: usize = 32;
@@ -53,6 +58,8 @@ pub(crate) struct Follower {
     format: PageFormat,
     pub state: Mutex<SourceState>,
     pub has_answered: AtomicBool,
+    /// Notified if a file for which the store had room was not written.
+    write_failure: Notify,
     /// The source's segments when a request last needed them.
     pub segment_listing: tokio::sync::Mutex<Option<(Instant, Listing)>>,
 }
@@ -81,6 +88,7 @@ impl PageService {
                 format,
                 state: SourceState::Ahead.into(),
                 has_answered: false.into(),
+                write_failure: Notify::new(),
                 segment_listing: None.into(),
             });
             followers.push((follower.clone(), self.spawn_task(self.clone().follow_source(follower))));
@@ -117,12 +125,23 @@ impl PageService {
 
     /// Copies are paced by the rate of the best path, so they would saturate any other.
     async fn copy_over_best_path(&self, follower: &Follower, segments: &mut SegmentCopies) -> io::Result<Infallible> {
-        let mut client = self.connect_peer(follower.node).await?;
+        let mut limit_increases = self.store.limit_increases.subscribe();
+        let (mut client, mut retry_delay) = (self.connect_peer(follower.node).await?, RETRY_DELAY);
         loop {
             let replacement = self.connect_better_path(&client);
+            let await_write_retry = async {
+                follower.write_failure.notified().await;
+                sleep(retry_delay).await;
+                retry_delay = MAX_WRITE_RETRY_DELAY.min(2 * retry_delay);
+            };
             client = tokio::select! {
                 Err(error) = self.copy_changes(client, follower, segments) => return Err(error),
                 result = replacement => result?,
+                // The first listing of a connection includes the files that this node skipped or evicted.
+                _ = limit_increases.changed(), if follower.purpose == CopyPurpose::Backup => {
+                    self.connect_peer(follower.node).await?
+                }
+                () = await_write_retry, if follower.purpose == CopyPurpose::Backup => self.connect_peer(follower.node).await?,
             };
         }
     }
@@ -217,6 +236,9 @@ impl PageService {
             results.filter(|is_stored| !is_stored).count()
         };
         let failure_count = self.run_blocking(write_files).await;
+        if failure_count != Some(0) {
+            follower.write_failure.notify_one();
+        }
         sleep_until(paced_until).await;
         Ok(has_room && failure_count == Some(0))
     }

@@ -155,6 +155,7 @@ impl PageService {
             self.run_blocking(|store| {
                 store.sync_files(SYNC_TIMEOUT);
                 store.delete_expired(SystemTime::now());
+                store.detect_limit_increase();
             })
             .await;
             tokio::time::sleep(SYNC_INTERVAL).await;

@@ -18,6 +18,7 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant, SystemTime},
 };
+use tokio::sync::watch;
 
 /// A page that no request has used for this long is deleted.
 pub const EXPIRY_DURATION: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -27,6 +28,9 @@ const BACKDATED_AGE: Duration = Duration::from_secs(60);
 
 /// Bounds the index, which takes about 200 bytes of memory for each file.
 const MAX_FILE_COUNT: usize = 100_000;
+
+/// The size limit counts as raised once it exceeds its lowest value by this fraction, since free space changes constantly.
+const LIMIT_INCREASE_DIVISOR: u64 = 8;
 
 /// Every method but `get_status`, `get_generation`, `begin_generation`, `has_budget` and `set_capacity` may block.
 pub struct PageStore {
@@ -40,6 +44,10 @@ pub struct PageStore {
     generation: AtomicU64,
     budget_bytes: AtomicU64,
     capacity_bytes: AtomicU64,
+    /// The lowest size limit since the last of `limit_increases`.
+    lowest_limit_bytes: AtomicU64,
+    /// Signals that files which were refused or evicted may fit now.
+    pub(crate) limit_increases: watch::Sender<()>,
     used_bytes: AtomicU64,
     written_bytes: AtomicU64,
     damaged_file_count: AtomicU64,
@@ -69,6 +77,8 @@ impl PageStore {
             generation: generations.max().unwrap_or(0).into(),
             budget_bytes: 0.into(),
             capacity_bytes: u64::MAX.into(),
+            lowest_limit_bytes: u64::MAX.into(),
+            limit_increases: watch::Sender::default(),
             used_bytes: 0.into(),
             written_bytes: 0.into(),
             damaged_file_count: 0.into(),
@@ -133,6 +143,7 @@ impl PageStore {
     pub fn set_budget(&self, budget_bytes: u64) {
         let writer = self.writer.lock();
         self.budget_bytes.store(budget_bytes, Relaxed);
+        self.lowest_limit_bytes.fetch_min(budget_bytes, Relaxed);
         self.evict_while(&writer, |index, _| index.get_used_bytes() > budget_bytes);
     }
 
@@ -201,9 +212,19 @@ impl PageStore {
         // After one failure the disk most likely still refuses the others.
         _ = undeleted_paths.into_iter().try_for_each(|path| self.delete_path(path));
         let limit_bytes = self.measure_space_limit();
+        self.lowest_limit_bytes.fetch_min(limit_bytes, Relaxed);
         self.evict_while(&writer, |index, used_at| {
             used_at + EXPIRY_DURATION < now || index.get_used_bytes() > limit_bytes
         });
+    }
+
+    pub(crate) fn detect_limit_increase(&self) {
+        let writer = self.writer.lock();
+        let (limit_bytes, lowest_bytes) = (self.compute_limit(&writer), self.lowest_limit_bytes.load(Relaxed));
+        if limit_bytes - lowest_bytes > lowest_bytes / LIMIT_INCREASE_DIVISOR {
+            self.lowest_limit_bytes.store(limit_bytes, Relaxed);
+            self.limit_increases.send_replace(());
+        }
     }
 
     /// Syncs new files, oldest first, for at most `timeout`. The operating system writes the rest in its own time.
@@ -310,7 +331,10 @@ impl PageStore {
     }
 
     fn compute_limit(&self, _writer: &WriterState) -> u64 {
-        self.budget_bytes.load(Relaxed).min(self.capacity_bytes.load(Relaxed)).min(self.measure_space_limit())
+        let limit_bytes =
+            self.budget_bytes.load(Relaxed).min(self.capacity_bytes.load(Relaxed)).min(self.measure_space_limit());
+        self.lowest_limit_bytes.fetch_min(limit_bytes, Relaxed);
+        limit_bytes
     }
 
     /// Pages never take more than half of the space that would be free without them.

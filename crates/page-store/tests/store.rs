@@ -203,6 +203,36 @@ async fn backup_copies_only_its_layers_of_the_current_model() {
 }
 
 #[tokio::test]
+async fn backup_copies_evicted_and_skipped_pages_once_its_disk_has_room() {
+    let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
+    let services = [0, 1].map(|index| disks[index].start_service(&transports[index]));
+    (0..3).for_each(|token| disks[0].write_page(&derive_key(token), 0..4, 100 * u64::from(token)));
+    let list_copies = || [0, 1, 2].map(|token| disks[1].has_page(token));
+    disks[1].store.set_budget(2 * FILE_BYTES);
+    services[1].set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Backup), (0..4).collect())].into());
+    wait_until(|| list_copies() == [true, true, false]).await;
+    disks[1].store.set_budget(FILE_BYTES);
+    assert_eq!(list_copies(), [true, false, false]);
+    disks[1].store.set_budget(3 * FILE_BYTES);
+    wait_until(|| list_copies() == [true; 3] && services[1].get_status().pending_source_count == 0).await;
+}
+
+#[tokio::test]
+async fn backup_copies_a_page_again_after_its_write_has_failed() {
+    let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
+    let services = [0, 1].map(|index| disks[index].start_service(&transports[index]));
+    (0..2).for_each(|token| disks[0].write_page(&derive_key(token), 0..4, 100 * u64::from(token)));
+    // A directory in its place makes the write of the newer page fail, which is copied first.
+    let newer_path = disks[0].list_files().into_iter().max_by_key(|path| path.metadata().unwrap().modified().unwrap());
+    let blocked_path = disks[1].directory.path().join("0").join(newer_path.unwrap().file_name().unwrap());
+    fs::create_dir_all(&blocked_path).unwrap();
+    services[1].set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Backup), (0..4).collect())].into());
+    wait_until(|| disks[1].has_page(1)).await;
+    fs::remove_dir(blocked_path).unwrap();
+    wait_until(|| disks[1].has_page(0) && services[1].get_status().pending_source_count == 0).await;
+}
+
+#[tokio::test]
 async fn node_with_a_full_disk_finds_and_reads_pages_on_earlier_holders() {
     let (transports, disks) = (create_loopback_cluster(3).await, [(); 3].map(|()| Disk::create_empty()));
     let services = [0, 1, 2].map(|index| disks[index].start_service(&transports[index]));

@@ -251,6 +251,8 @@ pub enum PageMessage {
     RestoreSnapshot(SnapshotRestoreRequest),
     /// Follows `Restore`. Each stage holds it until its own reading has ended.
     Restored(RestoreResult),
+    /// Ends the reading for this slot, whose `Restored` then reports no page.
+    CancelRestore(u32),
 }
 
 /// A confirmed snapshot.

@@ -47,15 +47,14 @@ impl Scheduler {
 
     /// Asks the stages for the pages between the session's table and `token_count`.
     fn start_reading(&mut self, slot: u32, token_count: usize) {
-        let preparing_count = self.count_preparing_requests();
+        let start = self.slots[slot as usize].as_ref().expect("the slot is occupied").table.confirmed_count;
+        let timeout = self.compute_read_timeout(start..token_count);
         let session = self.slots[slot as usize].as_mut().expect("the slot is occupied");
         session.state = SessionState::ReadingPages { token_count };
-        let (start, mut key) = (session.table.confirmed_count, self.cache.get_last_key(&session.table));
+        let mut key = self.cache.get_last_key(&session.table);
         self.cache.extend_table(&mut session.table, token_count);
         let allocations = std::mem::take(&mut session.table.allocations);
-        // Sessions that read at once share the disk, as they would share the processors.
-        let page_timeout =
-            self.prefill_rate.estimate_duration(start..token_count) * preparing_count as u32 / allocations.len() as u32;
+        let page_timeout = timeout / allocations.len() as u32;
         let mut request = RestoreRequest { slot, pages: Vec::new(), segment_keys: Vec::new(), page_timeout };
         for (index, tokens) in session.request.prompt[start..token_count].chunks(PAGE_LENGTH).enumerate() {
             if session.has_output() && index + SEGMENTED_PAGE_COUNT >= allocations.len() {

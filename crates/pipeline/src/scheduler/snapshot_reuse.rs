@@ -49,7 +49,6 @@ impl Scheduler {
     }
 
     fn read_next_candidate(&mut self, slot: usize, now: Instant) {
-        let preparing_count = self.count_preparing_requests();
         let session = self.slots[slot].as_mut().expect("the slot is occupied");
         let position = session.snapshots.candidate_positions.pop().filter(|_| session.exit_reason.is_none());
         let allocation = position.and_then(|_| self.snapshot_cache.allocate_snapshot());
@@ -58,7 +57,7 @@ impl Scheduler {
         };
         session.state = SessionState::ReadingSnapshot(SnapshotTarget { position: position as u32, allocation });
         let (id, start) = (session.stream.id, session.snapshots.source.map_or(0, |source| source.position as usize));
-        let timeout = self.prefill_rate.estimate_duration(start..position) * preparing_count as u32;
+        let timeout = self.compute_read_timeout(start..position);
         let key = self.derive_snapshot_key(slot, position as u32);
         let request = SnapshotRestoreRequest { slot: slot as u32, allocation, key, timeout };
         self.emit_event(id, GenerationEvent::Waiting(WaitReason::ReadingPages));

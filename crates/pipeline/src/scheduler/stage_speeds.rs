@@ -13,6 +13,8 @@ pub(super) struct StageSpeeds {
     chunk_cost: ChunkCost,
     /// The mean over all layers.
     seconds_per_byte: f32,
+    /// For one operation of a prompt in all layers, at the rate of the stage that limits the pipeline.
+    pub seconds_per_operation: f64,
 }
 
 impl Scheduler {
@@ -20,9 +22,14 @@ impl Scheduler {
     pub fn set_stage_speeds(&mut self, stages: &[(u32, ComputeSpeed)]) {
         let layer_count: u32 = stages.iter().map(|(count, _)| count).sum();
         let times = stages.iter().map(|(count, speed)| *count as f32 / speed.read_bytes_per_second.max(1) as f32);
+        let operation_times = stages.iter().map(|(count, speed)| {
+            f64::from(*count)
+                / speed.matrix_operations_per_second.min(speed.attention_operations_per_second).max(1) as f64
+        });
         self.stage_speeds = (layer_count > 0).then(|| StageSpeeds {
             chunk_cost: self.config.chunk_cost.adapt_to_speeds(stages),
             seconds_per_byte: times.sum::<f32>() / layer_count as f32,
+            seconds_per_operation: operation_times.fold(0.0, f64::max) / f64::from(layer_count),
         });
     }
 

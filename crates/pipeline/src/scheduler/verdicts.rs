@@ -6,7 +6,7 @@
 use super::{
     Output, Scheduler,
     prefix_cache::PAGE_LENGTH,
-    session::{ExitReason, WorkInFlight},
+    session::{ExitReason, SessionState, WorkInFlight},
 };
 use crate::{
     ring::frame::{Completion, PageMessage, Verdict, WorkId},
@@ -88,7 +88,10 @@ impl Scheduler {
     /// The session frees its slot without waiting for its prompt chunks to pass every layer.
     pub(super) fn stop_session(&mut self, slot: usize, reason: ExitReason) {
         let session = self.slots[slot].as_mut().expect("the slot is occupied");
-        session.exit_reason = Some(reason);
+        let is_reading = matches!(session.state, SessionState::ReadingPages { .. } | SessionState::ReadingSnapshot(_));
+        if session.exit_reason.replace(reason).is_none() && is_reading {
+            self.outputs.push_back(Output::Pages(PageMessage::CancelRestore(slot as u32)));
+        }
         // A decode row returns about as soon as a flush would.
         if session.in_flight.front().is_some_and(|work| !work.is_decode) {
             self.cache.seal_unconfirmed_page(&session.table);

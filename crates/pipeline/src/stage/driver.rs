@@ -226,6 +226,7 @@ impl StageDriver {
             Output::Pages(PageMessage::Store(request)) => self.pages.writer.store_pages(&request),
             Output::Pages(PageMessage::Restore(request)) => self.pages.start_restore(request),
             Output::Pages(PageMessage::Restored(result)) => self.pages.finish_restore(result),
+            Output::Pages(PageMessage::CancelRestore(slot)) => self.pages.cancel_restore(slot),
             Output::Drafter(id, command) => _ = self.drafter.as_ref().map(|link| link.send((id, command))),
             Output::FindSnapshots { slot, keys } => self.pages.start_snapshot_lookup(slot, keys),
             Output::Pages(PageMessage::StoreSnapshot(request)) => self.pages.store_snapshot(request),

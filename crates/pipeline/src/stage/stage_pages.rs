@@ -37,7 +37,7 @@ use tokio::{
     sync::{Semaphore, oneshot},
     time::{Instant, MissedTickBehavior, interval, timeout, timeout_at},
 };
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 /// Buffers take this fraction of the stage's memory, out of the 3% of a budget that no plan assigns.
 const BUFFER_MEMORY_DIVISOR: u64 = 100;
@@ -66,6 +66,8 @@ pub struct StagePages {
     checkpoint_permits: Arc<Semaphore>,
     /// By slot, until the result of the previous stages arrives.
     restores: HashMap<u32, AbortOnDropHandle<RestoreResult>>,
+    /// By slot, of its latest restore.
+    cancellations: HashMap<u32, CancellationToken>,
     outcomes: FuturesUnordered<BoxFuture<'static, Option<PageOutcome>>>,
     _writer_guard: oneshot::Sender<()>,
 }
@@ -131,6 +133,7 @@ impl StagePages {
             checkpoint_layer,
             checkpoint_permits: Arc::new(Semaphore::new(2 * chain.get_max_session_count() as usize)),
             restores: HashMap::new(),
+            cancellations: HashMap::new(),
             outcomes: FuturesUnordered::new(),
             _writer_guard,
         }
@@ -192,7 +195,20 @@ impl StagePages {
 
     pub fn start_restore(&mut self, request: RestoreRequest) {
         request.pages.iter().for_each(|(allocation, _)| self.memory.record_allocation(allocation));
-        self.restores.insert(request.slot, self.memory.service.spawn_task(self.memory.clone().restore_pages(request)));
+        self.spawn_restore(request.slot, self.memory.clone().restore_pages(request));
+    }
+
+    fn spawn_restore(&mut self, slot: u32, restore: impl Future<Output = RestoreResult> + Send + 'static) {
+        let cancellation = CancellationToken::new();
+        self.cancellations.insert(slot, cancellation.clone());
+        let empty_result = RestoreResult { slot, ..RestoreResult::default() };
+        let restore = cancellation.run_until_cancelled_owned(restore).map(move |result| result.unwrap_or(empty_result));
+        self.restores.insert(slot, self.memory.service.spawn_task(restore));
+    }
+
+    /// Imports that are still queued precede the next use of their memory.
+    pub fn cancel_restore(&mut self, slot: u32) {
+        self.cancellations.remove(&slot).inspect(|cancellation| cancellation.cancel());
     }
 
     /// Call this before the work with `state` is submitted.
@@ -215,8 +231,7 @@ impl StagePages {
 
     pub fn start_snapshot_restore(&mut self, request: SnapshotRestoreRequest) {
         self.snapshots.record_allocation(request.allocation);
-        let task = self.memory.service.spawn_task(self.snapshots.clone().restore_snapshot(request));
-        self.restores.insert(request.slot, task);
+        self.spawn_restore(request.slot, self.snapshots.clone().restore_snapshot(request));
     }
 
     /// Combines `previous`, the result of other stages, with this stage's own once that is known.

@@ -19,6 +19,17 @@ impl Cluster {
         })
     }
 
+    /// Replaces a node's page files with named pipes that have no writer.
+    #[cfg(unix)]
+    fn stall_page_reads(&self, node_index: usize) {
+        let directory = self.directory.path().join(format!("{node_index}/0"));
+        for entry in Vec::from_iter(std::fs::read_dir(directory).unwrap()) {
+            let path = entry.unwrap().path();
+            std::fs::remove_file(&path).unwrap();
+            assert!(std::process::Command::new("mkfifo").arg(path).status().unwrap().success());
+        }
+    }
+
     /// Waits until every stage of `chain` has stored the page that ends with the last of `tokens`.
     pub async fn wait_until_stored(&self, chain: &Chain, tokens: &[u32]) -> PageKey {
         let root_key = get_page_format(MODEL_HASH).derive_root_key(CacheScope::default());
@@ -179,15 +190,45 @@ async fn pages_on_a_hung_disk_are_recomputed() {
     collect_outcome(cluster.submit_request(3, &request)).await;
     cluster.wait_until_stored(&chain, &request.prompt).await;
     stages.remove(1);
-    for entry in Vec::from_iter(std::fs::read_dir(cluster.directory.path().join("1/0")).unwrap()) {
-        let path = entry.unwrap().path();
-        std::fs::remove_file(&path).unwrap();
-        assert!(std::process::Command::new("mkfifo").arg(path).status().unwrap().success());
-    }
+    cluster.stall_page_reads(1);
     stages.insert(1, cluster.start_stage(&chain, 1));
     let outcome = collect_outcome(cluster.submit_request(3, &request)).await;
     assert!(outcome.wait_reasons.contains(&WaitReason::ReadingPages));
     assert_eq!((outcome.cached_tokens, outcome.tokens), (0, cluster.generate_expected(&request)));
+}
+
+#[cfg(unix)]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn request_that_is_cancelled_during_its_page_read_frees_its_slot() {
+    let mut random = ChaCha8Rng::seed_from_u64(3);
+    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
+    let chain = cluster.build_chain(1, &PLACEMENT);
+    let mut stages = cluster.start_chain(&chain);
+    let request = make_request(&mut random, &[], 200, 1);
+    collect_outcome(cluster.submit_request(3, &request)).await;
+    cluster.wait_until_stored(&chain, &request.prompt).await;
+    stages.remove(1);
+    cluster.stall_page_reads(1);
+    stages.insert(1, cluster.start_stage(&chain, 1));
+    // At this speed, the read has a timeout of days.
+    let speed = ComputeSpeed {
+        read_bytes_per_second: 1 << 30,
+        matrix_operations_per_second: 1,
+        attention_operations_per_second: 1,
+        layer_overhead_nanoseconds: 0,
+        hardware_class: None,
+        error_percent: 0,
+    };
+    stages[0].set_stage_speeds(vec![(LAYER_COUNT, speed)]);
+    let mut events = cluster.submit_request(3, &request);
+    while events.recv().await.unwrap() != GenerationEvent::Waiting(WaitReason::ReadingPages) {}
+    let mut status = stages[0].watch_status();
+    status.wait_for(|status| status.load.running_count == 1).await.unwrap();
+    drop(events);
+    let release = status.wait_for(|status| status.load.running_count == 0);
+    tokio::time::timeout(Duration::from_secs(30), release).await.expect("the slot is still occupied").unwrap();
+    let request = make_request(&mut random, &[], 200, 5);
+    assert_eq!(collect_outcome(cluster.submit_request(3, &request)).await.tokens, cluster.generate_expected(&request));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -98,6 +98,25 @@ fn reading_may_take_as_long_as_all_preparing_sessions_would_compute() {
 }
 
 #[test]
+fn new_chain_may_read_for_as_long_as_its_nodes_would_compute() {
+    let mut chain = MockChain::new(SLOW_CONFIG);
+    let speed = layerpool_types::ComputeSpeed {
+        read_bytes_per_second: 10_000_000_000,
+        matrix_operations_per_second: 100_000_000_000,
+        attention_operations_per_second: 100_000_000_000,
+        layer_overhead_nanoseconds: 0,
+        hardware_class: None,
+        error_percent: 0,
+    };
+    chain.scheduler.set_stage_speeds(&[(4, speed); 2]);
+    chain.submit_request(0, create_uniform_request(0, 200));
+    chain.scheduler.handle_found_pages(0, 192, Instant::now());
+    // Each stage computes a token in 0.5 s.
+    let page_seconds = chain.take_restore_request().page_timeout.as_secs();
+    assert!((32..=64).contains(&page_seconds), "{page_seconds} s");
+}
+
+#[test]
 fn disk_is_searched_only_for_a_prompt_beyond_one_page_that_memory_lacks() {
     let mut chain = MockChain::new(CONFIG);
     for (id, token, length, expected_count) in [(0, 0, 64, 0), (1, 1, 65, 1), (2, 1, 66, 0), (3, 1, 68, 1)] {
