@@ -9,7 +9,7 @@ use crate::{
         StageResources,
         compute::{Command, ComputeThread},
     },
-    ring::heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
+    ring::heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_while_active, read_within},
     stage::{StageCommand, statistics::Statistics},
 };
 use layerpool_transport::{Connection, Service, Transport, write_message};
@@ -141,7 +141,10 @@ async fn exchange_messages<Sent: Serialize, Received: DeserializeOwned>(
     };
     let read_messages = async {
         loop {
-            read_within::<Option<Received>>(&mut reader, SILENCE_TIMEOUT).await?.into_iter().for_each(&receive_message);
+            read_while_active::<Option<Received>>(&mut reader, SILENCE_TIMEOUT)
+                .await?
+                .into_iter()
+                .for_each(&receive_message);
         }
     };
     tokio::select! {

@@ -1,10 +1,7 @@
 //! What model names select in the committed state of a first stage's node.
 
-use crate::{
-    ring::heartbeat::{SILENCE_TIMEOUT, read_within},
-    routing::request_server::RouterMessage,
-};
-use layerpool_transport::{Connection, write_message};
+use crate::routing::request_server::{RouterMessage, StreamMessage, exchange_message};
+use layerpool_transport::Connection;
 use layerpool_types::{ModelBinding, ModelNameHash, ModelUse, ResolvedName};
 use std::{
     io,
@@ -42,6 +39,8 @@ impl NameResolver {
 
 /// Calls `NameResolver::list_bindings` on the peer of `connection`, whose service is `Service::Requests`.
 pub async fn fetch_bindings(mut connection: Connection, name: ModelNameHash) -> io::Result<NameBindings> {
-    write_message(&mut connection, &RouterMessage::ResolveName(name)).await?;
-    read_within(&mut connection, SILENCE_TIMEOUT).await
+    match exchange_message(&mut connection, &RouterMessage::ResolveName(name)).await? {
+        StreamMessage::Bindings(bindings) => Ok(bindings),
+        _ => Err(io::Error::other("the answer to `ResolveName` is not `Bindings`")),
+    }
 }

@@ -3,10 +3,11 @@
 use super::output_copies::{OutputCopies, OutputUpdates};
 use crate::{
     ring::{
-        heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
+        heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_while_active, run_with_heartbeats},
         link::StageAddress,
     },
     routing::{
+        name_resolver::NameBindings,
         retry_drafts::OutputRecorder,
         tile_transfer::{RemotePixels, TileRecipients, TileRequests},
     },
@@ -28,14 +29,14 @@ use tokio::{
     time::timeout,
 };
 
-/// A silent router only holds a slot, so it gets longer than a silent stage. This also covers a long prompt's upload.
+/// A silent router only holds a slot, so it gets longer than a silent stage.
 const ROUTER_TIMEOUT: Duration = SILENCE_TIMEOUT.saturating_mul(2);
 
 /// From the router to the first stage.
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a message exists only while it is encoded or decoded")]
 pub enum RouterMessage<'a> {
-    /// Answered by an `Option<ChainEstimate>`.
+    /// Answered by `StreamMessage::Estimate`.
     EstimateRequest {
         chain: ChainId,
         scope: CacheScope,
@@ -55,7 +56,7 @@ pub enum RouterMessage<'a> {
         earlier: EarlierOutput,
     },
     Heartbeat,
-    /// Answered by `()`. See `Scheduler::store_prefix`.
+    /// Answered by `StreamMessage::PrefixStored`. See `Scheduler::store_prefix`.
     StorePrefix {
         chain: ChainId,
         scope: CacheScope,
@@ -67,7 +68,7 @@ pub enum RouterMessage<'a> {
     /// These two answer `StreamMessage::FetchTile`.
     TilePart(serde_bytes::ByteBuf),
     TileEnd,
-    /// Answered by `NameBindings`.
+    /// Answered by `StreamMessage::Bindings`.
     ResolveName(ModelNameHash),
 }
 
@@ -80,6 +81,23 @@ pub enum StreamMessage {
         event: GenerationEvent,
     },
     FetchTile(usize),
+    Estimate(Option<ChainEstimate>),
+    PrefixStored,
+    Bindings(NameBindings),
+}
+
+/// Sends `message`, and returns its answer. The first stage's heartbeats show that a slow upload continues.
+pub async fn exchange_message(connection: &mut Connection, message: &RouterMessage<'_>) -> io::Result<StreamMessage> {
+    let (mut reader, mut writer) = tokio::io::split(connection);
+    let read_answer = async {
+        loop {
+            match read_while_active(&mut reader, SILENCE_TIMEOUT).await? {
+                StreamMessage::Heartbeat => {}
+                answer => return Ok(answer),
+            }
+        }
+    };
+    Ok(tokio::try_join!(write_message(&mut writer, message), read_answer)?.1)
 }
 
 /// A scheduler knows no conversation from before its own start, as after a restart or in a new chain. The disk does.
@@ -112,9 +130,15 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
             _ = stage.send(command);
         }
     };
-    let mut copies = OutputCopies::default();
+    let (mut copies, mut is_router_reading) = (OutputCopies::default(), true);
     loop {
-        match read_within(&mut reader, ROUTER_TIMEOUT).await? {
+        let read = read_while_active(&mut reader, ROUTER_TIMEOUT);
+        let message = match is_router_reading {
+            true => run_with_heartbeats(&mut writer, StreamMessage::Heartbeat, read).await??,
+            false => read.await?,
+        };
+        is_router_reading = !matches!(message, RouterMessage::CopyOutputs(_));
+        match message {
             RouterMessage::Heartbeat
             | RouterMessage::ReleaseLease
             | RouterMessage::TilePart(_)
@@ -134,15 +158,15 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                 );
                 let add_pages = |reply| add_stored_pages(host, reply, prompt, is_follow_up, has_shared_scope);
                 let estimate = OptionFuture::from(result.await.ok().map(add_pages)).await;
-                write_message(&mut writer, &estimate).await?;
+                write_message(&mut writer, &StreamMessage::Estimate(estimate)).await?;
             }
             RouterMessage::ResolveName(name) => {
-                write_message(&mut writer, &host.name_resolver.list_bindings(name)).await?
+                write_message(&mut writer, &StreamMessage::Bindings(host.name_resolver.list_bindings(name))).await?
             }
             RouterMessage::CopyOutputs(updates) => copies.apply_updates(&host.retry_drafts, updates),
             RouterMessage::StorePrefix { chain, scope, tokens } => {
                 send_command(chain, StageCommand::StorePrefix(scope, tokens.into_owned()));
-                write_message(&mut writer, &()).await?;
+                write_message(&mut writer, &StreamMessage::PrefixStored).await?;
             }
             RouterMessage::Submit { chain, stream_number, plan_epoch, request, mut earlier } => {
                 let (id, (sender, events)) = (host.allocate_id(), mpsc::unbounded_channel());
@@ -182,7 +206,7 @@ async fn read_router_messages(
 ) -> io::Result<()> {
     let mut pixels = Vec::new();
     loop {
-        match read_within(reader, ROUTER_TIMEOUT).await? {
+        match read_while_active(reader, ROUTER_TIMEOUT).await? {
             RouterMessage::Heartbeat => {}
             RouterMessage::TilePart(part) => pixels.extend_from_slice(&part),
             RouterMessage::TileEnd => {

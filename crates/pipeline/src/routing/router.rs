@@ -4,12 +4,12 @@ mod continuation;
 mod relay;
 
 use crate::{
-    ring::heartbeat::{SILENCE_TIMEOUT, limit_time, read_within},
+    ring::heartbeat::{SILENCE_TIMEOUT, limit_time},
     routing::{
         chain_selection::{MAX_ROUND_COUNT, ROUND_SIZE, rank_routes, select_estimate},
         open_streams::OpenStreams,
         output_copies::send_outputs,
-        request_server::RouterMessage,
+        request_server::{RouterMessage, StreamMessage, exchange_message},
         retry_drafts::RetryDrafts,
         table::{ResumableChain, Route, RoutingTable},
     },
@@ -17,7 +17,7 @@ use crate::{
     stage::leases::ABSENCE_TIMEOUT,
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use layerpool_transport::{Connection, Service, Transport, write_message};
+use layerpool_transport::{Connection, Service, Transport};
 use layerpool_types::{
     CacheScope, ChainId, GenerationError, GenerationEvent, GenerationRequest, ModelKey, NodeId, WaitReason,
 };
@@ -105,8 +105,7 @@ impl Router {
             let send_message = async |route: Route| {
                 let mut connection = router.connect_node(route.first_node).await?;
                 let message = RouterMessage::StorePrefix { chain: route.chain, scope, tokens: Cow::Borrowed(&tokens) };
-                limit_time(SILENCE_TIMEOUT, write_message(&mut connection, &message)).await?;
-                read_within::<()>(&mut connection, SILENCE_TIMEOUT).await
+                exchange_message(&mut connection, &message).await
             };
             join_all(routes.into_iter().map(send_message)).await;
         });
@@ -269,7 +268,8 @@ impl Router {
         for round in routes.chunks(ROUND_SIZE).take(MAX_ROUND_COUNT) {
             let mut answers: FuturesUnordered<_> =
                 round.iter().map(|&route| self.request_offer(route, request)).collect();
-            let mut deadline = Instant::now() + SILENCE_TIMEOUT;
+            // Each request has a timeout of its own, which a slow upload extends.
+            let mut deadline = Instant::now() + LOADING_TIMEOUT;
             while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
                 if let Some(offer) = answer {
                     offers.push(offer);
@@ -297,8 +297,9 @@ impl Router {
             is_follow_up: request.is_follow_up,
             has_shared_scope: request.checkpoint_position.is_some(),
         };
-        write_message(&mut connection, &message).await.ok()?;
-        let estimate: Option<ChainEstimate> = read_within(&mut connection, SILENCE_TIMEOUT).await.ok()?;
+        let Ok(StreamMessage::Estimate(estimate)) = exchange_message(&mut connection, &message).await else {
+            return None;
+        };
         let estimate = if request.is_flex { estimate?.include_flex_requests() } else { estimate? };
         Some(Offer { chain: route.chain, connection, estimate })
     }

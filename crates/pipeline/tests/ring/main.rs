@@ -3,6 +3,7 @@
 mod durability;
 mod moves;
 mod prediction;
+mod slow_links;
 mod snapshots;
 
 use layerpool_engine::{ComputePool, Isa, LoadedShard, Reference, StageModel, build_profile, load_all_shards};

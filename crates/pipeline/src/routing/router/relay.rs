@@ -1,7 +1,7 @@
 //! One request's connections to first stages, and what its client has seen.
 
 use crate::{
-    ring::heartbeat::{SILENCE_TIMEOUT, read_within},
+    ring::heartbeat::{SILENCE_TIMEOUT, read_while_active},
     routing::{
         open_streams::OpenStream,
         request_server::{RouterMessage, StreamMessage},
@@ -145,13 +145,14 @@ impl<'a> Relay<'a> {
         let (mut expected_index, mut start_event) = (0, None);
         let client = self.client.clone();
         loop {
-            let (index, event) = match read_within(reader, SILENCE_TIMEOUT).await? {
+            let (index, event) = match read_while_active(reader, SILENCE_TIMEOUT).await? {
                 StreamMessage::Event { index, event } => (index, event),
                 StreamMessage::Heartbeat => continue,
                 StreamMessage::FetchTile(tile_index) => {
                     _ = tile_requests.send(tile_index);
                     continue;
                 }
+                _ => return Err(io::Error::other("a message answers another request than `Submit`")),
             };
             if index != expected_index {
                 return Err(io::Error::other(format!("event {index} arrived in place of event {expected_index}")));
