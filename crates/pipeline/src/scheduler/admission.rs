@@ -128,6 +128,8 @@ impl Scheduler {
             let Some(mut session) = self.slots[slot].take_if(|session| session.can_release()) else { continue };
             let store_request = session.build_final_store_request(&self.cache, now);
             self.outputs.extend(store_request.map(PageMessage::Store).map(Output::Pages));
+            self.outputs
+                .extend(session.take_snapshot_store_request().map(PageMessage::StoreSnapshot).map(Output::Pages));
             self.recent_conversations.record_session(&session);
             self.cache.release_table(&mut session.table);
             session.release_snapshots(&mut self.snapshot_cache);

@@ -81,8 +81,26 @@ impl Scheduler {
         self.continue_from_source(slot, now);
     }
 
+    /// The wait for a session that is computing a snapshot within the cached pages of `slot`, after its own snapshot.
+    fn find_snapshot_wait(&self, slot: usize) -> Option<SessionState> {
+        let session = self.slots[slot].as_ref().filter(|session| session.exit_reason.is_none())?;
+        let first_position = session.snapshots.source.map_or(0, |source| source.position as usize) + PAGE_LENGTH;
+        let others =
+            self.slots.iter().flatten().filter(|other| other.request.cache_scope == session.request.cache_scope);
+        let branches = others.filter_map(|other| {
+            let last_position = session.count_shared_tokens(other).min(session.table.confirmed_count);
+            Some((other.find_pending_branch(first_position..=last_position)?, other.stream.id))
+        });
+        branches.max().map(|(token_count, source)| SessionState::AwaitingPrefix { source, token_count })
+    }
+
     fn continue_from_source(&mut self, slot: usize, now: Instant) {
+        let wait_state = self.find_snapshot_wait(slot);
         let session = self.slots[slot].as_mut().expect("the slot is occupied");
+        if let Some(state) = wait_state {
+            session.state = state;
+            return session.release_snapshots(&mut self.snapshot_cache);
+        }
         let (source, shared_count) = (session.snapshots.source, session.table.confirmed_count);
         let position = source.map_or(0, |source| source.position as usize);
         // Where one request has left an earlier text, as after a system prompt, others probably will.

@@ -6,19 +6,15 @@ use super::{
     prefix_cache::PAGE_LENGTH,
     session::{Session, SessionState},
     snapshot_cache::SnapshotCache,
+    storage::SEGMENT_INTERVAL,
 };
 use crate::ring::frame::{PageMessage, SnapshotStoreRequest, WorkId};
+use layerpool_page_store::PageKey;
 use layerpool_types::{MAX_SNAPSHOT_TARGETS, SnapshotAllocation, SnapshotTarget, StateAccess};
-use std::{
-    collections::BTreeSet,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeSet, ops::RangeInclusive, time::Instant};
 
-/// A text that differs anywhere in an earlier prompt computes at most this many of its tokens again.
+/// A text that differs anywhere in an earlier prompt or answer computes at most this many of its tokens again.
 pub(super) const PROMPT_INTERVAL_TOKENS: usize = 1024;
-/// The stored snapshots of an answer are at least this far apart, in tokens and in time.
-pub(super) const OUTPUT_INTERVAL_TOKENS: usize = 256;
-const OUTPUT_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct SessionSnapshots {
@@ -32,8 +28,9 @@ pub(super) struct SessionSnapshots {
     pending_targets: Vec<(WorkId, SnapshotTarget)>,
     /// The latest confirmed snapshot, unless that is at a branch.
     interim_snapshot: Option<SnapshotAllocation>,
-    /// The position and the time of the latest stored snapshot.
-    latest_store: Option<(usize, Instant)>,
+    latest_store_time: Option<Instant>,
+    /// The latest confirmed snapshot of the answer, unless that is stored.
+    unstored_snapshot: Option<(SnapshotAllocation, PageKey)>,
 }
 
 impl SessionSnapshots {
@@ -44,6 +41,20 @@ impl SessionSnapshots {
 }
 
 impl Session {
+    /// The last position in `positions` at which the session is still to confirm a snapshot for other requests.
+    pub(super) fn find_pending_branch(&self, positions: RangeInclusive<usize>) -> Option<usize> {
+        let is_pending = |position: &usize| positions.contains(position) && *position > self.table.confirmed_count;
+        self.snapshots.branch_positions.iter().copied().rfind(is_pending).filter(|_| self.is_running())
+    }
+
+    /// Stores the answer's latest snapshot, in place of the one before the previous.
+    pub(super) fn take_snapshot_store_request(&mut self) -> Option<SnapshotStoreRequest> {
+        let (allocation, key) = self.snapshots.unstored_snapshot.take()?;
+        let [obsolete_key, newer_key] = self.stream.snapshot_keys;
+        self.stream.snapshot_keys = [newer_key, Some(key)];
+        Some(SnapshotStoreRequest { allocation, key, is_computed: true, obsolete_key })
+    }
+
     /// No work or read of the session may be in flight.
     pub(super) fn release_snapshots(&mut self, cache: &mut SnapshotCache) {
         let read_target = if let SessionState::ReadingSnapshot(target) = self.state { Some(target) } else { None };
@@ -88,7 +99,9 @@ impl Scheduler {
         let session = self.slots[slot].as_mut().expect("the slot is occupied");
         let snapshots = &mut session.snapshots;
         snapshots.source.take().into_iter().for_each(|source| self.snapshot_cache.release_snapshot(source.allocation));
-        for (work_id, target) in snapshots.pending_targets.extract_if(.., |(work_id, _)| *work_id <= id) {
+        for (work_id, target) in Vec::from_iter(snapshots.pending_targets.extract_if(.., |(work_id, _)| *work_id <= id))
+        {
+            let snapshots = &mut session.snapshots;
             let (position, allocation) = (target.position as usize, target.allocation);
             // Otherwise the snapshot includes a rejected draft, and a later work writes another.
             if work_id == id && position <= session.table.confirmed_count {
@@ -100,16 +113,16 @@ impl Scheduler {
                     .into_iter()
                     .filter(|_| is_interim)
                     .for_each(|other| self.snapshot_cache.supersede_snapshot(other));
-                let is_output = position > session.stream.output_start;
-                let (stored_position, stored_at) =
-                    snapshots.latest_store.unwrap_or((session.cached_tokens, session.running_since));
-                if !is_output
-                    || (position >= stored_position + OUTPUT_INTERVAL_TOKENS && now >= stored_at + OUTPUT_INTERVAL)
-                {
-                    let [obsolete_key, newer_key] = session.stream.snapshot_keys;
-                    session.stream.snapshot_keys = [newer_key, is_output.then_some(key)];
-                    snapshots.latest_store = Some((position, now));
-                    let request = SnapshotStoreRequest { allocation, key, is_computed: true, obsolete_key };
+                let is_permanent =
+                    position <= session.stream.output_start || position.is_multiple_of(PROMPT_INTERVAL_TOKENS);
+                let is_due = now >= snapshots.latest_store_time.unwrap_or(session.running_since) + SEGMENT_INTERVAL;
+                snapshots.unstored_snapshot = (!is_permanent).then_some((allocation, key));
+                let request = match is_permanent {
+                    true => Some(SnapshotStoreRequest { allocation, key, is_computed: true, obsolete_key: None }),
+                    false => is_due.then(|| session.take_snapshot_store_request()).flatten(),
+                };
+                if let Some(request) = request {
+                    session.snapshots.latest_store_time = Some(now);
                     self.outputs.push_back(Output::Pages(PageMessage::StoreSnapshot(request)));
                 }
             }

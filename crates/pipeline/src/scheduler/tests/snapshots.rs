@@ -3,7 +3,7 @@
 use super::{durability::*, *};
 use crate::{
     ring::frame::{SnapshotRestoreRequest, SnapshotStoreRequest},
-    scheduler::snapshots::{OUTPUT_INTERVAL_TOKENS, PROMPT_INTERVAL_TOKENS},
+    scheduler::snapshots::PROMPT_INTERVAL_TOKENS,
 };
 use layerpool_types::{MAX_TENTATIVE_ROWS, SnapshotAllocation};
 
@@ -121,9 +121,8 @@ fn planted_defect_that_stores_a_stale_snapshot_is_caught() {
 #[test]
 fn follow_ups_and_edits_continue_from_the_nearest_snapshot_in_memory_and_on_disk() {
     for outage in [Outage::Link, Outage::LaterStage, Outage::FirstStage] {
-        let answer_position = if outage == Outage::Link { 2880 } else { 2752 };
         // The whole answer, a template that drops the start of the reasoning, and an edit inside the prompt.
-        for (shared_count, expected) in [(2900, answer_position), (2559, 2496), (2400, 2 * PROMPT_INTERVAL_TOKENS)] {
+        for (shared_count, expected) in [(2900, 2880), (2559, 2496), (2400, 2 * PROMPT_INTERVAL_TOKENS)] {
             let mut chain = MockChain::new(SchedulerConfig { snapshot_count: 16, ..STATE_CONFIG });
             let history = chain.run_first_turn(2562, 338);
             chain.break_chain(outage);
@@ -172,16 +171,50 @@ fn stage_that_lacks_the_latest_snapshots_costs_few_attempts() {
 
 #[test]
 fn interrupted_answer_computes_at_most_one_interval_again_and_keeps_few_snapshots() {
-    for (outage, interval) in [(Outage::Link, PAGE_LENGTH), (Outage::FirstStage, OUTPUT_INTERVAL_TOKENS)] {
+    for outage in [Outage::Link, Outage::FirstStage] {
         for token_count in (1..1500).step_by(97) {
             let mut chain = MockChain::new(SchedulerConfig { snapshot_count: 40, ..STATE_CONFIG });
             let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 100, 1600);
             chain.interrupt_request(&request, token_count, outage);
             let computed_count = chain.hits.last().unwrap().computed_tokens as usize;
-            assert!(computed_count <= interval, "{outage:?}: {computed_count} rows at token {token_count}");
-            // One of the prompt, and two for each start of the first stage.
-            let max_count = if outage == Outage::Link { 3 } else { 5 };
+            assert!(computed_count <= PAGE_LENGTH, "{outage:?}: {computed_count} rows at token {token_count}");
+            // One of the prompt, one at `PROMPT_INTERVAL_TOKENS`, and two for each start of the first stage.
+            let max_count = if outage == Outage::Link { 4 } else { 6 };
             assert!(chain.states.disk.len() <= max_count, "{} snapshots are stored", chain.states.disk.len());
         }
     }
+}
+
+#[test]
+fn follow_up_and_edit_of_a_fast_answer_continue_from_stored_snapshots() {
+    for (shared_count, expected) in [(3400, 3392), (2500, 2 * PROMPT_INTERVAL_TOKENS)] {
+        let mut chain = MockChain { step_duration: Duration::from_micros(1), ..MockChain::new(STATE_CONFIG) };
+        let history = chain.run_first_turn(100, 3300);
+        chain.break_chain(Outage::FirstStage);
+        assert_eq!(chain.run_branch(&history, shared_count), expected);
+    }
+}
+
+#[test]
+fn concurrent_requests_compute_a_cached_prefix_without_a_snapshot_once() {
+    let (mut chain, mut random) = (MockChain::new(STATE_CONFIG), ChaCha8Rng::seed_from_u64(0));
+    let history = chain.run_first_turn(900, 1);
+    chain.events.clear();
+    chain.row_count = 0;
+    let requests =
+        [1, 2, 3].map(|mask| create_request(&mut random, &[&history[..700], &[history[700] ^ mask]].concat(), 199, 1));
+    requests.iter().zip(0..).for_each(|(request, id)| chain.submit_request(id, request.clone()));
+    chain.check_all_outputs(&requests);
+    assert_eq!(chain.row_count, 900 + 2 * (900 - 640));
+}
+
+#[test]
+#[should_panic(expected = "known bug state-stream-recomputes-page")]
+fn interrupted_answer_with_state_computes_at_most_one_segment_interval_again() {
+    let mut chain = MockChain::new(SchedulerConfig { is_speculation_enabled: false, ..STATE_CONFIG });
+    chain.step_duration = storage::SEGMENT_INTERVAL;
+    let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 100, 100);
+    chain.interrupt_request(&request, 80, Outage::LaterStage);
+    let computed_count = chain.hits.last().unwrap().computed_tokens;
+    assert!(computed_count <= 2, "known bug state-stream-recomputes-page: {computed_count} tokens were computed");
 }
