@@ -35,7 +35,7 @@ Only at page boundaries, so that a page's key names one, and in the middle of a 
 | Position | Serves |
 | --- | --- |
 | At least eight tokens before a prompt's end | A follow-up whose template drops the last answer's reasoning, a retry |
-| Every 64 output tokens; on disk, the last two that are 256 tokens and 2 s apart | A follow-up that keeps the answer, preemption, link resets, takeovers |
+| Every 64 output tokens; on disk, the last two that are 0.5 s apart, and the answer's last | A follow-up that keeps the answer, preemption, link resets, takeovers |
 | Where a prompt leaves cached pages, or another running prompt | Shared system prompts |
 | Every 1,024 tokens | Edited histories, interrupted prefills |
 

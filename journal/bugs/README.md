@@ -317,6 +317,10 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Stored pages were lost, shared or misnamed
 
+- [Models with a state recomputed answers and common prefixes](state-models-recompute-answers.md)
+- [A new chain abandoned its page reads, and a backup never copied skipped pages](new-chain-abandons-page-reads.md)
+- [A confirmed `cache clear` left hits on a stalled disk, and kept the items of responses](cache-clear-leaves-hits.md)
+- [People who share a cache scope could probe each other's prompts](shared-cache-scope.md)
 - [KV memory had aliased mutable references](aliased-kv-references.md)
 - [A follow-up right after a drain has few cached tokens](follow-up-after-drain-uncached.md)
 - [A full connection table closed connections that clients were about to reuse](idle-eviction-breaks-reuse.md)
@@ -324,7 +328,6 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A conversation's last page was lost if the next request evicted it at once](last-page-lost.md)
 - [After the clock was set back, a full page store kept no new conversation](page-store-clock-step.md)
 - [Follow-ups went to the replica without their pages after a restart or a drain](replica-follow-up-misses-pages.md)
-- [People who share a cache scope can probe each other's prompts](shared-cache-scope.md)
 - [After an eviction or a restart, a follow-up that omitted the answer's end computed up to 63 old tokens](shortened-answer-recomputes-page.md)
 - [Pages that could not be deleted were forgotten](undeleted-pages-forgotten.md)
 
@@ -333,6 +336,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Short connection resets replaced a working chain by an equal one](equal-chain-replaces-working-one.md)
 - [A chain was replaced before the streams of its predecessor had reached it](moving-streams-have-no-lease.md)
 - [After `model set --sessions`, an answer failed although its plan listed a ready standby](standby-unused-after-change-of-sessions.md)
+- [Long prompts that shared a slow uplink all got 503](slow-upload-counts-as-silence.md)
+- [GLM-5.3-Flash's prediction layer broke its chain without any fault](prediction-layer-breaks-chain.md)
 - [A blocked drain asked to switch on the draining machine](blocked-drain-names-itself.md)
 - [A change committed at the moment of a stage's return, and failed its streams](change-commits-at-stage-return.md)
 - [One long answer blocked new requests during a change](drain-blocks-new-requests.md)
@@ -382,6 +387,9 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Requests were admitted, queued or cancelled unfairly
 
+- [A request that was cancelled during its page read kept its slot](cancelled-page-read-holds-slot.md)
+- [`flex` requests kept a stream from a free replica, and added chains](flex-requests-count-as-load.md)
+- [One waiting `flex` request blocked `memory`, `drain` and `model set`](flex-request-blocks-change.md)
 - [A disconnect during a long prefill held the slot for seconds](cancelled-prefill-holds-slot.md)
 - [One client locked everyone out of a node's API](connection-lockout.md)
 - [An entitled request waited behind whole answers](entitled-request-waits.md)
@@ -479,6 +487,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Open, and not grouped
 
+- [After a restart, a stream of a model with a state recomputes more than 0.5 s of decoding](state-stream-recomputes-page.md)
 - [The PDF reader does not interpret drawings](pdf-drawings-not-read.md)
 - [Very small FP8 weights lose their scale](small-fp8-weights-lose-scale.md)
 - [A real-size takeover did not continue two long answers](real-size-standby-lacks-pages.md)

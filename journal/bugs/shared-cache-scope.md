@@ -1,26 +1,30 @@
-# People who share a cache scope can probe each other's prompts
+# People who share a cache scope could probe each other's prompts
 
-Id: KB18. Status: partly fixed. The rest is a documented limit, which an ordinary test now asserts.
+Status: fixed.
 
-**Found by** a model's review of the manual and the journal.
+**Found by** a model's review of the manual and the journal (KB18), and shown by a model-run tester at aaf55d4e. Known as G43.
 
-**How it shows.** Users of one share link behind one NAT, or of a relay that sets no `user`, share a scope. `cached_tokens`
-then confirms a guess of another person's prompt, with ten requests for each digit. Someone who has a node's disk and the
-scope can confirm an unfinished page token by token.
+**How it showed.** Clients of one share link behind one address share a scope. `cached_tokens` confirmed each digit of another client's six-digit code, in 60 requests.
 
-**Cause.** The scope is derived from the key, the client's address and the labels that the client chooses to send.
+**Cause.** A request reused any common prefix within its scope. Nothing tells such clients apart that the other cannot copy.
 
-**Fix.** The chat page sends a `cache_salt` of 128 random bits, which its browser profile keeps in `localStorage`. Another
-person cannot enter that scope, and no node stores the salt, so a disk and the link do not suffice either.
+**Fix.** A link's request without a `cache_salt` reuses another prompt's KV only up to a *checkpoint*: the end of an earlier request's last message, or of its whole answer.
+A guess that is partly right then computes the same rows as one that is wholly wrong, also after a guessable first turn. The rule covers each way in which a prefix saves time:
 
-**Cost.** The page's conversations are computed once more after the upgrade, and two browsers of one person share no prefix.
+- Pages in memory record their checkpoints, and the hash of the prompt that wrote them. An equal prompt may reuse them all, so a retry keeps an interrupted prefill.
+- On disk, a checkpoint is a file of one byte beside the first stage's pages. Its lookup touches no page, and tries every position of the prompt.
+- Snapshots, the wait for a concurrent prompt, the ends of tiles, the draft model's cache and the estimates that select a replica obey the same limit. Retry drafts already needed an equal prompt.
 
-**Open.** Two API clients with one key and one address send nothing that tells them apart and that the other cannot copy:
-a scope by `User-Agent` would stop no probe. A scope for each connection would end the caching of follow-ups, SDKs return no
-cookies, and hiding `cached_tokens` would leave the timing. What remains is a credential for each client, which personal keys
-and a secret `cache_salt` already are. Whoever holds a scope can compute its page keys, since a follow-up must find its pages
-from the scope and the text alone.
+The end of the last message is found as the suffix that the prompt shares with one for another message, since a follow-up may lack the tokens that open the reasoning.
 
-**Tests.** "each browser profile has a cache salt of its own, which all its tabs send" in tests/clients/pages/drafts_and_keys.test.js.
-`clients_of_one_link_behind_one_address_have_different_cache_scopes` in crates/api/tests/http/access.rs is expected to fail. It
-shows the shared scope of API clients, not the probe.
+**What a client can still confirm** is a guess of a whole prompt, a whole answer or a whole attached file. With a state, a cancelled and repeated guess can also meet the snapshot at the
+last page boundary of another's last message, which needs all but that message's last 63 tokens at once.
+
+**Rejected.** A scope for each connection ends the caching of follow-ups, and hiding `cached_tokens` leaves the timing. A hash of each message in its tokens' spare bits leaves answers and raw prompts open.
+
+**Cost.** In a shared scope, each new conversation computes its system prompt, an edit computes from the previous turn, and so does a prefill whose first stage restarts. Conversations that
+such clients began before the upgrade are computed once more. Each turn stores two further small files. Other scopes, including the chat page's, are unchanged.
+
+**Tests.** crates/pipeline/src/scheduler/tests/checkpoints.rs. `clients_of_one_link_behind_one_address_cannot_confirm_a_part_of_a_prompt` and `follow_up_in_a_shared_scope_is_cached_after_a_restart`
+in crates/layerpool/tests/cluster/access/keys.rs replace two cases of `cached_tokens_reveal_a_prompt_only_to_its_sender_on_any_node`, which required the leak.
+`clients_of_one_link_behind_one_address_reuse_only_whole_prompts_without_a_cache_salt` in crates/api/tests/http/access.rs replaces the test that asserted it.

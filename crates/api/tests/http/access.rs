@@ -141,17 +141,21 @@ async fn valid_key_works_from_any_origin_and_host_in_either_header() {
 }
 
 #[tokio::test]
-async fn clients_of_one_link_behind_one_address_are_separated_only_by_a_cache_salt() {
+async fn clients_of_one_link_behind_one_address_reuse_only_whole_prompts_without_a_cache_salt() {
     let (mut fixture, _directory) = start_new_member().await;
     let (reply, mut scopes) = (set_sharing(&fixture, json!("127.0.0.1:0")).await, Vec::new());
     for (user_agent, fields) in [("first", json!({})), ("second", json!({})), ("second", json!({"cache_salt": "a"}))] {
         let request = build_request(reply.address.unwrap(), Method::POST, CHAT_PATH).header("user-agent", user_agent);
         tokio::select! {
-            job = fixture.jobs.recv() => scopes.push(job.unwrap().request.cache_scope),
+            job = fixture.jobs.recv() => {
+                let request = job.unwrap().request;
+                scopes.push((request.cache_scope, request.checkpoint_position.is_some()));
+            }
             response = request.bearer_auth(&reply.chat_key).json(&crate::build_chat(fields)).send() => panic!("{response:?}"),
         }
     }
-    assert!(scopes[0] == scopes[1] && scopes[1] != scopes[2]);
+    assert!(scopes[0].1 && scopes[1].1, "a client can probe the prompts of another that has its scope");
+    assert!(scopes[2].0 != scopes[1].0 && !scopes[2].1);
 }
 
 #[tokio::test]

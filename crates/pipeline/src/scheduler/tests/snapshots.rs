@@ -188,7 +188,9 @@ fn interrupted_answer_computes_at_most_one_interval_again_and_keeps_few_snapshot
 #[test]
 fn follow_up_and_edit_of_a_fast_answer_continue_from_stored_snapshots() {
     for (shared_count, expected) in [(3400, 3392), (2500, 2 * PROMPT_INTERVAL_TOKENS)] {
-        let mut chain = MockChain { step_duration: Duration::from_micros(1), ..MockChain::new(STATE_CONFIG) };
+        // The mock writes late, so no snapshot's memory may be reused before then.
+        let mut chain = MockChain::new(SchedulerConfig { snapshot_count: 64, ..STATE_CONFIG });
+        chain.step_duration = Duration::from_micros(1);
         let history = chain.run_first_turn(100, 3300);
         chain.break_chain(Outage::FirstStage);
         assert_eq!(chain.run_branch(&history, shared_count), expected);

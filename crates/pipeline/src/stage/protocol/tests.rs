@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::{
+    ring::frame::Completion,
     scheduler::{EarlierOutput, RequestId, tests::CONFIG},
     stage::{
         leases::{ABSENCE_TIMEOUT, StreamId},
@@ -181,6 +182,12 @@ fn last_stage_knows_the_streams_during_an_outage_of_the_first() {
     assert_eq!([0, 2].map(|index| ring.create_stage(index).get_status().streams), [None, None]);
     ring.stages.iter_mut().for_each(|stage| stage.handle_plan_epoch(20));
     ring.submit_request(0, EarlierOutput::default());
+    let (id, timing) = Default::default();
+    let completion =
+        Completion { slot: 0, id, end_position: 5, tokens: vec![Default::default()], drafts: None, timing };
+    let fence = ring.stages[0].get_fence().unwrap();
+    ring.stages[0].handle_frame(Frame::Completion(fence, completion), ring.now);
+    ring.perform_actions();
     ring.stages.iter_mut().for_each(|stage| stage.handle_plan_epoch(30));
     let router_bits = StreamSummary::compute_router_bit(STREAM.router);
     let summary = StreamSummary { has_streams: true, oldest_epoch: 20, has_early_stream: false, router_bits };

@@ -1,0 +1,16 @@
+# Models with a state recomputed answers and common prefixes
+
+Status: fixed.
+
+**Found by** a model-run tester, at aaf55d4e. Known as G73.
+
+**How it showed.** After a restart or an eviction, a follow-up computed 314 tokens again (promised: 71), and an edit inside an answer 3,064 (promised: 1,023). Six simultaneous chats each computed a known system prompt.
+
+**Cause.** Of an answer, only two snapshots were stored, 256 tokens and 2 s apart. A session waited for another only if their common pages were not cached, but here only the snapshot was missing.
+
+**Fix.** A session stores its latest snapshot at its release, and an answer keeps one at each multiple of 1,024 tokens. A session waits for another that is computing a snapshot within its cached pages.
+
+**Cost.** One further stored snapshot for each answer, and one for each 1,024 of its tokens.
+
+**Tests.** `follow_up_and_edit_of_a_fast_answer_continue_from_stored_snapshots` and `concurrent_requests_compute_a_cached_prefix_without_a_snapshot_once` in crates/pipeline/src/scheduler/tests/snapshots.rs.
+Two tests there had accepted the recomputation, and now allow one page. One of them also allows the further snapshot on disk.
