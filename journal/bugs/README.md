@@ -336,7 +336,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Short connection resets replaced a working chain by an equal one](equal-chain-replaces-working-one.md)
 - [A chain was replaced before the streams of its predecessor had reached it](moving-streams-have-no-lease.md)
 - [After `model set --sessions`, an answer failed although its plan listed a ready standby](standby-unused-after-change-of-sessions.md)
-- [Long prompts that shared a slow uplink all got 503](slow-upload-counts-as-silence.md)
+- [Long prompts or embeddings that shared a slow link all got 503](slow-upload-counts-as-silence.md)
 - [GLM-5.3-Flash's prediction layer broke its chain without any fault](prediction-layer-breaks-chain.md)
 - [A blocked drain asked to switch on the draining machine](blocked-drain-names-itself.md)
 - [A change committed at the moment of a stage's return, and failed its streams](change-commits-at-stage-return.md)

@@ -2,7 +2,7 @@
 
 use crate::{
     executor::compute::ComputeThread,
-    ring::heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, limit_time, read_within},
+    ring::heartbeat::{SILENCE_TIMEOUT, limit_time, read_while_active, run_with_heartbeats},
     routing::{name_resolver::NameResolver, table::RoutingTable},
 };
 use layerpool_engine::TextEncoder;
@@ -23,8 +23,12 @@ use tokio::{
 /// How long a request waits without progress, which covers the loss of the model's node and a load elsewhere.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(45);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+/// Each message must leave within `OUTAGE_TIMEOUT`, also on a slow link.
+const MESSAGE_VECTOR_COUNT: usize = 8;
 /// An exiting node repeats its suspension of admission more often than this.
 const SUSPENSION_DURATION: Duration = Duration::from_secs(3);
+
+type Vectors = Vec<Vec<f32>>;
 
 /// It serves until it is dropped.
 pub struct LoadedEncoder {
@@ -84,10 +88,11 @@ impl EmbeddingHost {
         Ok(self.encoders.lock().get(&chain).and_then(Weak::upgrade).ok_or(io::ErrorKind::NotFound)?)
     }
 
-    /// A message without vectors is a heartbeat.
-    async fn serve_request(self: Arc<Self>, mut connection: Connection) -> io::Result<()> {
+    /// Each message is an `Option`. `None` is a heartbeat during the upload, and no vectors are one during a computation.
+    async fn serve_request(self: Arc<Self>, connection: Connection) -> io::Result<()> {
+        let (mut reader, mut writer) = tokio::io::split(connection);
         let (chain, name, sequences): (ChainId, ResolvedName, Vec<Vec<u32>>) =
-            read_within(&mut connection, OUTAGE_TIMEOUT).await?;
+            run_with_heartbeats(&mut writer, None::<Vectors>, read_while_active(&mut reader, OUTAGE_TIMEOUT)).await??;
         if !self.name_resolver.has_same_encoder(name) {
             return Err(io::Error::other("the name selects another model in this node's state"));
         }
@@ -100,15 +105,12 @@ impl EmbeddingHost {
             let loaded = self.find_encoder(chain)?;
             let (sequence_count, pass) =
                 (remaining.len(), loaded.encoder.start_pass(&mut remaining).map_err(io::Error::other)?);
-            let mut computation = std::pin::pin!(self.compute.run_encoder_pass(pass, loaded.reservation.clone()));
-            let values = loop {
-                match timeout(HEARTBEAT_INTERVAL, &mut computation).await {
-                    Ok(values) => break values,
-                    Err(_) => write_message(&mut connection, &Vec::<Vec<f32>>::new()).await?,
-                }
-            };
+            let computation = self.compute.run_encoder_pass(pass, loaded.reservation.clone());
+            let values = run_with_heartbeats(&mut writer, Some(Vectors::new()), computation).await?;
             let vectors = Vec::from_iter(values.chunks(values.len() / (sequence_count - remaining.len())));
-            limit_time(OUTAGE_TIMEOUT, write_message(&mut connection, &vectors)).await?;
+            for part in vectors.chunks(MESSAGE_VECTOR_COUNT) {
+                limit_time(OUTAGE_TIMEOUT, write_message(&mut writer, &Some(part))).await?;
+            }
         }
         Ok(())
     }
@@ -127,17 +129,19 @@ pub async fn fetch_embeddings(
             tables.borrow_and_update().routes.iter().copied().find(|route| route.model.hash == name.binding.key.hash);
         let fetch_missing = async {
             let route = route.ok_or_else(|| io::Error::other("no machine has loaded it"))?;
-            let mut connection =
-                limit_time(SILENCE_TIMEOUT, transport.connect_to_node(route.first_node, Service::Embeddings)).await?;
-            limit_time(
-                SILENCE_TIMEOUT,
-                write_message(&mut connection, &(route.chain, name, &sequences[vectors.len()..])),
-            )
-            .await?;
-            while vectors.len() < sequences.len() {
-                vectors.extend(read_within::<Vec<Vec<f32>>>(&mut connection, SILENCE_TIMEOUT).await?);
-                progress_time = Instant::now();
-            }
+            let connection = transport.connect_to_node(route.first_node, Service::Embeddings);
+            let (mut reader, mut writer) = tokio::io::split(limit_time(SILENCE_TIMEOUT, connection).await?);
+            let message = (route.chain, name, &sequences[vectors.len()..]);
+            let read_vectors = async {
+                while vectors.len() < sequences.len() {
+                    if let Some(part) = read_while_active::<Option<Vectors>>(&mut reader, SILENCE_TIMEOUT).await? {
+                        vectors.extend(part);
+                        progress_time = Instant::now();
+                    }
+                }
+                Ok(())
+            };
+            tokio::try_join!(write_message(&mut writer, &message), read_vectors)?;
             io::Result::Ok(())
         };
         match fetch_missing.await {
@@ -147,5 +151,40 @@ pub async fn fetch_embeddings(
             }
             Err(_) => _ = timeout(RETRY_DELAY, tables.changed()).await,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Route;
+    use layerpool_transport::testing::create_loopback_cluster;
+    use layerpool_types::{ContentHash, ModelBinding, ModelKey, ModelNameHash};
+    use tokio::io::AsyncWriteExt;
+
+    #[tokio::test]
+    async fn vectors_that_outlast_the_silence_timeout_are_received() {
+        let transports = create_loopback_cluster(2).await;
+        let (key, expected) = (ModelKey { hash: ContentHash([1; 32]), context_tokens: 8 }, vec![vec![0.5f32; 4]]);
+        let (chain, first_node) = (ChainId { epoch: 1, hash: key.hash }, transports[1].get_node_id());
+        let routes = vec![Route { chain, model: key, first_node, is_broken: false }];
+        let table = watch::Sender::new(RoutingTable { routes, ..RoutingTable::default() });
+        let binding = ModelBinding { key, is_added: true };
+        let name = ResolvedName { name: ModelNameHash::new("encoder"), binding };
+        let (mut connections, mut bytes) = (transports[1].listen_for_service(Service::Embeddings), Vec::new());
+        write_message(&mut bytes, &Some(&expected)).await.unwrap();
+        let send_slowly = async {
+            let mut connection = connections.recv().await.unwrap();
+            for byte in &bytes {
+                tokio::time::sleep(SILENCE_TIMEOUT / 20).await;
+                connection.write_u8(*byte).await.unwrap();
+                connection.flush().await.unwrap();
+            }
+            connection
+        };
+        let sequences = [vec![1]];
+        let (result, _) =
+            tokio::join!(fetch_embeddings(&transports[0], table.subscribe(), name, &sequences), send_slowly);
+        assert_eq!(result, Ok(expected));
     }
 }

@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::{
-    ring::frame::Completion,
+    ring::frame::{Completion, WorkId},
     scheduler::{EarlierOutput, RequestId, tests::CONFIG},
     stage::{
         leases::{ABSENCE_TIMEOUT, StreamId},
@@ -182,7 +182,7 @@ fn last_stage_knows_the_streams_during_an_outage_of_the_first() {
     assert_eq!([0, 2].map(|index| ring.create_stage(index).get_status().streams), [None, None]);
     ring.stages.iter_mut().for_each(|stage| stage.handle_plan_epoch(20));
     ring.submit_request(0, EarlierOutput::default());
-    let (id, timing) = Default::default();
+    let (id, timing) = (WorkId { branch: 1, sequence: 0 }, Default::default());
     let completion =
         Completion { slot: 0, id, end_position: 5, tokens: vec![Default::default()], drafts: None, timing };
     let fence = ring.stages[0].get_fence().unwrap();
