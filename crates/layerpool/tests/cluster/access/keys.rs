@@ -1,6 +1,7 @@
 //! Keys as cluster state, the cache scope, and the cluster's request list.
 
 use super::*;
+use http_body_util::BodyExt;
 use layerpool_testbed::load::{Outcome, create_chat_request, create_message};
 use serde_json::json;
 
@@ -34,8 +35,13 @@ async fn cached_tokens_reveal_a_prompt_only_to_its_sender_on_any_node() -> Resul
         assert!(wrong_count > 50, "person {index}");
         assert!(count_cached_tokens(&later_endpoint, "73412", fields).await? > wrong_count, "person {index}");
     }
-    let mut search = std::process::Command::new("grep");
-    let exit_status = search.args(["-rqF", &ana_key]).arg(cluster.testbed.get_directory()).status()?;
+    let exit_status = wait_until("no file is renamed during the search", TIMEOUT, async || {
+        let mut search = std::process::Command::new("grep");
+        let exit_status = search.args(["-rqF", &ana_key]).arg(cluster.testbed.get_directory()).status()?;
+        ensure!(exit_status.code() != Some(2), "grep could not read a file");
+        Ok(exit_status)
+    })
+    .await?;
     assert_eq!(exit_status.code(), Some(1), "a file holds a personal key");
     Ok(())
 }
@@ -78,10 +84,12 @@ async fn follow_up_in_a_shared_scope_is_cached_after_a_restart() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cache_clear_deletes_the_items_of_responses() -> Result<()> {
     let cluster = start_loopback_cluster(1).await?;
-    let url = format!("http://{}/v1/responses", cluster.nodes[0].endpoint.address);
+    let endpoint = &cluster.nodes[0].endpoint;
     let request_response = async |input: Value| {
-        let body = json!({"input": input, "max_output_tokens": 16, "seed": 1});
-        reqwest::Client::new().post(&url).json(&body).send().await?.json::<Value>().await
+        let body = json!({"input": input, "max_output_tokens": 16, "seed": 1}).to_string();
+        let response =
+            endpoint.send_request(endpoint.open_connection().await?, "POST".parse()?, "/v1/responses", body).await?;
+        anyhow::Ok(serde_json::from_slice::<Value>(&response.into_body().collect().await?.to_bytes())?)
     };
     let id = request_response("Hello".into()).await?["output"][0]["id"].take();
     let input = json!([{"type": "item_reference", "id": id}, {"role": "user", "content": "Again"}]);
