@@ -101,6 +101,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Downloads and cached files were trusted, or not retried
 
+- [A short outage of the hub ended an `up` with `--draft`](draft-hub-outage-ends-node.md)
 - [An unsupported `mmproj` file prevented serving the text model](projector-file-refuses-text-model.md)
 - [An upgrade without the hub served nothing, although all weights were cached](offline-upgrade-serves-nothing.md)
 - [The service dropped `HF_HUB_OFFLINE`](service-drops-offline-variable.md)
@@ -287,6 +288,10 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A full, slow or damaged disk was mishandled
 
+- [A node does not start after an upgrade on a full disk](upgrade-on-full-disk.md)
+- [A blocked read of one model's source kept its memory and all uploads](blocked-read-keeps-memory-and-uploads.md)
+- [A stalled shard disk froze the whole node](stalled-shard-disk-freezes-node.md)
+- [A node that could not write answered only 503 after `model set`](unwritable-disk-has-no-tokenizer.md)
 - [A restart undoes an owner's command that the disk could not store](unwritable-disk-loses-command.md)
 - [A stopped terminal or a stalled log file froze a node](blocked-output-stops-node.md)
 - [A start on a full disk fixed the disk budget at almost zero](full-disk-at-start-fixes-budget.md)

@@ -8,7 +8,7 @@ Status: fixed. Known as G14.
 
 **Cause.** The warning and the copy from the open file covered only the default model. A second copy needed twice its size on one disk.
 
-**Fix.** Both cover every retained model. Second copies are divided among the disks shard by shard, and displace only third copies. They include draft models, prediction layers, waiting models, and a default model that has lost its chain. Status names a model whose second copy fits nowhere, unless the cluster has one machine.
+**Fix.** Both cover every retained model. Second copies are divided among the disks shard by shard, and displace only third copies. They include draft models, prediction layers, waiting models, and a default model that has had no chain for a minute. Status names a model whose second copy fits nowhere, unless the cluster has one machine.
 
 **Cost.** More background transfers, and a new warning in clusters with small disks.
 

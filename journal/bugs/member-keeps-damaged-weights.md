@@ -20,8 +20,9 @@ Known as G21. A model-run tester found it again.
 
 **Fix.** A node records which model its unverified files hold. When they fail a checksum that has become known, or when a commit's verified weights differ from the selected ones, it gossips the model as damaged.
 No node routes a request to it from then on, and each stores that. The finder selects the verified files with the same options, also for an added model. Its revision directly follows the last one, so a merge prefers any later command.
+The first fix looked only at a start, and a model-run verifier found that a repeated `model set` could also learn of the damage. Commands now report it too, and the node leaves the replacement to them while they run.
 
 **Cost.** Requests fail until the intact file is downloaded and loaded. `settings.json` has two further keys, and a node's facts one. Each start reads a hub model's header once more.
 
 **Tests.** `hub_sources::cluster_follows_a_member_whose_unverified_weights_the_hub_has_replaced` replaces `status_names_unverified_weights_that_differ_from_those_of_the_hub`, which asserted the bug.
-`damaged_weights_answer_no_request_while_the_intact_file_is_unavailable` covers the time before the replacement.
+`damaged_weights_answer_no_request_while_the_intact_file_is_unavailable` and `damage_that_a_repeated_command_finds_stops_the_answers` cover the time before the replacement.

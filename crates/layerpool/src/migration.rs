@@ -17,6 +17,7 @@ pub fn migrate_directory(directory: &Path, memory_option_bytes: Option<u64>) -> 
     if let Some(released_settings) = &mut released_settings {
         // They hold the results of other numerics. Deleting them first also makes room on a full disk.
         PageStore::open_directory(&directory.join("pages")).set_budget(0);
+        access::remove_spare_files(directory);
         settings::store_replaced_revision(directory, released_settings)?;
     }
     if let Some(credentials) = ClusterCredentials::load_from_directory(directory)? {

@@ -106,6 +106,7 @@ impl ShardExchange {
                 continue;
             };
             if let Some(peer) = self.find_confirming_peer(&shard, connections).await {
+                tracing::debug!("evicting shard {:?}, of which {peer:?} has a copy", shard.get_key());
                 let hash = shard.get_hash();
                 let select_backup = move |index: &Index, requested: &[Shard]| {
                     let is_needed = index.is_departing(peer) || list_protected(index, requested).contains(&hash);

@@ -125,6 +125,12 @@ impl ShardExchange {
         let shards: Arc<[Shard]> = keys.iter().map(find_shard).collect::<Result<_, _>>()?;
         let mut missing: Vec<Shard> =
             shards.iter().filter(|shard| !self.store.lock_index().is_fetched(shard, priority)).cloned().collect();
+        if !missing.is_empty() {
+            tracing::debug!(
+                "fetching {:?} of {keys:?}, {priority:?}",
+                Vec::from_iter(missing.iter().map(Shard::get_key))
+            );
+        }
         // Nodes that need the same shards take them in different orders, and so can serve each other sooner.
         missing.shuffle(&mut rand::rng());
         let total_bytes: u64 = shards.iter().map(|shard| shard.get_manifest().byte_count).sum();

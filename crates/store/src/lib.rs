@@ -14,6 +14,7 @@ mod exchange;
 mod partial;
 mod peer_history;
 mod protocol;
+mod remote_read;
 mod removal;
 mod sources;
 mod store;

@@ -67,22 +67,28 @@ impl Store {
         index.models.values().filter(|model| model.list_shards().all(is_supplied)).map(|model| model.hash).collect()
     }
 
-    /// Whether `model` has a weight shard of one of `retained` that this node can read only through `handle`, or not at all.
-    pub fn needs_source(&self, model: ContentHash, handle: Option<&SourceHandle>, retained: &[ContentHash]) -> bool {
+    /// The weight shards of `retained` that `model` has too, and that this node can read only through `handle`, or not at all.
+    pub fn list_dependent_shards(
+        &self,
+        model: ContentHash,
+        handle: Option<&SourceHandle>,
+        retained: &[ContentHash],
+    ) -> Vec<(ContentHash, ShardKey)> {
         let index = self.lock_index();
         let list_weights = |hash: &ContentHash| {
             let shards = index.models.get(hash).into_iter().flat_map(Model::list_shards);
-            shards.filter(|shard| shard.get_key() != ShardKey::Metadata).map(|shard| shard.get_hash())
+            shards.filter(|shard| shard.get_key() != ShardKey::Metadata)
         };
-        let retained_hashes = BTreeSet::from_iter(retained.iter().flat_map(list_weights));
+        let own_hashes = BTreeSet::from_iter(list_weights(&model).map(|shard| shard.get_hash()));
         let others = index.sources.iter().filter(|(id, _)| handle.is_none_or(|handle| handle.id != **id));
         // A detached source is no substitute for a file that would outlast a restart.
         let is_detached = handle.is_some_and(|handle| index.sources[&handle.id].is_detached);
         let has_other_source = |hash| {
             others.clone().any(|(_, source)| (is_detached || !source.is_detached) && source.keys.contains_key(&hash))
         };
-        list_weights(&model)
-            .any(|hash| retained_hashes.contains(&hash) && !index.has_file(hash) && !has_other_source(hash))
+        let is_dependent = |hash| own_hashes.contains(&hash) && !index.has_file(hash) && !has_other_source(hash);
+        let shards = retained.iter().flat_map(list_weights).filter(|shard| is_dependent(shard.get_hash()));
+        shards.map(|shard| (shard.model.hash, shard.get_key())).collect()
     }
 
     /// Blocks.

@@ -6,14 +6,19 @@
 
 use crate::{
     Priority, Store,
-    protocol::{IO_TIMEOUT, MAX_REQUEST_BYTES, Request, Response, run_blocking},
+    protocol::{IO_TIMEOUT, MAX_REQUEST_BYTES, Request, Response, get_confirmation_timeout, run_blocking},
     store::{FileState, Shard},
     swarm::MAX_SWARM_UPLOAD_COUNT,
 };
 use layerpool_transport::{Connection, read_message, write_message};
 use layerpool_types::{ContentHash, MAX_UPLOAD_COUNT, NodeId};
 use parking_lot::Mutex;
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 use tokio::{
     io::AsyncWriteExt,
     sync::{Semaphore, mpsc},
@@ -42,11 +47,14 @@ pub(crate) struct Uploader {
     permits: Semaphore,
     /// For each shard hash, the nodes that it was or is being sent to, and when.
     recipients: Mutex<BTreeMap<ContentHash, Vec<(NodeId, Instant)>>>,
+    /// For each model, the last read that has timed out. The entry has an owner until that read returns.
+    overdue_reads: Mutex<BTreeMap<ContentHash, Weak<()>>>,
 }
 
 impl Uploader {
     pub fn new(store: Store) -> Arc<Self> {
-        Arc::new(Self { store, permits: Semaphore::new(MAX_UPLOAD_COUNT), recipients: Mutex::default() })
+        let (recipients, overdue_reads) = Default::default();
+        Arc::new(Self { store, permits: Semaphore::new(MAX_UPLOAD_COUNT), recipients, overdue_reads })
     }
 
     pub fn count_uploads(&self) -> usize {
@@ -96,7 +104,10 @@ impl Uploader {
                 },
                 Request::Confirm { model, key, departing_node } => {
                     let (_permit, store) = (self.permits.acquire().await, self.store.clone());
-                    let is_confirmed = run_blocking(move || store.confirm_shard(model, key, departing_node)).await?;
+                    let shard_bytes = store.find_shard(model, key).map_or(0, |shard| shard.get_manifest().byte_count);
+                    let confirm_shard = move || store.confirm_shard(model, key, departing_node);
+                    let is_confirmed =
+                        self.run_read(model, get_confirmation_timeout(shard_bytes), confirm_shard).await?;
                     Some(if is_confirmed { Response::Confirmed } else { Response::Missing })
                 }
             };
@@ -179,15 +190,37 @@ impl Uploader {
         }
     }
 
+    /// Runs `read` on a blocking thread, and gives up when the peer does, so that a file or hub that hangs keeps no
+    /// upload. Until that thread returns, reads of `model` fail at once.
+    async fn run_read<T: Send + 'static>(
+        &self,
+        model: ContentHash,
+        read_timeout: Duration,
+        read: impl FnOnce() -> T + Send + 'static,
+    ) -> io::Result<T> {
+        if self.overdue_reads.lock().get(&model).is_some_and(|guard| guard.strong_count() > 0) {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        let guard = Arc::new(());
+        let weak_guard = Arc::downgrade(&guard);
+        let result = timeout(read_timeout, run_blocking(move || (read(), guard).0)).await;
+        result.inspect_err(|_| _ = self.overdue_reads.lock().insert(model, weak_guard))?
+    }
+
     async fn send_bytes(&self, connection: &mut Connection, shard: &Shard, mut offset: u64) -> io::Result<()> {
         let (store, opened_shard) = (self.store.clone(), shard.clone());
-        let mut data = run_blocking(move || store.open_data(&opened_shard)).await?.map_err(io::Error::other)?;
+        let model = shard.model.hash;
+        let mut data = self
+            .run_read(model, IO_TIMEOUT, move || store.open_data(&opened_shard))
+            .await?
+            .map_err(io::Error::other)?;
         timeout(IO_TIMEOUT, write_message(connection, &Response::Bytes)).await??;
         let (end, mut buffer) = (shard.get_manifest().byte_count, vec![0; shard.model.buffer_bytes]);
         while offset < end {
             buffer.truncate((end - offset).min(buffer.len() as u64) as usize);
             let result;
-            (result, data, buffer) = run_blocking(move || (data.read_at(offset, &mut buffer), data, buffer)).await?;
+            (result, data, buffer) =
+                self.run_read(model, IO_TIMEOUT, move || (data.read_at(offset, &mut buffer), data, buffer)).await?;
             if let Err(error) = result {
                 // Closing a file that has been removed frees its blocks.
                 let (store, shard) = (self.store.clone(), shard.clone());

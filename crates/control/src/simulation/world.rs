@@ -278,7 +278,7 @@ impl World {
     }
 
     /// Calls a running process with its own clock, and carries out the effects.
-    fn call_process<T>(&mut self, index: usize, call: impl FnOnce(&mut Process, Duration) -> T) -> Option<T> {
+    pub fn call_process<T>(&mut self, index: usize, call: impl FnOnce(&mut Process, Duration) -> T) -> Option<T> {
         let now = self.now - self.machines[index].get_running_process()?.start_time;
         let unix_seconds = self.unix_seconds;
         let process = self.get_process(index);

@@ -131,7 +131,11 @@ impl StorageBackend for ReservingBackend {
         if length > file_length {
             // An interrupted write must not leave a length that is no multiple of the page size.
             self.file.set_len(reserved_length)?;
-            self.write_zeros(file_length..reserved_length)?;
+            // The smaller file of an earlier release still takes this write on a disk without room for the reserve.
+            if self.write_zeros(file_length..reserved_length).is_err() {
+                self.file.set_len(length)?;
+                self.write_zeros(file_length..length)?;
+            }
         }
         self.write_zeros(self.length.swap(length, Relaxed)..length.min(file_length))
     }

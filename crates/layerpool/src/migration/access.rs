@@ -31,11 +31,22 @@ pub fn read_access_files(directory: &Path, settings: Option<&ReleasedSettings>) 
     Ok(ReleasedAccess { revoked_ids, link: id.zip(listen) })
 }
 
+/// They reserve space for later writes and hold no data. On a full disk, the migration needs that space.
+pub fn remove_spare_files(directory: &Path) {
+    for name in [REVOCATION_FILE_NAME, LINK_FILE_NAME] {
+        _ = fs::remove_file(directory.join(format!(".{name}.layerpool-spare")));
+    }
+}
+
 /// The control state must have their content.
 pub fn remove_access_files(directory: &Path) -> io::Result<()> {
     let empty_names = list_empty_file_ids(directory)?.into_iter().map(|id| format!("{EMPTY_FILE_PREFIX}{id}"));
-    let names = [REVOCATION_FILE_NAME, LINK_FILE_NAME].map(|name| [name.into(), format!(".{name}.layerpool-spare")]);
-    let paths = names.into_iter().flatten().chain(empty_names).map(|name| directory.join(name));
+    remove_spare_files(directory);
+    let paths = [REVOCATION_FILE_NAME, LINK_FILE_NAME]
+        .map(String::from)
+        .into_iter()
+        .chain(empty_names)
+        .map(|name| directory.join(name));
     paths.filter(|path| path.exists()).try_for_each(fs::remove_file)
 }
 

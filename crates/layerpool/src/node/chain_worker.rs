@@ -33,6 +33,7 @@ use std::{
     time::Duration,
 };
 use tokio::sync::{oneshot, watch};
+use tokio_util::sync::CancellationToken;
 
 /// How long a local failure, such as a full disk, is reported before the next attempt.
 const RETRY_DELAY: Duration = Duration::from_secs(10);
@@ -370,13 +371,15 @@ impl Worker {
         reservation: &Arc<Reservation>,
         mut report_shard: impl FnMut(ShardKey),
     ) -> anyhow::Result<Vec<Arc<LoadedShard>>> {
+        let cancellation = CancellationToken::new();
+        let _cancellation_guard = cancellation.drop_guard_ref();
         let load_resident = |index: usize| {
-            // A read can block for as long as its source hangs, and then keeps only its own shard charged.
+            let cancellation = cancellation.clone();
             let (worker, header, shard) = (self.clone(), header.clone(), reservation.shards[index].clone());
             run_at_lowest_priority(move || {
                 let mut weights = shard.weights.lock();
                 if weights.is_none() {
-                    let mut reader = worker.shards.store.open_shard(model, shard.key)?;
+                    let mut reader = worker.shards.open_shard_for_load(model, shard.key, cancellation)?;
                     *weights = Some(Arc::new(load_shard(&header, shard.key, worker.isa, &mut reader)?));
                 }
                 weights.clone().context("the shard was loaded")

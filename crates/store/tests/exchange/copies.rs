@@ -400,3 +400,15 @@ async fn fetch_of_some_backups_evicts_unassigned_copies_before_the_other_backups
     nodes[1].fetch_layers(&model, &[3]).await.unwrap();
     assert_eq!(list_keys(&nodes[1].store, model.get_hash()), to_keys(&[0, 1, 3]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn source_that_hangs_keeps_no_upload_from_another_model() {
+    let (model, hanging_model) = (TestModel::generate_random(44, 1), TestModel::generate_random(45, 1));
+    let nodes = start_nodes(2, &model).await;
+    nodes[0].add_source(&hanging_model);
+    let _stall = hanging_model.read_lock.write().await;
+    let ([source, other], keys) = ([0, 1].map(|index| nodes[index].transport.get_node_id()), [(ShardKey::Layer(0), 0)]);
+    let confirm_layer = |_| nodes[1].exchange.confirm_shards(source, hanging_model.get_hash(), keys, other);
+    join_all((0..layerpool_types::MAX_UPLOAD_COUNT).map(confirm_layer)).await;
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+}

@@ -32,18 +32,16 @@ pub(in crate::coordinator) struct PoolReport {
 }
 
 impl PlanJob {
-    pub(super) fn build_pool_report(&self, policy: &PolicyState, chains: &[CurrentChain]) -> PoolReport {
-        let workload = self.get_current_workload(chains);
-        let inputs = Inputs { workload, pool: &self.build_pool(workload), chains };
-        let is_intact = |index: &usize| chains[*index].phase == ChainPhase::Active && !chains[*index].is_broken;
-        let intact_indexes = Vec::from_iter((0..chains.len()).filter(is_intact));
-        let statuses = || self.state.statuses.iter_rows().map(|(_, status)| status);
-        let is_complete = intact_indexes.len() == chains.len() && statuses().all(|status| !status.is_broken());
-        // Of many chains, one is nearly always being repaired.
-        let is_stable = is_complete
-            || 2 * intact_indexes.len() > chains.len()
-                && statuses().all(|status| !status.is_pending() || status.is_pending_repair());
-        let present_nodes = inputs.pool.nodes.iter().filter(|(_, node)| node.is_present);
+    /// The hash of whatever justifies a new assignment of backups. With `are_stages_measured`, no stage counts as unmeasured.
+    fn compute_backup_key(
+        &self,
+        Inputs { workload, pool, chains }: Inputs,
+        other_model_bytes: &BTreeMap<NodeId, u64>,
+        are_stages_measured: bool,
+    ) -> ContentHash {
+        let stage_nodes =
+            BTreeSet::from_iter(chains.iter().flat_map(|current| &current.chain.stages).map(|stage| stage.node));
+        let present_nodes = pool.nodes.iter().filter(|(_, node)| node.is_present);
         // Default budgets differ a little between starts, so only their magnitude counts.
         let declarations: Vec<_> = present_nodes
             .map(|(id, node)| {
@@ -51,7 +49,7 @@ impl PlanJob {
                     id,
                     node.availability,
                     [node.budget_bytes, node.disk_budget_bytes].map(u64::checked_ilog2),
-                    node.speed.and(node.uplink).is_some(),
+                    node.speed.and(node.uplink).is_some() || are_stages_measured && stage_nodes.contains(id),
                 )
             })
             .collect();
@@ -66,15 +64,33 @@ impl PlanJob {
         for (id, _) in self.members.iter().filter(|(_, member)| lacks_weights(&member.facts.storage)) {
             backup_key = ContentHash::hash_value(&(backup_key, id));
         }
+        let model_bytes = sum_model_disk_bytes(&workload.profile) + workload.profile.metadata_bytes;
+        for (id, byte_count) in other_model_bytes {
+            if pool.nodes.get(id).is_some_and(|node| model_bytes + byte_count > node.disk_budget_bytes) {
+                backup_key = ContentHash::hash_value(&(backup_key, id, byte_count));
+            }
+        }
+        backup_key
+    }
+
+    pub(super) fn build_pool_report(&self, policy: &PolicyState, chains: &[CurrentChain]) -> PoolReport {
+        let workload = self.get_current_workload(chains);
+        let inputs = Inputs { workload, pool: &self.build_pool(workload), chains };
+        let is_intact = |index: &usize| chains[*index].phase == ChainPhase::Active && !chains[*index].is_broken;
+        let intact_indexes = Vec::from_iter((0..chains.len()).filter(is_intact));
+        let statuses = || self.state.statuses.iter_rows().map(|(_, status)| status);
+        let is_complete = intact_indexes.len() == chains.len() && statuses().all(|status| !status.is_broken());
+        // Of many chains, one is nearly always being repaired.
+        let is_stable = is_complete
+            || 2 * intact_indexes.len() > chains.len()
+                && statuses().all(|status| !status.is_pending() || status.is_pending_repair());
         // The pool already counts a part of what backups leave to the other models.
         let mut other_model_bytes = self.sum_other_model_bytes(inputs.pool, DiskUse::Backup);
-        let counted_bytes = self.sum_other_model_bytes(inputs.pool, DiskUse::Stage);
-        let model_bytes = sum_model_disk_bytes(&workload.profile) + workload.profile.metadata_bytes;
-        for (id, byte_count) in &mut other_model_bytes {
-            if inputs.pool.nodes.get(id).is_some_and(|node| model_bytes + *byte_count > node.disk_budget_bytes) {
-                backup_key = ContentHash::hash_value(&(backup_key, id, *byte_count));
-            }
-            *byte_count -= counted_bytes.get(id).unwrap_or(&0);
+        let backup_key = self.compute_backup_key(inputs, &other_model_bytes, false);
+        // A stage that has restarted is unmeasured for a moment, which must not move its copies there and back.
+        let measured_key = self.compute_backup_key(inputs, &other_model_bytes, true);
+        for (id, byte_count) in self.sum_other_model_bytes(inputs.pool, DiskUse::Stage) {
+            other_model_bytes.entry(id).and_modify(|total| *total -= byte_count);
         }
         let assign_free_disk = || {
             let mut pool = inputs.pool.clone();
@@ -84,7 +100,7 @@ impl PlanJob {
         let old_key = self.state.summary.get_row(&()).and_then(|summary| summary.backup_key);
         let awaits_nodes = self.is_starting
             && inputs.pool.nodes.values().any(|node| !node.is_present || node.speed.and(node.uplink).is_none());
-        let is_outdated = old_key.is_none_or(|key| key != backup_key && !awaits_nodes);
+        let is_outdated = old_key.is_none_or(|key| ![backup_key, measured_key].contains(&key) && !awaits_nodes);
         let is_assessed = is_complete && inputs.pool.nodes.len() <= MAX_ASSESSED_NODE_COUNT;
         let stages = chains.iter().filter(|_| is_assessed).flat_map(|current| &current.chain.stages);
         let nodes: BTreeSet<NodeId> = stages.map(|stage| stage.node).collect();

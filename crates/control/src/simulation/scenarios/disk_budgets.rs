@@ -92,3 +92,14 @@ fn needed_stage_gives_up_the_layers_that_exceed_its_disk_budget() {
     let epoch = world.get_epoch();
     world.assert_throughout(400, |world| world.get_epoch() == epoch);
 }
+
+#[test]
+fn stage_that_is_unmeasured_after_a_restart_moves_no_backup() {
+    let mut world = World::start_serving(4, &[(12, WIRED_LINK); 5], true);
+    let get_backup_key = |world: &World| world.checker.newest.summary.get_row(&()).unwrap().backup_key;
+    let (expected, index) = (get_backup_key(&world), world.find_target());
+    world.call_process(index, |process, now| {
+        process.swim.update_local_member(now, |member| member.link = Default::default())
+    });
+    world.assert_throughout(60, |world| get_backup_key(world) == expected);
+}

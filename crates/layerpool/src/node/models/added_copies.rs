@@ -13,11 +13,13 @@ use layerpool_types::{Availability, ChainPhase, ContentHash, NodeFacts, NodeId, 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_secs(10);
+/// A shorter loss of the default model's chain, such as by a restart, moves no copy.
+const OUTAGE_DELAY: Duration = Duration::from_secs(60);
 
 /// The second copies that one model lacks.
 struct MissingCopies {
@@ -28,12 +30,20 @@ struct MissingCopies {
 
 impl ShardSupply {
     pub(super) async fn maintain_added_copies(self: Arc<Self>) {
+        let mut serving_time = Instant::now();
+        let mut list_copies = || {
+            let view = self.context.get_view();
+            if view.placement_problem.is_none() || view.count_serving_slots() > 0 {
+                serving_time = Instant::now();
+            }
+            self.list_assigned_copies(&view, serving_time.elapsed() > OUTAGE_DELAY)
+        };
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;
-            let assignment = self.list_assigned_copies();
+            let assignment = list_copies();
             let wait_for_change = async {
                 tokio::time::sleep(CHECK_INTERVAL).await;
-                while self.list_assigned_copies() == assignment {
+                while list_copies() == assignment {
                     tokio::time::sleep(CHECK_INTERVAL).await;
                 }
             };
@@ -65,18 +75,20 @@ impl ShardSupply {
         assign_second_copies(view, members).into_iter().filter_map(describe_model).collect()
     }
 
-    fn list_assigned_copies(&self) -> Vec<(ContentHash, ShardSet)> {
-        let (view, id) = (self.context.get_view(), self.context.get_id());
-        let has_own_shards = |model: &RetainedModel| model.list_shards().any(|key| is_copied_here(&view, model, key));
+    fn list_assigned_copies(&self, view: &ControlView, has_no_chain: bool) -> Vec<(ContentHash, ShardSet)> {
+        let id = self.context.get_id();
+        let has_own_shards =
+            |model: &RetainedModel| model.list_shards().any(|key| is_copied_here(view, model, key, has_no_chain));
         if !view.is_confirmed || !view.list_retained_models().iter().any(has_own_shards) {
             return Vec::new();
         }
         let select_keys = |MissingCopies { model, receivers }: MissingCopies| {
-            let own =
-                receivers.into_iter().filter(|&(key, node)| node == Some(id) && is_copied_here(&view, &model, key));
+            let own = receivers
+                .into_iter()
+                .filter(|&(key, node)| node == Some(id) && is_copied_here(view, &model, key, has_no_chain));
             Some((model.hash, own.map(|(key, _)| key).collect::<ShardSet>())).filter(|(_, keys)| !keys.is_empty())
         };
-        assign_second_copies(&view, &self.context.get_members()).into_iter().filter_map(select_keys).collect()
+        assign_second_copies(view, &self.context.get_members()).into_iter().filter_map(select_keys).collect()
     }
 
     async fn fetch_copies(&self, assignment: &[(ContentHash, ShardSet)]) -> Result<(), StoreError> {
@@ -95,13 +107,12 @@ impl ShardSupply {
 
 /// Whether this module makes the second copy of a shard now. The leader assigns the default model's while it has a
 /// chain, and no copy competes with the transfers of a chain that loads.
-fn is_copied_here(view: &ControlView, model: &RetainedModel, key: ShardKey) -> bool {
+fn is_copied_here(view: &ControlView, model: &RetainedModel, key: ShardKey, has_no_chain: bool) -> bool {
     let mut chains = view.chains.iter().chain(view.list_added_chains());
     if chains.any(|chain| chain.chain.model == model.hash && chain.phase == ChainPhase::Pending) {
         return false;
     }
     let is_served = view.active_epoch > 0 && view.workload.as_ref().is_some_and(|served| served.model == model.hash);
-    let has_no_chain = view.placement_problem.is_some() && view.count_serving_slots() == 0;
     !model.is_default || is_served && (key == ShardKey::Prediction || has_no_chain)
 }
 

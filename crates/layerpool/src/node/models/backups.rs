@@ -65,13 +65,17 @@ impl ShardSupply {
         Assignment { model: retained, backup_keys, stage_keys }: Assignment,
     ) -> anyhow::Result<()> {
         let model = retained.hash;
-        self.wait_for_sources(model).await?;
+        if let Err(error) = self.wait_for_sources(model).await {
+            self.set_backup_problem(Some(model), Some(format!("a model's manifest cannot be stored: {error}")));
+            return Err(error);
+        }
         let mut loss_counts = self.store.watch_loss_count();
         loop {
             let (mut keys, mut problem) = (backup_keys.clone(), None);
             if *loss_counts.borrow_and_update() > 0 {
                 keys.extend(&stage_keys);
-                let preserved_keys = Vec::from_iter(keys.iter().copied().chain(self.list_unheld_shards(&retained)));
+                let unheld_keys = retained.list_shards().filter(|&key| !self.has_other_holder(model, key));
+                let preserved_keys = Vec::from_iter(keys.iter().copied().chain(unheld_keys));
                 if let Err(error) = self.exchange.preserve_shards(model, &preserved_keys).await {
                     problem = Some(format!("the shards of a deleted or changed model file cannot be kept: {error}"));
                     self.set_backup_problem(Some(model), problem.clone());
@@ -136,14 +140,13 @@ impl ShardSupply {
         view.chains.iter().flat_map(list_standbys).flat_map(|standby| self.context.list_own_shards(&standby)).collect()
     }
 
-    /// The shards of `model` that no other running member announces.
-    fn list_unheld_shards(&self, model: &RetainedModel) -> Vec<ShardKey> {
-        let (view, members) = (self.context.get_view(), self.context.get_members());
-        let others = members.iter().filter(|(id, member)| {
-            **id != self.context.get_id() && member.state != MemberState::Dead && !is_removed(&view, id)
-        });
-        let holders = model.list_holders(others.map(|(&id, member)| (id, &*member.facts)));
-        holders.into_iter().filter(|(_, ids)| ids.is_empty()).map(|(key, _)| key).collect()
+    /// Whether another running member announces a durable copy of the shard.
+    pub(super) fn has_other_holder(&self, model: ContentHash, key: ShardKey) -> bool {
+        let view = self.context.get_view();
+        self.context.get_members().iter().any(|(id, member)| {
+            let is_running = member.state != MemberState::Dead && !is_removed(&view, id);
+            *id != self.context.get_id() && is_running && member.facts.has_shard(model, key)
+        })
     }
 }
 

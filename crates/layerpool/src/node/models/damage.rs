@@ -7,7 +7,7 @@ use super::{ModelOptions, ModelRequest, ShardSupply, selection::SourceKey};
 use crate::node::context::NodeContext;
 use anyhow::ensure;
 use layerpool_control::{AddedModel, ControlView, ModelSelection, RetainedModel, SelectedSource, SelectionChange};
-use layerpool_hub::{FileVerdict, verify_cached_files};
+use layerpool_hub::{FileVerdict, ModelSource, verify_cached_files};
 use layerpool_membership::MemberMap;
 use layerpool_types::{ContentHash, NodeId};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -57,6 +57,25 @@ impl ShardSupply {
         let result = tokio::task::spawn_blocking(move || verify_cached_files(&source, &cache)).await;
         layerpool_platform::release_free_heap();
         result.ok()?.ok()?
+    }
+
+    /// A command that reads `source` may have fetched the checksums of its repository, and is about to replace the
+    /// damaged files. Returns a guard if there are any.
+    pub(super) async fn verify_unverified_models(&self, source: &str) -> Option<Arc<()>> {
+        let find_repository = |source: &str| match source.parse() {
+            Ok(ModelSource::Hub { repository, .. }) => Some(repository),
+            _ => None,
+        };
+        let (repository, mut guard) = (find_repository(source)?, None);
+        for (location, model) in self.get_settings().unverified_models {
+            if find_repository(&location).as_ref() == Some(&repository)
+                && self.verify_hub_files(&location).await == Some(FileVerdict::Damaged)
+            {
+                guard = Some(self.replacement_guard.clone());
+                self.report_damage(&SourceKey { location, model });
+            }
+        }
+        guard
     }
 
     /// Records which model, if any, the unverified files of `location` hold.
@@ -122,7 +141,8 @@ impl ShardSupply {
         };
         let view = self.context.get_view();
         let source = find_default(&view).and_then(|old| old.source).or(find_added(&view).map(|old| old.source));
-        let Some(SelectedSource { location, .. }) = source else { return Ok(()) };
+        let is_left_to_command = Arc::strong_count(&self.replacement_guard) > 1;
+        let Some(SelectedSource { location, .. }) = source.filter(|_| !is_left_to_command) else { return Ok(()) };
         let verdict = self.verify_hub_files(&location).await;
         ensure!(verdict.is_some_and(|verdict| verdict != FileVerdict::Unverified), "{location} has no known checksum");
         let request = ModelRequest { source: location, options: ModelOptions::default() };

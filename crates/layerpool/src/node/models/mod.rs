@@ -10,6 +10,7 @@ mod damage;
 mod download;
 mod draft;
 mod facts;
+mod load_reader;
 mod pins;
 mod request;
 mod selection;
@@ -49,6 +50,8 @@ pub struct ShardSupply {
     backup_problems: Mutex<BTreeMap<Option<ContentHash>, String>>,
     /// The last test of a write to the store has failed.
     is_unwritable: AtomicBool,
+    /// Each command that reads the repository of a damaged model holds a clone, and may replace that model itself.
+    replacement_guard: Arc<()>,
     /// Orders the calls of `update_pins`.
     pin_lock: Mutex<()>,
     /// Locked while the options of `ModelSettings::unfinished_start` are committed or changed.
@@ -68,6 +71,7 @@ impl ShardSupply {
             download_shortfall: Mutex::default(),
             backup_problems: Mutex::default(),
             is_unwritable: AtomicBool::default(),
+            replacement_guard: Arc::default(),
             pin_lock: Mutex::default(),
             start_lock: tokio::sync::Mutex::default(),
             decoded_metadata: tokio::sync::Mutex::default(),
@@ -85,27 +89,52 @@ impl ShardSupply {
 
     /// Callers get the same copy for as long as one of them keeps it.
     pub async fn fetch_metadata(self: &Arc<Self>, model: ContentHash) -> anyhow::Result<Arc<ModelMetadata>> {
-        self.wait_for_sources(model).await?;
+        let store_shard = async || {
+            self.wait_for_sources(model).await?;
+            anyhow::Ok(
+                self.exchange
+                    .fetch_shards(model, &[ShardKey::Metadata].into(), Priority::Foreground, |_, _| {})
+                    .await?,
+            )
+        };
         loop {
-            self.exchange.fetch_shards(model, &[ShardKey::Metadata].into(), Priority::Foreground, |_, _| {}).await?;
-            let mut reader = self.store.open_shard(model, ShardKey::Metadata)?;
-            let verify_shard = move || std::io::copy(&mut reader, &mut std::io::sink());
-            let byte_count = match tokio::task::spawn_blocking(verify_shard).await? {
+            // A node whose disk accepts no write still needs the tokenizer.
+            if let Err(error) = store_shard().await {
+                tracing::warn!("cannot store the model's metadata: {error:#}");
+                let bytes = self.exchange.read_remote_shard(model, ShardKey::Metadata).await.ok_or(error)?;
+                return self.decode_metadata(model, move || Ok(ModelMetadata::decode_bytes(&bytes)?)).await;
+            }
+            let store = self.store.clone();
+            let verify_shard = move || {
+                let mut reader = store.open_shard(model, ShardKey::Metadata)?;
+                anyhow::Ok(std::io::copy(&mut reader, &mut std::io::sink()))
+            };
+            let byte_count = match tokio::task::spawn_blocking(verify_shard).await?? {
                 // The store has dropped the corrupt shard.
                 Err(error) if error.kind() == std::io::ErrorKind::InvalidData => continue,
                 byte_count => byte_count? as usize,
             };
-            let mut decoded_metadata = self.decoded_metadata.lock().await;
-            if let Some(metadata) = decoded_metadata.get(&model).and_then(Weak::upgrade) {
-                return Ok(metadata);
-            }
-            let reader = self.store.open_shard(model, ShardKey::Metadata)?;
-            let decode_shard = move || ModelMetadata::decode_stream(reader, byte_count).map(Arc::new);
-            let metadata = tokio::task::spawn_blocking(decode_shard).await??;
-            decoded_metadata.retain(|_, metadata| metadata.strong_count() > 0);
-            decoded_metadata.insert(model, Arc::downgrade(&metadata));
+            let store = self.store.clone();
+            let decode_shard =
+                move || Ok(ModelMetadata::decode_stream(store.open_shard(model, ShardKey::Metadata)?, byte_count)?);
+            return self.decode_metadata(model, decode_shard).await;
+        }
+    }
+
+    /// Runs `decode_shard` on a blocking thread, unless a caller still has the metadata of `model`.
+    async fn decode_metadata(
+        &self,
+        model: ContentHash,
+        decode_shard: impl FnOnce() -> anyhow::Result<ModelMetadata> + Send + 'static,
+    ) -> anyhow::Result<Arc<ModelMetadata>> {
+        let mut decoded_metadata = self.decoded_metadata.lock().await;
+        if let Some(metadata) = decoded_metadata.get(&model).and_then(Weak::upgrade) {
             return Ok(metadata);
         }
+        let metadata = Arc::new(tokio::task::spawn_blocking(decode_shard).await??);
+        decoded_metadata.retain(|_, metadata| metadata.strong_count() > 0);
+        decoded_metadata.insert(model, Arc::downgrade(&metadata));
+        Ok(metadata)
     }
 
     fn get_settings(&self) -> ModelSettings {

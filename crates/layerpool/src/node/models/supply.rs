@@ -48,6 +48,7 @@ pub struct OpenedModel {
     pub workload: Workload,
     pub source: SelectedSource,
     _guard: Arc<()>,
+    _replacement_guard: Option<Arc<()>>,
 }
 
 impl SourceState {
@@ -72,6 +73,7 @@ impl ShardSupply {
         request: &ModelRequest,
         inherited: Option<&Workload>,
     ) -> anyhow::Result<OpenedModel> {
+        let replacement_guard = self.verify_unverified_models(&request.source).await;
         let (store, location) = (self.store.clone(), request.source.clone());
         let hash_source = self.read_source(request.source.parse()?, false, move |file, report_progress| {
             let manifest = Arc::new(file.compute_manifest(report_progress)?);
@@ -93,7 +95,7 @@ impl ShardSupply {
             guard = sources.get(&key).map(|source| source.command_guard.clone()).unwrap_or_default();
             sources.insert(key.clone(), self.start_source(key, SourceState::Attached(handle), Arc::clone(&guard)));
         });
-        Ok(OpenedModel { workload, source, _guard: guard })
+        Ok(OpenedModel { workload, source, _guard: guard, _replacement_guard: replacement_guard })
     }
 
     pub(super) fn list_assignments(&self) -> BTreeMap<SourceKey, (SourceRole, HubAccess)> {
@@ -184,7 +186,12 @@ impl ShardSupply {
             if is_assigned(key) {
                 return may_have_weights;
             }
-            let is_needed = may_have_weights && self.store.needs_source(key.model, handle, &models);
+            let mut shards = self.store.list_dependent_shards(key.model, handle, &models);
+            // An open file that was deleted keeps its disk space.
+            if handle.is_some_and(|handle| handle.get_coverage().is_detached) {
+                shards.retain(|&(model, key)| !self.has_other_holder(model, key));
+            }
+            let is_needed = may_have_weights && !shards.is_empty();
             if !is_needed {
                 sources.remove(key);
             }

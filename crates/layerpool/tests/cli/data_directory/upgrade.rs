@@ -138,17 +138,47 @@ async fn interrupted_migration_is_completed_and_an_old_file_is_converted_again()
     Ok(())
 }
 
+/// Starts the first node on a full disk. With `has_spares`, it has the files in which its release reserved space.
+async fn start_on_full_disk(has_spares: bool) -> Result<(Cluster, Disk)> {
+    let mut cluster = prepare_first_node()?;
+    let directory = cluster.nodes[0].data_directory.clone();
+    let disk = Disk::mount_new_image(directory.parent().unwrap(), 64 << 20)?;
+    copy_directory(&Path::new(FIXTURE_DIRECTORY).join("node-0"), &directory)?;
+    let spares = [("revoked-keys", 64 << 10), ("settings.json", 4096), ("share-address", 4096), ("api-address", 4096)];
+    for (name, byte_count) in spares.into_iter().filter(|_| has_spares) {
+        fs::write(directory.join(format!(".{name}.layerpool-spare")), vec![0; byte_count])?;
+    }
+    disk.fill_space()?;
+    cluster.start_remaining_nodes()?;
+    Ok((cluster, disk))
+}
+
+/// Whether the first node answers, or else has exited.
+async fn wait_for_start(cluster: &mut Cluster) -> Result<bool> {
+    let check_node = async || match cluster.check_processes() {
+        Ok(()) => cluster.nodes[0].endpoint.fetch_status().await.map(|_| true),
+        Err(_) => Ok(false),
+    };
+    wait_until("the node answers or exits", TIMEOUT, check_node).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn migration_on_a_full_disk_uses_the_space_that_the_earlier_release_reserved() -> Result<()> {
+    if skip_unless_root("migration_on_a_full_disk_uses_the_space_that_the_earlier_release_reserved") {
+        return Ok(());
+    }
+    let (mut cluster, _disk) = start_on_full_disk(true).await?;
+    assert!(wait_for_start(&mut cluster).await?, "{}", cluster.nodes[0].read_log()?);
+    cluster.nodes[0].kill_process();
+    check_stored_revocation(&mut cluster, "revoked-key").await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn migration_on_a_full_disk_names_the_cause_and_loses_nothing() -> Result<()> {
     if skip_unless_root("migration_on_a_full_disk_names_the_cause_and_loses_nothing") {
         return Ok(());
     }
-    let mut cluster = prepare_first_node()?;
-    let directory = cluster.nodes[0].data_directory.clone();
-    let disk = Disk::mount_new_image(directory.parent().unwrap(), 64 << 20)?;
-    copy_directory(&Path::new(FIXTURE_DIRECTORY).join("node-0"), &directory)?;
-    disk.fill_space()?;
-    cluster.start_remaining_nodes()?;
+    let (mut cluster, disk) = start_on_full_disk(false).await?;
     wait_until("the node exits", TIMEOUT, async || cluster.check_processes().err().context("it is running")).await?;
     let log = cluster.nodes[0].read_log()?;
     assert!(log.contains("cannot upgrade the data directory") && log.contains("No space left"), "{log}");
@@ -205,4 +235,15 @@ async fn link_of_the_first_release_does_not_outlast_a_stop_that_its_machine_has_
         assert_eq!(wait_until("the link is merged", TIMEOUT, has_outcome).await?, expected);
     }
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug upgrade-on-full-disk")]
+async fn node_without_reserved_space_starts_after_an_upgrade_on_a_full_disk() {
+    let mut has_started = false;
+    if !skip_unless_root("node_without_reserved_space_starts_after_an_upgrade_on_a_full_disk") {
+        let (mut cluster, _disk) = start_on_full_disk(false).await.unwrap();
+        has_started = wait_for_start(&mut cluster).await.unwrap();
+    }
+    assert!(has_started, "known bug upgrade-on-full-disk");
 }

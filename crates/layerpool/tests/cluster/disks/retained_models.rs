@@ -192,9 +192,62 @@ async fn second_copy_avoids_a_disk_that_accepts_no_write() -> Result<()> {
     let status = std::process::Command::new("mount").args(["-o", "remount,ro"]).arg(&mount_point).status()?;
     ensure!(status.success(), "mount has failed");
     cluster.nodes[1].start_process()?;
-    wait_for_warning(&cluster.nodes[0], "Read-only file system", true).await?;
+    wait_for_warning(&cluster.nodes[0], "no shard can be stored", true).await?;
     cluster.nodes[2].start_process()?;
     let result = wait_for_shard_bytes(&cluster.nodes[2..], LARGE_MODEL_BYTES).await;
     cluster.nodes[1].kill_process();
     result
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_that_cannot_store_a_tokenizer_answers_and_status_names_it() -> Result<()> {
+    let mut cluster = start_first_node(SMALL_MODEL, &[(200, 1000), (1, 1000)]).await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    wait_for_answer(&cluster.nodes[1], "any").await?;
+    // No file can be created in a file.
+    let path = cluster.nodes[1].data_directory.join("shards/manifests");
+    fs::remove_dir_all(&path)?;
+    fs::write(&path, "")?;
+    cluster.nodes[0].run_cli(&["model", "add", "synthetic:micro,layers=5", "--name=added"])?;
+    wait_for_answer(&cluster.nodes[1], "added").await?;
+    wait_for_warning(&cluster.nodes[0], "on node-1, a model's manifest cannot be stored", true).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stalled_shard_disk_stops_no_loaded_chain() -> Result<()> {
+    let mut cluster = start_first_node(SMALL_MODEL, &[(1, 1000), (200, 1000)]).await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    // Opening a named pipe blocks.
+    for entry in Vec::from_iter(fs::read_dir(cluster.nodes[1].data_directory.join("shards/shards"))?) {
+        let (path, pipe_path) = (entry?.path(), cluster.nodes[1].data_directory.join("pipe"));
+        ensure!(std::process::Command::new("mkfifo").arg(&pipe_path).status()?.success(), "mkfifo has failed");
+        fs::rename(pipe_path, path)?;
+    }
+    for context in ["--context=128", "--context=64", "--context=192"] {
+        let mut command =
+            tokio::process::Command::from(cluster.nodes[0].create_cli_command(&["model", "set", context]));
+        _ = tokio::time::timeout(Duration::from_secs(3), command.kill_on_drop(true).output()).await;
+    }
+    wait_for_answer(&cluster.nodes[1], "any").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deleted_file_of_a_removed_model_is_closed_if_another_node_has_its_shared_shards() -> Result<()> {
+    let mut cluster = start_first_node("synthetic:sparse,layers=8", &[(200, 1000), (1, 1)]).await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let node = &mut cluster.nodes[1];
+    let path = write_model_file(node, "added.gguf", &["sparse", "--layers=4"])?;
+    node.run_cli(&["model", "add", &path, "--name=added"])?;
+    node.run_cli(&["model", "remove", "added"])?;
+    fs::remove_file(&path)?;
+    let descriptor_directory = format!("/proc/{}/fd", node.get_process()?.get_id());
+    let check_files = async || {
+        let mut targets = fs::read_dir(&descriptor_directory)?.flatten().flat_map(|entry| entry.path().read_link());
+        ensure!(!targets.any(|target| target.to_string_lossy().starts_with(&path)), "{path} is open");
+        Ok(())
+    };
+    wait_until("the node closes the file", TIMEOUT, check_files).await
 }

@@ -342,6 +342,29 @@ async fn damaged_weights_answer_no_request_while_the_intact_file_is_unavailable(
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damage_that_a_repeated_command_finds_stops_the_answers() -> Result<()> {
+    let (mut cluster, path) = prepare_file_cluster(1)?;
+    let content = fs::read(&path)?;
+    let (commit, mut damaged) = (compute_checksum(&content), content.clone());
+    damaged[content.len() - 100] ^= 1;
+    start_hub(&mut cluster, &path).await?;
+    let node = &mut cluster.nodes[0];
+    start_offline_use(node, &commit[..40], &damaged)?;
+    node.role_arguments[1] = format!("--model={SOURCE}");
+    start_serving(&mut cluster).await?;
+    // The file list that the command would fetch from a hub that has returned. The download fails.
+    let file = serde_json::json!({"rfilename": "model.gguf", "size": content.len(), "lfs": {"sha256": commit}});
+    let directory = get_repository_directory(&cluster, 0);
+    fs::write(directory.join("main.json"), serde_json::json!({"sha": commit[..40], "siblings": [file]}).to_string())?;
+    fs::create_dir_all(directory.join(&commit[..40]).join("model.gguf.partial"))?;
+    expect_error(&cluster.nodes[0], &["model", "set", SOURCE], "cannot open");
+    wait_for_warning(&mut cluster, "fails the hub's checksum").await?;
+    let result = tokio::time::timeout(Duration::from_secs(3), check_answer(&cluster.nodes[0])).await;
+    assert!(!matches!(result, Ok(Ok(_))), "the damaged weights have answered");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cached_weights_serve_without_the_hub_although_an_optional_file_is_not_cached() -> Result<()> {
     let mut cluster = prepare_file_cluster(1)?.0;
     let node = &mut cluster.nodes[0];
