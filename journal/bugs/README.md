@@ -489,6 +489,12 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A short outage ended an added model's streams, and the model followed a failing machine](added-model-short-outages.md)
 - [Commands failed the streams of an added model](added-model-stream-fails-at-memory.md)
 - [Waits for an added model had no limit](added-model-waits-without-limit.md)
+- [Added models' tokenizers took a stage beyond its budget](added-tokenizers-exceed-budget.md)
+- [An added model without weights was reported as serving](added-model-without-weights-reported-serving.md)
+- [An added model answered 503 although it could serve](added-model-refuses-requests.md)
+- [A removed machine kept its memory, and an added model's machine could sleep](removed-machine-keeps-memory.md)
+- [A request got 503 as `model set` took effect, or waited a minute for a paused machine](request-refused-during-model-set.md)
+- [`layerpool memory` failed the stream of an added model](added-model-stream-fails-at-memory.md)
 
 ## Open, and not grouped
 
@@ -496,3 +502,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [The PDF reader does not interpret drawings](pdf-drawings-not-read.md)
 - [Very small FP8 weights lose their scale](small-fp8-weights-lose-scale.md)
 - [A real-size takeover did not continue two long answers](real-size-standby-lacks-pages.md)
+- [One tokenizer can exceed the budget of a node that has no stage of its model](tokenizer-of-node-without-layers.md)
+- [The shares of the fixed overhead exceed it together](overhead-shares-exceed-total.md)
+- [A chain of wire version 8 can serve above its budget](earlier-chain-lacks-tokenizer-memory.md)
+- [The scenario of commands on slow disks fails for some seeds](slow-disk-command-seeds.md)

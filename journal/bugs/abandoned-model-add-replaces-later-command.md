@@ -14,4 +14,4 @@ On one node it first waits for later commands of that name, so that the later on
 
 **Cost.** One more barrier for each command.
 
-**Test.** `test_slow_addition_does_not_replace_a_later_command` in tests/clients/media/test_model_names.py.
+**Tests.** `test_slow_addition_does_not_replace_a_later_command` and `test_slow_addition_is_refused_once_the_default_model_has_its_name` in tests/clients/media/test_model_names.py.

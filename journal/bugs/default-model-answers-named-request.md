@@ -9,6 +9,7 @@ Status: fixed.
 **Cause.** A resubmission resolved the name afresh, and an unknown name selects the default model. `read_model_name` used a stricter parser than the protocols, and took its error for an absent name.
 
 **Fix.** A request that has selected an added model gets 404 `model_not_found` if its name is gone. The code is not retryable, because an SDK's retry would get the default model.
+A second tester found that the first fix missed the only added model, whose request got a retryable 503: the router now checks the name whenever a request has no chain.
 `read_model_name` reads keys as bytes and takes the last `model`, as the protocols do.
 
 **Cost.** None.

@@ -1,7 +1,7 @@
 //! What the HTTP layer needs from the node behind it.
 
 use crate::model_name::read_model_name;
-use crate::{AdminCommand, AdminError, ClusterStatus, ModelUse, PlanRecord};
+use crate::{AdminCommand, AdminError, ClusterStatus, ModelDescription, ModelUse, PlanRecord};
 use layerpool_chat::ChatTemplate;
 use layerpool_grammar::GrammarCompiler;
 use layerpool_model::{ModelError, ModelMetadata, SamplingDefaults, VisionConfig};
@@ -25,7 +25,7 @@ pub trait Backend: Send + Sync + 'static {
     }
 
     /// The models beside that of `get_model`.
-    fn list_added_models(&self) -> Vec<Arc<ServedModel>> {
+    fn list_added_models(&self) -> Vec<ModelDescription> {
         Vec::new()
     }
 

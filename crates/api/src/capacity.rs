@@ -41,6 +41,13 @@ mod tests {
     use super::*;
 
     #[test]
+    #[should_panic(expected = "known bug overhead-shares-exceed-total")]
+    fn shares_of_the_fixed_overhead_fit_it_together() {
+        let byte_count = CONNECTION_OVERHEAD_BYTES + PROMPT_OVERHEAD_BYTES + layerpool_grammar::OVERHEAD_BYTES as u64;
+        assert!(byte_count <= layerpool_platform::FIXED_OVERHEAD_BYTES, "known bug overhead-shares-exceed-total");
+    }
+
+    #[test]
     fn the_scarcer_resource_limits_the_requests() {
         let limits = [(65_536, 100 << 20), (65_536, 0), (256, u64::MAX)];
         assert_eq!(limits.map(|(descriptors, bytes)| Capacity::new(descriptors, bytes).request_count), [1024, 350, 25]);

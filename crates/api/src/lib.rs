@@ -28,6 +28,7 @@ mod keys;
 mod listener;
 mod markdown;
 mod metrics;
+mod model_description;
 mod model_name;
 mod open_requests;
 mod protocols;
@@ -51,6 +52,7 @@ pub use files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, WRITE_TIMEOUT, trim_valu
 pub use key_usage::*;
 pub use keys::{CreateKeyReply, CreateKeyRequest, KeyListEntry};
 pub use layerpool_types::ModelUse;
+pub use model_description::ModelDescription;
 pub use open_requests::{AdmissionBlock, OpenRequests, RequestState, RequestSummary};
 pub use request_list::{CacheUsage, RequestList, RequestStatus};
 pub use server::{ApiServer, start_api, start_cluster_api};

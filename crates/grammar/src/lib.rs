@@ -21,7 +21,7 @@ pub use number_spellings::allow_number_spellings;
 pub use output_text::{StreamDecoder, THINK_END, THINK_START, get_hidden_text, is_format_marker};
 pub use worker::run_grammar_worker;
 pub use worker_client::lend_worker_memory;
-pub use worker_memory::count_grammar_worker_bytes;
+pub use worker_memory::{OVERHEAD_BYTES, count_grammar_worker_bytes};
 pub use worker_table::{count_grammar_budget_bytes, set_grammar_budget};
 
 use layerpool_tokenizer::Tokenizer;

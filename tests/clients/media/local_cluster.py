@@ -1,6 +1,7 @@
 """Nodes and references that a test starts on loopback."""
 
 import contextlib
+import fcntl
 import json
 import os
 import signal
@@ -24,6 +25,16 @@ def wait_until(get_result):
                 return result
         time.sleep(0.1)
     raise TimeoutError(f"no result after {TIMEOUT_SECONDS} s")
+
+
+@contextlib.contextmanager
+def block_file_opens(path):
+    """A write lease blocks every `open` of `path`. Yields a function that returns whether one is blocked."""
+    previous_handler = signal.signal(signal.SIGIO, signal.SIG_IGN)
+    with path.open("rb") as file:
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+        yield lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK
+    signal.signal(signal.SIGIO, previous_handler)
 
 
 class Server:

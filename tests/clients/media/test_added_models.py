@@ -9,7 +9,7 @@ from pathlib import Path
 
 import openai
 import pytest
-from local_cluster import LocalCluster, wait_until
+from local_cluster import LAYERPOOL, LocalCluster, block_file_opens, wait_until
 
 DEFAULT_MODEL = ["synthetic:micro", "--context", "1024"]
 # It needs two of the three nodes, and the default model needs one.
@@ -170,3 +170,53 @@ def test_spare_stores_the_pages_of_its_added_model(cluster):
     host = cluster.nodes[node.wait_for_added_model("serving")["nodes"][0]]
     create_chat(node, "small")
     wait_until(lambda: host.fetch_json("/cluster/status")["local"]["cache"]["stored_bytes"] > 0)
+
+
+def test_added_model_with_the_default_weights_serves_while_the_default_has_no_chain(tmp_path):
+    source = "synthetic:sparse,layers=24"
+    with LocalCluster(tmp_path) as cluster:
+        node = cluster.start_node("node-0", "--memory", "60MB", "--new", "--model", source, "--context", "32k")
+        wait_until(lambda: node.fetch_json("/cluster/status")["shortfall_bytes"])
+        node.run_command("model", "add", source, "--name", "small", "--context", "512")
+        assert create_chat(node, "small").model == "small"
+
+
+def test_replacement_that_cannot_fit_is_refused(cluster):
+    node, command = cluster.nodes["node-0"], ["model", "add", ADDED_MODEL[0], "--name", "small"]
+    node.run_command(*command)
+    expected = create_chat(node, "small")
+    assert "nothing was changed" in node.run_refused_command(*command, "--context", "32k", "--sessions", "8")
+    answer = create_chat(node, "small")
+    assert (answer.chains, answer.choices) == (expected.chains, expected.choices)
+
+
+def test_request_waits_while_an_added_model_reloads(tmp_path):
+    path = tmp_path / "added.gguf"
+    subprocess.run([LAYERPOOL, "model", "synth", "micro", "--layers=4", f"--output={path}"], check=True)
+    with LocalCluster(tmp_path) as cluster, ThreadPoolExecutor() as executor:
+        # Two nodes have one voter, which is the first.
+        node, host = cluster.start_nodes(["1MB", "100MB"], "--model", *DEFAULT_MODEL, "--sessions", 1)
+        host.run_command("model", "add", path, "--name", "small")
+        expected = create_chat(node, "small").choices
+        host.kill_process()
+        with block_file_opens(path):
+            cluster.start_node("node-1")
+            answer = executor.submit(create_chat, node, "small")
+            # A request that finds no chain fails after 15 s.
+            time.sleep(20)
+        assert answer.result().choices == expected
+
+
+def test_request_waits_for_new_options_whose_memory_a_stream_holds(tmp_path):
+    command = ["model", "add", "synthetic:sparse,layers=24", "--name", "small", "--context"]
+    with LocalCluster(tmp_path) as cluster, ThreadPoolExecutor() as executor:
+        [node] = cluster.start_nodes(["150MB"], "--model", "synthetic:micro", "--context", 256, "--sessions", 1)
+        node.run_command(*command, "12k")
+        with create_chat(node, "small", max_tokens=11_000, stream=True) as stream:
+            next(chunk for chunk in stream if chunk.choices[0].delta.content)
+            change = executor.submit(node.run_command, *command, "11k")
+            wait_until(lambda: node.fetch_json("/cluster/status")["added_models"][0]["context_tokens"] == 11 << 10)
+            answer = executor.submit(create_chat, node, "small")
+            wait_until(lambda: answer.done() or node.fetch_json("/cluster/requests")["waiting_count"])
+        assert answer.result().choices[0].finish_reason == "length"
+        change.result()

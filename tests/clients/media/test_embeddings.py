@@ -148,3 +148,18 @@ def test_request_fails_at_once_when_its_model_is_replaced(tmp_path):
 def count_prompt_tokens(node):
     requests = json.loads(node.run_command("status", "--json"))["requests"]["requests"]
     return sum(request["prompt_tokens"] for request in requests)
+
+
+def test_status_reports_weights_that_are_missing_after_a_restart(tmp_path):
+    model_directory = shutil.copytree(download_model(NAME), tmp_path / "model")
+    with LocalCluster(tmp_path) as cluster:
+        [node] = cluster.start_nodes(["300MB"], "--model", "synthetic:micro", "--context", 128)
+        node.run_command("model", "add", model_directory)
+        expected = embed_texts(node, [SENTENCE])
+        node.kill_process()
+        moved_directory = model_directory.rename(tmp_path / "moved")
+        node = cluster.start_node("node-0")
+        wait_until(lambda: node.fetch_json("/health"))
+        wait_until(lambda: "no running machine has its weights" in node.run_command("model", "list"))
+        node.run_command("model", "add", moved_directory.rename(model_directory))
+        assert embed_texts(node, [SENTENCE]) == expected

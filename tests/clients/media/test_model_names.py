@@ -1,9 +1,7 @@
 """A request gets the model that its name had after the last confirmed command, or an error."""
 
 import contextlib
-import fcntl
 import json
-import signal
 import subprocess
 import time
 import urllib.request
@@ -11,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import openai
 import pytest
-from local_cluster import LAYERPOOL, LocalCluster, wait_until
+from local_cluster import LAYERPOOL, LocalCluster, block_file_opens, wait_until
 
 DEFAULT_MODEL = ["--model", "synthetic:micro", "--context", 256, "--sessions", 1]
 FIRST_SOURCE, SECOND_SOURCE = "synthetic:micro,layers=2", "synthetic:micro,layers=3"
@@ -116,10 +114,12 @@ def test_model_set_fails_while_a_chain_of_the_former_model_may_serve(cluster):
     assert create_completion(stage, "any").choices == expected
 
 
-def test_queued_request_for_a_removed_model_fails(cluster):
+@pytest.mark.parametrize("has_other_model", [False, True])
+def test_queued_request_for_a_removed_model_fails(cluster, has_other_model):
     [node] = cluster.start_nodes(["600MB"], *DEFAULT_MODEL, "--extra-sessions", 0)
     node.run_command("model", "add", SLOW_SOURCE, "--name", "small", "--context", "12k")
-    node.run_command("model", "add", FIRST_SOURCE, "--name", "other")
+    if has_other_model:
+        node.run_command("model", "add", FIRST_SOURCE, "--name", "other")
     with ThreadPoolExecutor() as executor, create_completion(node, "small", max_tokens=12_000, stream=True) as stream:
         next(stream)
         answer = executor.submit(create_completion, node, "small")
@@ -143,35 +143,34 @@ def test_queued_request_gets_the_raised_context(cluster):
         assert answer.result().usage.completion_tokens == 4
 
 
-@contextlib.contextmanager
-def block_file_opens(path):
-    """A write lease blocks every `open` of `path`. Yields a function that returns whether one is blocked."""
-    previous_handler = signal.signal(signal.SIGIO, signal.SIG_IGN)
-    with path.open("rb") as file:
-        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
-        yield lambda: fcntl.fcntl(file, fcntl.F_GETLEASE) != fcntl.F_WRLCK
-    signal.signal(signal.SIGIO, previous_handler)
-
-
-@pytest.mark.parametrize(
-    ("later_command", "expected_error"),
-    [
-        (f"add {SECOND_SOURCE} --name synthetic-sparse", "another command has changed synthetic-sparse"),
-        ("remove synthetic-sparse", "another command has changed synthetic-sparse"),
-        ("set synthetic:sparse,layers=2", "the default model has the name"),
-    ],
-)
-def test_slow_addition_does_not_replace_a_later_command(cluster, later_command, expected_error):
-    path, name = cluster.directory / "slow.gguf", "synthetic-sparse"
+@pytest.mark.parametrize("later_command", [["add", SECOND_SOURCE, "--name", "chat"], ["remove", "chat"]])
+def test_slow_addition_does_not_replace_a_later_command(cluster, later_command):
+    path = cluster.directory / "slow.gguf"
     subprocess.run([LAYERPOOL, "model", "synth", "micro", "--layers=4", f"--output={path}"], check=True)
     node, other_node = cluster.start_nodes(["100MB", "1MB"], *DEFAULT_MODEL)
-    if not later_command.startswith("set"):
-        node.run_command("model", "add", FIRST_SOURCE, "--name", name)
+    node.run_command("model", "add", FIRST_SOURCE, "--name", "chat")
     with ThreadPoolExecutor() as executor:
         with block_file_opens(path) as is_open_blocked:
-            error = executor.submit(node.run_refused_command, "model", "add", path, "--name", name)
+            error = executor.submit(node.run_refused_command, "model", "add", path, "--name", "chat")
             wait_until(is_open_blocked)
-            other_node.run_command("model", *later_command.split())
-            expected = create_completion(node, name).choices
-        assert expected_error in error.result()
-    assert create_completion(node, name).choices == expected
+            other_node.run_command("model", *later_command)
+            expected = create_completion(node, "chat").choices
+        assert "another command has changed chat" in error.result()
+    assert create_completion(node, "chat").choices == expected
+
+
+def test_slow_addition_is_refused_once_the_default_model_has_its_name(cluster, monkeypatch):
+    def is_reading_model():
+        return other_node.fetch_json("/cluster/status")["model_preparation"]
+
+    # With a cached manifest, the command would not read the model.
+    monkeypatch.setenv("LAYERPOOL_CACHE_DIR", str(cluster.directory / "cache"))
+    node, other_node = cluster.start_nodes(["100MB", "1MB"], *DEFAULT_MODEL)
+    command = ["model", "add", "synthetic:dense,layers=600", "--name", "synthetic-sparse"]
+    with ThreadPoolExecutor() as executor:
+        error = executor.submit(other_node.run_refused_command, *command)
+        wait_until(is_reading_model)
+        with other_node.freeze_process():
+            node.run_command("model", "set", "synthetic:sparse,layers=2")
+        assert "the default model has the name" in error.result()
+    assert list_added_names(node) == []

@@ -72,8 +72,9 @@ pub async fn receive_request<T: Send + 'static>(
         }
     };
     let read_request = async {
-        let models = state.backend.list_added_models().into_iter().chain(state.backend.get_model());
-        let max_text_bytes = get_max_text_bytes(models.map(|model| model.context_tokens).max().unwrap_or(0));
+        let added_contexts = state.backend.list_added_models().into_iter().map(|model| model.context_length);
+        let contexts = added_contexts.chain(state.backend.get_model().map(|model| model.context_tokens));
+        let max_text_bytes = get_max_text_bytes(contexts.max().unwrap_or(0));
         // The permit covers only a body of text.
         let charge_bytes = |byte_count| match byte_count > max_text_bytes {
             true => state.open_requests.charge_bytes(&tracker.request, byte_count as u64, state.capacity.prompt_bytes),

@@ -8,6 +8,8 @@ use layerpool_types::{ContentHash, GenerationError, GenerationEvent};
 use serde_json::json;
 use std::sync::Arc;
 use std::time::Duration;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 const CONTEXT_TOKENS: u32 = 100;
 
@@ -88,4 +90,31 @@ async fn new_request_waits_for_the_tokenizer() {
     });
     let response = fixture.request_answer(CHAT_PATH, build_chat(json!({})), "Z").await;
     assert_eq!(read_json(response).await["model"], "second");
+}
+
+#[tokio::test]
+async fn request_waits_for_a_tokenizer_that_changes_during_its_upload() {
+    let (mut fixture, backend) = start_fixture().await;
+    let (mut stream, body) = (TcpStream::connect(fixture.server.get_address()).await.unwrap(), r#"{"prompt": "a"}"#);
+    let head = format!(
+        "POST {TEXT_PATH} HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Type: application/json\r\n\
+         Content-Length: {}\r\n\r\n",
+        body.len()
+    );
+    stream.write_all(head.as_bytes()).await.unwrap();
+    stream.read_exact(&mut [0; b"HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+    backend.model.send_replace(None);
+    stream.write_all(body.as_bytes()).await.unwrap();
+    let receive_job = async {
+        while backend.model.receiver_count() == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        replace_model(&backend, 1, |_| {});
+        fixture.jobs.recv().await.unwrap()
+    };
+    let job = tokio::select! {
+        job = receive_job => job,
+        _ = stream.read_u8() => panic!("the request was refused"),
+    };
+    assert_eq!(job.request.resolved_name.unwrap().binding.key.hash, ContentHash([1; 32]));
 }

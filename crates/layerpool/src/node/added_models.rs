@@ -1,17 +1,20 @@
 //! This node's part in the added models: their stages, their routes and their tokenizers.
 
+mod capacity;
 mod commands;
 mod running_commands;
 mod status;
+mod tokenizer_cache;
 
 pub use status::describe_added_models;
 
 use super::{routes::publish_routes, worker::Worker};
-use layerpool_api::ServedModel;
+use layerpool_api::{ModelDescription, ServedModel};
 use layerpool_control::{AddedModelView, ControlView};
 use layerpool_pipeline::{Router, RoutingTable};
 use layerpool_types::ContentHash;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use tokenizer_cache::TokenizerCache;
 use tokio::{sync::watch, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -28,7 +31,8 @@ pub struct AddedModels {
     worker: Arc<Worker>,
     pub router: Router,
     pub routing_table: watch::Receiver<RoutingTable>,
-    served_models: watch::Sender<BTreeMap<ModelKey, Arc<ServedModel>>>,
+    descriptions: watch::Sender<BTreeMap<ModelKey, ModelDescription>>,
+    tokenizers: Arc<TokenizerCache>,
     running_commands: running_commands::RunningCommands,
 }
 
@@ -44,16 +48,17 @@ impl AddedModels {
         }));
         tokio::spawn(worker.clone().reconcile_chains());
         let router = router.with_table(routing_table.clone());
-        let (served_models, running_commands) = Default::default();
-        let models = Arc::new(Self { worker, router, routing_table, served_models, running_commands });
-        tokio::spawn(models.clone().load_tokenizers());
+        let (descriptions, running_commands) = Default::default();
+        let tokenizers = TokenizerCache::start_service(worker.clone());
+        let models = Arc::new(Self { worker, router, routing_table, descriptions, tokenizers, running_commands });
+        tokio::spawn(models.clone().load_descriptions());
         models
     }
 
-    /// Those whose tokenizer this node has, in the order of their addition.
-    pub fn list_models(&self) -> Vec<Arc<ServedModel>> {
-        let (view, served_models) = (self.worker.context.get_view(), self.served_models.borrow());
-        view.added_models.iter().filter_map(|model| served_models.get(&get_model_key(model)).cloned()).collect()
+    /// Those whose metadata this node has, in the order of their addition.
+    pub fn list_models(&self) -> Vec<ModelDescription> {
+        let (view, descriptions) = (self.worker.context.get_view(), self.descriptions.borrow());
+        view.added_models.iter().filter_map(|model| descriptions.get(&get_model_key(model)).cloned()).collect()
     }
 
     /// The error says why `model` takes no request.
@@ -61,36 +66,44 @@ impl AddedModels {
         if let Some(problem) = status::describe_problem(&self.worker.context, model) {
             return Err(format!("{}: {problem}", model.name));
         }
-        let (key, mut served_models) = (get_model_key(model), self.served_models.subscribe());
-        match timeout(TOKENIZER_TIMEOUT, served_models.wait_for(|models| models.contains_key(&key))).await {
-            Ok(Ok(models)) => Ok(models[&key].clone()),
-            _ => Err(format!("this node is fetching the tokenizer of {}", model.name)),
+        let (key, mut descriptions) = (get_model_key(model), self.descriptions.subscribe());
+        if timeout(TOKENIZER_TIMEOUT, descriptions.wait_for(|descriptions| descriptions.contains_key(&key)))
+            .await
+            .is_err()
+        {
+            return Err(format!("this node is fetching the tokenizer of {}", model.name));
+        }
+        match timeout(TOKENIZER_TIMEOUT, self.tokenizers.obtain_model(&key)).await {
+            Ok(result) => result.map_err(|error| format!("cannot load the tokenizer of {}: {error:#}", model.name)),
+            Err(_) => Err(format!(
+                "this node has no memory for the tokenizer of {} while other added models have requests: raise \
+                 `layerpool memory`, or use another node",
+                model.name
+            )),
         }
     }
 
-    async fn load_tokenizers(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
+    async fn load_descriptions(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
         let (mut views, mut tasks) = (self.worker.context.control.watch_view(), BTreeMap::new());
         loop {
             let keys = Vec::from_iter(views.borrow_and_update().added_models.iter().map(get_model_key));
             tasks.retain(|key, _| keys.contains(key));
-            self.served_models.send_modify(|models| models.retain(|key, _| keys.contains(key)));
+            self.descriptions.send_modify(|descriptions| descriptions.retain(|key, _| keys.contains(key)));
             for key in keys {
                 tasks
                     .entry(key.clone())
-                    .or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(self.clone().load_tokenizer(key))));
+                    .or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(self.clone().load_description(key))));
             }
             views.changed().await?;
         }
     }
 
-    async fn load_tokenizer(self: Arc<Self>, key: ModelKey) {
-        let load_model = async |(name, hash, context_tokens): ModelKey| {
-            let metadata = self.worker.shards.fetch_metadata(hash).await?;
-            let mut model =
-                tokio::task::spawn_blocking(move || ServedModel::new(hash, &metadata, context_tokens)).await??;
-            (model.name, model.is_added) = (name, true);
-            self.served_models.send_modify(|models| _ = models.insert(key.clone(), model.into()));
-            layerpool_platform::release_free_heap();
+    async fn load_description(self: Arc<Self>, key: ModelKey) {
+        let load_model = async |key: ModelKey| {
+            // The download precedes the cache's entry, so that a missing source holds no memory.
+            self.worker.shards.fetch_metadata(key.1).await?;
+            let description = self.tokenizers.obtain_model(&key).await?.build_description();
+            self.descriptions.send_modify(|descriptions| _ = descriptions.insert(key, description));
             Ok(())
         };
         self.worker.context.follow_view(|_| Some(key.clone()), load_model).await;

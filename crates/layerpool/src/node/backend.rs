@@ -8,8 +8,8 @@ use super::{
     status::{find_exiting_node, is_chain_intact},
 };
 use layerpool_api::{
-    AccessPolicy, AdminCommand, AdminError, Backend, Cluster, ClusterStatus, ModelUse, OpenRequests, PlanRecord,
-    RequestSummary, ServedModel,
+    AccessPolicy, AdminCommand, AdminError, Backend, Cluster, ClusterStatus, ModelDescription, ModelUse, OpenRequests,
+    PlanRecord, RequestSummary, ServedModel,
 };
 use layerpool_control::{ChainView, ClusterCondition, ControlError};
 use layerpool_types::{
@@ -46,9 +46,9 @@ impl Backend for Node {
         (if model.is_added { &self.added_models.router } else { &self.router }).start_request(model.key, request)
     }
 
-    fn list_added_models(&self) -> Vec<Arc<ServedModel>> {
+    fn list_added_models(&self) -> Vec<ModelDescription> {
         let (view, mut models) = (self.context.get_view(), self.added_models.list_models());
-        models.retain(|model| !is_default_name(&view, ModelNameHash::new(&model.name)));
+        models.retain(|model| !is_default_name(&view, ModelNameHash::new(&model.id)));
         models
     }
 

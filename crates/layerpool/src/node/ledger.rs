@@ -83,15 +83,20 @@ impl MemoryLedger {
         self.charged_bytes.subscribe()
     }
 
+    /// The part of `budget_bytes` that neither a chain nor the API's connections and prompts can use.
+    pub fn count_free_bytes(&self, budget_bytes: u64) -> u64 {
+        let usable_bytes = get_usable_bytes(budget_bytes);
+        let max_bytes = usable_bytes + count_spare_headroom_bytes(budget_bytes - usable_bytes);
+        max_bytes.saturating_sub(*self.charged_bytes.borrow())
+    }
+
     /// Gives tokenizers and grammar workers what chains have reserved for them, and the part of the budget that no chain
     /// has. A reservation takes the latter back.
     pub async fn update_grammar_budget(self: Arc<Self>, mut limits: watch::Receiver<Limits>) -> anyhow::Result<()> {
         let (mut charged_bytes, mut vocabulary_bytes) = (self.watch_charged_bytes(), self.vocabulary_bytes.subscribe());
         loop {
-            let budget_bytes = limits.borrow_and_update().budget_bytes;
-            let usable_bytes = get_usable_bytes(budget_bytes);
-            let max_bytes = usable_bytes + count_spare_headroom_bytes(budget_bytes - usable_bytes);
-            let free_bytes = max_bytes.saturating_sub(*charged_bytes.borrow_and_update());
+            charged_bytes.mark_unchanged();
+            let free_bytes = self.count_free_bytes(limits.borrow_and_update().budget_bytes);
             let grammar_bytes = free_bytes + *vocabulary_bytes.borrow_and_update();
             tokio::task::spawn_blocking(move || set_grammar_budget(grammar_bytes)).await?;
             tokio::select! {

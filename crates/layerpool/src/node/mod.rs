@@ -158,7 +158,8 @@ impl Node {
         let resolve_name = move |name, use_case| model_names::resolve_name(&views.borrow(), name, use_case);
         host.name_resolver.set_function(Box::new(resolve_name));
         let routing_table = watch::Sender::default();
-        let router = Router::new(transport.clone(), routing_table.subscribe());
+        let router =
+            Router::new(transport.clone(), routing_table.subscribe()).with_name_resolver(host.name_resolver.clone());
         tokio::spawn(routes::publish_routes(context.clone(), routing_table, std::convert::identity));
         tokio::spawn(cpu_shortage::publish_cpu_shortages(context.clone(), thread_count));
         tokio::spawn(traffic::publish_traffic(context.clone(), host.clone()));

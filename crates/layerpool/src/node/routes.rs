@@ -53,7 +53,7 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
             phase: *phase,
             predecessor: *predecessor,
             first_node: chain.stages[0].node,
-            broken_since: (*is_broken && *phase != ChainPhase::Pending)
+            broken_since: (*is_broken && *phase != ChainPhase::Pending && !has_paused_stage(chain, members))
                 .then(|| earlier_time().unwrap_or_else(Instant::now)),
             // Without a leader, nobody marks the chain of a paused stage as broken.
             has_absent_node: (*is_broken || view.leader.is_none()) && has_absent_stage(chain, members),
@@ -85,6 +85,11 @@ fn list_retry_nodes(context: &NodeContext, view: &ControlView) -> BTreeSet<NodeI
         )
     };
     context.list_own_chains(view).flat_map(list_first_nodes).take(MAX_RETRY_NODE_COUNT).collect()
+}
+
+fn has_paused_stage(chain: &Chain, members: &MemberMap) -> bool {
+    let mut stage_members = chain.stages.iter().filter_map(|stage| members.get(&stage.node));
+    stage_members.any(|member| member.facts.availability == Availability::Paused)
 }
 
 /// Whether the node of a stage is dead, or has given up its memory.

@@ -38,7 +38,8 @@ impl Worker {
         loop {
             let view = views.borrow_and_update().clone();
             self.shards.update_pins();
-            if view.is_confirmed {
+            // The view of a removed node is unconfirmed, and has no chains.
+            if view.is_confirmed || view.is_removed {
                 let mut previous = std::mem::take(&mut running);
                 let chains = match self.runs_added_models {
                     true => Vec::from_iter(self.context.list_own_added_chains(&view)),

@@ -307,3 +307,45 @@ async fn source_of_a_large_vocabulary_stays_within_the_fixed_overhead() {
     let max_bytes = cluster.nodes[0].budget_bytes + layerpool_platform::FIXED_OVERHEAD_BYTES;
     assert!(peak_bytes <= max_bytes, "the peak is {peak_bytes} bytes; the limit is {max_bytes}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tokenizers_of_added_models_stay_within_the_overhead_of_a_node_without_free_memory() -> Result<()> {
+    let (directory, (_testbed, mut cluster)) = (tempfile::tempdir()?, prepare_cluster("synthetic:micro", 2, "1 GB")?);
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let names = Vec::from_iter((0..5).map(|index| format!("model-{index}")));
+    for (index, name) in names.iter().enumerate() {
+        let path = directory.path().join(name);
+        fs::create_dir(&path)?;
+        write_model_with_vocabulary(&path, 150_000 + index)?;
+        cluster.nodes[0].run_cli(&["model", "add", &path.display().to_string(), "--name", name])?;
+    }
+    let node = &mut cluster.nodes[1];
+    for name in &names {
+        let request = json!({
+            "model": name, "messages": [{"role": "user", "content": "a"}], "max_tokens": 1,
+            "stream": true, "stream_options": {"include_usage": true},
+        });
+        ChatClient::new(&node.endpoint, TIMEOUT).complete_request(request).await?;
+    }
+    let models: serde_json::Value = node.endpoint.fetch_json("/v1/models").await?;
+    assert_eq!(models["data"].as_array().map(Vec::len), Some(1 + names.len()));
+    let anonymous_bytes = node.measure_resources()?.anonymous_bytes;
+    assert!(anonymous_bytes <= node.budget_bytes + 30_000_000, "{anonymous_bytes} bytes");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug tokenizer-of-node-without-layers")]
+async fn tokenizer_of_a_node_without_layers_stays_within_the_overhead() {
+    let directory = tempfile::tempdir().unwrap();
+    write_model_with_vocabulary(directory.path(), 720_896).unwrap();
+    let (_testbed, mut cluster) = prepare_cluster(&directory.path().display().to_string(), 1, "1 MB").unwrap();
+    cluster.start_creator().await.unwrap();
+    wait_for_tokenizer(&cluster).await.unwrap();
+    let anonymous_bytes = cluster.nodes[0].measure_resources().unwrap().anonymous_bytes;
+    let max_bytes = cluster.nodes[0].budget_bytes + 30_000_000;
+    assert!(anonymous_bytes <= max_bytes, "known bug tokenizer-of-node-without-layers: {anonymous_bytes} bytes");
+}

@@ -278,7 +278,22 @@ async fn chain_member_blocks_idle_sleep_until_it_is_paused() -> Result<()> {
     if skip_unless_root("chain_member_blocks_idle_sleep_until_it_is_paused") {
         return Ok(());
     }
-    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, CONTEXT_TOKENS);
+    check_idle_sleep_block(false).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stage_of_an_added_model_blocks_idle_sleep_until_it_is_paused() -> Result<()> {
+    if skip_unless_root("stage_of_an_added_model_blocks_idle_sleep_until_it_is_paused") {
+        return Ok(());
+    }
+    check_idle_sleep_block(true).await
+}
+
+/// With `has_added_model`, the default model does not fit.
+async fn check_idle_sleep_block(has_added_model: bool) -> Result<()> {
+    let session_count = if has_added_model { 1000 } else { 1 };
+    let options =
+        ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", session_count, CONTEXT_TOKENS);
     let mut cluster =
         Cluster::prepare_nodes(&Testbed::create_uniform(1, BUDGET, Isolation::Namespaces)?, &options, 0..1)?;
     let directory = cluster.nodes[0].host_directory.clone();
@@ -287,7 +302,12 @@ async fn chain_member_blocks_idle_sleep_until_it_is_paused() -> Result<()> {
     fs::set_permissions(program_path, fs::Permissions::from_mode(0o755))?;
     cluster.nodes[0].environment.push(("PATH".to_owned(), directory.display().to_string()));
     cluster.start_creator().await?;
-    cluster.wait_until_serving(TIMEOUT).await?;
+    if has_added_model {
+        cluster.wait_for_status("the model does not fit", TIMEOUT, |status| status.shortfall_bytes > 0).await?;
+        cluster.nodes[0].run_cli(&["model", "add", "synthetic:micro,layers=2", "--name=small"])?;
+    } else {
+        cluster.wait_until_serving(TIMEOUT).await?;
+    }
 
     let read_id =
         async || Ok(fs::read_to_string(&record_path)?.strip_suffix(" --what=idle\n").context("empty")?.to_owned());

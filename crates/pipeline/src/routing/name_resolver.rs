@@ -1,8 +1,8 @@
-//! What model names select in the committed state of a first stage's node.
+//! What model names select in the committed state of this node.
 
 use crate::routing::request_server::{RouterMessage, StreamMessage, exchange_message};
 use layerpool_transport::Connection;
-use layerpool_types::{ModelBinding, ModelNameHash, ModelUse, ResolvedName};
+use layerpool_types::{GenerationRequest, ModelBinding, ModelNameHash, ModelUse, ResolvedName};
 use std::{
     io,
     sync::{Arc, OnceLock},
@@ -23,12 +23,18 @@ impl NameResolver {
         self.0.get_or_init(|| resolve_name);
     }
 
-    pub fn resolve_name(&self, name: ModelNameHash, use_case: ModelUse) -> Option<ModelBinding> {
+    fn resolve_name(&self, name: ModelNameHash, use_case: ModelUse) -> Option<ModelBinding> {
         self.0.get()?(name, use_case)
     }
 
     pub fn list_bindings(&self, name: ModelNameHash) -> NameBindings {
         [ModelUse::Generation, ModelUse::Embedding].map(|use_case| self.resolve_name(name, use_case))
+    }
+
+    /// Whether the name of `request` now selects another model than the one that it was validated for.
+    pub fn has_other_binding(&self, request: &GenerationRequest) -> bool {
+        let differs = |ResolvedName { name, binding }| self.resolve_name(name, ModelUse::Generation) != Some(binding);
+        request.resolved_name.is_some_and(differs)
     }
 
     /// Ignores the context length, on which no vector depends.

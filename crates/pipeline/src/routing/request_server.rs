@@ -18,8 +18,7 @@ use futures::future::OptionFuture;
 use layerpool_page_store::PageKey;
 use layerpool_transport::{Connection, write_message};
 use layerpool_types::{
-    CacheScope, ChainId, GenerationError, GenerationEvent, GenerationRequest, ModelNameHash, ModelUse, PAGE_TOKENS,
-    ResolvedName,
+    CacheScope, ChainId, GenerationError, GenerationEvent, GenerationRequest, ModelNameHash, PAGE_TOKENS,
 };
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, io, sync::Arc, time::Duration};
@@ -177,10 +176,7 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                 let stream = StreamId { router, number: stream_number };
                 let mut request = SubmittedRequest { id, stream, plan_epoch, request: request.into_owned(), earlier };
                 let (tile_requests, tile_recipients) = RemotePixels::attach_source(&mut request.request.images);
-                let is_contradicted = |ResolvedName { name, binding }| {
-                    host.name_resolver.resolve_name(name, ModelUse::Generation) != Some(binding)
-                };
-                if plan_epoch.is_none() && request.request.resolved_name.is_some_and(is_contradicted) {
+                if plan_epoch.is_none() && host.name_resolver.has_other_binding(&request.request) {
                     _ = sender.send(GenerationEvent::Failed(GenerationError::ModelChanged));
                 } else {
                     send_command(chain, StageCommand::Submit(Box::new(request), sender));

@@ -7,6 +7,7 @@ use crate::{
     ring::heartbeat::{SILENCE_TIMEOUT, limit_time},
     routing::{
         chain_selection::{MAX_ROUND_COUNT, ROUND_SIZE, rank_routes, select_estimate},
+        name_resolver::NameResolver,
         open_streams::OpenStreams,
         output_copies::send_outputs,
         request_server::{RouterMessage, StreamMessage, exchange_message},
@@ -62,6 +63,7 @@ pub struct Router {
     permits: Arc<Semaphore>,
     retry_drafts: Arc<RetryDrafts>,
     open_streams: OpenStreams,
+    name_resolver: NameResolver,
 }
 
 impl Router {
@@ -69,7 +71,19 @@ impl Router {
         let open_streams = OpenStreams::start_service(&transport);
         let retry_drafts = Arc::<RetryDrafts>::default();
         tokio::spawn(send_outputs(transport.clone(), table.clone(), retry_drafts.clone()));
-        Self { transport, table, open_streams, permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)), retry_drafts }
+        Self {
+            transport,
+            table,
+            open_streams,
+            permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
+            retry_drafts,
+            name_resolver: NameResolver::default(),
+        }
+    }
+
+    /// A waiting request then ends with `ModelChanged` once its name selects another model in `name_resolver`.
+    pub fn with_name_resolver(self, name_resolver: NameResolver) -> Self {
+        Self { name_resolver, ..self }
     }
 
     /// A router for other chains, which shares this one's limits and streams.
@@ -142,7 +156,7 @@ impl Router {
                 return Err(error);
             }
             let table = tables.borrow_and_update().clone();
-            if table.has_replaced_model(model) {
+            if table.has_replaced_model(model) || self.name_resolver.has_other_binding(request) {
                 return Err(GenerationError::ModelChanged);
             }
             // Without an active chain, a loading one of another model may be waiting for the memory of a draining one.
@@ -156,7 +170,10 @@ impl Router {
             let waiting_since = relay.outage.borrow().as_ref().map_or(arrival_time, |outage| outage.start_time);
             let may_return = |chain: &ResumableChain| match relay.chain == Some(chain.chain) {
                 true => waiting_since.elapsed() < chain.get_outage_timeout(),
-                false => chain.broken_since.is_some_and(|start| start.elapsed() < ABSENCE_TIMEOUT),
+                false => {
+                    chain.model == model.hash
+                        && chain.broken_since.is_some_and(|start| start.elapsed() < ABSENCE_TIMEOUT)
+                }
             };
             let awaits_chain = table.resumable_chains.iter().any(may_return);
             if awaits_chain {

@@ -28,6 +28,7 @@ pub struct ResumableChain {
     /// The chain whose place this one takes, and whose pages it has.
     pub predecessor: Option<ChainId>,
     pub first_node: NodeId,
+    /// Present while new requests wait for the return of this broken chain.
     pub broken_since: Option<Instant>,
     pub has_absent_node: bool,
 }

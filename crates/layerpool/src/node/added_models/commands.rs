@@ -1,6 +1,6 @@
 //! `layerpool model add` and `layerpool model remove`.
 
-use super::{AddedModels, running_commands::RunningCommand, status::describe_model};
+use super::{AddedModels, capacity::check_replacement, running_commands::RunningCommand, status::describe_model};
 use crate::node::{
     context::NodeContext, defaults::resolve_cache_directory, model_names::get_workload_key, models::ModelRequest,
     name_confirmation::confirm_name, names::DisplayNames,
@@ -110,13 +110,13 @@ fn check_name(view: &ControlView, name: &str) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn check_addition(view: &ControlView, name: &str, workload: &Workload) -> anyhow::Result<()> {
+fn check_addition(context: &NodeContext, view: &ControlView, name: &str, workload: &Workload) -> anyhow::Result<()> {
     check_name(view, name)?;
     // Requests are routed by the model's hash.
     for other in view.added_models.iter().filter(|other| other.workload.model == workload.model) {
         ensure!(other.name.eq_ignore_ascii_case(name), "this model is already added as {}", other.name);
     }
-    Ok(())
+    view.find_added_model(name).map_or(Ok(()), |replaced| check_replacement(context, view, replaced, workload))
 }
 
 /// Succeeds once no chain can answer for `name` with another model. `selection` is `None` for a removal.
@@ -147,7 +147,7 @@ async fn commit_selection(
         find_revision(&view, name_hash) == find_revision(&start.view, name_hash),
         "nothing was changed, because another command has changed {name} since this one started"
     );
-    selection.iter().try_for_each(|(workload, _)| check_addition(&view, name, workload))?;
+    selection.iter().try_for_each(|(workload, _)| check_addition(context, &view, name, workload))?;
     // A new name follows the existing ones, including those that were added during this command.
     let last_position = view.added_models.iter().map(|model| model.first_revision).max().unwrap_or_default();
     let first_revision =

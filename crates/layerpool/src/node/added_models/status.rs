@@ -2,10 +2,12 @@
 
 use crate::node::{context::NodeContext, names::DisplayNames};
 use layerpool_api::{AddedModelStatus, ClusterState};
-use layerpool_control::{AddedModelView, ControlView};
+use layerpool_control::{AddedModelView, ControlView, Workload};
 use layerpool_membership::MemberState;
 use layerpool_planner::{compute_stage_memory, get_required_budget_bytes, list_weight_shards, sum_model_disk_bytes};
 use layerpool_types::{ChainPhase, format_size};
+
+const MISSING_WEIGHTS_PROBLEM: &str = "no running machine has its weights: run `layerpool model add` again";
 
 pub fn describe_added_models(context: &NodeContext, view: &ControlView, names: &DisplayNames) -> Vec<AddedModelStatus> {
     view.added_models.iter().map(|model| describe_model(context, model, names)).collect()
@@ -13,12 +15,15 @@ pub fn describe_added_models(context: &NodeContext, view: &ControlView, names: &
 
 pub(super) fn describe_model(context: &NodeContext, model: &AddedModelView, names: &DisplayNames) -> AddedModelStatus {
     let chain = model.chains.iter().find(|chain| chain.phase != ChainPhase::Draining);
+    // A chain stays committed while a restarted stage looks for its shards.
+    let lacks_weights = chain.is_some_and(|chain| chain.is_broken) && !has_weights(context, &model.workload);
+    let chain = chain.filter(|_| !lacks_weights);
     let stages = chain.iter().flat_map(|chain| &chain.chain.stages);
     AddedModelStatus {
         name: model.name.clone(),
         is_embedding_model: model.workload.profile.layers.is_empty(),
-        state: match chain.map(|chain| chain.phase) {
-            Some(ChainPhase::Active) => ClusterState::Serving,
+        state: match chain {
+            Some(chain) if chain.phase == ChainPhase::Active && !chain.is_broken => ClusterState::Serving,
             Some(_) => ClusterState::Loading,
             None => ClusterState::Waiting,
         },
@@ -26,8 +31,15 @@ pub(super) fn describe_model(context: &NodeContext, model: &AddedModelView, name
         context_tokens: model.workload.context_tokens,
         chain: chain.map(|chain| chain.id.to_string()),
         nodes: stages.map(|stage| names.get_name(&stage.node)).collect(),
-        problem: describe_problem(context, model),
+        problem: if lacks_weights { Some(MISSING_WEIGHTS_PROBLEM.into()) } else { describe_problem(context, model) },
     }
+}
+
+fn has_weights(context: &NodeContext, workload: &Workload) -> bool {
+    let members = context.get_members();
+    let live_members = members.values().filter(|member| member.state != MemberState::Dead);
+    let has_source = |key| live_members.clone().any(|member| member.facts.can_send_shard(workload.model, key));
+    list_weight_shards(&workload.profile).all(has_source)
 }
 
 /// `None` if `model` serves or is loading.
@@ -35,23 +47,24 @@ pub(super) fn describe_problem(context: &NodeContext, model: &AddedModelView) ->
     if model.chains.iter().any(|chain| chain.phase != ChainPhase::Draining) {
         return None;
     }
-    let (members, workload, profile) = (context.get_members(), &model.workload, &model.workload.profile);
+    let (members, workload) = (context.get_members(), &model.workload);
     if let Some((node, reason)) = &model.failure {
         return Some(format!(
             "{} cannot run it: {reason}",
             DisplayNames::new(&context.get_view(), &members).get_name(node)
         ));
     }
-    let live_members = members.values().filter(|member| member.state != MemberState::Dead);
-    let has_source = |key| live_members.clone().any(|member| member.facts.can_send_shard(workload.model, key));
-    if !list_weight_shards(profile).all(has_source) {
-        return Some("no running machine has its weights: run `layerpool model add` again".into());
+    if !has_weights(context, workload) {
+        return Some(MISSING_WEIGHTS_PROBLEM.into());
     }
-    let memory =
-        compute_stage_memory(profile, 0..profile.layers.len() as u32, workload.session_count, workload.context_tokens);
+    Some(describe_shortfall(workload))
+}
+
+pub(super) fn describe_shortfall(Workload { profile, session_count, context_tokens, .. }: &Workload) -> String {
+    let memory = compute_stage_memory(profile, 0..profile.layers.len() as u32, *session_count, *context_tokens);
     let [memory, disk] =
         [get_required_budget_bytes(memory.get_total_bytes()), sum_model_disk_bytes(profile)].map(format_size);
-    Some(format!(
+    format!(
         "the other models do not leave {memory} of memory and {disk} of disk for it: add a machine, or lower --context"
-    ))
+    )
 }

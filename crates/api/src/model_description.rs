@@ -1,0 +1,67 @@
+//! A model's entry in `/v1/models`. It is kept without the model's tokenizer.
+
+use crate::ServedModel;
+use layerpool_chat::ChatTemplate;
+use layerpool_model::SamplingDefaults;
+use serde::Serialize;
+
+#[derive(Clone, Serialize)]
+#[serde(tag = "type", rename = "model")]
+pub struct ModelDescription {
+    pub id: String,
+    object: &'static str,
+    created: u64,
+    owned_by: &'static str,
+    display_name: String,
+    created_at: &'static str,
+    lifecycle: &'static str,
+    max_input_tokens: u32,
+    pub context_length: u32,
+    is_default: bool,
+    is_embedding_model: bool,
+    supports_images: bool,
+    supports_thinking: bool,
+    thinks_by_default: bool,
+    /// Whether the model's files recommend any sampling settings.
+    has_sampling_settings: bool,
+    default_sampling: DefaultSampling,
+}
+
+#[derive(Clone, Serialize)]
+struct DefaultSampling {
+    temperature: f32,
+    top_k: u32,
+    top_p: f32,
+    min_p: f32,
+    repetition_penalty: f32,
+}
+
+impl ServedModel {
+    pub fn build_description(&self) -> ModelDescription {
+        let sampling = self.get_default_sampling();
+        ModelDescription {
+            id: self.name.clone(),
+            object: "model",
+            created: 0,
+            owned_by: "layerpool",
+            display_name: self.name.clone(),
+            created_at: "1970-01-01T00:00:00Z",
+            lifecycle: "active",
+            max_input_tokens: self.context_tokens,
+            context_length: self.context_tokens,
+            is_default: !self.is_added,
+            is_embedding_model: self.embedding.is_some(),
+            supports_images: self.vision.is_some(),
+            supports_thinking: self.template.as_ref().is_ok_and(ChatTemplate::supports_thinking),
+            thinks_by_default: self.template.as_ref().is_ok_and(ChatTemplate::thinks_by_default),
+            has_sampling_settings: self.sampling_defaults != SamplingDefaults::default(),
+            default_sampling: DefaultSampling {
+                temperature: sampling.temperature,
+                top_k: sampling.top_k,
+                top_p: sampling.top_p,
+                min_p: sampling.min_p,
+                repetition_penalty: self.sampling_defaults.repetition_penalty.unwrap_or(1.0),
+            },
+        }
+    }
+}

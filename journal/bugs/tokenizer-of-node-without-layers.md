@@ -1,0 +1,14 @@
+# One tokenizer can exceed the budget of a node that has no stage of its model
+
+Status: open.
+
+**Found by** a model's reading of the code. Known as J27.
+
+**How it shows.** Every node serves the API, so it loads the default model's tokenizer, and at least one [added model's](added-tokenizers-exceed-budget.md), whatever its budget has free.
+That takes 6 MB for 152,000 tokens, and about 49 MB for 524,288, which exceeds the overhead of 30 MB.
+
+**Cause.** Only a plan reserves a tokenizer, and only on its stages.
+
+**Not tried.** Refusing the tokenizer, which ends the API of a node that has a small budget on purpose. Mapping its tables from a file would remove the cause.
+
+**Test.** The expected failure `tokenizer_of_a_node_without_layers_stays_within_the_overhead` in crates/layerpool/tests/cluster/model_sources.rs.
