@@ -10,9 +10,10 @@ had 17 of 800 kB, 25 s after space returned.
 **Cause.** A read may take as long as computing would. Until it had timed a long prompt, every scheduler assumed the speed of six machines. A source lists each page once on a connection.
 
 **Fix.** Until then, the timeout is twice the time at the nodes' measured speeds. A backup lists all of its source's pages again once its size limit exceeds its lowest value by an eighth,
-and after a failed write, with a delay that doubles up to five minutes. A list of skipped files would miss the evicted ones.
+and while it has skipped any, with a delay that doubles up to five minutes. A list of skipped files would miss the evicted ones.
+A node gossips the bytes that it has skipped, and status counts them as missing from its standbys, which it had called ready.
 
-**Cost.** A new chain waits longer for a slow disk before it computes.
+**Cost.** A new chain waits longer for a slow disk before it computes. A backup with a full disk receives a listing of up to 1 MB every five minutes.
 
 **Tests.** `new_chain_may_read_for_as_long_as_its_nodes_would_compute` in crates/pipeline/src/scheduler/tests/reuse.rs. `backup_copies_evicted_and_skipped_pages_once_its_disk_has_room` and
-`backup_copies_a_page_again_after_its_write_has_failed` in crates/page-store/tests/store.rs.
+`backup_copies_a_page_again_after_its_write_has_failed` in crates/page-store/tests/store.rs. `standby_is_not_ready_while_it_cannot_store_pages` in crates/layerpool/tests/cluster/disks/copies.rs.

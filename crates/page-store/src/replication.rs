@@ -19,7 +19,7 @@ use std::{
     io,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, SystemTime},
 };
@@ -34,8 +34,8 @@ const SEGMENT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Covers the last writes of a stopped stage, and the listing that follows them.
 const LATE_WRITE_PERIOD: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
-/// Each attempt to copy to a disk that refuses writes transfers the files again, so its delay doubles up to this.
-const MAX_WRITE_RETRY_DELAY: Duration = Duration::from_secs(300);
+/// Each attempt to copy skipped pages lists all pages again, so its delay doubles up to this.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
 /// Small files are requested together up to these limits, since a round trip for each could not keep up on Wi-Fi.
 const MAX_BATCH_BYTES: u64 = 256 << 10;
 const MAX_BATCH_FILE_COUNT: usize = 32;
@@ -58,8 +58,10 @@ pub(crate) struct Follower {
     format: PageFormat,
     pub state: Mutex<SourceState>,
     pub has_answered: AtomicBool,
-    /// Notified if a file for which the store had room was not written.
-    write_failure: Notify,
+    /// The bytes of the listed pages that the store has refused, or failed to write.
+    skipped_bytes: AtomicU64,
+    /// Notified after each listing while `skipped_bytes` is not zero.
+    skip: Notify,
     /// The source's segments when a request last needed them.
     pub segment_listing: tokio::sync::Mutex<Option<(Instant, Listing)>>,
 }
@@ -88,7 +90,8 @@ impl PageService {
                 format,
                 state: SourceState::Ahead.into(),
                 has_answered: false.into(),
-                write_failure: Notify::new(),
+                skipped_bytes: 0.into(),
+                skip: Notify::new(),
                 segment_listing: None.into(),
             });
             followers.push((follower.clone(), self.spawn_task(self.clone().follow_source(follower))));
@@ -113,6 +116,13 @@ impl PageService {
         self.followers.lock().iter().filter(|(follower, _)| *follower.state.lock() == SourceState::Ahead).count()
     }
 
+    /// The bytes of the pages that this node, as a backup, has listed and could not store.
+    pub fn sum_skipped_bytes(&self) -> u64 {
+        let followers = self.followers.lock();
+        let backups = followers.iter().filter(|(follower, _)| follower.purpose == CopyPurpose::Backup);
+        backups.map(|(follower, _)| follower.skipped_bytes.load(Relaxed)).sum()
+    }
+
     async fn follow_source(self: Arc<Self>, follower: Arc<Follower>) {
         let mut segments = SegmentCopies::default();
         loop {
@@ -129,10 +139,10 @@ impl PageService {
         let (mut client, mut retry_delay) = (self.connect_peer(follower.node).await?, RETRY_DELAY);
         loop {
             let replacement = self.connect_better_path(&client);
-            let await_write_retry = async {
-                follower.write_failure.notified().await;
+            let await_retry = async {
+                follower.skip.notified().await;
                 sleep(retry_delay).await;
-                retry_delay = MAX_WRITE_RETRY_DELAY.min(2 * retry_delay);
+                retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
             };
             client = tokio::select! {
                 Err(error) = self.copy_changes(client, follower, segments) => return Err(error),
@@ -141,7 +151,7 @@ impl PageService {
                 _ = limit_increases.changed(), if follower.purpose == CopyPurpose::Backup => {
                     self.connect_peer(follower.node).await?
                 }
-                () = await_write_retry, if follower.purpose == CopyPurpose::Backup => self.connect_peer(follower.node).await?,
+                () = await_retry, if follower.purpose == CopyPurpose::Backup => self.connect_peer(follower.node).await?,
             };
         }
     }
@@ -155,14 +165,19 @@ impl PageService {
         let Follower { format, layers, purpose, .. } = follower;
         let request =
             Request::ListChanges { format_tag: format.compute_tag(), layers: layers.clone(), purpose: *purpose };
-        let mut is_complete = true;
+        let (mut is_complete, mut skipped_bytes) = (true, 0);
         loop {
             let listing: Listing = client.send_request(&request).await?;
             follower.has_answered.store(true, Relaxed);
             is_complete &= listing.len() < MAX_LISTED_FILE_COUNT;
             for files in split_into_batches(self.find_missing_files(listing, layers).await?) {
                 *follower.state.lock() = SourceState::Ahead;
-                is_complete &= self.copy_files(&mut client, follower, files).await?;
+                skipped_bytes += self.copy_files(&mut client, follower, files).await?;
+            }
+            follower.skipped_bytes.store(skipped_bytes, Relaxed);
+            if skipped_bytes > 0 {
+                is_complete = false;
+                follower.skip.notify_one();
             }
             *follower.state.lock() = if is_complete { SourceState::Copied } else { SourceState::Ahead };
             let mut poll_time = Instant::now() + POLL_INTERVAL;
@@ -207,40 +222,36 @@ impl PageService {
         self.run_blocking(find_missing).await.flatten().ok_or(io::ErrorKind::InvalidData.into())
     }
 
-    /// Returns `false` if the source has one of `files` and this node's disk has no room for it.
+    /// Returns the bytes of those of `files` that this node's disk has not stored.
     async fn copy_files(
         &self,
         client: &mut PeerClient,
         follower: &Follower,
         mut files: Vec<MissingFile>,
-    ) -> io::Result<bool> {
+    ) -> io::Result<u64> {
         let _permit = self.copy_permits[usize::from(follower.purpose != CopyPurpose::Serving)].acquire().await;
         // A request or another source may have supplied a page since the listing.
         files.retain(|MissingFile { id, .. }| {
             id.get_layers().any(|layer| self.store.lock_index().find_file(id.name, layer).is_none())
         });
-        let missing_count = files.len();
+        let missing_bytes: u64 = files.iter().map(MissingFile::count_bytes).sum();
         let select_files = move |store: &PageStore| {
             files.retain(|file| store.has_room(file.count_bytes(), file.used_at));
             files
         };
         let files = self.run_blocking(select_files).await.unwrap_or_default();
-        let paced_until =
-            Instant::now() + self.compute_copy_duration(follower, files.iter().map(MissingFile::count_bytes).sum())?;
-        let (has_room, generation) = (files.len() == missing_count, client.generation);
+        let (selected_bytes, generation) = (files.iter().map(MissingFile::count_bytes).sum(), client.generation);
+        let paced_until = Instant::now() + self.compute_copy_duration(follower, selected_bytes)?;
         let received = fetch_files(client, files).await?;
         let write_files = move |store: &PageStore| {
-            let results = received.iter().map(|(file, bytes, authenticators)| {
-                store.write_file(file.id, bytes, authenticators, WriteStamp { generation, used_at: file.used_at })
+            let failures = received.iter().filter(|(file, bytes, authenticators)| {
+                !store.write_file(file.id, bytes, authenticators, WriteStamp { generation, used_at: file.used_at })
             });
-            results.filter(|is_stored| !is_stored).count()
+            failures.map(|(file, ..)| file.count_bytes()).sum()
         };
-        let failure_count = self.run_blocking(write_files).await;
-        if failure_count != Some(0) {
-            follower.write_failure.notify_one();
-        }
+        let failed_bytes = self.run_blocking(write_files).await.unwrap_or(selected_bytes);
         sleep_until(paced_until).await;
-        Ok(has_room && failure_count == Some(0))
+        Ok(missing_bytes - selected_bytes + failed_bytes)
     }
 
     /// Copies take a share of the link. A backup that lags behind its source makes a takeover compute the rest again.

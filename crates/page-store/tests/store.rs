@@ -210,11 +210,12 @@ async fn backup_copies_evicted_and_skipped_pages_once_its_disk_has_room() {
     let list_copies = || [0, 1, 2].map(|token| disks[1].has_page(token));
     disks[1].store.set_budget(2 * FILE_BYTES);
     services[1].set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Backup), (0..4).collect())].into());
-    wait_until(|| list_copies() == [true, true, false]).await;
+    wait_until(|| list_copies() == [true, true, false] && services[1].sum_skipped_bytes() == FILE_BYTES).await;
     disks[1].store.set_budget(FILE_BYTES);
     assert_eq!(list_copies(), [true, false, false]);
     disks[1].store.set_budget(3 * FILE_BYTES);
     wait_until(|| list_copies() == [true; 3] && services[1].get_status().pending_source_count == 0).await;
+    assert_eq!(services[1].sum_skipped_bytes(), 0);
 }
 
 #[tokio::test]

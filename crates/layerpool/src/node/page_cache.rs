@@ -79,6 +79,9 @@ impl PageCache {
         loop {
             let view = views.borrow_and_update().clone();
             self.update_page_sources(&view);
+            let skipped_bytes = self.pages.sum_skipped_bytes();
+            let skipped_bytes = if skipped_bytes == 0 { 0 } else { skipped_bytes.next_power_of_two() };
+            self.context.membership.update_facts(|facts| facts.skipped_page_bytes = skipped_bytes);
             if let Ok(Err(_)) = timeout(REFRESH_INTERVAL, views.changed()).await {
                 return;
             }

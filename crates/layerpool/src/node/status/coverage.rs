@@ -28,7 +28,13 @@ pub(super) fn describe_coverage(
             let keys = stage.list_shards(standby.get_layer_count()).filter(|key| !facts.has_shard(standby.model, *key));
             ((is_spare || own_nodes.contains(&stage.node))
                 && !is_over_budget(&standby.stages, stage.node, facts.budget_bytes))
-            .then(|| if chain.chain.stages.contains(stage) { 0 } else { sum_shard_disk_bytes(&workload.profile, keys) })
+            .then(|| {
+                if chain.chain.stages.contains(stage) {
+                    0
+                } else {
+                    sum_shard_disk_bytes(&workload.profile, keys) + facts.skipped_page_bytes
+                }
+            })
         };
         let usable = Vec::from_iter(view.list_standbys(chain.id).filter_map(|standby| {
             Some((standby.stages.iter().map(|stage| sum_missing_bytes(&standby, stage)).sum::<Option<u64>>()?, standby))

@@ -1,7 +1,10 @@
 //! The copies of a model's shards outlast deleted files, removals and changes of metadata.
 
 use super::*;
-use layerpool_testbed::Node;
+use layerpool_testbed::{
+    Node,
+    load::{ChatClient, create_single_turn_request},
+};
 
 fn count_shard_files(node: &Node) -> Result<usize> {
     let paths = fs::read_dir(node.data_directory.join("shards/shards"))?.flatten().map(|entry| entry.path());
@@ -176,4 +179,25 @@ async fn failing_backup_copies_are_named_in_status_and_logged_once() -> Result<(
         1
     );
     wait_for_all_shards(&cluster.nodes[1]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn standby_is_not_ready_while_it_cannot_store_pages() -> Result<()> {
+    let testbed = Testbed::create_uniform(3, "200 MB", Isolation::Loopback)?;
+    let options = ClusterOptions::new(BINARY, "synthetic:micro", 1, 1024);
+    let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
+    let is_ready = |status: &ClusterStatus| {
+        !status.coverage.is_empty() && status.coverage.iter().all(|loss| loss.slot_count > 0 && loss.missing_bytes == 0)
+    };
+    let status = cluster.wait_for_status("the standby is ready", TIMEOUT, is_ready).await?;
+    // A file in the place of their directory makes each write of a page fail.
+    let spares = cluster.nodes.iter().filter(|node| status.coverage.iter().all(|loss| loss.node != node.name));
+    let blocked_paths = Vec::from_iter(spares.map(|node| node.data_directory.join("pages")));
+    blocked_paths.iter().try_for_each(|path| fs::write(path, ""))?;
+    let client = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT);
+    client.complete_request(create_single_turn_request(300, 2, 1)).await?;
+    let lacks_pages = |status: &ClusterStatus| status.coverage.iter().any(|loss| loss.missing_bytes > 0);
+    cluster.wait_for_status("the standby lacks pages", TIMEOUT, lacks_pages).await?;
+    blocked_paths.iter().try_for_each(fs::remove_file)?;
+    cluster.wait_for_status("the standby has copied the pages", 2 * TIMEOUT, is_ready).await.map(drop)
 }
