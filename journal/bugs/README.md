@@ -215,6 +215,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A prompt or a response differed from what its protocol means
 
+- [Anthropic's `oversized_image` was ignored](oversized-image-option-ignored.md)
+- [A prompt depended on the free memory of the node that received it](prompt-depends-on-free-memory.md)
 - [The orientation of some images was ignored](image-orientation-ignored.md)
 - [A padded JPEG, a padded PDF and a form with a button were refused](readable-files-refused.md)
 - [Strike-outs, rich comments and formatted values of PDFs were lost](pdf-markup-and-formats-lost.md)
@@ -271,6 +273,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Memory or CPU time was outside a budget
 
+- [Files were decoded after their request or key had ended](decoding-outlives-request.md)
 - [Programs in the node's session stalled every stream](busy-session-starves-compute.md)
 - [After a freeze, new prompts got no compute for eleven times as long](freeze-starves-prefill.md)
 - [On a full budget, a long valid answer ended with `invalid_schema`](full-budget-ends-answer.md)
@@ -326,6 +329,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A new chain abandoned its page reads, and a backup never copied skipped pages](new-chain-abandons-page-reads.md)
 - [A confirmed `cache clear` left hits on a stalled disk, and kept the items of responses](cache-clear-leaves-hits.md)
 - [People who share a cache scope could probe each other's prompts](shared-cache-scope.md)
+- [Timing confirmed another key's image or schema](caches-reveal-images-and-schemas.md)
 - [KV memory had aliased mutable references](aliased-kv-references.md)
 - [A follow-up right after a drain has few cached tokens](follow-up-after-drain-uncached.md)
 - [A full connection table closed connections that clients were about to reuse](idle-eviction-breaks-reuse.md)
@@ -395,6 +399,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A request that was cancelled during its page read kept its slot](cancelled-page-read-holds-slot.md)
 - [`flex` requests kept a stream from a free replica, and added chains](flex-requests-count-as-load.md)
 - [One waiting `flex` request blocked `memory`, `drain` and `model set`](flex-request-blocks-change.md)
+- [One caller's images or embeddings starved another's](tiles-and-encoders-take-no-turns.md)
+- [One valid large request gave all other callers 429](large-request-locks-out-callers.md)
 - [A disconnect during a long prefill held the slot for seconds](cancelled-prefill-holds-slot.md)
 - [One client locked everyone out of a node's API](connection-lockout.md)
 - [An entitled request waited behind whole answers](entitled-request-waits.md)
@@ -499,6 +505,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 ## Open, and not grouped
 
 - [After a restart, a stream of a model with a state recomputes more than 0.5 s of decoding](state-stream-recomputes-page.md)
+- [`layerpool chat` sends parts of the color codes of a paste](chat-prompt-keeps-color-codes.md)
 - [The PDF reader does not interpret drawings](pdf-drawings-not-read.md)
 - [Very small FP8 weights lose their scale](small-fp8-weights-lose-scale.md)
 - [A real-size takeover did not continue two long answers](real-size-standby-lacks-pages.md)

@@ -10,7 +10,7 @@ Status: partly fixed. Nothing is lost, but Mistral's templates still get two tex
 
 **Fix.**
 
-- A record loses only its base64 data, and a URL or a file's id is kept.
+- A record loses only its base64 data, and a URL or a file's id is kept. If its file is read, its other fields precede it (`test_record_with_a_file_keeps_its_other_fields`).
 - Assistant messages are joined only if the first is `incomplete`, or if they end the history and are continued.
 - gpt-oss gets the text as a message of its own once an answer follows.
 - Every text and call is probed. What a template omits is moved, and otherwise the request gets 400.

@@ -42,6 +42,7 @@ pub trait Backend: Send + Sync + 'static {
     async fn compute_embeddings(
         &self,
         _name: ResolvedName,
+        _user_key: u64,
         _sequences: &[Vec<u32>],
     ) -> Result<Vec<Vec<f32>>, GenerationError> {
         Err(GenerationError::Invalid("only a cluster serves embedding models".into()))

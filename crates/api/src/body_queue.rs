@@ -3,7 +3,7 @@
 use crate::error::{ApiError, convert_failure};
 use axum::body::{Body, Bytes, HttpBody};
 use axum::http::StatusCode;
-use futures::{TryStreamExt, executor::ThreadPool, task::SpawnExt};
+use futures::{FutureExt, TryStreamExt, executor::ThreadPool, task::SpawnExt};
 use layerpool_types::GenerationError;
 use parking_lot::Mutex;
 use std::collections::HashMap;
@@ -22,6 +22,7 @@ const DISCARD_IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A parsed JSON value takes up to 400 bytes, however short its text is. A body with more values than this is parsed by
 /// the thread of large bodies, so that only one large tree exists at a time.
 const MAX_SMALL_VALUE_COUNT: usize = 2048;
+const PERMIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Large bodies have a queue of their own, so that they never delay small ones.
 pub struct BodyQueues {
@@ -133,6 +134,22 @@ impl FairSemaphore {
         [own_permit, self.shared.clone().acquire_owned().await].map(|permit| permit.expect("no semaphore is closed"))
     }
 
+    /// Blocks the thread. Returns `None` once `is_cancelled` returns true.
+    pub fn wait_for_permits(
+        &self,
+        queue_key: u64,
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Option<[OwnedSemaphorePermit; 2]> {
+        let mut acquisition = std::pin::pin!(self.acquire_permits(queue_key));
+        while !is_cancelled() {
+            if let Some(permits) = acquisition.as_mut().now_or_never() {
+                return Some(permits);
+            }
+            std::thread::sleep(PERMIT_POLL_INTERVAL);
+        }
+        None
+    }
+
     fn get_caller_semaphore(&self, queue_key: u64) -> Arc<Semaphore> {
         let mut semaphores = self.by_queue_key.lock();
         semaphores.retain(|_, semaphore| semaphore.strong_count() > 0);
@@ -149,7 +166,7 @@ pub async fn read_body(body: Body, limit_bytes: usize) -> Result<Bytes, ApiError
     read_charged_body(body, limit_bytes, |_| Ok(())).await
 }
 
-/// Calls `charge_bytes` with the size that the body is about to have. A body for which that fails is discarded too.
+/// Calls `charge_bytes` with the size of the part that has arrived. A body for which that fails is discarded too.
 pub async fn read_charged_body(
     body: Body,
     limit_bytes: usize,
@@ -163,7 +180,9 @@ pub async fn read_charged_body(
         {
             byte_count += chunk.len();
             if byte_count.max(announced_bytes) <= limit_bytes && charge.is_ok() {
-                charge = charge_bytes(byte_count.max(announced_bytes)).map(|()| bytes.extend_from_slice(&chunk));
+                charge = charge_bytes(byte_count).map(|()| bytes.extend_from_slice(&chunk));
+            } else {
+                bytes = Vec::new();
             }
         }
         Ok::<_, axum::Error>(())
@@ -189,7 +208,6 @@ pub async fn discard_body(body: Body) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use futures::FutureExt;
 
     #[test]
     fn punctuation_in_strings_counts_as_no_value() {

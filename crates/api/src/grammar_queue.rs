@@ -30,12 +30,13 @@ impl GrammarQueue {
     ) -> impl Future<Output = Result<(), ApiError>> + use<> {
         let &ValidRequest { is_streamed, schema_parameter_name, .. } = request;
         let (model, user_key) = (request.model.clone(), request.generation.user_key);
-        let grammar = request.generation.sampling.grammar.as_ref();
-        let grammar = grammar.filter(|grammar| !model.grammar_compiler.has_passed_check(grammar)).cloned();
+        let (grammar, scope) = (request.generation.sampling.grammar.as_ref(), request.generation.cache_scope.0);
+        let grammar = grammar.filter(|grammar| !model.grammar_compiler.has_passed_check(grammar, &scope)).cloned();
         async move {
             let Some(grammar) = grammar else { return Ok(()) };
-            let check =
-                move |is_cancelled: &dyn Fn() -> bool| model.grammar_compiler.check_grammar(&grammar, is_cancelled);
+            let check = move |is_cancelled: &dyn Fn() -> bool| {
+                model.grammar_compiler.check_grammar(&grammar, &scope, is_cancelled)
+            };
             self.run_check(user_key, is_streamed, check).await?.map_err(|error| match error {
                 GrammarError::Invalid(_) => build_schema_error(schema_parameter_name, error),
                 GrammarError::WorkerUnavailable(_) | GrammarError::InsufficientMemory { .. } => {
@@ -68,6 +69,15 @@ impl GrammarQueue {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn passed_check_is_known_only_within_its_scope() {
+        let model = layerpool_model::SyntheticSpec::build_small("llama").open_model().unwrap();
+        let tokenizer = layerpool_tokenizer::Tokenizer::new(&model.get_metadata().vocabulary).unwrap();
+        let (compiler, grammar) = (layerpool_grammar::GrammarCompiler::new(tokenizer.into()), "start: /a+/");
+        compiler.check_grammar(grammar, &[1; 32], &|| false).unwrap();
+        assert_eq!([[1; 32], [2; 32]].map(|scope| compiler.has_passed_check(grammar, &scope)), [true, false]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn only_a_whole_response_has_a_timeout_behind_the_earlier_check_of_its_caller() {

@@ -67,6 +67,9 @@ struct RequestProgress {
     prompt_tokens: u32,
     output_tokens: u32,
     charged_bytes: u64,
+    /// `charged_bytes` are outside the limit. One request at a time can have this, so that the largest valid request is
+    /// possible, and takes nothing from other callers.
+    is_exempt: bool,
     /// Of output that is not yet written to the client.
     output_bytes: u64,
     /// Two times at which a token arrived, the older first, each with the value of `output_tokens`.
@@ -158,7 +161,11 @@ impl OpenRequests {
             return Err(GenerationError::Unavailable("this node is shutting down".into()).into());
         }
         requests.retain(|request| request.strong_count() > 0);
-        check_share(&mut requests, caller, |_| 1, 1, max_count as u64, "open requests")?;
+        while let Err(error) = check_count_share(&requests, caller, max_count as u64) {
+            if !evict_stalled_request(&mut requests) {
+                return Err(error);
+            }
+        }
         let request = Arc::new(OpenRequest {
             id: rand::random(),
             caller: caller.clone(),
@@ -182,8 +189,10 @@ impl OpenRequests {
     ) -> Result<(), ApiError> {
         self.charge_bytes(request, byte_count, max_bytes)?;
         let state = Some(RequestState::Waiting);
-        *request.progress.lock() =
-            RequestProgress { state, prompt_tokens, charged_bytes: byte_count, ..Default::default() };
+        let progress = &mut *request.progress.lock();
+        let is_exempt = progress.is_exempt;
+        *progress =
+            RequestProgress { state, prompt_tokens, charged_bytes: byte_count, is_exempt, ..Default::default() };
         self.arrivals.notify_one();
         Ok(())
     }
@@ -191,15 +200,17 @@ impl OpenRequests {
     /// Replaces the request's earlier charge. Only a higher one can fail.
     pub(crate) fn charge_bytes(&self, request: &OpenRequest, byte_count: u64, max_bytes: u64) -> Result<(), ApiError> {
         let mut requests = self.requests.lock();
-        if std::mem::take(&mut request.progress.lock().charged_bytes) < byte_count {
-            check_share(
-                &mut requests,
-                &request.caller,
-                OpenRequest::count_bytes,
-                byte_count,
-                max_bytes,
-                "bytes for open requests",
-            )?;
+        let old_bytes = std::mem::take(&mut request.progress.lock().charged_bytes);
+        while old_bytes < byte_count
+            && !request.progress.lock().is_exempt
+            && let Err(error) = check_byte_share(&requests, &request.caller, byte_count, max_bytes)
+        {
+            let (own_bytes, _) = sum_amounts(&requests, &request.caller, OpenRequest::count_bytes);
+            if own_bytes == 0 && end_exemption(&requests, max_bytes) {
+                request.progress.lock().is_exempt = true;
+            } else if !evict_stalled_request(&mut requests) {
+                return Err(error);
+            }
         }
         request.progress.lock().charged_bytes = byte_count;
         Ok(())
@@ -210,26 +221,40 @@ impl OpenRequests {
     }
 }
 
-/// Checks that `caller` may add `amount` to the sum of `get_amount`. A caller that holds nothing needs only a `limit`
-/// that is not yet reached, so that the largest valid request is always possible.
-fn check_share(
-    requests: &mut Vec<Weak<OpenRequest>>,
-    caller: &Caller,
-    get_amount: impl Fn(&OpenRequest) -> u64,
-    amount: u64,
-    limit: u64,
-    unit: &str,
-) -> Result<(), ApiError> {
-    loop {
-        let (own_amount, total_amount) = sum_amounts(requests, caller, &get_amount);
-        let max_own_amount = limit.saturating_sub(total_amount + amount).saturating_mul(MAX_SHARE_OF_FREE);
-        if (own_amount == 0 && total_amount < limit) || own_amount + amount <= max_own_amount {
-            return Ok(());
-        }
-        if !evict_stalled_request(requests) {
-            return Err(build_limit_error(own_amount, total_amount, limit, unit));
-        }
+fn is_within_share(own_amount: u64, total_amount: u64, limit: u64) -> bool {
+    own_amount <= limit.saturating_sub(total_amount).saturating_mul(MAX_SHARE_OF_FREE)
+}
+
+/// A caller's first request needs only a `max_count` that is not yet reached.
+fn check_count_share(requests: &[Weak<OpenRequest>], caller: &Caller, max_count: u64) -> Result<(), ApiError> {
+    let (own_count, total_count) = sum_amounts(requests, caller, |_| 1);
+    match (own_count == 0 && total_count < max_count) || is_within_share(own_count + 1, total_count + 1, max_count) {
+        true => Ok(()),
+        false => Err(build_limit_error(own_count, total_count, max_count, "open requests")),
     }
+}
+
+fn check_byte_share(
+    requests: &[Weak<OpenRequest>],
+    caller: &Caller,
+    byte_count: u64,
+    max_bytes: u64,
+) -> Result<(), ApiError> {
+    let (own_bytes, total_bytes) = sum_amounts(requests, caller, OpenRequest::count_bytes);
+    match is_within_share(own_bytes + byte_count, total_bytes + byte_count, max_bytes) {
+        true => Ok(()),
+        false => Err(build_limit_error(own_bytes, total_bytes, max_bytes, "bytes for open requests")),
+    }
+}
+
+/// Moves the exempt request into its caller's share, if it fits by now. Returns whether no request is exempt.
+fn end_exemption(requests: &[Weak<OpenRequest>], max_bytes: u64) -> bool {
+    let exempt_request = requests.iter().filter_map(Weak::upgrade).find(|request| request.progress.lock().is_exempt);
+    let Some(request) = exempt_request else { return true };
+    let byte_count = request.progress.lock().charged_bytes;
+    let is_within_share = check_byte_share(requests, &request.caller, byte_count, max_bytes).is_ok();
+    request.progress.lock().is_exempt = !is_within_share;
+    is_within_share
 }
 
 /// Removes the oldest request that has an `eviction_token`, and closes its connection. Returns whether there was one.
@@ -315,9 +340,13 @@ impl OpenRequest {
         OpenRequests::default().open_request(&Caller::from_personal_key("key"), 1).unwrap()
     }
 
+    pub fn get_caller(&self) -> &Caller {
+        &self.caller
+    }
+
     fn count_bytes(&self) -> u64 {
         let progress = self.progress.lock();
-        progress.charged_bytes + progress.output_bytes
+        progress.output_bytes + if progress.is_exempt { 0 } else { progress.charged_bytes }
     }
 
     /// Returns a part of what `charge_request` has charged.
@@ -435,6 +464,21 @@ mod tests {
         assert!(table.charge_request(&requests[1][0], 1, 100, 1000).is_ok());
         drop(requests);
         assert_eq!(open_all("e").len(), 80);
+    }
+
+    #[test]
+    fn largest_request_takes_nothing_from_other_callers() {
+        const MAX_BYTES: u64 = 1 << 20;
+        let table = Arc::new(OpenRequests::default());
+        let [first, second, third] =
+            ["a", "b", "c"].map(|key| table.open_request(&Caller::from_personal_key(key), 10).unwrap());
+        table.charge_request(&first, 1, MAX_BYTES + 1, MAX_BYTES).unwrap();
+        table.charge_request(&second, 1, 1000, MAX_BYTES).unwrap();
+        OutputCharge::new(table.clone(), second.clone(), MAX_BYTES).add_bytes(100_000).unwrap();
+        assert!(table.charge_request(&third, 1, MAX_BYTES, MAX_BYTES).is_err());
+        first.release_charge(MAX_BYTES as usize);
+        table.charge_request(&third, 1, MAX_BYTES, MAX_BYTES).unwrap();
+        assert_eq!(first.count_bytes(), 1);
     }
 
     #[test]

@@ -96,9 +96,15 @@ impl GrammarCompiler {
     }
 
     /// Compiles `grammar` unless it has passed recently, so that a repeated grammar evicts no session's worker.
-    /// Fails soon after `is_cancelled` returns true.
-    pub fn check_grammar(&self, grammar: &str, is_cancelled: &dyn Fn() -> bool) -> Result<(), GrammarError> {
-        if self.has_passed_check(grammar) {
+    /// Fails soon after `is_cancelled` returns true. A result is reused only within its `scope`, since the response time
+    /// would reveal the grammar to others.
+    pub fn check_grammar(
+        &self,
+        grammar: &str,
+        scope: &[u8; 32],
+        is_cancelled: &dyn Fn() -> bool,
+    ) -> Result<(), GrammarError> {
+        if self.has_passed_check(grammar, scope) {
             return Ok(());
         }
         match self.compile_grammar_until(grammar, is_cancelled) {
@@ -110,13 +116,13 @@ impl GrammarCompiler {
         if hashes.len() == MAX_VALID_HASH_COUNT {
             hashes.pop_front();
         }
-        hashes.push_back(blake3::hash(grammar.as_bytes()));
+        hashes.push_back(blake3::keyed_hash(scope, grammar.as_bytes()));
         Ok(())
     }
 
     /// Whether `grammar` has passed `check_grammar` recently.
-    pub fn has_passed_check(&self, grammar: &str) -> bool {
-        let hash = blake3::hash(grammar.as_bytes());
+    pub fn has_passed_check(&self, grammar: &str, scope: &[u8; 32]) -> bool {
+        let hash = blake3::keyed_hash(scope, grammar.as_bytes());
         self.valid_hashes.lock().contains(&hash)
     }
 

@@ -27,13 +27,17 @@ pub(super) static WORKERS: WorkerTable<Worker> = WorkerTable::new();
 static NEXT_ID: AtomicU64 = AtomicU64::new(0);
 
 /// Lets another kind of worker process use the memory of grammar workers. Waits until `heap_bytes` are free, or until no
-/// other worker runs, and calls `run_worker` with its heap limit.
-pub fn lend_worker_memory<T>(heap_bytes: usize, run_worker: impl FnOnce(usize) -> T) -> T {
+/// other worker runs, and calls `run_worker` with its heap limit. Returns `None` if `is_cancelled` ends the wait.
+pub fn lend_worker_memory<T>(
+    heap_bytes: usize,
+    is_cancelled: &dyn Fn() -> bool,
+    run_worker: impl FnOnce(usize) -> T,
+) -> Option<T> {
     let id = NEXT_ID.fetch_add(1, Relaxed);
     let mut demand = MemoryDemand::new(id, id, 0, 0);
     demand.replay_bytes = heap_bytes;
-    let (grant, _) = WORKERS.acquire_grant(&demand, &|| false).expect("the wait is never cancelled");
-    run_worker(grant.heap_limit_bytes)
+    let (grant, _) = WORKERS.acquire_grant(&demand, is_cancelled)?;
+    Some(run_worker(grant.heap_limit_bytes))
 }
 
 /// The workers of one vocabulary.

@@ -24,6 +24,9 @@ pub enum MediaError {
     /// A higher `MediaWorker::heap_limit_bytes` can help.
     #[error("decoding the file needs more than {} MiB of memory", .0 >> 20)]
     HeapLimit(usize),
+    /// A faster machine can help.
+    #[error("decoding the file needs more than {0:?} of CPU time")]
+    CpuLimit(std::time::Duration),
     /// Retrying later can help.
     #[error("a worker process for the file has failed: {0}")]
     WorkerUnavailable(String),

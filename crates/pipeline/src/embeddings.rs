@@ -91,7 +91,7 @@ impl EmbeddingHost {
     /// Each message is an `Option`. `None` is a heartbeat during the upload, and no vectors are one during a computation.
     async fn serve_request(self: Arc<Self>, connection: Connection) -> io::Result<()> {
         let (mut reader, mut writer) = tokio::io::split(connection);
-        let (chain, name, sequences): (ChainId, ResolvedName, Vec<Vec<u32>>) =
+        let (chain, name, user_key, sequences): (ChainId, ResolvedName, u64, Vec<Vec<u32>>) =
             run_with_heartbeats(&mut writer, None::<Vectors>, read_while_active(&mut reader, OUTAGE_TIMEOUT)).await??;
         if !self.name_resolver.has_same_encoder(name) {
             return Err(io::Error::other("the name selects another model in this node's state"));
@@ -105,7 +105,7 @@ impl EmbeddingHost {
             let loaded = self.find_encoder(chain)?;
             let (sequence_count, pass) =
                 (remaining.len(), loaded.encoder.start_pass(&mut remaining).map_err(io::Error::other)?);
-            let computation = self.compute.run_encoder_pass(pass, loaded.reservation.clone());
+            let computation = self.compute.run_encoder_pass(pass, user_key, loaded.reservation.clone());
             let values = run_with_heartbeats(&mut writer, Some(Vectors::new()), computation).await?;
             let vectors = Vec::from_iter(values.chunks(values.len() / (sequence_count - remaining.len())));
             for part in vectors.chunks(MESSAGE_VECTOR_COUNT) {
@@ -121,6 +121,7 @@ pub async fn fetch_embeddings(
     transport: &Transport,
     mut tables: watch::Receiver<RoutingTable>,
     name: ResolvedName,
+    user_key: u64,
     sequences: &[Vec<u32>],
 ) -> Result<Vec<Vec<f32>>, GenerationError> {
     let (mut vectors, mut progress_time) = (Vec::new(), Instant::now());
@@ -131,7 +132,7 @@ pub async fn fetch_embeddings(
             let route = route.ok_or_else(|| io::Error::other("no machine has loaded it"))?;
             let connection = transport.connect_to_node(route.first_node, Service::Embeddings);
             let (mut reader, mut writer) = tokio::io::split(limit_time(SILENCE_TIMEOUT, connection).await?);
-            let message = (route.chain, name, &sequences[vectors.len()..]);
+            let message = (route.chain, name, user_key, &sequences[vectors.len()..]);
             let read_vectors = async {
                 while vectors.len() < sequences.len() {
                     if let Some(part) = read_while_active::<Option<Vectors>>(&mut reader, SILENCE_TIMEOUT).await? {

@@ -231,6 +231,8 @@ pub struct Scheduler {
     drafter_factories: Vec<DrafterFactory>,
     calibration: Calibration,
     tile_ends: tiles::TileEnds,
+    /// The users whose sessions have tiles left. The one whose last turn is the oldest comes first.
+    tile_users: Vec<u64>,
     draft_link: Option<DraftLink>,
     draft_balance: DraftBalance,
     outputs: VecDeque<Output>,
@@ -257,6 +259,7 @@ impl Scheduler {
             drafter_factories: Vec::new(),
             calibration: Calibration::default(),
             tile_ends: VecDeque::new(),
+            tile_users: Vec::new(),
             draft_link: None,
             draft_balance: DraftBalance::default(),
             outputs: VecDeque::new(),

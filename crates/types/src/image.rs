@@ -71,8 +71,9 @@ impl ImageTile {
 
 /// Supplies pixels only for the tiles that are not cached.
 pub trait PixelSource: Send + Sync {
-    /// The pixels of `PromptImages::tiles[tile_index]` in row-major order. Blocks.
-    fn read_tile(&self, tile_index: usize) -> Result<Vec<u8>, GenerationError>;
+    /// The pixels of `PromptImages::tiles[tile_index]` in row-major order. Blocks until they are ready, or until
+    /// `is_cancelled` returns true.
+    fn read_tile(&self, tile_index: usize, is_cancelled: &dyn Fn() -> bool) -> Result<Vec<u8>, GenerationError>;
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -86,9 +87,9 @@ pub struct PromptImages {
 
 impl PromptImages {
     /// See [`PixelSource::read_tile`].
-    pub fn read_tile(&self, tile_index: usize) -> Result<Vec<u8>, GenerationError> {
+    pub fn read_tile(&self, tile_index: usize, is_cancelled: &dyn Fn() -> bool) -> Result<Vec<u8>, GenerationError> {
         let source = self.source.as_ref().ok_or_else(|| GenerationError::Invalid("an image has no pixels".into()))?;
-        source.read_tile(tile_index)
+        source.read_tile(tile_index, is_cancelled)
     }
 
     /// The index of the first tile that has a row at or after `position`.

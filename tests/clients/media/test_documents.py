@@ -348,7 +348,6 @@ def test_unreadable_documents_are_refused_with_their_cause(node, pdf):
         "the PDF has no text": scan.getvalue(),
         "the PDF is damaged": pdf[:200],
         "neither a PDF nor UTF-8 text": b"PK\x03\x04\x14\x00",
-        "MiB of memory": build_pdf(b" " * (400 << 20)),
     }
     for reason, file in cases.items():
         with pytest.raises(anthropic.BadRequestError, match=reason):

@@ -56,6 +56,22 @@ def test_key_usage_includes_embeddings(node):
     assert row[-3:] == ["1", "14", "0"]
 
 
+def test_keys_take_turns_at_the_encoder(node):
+    def embed_chunk(client):
+        client.embeddings.create(model=NAME, input="oak " * 254)
+        return time.monotonic()
+
+    [key] = {word for word in node.run_command("keys", "create", "crawler").split() if word.startswith("lp-")}
+    with ThreadPoolExecutor(40) as executor:
+        results = [executor.submit(embed_chunk, node.openai.with_options(api_key=key)) for _ in range(120)]
+        wait_until(lambda: len(node.fetch_json("/cluster/requests")["requests"]) > 30)
+        start_time = time.monotonic()
+        # These need several passes.
+        embed_texts(node, ["oak " * 254] * 12)
+        end_time = time.monotonic()
+    assert sum(start_time < result.result() < end_time for result in results) < 25
+
+
 def test_vector_does_not_depend_on_the_batch_or_the_format(node):
     assert embed_texts(node, TEXTS) == [embed_texts(node, [text], encoding_format="float")[0] for text in TEXTS]
 

@@ -1,7 +1,6 @@
 //! The images of one request: their tokens in the prompt, and their pixels on demand.
 
-use super::reader::{EncodedFile, FileError, FileReader};
-use axum::body::Bytes;
+use super::reader::{EncodedFile, FileReader};
 use layerpool_chat::{ChatError, ImageTexts};
 use layerpool_media::{PIXEL_VERSION, TilePlan};
 use layerpool_model::VisionConfig;
@@ -17,6 +16,7 @@ const IDEFICS_BOUNDARY: &str = "<fake_token_around_image>";
 
 pub struct RequestImages {
     reader: Arc<FileReader>,
+    queue_key: u64,
     delimiter: String,
     images: Vec<Image>,
 }
@@ -33,8 +33,8 @@ struct Image {
 }
 
 impl RequestImages {
-    pub(super) fn new(reader: Arc<FileReader>) -> Self {
-        Self { reader, delimiter: format!("image{:032x}x", rand::random::<u128>()), images: Vec::new() }
+    pub(super) fn new(reader: Arc<FileReader>, queue_key: u64) -> Self {
+        Self { reader, queue_key, delimiter: format!("image{:032x}x", rand::random::<u128>()), images: Vec::new() }
     }
 
     /// Returns the text that stands for the image in a message.
@@ -95,8 +95,28 @@ impl RequestImages {
         }
         Ok(PromptImages {
             tiles: tiles.into(),
-            source: Some(Arc::new(FilePixels { reader: self.reader.clone(), origins })),
+            source: Some(Arc::new(FilePixels::new(self.reader.clone(), self.queue_key, origins))),
         })
+    }
+}
+
+/// `oversize_mode` is Anthropic's `transformations.oversized_image`.
+pub(super) fn check_image_size(size: GridSize, layout: ImageLayout, oversize_mode: Option<&str>) -> Result<(), String> {
+    let max_size = match layout {
+        ImageLayout::Tiled { longest_edge, .. } => {
+            size.map_edges(|edge| edge * longest_edge / size.width.max(size.height))
+        }
+        ImageLayout::Whole { max_area, .. } => {
+            size.map_edges(|edge| (edge * edge * max_area / size.get_area()).isqrt())
+        }
+    };
+    match oversize_mode {
+        Some("error") if max_size.get_area() < size.get_area() => Err(format!(
+            "the image has {} x {} pixels; the largest size that this model reads with those proportions is {} x {}",
+            size.width, size.height, max_size.width, max_size.height
+        )),
+        None | Some("downsize" | "error") => Ok(()),
+        Some(mode) => Err(format!("expected \"downsize\" or \"error\", got {mode:?}")),
     }
 }
 
@@ -127,24 +147,36 @@ impl Image {
 /// Decodes an image when one of its tiles is read, and keeps the pixels until the last is read.
 struct FilePixels {
     reader: Arc<FileReader>,
+    queue_key: u64,
+    /// Keeps the pixels from all other requests, whose response time would reveal the image.
+    cache_salt: u128,
     /// For each tile of the prompt, its image and its index in that.
     origins: Vec<(Arc<Image>, usize)>,
 }
 
+impl FilePixels {
+    fn new(reader: Arc<FileReader>, queue_key: u64, origins: Vec<(Arc<Image>, usize)>) -> Self {
+        Self { reader, queue_key, cache_salt: rand::random(), origins }
+    }
+
+    fn derive_cache_key(&self, image: &Image) -> ContentHash {
+        ContentHash::hash_value(&(self.cache_salt, image.hash))
+    }
+}
+
 impl PixelSource for FilePixels {
-    fn read_tile(&self, tile_index: usize) -> Result<Vec<u8>, GenerationError> {
+    fn read_tile(&self, tile_index: usize, is_cancelled: &dyn Fn() -> bool) -> Result<Vec<u8>, GenerationError> {
         let origin = self.origins.get(tile_index);
         let (image, index) =
             origin.ok_or_else(|| GenerationError::Invalid(format!("there is no tile {tile_index}")))?;
-        let pixels = self.reader.pixels.find_value(image.hash);
-        let render_tiles = || image.file.run_worker(|worker| worker.render_tiles(&image.plan)).map(Bytes::from);
-        let pixels = pixels.map_or_else(render_tiles, Ok).map_err(|error| match error {
-            FileError::Refused(reason) => GenerationError::Invalid(reason),
-            FileError::Unavailable(reason) => GenerationError::Unavailable(reason),
-        })?;
-        self.reader.pixels.remove_value(image.hash);
+        let key = self.derive_cache_key(image);
+        let render_tiles = || self.reader.render_tiles(&image.file, &image.plan, self.queue_key, is_cancelled);
+        let pixels = self.reader.pixels.find_value(key).map_or_else(render_tiles, Ok);
+        // The file has been decoded once, so it is valid.
+        let pixels = pixels.map_err(|error| GenerationError::Unavailable(error.to_string()))?;
+        self.reader.pixels.remove_value(key);
         if index + 1 < image.plan.count_tiles() {
-            self.reader.pixels.insert_value(image.hash, pixels.clone());
+            self.reader.pixels.insert_value(key, pixels.clone());
         }
         Ok(pixels.chunks(image.plan.count_tile_bytes()).nth(*index).unwrap_or_default().to_vec())
     }
@@ -152,6 +184,28 @@ impl PixelSource for FilePixels {
 
 impl Drop for FilePixels {
     fn drop(&mut self) {
-        self.origins.iter().for_each(|(image, _)| self.reader.pixels.remove_value(image.hash));
+        self.origins.iter().for_each(|(image, _)| self.reader.pixels.remove_value(self.derive_cache_key(image)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layerpool_types::ResampleFilter;
+
+    const ONE_PIXEL_PNG: &str =
+        "iVBORw0KGgoAAAANSUhEUgAAAAEAAAABCAYAAAAfFcSJAAAADUlEQVR42mP8z8BQDwAEhQGAhKmMIQAAAABJRU5ErkJggg==";
+
+    #[test]
+    fn pixels_are_cached_only_for_their_own_request() {
+        let (reader, size) = (Arc::new(FileReader::default()), GridSize::from_edge(1));
+        let layout = ImageLayout::Tiled { tile_edge: 2, longest_edge: 4 };
+        let plan = TilePlan::new(size, layout, ResampleFilter::Bicubic);
+        let file = EncodedFile::new(ONE_PIXEL_PNG.into());
+        let image = Arc::new(Image { hash: file.hash, file, layout, plan, token_grid: size });
+        let [first, second] = [(); 2].map(|()| FilePixels::new(reader.clone(), 1, vec![(image.clone(), 0)]));
+        first.read_tile(0, &|| false).unwrap();
+        // A cancelled read starts no worker.
+        assert_eq!([&first, &second].map(|source| source.read_tile(0, &|| true).is_ok()), [true, false]);
     }
 }

@@ -26,7 +26,20 @@ pub struct ResolvedBody {
 }
 
 impl AttachmentList {
-    /// `max_text_bytes` limits the resulting JSON.
+    pub fn is_empty(&self) -> bool {
+        self.attachments.is_empty()
+    }
+
+    fn count_heap_bytes(&self) -> usize {
+        let count_bytes = |Attachment { path, content, .. }: &Attachment| match content {
+            Content::Text(text) | Content::Document { header: text, .. } => path.len() + text.len(),
+            Content::Image { .. } => path.len(),
+        };
+        size_of_val(&self.attachments[..]) + self.attachments.iter().map(count_bytes).sum::<usize>()
+    }
+
+    /// `max_text_bytes` limits the resulting JSON. Before each wait for a file, and at the end, `charge_bytes` is called
+    /// with the memory that is in use.
     pub async fn resolve_body(
         self,
         original: Bytes,
@@ -34,13 +47,18 @@ impl AttachmentList {
         reader: &Arc<FileReader>,
         model: &ServedModel,
         caller: &Caller,
+        charge_bytes: impl Fn(usize) -> Result<(), ApiError>,
     ) -> Result<ResolvedBody, ApiError> {
-        let (mut images, reader) =
-            (RequestImages::new(reader.clone()), reader.select_scope(caller, &self.cache_labels));
+        let (mut images, reader) = (
+            RequestImages::new(reader.clone(), caller.get_queue_key()),
+            reader.select_scope(caller, &self.cache_labels),
+        );
         let (mut json, mut offset) = (Vec::new(), 0);
         let mut byte_count = original.len() - self.attachments.iter().map(|part| part.range.len()).sum::<usize>();
         check_text_size(byte_count, max_text_bytes)?;
+        let input_bytes = original.len() + self.count_heap_bytes();
         for Attachment { range, path, type_name, is_in_result, content } in self.attachments {
+            charge_bytes(input_bytes + byte_count)?;
             let build_text_part = |text| json!({"type": "text", "text": text});
             let part = match (content, model.vision) {
                 (Content::Image { .. }, None) if is_in_result => Ok(json!({"type": type_name})),
@@ -48,13 +66,18 @@ impl AttachmentList {
                     let reason = format!("the model {:?} reads only text, and cannot read images", model.name);
                     return Err(ApiError::from_parameter(&format!("{path}.type"), reason));
                 }
-                (Content::Image { file, is_low_detail }, Some(vision)) => {
-                    async {
+                (Content::Image { file, is_low_detail, oversize_mode }, Some(vision)) => {
+                    let result = async {
                         let file = file?;
-                        let size = reader.measure_image(&file).await?;
-                        Ok(build_text_part(images.add_image(file, size, &vision, is_low_detail)))
+                        Ok((reader.measure_image(&file).await?, file))
+                    };
+                    let result = result.await;
+                    if let Ok((size, _)) = result {
+                        images::check_image_size(size, vision.layout, oversize_mode.as_deref()).map_err(|reason| {
+                            ApiError::from_parameter(&format!("{path}.transformations.oversized_image"), reason)
+                        })?;
                     }
-                    .await
+                    result.map(|(size, file)| build_text_part(images.add_image(file, size, &vision, is_low_detail)))
                 }
                 (Content::Document { file, header }, _) => {
                     async {
@@ -69,6 +92,10 @@ impl AttachmentList {
                 reader::FileError::Refused(reason) if is_in_result => {
                     Ok(build_text_part(format!("[Content of type {type_name:?} is omitted: {reason}.]")))
                 }
+                // A notice would make the prompt depend on this machine's speed.
+                reader::FileError::CpuLimit(reason) if is_in_result => {
+                    Err(reader::FileError::Unavailable(reason).into_api_error(&path))
+                }
                 error => Err(error.into_api_error(&path)),
             })?;
             let part = part.to_string();
@@ -80,8 +107,11 @@ impl AttachmentList {
             );
             offset = range.end;
         }
-        let json = if offset == 0 { original.clone() } else { [&json, &original[offset..]].concat().into() };
-        Ok(ResolvedBody { original, json, images })
+        if offset == 0 {
+            return Ok(ResolvedBody { json: original.clone(), original, images });
+        }
+        charge_bytes(original.len() + byte_count)?;
+        Ok(ResolvedBody { json: [&json, &original[offset..]].concat().into(), original, images })
     }
 }
 

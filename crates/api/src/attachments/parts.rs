@@ -15,6 +15,25 @@ const IMAGE_TYPES: [&str; 3] = ["image", "image_url", "input_image"];
 const DOCUMENT_TYPES: [&str; 3] = ["document", "file", "input_file"];
 /// The fields of a part, or of the object in it, that hold a URL or base64.
 const DATA_FIELDS: [&str; 5] = ["data", "file_data", "image_url", "url", "base64"];
+/// With those above, the fields of the protocols' and MCP's parts that are read, or that mean nothing to a model.
+const PART_FIELDS: [&str; 14] = [
+    "type",
+    "source",
+    "source_type",
+    "detail",
+    "transformations",
+    "citations",
+    "cache_control",
+    "prompt_cache_breakpoint",
+    "annotations",
+    "_meta",
+    "mimeType",
+    "mime_type",
+    "mediaType",
+    "media_type",
+];
+/// `read_document` puts these into the header.
+const HEADER_FIELDS: [&str; 3] = ["filename", "title", "context"];
 const DOCUMENT_END: &str = "</file>";
 const MAX_ATTACHMENT_COUNT: usize = 1000;
 
@@ -42,7 +61,7 @@ pub(super) struct Attachment {
 }
 
 pub(super) enum Content {
-    Image { file: Result<EncodedFile, FileError>, is_low_detail: bool },
+    Image { file: Result<EncodedFile, FileError>, is_low_detail: bool, oversize_mode: Option<String> },
     Document { file: Result<EncodedFile, FileError>, header: String },
     Text(String),
 }
@@ -114,12 +133,16 @@ impl Search<'_> {
             if type_name == "tool_result" && !is_in_result {
                 self.visit_parts(&part, &path, "content", true);
             }
-            let contents = self.read_part(&part, &type_name);
+            let mut contents = self.read_part(&part, &type_name);
             // A result can hold records that merely resemble parts.
             let has_file = matches!(
                 contents[..],
                 [Content::Image { file: Ok(_), .. } | Content::Document { file: Ok(_), .. } | Content::Text(_), ..]
             );
+            if is_in_result && has_file {
+                let has_header = !matches!(contents[0], Content::Image { .. });
+                contents.splice(..0, format_record_fields(&part, &type_name, has_header).map(Content::Text));
+            }
             let start = json.as_ptr().addr() - self.body.as_ptr().addr();
             let mut range = start..start + json.len();
             for content in contents.into_iter().filter(|_| has_file || !is_in_result) {
@@ -145,7 +168,8 @@ impl Search<'_> {
     fn read_image(&self, part: &RawObject, type_name: &str) -> Content {
         let source = select_source(part, type_name);
         let file = self.find_file(&source).map(|(file, _)| file).map_err(|reason| FileError::Refused(reason.into()));
-        Content::Image { file, is_low_detail: source.get_json("detail") == "\"low\"" }
+        let oversize_mode = RawObject::parse_json(part.get_json("transformations")).get_text("oversized_image");
+        Content::Image { file, is_low_detail: source.get_json("detail") == "\"low\"", oversize_mode }
     }
 
     fn read_document(&self, part: &RawObject, type_name: &str) -> Result<Vec<Content>, &'static str> {
@@ -164,7 +188,7 @@ impl Search<'_> {
             source.0.retain(|name, _| name != "data" || source_type == "base64");
             return Ok(vec![match self.find_file(&source)? {
                 (file, media_type) if media_type.starts_with("image") && !media_type.contains("svg") => {
-                    Content::Image { file: Ok(file), is_low_detail: false }
+                    Content::Image { file: Ok(file), is_low_detail: false, oversize_mode: None }
                 }
                 (file, _) => Content::Document { file: Ok(file), header },
             }]);
@@ -197,6 +221,19 @@ impl Search<'_> {
         };
         Ok((EncodedFile::new(self.body.slice_ref(data.as_bytes())), media_type.into()))
     }
+}
+
+/// The fields of a record, such as its name, that the model would lose with the replacement of its file.
+fn format_record_fields(part: &RawObject, type_name: &str, has_header: bool) -> Option<String> {
+    let is_part_field = |name: &str| {
+        name == type_name
+            || DATA_FIELDS.contains(&name)
+            || PART_FIELDS.contains(&name)
+            || (has_header && HEADER_FIELDS.contains(&name))
+    };
+    let fields =
+        BTreeMap::from_iter(part.0.iter().filter(|(name, value)| !is_part_field(name) && value.get() != "null"));
+    serde_json::to_string(&fields).ok().filter(|_| !fields.is_empty())
 }
 
 /// The object that has the file of `part`.

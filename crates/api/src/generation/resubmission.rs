@@ -79,7 +79,8 @@ impl Resubmission {
             (request.seed, request.sampling.seed) = earlier.seed;
             request.validate_request(body, model, caller)
         };
-        let request = resolve_and_parse_body(&state, &caller, permit, self.body.clone(), model, validate_body).await?;
+        let request =
+            resolve_and_parse_body(&state, open_request, permit, self.body.clone(), model, validate_body).await?;
         RequestSize::new(&request, self.encoder_bytes + body_bytes)?.charge_request(&state, open_request)?;
         state.grammar_queue.clone().check_grammar(&request).await?;
         let events = state.backend.start_generation(request.model.get_binding(), request.generation.clone());

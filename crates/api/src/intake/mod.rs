@@ -85,11 +85,16 @@ pub async fn receive_request<T: Send + 'static>(
         let body = read_charged_body(body, limit_bytes, charge_bytes).await?;
         let name = permit.clone().run_parser(body.clone(), usize::MAX, |body| Ok(read_model_name(body))).await?;
         let model = select_model(&*state.backend, name, use_case).await?;
-        let (request, size) = resolve_and_parse_body(state, caller, permit, body, model, parse_body).await?;
+        let (request, size) = resolve_and_parse_body(state, &tracker.request, permit, body, model, parse_body).await?;
         size.charge_request(state, &tracker.request)?;
         Ok::<_, ApiError>(request)
     };
-    let request = read_request.await.inspect_err(|error| tracker.outcome = error.code)?;
+    let result = tokio::select! {
+        biased;
+        error = tracker.request.wait_for_cancellation() => Err(error),
+        result = read_request => result,
+    };
+    let request = result.inspect_err(|error| tracker.outcome = error.code)?;
     Ok((request, tracker))
 }
 
@@ -97,10 +102,10 @@ fn get_max_text_bytes(context_tokens: u32) -> usize {
     MIN_BODY_LIMIT_BYTES.max(context_tokens as usize * BODY_BYTES_PER_TOKEN)
 }
 
-/// No parser thread waits while the attachments are decoded.
+/// Decoding the attachments can take long, so meanwhile the body holds no permit and no parser thread, and is charged.
 pub async fn resolve_and_parse_body<T: Send + 'static>(
     state: &ApiState,
-    caller: &Caller,
+    request: &OpenRequest,
     permit: BodyPermit<'_>,
     body: Bytes,
     model: Arc<ServedModel>,
@@ -112,8 +117,15 @@ pub async fn resolve_and_parse_body<T: Send + 'static>(
         false => AttachmentList::default(),
     };
     let max_text_bytes = get_max_text_bytes(model.context_tokens);
-    let (body, caller) =
-        (attachments.resolve_body(body, max_text_bytes, &state.file_reader, &model, caller).await?, caller.clone());
+    let (caller, permit) = (request.get_caller().clone(), attachments.is_empty().then_some(permit));
+    let charge_bytes =
+        |byte_count| RequestSize { prompt_tokens: 0, byte_count: byte_count as u64 }.charge_request(state, request);
+    let body =
+        attachments.resolve_body(body, max_text_bytes, &state.file_reader, &model, &caller, charge_bytes).await?;
+    let permit = match permit {
+        Some(permit) => permit,
+        None => state.body_queues.acquire_permit(caller.get_queue_key(), Some(body.json.len() as u64)).await?,
+    };
     permit.run_parser(body.json.clone(), max_value_count, move |_| parse_body(&body, model, &caller)).await
 }
 

@@ -66,7 +66,7 @@ pub async fn create_embeddings(
         })
         .await?;
     let result = tokio::select! {
-        result = state.backend.compute_embeddings(name, &request.sequences) => result.map_err(ApiError::from),
+        result = state.backend.compute_embeddings(name, caller.get_queue_key(), &request.sequences) => result.map_err(ApiError::from),
         error = tracker.request.wait_for_cancellation() => Err(error),
     };
     tracker.outcome = result.as_ref().map_or_else(|error| error.code, |_| "embedded");

@@ -101,6 +101,10 @@ impl EncoderPass {
         Self { shard, input, sequences, workspace: None, phase_index: 0, next_row: 0, output }
     }
 
+    pub fn has_same_shard(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.shard, &other.shard)
+    }
+
     /// Returns the output after the last step. Does nothing until earlier passes of the same shard are dropped.
     pub fn run_step(&mut self, pool: &mut ComputePool) -> Option<Vec<f32>> {
         self.workspace = self.workspace.take().or_else(|| self.shard.encoder_workspace.lock().take());

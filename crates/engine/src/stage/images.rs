@@ -71,8 +71,9 @@ impl StageModel {
                 let encoder = self
                     .get_image_encoder()
                     .ok_or_else(|| EngineError::InvalidArgument("the model reads only text".into()))?;
-                let pixels =
-                    images.read_tile(index).map_err(|error| EngineError::InvalidArgument(error.to_string()))?;
+                let pixels = images
+                    .read_tile(index, &|| false)
+                    .map_err(|error| EngineError::InvalidArgument(error.to_string()))?;
                 rows.encoded_tile = Some((index, Arc::new(encoder.start_pass(tile.size, pixels)?.run_all_steps(pool))));
                 end_position = tile.get_positions().end;
             }

@@ -64,13 +64,14 @@ impl Backend for Node {
     async fn compute_embeddings(
         &self,
         name: ResolvedName,
+        user_key: u64,
         sequences: &[Vec<u32>],
     ) -> Result<Vec<Vec<f32>>, GenerationError> {
         let (table, mut views) = (self.added_models.routing_table.clone(), self.context.control.watch_view());
         let wait_for_change =
             async { while self.worker.host.name_resolver.has_same_encoder(name) && views.changed().await.is_ok() {} };
         tokio::select! {
-            result = layerpool_pipeline::fetch_embeddings(&self.context.transport, table, name, sequences) => result,
+            result = layerpool_pipeline::fetch_embeddings(&self.context.transport, table, name, user_key, sequences) => result,
             () = wait_for_change => Err(GenerationError::ModelChanged),
         }
     }

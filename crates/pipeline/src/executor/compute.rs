@@ -72,9 +72,14 @@ impl ComputeThread {
     }
 
     /// Runs `pass` between the steps of stages, and keeps `reservation` meanwhile. Dropping the future cancels the pass.
-    pub async fn run_encoder_pass(&self, pass: EncoderPass, reservation: Arc<dyn Send + Sync>) -> Vec<f32> {
+    pub async fn run_encoder_pass(
+        &self,
+        pass: EncoderPass,
+        user_key: u64,
+        reservation: Arc<dyn Send + Sync>,
+    ) -> Vec<f32> {
         let (output, receiver) = oneshot::channel();
-        self.send_command(Command::Encode(Box::new(EncoderJob { pass, output, _reservation: reservation })));
+        self.send_command(Command::Encode(Box::new(EncoderJob { pass, user_key, output, _reservation: reservation })));
         receiver.await.expect("the compute thread outlives its handles")
     }
 

@@ -14,6 +14,8 @@ const MAX_CREDIT_SECONDS: f32 = 0.1;
 
 pub struct EncoderJob {
     pub pass: EncoderPass,
+    /// See `GenerationRequest::user_key`.
+    pub user_key: u64,
     /// Dropping the receiver cancels the pass.
     pub output: oneshot::Sender<Vec<f32>>,
     /// Dropped after `pass`. See `StageResources::reservation`.
@@ -22,6 +24,7 @@ pub struct EncoderJob {
 
 #[derive(Default)]
 pub(super) struct EncoderQueue {
+    /// An encoder has one workspace, so only the first of its jobs runs. Encoders take turns by steps, and users by passes.
     pub jobs: VecDeque<EncoderJob>,
     credit_seconds: f32,
 }
@@ -38,9 +41,13 @@ impl EncoderQueue {
         {
             let started_at = Instant::now();
             pool.reserve_threads(usize::MAX);
-            match job.pass.run_step(pool) {
+            let output = job.pass.run_step(pool);
+            self.jobs.make_contiguous().sort_by_key(|other| {
+                other.pass.has_same_shard(&job.pass).then(|| output.is_some() && other.user_key == job.user_key)
+            });
+            match output {
                 Some(rows) => _ = job.output.send(rows),
-                None => self.jobs.push_back(job),
+                None => self.jobs.insert(self.jobs.partition_point(|other| !other.pass.has_same_shard(&job.pass)), job),
             }
             self.credit_seconds -= started_at.elapsed().as_secs_f32();
         }

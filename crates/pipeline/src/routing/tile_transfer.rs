@@ -34,7 +34,8 @@ impl RemotePixels {
 }
 
 impl PixelSource for RemotePixels {
-    fn read_tile(&self, tile_index: usize) -> Result<Vec<u8>, GenerationError> {
+    /// The connection closes when the request is cancelled.
+    fn read_tile(&self, tile_index: usize, _is_cancelled: &dyn Fn() -> bool) -> Result<Vec<u8>, GenerationError> {
         let ((recipient, pixels), requests) = (oneshot::channel(), self.requests.lock());
         _ = self.recipients.send(recipient);
         _ = requests.send(tile_index);
@@ -43,9 +44,14 @@ impl PixelSource for RemotePixels {
     }
 }
 
+/// Dropping the future cancels the read.
 pub async fn read_tile(images: PromptImages, tile_index: usize) -> Result<Vec<u8>, GenerationError> {
-    let result = tokio::task::spawn_blocking(move || images.read_tile(tile_index)).await;
-    result.map_err(|error| GenerationError::Unavailable(error.to_string()))?
+    let (sender, receiver) = oneshot::channel();
+    tokio::task::spawn_blocking(move || {
+        let result = images.read_tile(tile_index, &|| sender.is_closed());
+        _ = sender.send(result);
+    });
+    receiver.await.map_err(|error| GenerationError::Unavailable(error.to_string()))?
 }
 
 /// The router's end: sends tiles and heartbeats, until the connection fails or a tile cannot be read.

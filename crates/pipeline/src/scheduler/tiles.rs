@@ -4,7 +4,7 @@
 use super::{RequestId, Scheduler, prefix_cache::PAGE_LENGTH, session::Session};
 use layerpool_engine::ImageRows;
 use layerpool_types::{
-    ContentHash, GenerationError, GenerationEvent, MAX_OPEN_TILE_COUNT, PromptImages, TILE_END_COUNT,
+    ContentHash, GenerationError, GenerationEvent, GenerationRequest, MAX_OPEN_TILE_COUNT, TILE_END_COUNT,
 };
 use std::{collections::VecDeque, sync::Arc, time::Instant};
 
@@ -48,10 +48,10 @@ impl Session {
 
 impl Scheduler {
     /// The tiles for which `handle_encoded_tile` is expected.
-    pub fn list_awaited_tiles(&self) -> impl Iterator<Item = (TileId, &PromptImages)> + Clone {
+    pub fn list_awaited_tiles(&self) -> impl Iterator<Item = (TileId, &GenerationRequest)> + Clone {
         self.slots.iter().flatten().filter_map(|session| {
             let tile = session.open_tile.as_ref().filter(|tile| tile.rows.is_none())?;
-            Some(((session.stream.id, tile.index), &session.request.images))
+            Some(((session.stream.id, tile.index), &session.request))
         })
     }
 
@@ -83,10 +83,13 @@ impl Scheduler {
         }
     }
 
-    /// Closes the tiles that are issued, and opens the next ones. Older sessions go first, so that the clients' nodes
-    /// keep few images decoded.
+    /// Closes the tiles that are issued, and opens the next ones. Users take turns, those with fewer open tiles first. A
+    /// user's older sessions go first, so that the clients' nodes keep few images decoded.
     pub(super) fn open_tiles(&mut self) {
-        let (mut waiting, mut free_count) = (Vec::new(), MAX_OPEN_TILE_COUNT);
+        let (mut waiting, mut open_tile_users) = (Vec::new(), Vec::new());
+        let has_tiles_left = |session: &&Session| session.request.images.find_next_tile(session.issued_count).is_some();
+        let sessions = self.slots.iter().flatten().filter(has_tiles_left);
+        self.tile_users.retain(|&user_key| sessions.clone().any(|session| session.request.user_key == user_key));
         for session in self.slots.iter_mut().flatten() {
             let (images, max_position) =
                 (&session.request.images, session.issued_count + self.config.window_rows as usize);
@@ -94,12 +97,28 @@ impl Scheduler {
             let next_index = images.find_next_tile(session.issued_count).filter(is_due);
             session.open_tile.take_if(|tile| Some(tile.index) != next_index);
             match session.open_tile {
-                Some(_) => free_count -= 1,
+                Some(_) => open_tile_users.push(session.request.user_key),
                 None => waiting.extend(next_index.map(|index| (session, index))),
             }
         }
         waiting.sort_by_key(|(session, _)| session.stream.start_time);
-        for (session, index) in waiting.into_iter().take(free_count) {
+        for (session, _) in &waiting {
+            if !self.tile_users.contains(&session.request.user_key) {
+                self.tile_users.push(session.request.user_key);
+            }
+        }
+        while open_tile_users.len() < MAX_OPEN_TILE_COUNT
+            && let Some(waiting_index) = (0..waiting.len()).min_by_key(|&index| {
+                let is_same_user = |key: &u64| *key == waiting[index].0.request.user_key;
+                (
+                    open_tile_users.iter().copied().filter(is_same_user).count(),
+                    self.tile_users.iter().position(is_same_user),
+                )
+            })
+        {
+            let (session, index) = waiting.remove(waiting_index);
+            open_tile_users.push(session.request.user_key);
+            self.tile_users.sort_by_key(|&user_key| user_key == session.request.user_key);
             let needs_only_end =
                 session.request.images.tiles[index].get_positions().end <= session.issued_count + PAGE_LENGTH;
             // In a shared scope, a tile of which no row was cached may be another person's.

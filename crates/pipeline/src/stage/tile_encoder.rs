@@ -30,9 +30,10 @@ impl TileEncoder {
     pub fn update_tasks(&mut self, scheduler: &Scheduler, commands: &mpsc::UnboundedSender<StageCommand>) {
         let tiles = scheduler.list_awaited_tiles();
         self.tasks.retain(|&id, _| tiles.clone().any(|(awaited_id, _)| awaited_id == id));
-        for (id, images) in tiles {
+        for (id, request) in tiles {
             if !self.tasks.contains_key(&id) {
-                let (encoding, commands) = (self.encode_tile(images.clone(), id.1), commands.clone());
+                let (encoding, commands) =
+                    (self.encode_tile(request.images.clone(), id.1, request.user_key), commands.clone());
                 let task = tokio::spawn(async move { _ = commands.send(StageCommand::AcceptTile(id, encoding.await)) });
                 self.tasks.insert(id, AbortOnDropHandle::new(task));
             }
@@ -48,12 +49,13 @@ impl TileEncoder {
         &self,
         images: PromptImages,
         index: usize,
+        user_key: u64,
     ) -> impl Future<Output = Result<Vec<f32>, GenerationError>> + use<> {
         let (encoder, reservation, compute) = (self.encoder.clone(), self.reservation.clone(), self.compute.clone());
         async move {
             let pass = encoder.start_pass(images.tiles[index].size, read_tile(images.clone(), index).await?);
             let pass = pass.map_err(|error| GenerationError::Invalid(error.to_string()))?;
-            Ok(compute.run_encoder_pass(pass, reservation).await)
+            Ok(compute.run_encoder_pass(pass, user_key, reservation).await)
         }
     }
 }

@@ -3,6 +3,8 @@
 use super::*;
 use layerpool_types::{GridSize, ImageTile};
 
+const MANY_SLOT_CONFIG: SchedulerConfig = SchedulerConfig { slot_count: 5, ..CONFIG };
+
 /// Two tiles of 36 rows follow four tokens of text, and `question_token` follows them.
 fn create_image_request(question_token: u32) -> GenerationRequest {
     let mut request = GenerationRequest::new([vec![1; 76], vec![question_token; 5]].concat(), 3);
@@ -21,6 +23,39 @@ fn encode_all_tiles(chain: &mut MockChain) -> usize {
         Some(())
     };
     std::iter::from_fn(encode_tile).count()
+}
+
+/// Returns the user of each tile in the order of their encoding, which is the order in which they were opened.
+fn list_tile_turns(user_keys: &[u64]) -> Vec<u64> {
+    let (mut chain, mut queue, mut turns) = (MockChain::new(MANY_SLOT_CONFIG), VecDeque::new(), Vec::new());
+    for (id, &user_key) in (0..).zip(user_keys) {
+        let mut request =
+            GenerationRequest { user_key, ..GenerationRequest::new([id as u32 / 2, id as u32 % 2].repeat(20), 1) };
+        let tiles = (1..9).map(|index| ImageTile { start_position: 4 * index, size: GridSize::from_edge(2) });
+        request.images.tiles = tiles.collect();
+        chain.submit_request(id, request);
+    }
+    loop {
+        chain.run_until_idle();
+        for (id, request) in chain.scheduler.list_awaited_tiles() {
+            if !queue.contains(&(id, request.user_key)) {
+                queue.push_back((id, request.user_key));
+            }
+        }
+        let Some((id, user_key)) = queue.pop_front() else { return turns };
+        turns.push(user_key);
+        chain.scheduler.handle_encoded_tile(id, Ok(vec![0.0; 4]), chain.clock);
+        chain.collect_outputs();
+    }
+}
+
+#[test]
+fn users_take_turns_at_the_open_tiles() {
+    for user_keys in [[1, 1, 1, 1, 2], [1, 3, 4, 5, 2]] {
+        let turns = list_tile_turns(&user_keys);
+        assert_eq!(turns.len(), 8 * user_keys.len());
+        assert!(turns[..3 * user_keys.len()].iter().filter(|&&user_key| user_key == 2).count() >= 2, "{turns:?}");
+    }
 }
 
 #[test]
