@@ -41,8 +41,14 @@ Ctrl-C stayed delayed, and Escape consumed the next key, as long as input waited
 | A pseudo-terminal between the terminal and rustyline | Not built. With redirected output, rustyline opens `/dev/tty` itself |
 | **Decode the keys ourselves, and pass an unfinished line to the next prompt** | 90 lines. A line with a key other than Backspace or Ctrl-U is offered for editing instead of being sent |
 
-rustyline has a private buffer of 1 kB. A paste of several lines in a terminal without paste markers leaves its next lines there. If the terminal has further input at that time, that answer
-leaves it to the editor, which keeps the order. After a shorter paste of that kind, a line that is typed during the answer is sent before the paste's remaining lines.
+rustyline has a private buffer of 1 kB. A paste of several lines in a terminal without paste markers left its next lines there, and a line that was typed during the answer overtook them (J22, H29).
+The buffer has no accessor, so after each line the editor now runs with a read timeout until it is empty, and its lines join the one queue. They are shown twice.
+The test is `line_that_is_typed_during_an_answer_follows_a_paste_without_markers`.
+
+A later model-run tester found that CRLF in a paste during an answer became two line ends, and that a terminal with `TERM=dumb` silently cut a line at 4,095 bytes.
+The terminal now swaps CR and LF; turning `ICRNL` off instead echoed Enter as `^M`. A shell that restores no mode after Ctrl-Z keeps that swap, so `answer_continues_in_a_background_job` now ends its shell with Enter instead of LF.
+A line that was cut is refused with a notice, since only the canonical mode lets such a terminal edit lines.
+The editor also dropped the tabs of a paste without markers. The tests are `each_line_end_of_a_paste_during_an_answer_is_one_line_feed`, `line_that_a_plain_terminal_has_cut_is_not_sent` and `paste_without_markers_keeps_its_tabs`.
 
 **Tests.** `long_paste_is_read_during_the_answer`, `line_that_starts_during_an_answer_is_completed_at_the_prompt` and `lines_of_a_long_paste_without_markers_keep_their_order`.
 `interrupt_after_a_long_paste_stops_the_answer_and_discards_the_paste` replaces the test of the delayed Ctrl-C.

@@ -10,7 +10,7 @@ pub struct TypeAheadMode {
 #[cfg(unix)]
 mod unix {
     use super::TypeAheadMode;
-    use rustix::termios::{LocalModes, OptionalActions, tcgetattr, tcgetpgrp, tcsetattr};
+    use rustix::termios::{InputModes, LocalModes, OptionalActions, SpecialCodeIndex, tcgetattr, tcgetpgrp, tcsetattr};
     use std::io::{self, stdin};
 
     impl TypeAheadMode {
@@ -28,8 +28,18 @@ mod unix {
             let was_canonical = tcgetattr(stdin())?.local_modes.contains(LocalModes::ICANON);
             let mut settings = self.previous.clone();
             settings.local_modes -= LocalModes::ICANON;
+            // Swaps CR and LF. `ICRNL` echoes Enter as a line end, but alone it would turn CRLF into two.
+            settings.input_modes |= InputModes::ICRNL | InputModes::INLCR;
             tcsetattr(stdin(), OptionalActions::Now, &settings)?;
             Ok(was_canonical)
+        }
+
+        /// Until the mode is next set, a read of a terminal without input returns 0 bytes after `deciseconds`.
+        pub fn set_read_timeout(deciseconds: u8) -> io::Result<()> {
+            let mut settings = tcgetattr(stdin())?;
+            settings.special_codes[SpecialCodeIndex::VMIN] = 0;
+            settings.special_codes[SpecialCodeIndex::VTIME] = deciseconds;
+            Ok(tcsetattr(stdin(), OptionalActions::Now, &settings)?)
         }
 
         pub fn has_input(&self) -> bool {
@@ -66,6 +76,10 @@ impl TypeAheadMode {
 
     pub fn apply_mode(&self) -> std::io::Result<bool> {
         Ok(false)
+    }
+
+    pub fn set_read_timeout(_deciseconds: u8) -> std::io::Result<()> {
+        Ok(())
     }
 
     pub fn has_input(&self) -> bool {

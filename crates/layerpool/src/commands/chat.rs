@@ -1,16 +1,18 @@
 //! `layerpool chat`: a conversation in the terminal.
 
+mod editor_buffer;
 mod type_ahead;
 
 use super::client::{ApiClient, ChatEvent, ClientOptions, ReplyError};
 use super::terminal::{check_output, sanitize_line, sanitize_text, write_notice, write_output};
 use anyhow::anyhow;
 use console::style;
+use editor_buffer::{LineEditor, drain_editor_buffer};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use layerpool_platform::{ResizeSignalGuard, TypeAheadMode, reset_interrupt_handler};
 use rustyline::error::ReadlineError;
-use rustyline::{Behavior, Config, DefaultEditor};
+use rustyline::{Behavior, Cmd, Config, KeyEvent};
 use serde_json::{Value, json};
 use std::io::{ErrorKind, IsTerminal, Write};
 use std::time::{Duration, Instant};
@@ -25,6 +27,8 @@ const ENABLE_BRACKETED_PASTE: &str = "\x1b[?2004h";
 const INPUT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The values of `TERM` for which rustyline reads plain lines.
 const PLAIN_TERMINALS: [&str; 3] = ["dumb", "cons25", "emacs"];
+/// In those, Linux discards the rest of a line. Other systems refuse the keys instead.
+const MAX_CANONICAL_LINE_BYTES: usize = 4095;
 
 /// For a model that has no sampling settings of its own.
 const DEFAULT_TEMPERATURE: f64 = 0.7;
@@ -76,7 +80,9 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
     let behavior = if has_editor && is_redirected { Behavior::PreferTerm } else { Behavior::Stdio };
     // By default rustyline has no timeout for Escape.
     let config = Config::builder().behavior(behavior).keyseq_timeout(Some(ESCAPE_TIMEOUT.as_millis() as u16)).build();
-    let mut editor = DefaultEditor::with_config(config)?;
+    let mut editor = LineEditor::with_config(config)?;
+    // The editor would drop the tabs of a paste without markers.
+    editor.bind_sequence(KeyEvent::from('\t'), Cmd::Insert(1, "\t".into()));
     if has_editor {
         // The editor receives Ctrl-C as a key. The first poll installs the only handler of the signal.
         reset_interrupt_handler();
@@ -84,20 +90,30 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
     }
     // The editor returns to this mode after each line.
     let mode = has_editor.then(TypeAheadMode::enable_mode).transpose()?;
-    let has_unread_input = || mode.as_ref().is_some_and(TypeAheadMode::has_input);
     let mut type_ahead = TypeAhead::default();
     loop {
         let result;
-        let has_typed_ahead = has_unread_input();
-        (editor, result) = read_line(editor, has_editor, type_ahead.take_line(), &mut interrupts).await?;
-        // The editor has buffered the start of a paste without markers, so it must also read the rest.
-        let is_editor_behind = has_unread_input();
+        let has_typed_ahead = mode.as_ref().is_some_and(TypeAheadMode::has_input);
+        let typed_line = type_ahead.take_line();
+        let uses_editor_buffer = cfg!(unix) && has_editor && typed_line.needs_editor;
+        (editor, result) = read_line(editor, has_editor, typed_line, &mut interrupts).await?;
+        if uses_editor_buffer && result.is_ok() {
+            drain_editor_buffer(&mut editor, &mut type_ahead)?;
+        }
         let line = match result {
             // A terminal whose buffer is full delays a Ctrl-C that was meant for the answer.
             Err(ReadlineError::Interrupted) if has_typed_ahead => continue,
             Err(ReadlineError::Eof | ReadlineError::Interrupted) => return Ok(()),
             Err(ReadlineError::Io(error)) if is_interactive && error.kind() == ErrorKind::InvalidData => {
                 write_notice(style("The line is not UTF-8, and was not sent.\n").for_stderr().red());
+                continue;
+            }
+            Ok(line) if cfg!(unix) && is_interactive && !has_editor && line.len() == MAX_CANONICAL_LINE_BYTES => {
+                let notice = format!(
+                    "This terminal cuts a line at {MAX_CANONICAL_LINE_BYTES} bytes, so it was not sent. Pipe the text \
+                     into `layerpool chat`, or set another TERM.\n"
+                );
+                write_notice(style(notice).for_stderr().red());
                 continue;
             }
             line => line?,
@@ -129,7 +145,7 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
         let mut answer = String::new();
         let result = tokio::select! {
             result = stream_answer(&client, &options, &messages, &mut answer, &mut interrupts) => result,
-            Err(error) = poll_terminal(mode.as_ref(), (!is_editor_behind).then_some(&mut type_ahead), |_| true) => {
+            Err(error) = poll_terminal(mode.as_ref(), &mut type_ahead, |_| true) => {
                 return Err(error.into());
             }
         };
@@ -137,7 +153,7 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
             // The terminal has discarded its part of the input.
             type_ahead = TypeAhead::default();
         }
-        poll_terminal(mode.as_ref(), Some(&mut type_ahead), TypeAhead::is_incomplete).await?;
+        poll_terminal(mode.as_ref(), &mut type_ahead, TypeAhead::is_incomplete).await?;
         // The history keeps what the screen shows.
         match &result {
             Err(error) if answer.is_empty() => {
@@ -156,11 +172,11 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
 /// Meanwhile the runtime's worker runs the connections: it closes that of an interrupted answer, and notices when the
 /// node closes an idle one.
 async fn read_line(
-    mut editor: DefaultEditor,
+    mut editor: LineEditor,
     has_editor: bool,
     typed_line: TypedLine,
     interrupts: &mut Interrupts,
-) -> anyhow::Result<(DefaultEditor, rustyline::Result<String>)> {
+) -> anyhow::Result<(LineEditor, rustyline::Result<String>)> {
     let Ok(typed_text) = String::from_utf8(typed_line.bytes) else {
         return Ok((editor, Err(ErrorKind::InvalidData.into())));
     };
@@ -191,17 +207,15 @@ async fn read_line(
 /// Fails if the terminal is gone.
 async fn poll_terminal(
     mode: Option<&TypeAheadMode>,
-    mut type_ahead: Option<&mut TypeAhead>,
+    type_ahead: &mut TypeAhead,
     should_continue: fn(&TypeAhead) -> bool,
 ) -> std::io::Result<()> {
-    while let Some(mode) = mode.filter(|_| type_ahead.as_deref().is_none_or(should_continue)) {
+    while let Some(mode) = mode.filter(|_| should_continue(type_ahead)) {
         if mode.apply_mode()? {
             // The shell has also turned bracketed paste off.
             write_to_terminal(ENABLE_BRACKETED_PASTE);
         }
-        if let Some(type_ahead) = &mut type_ahead {
-            type_ahead.handle_input(&mode.read_input()?, Instant::now());
-        }
+        type_ahead.handle_input(&mode.read_input()?, Instant::now());
         tokio::time::sleep(INPUT_POLL_INTERVAL).await;
     }
     Ok(())

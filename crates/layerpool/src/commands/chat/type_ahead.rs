@@ -32,6 +32,7 @@ pub struct TypeAhead {
     /// An incomplete escape sequence.
     sequence: Vec<u8>,
     is_pasting: bool,
+    previous_byte: u8,
     last_input_time: Option<Instant>,
 }
 
@@ -52,20 +53,31 @@ impl TypeAhead {
         self.is_pasting || !self.sequence.is_empty()
     }
 
+    /// `text` is already decoded.
+    pub fn append_text(&mut self, text: &[u8]) {
+        self.line.bytes.extend(text);
+    }
+
+    pub fn append_line(&mut self, text: &[u8]) {
+        self.append_text(text);
+        self.complete_lines.push_back(std::mem::take(&mut self.line));
+    }
+
     pub fn take_line(&mut self) -> TypedLine {
         let take_rest = || TypedLine { needs_editor: true, ..std::mem::take(&mut self.line) };
         self.complete_lines.pop_front().unwrap_or_else(take_rest)
     }
 
     fn handle_byte(&mut self, byte: u8) {
-        let bytes = &mut self.line.bytes;
+        let (bytes, previous_byte) = (&mut self.line.bytes, std::mem::replace(&mut self.previous_byte, byte));
         match byte {
+            // CRLF, which the terminal has swapped.
+            b'\r' if previous_byte == b'\n' => {}
             ESCAPE => self.sequence = vec![ESCAPE],
             _ if !self.sequence.is_empty() => self.extend_sequence(byte),
-            _ if self.is_pasting => bytes.push(byte),
-            // The terminal has converted carriage returns.
-            b'\n' => self.complete_lines.push_back(std::mem::take(&mut self.line)),
-            CONTROL_D if bytes.is_empty() => b"/quit\n".iter().for_each(|&byte| self.handle_byte(byte)),
+            _ if self.is_pasting => bytes.push(if byte == b'\r' { b'\n' } else { byte }),
+            b'\r' | b'\n' => self.append_line(b""),
+            CONTROL_D if bytes.is_empty() => self.append_line(b"/quit"),
             CONTROL_H | DELETE => {
                 let is_character_start = |byte: &u8| byte & 0xc0 != 0x80;
                 bytes.truncate(bytes.iter().rposition(is_character_start).unwrap_or(0));

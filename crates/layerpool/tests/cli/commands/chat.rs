@@ -230,6 +230,44 @@ fn long_paste_during_an_answer_is_sent_whole() {
 }
 
 #[test]
+fn each_line_end_of_a_paste_during_an_answer_is_one_line_feed() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1");
+    let connection = chat.start_answer(&["Q1"], "A1");
+    chat.input.write_all(b"\x1b[200~a\r\nb\r\rc\n\nd$\x1b[201~\r").unwrap();
+    chat.wait_for_output("$");
+    finish_answer(connection);
+    chat.start_answer(&["Q1", "A1", "a\nb\n\nc\n\nd$"], "A2");
+}
+
+#[test]
+fn paste_without_markers_keeps_its_tabs() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("1\t2\n3\t4");
+    finish_answer(chat.start_answer(&["1\t2"], "A1"));
+    chat.start_answer(&["1\t2", "A1", "3\t4"], "A2");
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn line_that_a_plain_terminal_has_cut_is_not_sent() {
+    let mut chat = Chat::start_with_script(true, Some("TERM=dumb exec \"$@\""));
+    chat.wait_for_output("> ");
+    chat.input.write_all(format!("{}\nQ1\n", "a".repeat(10_000)).as_bytes()).unwrap();
+    chat.wait_for_output("it was not sent");
+    chat.start_answer(&["Q1"], "A1");
+}
+
+#[test]
+#[should_panic(expected = "known bug chat-prompt-keeps-color-codes")]
+fn paste_at_the_prompt_loses_its_whole_color_codes() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("\x1b[200~disk \x1b[31m5\x1b[0m GB\x1b[201~");
+    let (messages, _) = chat.requests.recv_timeout(TIMEOUT).expect("a chat request");
+    assert_eq!(messages, ["disk 5 GB"], "known bug chat-prompt-keeps-color-codes");
+}
+
+#[test]
 fn pasted_lines_keep_the_indentation_of_the_first() {
     let mut chat = Chat::start_process(true);
     chat.enter_line("\x1b[200~    if a:\r        b\x1b[201~");
@@ -285,7 +323,7 @@ fn answer_continues_in_a_background_job() {
         write!(connection, "data: {}\n\n", json!({"choices": [{"delta": {"content": text}}]})).unwrap();
         chat.wait_for_output(text);
     }
-    chat.input.write_all(b"\n").unwrap();
+    chat.input.write_all(b"\r").unwrap();
     chat.process.wait().unwrap();
 }
 
@@ -416,6 +454,37 @@ fn lines_of_a_long_paste_without_markers_keep_their_order() {
         messages.push(line.as_str());
         finish_answer(chat.start_answer(&messages, "A1"));
         messages.push("A1");
+    }
+}
+
+#[test]
+fn line_that_is_typed_during_an_answer_follows_a_paste_without_markers() {
+    let mut chat = Chat::start_process(true);
+    chat.wait_for_output(PROMPT_START);
+    chat.input.write_all(b"Q1\nQ2\nQ3 starts").unwrap();
+    let connection = chat.start_answer(&["Q1"], "A1");
+    // The terminal echoes the end of this line only once the chat has read its start.
+    let long_line = "a".repeat(5000) + "$";
+    chat.input.write_all(format!(" and ends\n{long_line}\n").as_bytes()).unwrap();
+    chat.wait_for_output("$");
+    finish_answer(connection);
+    let mut messages = vec!["Q1"];
+    for line in ["Q2", "Q3 starts and ends", &long_line] {
+        messages.extend(["A1", line]);
+        finish_answer(chat.start_answer(&messages, "A1"));
+    }
+}
+
+#[test]
+fn end_of_input_after_a_paste_without_markers_ends_the_conversation() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1\nQ2\n\x04");
+    finish_answer(chat.start_answer(&["Q1"], "A1"));
+    finish_answer(chat.start_answer(&["Q1", "A1", "Q2"], "A2"));
+    let deadline = std::time::Instant::now() + TIMEOUT;
+    while chat.process.try_wait().unwrap().is_none_or(|status| !status.success()) {
+        assert!(std::time::Instant::now() < deadline, "the chat did not exit with status 0");
+        std::thread::sleep(Duration::from_millis(10));
     }
 }
 
