@@ -395,6 +395,11 @@ impl OpenRequest {
         };
     }
 
+    /// An embedding request has no events.
+    pub fn record_encoding_start(&self) {
+        self.progress.lock().state = Some(RequestState::Prefilling);
+    }
+
     /// The request no longer waits or runs, although its client may not have read the whole response.
     pub fn record_end(&self, is_aborted: bool) {
         let progress = &mut *self.progress.lock();

@@ -185,7 +185,7 @@ mod tests {
         };
         let sequences = [vec![1]];
         let (result, _) =
-            tokio::join!(fetch_embeddings(&transports[0], table.subscribe(), name, &sequences), send_slowly);
+            tokio::join!(fetch_embeddings(&transports[0], table.subscribe(), name, 0, &sequences), send_slowly);
         assert_eq!(result, Ok(expected));
     }
 }

@@ -57,6 +57,9 @@ def test_key_usage_includes_embeddings(node):
 
 
 def test_keys_take_turns_at_the_encoder(node):
+    def count_running_requests():
+        return sum(each["state"] == "prefilling" for each in node.fetch_json("/cluster/requests")["requests"])
+
     def embed_chunk(client):
         client.embeddings.create(model=NAME, input="oak " * 254)
         return time.monotonic()
@@ -64,7 +67,7 @@ def test_keys_take_turns_at_the_encoder(node):
     [key] = {word for word in node.run_command("keys", "create", "crawler").split() if word.startswith("lp-")}
     with ThreadPoolExecutor(40) as executor:
         results = [executor.submit(embed_chunk, node.openai.with_options(api_key=key)) for _ in range(120)]
-        wait_until(lambda: len(node.fetch_json("/cluster/requests")["requests"]) > 30)
+        wait_until(lambda: count_running_requests() > 30)
         start_time = time.monotonic()
         # These need several passes.
         embed_texts(node, ["oak " * 254] * 12)

@@ -65,6 +65,8 @@ pub async fn create_embeddings(
             Ok(((request, name), size))
         })
         .await?;
+    tracker.set_running(true);
+    tracker.request.record_encoding_start();
     let result = tokio::select! {
         result = state.backend.compute_embeddings(name, caller.get_queue_key(), &request.sequences) => result.map_err(ApiError::from),
         error = tracker.request.wait_for_cancellation() => Err(error),
