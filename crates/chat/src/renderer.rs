@@ -50,7 +50,7 @@ pub struct Capabilities {
     renders_user_message: bool,
     renders_system_message: bool,
     renders_second_system_message: bool,
-    /// Whether it renders a system message that follows a message of another role, in that position.
+    /// Whether it renders a system message that follows a message of another role.
     renders_later_system_message: bool,
     renders_tools: bool,
     /// `None` if the template renders no tool calls.
@@ -140,8 +140,6 @@ impl Renderer {
         };
         let has_both_probes = |text: String| text.contains(PROBE_TEXT) && text.contains(SECOND_PROBE_TEXT);
         let probe_answer = build_message("assistant", PROBE_TEXT);
-        let later_system_text = render_systems_around(&[user.clone(), probe_answer.clone()]);
-        let earlier_text = later_system_text.split_once(SECOND_PROBE_TEXT).map_or("", |(text, _)| text);
         let follow_up_text = render(&[user.clone(), probe_answer, user.clone()], &Value::Null, Some(false));
         let answer_prefix = follow_up_text.strip_prefix(&off_text).and_then(|text| text.split_once(PROBE_TEXT));
         let two_answers =
@@ -157,7 +155,7 @@ impl Renderer {
                 && (!is_qwen3 || default_text.contains(THINK_START)),
             renders_system_message: render(&[system.clone(), user.clone()], &Value::Null, None).contains(PROBE_TEXT),
             renders_second_system_message: has_both_probes(render_systems_around(&[])),
-            renders_later_system_message: earlier_text.matches(PROBE_TEXT).count() > 1,
+            renders_later_system_message: has_both_probes(render_systems_around(&[user.clone(), answer.clone()])),
             renders_tools: has_native_format && render(question, &build_tools(PROBE_TEXT), None).contains(PROBE_TEXT),
             renders_tool_results: has_native_format
                 && renders_tool_turn(call_encoding.unwrap_or_default(), "a", PROBE_TEXT),

@@ -74,7 +74,7 @@ fn write_free_reply(input: &ChatInput, start: ReplyStart, rules: &mut String) ->
     format!("TEXT | before_name OTHER_TEXT | before_name call ({end_marker} | {separator} TEXT)?")
 }
 
-/// Reasoning and commentary, and then the JSON answer or one call.
+/// Reasoning, commentary if there are tools, and then the JSON answer or one call.
 fn write_forced_reply(
     input: &ChatInput,
     start: ReplyStart,
@@ -85,9 +85,10 @@ fn write_forced_reply(
         return Ok(json.to_owned());
     }
     // The lexer does not backtrack, so every header has the channel as a lexeme of its own.
-    let [reasoning, commentary, answer] = [REASONING_HEADER, COMMENTARY_HEADER, ANSWER_HEADER].map(quote_text);
-    let channel =
-        if start == ReplyStart::HeaderAfterReasoning { commentary } else { format!("({reasoning} | {commentary})") };
+    let channels =
+        [(REASONING_HEADER, start != ReplyStart::HeaderAfterReasoning), (COMMENTARY_HEADER, !input.tools.is_empty())];
+    let channels = Vec::from_iter(channels.into_iter().filter_map(|(header, is_allowed)| is_allowed.then_some(header)));
+    let (channel, answer) = (quote_alternatives(&channels), quote_text(ANSWER_HEADER));
     let call = (!input.tools.is_empty()).then(|| format!("{channel}? {} call", quote_text(RECIPIENT_MARKER)));
     let endings =
         Vec::from_iter(response_schema.map(|json| format!("{answer} HEADER_END {json}")).into_iter().chain(call));
@@ -96,5 +97,6 @@ fn write_forced_reply(
     }
     *rules += &format!("body[lazy]: TEXT {}\n", quote_text(SEPARATOR));
     let open_body = if matches!(start, ReplyStart::InReasoning | ReplyStart::InAnswer) { "body" } else { "" };
-    Ok(format!("{open_body} ({channel} {} body)* ({})", quote_text(BODY_MARKER), endings.join(" | ")))
+    let messages = (!channels.is_empty()).then(|| format!("({channel} {} body)*", quote_text(BODY_MARKER)));
+    Ok(format!("{open_body} {} ({})", messages.unwrap_or_default(), endings.join(" | ")))
 }

@@ -55,17 +55,9 @@ fn text_that_a_template_omits_is_moved_or_refused() {
 #[test]
 fn later_system_message_keeps_its_position() {
     let guard = "{{ raise_exception('') if messages[1:] | selectattr('role', 'equalto', 'system') | list }}";
-    let hoisting_source = "{% for m in messages if m.role == 'system' %}[system]{{ m.content }};{% endfor %}"
-        .to_owned()
-        + &PLAIN.replace("in messages", "in messages if m.role != 'system'");
-    for source in [format!("{guard}{PLAIN}"), hoisting_source] {
-        let input =
-            build_history(&[("system", "S"), ("user", "Q"), ("assistant", "A"), ("system", "T"), ("user", "R")]);
-        assert_eq!(
-            render_template(&source, &input).unwrap(),
-            "[system]S;[user]Q;[assistant]A;[user]T\n\nR;[assistant]"
-        );
-    }
+    let input = build_history(&[("system", "S"), ("user", "Q"), ("assistant", "A"), ("system", "T"), ("user", "R")]);
+    let expected = "[system]S;[user]Q;[assistant]A;[user]T\n\nR;[assistant]";
+    assert_eq!(render_template(&format!("{guard}{PLAIN}"), &input).unwrap(), expected);
 }
 
 #[test]
