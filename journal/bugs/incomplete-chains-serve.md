@@ -18,3 +18,6 @@ Status: fixed.
 **Cost.** Each stage builds the model's profile once for each chain. After an upgrade, a cluster whose stored chains are all invalid serves nothing until new ones have loaded. No format changes.
 
 **Tests.** `chains_on_demand_are_searched_again_for_each_workload` and `check_refuses_each_kind_of_invalid_chain` in the planner's scenarios. `stored_incomplete_chain_serves_nothing_and_is_replaced` starts from data directories that aaf55d4e wrote.
+
+**Why no test had found it.** The simulator and both fault campaigns used models of one depth. They now change depth and context beside chains on demand, replicas, a draft model and added models.
+With the stale cache planted again and `check_chain` disabled, `every_chain_has_its_own_model_through_random_changes` failed for 5 of 16 seeds, `testbed faults --model-changes` reported 14 violations, and `inject_faults.py --model-changes` 237. Both campaigns named the missing layers and the wrong text.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `chains_on_demand_are_searched_again_for_each_workload` in the planner's scenarios.
+**Test.** `every_chain_has_its_own_model_through_random_changes` in the simulator. The handling of a panic has no test.

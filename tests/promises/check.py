@@ -105,6 +105,10 @@ def check_outcomes(events):
         outcome, error = record["outcome"], record.get("error", {})
         if outcome in ("completed", "cancelled"):
             continue
+        # The token ids of `logit_bias` mean nothing to the next model.
+        changes = (change for change in events["model_change"] if "logit_bias" in record["body"])
+        if error.get("code") == "model_changed" and any(has_overlap(record, change) for change in changes):
+            continue
         outages = (outage for outage in events["outage"] + events["halt"] if record["node"] in outage["nodes"])
         end_margin = LISTEN_DELAY_SECONDS * (outcome == "unreachable")
         was_node_down = any(has_overlap(record, outage, OBSERVATION_DELAY_SECONDS, end_margin) for outage in outages)

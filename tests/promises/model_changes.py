@@ -34,7 +34,9 @@ class ModelChanges:
         while (chain_count := self.count_serving_chains()) < 2 and time.time() < deadline:
             time.sleep(0.25)
         print(f"changing the model of {chain_count} chains", flush=True)
+        start_time = time.time()
         self.select_model()
+        self.recorder.write_event({"type": "model_change", "start_time": start_time, "end_time": time.time()})
 
     def count_serving_chains(self):
         status = fetch_json(self.node.address, ADMIN_KEY, "/cluster/status")[1]

@@ -62,3 +62,14 @@ def test_chain_needs_the_layers_of_its_own_model(layer_count, is_reported):
     chains = {"1-a": [["a", 0, 12, 1]], "2-a": [["a", 0, layer_count, 1]]}
     status = {"budgets": {"a": 1}, "plans": [], "chains": chains, "contexts": {"1-a": 100, "2-a": 200}}
     assert any(check_plans(create_events(status=[status], model=models))) == is_reported
+
+
+@pytest.mark.parametrize(
+    ("body", "change_time", "is_reported"),
+    [({"logit_bias": {}}, 10, False), ({"logit_bias": {}}, 5, True), ({}, 10, True)],
+)
+def test_only_token_ids_excuse_an_error_at_a_change_of_model(body, change_time, is_reported):
+    record = create_record("ana", 10, body=body, outcome="error", error={"code": "model_changed", "retryable": True})
+    faults = [{"is_planned": False, "start_time": 0, "end_time": 1}]
+    changes = [{"start_time": change_time, "end_time": change_time + 1}]
+    assert any(check_outcomes(create_events(record, fault=faults, model_change=changes))) == is_reported

@@ -22,6 +22,7 @@ fn start_simulation(workload: &Workload) -> Simulation {
 
 fn assert_layouts_valid<'a>(workload: &Workload, layouts: impl IntoIterator<Item = &'a ChainLayout>) {
     for layout in layouts {
+        assert!(layout.stages.iter().flat_map(Stage::get_layers).eq(0..workload.profile.layers.len() as u32));
         assert_eq!(workload.check_chain(&layout.clone().into_chain(0, workload), MemoryCheck::Exact), Ok(()));
     }
 }
