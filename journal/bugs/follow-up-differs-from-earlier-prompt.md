@@ -8,7 +8,9 @@ Status: fixed.
 
 **Cause.** The closed reasoning block had other whitespace than the template's. SmolVLM's answer kept the space that its template writes too. Later system messages were merged into the first.
 
-**Fix.** A probe finds what the template writes between its generation prompt and an earlier answer. That closes the block, or is removed from the answer if it is a space. A later system message that the template refuses or omits becomes user text in its position. DeepSeek's templates themselves move it to the start, and are still rendered as in Transformers.
+**Fix.** A probe finds what the template writes between its generation prompt and an earlier answer. That closes the block, or is removed from the answer if it is a space. A later system message that the template refuses or omits joins the adjacent user message or result. DeepSeek's templates themselves move it to the start, and are still rendered as in Transformers.
+
+**Regression.** At first it always became a user message. A model-run tester found that within a tool loop Qwen3.5's template then omitted the loop's reasoning, and Mistral's refused the history.
 
 **Cost.** These prompts, and so their seeds' texts, change once. Such an instruction no longer has the system role.
 

@@ -198,21 +198,28 @@ fn count_leading_system_messages(messages: &[Value]) -> usize {
     messages.iter().take_while(|message| message["role"] == "system").count()
 }
 
-/// Makes each system message after a message of another role a user's text, which joins the adjacent ones. It keeps its
-/// position, so that it follows the turns that it is meant to follow, and those stay cached.
+/// Moves each system message that follows a message of another role into the adjacent user message or result,
+/// or else into a new user message. So it follows the turns that it is meant to follow, and those stay cached.
+/// A new user message would end a tool loop, whose reasoning a template then omits.
 pub fn convert_later_system_messages(messages: &mut Vec<Value>) {
-    let (later_messages, mut follows_converted) = (messages.split_off(count_leading_system_messages(messages)), false);
-    for mut message in later_messages {
-        let is_converted = message["role"] == "system";
-        if is_converted {
-            message = json!({"role": "user", "content": message["content"].take()});
+    let mut later_messages = messages.split_off(count_leading_system_messages(messages));
+    merge_consecutive_messages(&mut later_messages, &["system"]);
+    let mut later_messages = later_messages.into_iter().peekable();
+    while let Some(mut message) = later_messages.next() {
+        if message["role"] != "system" {
+            messages.push(message);
+            continue;
         }
-        let is_joined = message["role"] == "user" && (is_converted || follows_converted);
-        match messages.last_mut().filter(|previous| is_joined && previous["role"] == "user") {
-            Some(previous) => append_content(previous, "\n\n", get_content(&message)),
-            None => messages.push(message),
+        let is_input = |message: &Value| message["role"] == "user" || message["role"] == "tool";
+        if let Some(mut next) = later_messages.next_if(is_input) {
+            append_content(&mut message, "\n\n", get_content(&next));
+            next["content"] = message["content"].take();
+            messages.push(next);
+        } else if let Some(previous) = messages.last_mut().filter(|previous| is_input(previous)) {
+            append_content(previous, "\n\n", get_content(&message));
+        } else {
+            messages.push(json!({"role": "user", "content": message["content"].take()}));
         }
-        follows_converted = is_converted;
     }
 }
 

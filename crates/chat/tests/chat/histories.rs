@@ -58,6 +58,15 @@ fn later_system_message_keeps_its_position() {
     let input = build_history(&[("system", "S"), ("user", "Q"), ("assistant", "A"), ("system", "T"), ("user", "R")]);
     let expected = "[system]S;[user]Q;[assistant]A;[user]T\n\nR;[assistant]";
     assert_eq!(render_template(&format!("{guard}{PLAIN}"), &input).unwrap(), expected);
+    let (question, call, note) =
+        (build_message("user", "Q"), build_call_message(&["f"], "{}"), build_message("system", "T"));
+    let source = format!("{guard}{}", CALL_TEMPLATE.replace("m.content", "m.role ~ m.content"));
+    for (messages, expected) in
+        [([build_result("f"), note.clone()], "toolF\n\nT;"), ([note, build_result("f")], "toolT\n\nF;")]
+    {
+        let prompt = render_messages(&source, [[question.clone(), call.clone()], messages].concat()).unwrap();
+        assert_eq!(prompt, format!("userQ;assistantf{{}};{expected}"));
+    }
 }
 
 #[test]
