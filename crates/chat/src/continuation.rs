@@ -5,7 +5,7 @@ use super::history::{CallEncoding, get_content};
 use super::renderer::Renderer;
 use super::{ChatInput, escape, harmony};
 use layerpool_grammar::is_format_marker;
-use layerpool_grammar::tool_format::{TOOL_FORMATS, ToolFormat};
+use layerpool_grammar::tool_format::{TOOL_FORMATS, ToolFormat, is_name_character};
 use layerpool_tokenizer::Tokenizer;
 use serde_json::{Value, json};
 use std::borrow::Cow;
@@ -19,7 +19,13 @@ pub fn has_unfinished_call(text: &str) -> bool {
 
 fn find_unfinished_block(text: &str, format: &ToolFormat) -> Option<usize> {
     let offset = format.list_start_markers().filter_map(|marker| text.rfind(marker)).max()?;
-    format.end_marker.is_none_or(|marker| !text[offset..].contains(marker)).then_some(offset)
+    let rest = format.list_start_markers().find_map(|marker| text[offset..].strip_prefix(marker))?;
+    // Prose that names the marker is no block.
+    let starts_call = match [format.list_delimiters[0].trim(), format.call_delimiters[0]].concat().chars().next() {
+        Some(first) => rest.trim_start().chars().next().is_none_or(|character| character == first),
+        None => rest.chars().next().is_none_or(is_name_character),
+    };
+    (starts_call && format.end_marker.is_none_or(|marker| !rest.contains(marker))).then_some(offset)
 }
 
 fn find_unfinished_call(text: &str, renderer: &Renderer) -> Option<usize> {

@@ -277,6 +277,8 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
     let final_message = original_messages.last().filter(|_| input.continues_final_message);
     let unfinished_call =
         final_message.and_then(|message| continuation::split_unfinished_call(message, renderer, tokenizer));
+    let ends_with_call =
+        unfinished_call.is_none() && final_message.is_some_and(|message| message["tool_calls"].is_array());
     let mut harmony_call = None;
     if let Some(([text, call], message)) = unfinished_call.zip(messages.last_mut()) {
         if renderer.uses_harmony {
@@ -291,8 +293,9 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
             history::append_content(message, if has_calls { "\n" } else { "" }, &call);
         }
     }
-    if let Some(message) = messages.last_mut().filter(|_| input.continues_final_message && harmony_call.is_none()) {
-        history::move_calls_to_content(message, renderer.tool_format);
+    if let Some(message) =
+        messages.last_mut().filter(|_| input.continues_final_message && !ends_with_call && harmony_call.is_none())
+    {
         reasoning_prefix =
             find_unfinished_reasoning(message).map(|text| escape::resolve_marks(tokenizer, text, |_| false));
         if reasoning_prefix.is_none() {

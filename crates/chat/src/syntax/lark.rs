@@ -83,10 +83,15 @@ fn write_lexeme(lexeme: &Lexeme) -> String {
 
 /// A Lark literal, or nothing for an empty text.
 pub fn quote_text(text: &str) -> String {
-    if text.is_empty() { String::new() } else { Value::from(text).to_string() }
+    if text.is_empty() { String::new() } else { write_literal(text) }
+}
+
+/// Lark also needs an escape for U+007F.
+fn write_literal(text: &str) -> String {
+    Value::from(text).to_string().replace('\x7f', r"\u007f")
 }
 
 pub fn quote_alternatives(texts: impl IntoIterator<Item = impl AsRef<str>>) -> String {
-    let literals: Vec<String> = texts.into_iter().map(|text| Value::from(text.as_ref()).to_string()).collect();
+    let literals: Vec<String> = texts.into_iter().map(|text| write_literal(text.as_ref())).collect();
     format!("({})", literals.join(" | "))
 }

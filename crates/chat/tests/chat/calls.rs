@@ -671,3 +671,9 @@ fn first_line_after_the_reasoning_keeps_its_indentation() {
         assert_eq!(events, [Reasoning("a".into()), Text(expected.into())]);
     }
 }
+
+#[test]
+fn property_name_can_have_a_delete_character() {
+    let schema = json!({"type": "object", "properties": {"a\u{7f}": {}, "b": {}}});
+    assert!(is_response_allowed(schema, "{\"b\": 1, \"a\u{7f}\": 2}"));
+}

@@ -214,3 +214,12 @@ fn text_beside_a_call_keeps_its_order_in_a_template_that_needs_alternating_roles
     let prompt = render_messages(source, messages).unwrap();
     assert!(prompt.find('1').unwrap() < prompt.find('F').unwrap(), "known bug history-text-lost-or-fused: {prompt}");
 }
+
+#[test]
+fn whole_call_beside_text_that_names_a_marker_is_not_continued() {
+    assert!(!has_unfinished_call("I use the <tool_call> tag."));
+    let mut message = build_call_message(&["f"], "{}");
+    message["content"] = "Qwen writes <tool_call>{".into();
+    let prompt = render_template(HARMONY, &continue_message(&ChatInput::default(), message)).unwrap();
+    assert!(prompt.ends_with("<|channel|>f{}]<|start|>assistant"), "{prompt}");
+}
