@@ -13,12 +13,12 @@ A guess that is partly right then computes the same rows as one that is wholly w
 
 - Pages in memory record their checkpoints, and the hash of the prompt that wrote them. An equal prompt may reuse them all, so a retry keeps an interrupted prefill.
 - On disk, a checkpoint is a file of one byte beside the first stage's pages. Its lookup touches no page, and tries every position of the prompt.
-- Snapshots, the wait for a concurrent prompt, the ends of tiles, the draft model's cache and the estimates that select a replica obey the same limit. Retry drafts already needed an equal prompt.
+- Snapshots, the wait for a concurrent prompt, the ends of tiles, the draft model's cache and the estimates that select a replica obey the same limit. Beyond a checkpoint, a retry uses only the snapshots at multiples of 1,024,
+  which it has computed itself. Retry drafts already needed an equal prompt.
 
 The end of the last message is found as the suffix that the prompt shares with one for another message, since a follow-up may lack the tokens that open the reasoning.
 
-**What a client can still confirm** is a guess of a whole prompt, a whole answer or a whole attached file. With a state, a cancelled and repeated guess can also meet the snapshot at the
-last page boundary of another's last message, which needs all but that message's last 63 tokens at once.
+**What a client can still confirm** is a guess of a whole prompt, a whole answer or a whole attached file.
 
 **Rejected.** A scope for each connection ends the caching of follow-ups, and hiding `cached_tokens` leaves the timing. A hash of each message in its tokens' spare bits leaves answers and raw prompts open.
 

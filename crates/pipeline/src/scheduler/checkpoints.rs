@@ -26,6 +26,15 @@ impl Session {
         token_count.max(self.table.confirmed_count).min(self.prompt_length - 1)
     }
 
+    /// Beyond this position, the session's own pages of an interrupted prefill can have another prompt's snapshots, whose
+    /// use would confirm a part of that prompt.
+    pub(super) fn find_snapshot_limit(&self, cache: &PrefixCache) -> usize {
+        if self.request.checkpoint_position.is_none() || self.has_output() {
+            return usize::MAX;
+        }
+        cache.find_prefix(self.table.root_key, &self.request.prompt, None).0.max(self.stored_checkpoint_position)
+    }
+
     /// The cacheable tokens that the session may reuse once `source` has computed its prompt.
     pub(super) fn count_shared_tokens(&self, source: &Session) -> usize {
         let pairs = source.request.prompt[..source.prompt_length].iter().zip(&self.request.prompt);

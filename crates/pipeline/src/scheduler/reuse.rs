@@ -21,11 +21,14 @@ impl Scheduler {
     /// Answers `Output::FindPages` or `FindCheckpoint`.
     pub fn handle_found_pages(&mut self, slot: u32, stored_count: usize, now: Instant) {
         let Some(session) =
-            self.slots[slot as usize].as_ref().filter(|session| session.state == SessionState::FindingPages)
+            self.slots[slot as usize].as_mut().filter(|session| session.state == SessionState::FindingPages)
         else {
             return;
         };
         let token_count = session.table.confirmed_count + stored_count;
+        if stored_count > 0 && session.request.checkpoint_position.is_some() {
+            session.stored_checkpoint_position = token_count;
+        }
         let cached_count = session.count_reusable_tokens(&self.cache);
         if token_count.min(session.prompt_length - 1) <= cached_count || session.exit_reason.is_some() {
             self.start_running(slot as usize, now);

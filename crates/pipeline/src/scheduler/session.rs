@@ -207,6 +207,8 @@ pub(super) struct Session {
     pub cached_tokens: usize,
     /// Of `cached_tokens`, those read from the stages' own disks and those read from other nodes.
     pub restored_tokens: (usize, usize),
+    /// The position of the last stored checkpoint within the prompt, or zero.
+    pub stored_checkpoint_position: usize,
     pub table: PageTable,
     pub snapshots: SessionSnapshots,
     /// Positions that were cached or sent into the chain, without those from a rejected draft on.
@@ -247,6 +249,7 @@ impl Session {
             draft_wait: DraftWait::default(),
             cached_tokens: 0,
             restored_tokens: (0, 0),
+            stored_checkpoint_position: 0,
             issued_count: 0,
             announced_page_count: 0,
             stored: StoredPrefix::new(root_key, now),

@@ -1,6 +1,6 @@
 //! A session with state continues from the last snapshot within its cached pages, which is in memory or on disk.
 
-use super::{Output, Scheduler, prefix_cache::PAGE_LENGTH, session::SessionState};
+use super::{Output, Scheduler, prefix_cache::PAGE_LENGTH, session::SessionState, snapshots::PROMPT_INTERVAL_TOKENS};
 use crate::ring::frame::{PageMessage, RestoreResult, SnapshotRestoreRequest, SnapshotStoreRequest};
 use layerpool_page_store::PageKey;
 use layerpool_types::{GenerationEvent, SnapshotTarget, WaitReason};
@@ -15,7 +15,11 @@ impl Scheduler {
     /// Call this once all available pages of the session's prefix are in memory.
     pub(super) fn search_snapshot(&mut self, slot: usize, now: Instant) {
         let session = self.slots[slot].as_mut().expect("the slot is occupied");
-        let cached_count = session.count_reusable_tokens(&self.cache);
+        let (reusable_count, limit) =
+            (session.count_reusable_tokens(&self.cache), session.find_snapshot_limit(&self.cache));
+        // Every prefill has its own snapshots at these positions.
+        let interval_count = reusable_count - reusable_count % PROMPT_INTERVAL_TOKENS;
+        let cached_count = reusable_count.min(limit).max(interval_count);
         let tokens = &session.request.prompt[..cached_count - cached_count % PAGE_LENGTH];
         self.cache.acquire_prefix(&mut session.table, tokens, false);
         let mut keys = Vec::new();

@@ -208,6 +208,8 @@ async fn request_that_is_cancelled_during_its_page_read_frees_its_slot() {
     collect_outcome(cluster.submit_request(3, &request)).await;
     cluster.wait_until_stored(&chain, &request.prompt).await;
     stages.remove(1);
+    // The sync of a new file opens it for writing, which would end the stall.
+    tokio::time::sleep(Duration::from_secs(3)).await;
     cluster.stall_page_reads(1);
     stages.insert(1, cluster.start_stage(&chain, 1));
     // At this speed, the read has a timeout of days.

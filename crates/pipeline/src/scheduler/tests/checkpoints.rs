@@ -112,3 +112,31 @@ fn retry_of_a_cancelled_guess_reuses_only_its_own_rows() {
     chain.run_until_idle();
     assert_eq!(chain.count_reused_tokens(&guess), confirmed_count);
 }
+
+#[test]
+fn retry_of_a_cancelled_guess_uses_no_snapshot_of_another_prompt() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut chain = MockChain::new(STATE_CONFIG);
+    // The other prompt has a snapshot at 256, and the guess equals it up to 290.
+    let history = chain.run_shared_turn(&create_text(0, 300));
+    let guess = create_shared_request(&[&history[..290], &[history[290] ^ 1], &create_text(1, 600)].concat(), 1);
+    chain.row_count = 0;
+    chain.submit_request(1, guess.clone());
+    while chain.row_count < 400 {
+        chain.run_step(&mut random);
+    }
+    chain.scheduler.handle_cancellation(1, chain.clock);
+    chain.run_until_idle();
+    assert_eq!(chain.count_reused_tokens(&guess), 0);
+}
+
+#[test]
+fn follow_up_of_a_shared_scope_continues_from_the_snapshot_of_its_answer() {
+    for outage in OUTAGES {
+        let mut chain = MockChain::new(STATE_CONFIG);
+        let history = chain.run_shared_turn(&create_text(0, 1200));
+        chain.break_chain(outage);
+        let follow_up = create_shared_request(&[history, vec![0; 30]].concat(), 1);
+        assert_eq!(chain.count_reused_tokens(&follow_up), 1280, "{outage:?}");
+    }
+}
