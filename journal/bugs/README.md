@@ -17,7 +17,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [The test of a 21 GB model had its allowance doubled](peak-memory-allowance-doubled.md)
 - [`testbed scale` aborted after a quick repair](scale-check-precedes-death.md)
 - [`testbed scale` ended at a refused status request](scale-run-queries-stopped-node.md)
-- [Four seeds of the simulator outlasted their scenarios' limits](simulator-seeds-outlast-limits.md)
+- [Five seeds of the simulator outlasted their scenarios' limits](simulator-seeds-outlast-limits.md)
 - [The stage-failure cases allow 38 s for the error](stage-failure-error-limit.md)
 - [Nine mutants of the prefix cache survived](surviving-cache-mutants.md)
 
