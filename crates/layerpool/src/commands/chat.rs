@@ -152,6 +152,9 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
         if result.as_ref().is_err_and(anyhow::Error::is::<Interruption>) {
             // The terminal has discarded its part of the input.
             type_ahead = TypeAhead::default();
+        } else if let Some(mode) = &mode {
+            // The editor would misread the line ends that have arrived in this mode.
+            type_ahead.handle_input(&mode.read_input()?, Instant::now());
         }
         poll_terminal(mode.as_ref(), &mut type_ahead, TypeAhead::is_incomplete).await?;
         // The history keeps what the screen shows.
