@@ -49,3 +49,8 @@ in a new virtual environment while all existing ones worked. `constraints.txt` n
 A run failed in `run_refused_command` of tests/clients/media, on a commit that had passed before.
 That commit had a first attempt at [confirming commands](bugs/added-model-name-from-stale-view.md), in which a command learned of first stages from gossip.
 Its three new cases froze a stage's node and expected `model add` or `model remove` to fail.
+The command succeeded unless its node's gossip already had that stage's latest facts, and nothing made the command or the test wait for them. That is the only
+race that a reading found; the log did not name the case, and the failure was not reproduced. It would be a defect of that attempt, not of the test.
+
+The other callers of `run_refused_command` expect refusals that follow from a synchronized view or from the model's header, so they have no such race.
+Commands now take the chains from the committed state, and the tests wait until the process has stopped.

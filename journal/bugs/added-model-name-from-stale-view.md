@@ -34,18 +34,21 @@ changed a name, so either its requests or the command must fail.
 
 **Fix.** A chain that leaves the state enters the table `retired_chains`, until one of its nodes reports a state version that includes this, or is removed.
 `name_confirmation.rs` waits until that table has no chain that could answer for the name, and asks the first stage of each such current chain what the name selects there.
-A machine that refuses connections has no process, and counts as confirmed unless another member is absent, since two outdated machines could confirm each other's state after a restart.
+A machine whose process has announced a SIGTERM and is gone counts as confirmed, unless another member is absent, since two outdated machines could confirm each other's state after a restart.
+At first any refused connection counted. A second tester got a wrong answer with a firewall that rejects packets, so that now holds only over loopback.
 
-`model add` and `model remove` run this check before their commit, so a refusal changes nothing, and again after it. `model set` runs it only once the new model serves, since it is the remedy after a loss.
+`model add` and `model remove` run this check before their commit, so a refusal changes nothing, and again after it. So does `model set` for retired chains. It checks the chains in the state only once the new model serves,
+since it is the remedy for their loss; its error then says that the cluster is set. Status names the absent machines of retired chains.
 Each names the machines after 15 s, and exits with 1.
 
 **Cost.** Availability of commands: `model add` is refused while the first stage of a chain of the default model or of an embedding model is unreachable, or all machines of a replaced one, until they return or are removed.
-`model remove` is refused likewise for the name's own chains. The end of a chain takes one more commit. Reports to the leader carry a version. `control.redb` has a further table, without a new format version.
+`model remove` is refused likewise for the name's own chains, and `model set` for those of another default model. That includes a machine that was switched off right after `pause`. The end of a chain takes one more commit. Reports to the leader carry a version. `control.redb` has a further table, without a new format version.
 
 **The script.** `j9_default_model_answers_added_name.py` requires `model add` to succeed during the partition. It now ends with a set-up error, which quotes the refusal.
 
 **Not covered.** `layerpool remove` and `layerpool recover` declare machines as gone, so the commands no longer wait for them. Waiting after a recovery was tried, and failed `model set` there.
 A chain that was replaced before the upgrade is in no table, but a machine of that release reaches no member. Routes that run on no chain, such as `/v1/models` and `count_tokens`, answer from their node's state.
 
-**Tests.** `test_addition_is_refused_while_a_replaced_chain_may_serve`, `test_removal_is_refused_while_the_models_machine_is_unreachable` and `test_model_set_fails_while_a_chain_of_the_former_model_may_serve`
+**Tests.** `test_addition_is_refused_while_a_replaced_chain_may_serve`, `test_removal_is_refused_while_the_models_machine_is_unreachable` and the two `test_model_set_` cases
 in tests/clients/media/test_model_names.py, and `test_addition_is_refused_while_the_first_embedding_model_is_unreachable` in test_embeddings.py.
+`refused_connection_does_not_confirm_an_added_name` is in crates/layerpool/tests/cluster/operations/absent_chains.rs.

@@ -8,8 +8,9 @@ Status: fixed.
 
 **Cause.** Coverage looked only at the standby's own machines, although a takeover is a commit. The page used one bit of the row.
 
-**Fix.** A loss has no slots unless most voters would still run. The badge has the slot count and the added models that are not covered.
+**Fix.** A loss has no slots unless most voters would still run. The badge has the slot count and the added models that are not covered. An added model is not `serving` while gossip shows a stage as dead or paused.
 
 **Cost.** A cluster of two machines now reports no standby for its voter.
 
 **Test.** `loss_is_covered_only_while_a_quorum_would_remain` in crates/layerpool/tests/cluster/operations/coverage.rs, and the test of a machine's row in tests/clients/pages/dashboard.test.js.
+`test_added_model_of_an_absent_machine_is_not_serving_without_a_leader` is in tests/clients/media/test_absent_machines.py.

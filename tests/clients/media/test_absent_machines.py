@@ -29,3 +29,17 @@ def test_removed_machine_frees_its_stage(tmp_path):
         loaded_kilobytes = read_anonymous_kilobytes()
         node.run_command("remove", "--force", "node-1")
         wait_until(lambda: read_anonymous_kilobytes() < loaded_kilobytes / 2)
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_added_model_of_an_absent_machine_is_not_serving_without_a_leader(tmp_path, is_paused):
+    with LocalCluster(tmp_path) as cluster:
+        # Two nodes have one voter, which is the first.
+        budgets = ["1MB", "100MB"] if is_paused else ["100MB", "1MB"]
+        voter, node = cluster.start_nodes(budgets, "--model", "synthetic:micro", "--context", 256)
+        voter.run_command("model", "add", "synthetic:micro,layers=2", "--name", "small")
+        node.wait_for_added_model("serving")
+        voter.kill_process()
+        if is_paused:
+            node.run_command("pause")
+        wait_until(lambda: node.fetch_json("/cluster/status")["added_models"][0]["state"] != "serving")

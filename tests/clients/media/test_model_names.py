@@ -106,12 +106,23 @@ def test_removal_is_refused_while_the_models_machine_is_unreachable(cluster):
         node.run_command("model", "remove", "small")
 
 
-def test_model_set_fails_while_a_chain_of_the_former_model_may_serve(cluster):
+def test_model_set_is_refused_while_a_replaced_chain_may_serve(cluster):
     with replace_frozen_stage(cluster) as (stage, node):
-        assert f"but {stage.directory.name} cannot be reached" in node.run_refused_command("model", "set", FIRST_SOURCE)
-        expected = create_completion(node, "any").choices
+        former_choices = create_completion(node, "any").choices
+        error = node.run_refused_command("model", "set", FIRST_SOURCE)
+        assert f"nothing was changed, because {stage.directory.name} cannot be reached" in error
+        assert create_completion(node, "any").choices == former_choices
+        wait_until(lambda: "may still run a replaced chain" in node.run_command("status"))
     node.run_command("model", "set", FIRST_SOURCE)
-    assert create_completion(stage, "any").choices == expected
+    assert create_completion(stage, "any").choices == create_completion(node, "any").choices != former_choices
+
+
+def test_model_set_after_a_loss_takes_effect_and_names_the_machine(cluster):
+    node, stage, _ = cluster.start_nodes(["20MB", "400MB", "1MB"], "--model", "synthetic:sparse", *DEFAULT_MODEL[2:])
+    node.wait_for_voters(3)
+    with stage.freeze_process():
+        assert "but node-1 cannot be reached" in node.run_refused_command("model", "set", FIRST_SOURCE)
+        assert create_completion(node, "any").model == "synthetic-micro"
 
 
 @pytest.mark.parametrize("has_other_model", [False, True])

@@ -5,8 +5,8 @@
 
 use super::{context::NodeContext, model_names::resolve_name, names::DisplayNames};
 use futures::StreamExt;
-use layerpool_control::{ChainSummary, ControlError, ControlView, ModelSelection};
-use layerpool_membership::MemberState;
+use layerpool_control::{ChainSummary, ControlError, ControlView, ModelSelection, Workload};
+use layerpool_membership::{Member, MemberState};
 use layerpool_pipeline::fetch_bindings;
 use layerpool_transport::Service;
 use layerpool_types::{ModelNameHash, ModelUse, NodeId};
@@ -23,8 +23,8 @@ const MAX_LISTED_NAME_COUNT: usize = 12;
 enum QueryResult {
     /// The name selects the same models there as in this node's view.
     Current,
-    /// The machine refuses connections, so it has no process.
-    Exited,
+    /// No process listens, or a firewall or another machine at that address claims so.
+    Refused,
     Unconfirmed,
 }
 
@@ -35,6 +35,16 @@ pub async fn confirm_name(
     name: ModelNameHash,
     is_affected: impl Fn(&ChainSummary) -> bool,
 ) -> Result<(), String> {
+    confirm_chains(context, name, &is_affected, &is_affected).await
+}
+
+/// The two predicates select among the chains in the state, and among the retired ones.
+async fn confirm_chains(
+    context: &NodeContext,
+    name: ModelNameHash,
+    is_affected: impl Fn(&ChainSummary) -> bool,
+    is_retired_affected: impl Fn(&ChainSummary) -> bool,
+) -> Result<(), String> {
     let (deadline, mut current_nodes) = (Instant::now() + CONFIRMATION_TIMEOUT, BTreeSet::new());
     loop {
         let view = context.get_view();
@@ -43,7 +53,7 @@ pub async fn confirm_name(
         let mut node_sets =
             Vec::from_iter(first_nodes.filter(|node| !current_nodes.contains(node)).map(|node| vec![node]));
         let retired_sets =
-            view.retired_chains.iter().filter(|chain| is_affected(chain)).map(|chain| chain.nodes.clone());
+            view.retired_chains.iter().filter(|chain| is_retired_affected(chain)).map(|chain| chain.nodes.clone());
         let retired_sets = Vec::from_iter(retired_sets);
         let nodes = BTreeSet::from_iter(node_sets.iter().chain(&retired_sets).flatten().copied());
         let queries = futures::stream::iter(nodes).map(|node| query_node(context, &view, node, name));
@@ -54,8 +64,9 @@ pub async fn confirm_name(
         node_sets.retain(|nodes| !current_nodes.contains(&nodes[0]));
         node_sets.extend(retired_sets);
         let is_stopped = |node: &NodeId| {
+            let is_refused = results.contains(&(*node, QueryResult::Refused));
             view.nodes.get(node).is_some_and(|record| record.is_removed)
-                || results.contains(&(*node, QueryResult::Exited)) && are_other_nodes_running(context, &view, *node)
+                || has_exited(context, *node, is_refused) && are_other_nodes_running(context, &view, *node)
         };
         node_sets.retain(|nodes| !nodes.iter().any(is_stopped));
         if node_sets.is_empty() {
@@ -68,13 +79,42 @@ pub async fn confirm_name(
     }
 }
 
+fn has_other_default_model(chain: &ChainSummary, workload: &Workload) -> bool {
+    chain.added_name.is_none() && chain.model.hash != workload.model
+}
+
+/// Fails if a retired chain could outlast a change to `workload`. A chain in the state does not count, since the change
+/// may be the remedy for its loss.
+pub async fn check_retired_chains(context: &NodeContext, workload: &Workload) -> Result<(), ControlError> {
+    let name = ModelNameHash::new(&workload.profile.name);
+    let result = confirm_chains(context, name, |_| false, |chain| has_other_default_model(chain, workload)).await;
+    result.map_err(|node_names| {
+        ControlError::Unavailable(format!(
+            "nothing was changed, because {node_names} cannot be reached and could keep answering with the former model: \
+             reconnect each, or run `layerpool remove` for it"
+        ))
+    })
+}
+
+/// The warning of status about the absent machines that have retired chains.
+pub fn describe_retired_chains(context: &NodeContext, view: &ControlView) -> Option<String> {
+    let members = context.get_members();
+    let is_absent = |node: &NodeId| members.get(node).is_none_or(|member| member.state == MemberState::Dead);
+    let chains = view.retired_chains.iter().filter(|chain| chain.nodes.iter().all(is_absent));
+    let nodes = Some(BTreeSet::from_iter(chains.map(|chain| chain.nodes[0]))).filter(|nodes| !nodes.is_empty())?;
+    Some(format!(
+        "{} may still run a replaced chain, so changes of models can be refused: reconnect each, or run `layerpool remove` for it",
+        join_node_names(context, view, nodes)
+    ))
+}
+
 /// Waits until no chain of another default model admits requests, if `selection` has begun to serve.
 pub async fn confirm_default_model(context: &NodeContext, selection: &ModelSelection) -> Result<(), ControlError> {
     let workload = &selection.workload;
     if context.get_view().workload.as_ref().is_none_or(|served| served.model != workload.model) {
         return Ok(());
     }
-    let is_affected = |chain: &ChainSummary| chain.added_name.is_none() && chain.model.hash != workload.model;
+    let is_affected = |chain: &ChainSummary| has_other_default_model(chain, workload);
     confirm_name(context, ModelNameHash::new(&workload.profile.name), is_affected).await.map_err(|node_names| {
         ControlError::Unavailable(format!(
             "the cluster is set to {workload}, but {node_names} cannot be reached and could keep answering with the former \
@@ -103,10 +143,18 @@ async fn query_node(
             Ok(connection) => {
                 (fetch_bindings(connection, name).await.ok()? == expected).then_some(QueryResult::Current)
             }
-            Err(error) => error.is_refusal().then_some(QueryResult::Exited),
+            Err(error) => error.is_refusal().then_some(QueryResult::Refused),
         }
     };
     (node, timeout(QUERY_TIMEOUT, send_query).await.ok().flatten().unwrap_or(QueryResult::Unconfirmed))
+}
+
+/// A refused connection is proof only over loopback. Otherwise the process must have announced its exit.
+fn has_exited(context: &NodeContext, node: NodeId, is_refused: bool) -> bool {
+    let has_terminated =
+        |member: &Member| member.facts.is_terminating && (is_refused || member.state == MemberState::Dead);
+    is_refused && context.transport.get_local_address().ip().is_loopback()
+        || context.get_members().get(&node).is_some_and(has_terminated)
 }
 
 /// A new process serves only once another member has confirmed its state, which an absent one would do for an outdated state.

@@ -93,7 +93,7 @@ fn has_paused_stage(chain: &Chain, members: &MemberMap) -> bool {
 }
 
 /// Whether the node of a stage is dead, or has given up its memory.
-fn has_absent_stage(chain: &Chain, members: &MemberMap) -> bool {
+pub fn has_absent_stage(chain: &Chain, members: &MemberMap) -> bool {
     let is_absent = |stage: &Stage| {
         members.get(&stage.node).is_none_or(|member| {
             member.state == MemberState::Dead

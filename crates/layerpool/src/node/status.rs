@@ -98,6 +98,7 @@ impl StatusBuilder {
             pairing_requests: self.context.membership.list_pairing_requests(),
             warnings: (list_network_warnings(&self.context, &members, &names).into_iter())
                 .chain(super::doctor::describe_discarded_histories(&view))
+                .chain(super::name_confirmation::describe_retired_chains(&self.context, &view))
                 .chain(describe_slow_stages(&view, &members, &names))
                 .chain(super::upgrade::describe_upgrade(&self.context, &members))
                 .chain(describe_full_disks(&members, &names))

@@ -1,5 +1,6 @@
 //! What owners do to a running cluster, through the command line: pause, drain, leave, remove, change the model.
 
+mod absent_chains;
 mod coverage;
 mod exits;
 mod hub_sources;

@@ -1,6 +1,6 @@
 //! What status and the commands say about the added models.
 
-use crate::node::{context::NodeContext, names::DisplayNames};
+use crate::node::{context::NodeContext, names::DisplayNames, routes::has_absent_stage};
 use layerpool_api::{AddedModelStatus, ClusterState};
 use layerpool_control::{AddedModelView, ControlView, Workload};
 use layerpool_membership::MemberState;
@@ -23,7 +23,13 @@ pub(super) fn describe_model(context: &NodeContext, model: &AddedModelView, name
         name: model.name.clone(),
         is_embedding_model: model.workload.profile.layers.is_empty(),
         state: match chain {
-            Some(chain) if chain.phase == ChainPhase::Active && !chain.is_broken => ClusterState::Serving,
+            Some(chain)
+                if chain.phase == ChainPhase::Active
+                    && !chain.is_broken
+                    && !has_absent_stage(&chain.chain, &context.get_members()) =>
+            {
+                ClusterState::Serving
+            }
             Some(_) => ClusterState::Loading,
             None => ClusterState::Waiting,
         },

@@ -5,7 +5,7 @@ use crate::node::{
     admin::is_model_lost,
     draft_status::wait_for_drafter,
     models::{ModelOptions, ModelRequest, OpenedModel},
-    name_confirmation::confirm_default_model,
+    name_confirmation::{check_retired_chains, confirm_default_model},
 };
 use anyhow::{Context, bail, ensure};
 use layerpool_control::{ControlError, ControlView, ModelSelection, SelectedSource, SelectionChange, Workload};
@@ -81,6 +81,9 @@ impl PlanCommands {
             describe_refusal(&workload)
         );
         capacity_result.with_context(|| describe_refusal(&workload))?;
+        if self.context.get_view().workload.as_ref().is_some_and(|served| served.model != workload.model) {
+            check_retired_chains(&self.context, &workload).await?;
+        }
         // A change that started later takes precedence, even if its source takes longer to read.
         self.model_changes.subscribe().wait_for(|ids| ids.last() == Some(&id)).await?;
 
