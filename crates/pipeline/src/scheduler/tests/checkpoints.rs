@@ -105,7 +105,7 @@ fn retry_of_a_cancelled_guess_reuses_only_its_own_rows() {
     chain.row_count = 0;
     chain.submit_request(1, guess.clone());
     while chain.row_count < 100 {
-        chain.run_step(&mut random);
+        assert!(chain.run_step(&mut random), "the guess has reused rows of the other prompt");
     }
     let confirmed_count = chain.row_count as usize;
     chain.scheduler.handle_cancellation(1, chain.clock);
@@ -123,7 +123,7 @@ fn retry_of_a_cancelled_guess_uses_no_snapshot_of_another_prompt() {
     chain.row_count = 0;
     chain.submit_request(1, guess.clone());
     while chain.row_count < 400 {
-        chain.run_step(&mut random);
+        assert!(chain.run_step(&mut random), "the guess has reused rows of the other prompt");
     }
     chain.scheduler.handle_cancellation(1, chain.clock);
     chain.run_until_idle();
