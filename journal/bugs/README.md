@@ -217,6 +217,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 - [Anthropic's `oversized_image` was ignored](oversized-image-option-ignored.md)
 - [A prompt depended on the free memory of the node that received it](prompt-depends-on-free-memory.md)
+- [A PDF with a damaged object stream gave other text](pdf-object-streams-unchecked.md)
 - [The orientation of some images was ignored](image-orientation-ignored.md)
 - [A padded JPEG, a padded PDF and a form with a button were refused](readable-files-refused.md)
 - [Strike-outs, rich comments and formatted values of PDFs were lost](pdf-markup-and-formats-lost.md)
@@ -504,6 +505,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Open, and not grouped
 
+- [SmolVLM as GGUF reads no images](smolvlm-gguf-reads-no-images.md)
+- [Keys and machines that a removed machine admitted stay valid](removed-machine-keeps-its-keys.md)
 - [After a restart, a stream of a model with a state recomputes more than 0.5 s of decoding](state-stream-recomputes-page.md)
 - [`layerpool chat` sends parts of the color codes of a paste](chat-prompt-keeps-color-codes.md)
 - [The PDF reader does not interpret drawings](pdf-drawings-not-read.md)

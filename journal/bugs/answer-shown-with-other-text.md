@@ -1,6 +1,6 @@
 # The chat page showed other text than the answer
 
-Id: F45. Status: a documented limit, which an ordinary test now asserts.
+Id: F45. Status: partly fixed. Text that is valid Markdown is formatted, whatever the model meant. `wildcards_after_an_unknown_command_are_unchanged` is an expected failure.
 
 Found by a model-run test of the chat page. `299792458.` read `92458.` on a phone. `COUNT(*)`, `C:\temp\*.*`, `>= 18`
 and `* * * * *` lost characters. After a failed parse, prose stayed in a code block.

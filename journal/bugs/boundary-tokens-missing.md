@@ -1,6 +1,6 @@
 # BOS and EOS were missing from prompts unless `tokenizer_config.json` named them
 
-Id: s3-clients-3 (of F44's kind). Status: fixed, with one kept difference.
+Id: s3-clients-3 (of F44's kind). Status: partly fixed, with one kept difference. `token_map_overrides_a_configuration_without_added_tokens` is an expected failure.
 
 Found by a model-run test of clients, which compared generated model directories with Transformers 5.27. No published model with a trigger was found.
 

@@ -1,6 +1,6 @@
 # The chat page lost drafts
 
-Id: F23. Status: fixed.
+Id: F23. Status: partly fixed. The case of a browser without `pageswap`, below, remains and has no test.
 
 Found by a model-run test of the chat page. Typing in one tab overwrote a closed tab's draft. The key dialog took the
 focus during typing, and Enter stored the rest of the message as the key. A draft of over 5 MB could not be stored, and

@@ -1,6 +1,6 @@
 # A recorded datagram is accepted again after a restart
 
-Id: KB20. Status: partly fixed. The rest is a documented limit, which an ordinary test now asserts.
+Id: KB20. Status: partly fixed. `replay_is_refused_after_the_recipient_restarts` is an expected failure.
 
 **Found by** a model's review of the manual.
 

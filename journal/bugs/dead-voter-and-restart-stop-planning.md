@@ -1,6 +1,6 @@
 # One dead voter of three and one restart stop all planning
 
-Id: F70. Status: a documented limit, which an ordinary test now asserts.
+Id: F70. Status: open; no fix is possible while a voter may restart on an old disk. `two_of_three_voters_elect_a_leader_after_one_has_restarted` is an expected failure.
 
 **Found by** the design of the consensus (`consensus.md`), and shown by a model-run test of recorded histories.
 

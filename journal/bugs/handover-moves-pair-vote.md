@@ -1,6 +1,6 @@
 # After a disk fault, a pair's vote stays on the spare
 
-Id: history-7 (a regression of the fix to F66). Status: fixed, since [only an operator moves the vote](../epochs.md). That a pair needs its voter is a documented limit.
+Id: history-7 (a regression of the fix to F66). Status: partly fixed, since [only an operator moves the vote](../epochs.md). A pair still needs its voter. `member_of_a_pair_serves_after_a_restart_without_the_voter` is an expected failure.
 
 Found by a model-run test of recorded histories.
 

@@ -1,6 +1,6 @@
 # Output ran on after end-of-generation tokens that stop llama.cpp
 
-Id: s3-clients, second minor find. Status: fixed.
+Id: s3-clients, second minor find. Status: partly fixed. A safetensors model now also stops at such tokens, where Transformers continues. `checkpoint_stops_only_at_the_tokens_that_it_declares` is an expected failure.
 
 Found by a model-run test of clients, which compared generated GGUF files with llama-server.
 

@@ -1,6 +1,6 @@
 # A truncated HTTP/1.0 stream looked complete
 
-Id: F28. Status: fixed.
+Id: F28. Status: partly fixed. If the node dies, a proxy cannot tell an HTTP/1.0 client. That has no fix in the node, and no test.
 
 **Found by** a model-run test of real clients behind nginx.
 

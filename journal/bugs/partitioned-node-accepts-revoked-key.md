@@ -1,6 +1,6 @@
 # A partitioned node accepts a revoked key
 
-Id: KB16. Status: a documented limit; no fix is possible within the promises.
+Id: KB16. Status: open; no fix is possible while chains serve without a quorum. `partitioned_node_stops_accepting_a_revoked_key_within_an_hour` is an expected failure.
 
 **Found by** a model's review of the manual, and then by a model-run load test.
 

@@ -1,6 +1,6 @@
 # A node that held a whole chain confirmed its state with itself
 
-Id: F27, and the lead on a removed node that keeps serving. Status: fixed.
+Id: F27, and the lead on a removed node that keeps serving. Status: partly fixed. Machines that were all off during a commit confirm each other's old state, which is the case of [a partition](partitioned-node-accepts-revoked-key.md).
 
 Found by a model-run test of suspected faults.
 

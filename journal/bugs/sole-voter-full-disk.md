@@ -1,6 +1,6 @@
 # A sole voter with a full disk silently blocked every repair
 
-Id: F66. Status: fixed. Status now names the disk and `recover`, and the automatic recovery below [was removed](../epochs.md).
+Id: F66. Status: partly fixed. Status names the disk and `recover`, but the automatic recovery below [was removed](../epochs.md), so nothing commits until an operator acts. `pair_commits_although_its_voter_cannot_write` is an expected failure.
 
 Found by a model-run test of the control plane.
 

@@ -1,6 +1,6 @@
 # A replaced model file kept the former file's hashes
 
-Id: KB21. Status: fixed.
+Id: KB21. Status: partly fixed. Damage cannot be detected in a file that has no checksum. `damaged_file_without_a_checksum_is_refused_offline` is an expected failure.
 
 **Found by** a model-run reading of the documents.
 

@@ -169,13 +169,24 @@ mod tests {
         packet
     }
 
-    #[test]
-    fn replay_is_accepted_at_most_once_after_the_recipient_restarts() {
+    /// Whether a restarted recipient accepts each of two replays.
+    fn replay_after_restart() -> [bool; 2] {
         let access = AccessControl::from_credentials(ClusterCredentials::generate_random());
         let mut recipient = DatagramCipher::new(Identity::generate_random());
         let packet = deliver_packet(&access, &Identity::generate_random(), &mut recipient);
         let mut restarted = DatagramCipher::new(recipient.identity);
-        assert_eq!([(); 2].map(|()| restarted.open_datagram(&access, &packet).is_some()), [true, false]);
+        [(); 2].map(|()| restarted.open_datagram(&access, &packet).is_some())
+    }
+
+    #[test]
+    #[should_panic(expected = "known bug datagram-replay")]
+    fn replay_is_refused_after_the_recipient_restarts() {
+        assert!(!replay_after_restart()[0], "known bug datagram-replay");
+    }
+
+    #[test]
+    fn replay_is_accepted_at_most_once_after_the_recipient_restarts() {
+        assert!(!replay_after_restart()[1]);
     }
 
     #[test]

@@ -176,9 +176,13 @@ def test_text_is_read_as_chromium_shows_it(node, tmp_path, html, expected):
     assert extract_lines(node, print_pdf(tmp_path, html)) == expected
 
 
-def test_columns_of_prose_stay_apart(node, tmp_path):
+@pytest.mark.parametrize("column_count", [2, 5])
+def test_columns_of_prose_stay_apart(node, tmp_path, column_count):
     words = [f"word{chr(97 + index // 26)}{chr(97 + index % 26)}" for index in range(120)]
-    assert extract_text(node, print_pdf(tmp_path, f"<p style='columns: 2'>{' '.join(words)}")).split()[2:] == words
+    assert (
+        extract_text(node, print_pdf(tmp_path, f"<p style='columns: {column_count}'>{' '.join(words)}")).split()[2:]
+        == words
+    )
 
 
 COVER = b"1 g 70 695 100 20 re f 0 g "
@@ -204,8 +208,28 @@ HEADINGS = draw_text(72, 700, b"Debit") + draw_text(172, 700, b"Credit")
             ["Debit\tCredit", "400\t75", "\t12"],
         ),
         (draw_text(72, 700, b"Sum") + b"/Span<</ActualText(88)>> BDC 100 700 14 9 re f EMC", ["Sum 88"]),
+        (
+            draw_text(72, 700, b"Rent")
+            + draw_text(172, 700, b"9")
+            + draw_text(72, 680, b"Pay")
+            + draw_text(272, 680, b"2"),
+            ["Rent\t9", "Pay\t\t2"],
+        ),
+        (b"40 w 100 650 m 100 750 l S 1 g " + draw_text(85, 700, b"42"), ["42"]),
+        (draw_text(72, 700, b"so") + draw_text(88, 710, b"v") + draw_text(96, 700, b"2"), ["so", "v", "2"]),
     ],
-    ids=["covered", "outside", "word gaps", "fraction", "accent", "printed form", "alignment", "outlines"],
+    ids=[
+        "covered",
+        "outside",
+        "word gaps",
+        "fraction",
+        "accent",
+        "printed form",
+        "alignment",
+        "outlines",
+        "no headings",
+        "stroke", "root",
+    ],
 )
 def test_text_is_read_as_it_is_drawn(node, content, expected):
     assert extract_lines(node, build_pdf(content)) == expected
@@ -315,6 +339,17 @@ def test_damaged_page_is_refused_although_a_part_is_readable(node):
     for reason, damaged_file in cases:
         with pytest.raises(openai.BadRequestError, match=f"the PDF is damaged: {reason}"):
             generate_chat_answer(node, build_file_part(damaged_file + b"\n%%EOF"))
+
+
+def test_damaged_object_stream_is_refused(node):
+    def build_file(stream):
+        entries = b"/Type/ObjStm/N 1/First 4/Filter/FlateDecode"
+        return add_objects(build_pdf(draw_text(72, 700, b"Oak")), build_stream(stream, entries)) + b"\n%%EOF"
+
+    stream = zlib.compress(b"7 0 <</V(120)>>")
+    assert extract_lines(node, build_file(stream)) == ["Oak"]
+    with pytest.raises(openai.BadRequestError, match="an object stream cannot be decompressed"):
+        extract_text(node, build_file(stream[:-4] + b"1234"))
 
 
 def test_plain_text_is_equal_however_it_is_saved_or_sent(node):

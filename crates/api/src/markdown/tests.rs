@@ -104,9 +104,9 @@ fn operators_wildcards_and_markers_without_content_are_unchanged() {
 }
 
 #[test]
-fn wildcards_after_an_unknown_command_are_emphasis() {
-    let convert_source = |source| serde_json::to_value(parse_markdown(source)).unwrap();
-    assert_eq!(convert_source("mytool *foo*"), convert_source("mytool _foo_"));
+#[should_panic(expected = "known bug answer-shown-with-other-text")]
+fn wildcards_after_an_unknown_command_are_unchanged() {
+    assert_eq!(format_nodes(&parse_markdown("mytool *foo*")), "mytool *foo*", "known bug answer-shown-with-other-text");
 }
 
 #[test]

@@ -130,6 +130,15 @@ fn file_that_was_used_without_a_checksum_is_verified_once_the_hub_has_one() {
 }
 
 #[test]
+#[should_panic(expected = "known bug stale-file-hashes")]
+fn damaged_file_without_a_checksum_is_refused_offline() {
+    let mut fixture = Fixture::start_with_splits();
+    write_plain_snapshot(&fixture, &damage_weights(&fixture.files));
+    fixture.cache.hub_token = None;
+    assert!(fixture.open_model("hf:owner/model").is_err(), "known bug stale-file-hashes");
+}
+
+#[test]
 fn first_use_without_the_hub_pins_the_commit() {
     let mut fixture = Fixture::start_with_splits();
     let snapshot = write_snapshot(&fixture, "aa", &fixture.files);

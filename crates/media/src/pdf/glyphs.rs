@@ -17,6 +17,9 @@ const MAX_LETTER_SPACING: f64 = 0.21;
 /// Of capitals or other letters that are spaced for emphasis. TeX's space between words is wider.
 const MAX_EMPHASIS_SPACING: f64 = 0.3;
 const MIN_EMPHASIS_GLYPH_COUNT: usize = 3;
+/// A longer run that starts with letters is one word also with this spacing, or with digits.
+const MAX_TITLE_SPACING: f64 = 0.35;
+const MIN_TITLE_GLYPH_COUNT: usize = 5;
 const LETTER_HEIGHT: f64 = 0.5;
 const MAX_SHADOW_SHIFT: f64 = 0.35;
 const MAX_BASELINE_ERROR: f64 = 0.06;
@@ -24,6 +27,7 @@ const MAX_BASELINE_ERROR: f64 = 0.06;
 const OVERPRINT_SEARCH_COUNT: usize = 256;
 /// In the page's units.
 const MAX_BAR_THICKNESS: f64 = 1.5;
+const UNLIMITED_BOUNDS: Rect = Rect::new(-1e9, -1e9, 1e9, 1e9);
 
 /// Lengths are in the page's units, on axes that are rotated to `direction`.
 #[derive(Clone)]
@@ -102,9 +106,15 @@ pub struct GlyphCollector {
 }
 
 impl GlyphCollector {
-    pub fn new(page_bounds: Rect) -> Self {
+    /// Without `page_bounds`, the content is an annotation's appearance, which has coordinates of its own and may
+    /// be drawn over anything.
+    pub fn new(page_bounds: Option<Rect>) -> Self {
+        let mut areas = PaintedAreas::new(page_bounds.unwrap_or(UNLIMITED_BOUNDS));
+        if page_bounds.is_none() {
+            areas.add_backdrop(UNLIMITED_BOUNDS);
+        }
         let (glyphs, indices_by_text, open_sequences, bars) = Default::default();
-        Self { glyphs, indices_by_text, open_sequences, areas: PaintedAreas::new(page_bounds), bars }
+        Self { glyphs, indices_by_text, open_sequences, areas, bars }
     }
 
     /// In the order in which they were drawn.
@@ -132,12 +142,17 @@ impl GlyphCollector {
             self.glyphs[index].is_hidden = true;
             is_colorless &= self.glyphs[index].is_colorless;
         }
+        if !is_colorless && !glyph.is_blank() {
+            // Its edges touch its neighbors.
+            self.areas.add_backdrop(bounds.inflate(-bounds.width() / 4.0, 0.0));
+        }
         indices.push(self.glyphs.len());
         self.glyphs.push(DrawnGlyph { glyph, bounds, is_hidden, is_colorless });
     }
 
-    fn add_drawing(&mut self, bounds: Rect) {
-        self.areas.add_backdrop(bounds);
+    /// A stroke extends `half_width` beyond `bounds`.
+    fn add_drawing(&mut self, bounds: Rect, half_width: f64) {
+        self.areas.add_backdrop(bounds.inflate(half_width, half_width));
         if bounds.height() < MAX_BAR_THICKNESS && bounds.width() > bounds.height() {
             self.bars.push(bounds);
         }
@@ -196,7 +211,10 @@ impl Device<'_> for GlyphCollector {
         let is_filled = matches!(mode, DrawMode::Fill(_) | DrawMode::FillAndStroke(..));
         let covered_area = is_filled.then(|| self.areas.find_covered_area(&path, &properties)).flatten();
         if let Some(area) = covered_area.filter(|area| area.size().min_side() > MAX_BAR_THICKNESS) {
-            self.glyphs.iter_mut().for_each(|drawn| drawn.is_hidden |= area.contains_rect(drawn.bounds));
+            // A scanner may paint the paper over its transcript.
+            let is_paper = is_colorless(&properties);
+            let glyphs = self.glyphs.iter_mut().filter(|drawn| !(is_paper && drawn.is_colorless));
+            glyphs.for_each(|drawn| drawn.is_hidden |= area.contains_rect(drawn.bounds));
         }
         if !is_colorless(&properties) {
             let half_width = match mode {
@@ -205,13 +223,13 @@ impl Device<'_> for GlyphCollector {
                 }
                 _ => 0.0,
             };
-            self.add_drawing(path.bounding_box().inflate(0.0, half_width));
+            self.add_drawing(path.bounding_box(), half_width);
         }
     }
 
     fn draw_image(&mut self, image: Image<'_, '_>, properties: ImageDrawProps<'_>) {
         let pixel_bounds = Rect::new(0.0, 0.0, image.width().into(), image.height().into());
-        self.add_drawing(properties.transform.transform_rect_bbox(pixel_bounds));
+        self.add_drawing(properties.transform.transform_rect_bbox(pixel_bounds), 0.0);
     }
 
     fn push_clip_path(&mut self, clip: &ClipPath) {
@@ -235,9 +253,11 @@ impl Device<'_> for GlyphCollector {
 fn measure_letter_spacing(glyphs: &[Glyph]) -> f64 {
     let gaps = glyphs.windows(2).map(|pair| (pair[1].left - pair[0].right) / pair[0].font_size);
     let spacing = gaps.reduce(f64::min).unwrap_or(0.0);
+    let is_letter = |glyph: &Glyph| glyph.text.starts_with(char::is_alphabetic);
     let is_emphasis = spacing < MAX_EMPHASIS_SPACING
         && glyphs.len() >= MIN_EMPHASIS_GLYPH_COUNT
-        && glyphs.iter().all(|glyph| glyph.text.starts_with(char::is_alphabetic));
+        && glyphs.iter().all(is_letter)
+        || spacing < MAX_TITLE_SPACING && glyphs.len() >= MIN_TITLE_GLYPH_COUNT && glyphs[..2].iter().all(is_letter);
     // A run without space glyphs separates its words by gaps, also if each word has one character.
     let is_letter_spacing = spacing < MAX_LETTER_SPACING || is_emphasis || glyphs.iter().any(Glyph::is_blank);
     if is_letter_spacing { spacing.clamp(0.0, MAX_LETTER_SPACING) } else { 0.0 }

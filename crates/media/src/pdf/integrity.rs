@@ -1,9 +1,9 @@
 //! Finds the damage that would remove or change a page's text. The interpreter, like a viewer, skips it silently.
 
-use hayro_interpret::hayro_syntax::Filter;
 use hayro_interpret::hayro_syntax::content::{TypedIter, ops::TypedInstruction};
 use hayro_interpret::hayro_syntax::object::{Dict, Name, Object, ObjectIdentifier, Stream};
 use hayro_interpret::hayro_syntax::page::Resources;
+use hayro_interpret::hayro_syntax::{Filter, Pdf};
 use miniz_oxide::inflate::{TINFLStatus, decompress_to_vec, decompress_to_vec_zlib};
 use std::borrow::Cow;
 use std::collections::HashSet;
@@ -79,6 +79,14 @@ impl IntegrityChecker {
 
 pub fn select_resources<'a>(form: &Stream<'a>, parent: &Resources<'a>) -> Resources<'a> {
     form.dict().get("Resources").map_or_else(|| parent.clone(), Resources::new)
+}
+
+/// An object stream holds dictionaries, such as those of fonts and fields.
+pub fn has_damaged_object_stream(pdf: &Pdf) -> bool {
+    let is_object_stream =
+        |stream: &Stream| stream.dict().get::<Name>("Type").is_some_and(|name| name.as_str() == "ObjStm");
+    let streams = pdf.objects().into_iter().filter_map(Object::into_stream);
+    streams.filter(is_object_stream).any(|stream| decode_stream(&stream).is_err())
 }
 
 pub fn check_page_streams(page: &Dict) -> Result<(), Damage> {

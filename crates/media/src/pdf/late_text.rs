@@ -8,32 +8,71 @@ use super::lines::{KERNING_RANGE, Line, MAX_BASELINE_SHIFT, measure_gap};
 const MAX_ADJACENT_GAP: f64 = 0.6;
 const MAX_OVERLAP: f64 = 0.15;
 const MAX_PARAGRAPH_LINE_SPACING: f64 = 2.5;
-const MIN_PROSE_WIDTH: f64 = 12.0;
+const MIN_PROSE_WIDTH: f64 = 6.0;
+const MAX_FORMULA_HEIGHT: f64 = 3.0;
+const MAX_SCRIPT_WIDTH: f64 = 1.5;
+const MIN_TEXT_BLOCK_LINE_COUNT: usize = 3;
 /// The last characters of a line that asks for a value.
 const LABEL_ENDINGS: [char; 3] = [':', '?', '_'];
 
-/// A line joins an earlier one on its baseline if it fills a gap or touches it. From further away it joins only outside
-/// prose, whose columns stay apart.
+/// Of consecutive lines, one below the other.
+#[derive(Clone, Copy, PartialEq)]
+enum BlockKind {
+    /// Most lines ask for a value.
+    Labels,
+    Prose,
+    /// Short lines of words, such as an address.
+    List,
+    /// Numbers, or one or two short lines.
+    Values,
+}
+
+/// A line joins an earlier one on its baseline if it fills a gap or touches it. From further away only a value joins
+/// a label, so that columns of text stay apart.
 pub fn merge_lines(lines: Vec<Line>) -> Vec<Line> {
     let lines = Vec::from_iter(lines.into_iter().flat_map(split_at_backward_jumps));
-    let paragraphs = lines.chunk_by(is_same_paragraph);
-    let prose_flags = Vec::from_iter(paragraphs.flat_map(|paragraph| {
-        std::iter::repeat_n(paragraph.iter().filter(|line| is_long(line)).count() > 1, paragraph.len())
-    }));
-    let mut merged = Vec::<(Line, bool)>::new();
-    for (line, is_prose) in lines.into_iter().zip(prose_flags) {
-        let candidates = merged.iter_mut().filter_map(|(target, is_target_prose)| {
+    let blocks = lines.chunk_by(is_same_paragraph);
+    let kinds = Vec::from_iter(blocks.flat_map(|block| std::iter::repeat_n(classify_block(block), block.len())));
+    let mut merged = Vec::<(Line, BlockKind)>::new();
+    for (line, kind) in lines.into_iter().zip(kinds) {
+        let candidates = merged.iter().enumerate().filter_map(|(index, (target, target_kind))| {
             let distance = measure_distance(target, &line)?;
-            let last = target.iter().rfind(|glyph| !glyph.is_blank())?;
-            let is_label = !*is_target_prose || last.text.ends_with(LABEL_ENDINGS);
-            (distance < MAX_ADJACENT_GAP || is_label && !is_prose).then_some((distance, target))
+            let is_value = *target_kind == BlockKind::Labels && (kind != BlockKind::Prose || is_label(target))
+                || kind == BlockKind::Values && (*target_kind != BlockKind::Prose || is_label(target));
+            let skips_formula = || merged[index + 1..].iter().any(|(other, _)| is_between(target, other, &line));
+            ((distance < MAX_ADJACENT_GAP || is_value) && !skips_formula()).then_some((distance, index))
         });
         match candidates.min_by(|left, right| left.0.total_cmp(&right.0)) {
-            Some((_, target)) => insert_glyphs(target, line),
-            None => merged.push((line, is_prose)),
+            Some((_, index)) => insert_glyphs(&mut merged[index].0, line),
+            None => merged.push((line, kind)),
         }
     }
     merged.into_iter().map(|(line, _)| line).collect()
+}
+
+fn classify_block(lines: &[Line]) -> BlockKind {
+    let count_wider_lines = |width: f64| lines.iter().filter(|line| measure_letter_width(line) > width).count();
+    if lines.len() > 1 && 2 * lines.iter().filter(|line| is_label(line)).count() > lines.len() {
+        BlockKind::Labels
+    } else if count_wider_lines(MIN_PROSE_WIDTH) > 1 {
+        BlockKind::Prose
+    } else if count_wider_lines(0.0) >= MIN_TEXT_BLOCK_LINE_COUNT {
+        BlockKind::List
+    } else {
+        BlockKind::Values
+    }
+}
+
+fn is_label(line: &Line) -> bool {
+    line.iter().rfind(|glyph| !glyph.is_blank()).is_some_and(|glyph| glyph.text.ends_with(LABEL_ENDINGS))
+}
+
+/// Whether `other` is a raised or lowered part of a formula, which starts after `target` and before `line`.
+fn is_between(target: &Line, other: &Line, line: &Line) -> bool {
+    let (font_size, (left, right)) = (target[0].font_size.max(line[0].font_size), measure_extent(target));
+    (other[0].baseline - target[0].baseline).abs() < MAX_FORMULA_HEIGHT * font_size
+        && other[0].left > left.max(right - MAX_SCRIPT_WIDTH * font_size)
+        && other[0].left < line[0].left
 }
 
 fn split_at_backward_jumps(line: Line) -> Vec<Line> {
@@ -51,9 +90,10 @@ fn is_same_paragraph(previous: &Line, next: &Line) -> bool {
     (0.0..MAX_PARAGRAPH_LINE_SPACING).contains(&spacing) && next_left < right && left < next_right
 }
 
-fn is_long(line: &Line) -> bool {
+/// In font sizes.
+fn measure_letter_width(line: &Line) -> f64 {
     let letters = line.iter().filter(|glyph| glyph.text.starts_with(char::is_alphabetic));
-    letters.map(|glyph| (glyph.right - glyph.left) / glyph.font_size).sum::<f64>() > MIN_PROSE_WIDTH
+    letters.map(|glyph| (glyph.right - glyph.left) / glyph.font_size).sum()
 }
 
 fn measure_extent(line: &Line) -> (f64, f64) {

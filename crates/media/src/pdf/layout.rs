@@ -180,7 +180,10 @@ fn join_number_columns(columns: &mut Vec<Range<f64>>, rows: &[Vec<Cell>]) {
     let has_cell = |row: &[Cell], column: &Range<f64>| row.iter().any(|cell| has_overlap(&cell.extent, column));
     columns.dedup_by(|next, column| {
         let mut next_cells = rows.iter().flatten().filter(|cell| has_overlap(&cell.extent, next));
-        let is_one_column = has_cell(&rows[0], column)
+        let mut first_cells = rows[0].iter().filter(|cell| has_overlap(&cell.extent, column));
+        let mut later_cells = rows[1..].iter().flatten().filter(|cell| has_overlap(&cell.extent, column));
+        let is_one_column = first_cells.any(|cell| !cell.is_number())
+            && !later_cells.any(Cell::is_number)
             && rows.iter().all(|row| !(has_cell(row, column) && has_cell(row, next)))
             && next_cells.all(Cell::is_number);
         is_one_column.then(|| column.end = next.end).is_some()

@@ -27,8 +27,6 @@ const START_MARKER: &[u8] = b"%PDF-";
 const START_MARKER_SEARCH_BYTES: usize = 1024;
 /// They map a glyph that right-to-left text mirrors to the character that was typed.
 const TYPED_CHARACTER_PRODUCERS: [&str; 2] = ["LibreOffice", "OpenOffice"];
-/// No clip applies to an annotation's appearance, which has coordinates of its own.
-const UNLIMITED_BOUNDS: Rect = Rect::new(-1e9, -1e9, 1e9, 1e9);
 
 /// The offset of the header, before which viewers allow other bytes. A text that only mentions the header has none.
 pub fn find_pdf_start(file: &[u8]) -> Option<usize> {
@@ -57,6 +55,9 @@ pub fn extract_pdf_text(file: Vec<u8>, max_text_bytes: usize) -> Result<String, 
     let (catalog, page_count) = (pdf.xref().get::<Dict>(pdf.xref().root_id()).unwrap_or_default(), pdf.pages().len());
     if catalog.get("NeedsRendering") == Some(true) {
         return Err("the PDF is a dynamic XFA form, whose pages are placeholders; print it to a new PDF".into());
+    }
+    if integrity::has_damaged_object_stream(&pdf) {
+        return Err(format!("{defect}: an object stream cannot be decompressed"));
     }
     // The parser skips a page that it cannot read. Without a page tree, it lists the pages in any order.
     match catalog.get::<Dict>("Pages").filter(|tree| tree.contains_key("Kids")).and_then(|tree| tree.get("Count")) {
@@ -110,8 +111,10 @@ struct PageReader<'a> {
 impl<'a> PageReader<'a> {
     fn read_page(&mut self, page: &Page<'a>) -> Result<String, Damage> {
         integrity::check_page_streams(page.raw())?;
-        let page_bounds = page.intersected_crop_box().to_kurbo();
-        let glyphs = self.read_glyphs(page, page.page_stream().unwrap_or_default(), page.resources(), page_bounds)?;
+        let crop_box = page.intersected_crop_box().to_kurbo();
+        let page_bounds = if crop_box.is_zero_area() { page.media_box().to_kurbo() } else { crop_box };
+        let glyphs =
+            self.read_glyphs(page, page.page_stream().unwrap_or_default(), page.resources(), Some(page_bounds))?;
         let mut lines = lines::group_lines(glyphs.clone());
         let read_area = |area: Rect| {
             let is_inside = |glyph: &&Glyph| area.contains(glyph.get_bounds().center());
@@ -136,7 +139,7 @@ impl<'a> PageReader<'a> {
         let Some(stream) = annotations::find_appearance(annotation) else { return Ok(String::new()) };
         let (content, form_resources) = (integrity::decode_stream(&stream)?, self.form_resources.clone());
         let mut read_glyphs = |default_resources: &Resources<'a>| {
-            self.read_glyphs(page, &content, &integrity::select_resources(&stream, default_resources), UNLIMITED_BOUNDS)
+            self.read_glyphs(page, &content, &integrity::select_resources(&stream, default_resources), None)
         };
         let glyphs =
             read_glyphs(page.resources()).or_else(|damage| read_glyphs(form_resources.as_ref().ok_or(damage)?))?;
@@ -148,7 +151,7 @@ impl<'a> PageReader<'a> {
         page: &Page<'a>,
         content: &[u8],
         resources: &Resources<'a>,
-        bounds: Rect,
+        bounds: Option<Rect>,
     ) -> Result<Vec<Glyph>, Damage> {
         self.checker.check_content(content, resources)?;
         let has_unreadable_font = Arc::new(AtomicBool::new(false));

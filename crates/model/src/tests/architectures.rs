@@ -35,6 +35,20 @@ fn unsupported_projector_file_leaves_the_text_model_unchanged() {
 }
 
 #[test]
+#[should_panic(expected = "known bug smolvlm-gguf-reads-no-images")]
+fn projector_of_smolvlm_is_applied_or_refused() {
+    let (properties, tensors) = SyntheticSpec::build_small("llama").build_content().unwrap();
+    let mut projector = Properties::default();
+    projector.set_value("clip.projector_type", "idefics3".to_owned());
+    let files = Files::from([
+        ("m.gguf".to_owned(), write_gguf(&properties, &tensors)),
+        ("mmproj-F16.gguf".to_owned(), write_gguf(&projector, &NamedTensors::default())),
+    ]);
+    let is_ignored = open_files(&files).is_ok_and(|model| model.get_header().config.vision.is_none());
+    assert!(!is_ignored, "known bug smolvlm-gguf-reads-no-images");
+}
+
+#[test]
 fn omitted_expert_groups_are_those_of_the_published_model() {
     for (expert_count, pre_tokenizer, expected) in
         [(256, "gpt-2", (8, 4)), (160, "deepseek-v3", (8, 4)), (384, "kimi-k2", (1, 1)), (64, "kimi-k2", (1, 1))]

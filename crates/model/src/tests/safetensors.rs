@@ -370,6 +370,29 @@ fn hidden_end_of_generation_token_stops_and_is_not_stored_as_a_stop_token() {
 }
 
 #[test]
+#[should_panic(expected = "known bug hidden-end-tokens-do-not-stop")]
+fn checkpoint_stops_only_at_the_tokens_that_it_declares() {
+    let tokens =
+        json!([{"id": 4, "content": "<end>", "special": true}, {"id": 5, "content": "<reponame>", "special": true}]);
+    let model = open_with_setting("tokenizer.json", "added_tokens", tokens).unwrap();
+    let tokenizer = Tokenizer::new(&model.get_metadata().vocabulary).unwrap();
+    assert_eq!(tokenizer.get_stop_tokens(), [3, 4], "known bug hidden-end-tokens-do-not-stop");
+}
+
+#[test]
+#[should_panic(expected = "known bug boundary-tokens-missing")]
+fn token_map_overrides_a_configuration_without_added_tokens() {
+    let mut files = build_directory();
+    files.insert(
+        "tokenizer_config.json".into(),
+        json!({"bos_token": "a", "eos_token": "<end>"}).to_string().into_bytes(),
+    );
+    files.insert("special_tokens_map.json".into(), json!({"bos_token": "b"}).to_string().into_bytes());
+    let bos_token = open_files(&files).unwrap().get_metadata().vocabulary.options.bos_token;
+    assert_eq!(bos_token, Some(3), "known bug boundary-tokens-missing");
+}
+
+#[test]
 fn dense_layer_with_expert_tensors_is_refused() {
     for (key, dense_value, sparse_value) in
         [("mlp_only_layers", json!([0]), json!([])), ("decoder_sparse_step", json!(2), json!(1))]

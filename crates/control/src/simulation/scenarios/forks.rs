@@ -267,6 +267,17 @@ fn sole_voter_that_cannot_write_keeps_its_vote_until_a_member_recovers() {
 }
 
 #[test]
+#[should_panic(expected = "known bug sole-voter-full-disk")]
+fn pair_commits_although_its_voter_cannot_write() {
+    let mut world = start_cluster(3, 2);
+    let voter = get_machine_index(world.checker.newest.header.leader.unwrap());
+    world.machines[voter].is_disk_full = true;
+    world.submit_request(voter, Request::Synchronize);
+    world.run_seconds(300);
+    assert!(world.list_voter_machines().contains(&(1 - voter)), "known bug sole-voter-full-disk");
+}
+
+#[test]
 fn vote_returns_to_the_sole_stage_once_it_can_write() {
     let mut world = World::start_serving(1, &[(12, WIRED_LINK), (0, WIRED_LINK)], true);
     assert_eq!(world.list_voter_machines(), [0].into());
@@ -335,8 +346,8 @@ fn epochs_stay_consecutive_after_an_election_without_a_restarted_voter() {
     assert_eq!(world.checker.newest.header.get_next_epoch(), world.get_epoch() + 1);
 }
 
-#[test]
-fn partitioned_node_accepts_a_revoked_key_only_until_it_reconnects() {
+/// An hour after the revocation of the key "ana", which machine 2 has missed.
+fn revoke_key_behind_partition() -> World {
     let mut world = start_cluster(1, 3);
     create_key(&mut world, 0, "ana");
     world.wait_until(5, |world| accepts_key(get_view(world, 2), "ana"));
@@ -345,10 +356,34 @@ fn partitioned_node_accepts_a_revoked_key_only_until_it_reconnects() {
     revoke_key(&mut world, 0, "ana");
     world.run_seconds(3600);
     assert!(!accepts_key(get_view(&world, 0), "ana"));
+    world
+}
+
+#[test]
+#[should_panic(expected = "known bug partitioned-node-accepts-revoked-key")]
+fn partitioned_node_stops_accepting_a_revoked_key_within_an_hour() {
+    let world = revoke_key_behind_partition();
     let view = get_view(&world, 2);
-    assert!(view.is_confirmed && accepts_key(view, "ana"));
+    assert!(!(view.is_confirmed && accepts_key(view, "ana")), "known bug partitioned-node-accepts-revoked-key");
+}
+
+#[test]
+fn partitioned_node_refuses_a_revoked_key_once_it_reconnects() {
+    let mut world = revoke_key_behind_partition();
     world.blocked_pairs.clear();
     world.wait_until(10, |world| !accepts_key(get_view(world, 2), "ana"));
+}
+
+#[test]
+#[should_panic(expected = "known bug removed-machine-keeps-its-keys")]
+fn removal_revokes_the_keys_that_the_machine_created() {
+    let mut world = start_cluster(1, 4);
+    let machine = (0..4).find(|index| !world.list_voter_machines().contains(index)).unwrap();
+    let other = (machine + 1) % 4;
+    create_key(&mut world, machine, "ana");
+    world.run_request(other, Request::RemoveNode(world.machines[machine].id)).unwrap();
+    world.run_seconds(30);
+    assert!(!accepts_key(get_view(&world, other), "ana"), "known bug removed-machine-keeps-its-keys");
 }
 
 #[test]
@@ -468,6 +503,17 @@ fn sole_voter_leads_again_once_it_can_write() {
 }
 
 #[test]
+#[should_panic(expected = "known bug handover-moves-pair-vote")]
+fn member_of_a_pair_serves_after_a_restart_without_the_voter() {
+    let mut world = start_cluster(1, 2);
+    let member = 1 - get_machine_index(world.checker.newest.header.leader.unwrap());
+    world.kill_processes(0..2);
+    world.start_process(member);
+    world.run_seconds(120);
+    assert!(get_view(&world, member).is_confirmed, "known bug handover-moves-pair-vote");
+}
+
+#[test]
 fn member_of_a_pair_that_restarts_without_the_voter_serves_only_after_a_recovery() {
     let mut world = start_cluster(1, 2);
     let member = 1 - get_machine_index(world.checker.newest.header.leader.unwrap());
@@ -478,21 +524,38 @@ fn member_of_a_pair_that_restarts_without_the_voter_serves_only_after_a_recovery
     assert!(get_view(&world, member).is_confirmed);
 }
 
-#[test]
-fn plan_that_a_recovery_behind_a_partition_discards_is_named_on_every_node() {
+/// Commits a plan while another machine has recovered behind a partition. Returns its epoch after the merge.
+fn commit_plan_beside_recovery() -> (World, u64) {
     let mut world = start_cluster(2, 4);
     let recovered = (0..4).find(|index| !world.list_voter_machines().contains(index)).unwrap();
     let voter = (recovered + 1) % 4;
     isolate_machines(&mut world, &[recovered]);
     recover_quorum(&mut world, recovered);
     change_model(&mut world, voter, 1);
-    let plan = get_view(&world, voter).plans.last().unwrap().clone();
+    let epoch = get_view(&world, voter).plans.last().unwrap().epoch;
     world.blocked_pairs.clear();
     world.run_seconds(30);
+    (world, epoch)
+}
+
+fn has_plan(view: &ControlView, epoch: u64) -> bool {
+    view.plans.iter().any(|plan| plan.epoch == epoch)
+}
+
+#[test]
+#[should_panic(expected = "known bug recover-discards-commits")]
+fn plan_behind_a_partition_survives_a_recovery() {
+    let (world, epoch) = commit_plan_beside_recovery();
+    assert!(world.list_views().all(|view| has_plan(view, epoch)), "known bug recover-discards-commits");
+}
+
+#[test]
+fn plan_that_a_recovery_behind_a_partition_discards_is_named_on_every_node() {
+    let (world, epoch) = commit_plan_beside_recovery();
     let names_plan = |view: &ControlView| {
-        view.discarded_histories.iter().any(|history| history.description.contains(&plan.epoch.to_string()))
+        view.discarded_histories.iter().any(|history| history.description.contains(&epoch.to_string()))
     };
-    assert!(world.list_views().all(|view| !view.plans.contains(&plan) && names_plan(view)));
+    assert!(world.list_views().all(|view| !has_plan(view, epoch) && names_plan(view)));
 }
 
 #[test]

@@ -153,6 +153,16 @@ fn replaced_join_secret_is_stored_without_a_leader() {
 }
 
 #[test]
+#[should_panic(expected = "known bug dead-voter-and-restart-stop-planning")]
+fn two_of_three_voters_elect_a_leader_after_one_has_restarted() {
+    let mut world = World::start_serving(1, &[(12, WIRED_LINK); 3], true);
+    world.kill_processes(1..3);
+    world.start_process(2);
+    world.run_seconds(90);
+    assert!(world.list_views().all(|view| view.leader.is_some()), "known bug dead-voter-and-restart-stop-planning");
+}
+
+#[test]
 fn restarted_voter_elects_no_leader_until_the_third_voter_returns() {
     let mut world = World::start_serving(1, &[(12, WIRED_LINK); 3], true);
     assert_eq!(world.list_voter_machines().len(), 3);
