@@ -1,6 +1,6 @@
 # The PDF reader joined words of one character
 
-Status: fixed.
+Status: fixed. Widely spaced digits of one number now separate, which positions alone cannot prevent.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G31.
 

@@ -228,7 +228,8 @@ HEADINGS = draw_text(72, 700, b"Debit") + draw_text(172, 700, b"Credit")
         "alignment",
         "outlines",
         "no headings",
-        "stroke", "root",
+        "stroke",
+        "root",
     ],
 )
 def test_text_is_read_as_it_is_drawn(node, content, expected):
@@ -322,6 +323,11 @@ def test_row_with_a_wrapped_cell_keeps_its_columns(node, tmp_path):
     rows = "<tr><td>Item<td>Debit<td>Credit<tr><td>Low<br>chair<td><td>40<tr><td>Lamp<td>7<td>"
     lines = extract_lines(node, print_pdf(tmp_path, f"<table border=1>{rows}</table>"))
     assert "Low chair\t\t40" in lines
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-joins-single-characters")
+def test_number_with_widely_spaced_digits_is_one_word(node):
+    assert extract_lines(node, build_pdf(b"3 Tc " + draw_text(72, 700, b"120450"))) == ["120450"]
 
 
 def test_damaged_page_is_refused_although_a_part_is_readable(node):
