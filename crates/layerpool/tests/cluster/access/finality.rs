@@ -176,3 +176,23 @@ async fn owner_command_that_cannot_be_stored_outlasts_a_restart() {
     let budget_bytes = cluster.wait_until_serving(TIMEOUT).await.unwrap().members[0].budget_bytes;
     assert_eq!(budget_bytes, 900_000_000, "known bug unwritable-disk-loses-command");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug running-request-outlasts-cache-clear")]
+async fn prompt_of_a_request_that_runs_during_cache_clear_is_not_cached_afterward() {
+    let cluster = start_loopback_cluster(1).await.unwrap();
+    let node = &cluster.nodes[0];
+    let (client, mut reply) = (ChatClient::new(&node.endpoint, TIMEOUT), None);
+    let clear_cache = |record: &RequestRecord| {
+        if !record.chunk_times.is_empty() && reply.is_none() {
+            reply = Some(node.run_cli(&["cache", "clear"]));
+            client.cancellation.cancel();
+        }
+    };
+    client.observe_request(create_single_turn_request(300, 30_000, 1), clear_cache).await;
+    reply.unwrap().unwrap();
+    wait_for_requests(&node.endpoint, |list| list.requests.is_empty()).await.unwrap();
+    let client = ChatClient::new(&node.endpoint, TIMEOUT);
+    let usage = client.complete_request(create_single_turn_request(300, 1, 1)).await.unwrap().usage.unwrap();
+    assert_eq!(usage.cached_tokens, 0, "known bug running-request-outlasts-cache-clear");
+}
