@@ -12,6 +12,8 @@ Reading the code gave three further faults. The planner subtracted from a disk o
 
 **Fix.** A stage that is merely unmeasured causes no new assignment. The planner counts all of a stage's shards. Unassigned copies are evicted first. [Nothing is evicted before the pins](restart-evicts-last-copy.md).
 
+The case then passed four of four runs on two cores. In the two logs that were read, copies moved only in one direction.
+
 **Failed attempt.** With only the three further faults fixed, the case still failed in two of four runs. That build also made second copies as soon as the default model had no chain, which displaced backups during a restart. It now waits for a minute.
 
 **Cost.** None.
