@@ -1,6 +1,6 @@
 # Follow-ups were computed again, because their prompt changed earlier text
 
-Status: fixed.
+Status: partly fixed. DeepSeek's templates still move a later system message to the start, which changes its order and recomputes the conversation. `later_system_message_keeps_its_position_in_a_template_that_moves_it` is the expected failure. Rewriting the message for them worked, and was undone because the prompt then differed from Transformers'.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G72.
 

@@ -1,6 +1,6 @@
 # A strict tool changed text, reasoning and the calls of other tools
 
-Status: fixed.
+Status: partly fixed. Valid replies are unchanged, but [a call in unclosed reasoning is no longer steered](call-in-reasoning-not-steered.md).
 
 **Found by** a model-run tester, at aaf55d4e. Known as G24.
 
@@ -14,4 +14,4 @@ Status: fixed.
 
 **Cost.** An invalid call of a strict tool that ends the reasoning, follows an unclosed fence or has an unusual head was steered, and is now `invalid_tool_call`. The mask still demands a constrained call's closing delimiters, and JSON for a list. A seed gives other text under a constraint. With SmolLM2 on one core, 100 tokens beside five strict tools took 1.8 s before and after.
 
-**Tests.** `valid_reply_is_unchanged_by_a_constraint` in crates/chat/tests/chat/constraints.rs: 840 seeded replies in 14 formats. Tests that asserted a mask in reasoning, or on a function that is not strict, now assert the error or make that function strict. The random walks accept the new whitespace, and an error for a call in unclosed reasoning.
+**Tests.** `valid_reply_is_unchanged_by_a_constraint` in crates/chat/tests/chat/constraints.rs: 840 seeded replies in 14 formats. Tests that asserted a mask in reasoning, or on a function that is not strict, now assert the error or any object, and the former expectations in reasoning are expected failures. The random walks accept the new whitespace, and an error for a call in unclosed reasoning.

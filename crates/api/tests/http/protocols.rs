@@ -168,11 +168,16 @@ async fn impossible_unsupported_and_huge_schemas_are_refused() {
         json!({"type": "integer", "minimum": "é".repeat(99)}),
         json!({"enum": (0..100_000).collect::<Value>()}),
     ] {
-        let body = build_chat(
-            json!({"response_format": {"type": "json_schema", "json_schema": {"schema": schema, "strict": true}}}),
-        );
-        let response = tokio::time::timeout(std::time::Duration::from_secs(20), post_json(&fixture, CHAT_PATH, &body));
-        let error = response.await.unwrap_or_else(|_| panic!("{schema} was accepted"))["error"].take();
-        assert_eq!([&error["code"], &error["param"]], ["invalid_schema", "response_format"], "{error}");
+        // Without `strict`, an unsupported keyword is ignored.
+        let is_ignorable = schema["uniqueItems"] == true || schema["pattern"] == "(";
+        for is_strict in [Some(true), None].into_iter().filter(|is_strict| is_strict.is_some() || !is_ignorable) {
+            let body = build_chat(
+                json!({"response_format": {"type": "json_schema", "json_schema": {"schema": schema, "strict": is_strict}}}),
+            );
+            let response =
+                tokio::time::timeout(std::time::Duration::from_secs(20), post_json(&fixture, CHAT_PATH, &body));
+            let error = response.await.unwrap_or_else(|_| panic!("{schema} was accepted"))["error"].take();
+            assert_eq!([&error["code"], &error["param"]], ["invalid_schema", "response_format"], "{error}");
+        }
     }
 }

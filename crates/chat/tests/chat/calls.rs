@@ -677,3 +677,65 @@ fn property_name_can_have_a_delete_character() {
     let schema = json!({"type": "object", "properties": {"a\u{7f}": {}, "b": {}}});
     assert!(is_response_allowed(schema, "{\"b\": 1, \"a\u{7f}\": 2}"));
 }
+
+fn build_reasoning_input(is_strict: bool) -> ChatInput {
+    let properties = json!({"tags": {"type": "array"}, "days": {"type": "integer"}, "code": {"type": "string"}});
+    ChatInput { enable_thinking: None, allows_parallel_tool_calls: true, ..build_find_input(properties, is_strict) }
+}
+
+#[test]
+#[should_panic(expected = "known bug call-in-reasoning-not-steered")]
+fn mask_refuses_an_invalid_call_that_ends_the_reasoning() {
+    let input = ChatInput { tool_choice: ToolChoice::Required, ..build_reasoning_input(true) };
+    let tagged_calls = TAGGED_FAMILIES.map(|family| (family, write_tagged_call(family, &[("days", "2")])));
+    for (family, block) in tagged_calls.into_iter().chain([(HERMES, JSON_CALL.to_owned())]) {
+        let source = format!("{family}<think>");
+        assert_eq!(parse_allowed_output(&source, &input, &block), [build_call(json!({"days": 2}))]);
+        assert!(
+            !is_output_allowed(&source, &input, &block.replace('2', "true")),
+            "known bug call-in-reasoning-not-steered"
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug call-in-reasoning-not-steered")]
+fn invalid_draft_directly_before_a_call_in_the_reasoning_is_no_call() {
+    let draft = r#"<tool_call>{"name":"find","arguments":{"days":true}}</tool_call>"#;
+    let events = parse_allowed_output(HERMES, &build_reasoning_input(true), &format!("<think>{draft}{JSON_CALL}"));
+    assert_eq!(
+        events,
+        [Reasoning(draft.into()), build_call(json!({"days": 2}))],
+        "known bug call-in-reasoning-not-steered"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug call-in-reasoning-not-steered")]
+fn call_that_ends_the_reasoning_can_have_its_end_marker_in_a_json_string() {
+    let block = JSON_CALL.replace(r#""days": 2"#, r#""code": "</think>""#);
+    let events = parse_allowed_output(HERMES, &build_reasoning_input(true), &format!("<think>{block} b{block}"));
+    let expected = [Reasoning(format!("{block} b")), build_call(json!({"code": "</think>"}))];
+    assert_eq!(events, expected, "known bug call-in-reasoning-not-steered");
+}
+
+#[test]
+fn end_of_reasoning_within_an_array_ends_a_draft_with_and_without_a_constraint() {
+    for (family, is_strict) in TAGGED_FAMILIES.into_iter().flat_map(|family| [(family, false), (family, true)]) {
+        let draft = write_tagged_call(family, &[("tags", "[\"</think>\"]"), ("code", "@")]);
+        let output = format!("{}</think>\n\nb", draft.split_once('@').unwrap().0);
+        let (reasoning, answer) = output.split_once("</think>").unwrap();
+        let events = parse_allowed_output(&format!("{family}<think>"), &build_reasoning_input(is_strict), &output);
+        assert_eq!(events, [Reasoning(reasoning.into()), Text(answer.into())]);
+    }
+}
+
+#[test]
+fn call_without_its_last_line_feed_is_the_same_with_a_constraint() {
+    let output = "<tool_call>find\n<arg_key>code</arg_key>\n<arg_value>a</arg_value></tool_call> b";
+    for is_strict in [false, true] {
+        let events =
+            parse_allowed_output(GLM, &build_find_input(json!({"code": {"type": "string"}}), is_strict), output);
+        assert_eq!(events, [build_call(json!({"code": "a"})), Text("b".into())]);
+    }
+}

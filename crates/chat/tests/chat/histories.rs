@@ -223,3 +223,16 @@ fn whole_call_beside_text_that_names_a_marker_is_not_continued() {
     let prompt = render_template(HARMONY, &continue_message(&ChatInput::default(), message)).unwrap();
     assert!(prompt.ends_with("<|channel|>f{}]<|start|>assistant"), "{prompt}");
 }
+
+#[test]
+#[should_panic(expected = "known bug follow-up-differs-from-earlier-prompt")]
+fn later_system_message_keeps_its_position_in_a_template_that_moves_it() {
+    let source = "{% for m in messages if m.role == 'system' %}[system]{{ m.content }};{% endfor %}".to_owned()
+        + &PLAIN.replace("in messages", "in messages if m.role != 'system'");
+    let input = build_history(&[("system", "S"), ("user", "Q"), ("assistant", "A"), ("system", "T"), ("user", "R")]);
+    let prompt = render_template(&source, &input).unwrap();
+    assert!(
+        prompt.find('A').unwrap() < prompt.find('T').unwrap(),
+        "known bug follow-up-differs-from-earlier-prompt: {prompt}"
+    );
+}

@@ -445,10 +445,19 @@ fn generate_text(grammar: &str, extra_fragments: &[&str], random: &mut impl Rng)
 
 #[test]
 fn every_text_that_a_grammar_allows_parses_to_what_was_requested() {
+    check_sampled_texts(true);
+}
+
+#[test]
+fn every_text_that_a_grammar_of_strict_and_lenient_tools_allows_parses_to_what_was_requested() {
+    check_sampled_texts(false);
+}
+
+fn check_sampled_texts(is_second_tool_strict: bool) {
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
     let tools = vec![
         json!({"function": {"name": "find", "parameters": build_schema(), "strict": true}}),
-        json!({"function": {"name": "find_all", "strict": true}}),
+        json!({"function": {"name": "find_all", "strict": is_second_tool_strict}}),
     ];
     let response_schema = Some(ResponseSchema { schema: build_schema(), is_strict: true });
     let base = ChatInput { tools, allows_parallel_tool_calls: true, ..build_history(&[("user", "")]) };
@@ -470,6 +479,7 @@ fn every_text_that_a_grammar_allows_parses_to_what_was_requested() {
         let tag = if middle.is_empty() { "<arg_key>" } else { middle };
         let head = ["</think>", format.start_marker, format.list_delimiters[0], start, name, tag].concat();
         let fragments = Vec::from_iter((!input.has_forced_format()).then_some(head.as_str()));
+        let mut text_block_count = 0;
         for _ in 0..30 {
             let output = generate_text(&grammar, &fragments, &mut random);
             let (mut answer, mut call_count) = (String::new(), 0);
@@ -478,6 +488,11 @@ fn every_text_that_a_grammar_allows_parses_to_what_was_requested() {
                 match event {
                     Text(text) => answer += &text,
                     ToolCall { name, arguments } if name == "find" => check_arguments(&arguments),
+                    ToolCall { name, arguments } if !is_second_tool_strict && input.tool_choice == ToolChoice::Auto => {
+                        // A `Value` cannot hold every JSON number.
+                        let is_json = serde_json::from_str::<serde::de::IgnoredAny>(&arguments).is_ok();
+                        assert!(name == "find_all" && is_json && arguments.starts_with('{'), "{output:?}")
+                    }
                     ToolCall { name, arguments } => assert_eq!([name, arguments], ["find_all", "{}"], "{output:?}"),
                     Reasoning(_) => {}
                     // Only free text can repeat the end of a call.
@@ -499,7 +514,9 @@ fn every_text_that_a_grammar_allows_parses_to_what_was_requested() {
                 _ => assert_eq!(answer, "", "{source}: {output:?}"),
             }
             total_call_count += call_count;
+            text_block_count += usize::from(answer.contains("find"));
         }
+        assert!(text_block_count < 15, "{source}: {text_block_count} of 30 outputs have a block as text");
         assert_eq!(total_call_count > 0, !input.tools.is_empty(), "{grammar}");
     }
 }
