@@ -52,3 +52,6 @@ The editor also dropped the tabs of a paste without markers. The tests are `each
 
 **Tests.** `long_paste_is_read_during_the_answer`, `line_that_starts_during_an_answer_is_completed_at_the_prompt` and `lines_of_a_long_paste_without_markers_keep_their_order`.
 `interrupt_after_a_long_paste_stops_the_answer_and_discards_the_paste` replaces the test of the delayed Ctrl-C.
+
+**A line just after Ctrl-C was lost.** CI found it, and `interrupted_turns_stay_in_the_history` then failed in 3% of its runs on loaded cores. The signal reaches the chat through another thread,
+so the chat could first read the next line, and then discard it with the input before Ctrl-C. The signal's handler now sets a flag that suspends reading.

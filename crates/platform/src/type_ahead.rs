@@ -5,6 +5,9 @@
 pub struct TypeAheadMode {
     #[cfg(unix)]
     previous: rustix::termios::Termios,
+    /// Set by the handler of SIGINT, so before any input that follows Ctrl-C can be read.
+    #[cfg(unix)]
+    is_interrupted: std::sync::Arc<std::sync::atomic::AtomicBool>,
 }
 
 #[cfg(unix)]
@@ -12,10 +15,12 @@ mod unix {
     use super::TypeAheadMode;
     use rustix::termios::{InputModes, LocalModes, OptionalActions, SpecialCodeIndex, tcgetattr, tcgetpgrp, tcsetattr};
     use std::io::{self, stdin};
+    use std::sync::atomic::Ordering::SeqCst;
 
     impl TypeAheadMode {
         pub fn enable_mode() -> io::Result<Self> {
-            let mode = Self { previous: tcgetattr(stdin())? };
+            let mode = Self { previous: tcgetattr(stdin())?, is_interrupted: Default::default() };
+            signal_hook::flag::register(libc::SIGINT, mode.is_interrupted.clone())?;
             mode.apply_mode().map(|_| mode)
         }
 
@@ -46,9 +51,14 @@ mod unix {
             rustix::io::ioctl_fionread(stdin()).is_ok_and(|byte_count| byte_count > 0)
         }
 
-        /// The input that the terminal has, without blocking. That of a background job is the shell's.
+        pub fn clear_interrupt(&self) {
+            self.is_interrupted.store(false, SeqCst);
+        }
+
+        /// The input that the terminal has, without blocking. That of a background job is the shell's, and that after
+        /// Ctrl-C stays in the terminal until `clear_interrupt`.
         pub fn read_input(&self) -> io::Result<Vec<u8>> {
-            if is_background_job() || !self.has_input() {
+            if is_background_job() || !self.has_input() || self.is_interrupted.load(SeqCst) {
                 return Ok(Vec::new());
             }
             let mut buffer = [0; 4096];
@@ -85,6 +95,8 @@ impl TypeAheadMode {
     pub fn has_input(&self) -> bool {
         false
     }
+
+    pub fn clear_interrupt(&self) {}
 
     pub fn read_input(&self) -> std::io::Result<Vec<u8>> {
         Ok(Vec::new())

@@ -143,12 +143,14 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
             write_to_terminal(ENABLE_BRACKETED_PASTE);
         }
         let mut answer = String::new();
+        mode.iter().for_each(TypeAheadMode::clear_interrupt);
         let result = tokio::select! {
             result = stream_answer(&client, &options, &messages, &mut answer, &mut interrupts) => result,
             Err(error) = poll_terminal(mode.as_ref(), &mut type_ahead, |_| true) => {
                 return Err(error.into());
             }
         };
+        mode.iter().for_each(TypeAheadMode::clear_interrupt);
         if result.as_ref().is_err_and(anyhow::Error::is::<Interruption>) {
             // The terminal has discarded its part of the input.
             type_ahead = TypeAhead::default();
