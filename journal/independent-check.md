@@ -300,3 +300,32 @@ Scopes are therefore checked only on uninterrupted streams. Nobody else has read
 | The simulator's waits for a stage | Stricter for a restart; the other limits follow the same wait |
 | The gateway's name moves | It once paused the creator before the model had a second copy, and got the explicit error. It now waits for the backups, with the same assertions; a second model reader agreed. That wait infers completion from 5 s without transfers |
 | The last run of `testbed durability freeze restart` | Its workload changed from `--answer-tokens 60` to 150, because a stream had ended before the fault. No second reader |
+
+## The first fixes after aaf55d4e
+
+All testers are models that wrote none of the code. Each bug's cost is in its file in bugs/, and the changed tests are in [changed-tests.md](changed-tests.md). The machine had 32 cores and was overloaded, so no timing here is a measurement.
+
+| Tester | Build | Ran | Found |
+| --- | --- | --- | --- |
+| The core, with a record of requests | aaf55d4e | 12,739 requests, 247 faults and commands, 6,186 comparisons | Five bugs: a read-only spare that holds all second copies, a stalled shard disk, slow uploads, a stream whose own machine is cut off, and recomputation with a state |
+| Clients | aaf55d4e | 33 faults, 678 answers, 104 embedding responses, Codex | Eight: Codex's sub-agents, Vercel's stopped answers, PDF markup, TLS links, slow uploads, constrained values, embeddings on a slow link, and pastes |
+| Operation | aaf55d4e | 378 commands, 2,472 comparisons, faulty disks | Nine, with a lost model (`leave` beside `remove`) and a wrong answer (a slow `model add` beside `model set`) |
+| The fixes of chains, names and copies | e1d74a17, 96aa9d72 | 7,289 requests, 101 faults and commands, 1,800 comparisons, ten upgrades from four releases | Three gaps and two regressions. Four are fixed; commands are still refused while a chain's machine is off |
+| The fixes of formats, PDFs, pages and tokenizers | 340ee5db, d38f5242 | 27 PDFs, 135 replies, 13 histories in seven templates | Five regressions. Widely spaced digits, a covered transcript, a property name with U+007F and a refused embedding model remain |
+| The fixes of access, attachments, added models and upgrades | f79753b3 without 38ca9219 | 2,860 requests, 47 faults and commands, 480 comparisons | A missing warning, and [streams that failed once](bugs/streams-fail-beside-two-commands.md) |
+
+No tester has tried to break the fixes of G8, G37, G39, G42, G45, G46, G48, G52, G56, G58, G60, G62, G68, G71, G73, G77 and G78, most of G41, or the repairs of the regressions in PDFs and histories.
+
+**At bfacf07e,** on a release build:
+
+- Six chats on the emulated studio, before, during and after a `model set` from 96 to 64 layers: all 189 answers equalled the reference of their plan's model, and none failed. The command took 33 s.
+- The scripts of G1 to G14, G16, G18, G20, G21, G45 and G46 say `absent`, and G43's does with `--plain-http` added. G15 shows, which has no fix. G19's set-up fails, because its `model add` is now refused.
+- A machine behind a rejecting firewall no longer lets `model add` succeed.
+
+**Not run:** 1,000 faults, `--during-changes`, all `cases`, `soak`, `durability`, `scale`, 20,000 seeds, the real-size takeover, most scripts of earlier fixed bugs, and timings of the fixes' costs.
+
+**Open without an expected failure:** the real-size takeover, the scripted cases, the leader's memory at 1,000 nodes, the Windows self-test, a repeated epoch, HTTP/1.0 behind a proxy, drafts without `pageswap`, and `model set` after a loss.
+
+**Not begun:** most outages that only the journal records, most tests that were loosened before aaf55d4e, and the contradictions between documents.
+
+**Leads:** a new chat that waits for its PDF takes over the view; assistant text before `</think>` is lost; a background copy took two thirds of a link that had fallen to 600 kbit/s; requests stalled for 35 s while an added model's machine ran the earlier release; 51 of 1,561 embeddings with rare marks differed from Transformers'; the item cache evicts across callers; status shows one source warning for each node.

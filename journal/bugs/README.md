@@ -507,6 +507,9 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Open, and not grouped
 
+- [Scripted fault cases fail outside CI](scripted-cases-fail.md)
+- [A node built with MinGW fails its self-test](windows-self-test-fails.md)
+- [Streams failed during two concurrent commands](streams-fail-beside-two-commands.md)
 - [SmolVLM as GGUF reads no images](smolvlm-gguf-reads-no-images.md)
 - [Keys and machines that a removed machine admitted stay valid](removed-machine-keeps-its-keys.md)
 - [After a restart, a stream of a model with a state recomputes more than 0.5 s of decoding](state-stream-recomputes-page.md)

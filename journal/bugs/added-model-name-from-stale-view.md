@@ -1,6 +1,6 @@
 # The default model answered a request for an added model
 
-Status: fixed.
+Status: the wrong answer is fixed. After the loss of a chain that has no replacement, `model set` takes effect although it exits with 1; an ordinary test asserts that, and it remains open.
 
 **Found by** a model-run tester, at eeb1596.
 

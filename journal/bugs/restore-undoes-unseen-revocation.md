@@ -21,3 +21,5 @@ although the revocation is in force. Two new control messages.
 
 **Tests.** `sole_voter_confirms_a_revocation_only_once_the_running_member_has_stored_it` in crates/layerpool/tests/cluster/access/finality.rs.
 `revocation_while_every_other_member_is_off_outlasts_a_restore` there is expected to fail.
+
+**Also open.** A model-run tester found that `share --stop` lacks the warning that `keys revoke` prints in this state. That has no test.

@@ -1,0 +1,90 @@
+# Changed tests of the fixes after aaf55d4e, and their second readers
+
+Each reader is a model that wrote none of the changes in its table. None ran a test.
+After the first reading, 68744dd7 restored the deleted inputs of constraints and histories, three as expected failures. Nobody has read that commit.
+The other verdicts of "weaker" still stand.
+
+## Constraints and histories
+
+A model that wrote none of these changes read the removed and changed test lines of 96e6d9f0, 85c4d4be, 61521797 and 27317f4f. It ran nothing. None of them changes docs/guarantees.md.
+
+| Test | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| `constrained_call_can_end_the_reasoning` | It required a mask inside reasoning, which the fix removes | **Weaker.** An invalid call that ends the reasoning was masked, and now fails the reply. A compact invalid draft before a valid call gave that call, and now gives `InvalidCall`. The case of `</think>` in a JSON call's string was deleted |
+| `end_of_reasoning_within_a_string_abandons_a_constrained_draft` | Not shown | **Weaker.** The input with `</think>` in an array's string was replaced by a plain one, and no expectation for it remains |
+| `every_constrained_output_with_calls_in_its_reasoning_parses_to_valid_calls` | It depended on that mask | **Weaker.** It skips outputs without `</think>` that have an invalid call. With `tool_choice: required` and strict tools, a reply can now fail where it could not |
+| `grammar_constrains_the_rest_of_a_continued_call` | Likewise | As strict outside reasoning. **Weaker** inside, for the same reason |
+| `later_system_message_keeps_its_position` | No. The test and its case were new in 96e6d9f0 | **Weaker.** 85c4d4be deleted the case of a template that moves system messages to the start. The journal names that remainder but says "fixed", and it has no expected failure |
+| `every_text_that_a_grammar_allows_parses_to_what_was_requested` | It required a constraint on a tool that is not strict | **Weaker.** Both tools are now strict, so no mixed list is sampled. Without a forced format, families with a call separator may return a call's block as text, without a limit on how often |
+| `every_text_that_the_grammar_admits_parses_to_exactly_its_calls` | The format gained whitespace and keys | As strict in its cap of a third. It exempts one more kind of error, and trailing whitespace |
+| `output_that_is_cut_anywhere_and_continued_has_the_calls_of_the_whole_one` | The grammar now allows trailing whitespace | As strict |
+| `the_grammar_enforces_the_tool_choice_and_the_schemas` | Yes, it required the mask that forced a call of another function | As strict. Two cells flip, both without a forced choice |
+| `truncated_constrained_call_is_not_parsed_in_a_related_format` | Yes, a strict tool changed how a reply was parsed | As strict: it checks a valid and an invalid call. Its own input, a truncated call, is no longer tested |
+| `constrained_properties_have_the_order_of_the_schema` | Yes | Stricter |
+| `value_with_a_masked_spelling_has_a_plain_one`, `value_that_contains_a_delimiter_and_the_next_argument_is_two_arguments` | Yes, they asserted bugs | As strict, as expected failures |
+| `unquoted_string_with_an_invalid_length_or_pattern_fails_a_strict_call` | Three inputs are now masked | Stricter |
+| `calls_are_encoded_as_the_template_needs_them_whatever_their_arguments` | Yes, it required malformed arguments to be dropped | As strict, with `malformed_arguments_reach_the_prompt` |
+| `history_that_a_template_refuses_is_flattened`, `consecutive_assistant_messages_are_one_turn_in_anthropics_protocol` | Yes, they asserted moved or fused messages | As strict |
+| `request_decides_whether_a_model_with_the_instruct_template_thinks` | No | Stricter: it only gains assertions |
+| `impossible_unsupported_and_huge_schemas_are_refused` | An omitted `strict` now means lenient | As strict for strict schemas. The same schemas without `strict`, including the huge one and the one that panics llguidance, are no longer sent |
+| `large_constant_that_a_float_holds_exactly_is_generated` | `1e+16` is the same value | As strict |
+
+## Control, sources and commands
+
+A model that wrote none of these changes read the removed and changed test lines since aaf55d4e. It ran nothing. It did not read the fault campaigns' changes in crates/testbed, the other changes of tests/promises (96aa9d72), the simulator's worker, or the move of `requested_model_is_checked_beside_the_served_one`.
+
+| Test | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| `service_returns_within_ninety_seconds_of_a_fault_during_any_change` | Arguably: its answer never ends, and may now stay on an outgoing chain | **Weaker.** In that case the change need not complete within 90 s. The test ends the answer and allows 10 s more. No expected failure keeps the old limit |
+| docs/guarantees.md, decoding after a restart | It overstated models with a state | **Weaker promise:** up to 63 further tokens are repeated. Its journal file says "partly fixed" |
+| `check_outcomes` in tests/promises/check.py | Yes, the manual lists `model_changed` for token ids | Slightly weaker, and narrow: only that code, with `logit_bias`, during a model change |
+| `second_copy_avoids_a_disk_that_accepts_no_write` | Not shown | Slightly weaker: it awaits "no shard can be stored", and no longer requires the cause "Read-only file system" |
+| `stored_incomplete_chain_serves_nothing_and_is_replaced` | Yes, it forbade chains on demand | As strict: at least one chain, each with all layers |
+| The simulator's `check_layers` and `check_budget` | They assumed one model | Stricter: each chain's own model, and added chains unless draining or faulty |
+| `partitioned_node_accepts_a_revoked_key_only_until_it_reconnects`, `plan_that_a_recovery_behind_a_partition_discards_is_named_on_every_node` | The first asserted a bug | As strict, with expected failures for the promises |
+| `commands_commit_while_every_quorum_has_a_slow_disk` | No | Stricter: the same 40 seeds and limits, and three more seeds |
+| `status_names_unverified_weights_that_differ_from_those_of_the_hub` | Yes, it let damaged weights serve | Stricter: intact weights must serve without a command |
+| `migration_on_a_full_disk_names_the_cause_and_loses_nothing` | No | As strict in its set-up, which is now shared with a new test |
+| `start_sharing`, sharing.test.js, tls.rs, service.rs | No | As strict. They pass `--plain-http`, or add names and a variable |
+
+**Scripts with a bare `share`.** From the code, `share` is refused only without a certificate, on an address that is not loopback, without `--plain-http` and without an existing plain link. Five scripts do that in their set-ups: `suspects/j77_link_clients_share_cache_scope.py`, `upgrade/stopped_link_returns.py`, and in `leads/` `linked_key_file_overwritten.py`, `leave_confirmed_before_commit.py` and `kb4_full_btrfs.py`. That refusal is intended, and suffices for their `error`. They were not run, so nothing shows that their bugs are absent; that needs copies with the option.
+
+## The data path, PDFs and limits
+
+A model read the changed lines of these tests and of docs/guarantees.md. It ran none of them.
+
+| Test or text | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| `cached_tokens_reveal_a_prompt_only_to_its_sender_on_any_node`: two unsalted cases | Yes: they needed the reuse of a partial prompt in a shared scope | As strict. `clients_of_one_link_behind_one_address_cannot_confirm_a_part_of_a_prompt` has both cases, and asserts 0 for each guess and reuse of a whole prompt |
+| Its search repeats after exit status 2 | Yes: a renamed file failed it | As strict. It still needs one complete search without a match |
+| `clients_of_one_link_behind_one_address_reuse_only_whole_prompts_without_a_cache_salt` | Its name described the leak | Slightly weaker: it no longer asserts that two user agents share a scope. It adds the checkpoint, and the cluster test above covers reuse |
+| `last_stage_knows_the_streams_during_an_outage_of_the_first` | Yes: a request without a token held its plan | As strict for a stream with a token. The new `waiting_flex_request_delays_no_planned_change` covers one without |
+| `follow_ups_and_edits_continue_from_the_nearest_snapshot_in_memory_and_on_disk` | No | Stricter: 2,880 tokens after every outage |
+| `interrupted_answer_computes_at_most_one_interval_again_and_keeps_few_snapshots` | No | Stricter on recomputation (one page). **Weaker on disk:** 4 and 6 snapshots instead of 3 and 5, the cost of the snapshot at 1,024 tokens. It also allows the extra one before that position |
+| `follow_up_and_edit_of_a_fast_answer_continue_from_stored_snapshots` (new) | - | Its set-up was raised from 8 to 64 snapshots after it was written, because the mock writes late. The fix is thus not tested with few snapshots |
+| `inject_random_faults` | No | As strict: the same seeds and checks, with one user in a shared scope |
+| `backup_copies_evicted_and_skipped_pages_once_its_disk_has_room`; two tests in checkpoints.rs | No | Stricter |
+| `pages_on_a_hung_disk_are_recomputed`; reuse.rs; attachments.test.js | No | Unchanged: a helper moved, or a parameter was added |
+| guarantees.md: "A model with a state also repeats up to 63 tokens" | The code did not keep the promise | **A weaker promise.** It links an open bug, whose expected failure asserts the earlier one |
+| `wildcards_after_an_unknown_command_are_emphasis` | Yes: it asserted the bug | Stricter: an expected failure asserts the promise |
+| `partitioned_node_accepts_a_revoked_key_only_until_it_reconnects`; `replay_is_accepted_at_most_once_after_the_recipient_restarts` | Each half asserted a bug | As strict: that half is an expected failure, and the other still passes |
+| `plan_that_a_recovery_behind_a_partition_discards_is_named_on_every_node` | No | As strict: it excludes the plan's epoch. It still asserts the loss that the new expected failure denies, so a fix must change it |
+| `test_columns_of_prose_stay_apart`; `test_text_is_read_as_it_is_drawn` | No | Stricter: more cases |
+
+## Model names and attachments
+
+A model read the removed and changed lines of these tests and of docs/guarantees.md, and two scripts with their logs. It ran nothing.
+
+| Test, text or script | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| test_documents.py: the case "MiB of memory" | Yes: it expected 400 for a node's lack of memory | As strict. `test_lack_of_memory_is_a_retryable_error_and_only_the_fixed_limit_gives_a_notice` asserts 503 there, and 400 at the fixed limit |
+| `answer_continues_in_a_background_job` ends its shell with CR | No | The same assertions, but **its input was changed to suit the fix**: a line feed no longer ends a line in the terminal mode that the job leaves. A keyboard sends CR. No test covers the line feed there |
+| test_embeddings.py: the wait for over 30 requests | No | Stricter: they must be listed as running |
+| `test_slow_addition_does_not_replace_a_later_command` (new in this release) | No | As strict. Its `model set` case became `test_slow_addition_is_refused_once_the_default_model_has_its_name`, which asserts the same error, and that no model was added |
+| `test_model_set_is_refused_while_a_replaced_chain_may_serve` (new in this release) | It accepted a command that failed and took effect | Stricter: nothing may change. But `test_model_set_after_a_loss_takes_effect_and_names_the_machine` **asserts that outcome for another case as an ordinary test** |
+| `test_queued_request_for_a_removed_model_fails`; the idle-sleep test | No | Stricter: one more case each |
+| The ring tests and the API's scripted backend | No | Unchanged but for types |
+| guarantees.md: "A change of model or context" | It covered only a shorter context | A stronger promise |
+| The script of G19 | Its set-up needs `model add` to succeed while the stage is cut off | Confirmed: the log's only error is "nothing was changed, because stage cannot be reached". The name is then never confirmed, so no wrong answer can follow. The script does not reach its check, so it is no evidence of the fix |
+| G62's `replaced_encoder_holds_request.py` | Its set-up needs the request to outlast the command | Partly confirmed: the log's only error is "the request ended before the command", so the request did not wait 45 s. The log lacks the response, so `model_changed` is the author's observation, and a request that simply finished would give the same error |
+| The errors of F16, of one run of G58, and of the script that pastes into a terminal | | Not checked |
