@@ -16,3 +16,5 @@ Status: partly fixed. Known as H32.
 **Cost.** On such a disk, a later write of the state can fail, as it could with 574afca.
 
 **Test.** `migration_on_a_full_disk_uses_the_space_that_the_earlier_release_reserved`. `node_without_reserved_space_starts_after_an_upgrade_on_a_full_disk` is expected to fail.
+
+**A changed set-up.** The first of these failed in one CI run, where the node could not create `shards/shards`. A real directory of 574afca always has it, but the fixture had lost the empty directory, so the result depended on the blocks that the migration left. The set-up now creates it before it fills the disk. No assertion changed.

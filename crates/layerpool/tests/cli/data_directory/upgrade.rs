@@ -144,6 +144,8 @@ async fn start_on_full_disk(has_spares: bool) -> Result<(Cluster, Disk)> {
     let directory = cluster.nodes[0].data_directory.clone();
     let disk = Disk::mount_new_image(directory.parent().unwrap(), 64 << 20)?;
     copy_directory(&Path::new(FIXTURE_DIRECTORY).join("node-0"), &directory)?;
+    // The release created this directory at every start. The fixture lacks it, because Git stores no empty one.
+    fs::create_dir(directory.join("shards/shards"))?;
     let spares = [("revoked-keys", 64 << 10), ("settings.json", 4096), ("share-address", 4096), ("api-address", 4096)];
     for (name, byte_count) in spares.into_iter().filter(|_| has_spares) {
         fs::write(directory.join(format!(".{name}.layerpool-spare")), vec![0; byte_count])?;
