@@ -72,7 +72,7 @@ async fn script_that_fills_the_queue_loses_its_excess_to_others() -> Result<()> 
     Ok(())
 }
 
-/// `LAYERPOOL_TEST_BODY_COUNT=1000` gives the figure in docs/limits.md.
+/// `LAYERPOOL_TEST_BODY_COUNT=1000` checks the promise of docs/limits.md.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn many_large_bodies_fit_the_fixed_overhead() -> Result<()> {
     layerpool_platform::raise_descriptor_limit()?;
