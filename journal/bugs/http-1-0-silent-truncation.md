@@ -1,6 +1,6 @@
 # A truncated HTTP/1.0 stream looked complete
 
-Id: F28. Status: partly fixed. If the node dies, a proxy cannot tell an HTTP/1.0 client. That has no fix in the node, and no test.
+Id: F28. Status: partly fixed. If the node dies, a proxy cannot tell an HTTP/1.0 client. That has no fix in the node. Known as J85.
 
 **Found by** a model-run test of real clients behind nginx.
 
@@ -13,10 +13,11 @@ process's socket with a FIN.
 **Fix.** For an HTTP/1.0 response of unknown length, the listener sets `SO_LINGER` to 0, so that any close is a reset. It
 clears the option when hyper shuts the socket down after a complete response. nginx then omits its final chunk.
 
-**Limit.** A proxy whose own client uses HTTP/1.0 ends that connection regularly. The node cannot influence this; such a
-client must look for the final event.
+**Limit.** A proxy whose own client uses HTTP/1.0 ends that connection regularly. A dead node sends nothing, so only its earlier bytes could mark the end as early, and HTTP/1.0 has one such mark, `Content-Length`.
+A stream's length is unknown. Declaring an upper bound would need padding up to it after every complete answer, which is megabytes, and buffering the answer would end streaming. Neither could be
+limited to these clients, since nginx speaks HTTP/1.0 upstream for all. Such a client must look for the final event.
 
 **Cost.** None.
 
 **Tests.** `http_1_0_stream_is_reset_if_the_server_stops`, `late_http_1_0_response_is_reset_if_it_fails` and, as the
-control, `complete_http_1_0_stream_ends_without_a_reset`, in `crates/api/tests/http/connections.rs`.
+control, `complete_http_1_0_stream_ends_without_a_reset`, in `crates/api/tests/http/connections.rs`. For the limit, `http_1_0_client_behind_a_proxy_gets_an_error_if_the_server_stops` is expected to fail.

@@ -1,6 +1,6 @@
 # Keys and prompts cross the LAN in the clear, and a proxy looks like a local client
 
-Id: KB17. Status: fixed for links, and for a proxy with a service's account on Linux. Open for other proxies. Known as J32.
+Id: KB17. Status: fixed for links, and for a proxy on Linux that accepts TCP connections. Open for tunnels and other systems. Known as J32.
 
 **Found by** a model's review of the manual.
 
@@ -17,12 +17,16 @@ does if the kernel says that a system account owns the connecting socket, as wit
 **Rejected.** A self-signed certificate by default: browsers and SDKs refuse it, and a user who clicks through is not protected from the same network. A key for
 all HTTP/1.0 requests, which nginx sends by default: local clients use that version too.
 
-**What remains.** A proxy that runs as root or as a person, or on macOS or Windows, and adds no header sends the same bytes from the same account as a local client,
-which is promised chat without a key. It needs `--require-key`.
+**A proxy that runs as root or as a person** sends the same bytes from the same account as a local client. But its process also holds its client's connection. So a keyless request needs a key while the process
+that sent it has accepted a connection from another machine. Each request is checked, since a proxy reuses connections. Processes of one account that the node cannot inspect count as one. Port 22 is exempt, because
+`ssh -L` has authenticated its user. Refusing every process that listens on the network was rejected: a web application that only its owner uses would need a key.
 
-**Cost.** Scripts that create a plain link need the option, and a local service with its own account needs a key. One netlink query for each loopback connection.
+**What remains.** The node sees no such connection for a tunnel that dials out (`ssh -R`), a proxy in another network namespace or on UDP, or on macOS and Windows. Nor does it for a client that resets its
+connection at once, which gets no answer. Those need `--require-key`, unless they add a forwarding header.
+
+**Cost.** Scripts that create a plain link need the option, and a local service with its own account needs a key. So does an application while it serves another machine. Three netlink queries for each keyless request, and a walk of all sockets if another program listens on the network.
 Five reproduction scripts run `share` without the option, and now end in their set-up: `j77_link_clients_share_cache_scope`, `linked_key_file_overwritten`,
 `leave_confirmed_before_commit`, `kb4_full_btrfs` and `sharing_reported_off`. The test helper `start_sharing` and sharing.test.js pass the option; no assertion changed.
 
-**Tests.** crates/layerpool/tests/cluster/access/safe_defaults.rs, where `client_of_a_proxy_that_runs_as_the_owner_needs_a_key` is expected to fail;
+**Tests.** crates/layerpool/tests/cluster/access/safe_defaults.rs, where `remote_client_of_a_proxy_that_runs_as_the_owner_needs_a_key` passes and `client_of_a_tunnel_that_runs_as_the_owner_needs_a_key` is expected to fail;
 `remote_client_of_a_proxy_that_rewrites_host_needs_a_key` in crates/api/tests/http/access.rs; and tls.rs beside the first.

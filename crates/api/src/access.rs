@@ -24,10 +24,12 @@ const NEW_KEY_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Bounds the connections that invalid keys can occupy.
 static NEW_KEY_PERMITS: Semaphore = Semaphore::const_new(16);
+/// Bounds the threads that inspect sockets.
+static PROXY_CHECK_PERMITS: Semaphore = Semaphore::const_new(2);
 
-/// Marks a request from a service's account on this machine, which may relay remote clients without saying so.
-#[derive(Clone)]
-pub struct PresumedProxy;
+/// This node's end of a request's connection.
+#[derive(Clone, Copy)]
+pub struct LocalAddress(pub SocketAddr);
 
 /// What a request may do. Every request has one as an extension, and a `Caller` too unless it is `Denied`.
 #[derive(Clone)]
@@ -50,14 +52,15 @@ impl Permission {
 pub async fn authenticate_request(
     State((state, exposure)): State<(Arc<ApiState>, Exposure)>,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    Extension(local_address): Extension<LocalAddress>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     let identify = |headers: &HeaderMap| identify_caller(&state, headers, peer.ip().to_canonical());
     let mut identity = identify(request.headers());
-    let is_proxied =
-        request.extensions().get::<PresumedProxy>().is_some() || is_forwarded_from_network(request.headers());
-    let needs_key = exposure != Exposure::Loopback || is_proxied;
+    let needs_key = exposure != Exposure::Loopback
+        || is_forwarded_from_network(request.headers())
+        || (identity.is_none() && is_local_proxy(peer, local_address).await);
     // An unconfirmed state may lack a key that has since been created and revoked, which loopback refuses too.
     if identity.is_none() && (needs_key || state.policy.borrow().is_unconfirmed) {
         identity = match wait_for_new_key(&state, request.headers()).await {
@@ -89,6 +92,13 @@ pub async fn authenticate_request(
     };
     request.extensions_mut().insert(permission);
     Ok(next.run(request).await)
+}
+
+/// Whether `peer` may relay a remote client without saying so. A proxy reuses a connection for other clients, so each
+/// request is checked.
+async fn is_local_proxy(peer: SocketAddr, LocalAddress(local_address): LocalAddress) -> bool {
+    let _permit = PROXY_CHECK_PERMITS.acquire().await;
+    tokio::task::spawn_blocking(move || layerpool_platform::is_proxy_socket(peer, local_address)).await.unwrap_or(true)
 }
 
 /// A key that another node has just created reaches this one after a delay, and a restarted node may have missed it.

@@ -22,8 +22,9 @@ pub trait Cluster: Send + Sync + 'static {
     /// Returns once a link of this node with the key `id` is committed and in the policy, or that key is revoked.
     async fn add_link(&self, id: KeyId, listener: LinkListener) -> Result<(), AdminError>;
 
-    /// Returns once the revocation of `own_id` and of every link is committed and in the policy.
-    async fn revoke_links(&self, own_id: KeyId) -> Result<(), AdminError>;
+    /// Returns once the revocation of `own_id` and of every link is committed and in the policy, with a warning if
+    /// only one disk has it.
+    async fn revoke_links(&self, own_id: KeyId) -> Result<Option<&'static str>, AdminError>;
 
     /// The table in which the API records this node's requests.
     fn get_open_requests(&self) -> Arc<OpenRequests>;

@@ -1,28 +1,26 @@
 //! Recent output items, in memory. By default, Vercel's AI SDK sends an earlier answer back as only its id.
 
 use crate::cluster::AccessPolicy;
+use crate::fair_cache::FairCache;
 use layerpool_types::CacheScope;
 use parking_lot::Mutex;
 use serde_json::Value;
-use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use tokio::sync::watch;
 
 /// About a million generated tokens.
 const CAPACITY_BYTES: usize = 4 << 20;
+/// For both copies of an item's key, and its table entries.
+const ENTRY_BYTES: usize = 384;
 
-type Key = (CacheScope, String);
+/// The values are JSON text, whose size is known.
+#[derive(Clone)]
+pub struct ItemCache(Arc<Mutex<FairCache<(CacheScope, String), String>>>);
 
-#[derive(Clone, Default)]
-pub struct ItemCache(Arc<Mutex<Entries>>);
-
-#[derive(Default)]
-struct Entries {
-    /// As JSON text, whose size is known.
-    items: HashMap<Key, String>,
-    /// Oldest first.
-    keys: VecDeque<Key>,
-    byte_count: usize,
+impl Default for ItemCache {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(FairCache::new(CAPACITY_BYTES))))
+    }
 }
 
 impl ItemCache {
@@ -31,25 +29,20 @@ impl ItemCache {
         let (cache, mut generation) = (self.clone(), policy.borrow().cache_generation);
         tokio::spawn(async move {
             while let Ok(policy) = policy.wait_for(|policy| policy.cache_generation != generation).await {
-                (generation, *cache.0.lock()) = (policy.cache_generation, Entries::default());
+                (generation, *cache.0.lock()) = (policy.cache_generation, FairCache::new(CAPACITY_BYTES));
             }
         });
     }
 
-    pub fn insert_item(&self, scope: CacheScope, id: String, item: &Value) {
-        let (text, mut entries) = (item.to_string(), self.0.lock());
-        entries.byte_count += text.len();
-        entries.keys.push_back((scope, id.clone()));
-        entries.items.insert((scope, id), text);
-        while entries.byte_count > CAPACITY_BYTES
-            && let Some(key) = entries.keys.pop_front()
-        {
-            entries.byte_count -= entries.items.remove(&key).map_or(0, |text| text.len());
-        }
+    pub fn insert_item(&self, queue_key: u64, scope: CacheScope, id: String, item: &Value) {
+        let text = item.to_string();
+        let byte_count = ENTRY_BYTES + text.len();
+        self.0.lock().insert_value(queue_key, (scope, id), text, byte_count);
     }
 
     pub fn get_item(&self, scope: CacheScope, id: &str) -> Option<Value> {
-        serde_json::from_str(self.0.lock().items.get(&(scope, id.to_owned()))?).ok()
+        let text = self.0.lock().find_value(&(scope, id.to_owned()))?;
+        serde_json::from_str(&text).ok()
     }
 }
 
@@ -62,8 +55,16 @@ mod tests {
         let (cache, scope, item) =
             (ItemCache::default(), CacheScope([1; 32]), Value::from("x".repeat(CAPACITY_BYTES / 3)));
         let ids = ["a", "b", "c"];
-        ids.iter().for_each(|&id| cache.insert_item(scope, id.to_owned(), &item));
+        ids.iter().for_each(|&id| cache.insert_item(1, scope, id.to_owned(), &item));
         assert_eq!(ids.map(|id| cache.get_item(scope, id).is_some()), [false, true, true]);
         assert_eq!(cache.get_item(CacheScope([2; 32]), "c"), None);
+    }
+
+    #[test]
+    fn caller_does_not_evict_the_item_of_one_that_holds_less() {
+        let (cache, large_item) = (ItemCache::default(), Value::from("x".repeat(CAPACITY_BYTES / 3)));
+        cache.insert_item(1, CacheScope([1; 32]), "a".to_owned(), &Value::Null);
+        (2..9).for_each(|index| cache.insert_item(2, CacheScope([index; 32]), "b".to_owned(), &large_item));
+        assert_eq!(cache.get_item(CacheScope([1; 32]), "a"), Some(Value::Null));
     }
 }

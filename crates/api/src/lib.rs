@@ -17,6 +17,7 @@ mod dashboard;
 mod draft_status;
 mod error;
 mod exposure;
+mod fair_cache;
 mod files;
 mod generation;
 mod grammar_queue;

@@ -153,16 +153,14 @@ async fn serve_connection(
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES)?;
-    let is_proxy = peer.ip().is_loopback() && layerpool_platform::is_service_account_socket(peer, stream.local_addr()?);
+    let local_address = crate::access::LocalAddress(stream.local_addr()?);
     let (stream, table, connection) = (&stream, &table, &connection);
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<Incoming>| {
         let request_number = connection.record_request();
         request.extensions_mut().insert(ConnectInfo(peer));
         request.extensions_mut().insert(connection.clone());
-        if is_proxy {
-            request.extensions_mut().insert(crate::access::PresumedProxy);
-        }
+        request.extensions_mut().insert(local_address);
         let (version, response) = (request.version(), router.call(request));
         async move {
             let Ok(mut response) = response.await;

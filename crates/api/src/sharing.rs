@@ -106,10 +106,12 @@ impl Sharing {
 
     /// Ends sharing in the whole cluster.
     async fn stop_sharing(&self) -> Result<ShareReply, ApiError> {
-        self.state.get_cluster()?.revoke_links(KeyId::hash_key(&self.state.get_chat_key())).await?;
+        let copy_warning = self.state.get_cluster()?.revoke_links(KeyId::hash_key(&self.state.get_chat_key())).await?;
         self.update_listeners().await.map_err(convert_failure)?;
         self.replace_revoked_key();
-        let warning = self.store_key().await.err().map(describe_unstored_key);
+        let key_warning = self.store_key().await.err().map(describe_unstored_key);
+        let warnings = copy_warning.map(str::to_owned).into_iter().chain(key_warning);
+        let warning = warnings.reduce(|first, second| format!("{first}; {second}"));
         let sharing = self.state.policy.borrow().sharing.clone();
         Ok(ShareReply { address: None, tls: None, chat_key: self.state.get_chat_key(), sharing, warning })
     }

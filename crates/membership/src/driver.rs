@@ -52,6 +52,7 @@ impl Driver {
             addresses: transport.list_local_addresses().into(),
             link: AccessLink::default(),
         };
+        transport.replace_replay_id(member.start_id);
         let swim = Swim::new(transport.get_clock().get_time(), transport.get_node_id(), member, rand::random());
         let (sync_requests, sync_receiver) = mpsc::channel(1);
         let driver = Arc::new(Self {
@@ -121,6 +122,9 @@ impl Driver {
             Output::MemberChanged(node) => {
                 let addresses = swim.get_member(node).map(|member| member.addresses.to_vec());
                 self.transport.set_addresses(node, addresses.unwrap_or_default());
+                if let Some(member) = swim.get_member(node) {
+                    self.transport.set_peer_replay_id(node, member.start_id);
+                }
                 self.members_changed.notify_one();
             }
             Output::MemberDied(node, evidence) => {

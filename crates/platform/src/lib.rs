@@ -19,6 +19,8 @@ mod service;
 mod socket_owner;
 mod swap;
 mod tcp_path;
+#[cfg(target_os = "linux")]
+mod tcp_sockets;
 mod termination;
 mod thread_priority;
 mod throttle;
@@ -40,7 +42,7 @@ pub use processor::read_processor_model;
 pub use reserved_file::{create_overwritable_file, open_reserved_file, write_padded_text, write_reserved_file};
 pub use restart::{find_program_path, read_process_start_time, restart_process};
 pub use service::{install_service, uninstall_service};
-pub use socket_owner::is_service_account_socket;
+pub use socket_owner::is_proxy_socket;
 pub use swap::measure_swap_activity;
 pub use tcp_path::{TcpPath, read_tcp_path};
 pub use termination::delay_termination;

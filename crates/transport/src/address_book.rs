@@ -10,6 +10,7 @@ use std::{
 
 /// Above the interval of an idle leader's heartbeats.
 const PATH_SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+const PATH_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// One way to reach a node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,32 +26,46 @@ impl From<SocketAddr> for Path {
     }
 }
 
+/// Only a reply shows that a path works: it may fail in this direction while datagrams arrive in the other.
+#[derive(Default)]
+pub(crate) struct PathProbes {
+    send_time: Option<Instant>,
+    /// The destination of the probe that was last answered, and the time of that reply.
+    reply: Option<(SocketAddr, Instant)>,
+}
+
+impl PathProbes {
+    /// Returns whether the caller must send a probe.
+    pub fn start_due_probe(&mut self, now: Instant) -> bool {
+        let is_due = self.send_time.is_none_or(|time| now >= time + PATH_PROBE_INTERVAL);
+        if is_due {
+            self.send_time = Some(now);
+        }
+        is_due
+    }
+
+    pub fn record_reply(&mut self, destination: SocketAddr, now: Instant) {
+        self.reply = Some((destination, now));
+    }
+
+    pub fn is_silent_address(&self, address: SocketAddr, now: Instant) -> bool {
+        self.reply.is_none_or(|(destination, time)| destination != address || now >= time + PATH_SILENCE_TIMEOUT)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct AddressBook {
     /// Fastest first.
     pub interfaces: Vec<Interface>,
     /// Each node's addresses, fastest first by its own measurement.
     pub addresses: HashMap<NodeId, Vec<SocketAddr>>,
-    /// When a datagram last came from each of a node's addresses.
-    pub reception_times: HashMap<NodeId, HashMap<SocketAddr, Instant>>,
+    /// For the nodes that have several addresses.
+    pub path_probes: HashMap<NodeId, PathProbes>,
     /// The local and the remote address of the link-local link on which each node was last heard.
     pub links: HashMap<NodeId, (IpAddr, IpAddr)>,
 }
 
 impl AddressBook {
-    pub fn record_reception(&mut self, node: NodeId, source_address: SocketAddr, now: Instant) {
-        if self.addresses.get(&node).is_some_and(|addresses| addresses.len() > 1 && addresses.contains(&source_address))
-        {
-            self.reception_times.entry(node).or_default().insert(source_address, now);
-        }
-    }
-
-    /// Whether no datagram has recently come from this one of several addresses.
-    pub fn is_silent_address(&self, node: NodeId, address: SocketAddr, now: Instant) -> bool {
-        let reception_time = self.reception_times.get(&node).and_then(|times| times.get(&address));
-        reception_time.is_none_or(|time| now >= *time + PATH_SILENCE_TIMEOUT)
-    }
-
     /// Best first: destinations on a local subnet by the rank of the local interface, then routed ones, then those
     /// that this host has too. The last are container bridges, unless both nodes run on one host.
     pub fn list_paths(&self, node: NodeId) -> Vec<Path> {
@@ -97,12 +112,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn address_is_silent_unless_a_datagram_has_recently_come_from_it() {
-        let (node, now) = (NodeId([1; 32]), Instant::now());
+    fn address_is_silent_unless_it_has_recently_answered_a_probe() {
+        let (mut probes, now) = (PathProbes::default(), Instant::now());
         let addresses = ["192.168.1.2:1", "192.168.2.2:1"].map(|text| text.parse().unwrap());
-        let mut book = AddressBook { addresses: [(node, addresses.into())].into(), ..AddressBook::default() };
-        book.record_reception(node, addresses[0], now);
-        let list_silences = |time| addresses.map(|address| book.is_silent_address(node, address, time));
+        probes.record_reply(addresses[0], now);
+        let list_silences = |time| addresses.map(|address| probes.is_silent_address(address, time));
         assert_eq!([now, now + PATH_SILENCE_TIMEOUT].map(list_silences), [[false, true], [true, true]]);
     }
 

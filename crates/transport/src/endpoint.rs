@@ -3,7 +3,7 @@
 use crate::address_book::AddressBook;
 use crate::admission::AccessControl;
 use crate::connection::TlsStream;
-use crate::datagram::{DatagramCipher, has_unknown_token};
+use crate::datagram::{DatagramCipher, OpenedPacket, TransportMessage, has_unknown_token};
 use crate::handshake::{Handshaker, Purpose};
 use crate::interfaces::unmap_address;
 use crate::link_local::{self, is_link_local};
@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, sync::Weak};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -64,6 +64,8 @@ struct State {
     local_address: SocketAddr,
     handshaker: Handshaker,
     udp_socket: Arc<UdpSocket>,
+    /// Weak, because the tasks of those sockets hold this state.
+    link_sockets: Weak<Mutex<Vec<LinkSockets>>>,
     /// Opened at first use, and never read.
     interface_sockets: Mutex<Vec<(Interface, std::net::UdpSocket)>>,
     cipher: Mutex<DatagramCipher>,
@@ -89,14 +91,16 @@ impl Transport {
         let (listener, udp_socket) = bind_sockets(listen_address)
             .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {listen_address}: {error}")))?;
         udp_socket.writable().await?;
+        let link_sockets = Arc::default();
         let state = Arc::new(State {
             node_id: identity.get_node_id(),
             clock: Clock::start_now(),
             local_address: listener.local_addr()?,
             handshaker: Handshaker::new(&identity, AccessControl::new(cluster_id, admission))?,
             udp_socket: udp_socket.into(),
+            link_sockets: Arc::downgrade(&link_sockets),
             interface_sockets: Mutex::default(),
-            cipher: Mutex::new(DatagramCipher::new(identity)),
+            cipher: Mutex::new(DatagramCipher::new(identity, Instant::now())),
             book: RwLock::default(),
             connections: Default::default(),
             datagrams: Default::default(),
@@ -110,7 +114,7 @@ impl Transport {
         let mut tasks = JoinSet::new();
         tasks.spawn(accept_connections(state.clone(), listener, None));
         tasks.spawn(receive_datagrams(state.clone(), state.udp_socket.clone(), None));
-        let transport = Self { state, link_sockets: Arc::default(), _tasks: Arc::new(tasks) };
+        let transport = Self { state, link_sockets, _tasks: Arc::new(tasks) };
         transport.set_interfaces(list_interfaces(listen_address.ip())?);
         Ok(transport)
     }
@@ -169,13 +173,23 @@ impl Transport {
     pub fn set_addresses(&self, node: NodeId, addresses: Vec<SocketAddr>) {
         let mut book = self.state.book.write();
         if book.addresses.get(&node) != Some(&addresses) {
-            book.reception_times.remove(&node);
+            book.path_probes.remove(&node);
         }
         if addresses.is_empty() {
             book.addresses.remove(&node);
         } else {
             book.addresses.insert(node, addresses);
         }
+    }
+
+    /// Accepts only datagrams that name `replay_id`, which this node must never have had before. A sender that has not
+    /// got it through [`Self::set_peer_replay_id`] needs one more round trip for its first datagram.
+    pub fn replace_replay_id(&self, replay_id: u64) {
+        self.state.cipher.lock().replace_replay_id(replay_id, Instant::now());
+    }
+
+    pub fn set_peer_replay_id(&self, node: NodeId, replay_id: u64) {
+        self.state.cipher.lock().set_peer_replay_id(node, replay_id);
     }
 
     /// New bulk connections use a tunnel if `is_lossy_path` holds for their peer and the round trip of their TCP handshake.
@@ -383,66 +397,40 @@ impl Transport {
         self.state.datagrams[service as usize].take_receiver()
     }
 
-    /// Sends on the best path without waiting, and on all paths while nothing comes from that one. Like the network, it
+    /// Sends on the best path without waiting, and on all paths while that one answers no probe. Like the network, it
     /// drops what cannot be sent.
     ///
     /// # Panics
     /// If `payload` exceeds [`MAX_DATAGRAM_PAYLOAD_BYTES`].
     pub fn send_datagram(&self, node: NodeId, service: Service, payload: &[u8]) {
         let mut paths: Vec<Path> = self.list_paths(node).iter().map(|path| path.destination.into()).collect();
-        let is_silent = |path: &Path| self.state.book.read().is_silent_address(node, path.destination, Instant::now());
-        if !paths.first().is_some_and(is_silent) {
-            paths.truncate(1);
+        if let [best_path, _, ..] = &paths[..] {
+            let (address, now) = (best_path.destination, Instant::now());
+            let mut book = self.state.book.write();
+            let probes = book.path_probes.entry(node).or_default();
+            let (is_silent, is_probe_due) = (probes.is_silent_address(address, now), probes.start_due_probe(now));
+            drop(book);
+            if is_probe_due {
+                self.state.send_transport_message(node, &paths[..1], &TransportMessage::PathProbe(address));
+            }
+            if !is_silent {
+                paths.truncate(1);
+            }
         }
-        self.send_packet(node, &paths, service, payload);
+        self.state.send_payload(node, &paths, service, payload);
     }
 
     /// Sends only on the best path, through its interface even if another has the better route. The source port is
     /// then not this node's, so the receiver must not answer to the source address.
     pub fn send_one_way_datagram(&self, node: NodeId, service: Service, payload: &[u8]) {
         if let Some(path) = self.list_paths(node).first() {
-            self.send_packet(node, std::slice::from_ref(path), service, payload);
+            self.state.send_payload(node, std::slice::from_ref(path), service, payload);
         }
     }
 
     /// Like [`Self::send_datagram`], to one `address` of `node`.
     pub fn send_datagram_to(&self, node: NodeId, address: SocketAddr, service: Service, payload: &[u8]) {
-        self.send_packet(node, &[address.into()], service, payload);
-    }
-
-    /// The recipient takes the first copy that arrives, and drops the others as replays.
-    fn send_packet(&self, node: NodeId, paths: &[Path], service: Service, payload: &[u8]) {
-        assert!(payload.len() <= MAX_DATAGRAM_PAYLOAD_BYTES, "datagram payload of {} bytes", payload.len());
-        let state = &self.state;
-        let Some(packet) = state.cipher.lock().seal_datagram(&state.handshaker.access, node, service, payload) else {
-            return;
-        };
-        for path in paths {
-            let address = path.destination;
-            let result = match &path.interface {
-                Some(interface) => state.send_through_interface(interface, &packet, address),
-                None => self.send_from_own_port(node, &packet, address),
-            };
-            match result {
-                Ok(byte_count) => state.handshaker.counters[service as usize].add_sent(byte_count),
-                Err(error) => tracing::trace!(%address, %error, "datagram dropped"),
-            }
-        }
-    }
-
-    fn send_from_own_port(&self, node: NodeId, packet: &[u8], address: SocketAddr) -> io::Result<usize> {
-        if is_link_local(address.ip()) {
-            // Unless the node was heard at this address, any link may lead to it.
-            let heard_link = self.state.book.read().links.get(&node).copied().filter(|link| link.1 == address.ip());
-            let sockets = self.link_sockets.lock();
-            let links =
-                sockets.iter().filter(|link| heard_link.is_none_or(|(local, _)| local == link.interface.address));
-            let results = links.map(|link| SockRef::from(&*link.udp_socket).send_to(packet, &address.into()));
-            if let Some(result) = results.reduce(Result::or) {
-                return result;
-            }
-        }
-        self.state.send_through_main_socket(packet, address)
+        self.state.send_payload(node, &[address.into()], service, payload);
     }
 
     /// The wire version of each member that has shown another one in a handshake of the last two minutes.
@@ -481,6 +469,74 @@ impl Transport {
 }
 
 impl State {
+    fn send_payload(&self, node: NodeId, paths: &[Path], service: Service, payload: &[u8]) {
+        assert!(payload.len() <= MAX_DATAGRAM_PAYLOAD_BYTES, "datagram payload of {} bytes", payload.len());
+        let access = &self.handshaker.access;
+        let packet = self.cipher.lock().seal_datagram(access, node, paths, service, payload, Instant::now());
+        if let Some(packet) = packet {
+            self.send_packet(node, paths, service, &packet);
+        }
+    }
+
+    fn send_transport_message(&self, node: NodeId, paths: &[Path], message: &TransportMessage) {
+        let payload = postcard::to_stdvec(message).expect("plain data always serializes");
+        self.send_payload(node, paths, Service::Transport, &payload);
+    }
+
+    /// Sends on all paths: nobody may read `source_address`, and its path may have failed in this direction.
+    fn send_reply(&self, node: NodeId, source_address: SocketAddr, message: &TransportMessage) {
+        let addresses = self.book.read().addresses.get(&node).cloned().unwrap_or_default();
+        let addresses = addresses.into_iter().filter(|address| *address != source_address).chain([source_address]);
+        self.send_transport_message(node, &Vec::from_iter(addresses.map(Path::from)), message);
+    }
+
+    /// The recipient takes the first copy that arrives, and drops the others as replays.
+    fn send_packet(&self, node: NodeId, paths: &[Path], service: Service, packet: &[u8]) {
+        for path in paths {
+            let address = path.destination;
+            let result = match &path.interface {
+                Some(interface) => self.send_through_interface(interface, packet, address),
+                None => self.send_from_own_port(node, packet, address),
+            };
+            match result {
+                Ok(byte_count) => self.handshaker.counters[service as usize].add_sent(byte_count),
+                Err(error) => tracing::trace!(%address, %error, "datagram dropped"),
+            }
+        }
+    }
+
+    fn send_from_own_port(&self, node: NodeId, packet: &[u8], address: SocketAddr) -> io::Result<usize> {
+        if is_link_local(address.ip())
+            && let Some(sockets) = self.link_sockets.upgrade()
+        {
+            // Unless the node was heard at this address, any link may lead to it.
+            let heard_link = self.book.read().links.get(&node).copied().filter(|link| link.1 == address.ip());
+            let sockets = sockets.lock();
+            let links =
+                sockets.iter().filter(|link| heard_link.is_none_or(|(local, _)| local == link.interface.address));
+            let results = links.map(|link| SockRef::from(&*link.udp_socket).send_to(packet, &address.into()));
+            if let Some(result) = results.reduce(Result::or) {
+                return result;
+            }
+        }
+        self.send_through_main_socket(packet, address)
+    }
+
+    fn handle_datagram(&self, service: Service, datagram: Datagram) {
+        if service != Service::Transport {
+            return self.datagrams[service as usize].push_item(datagram);
+        }
+        match postcard::from_bytes(&datagram.payload) {
+            Ok(TransportMessage::PathProbe(address)) => {
+                self.send_reply(datagram.sender, datagram.source_address, &TransportMessage::PathProbeReply(address));
+            }
+            Ok(TransportMessage::PathProbeReply(address)) => {
+                self.book.write().path_probes.entry(datagram.sender).or_default().record_reply(address, Instant::now());
+            }
+            Ok(TransportMessage::Challenge(_)) | Err(_) => {}
+        }
+    }
+
     /// Returns `connection` unchanged if its dialer has asked for no tunnel. The tunnel takes the connection's path.
     async fn move_into_tunnel(self: &Arc<Self>, mut connection: Connection) -> io::Result<Connection> {
         let Purpose { service, tunnel_id: Some(tunnel_id), .. } = connection.purpose else { return Ok(connection) };
@@ -643,16 +699,25 @@ async fn receive_datagrams(state: Arc<State>, socket: Arc<UdpSocket>, link: Opti
             continue;
         }
         let source_address = unmap_address(source_address);
-        let opened = state.cipher.lock().open_datagram(&state.handshaker.access, &buffer[..length]);
-        if let Some((sender, service, payload)) = opened {
-            state.handshaker.counters[service as usize].add_received(length);
-            state.book.write().record_reception(sender, source_address, Instant::now());
-            if let Some(interface) = &link {
-                state.book.write().record_link(sender, interface, source_address.ip());
+        let opened = state.cipher.lock().open_datagram(&state.handshaker.access, &buffer[..length], Instant::now());
+        match opened {
+            Some((sender, OpenedPacket::Accepted(service, payload))) => {
+                state.handshaker.counters[service as usize].add_received(length);
+                if let Some(interface) = &link {
+                    state.book.write().record_link(sender, interface, source_address.ip());
+                }
+                state.handle_datagram(service, Datagram { sender, source_address, payload });
             }
-            state.datagrams[service as usize].push_item(Datagram { sender, source_address, payload });
-        } else if has_unknown_token(&state.handshaker.access, &buffer[..length]) {
-            *state.unknown_sender_address.lock() = Some(source_address);
+            Some((sender, OpenedPacket::Challenged(challenge))) => {
+                state.send_reply(sender, source_address, &TransportMessage::Challenge(challenge));
+            }
+            Some((sender, OpenedPacket::Resealed { service, paths, packet })) => {
+                state.send_packet(sender, &paths, service, &packet);
+            }
+            None if has_unknown_token(&state.handshaker.access, &buffer[..length]) => {
+                *state.unknown_sender_address.lock() = Some(source_address);
+            }
+            None => {}
         }
     }
 }

@@ -1,12 +1,13 @@
 //! Fuzz targets for what arrives before authentication, and for the codes and sizes that people type.
 
 use crate::admission::AccessControl;
-use crate::datagram::DatagramCipher;
+use crate::datagram::{DatagramCipher, OpenedPacket};
 use crate::handshake::{Hello, MAX_HELLO_BYTES, Purpose, Verdict};
 use crate::join_code::compute_checksum;
 use crate::testing::{FuzzTarget, encode_sample};
 use crate::{ClusterCredentials, ClusterSecret, Identity, JoinCode, PairingCode, Service, WIRE_VERSION, read_message};
 use layerpool_types::{ClusterId, format_bit_rate, format_size, parse_bit_rate, parse_size};
+use std::time::Instant;
 
 pub const TARGETS: &[FuzzTarget] = &[
     FuzzTarget { name: "transport", list_samples: list_packets, check_input: check_packet },
@@ -17,15 +18,18 @@ pub const TARGETS: &[FuzzTarget] = &[
 const CREDENTIALS: ClusterCredentials =
     ClusterCredentials { cluster_id: ClusterId([1; 16]), secret: ClusterSecret([2; 16]) };
 const PAYLOAD: &[u8] = b"payload";
+const REPLAY_ID: u64 = 1;
 
 fn create_identity(seed: u8) -> Identity {
     Identity { key: ed25519_dalek::SigningKey::from_bytes(&[seed; 32]) }
 }
 
 fn list_packets() -> Vec<Vec<u8>> {
-    let (mut sender, recipient) = (DatagramCipher::new(create_identity(1)), create_identity(2).get_node_id());
-    let datagram =
-        sender.seal_datagram(&AccessControl::from_credentials(CREDENTIALS), recipient, Service::Control, PAYLOAD);
+    let (mut sender, recipient) =
+        (DatagramCipher::new(create_identity(1), Instant::now()), create_identity(2).get_node_id());
+    sender.set_peer_replay_id(recipient, REPLAY_ID);
+    let access = AccessControl::from_credentials(CREDENTIALS);
+    let datagram = sender.seal_datagram(&access, recipient, &[], Service::Control, PAYLOAD, Instant::now());
     let body = encode_sample(&Purpose { service: Service::Shards, is_replacement: false, tunnel_id: Some([1; 8]) });
     let hello =
         encode_sample(&(WIRE_VERSION, CREDENTIALS.cluster_id, CREDENTIALS.compute_token(recipient), 7u64, body));
@@ -34,9 +38,10 @@ fn list_packets() -> Vec<Vec<u8>> {
 
 /// As a datagram, and as the first message of a connection.
 fn check_packet(bytes: &[u8]) {
-    let opened =
-        DatagramCipher::new(create_identity(2)).open_datagram(&AccessControl::from_credentials(CREDENTIALS), bytes);
-    assert!(opened.is_none_or(|(_, service, payload)| (service, &payload[..]) == (Service::Control, PAYLOAD)));
+    let mut recipient = DatagramCipher::new(create_identity(2), Instant::now());
+    recipient.replace_replay_id(REPLAY_ID, Instant::now());
+    let opened = recipient.open_datagram(&AccessControl::from_credentials(CREDENTIALS), bytes, Instant::now());
+    assert!(opened.is_none_or(|(_, packet)| packet == OpenedPacket::Accepted(Service::Control, PAYLOAD.into())));
     if let Ok(Hello { body, .. }) = futures::executor::block_on(read_message(&mut &*bytes, MAX_HELLO_BYTES)) {
         assert!(body.len() <= MAX_HELLO_BYTES);
         _ = (postcard::from_bytes::<Purpose>(&body), postcard::from_bytes::<Verdict>(&body));

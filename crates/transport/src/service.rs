@@ -23,6 +23,8 @@ pub enum Service {
     Leases,
     Embeddings,
     Drafts,
+    /// The challenges and path probes of this crate.
+    Transport,
 }
 
 impl Service {
@@ -32,7 +34,7 @@ impl Service {
     }
 }
 
-pub(crate) const SERVICE_COUNT: usize = Service::Drafts as usize + 1;
+pub(crate) const SERVICE_COUNT: usize = Service::Transport as usize + 1;
 
 /// Bytes of one service since the process started: whole datagrams, and the payload of connections.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

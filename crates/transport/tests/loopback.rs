@@ -52,6 +52,29 @@ async fn datagram_arrives_once_on_another_path_if_the_best_one_is_silent() {
 }
 
 #[tokio::test]
+async fn datagram_takes_another_path_if_the_best_one_fails_in_one_direction() {
+    let nodes = create_loopback_cluster(2).await;
+    let [first, second] = [0, 1].map(|index| nodes[index].get_node_id());
+    let relay = tokio::net::UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    let (relay_address, first_address) = (relay.local_addr().unwrap(), nodes[0].get_local_address());
+    nodes[0].set_addresses(second, vec![relay_address, nodes[1].get_local_address()]);
+    tokio::spawn(async move {
+        let mut buffer = [0; 1500];
+        while let Ok((length, source_address)) = relay.recv_from(&mut buffer).await {
+            if source_address != first_address {
+                relay.send_to(&buffer[..length], first_address).await.unwrap();
+            }
+        }
+    });
+    let mut receivers = [0, 1].map(|index| nodes[index].listen_datagrams(Service::Control));
+    nodes[1].send_datagram_to(first, relay_address, Service::Control, &[1]);
+    assert_eq!(receivers[0].recv().await.unwrap().source_address, relay_address);
+    nodes[0].send_datagram(second, Service::Control, &[2]);
+    let datagram = tokio::time::timeout(Duration::from_secs(10), receivers[1].recv()).await.unwrap().unwrap();
+    assert_eq!(datagram.payload, [2]);
+}
+
+#[tokio::test]
 async fn connect_skips_an_address_that_another_node_took() {
     let nodes = create_loopback_cluster(3).await;
     let target = nodes[1].get_node_id();

@@ -176,7 +176,7 @@ impl PixelSource for FilePixels {
         let pixels = pixels.map_err(|error| GenerationError::Unavailable(error.to_string()))?;
         self.reader.pixels.remove_value(key);
         if index + 1 < image.plan.count_tiles() {
-            self.reader.pixels.insert_value(key, pixels.clone());
+            self.reader.pixels.insert_value(self.queue_key, key, pixels.clone());
         }
         Ok(pixels.chunks(image.plan.count_tile_bytes()).nth(*index).unwrap_or_default().to_vec())
     }

@@ -3,13 +3,13 @@
 use crate::body_queue::FairSemaphore;
 use crate::caller::Caller;
 use crate::error::ApiError;
+use crate::fair_cache::FairCache;
 use axum::body::Bytes;
 use axum::http::StatusCode;
 use layerpool_grammar::lend_worker_memory;
 use layerpool_media::{MediaError, MediaWorker, TilePlan};
 use layerpool_types::{CacheScope, ContentHash, GridSize, MAX_OPEN_TILE_COUNT};
 use parking_lot::Mutex;
-use std::collections::VecDeque;
 use std::sync::Arc;
 use tokio::sync::oneshot;
 
@@ -89,35 +89,26 @@ fn build_cancellation_error() -> FileError {
 }
 
 pub(super) struct RecentValues<T> {
-    /// Least recently used first.
-    entries: Mutex<VecDeque<(ContentHash, T)>>,
-    max_size: usize,
+    cache: Mutex<FairCache<ContentHash, T>>,
     get_size: fn(&T) -> usize,
 }
 
 impl<T: Clone> RecentValues<T> {
     fn new(max_size: usize, get_size: fn(&T) -> usize) -> Self {
-        Self { entries: Mutex::default(), max_size, get_size }
+        Self { cache: Mutex::new(FairCache::new(max_size)), get_size }
     }
 
     pub fn remove_value(&self, key: ContentHash) {
-        self.entries.lock().retain(|entry| entry.0 != key);
+        self.cache.lock().remove_value(&key);
     }
 
     pub fn find_value(&self, key: ContentHash) -> Option<T> {
-        let mut entries = self.entries.lock();
-        let entry = entries.iter().rposition(|entry| entry.0 == key).and_then(|index| entries.remove(index))?;
-        entries.push_back(entry.clone());
-        Some(entry.1)
+        self.cache.lock().find_value(&key)
     }
 
-    pub fn insert_value(&self, key: ContentHash, value: T) {
-        let mut entries = self.entries.lock();
-        entries.push_back((key, value));
-        let mut size: usize = entries.iter().map(|(_, value)| (self.get_size)(value)).sum();
-        while let Some((_, value)) = entries.pop_front_if(|_| size > self.max_size) {
-            size -= (self.get_size)(&value);
-        }
+    pub fn insert_value(&self, queue_key: u64, key: ContentHash, value: T) {
+        let size = (self.get_size)(&value);
+        self.cache.lock().insert_value(queue_key, key, value, size);
     }
 }
 
@@ -199,7 +190,7 @@ impl ScopedReader<'_> {
             _ = sender.send(result);
         });
         let value = receiver.await.map_err(|error| FileError::Unavailable(error.to_string()))??;
-        cache.insert_value(key, value.clone());
+        cache.insert_value(self.queue_key, key, value.clone());
         Ok(value)
     }
 }

@@ -71,6 +71,22 @@ async fn http_1_0_stream_is_reset_if_the_server_stops() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known bug http-1-0-silent-truncation")]
+async fn http_1_0_client_behind_a_proxy_gets_an_error_if_the_server_stops() {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let mut fixture = runtime.spawn(Fixture::start_server(None)).await.unwrap();
+    let (job, mut upstream) = fixture.start_raw_job("HTTP/1.0", json!({"stream": true}), "").await;
+    job.send_events(job.build_answer("abc").into_iter().take(2)).await;
+    let proxy = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = TcpStream::connect(proxy.local_addr().unwrap()).await.unwrap();
+    // As nginx does, it closes the client's connection regularly after any error of the upstream.
+    tokio::spawn(async move { tokio::io::copy(&mut upstream, &mut proxy.accept().await?.0).await });
+    client.peek(&mut [0]).await.unwrap();
+    runtime.shutdown_background();
+    assert!(read_text(client).await.is_err(), "known bug http-1-0-silent-truncation");
+}
+
+#[tokio::test]
 async fn late_http_1_0_response_is_reset_if_it_fails() {
     let mut fixture = Fixture::start_server(None).await;
     let (job, stream) = fixture.start_raw_job("HTTP/1.0", json!({}), "").await;

@@ -40,12 +40,12 @@ impl Cluster for MemoryCluster {
         Ok(())
     }
 
-    async fn revoke_links(&self, own_id: KeyId) -> Result<(), AdminError> {
+    async fn revoke_links(&self, own_id: KeyId) -> Result<Option<&'static str>, AdminError> {
         self.policy.send_modify(|policy| {
             insert_key(policy, own_id, "link", KeyType::Link).is_revoked = true;
             policy.link = None;
         });
-        Ok(())
+        Ok(None)
     }
 
     fn get_open_requests(&self) -> Arc<OpenRequests> {

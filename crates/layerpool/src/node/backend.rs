@@ -183,7 +183,7 @@ impl Cluster for Node {
         self.access.add_link(id, listener).await.map_err(convert_error)
     }
 
-    async fn revoke_links(&self, own_id: KeyId) -> Result<(), AdminError> {
+    async fn revoke_links(&self, own_id: KeyId) -> Result<Option<&'static str>, AdminError> {
         let _command = self.register_command();
         self.access.revoke_links(own_id).await.map_err(convert_error)
     }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::{net::SocketAddr, time::Duration};
 
 /// Ethernet, IP, UDP and the transport's header and tag.
-const DATAGRAM_OVERHEAD_BYTES: usize = 42 + 80;
+const DATAGRAM_OVERHEAD_BYTES: usize = 42 + 88;
 /// Half of a TCP and TLS handshake, and of the closing packets.
 const CONNECTION_OVERHEAD_BYTES: usize = 1000;
 const MAX_STALL: Duration = Duration::from_secs(3);

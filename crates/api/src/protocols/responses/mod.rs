@@ -46,7 +46,10 @@ impl Protocol for Responses {
         let labels = ["user", "safety_identifier", "cache_salt"];
         let scope = caller.derive_cache_scope(&labels.map(|name| fields.get_value(name).as_str().map(str::to_owned)));
         let keeps_items = fields.take_optional("store")?.unwrap_or(true);
-        let mut encoder = ResponseEncoder::new(&fields, keeps_items.then(|| (self.item_cache.clone(), scope)));
+        let mut encoder = ResponseEncoder::new(
+            &fields,
+            keeps_items.then(|| (self.item_cache.clone(), caller.get_queue_key(), scope)),
+        );
         let mut text = fields.take_object_or_empty("text")?;
         let mut reasoning = fields.take_object_or_empty("reasoning")?;
         let mut tools = ToolList::default();

@@ -21,7 +21,8 @@ pub struct ResponseEncoder {
     echoed_names: Vec<String>,
     /// Their values as JSON text, which takes a fraction of the memory of a tree.
     echoed_values: Vec<Fragment>,
-    item_cache: Option<(ItemCache, CacheScope)>,
+    /// With the caller's queue key and scope.
+    item_cache: Option<(ItemCache, u64, CacheScope)>,
     pub tool_identities: ToolIdentities,
     blocks: Vec<Block>,
     /// Of the last block, until it ends.
@@ -86,17 +87,17 @@ impl Encoder for ResponseEncoder {
 /// A client refers to an item whose stream it has stopped, or which has failed, as to any other.
 impl Drop for ResponseEncoder {
     fn drop(&mut self) {
-        if let (Some(id), Some(block), Some((cache, scope))) =
+        if let (Some(id), Some(block), Some((cache, queue_key, scope))) =
             (self.open_item_id.take(), self.blocks.last(), &self.item_cache)
         {
             let item = self.build_item(&id, &block.kind, Some(&block.text), "incomplete");
-            cache.insert_item(*scope, id, &item);
+            cache.insert_item(*queue_key, *scope, id, &item);
         }
     }
 }
 
 impl ResponseEncoder {
-    pub fn new(request: &Fields, item_cache: Option<(ItemCache, CacheScope)>) -> Self {
+    pub fn new(request: &Fields, item_cache: Option<(ItemCache, u64, CacheScope)>) -> Self {
         let defaults = json!({
             "instructions": null, "max_output_tokens": null, "metadata": {}, "parallel_tool_calls": true,
             "reasoning": null, "temperature": null, "text": {"format": {"type": "text"}}, "tool_choice": "auto",
@@ -151,8 +152,8 @@ impl ResponseEncoder {
             if let BlockEvent::End = block_event {
                 self.open_item_id = None;
                 let item = self.build_final_item(completion, index);
-                if let Some((cache, scope)) = &self.item_cache {
-                    cache.insert_item(*scope, id, &item);
+                if let Some((cache, queue_key, scope)) = &self.item_cache {
+                    cache.insert_item(*queue_key, *scope, id, &item);
                 }
                 events.push(("output_item.done", json!({"item": item})));
             }

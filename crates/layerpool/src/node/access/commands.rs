@@ -13,6 +13,8 @@ use tokio::time::timeout;
 const MAX_NAME_BYTES: usize = 63;
 /// The revocation stays in force afterward, and is committed once the voters can.
 const REVOCATION_TIMEOUT: Duration = Duration::from_secs(10);
+const SINGLE_COPY_WARNING: &str =
+    "every other machine is off. Until one returns, losing or restoring this machine's disk undoes this";
 
 impl AccessManager {
     pub async fn add_personal_key(&self, name: &str, id: KeyId) -> anyhow::Result<()> {
@@ -67,20 +69,15 @@ impl AccessManager {
             name = key_name;
             Ok(vec![id])
         };
-        let warning = match self.revoke_keys(select_key).await? {
-            SecondCopy::MembersOff => {
-                "\nWarning: every other machine is off. Until one returns, losing or restoring this machine's disk undoes this."
-            }
-            _ => "",
-        };
+        let warning = self.revoke_keys(select_key).await?.map_or(String::new(), |text| format!("\nWarning: {text}."));
         Ok(format!("Revoked the key \"{name}\", and ended its requests.{warning}"))
     }
 
     /// Includes the links of removed machines, which keep the gateways open for personal keys.
-    pub async fn revoke_links(&self, own_id: KeyId) -> anyhow::Result<()> {
+    pub async fn revoke_links(&self, own_id: KeyId) -> anyhow::Result<Option<&'static str>> {
         let select_keys =
             || Ok(self.context.get_view().access.list_links().map(|link| link.id).chain([own_id]).collect());
-        self.revoke_keys(select_keys).await.map(drop)
+        self.revoke_keys(select_keys).await
     }
 
     /// Returns once the policy holds every commit that precedes this call, which takes a quorum.
@@ -93,10 +90,11 @@ impl AccessManager {
     }
 
     /// Refuses the result of `select_keys` at once. It then selects again from the current state, and commits both.
+    /// Returns a warning if no other member has stored the revocation.
     async fn revoke_keys(
         &self,
         mut select_keys: impl FnMut() -> anyhow::Result<Vec<KeyId>>,
-    ) -> anyhow::Result<SecondCopy> {
+    ) -> anyhow::Result<Option<&'static str>> {
         let control = &self.context.control;
         self.refresh_policy();
         let known_ids = select_keys();
@@ -113,7 +111,7 @@ impl AccessManager {
         if let Ok(result) = timeout(REVOCATION_TIMEOUT, commit).await {
             result?;
             let result = wait_for_second_copy(&self.context).await;
-            return result.context(
+            return result.map(|copy| (copy == SecondCopy::MembersOff).then_some(SINGLE_COPY_WARNING)).context(
                 "the revocation is in force, but repeat the command, since the loss of one disk would undo it",
             );
         }

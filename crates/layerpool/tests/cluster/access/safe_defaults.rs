@@ -1,9 +1,13 @@
 //! Without an option, no key crosses the network unencrypted, and a reverse proxy's clients need a key.
 
 use super::*;
-use layerpool_testbed::{run_to_completion, skip_unless_root};
+use layerpool_testbed::{Network, run_to_completion, skip_unless_root};
 use std::{os::unix::process::CommandExt, process::Command};
 use tokio::net::{TcpListener, TcpStream};
+
+/// curl prints only the status code.
+const CURL_ARGUMENTS: [&str; 8] =
+    ["--disable", "--silent", "--noproxy", "*", "--output", "/dev/null", "--write-out", "%{http_code}"];
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn new_link_without_a_certificate_needs_consent() -> Result<()> {
@@ -35,16 +39,7 @@ async fn account_of_a_service_needs_a_key_on_loopback() -> Result<()> {
         [(33, "", "401"), (65534, "", "401"), (33, &key, "200"), (1000, "", "200"), (0, "", "200")]
     {
         let mut command = Command::new("curl");
-        command.args([
-            "--disable",
-            "--silent",
-            "--noproxy",
-            "*",
-            "--output",
-            "/dev/null",
-            "--write-out",
-            "%{http_code}",
-        ]);
+        command.args(CURL_ARGUMENTS);
         command.args(["--header", &format!("x-api-key: {key}"), &url]).uid(user_id);
         assert_eq!(run_to_completion(&mut command)?.trim(), expected, "user {user_id}, key {key:?}");
     }
@@ -52,8 +47,40 @@ async fn account_of_a_service_needs_a_key_on_loopback() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn remote_client_of_a_proxy_that_runs_as_the_owner_needs_a_key() -> Result<()> {
+    if skip_unless_root("remote_client_of_a_proxy_that_runs_as_the_owner_needs_a_key") {
+        return Ok(());
+    }
+    let testbed = Testbed::create_uniform(2, "1 GB", Isolation::Namespaces)?;
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 512);
+    let cluster = start_nodes(Cluster::prepare_nodes(&testbed, &options, 0..1)?).await?;
+    let (endpoint, key) = (cluster.nodes[0].endpoint.clone(), create_key(&cluster.nodes[0], "Ana")?);
+    let socket = endpoint.create_socket()?;
+    socket.bind((Network::get_address(0, 0), 0).into())?;
+    let (listener, upstream) = (socket.listen(8)?, endpoint.clone());
+    let proxy = testbed.create_endpoint(1, listener.local_addr()?);
+    tokio::spawn(async move {
+        while let Ok((mut client, _)) = listener.accept().await {
+            let mut server = upstream.open_connection().await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut client, &mut server).await });
+        }
+    });
+    let _open_connection = proxy.open_connection().await?;
+    for (host_index, address, key, expected) in
+        [(1, proxy.address, "", "401"), (1, proxy.address, &key, "200"), (0, endpoint.address, "", "200")]
+    {
+        let mut command = testbed.create_command(host_index, "curl");
+        command.args(CURL_ARGUMENTS).args(["--header", "Host: localhost", "--header", &format!("x-api-key: {key}")]);
+        let status_code = run_to_completion(command.arg(format!("http://{address}/v1/models")))?;
+        assert_eq!(status_code.trim(), expected, "host {host_index}, key {key:?}");
+    }
+    Ok(())
+}
+
+/// The node sees no connection from another machine, as with `ssh -R`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known bug plain-http")]
-async fn client_of_a_proxy_that_runs_as_the_owner_needs_a_key() {
+async fn client_of_a_tunnel_that_runs_as_the_owner_needs_a_key() {
     let cluster = start_loopback_cluster(1).await.unwrap();
     let endpoint = cluster.nodes[0].endpoint.clone();
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();

@@ -254,3 +254,24 @@ async fn link_of_a_machine_that_leaves_refuses_only_new_requests() -> Result<()>
     requests.join_next().await.context("no request was started")??;
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stop_warns_only_while_every_other_member_is_off() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = super::durability::find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    for expects_warning in [false, true] {
+        share_on_loopback(leader)?;
+        if expects_warning {
+            member.kill_process();
+        }
+        let stop_sharing = async || {
+            let output = leader.create_cli_command(&["share", "--stop"]).output()?;
+            ensure!(output.status.success(), "{output:?}");
+            Ok(String::from_utf8(output.stderr)?)
+        };
+        let notices = wait_until("sharing is stopped", TIMEOUT, stop_sharing).await?;
+        assert_eq!(notices.contains("every other machine is off"), expects_warning, "{notices}");
+    }
+    Ok(())
+}
