@@ -34,6 +34,29 @@ function storeLegacyConversation(page, id, texts, firstSentIndex = 0) {
 /** @type {(page: Page, text: string) => Promise<unknown>} */
 const waitForDraft = (page, text) => page.waitForFunction((text) => document.getElementById("draft")?.value === text, text);
 
+const LARGE_FILE_NAMES = ["a.txt", "b.txt", "c.txt"];
+
+/**
+ * Stores a draft that exceeds the quotas of `localStorage` and `sessionStorage`.
+ * @param {Page} page
+ * @param {string} text
+ * @returns {Promise<void>}
+ */
+async function fillLargeDraft(page, text) {
+  await getComposer(page).fill(text);
+  const files = LARGE_FILE_NAMES.map((name) => ({ name, mimeType: "text/plain", buffer: Buffer.alloc(1_900_000, "a ") }));
+  await page.locator("input[type=file]").setInputFiles(files);
+  await page.getByLabel(`Remove ${LARGE_FILE_NAMES[0]}`).waitFor();
+  await page.waitForFunction(() => !onbeforeunload);
+}
+
+/** @type {(page: Page) => Promise<void>} */
+async function clearLargeDraft(page) {
+  for (const name of LARGE_FILE_NAMES) await page.getByLabel(`Remove ${name}`).click();
+  await page.waitForFunction(() => !onbeforeunload);
+  await getComposer(page).fill("");
+}
+
 /**
  * Makes every route refuse all keys but `server.validKey`, as a shared address does.
  * @param {Page} page
@@ -149,6 +172,71 @@ testPage("a closed tab's draft stays deleted once another tab has cleared it", a
   await getComposer(page).fill("");
   await page.reload();
   assert.equal(await getComposer(page).inputValue(), "");
+});
+
+testPage("without pageswap, a draft that another tab replaces outlasts a tab that shows another page", async (page) => {
+  await page.context().addInitScript(() => {
+    delete window.onpageswap;
+    addEventListener("pageswap", (event) => event.stopImmediatePropagation());
+  });
+  const firstTab = await openTab(page, SCRIPTED_CHAT_URL);
+  await getComposer(firstTab).fill("unsent");
+  await firstTab.goto(new URL("/health", SCRIPTED_CHAT_URL).href);
+  await page.goto(SCRIPTED_CHAT_URL);
+  await waitForDraft(page, "unsent");
+  await completeTurn(page, "[[One]]");
+  await firstTab.close();
+  await clickButton(page, "New chat");
+  assert.equal(await getComposer(page).inputValue(), "unsent");
+});
+
+testPage("a large draft that another tab continues, reloads and clears stays in its own tab", async (page) => {
+  const firstTab = await openTab(page, SCRIPTED_CHAT_URL);
+  await fillLargeDraft(firstTab, "unsent");
+  await firstTab.goto(new URL("/health", SCRIPTED_CHAT_URL).href);
+  await page.goto(SCRIPTED_CHAT_URL);
+  await waitForDraft(page, "unsent");
+  await getComposer(page).fill("unsent and more");
+  await page.waitForFunction(() => !onbeforeunload);
+  await page.reload();
+  await waitForDraft(page, "unsent and more");
+  await clearLargeDraft(page);
+  await firstTab.goto(SCRIPTED_CHAT_URL);
+  assert.equal(await getComposer(firstTab).inputValue(), "unsent");
+  assert.equal(await firstTab.locator(".attachments li").count(), LARGE_FILE_NAMES.length);
+});
+
+testPage("a closed tab's large draft stays deleted once another tab has cleared it", async (page) => {
+  const closedTab = await openTab(page, SCRIPTED_CHAT_URL);
+  await fillLargeDraft(closedTab, "unsent");
+  await closedTab.close();
+  await page.goto(SCRIPTED_CHAT_URL);
+  await page.waitForFunction(() => Object.keys(localStorage).some((key) => key.startsWith("released:")));
+  await page.reload();
+  await waitForDraft(page, "unsent");
+  await clearLargeDraft(page);
+  await page.reload();
+  assert.equal(await getComposer(page).inputValue(), "");
+});
+
+testPage("a new chat that waits for its PDF leaves the view to the conversation that was opened since", async (page) => {
+  await page.route("**/chat/document", (route) => route.fulfill({ json: { text: "Oak" } }));
+  const releaseRequests = await chat.holdRequests(page, "**/chat/document");
+  await page.goto(SCRIPTED_CHAT_URL);
+  await completeTurn(page, "First [[One]]");
+  await clickButton(page, "New chat");
+  await chat.attachFiles(page, [{ name: "a.pdf", mimeType: "application/pdf", buffer: Buffer.from("%PDF-") }]);
+  await getComposer(page).fill("Second [[Two]]");
+  await getComposer(page).press("Enter");
+  await clickButton(page, /^First/);
+  await getComposer(page).fill("before ");
+  const response = page.waitForResponse("**/chat/completions");
+  releaseRequests();
+  await response;
+  await page.keyboard.type("after");
+  assert.equal(await getComposer(page).inputValue(), "before after");
+  await clickButton(page, /^Second/);
+  await waitForAnswerText(page, "Two");
 });
 
 testPage("each browser profile has a cache salt of its own, which all its tabs send", async (page) => {

@@ -3,7 +3,7 @@
 import { resetKeyDialog } from "../key.js";
 import { addAnswer, addQuestion, createConversation, findActiveAnswer, generateId, listAnswers } from "./conversation.js";
 import { findModel, getSelectedModelId, isThinkingEnabled, normalizeModelId } from "./model.js";
-import { openConversation } from "./navigation.js";
+import { getOpenId, openConversation } from "./navigation.js";
 import { updateConversation } from "./storage.js";
 import { activateAnswer } from "./supervisor.js";
 
@@ -18,7 +18,8 @@ export async function startConversation(originId, { content, attachments }) {
   const conversation = createConversation(generateId());
   requestAnswer(conversation, addQuestion(conversation, null, { content, attachments }).id, getModelOptions(originId));
   const isAdded = await updateConversation(conversation.id, () => {}, conversation);
-  openConversation(conversation.id);
+  // The user can open another conversation while the draft's files are read.
+  if (getOpenId() === originId) openConversation(conversation.id);
   return isAdded;
 }
 

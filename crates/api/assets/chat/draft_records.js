@@ -28,6 +28,14 @@ export function listRecordKeys() {
 
 /**
  * @param {string} key
+ * @returns {boolean}
+ */
+export function isLargeRecord(key) {
+  return largeRecords.has(key);
+}
+
+/**
+ * @param {string} key
  * @returns {?Draft}
  */
 export function readRecord(key) {

@@ -5,9 +5,11 @@
 // Another tab may delete that record, so a tab keeps a copy of its own in `sessionStorage`, and stores it again.
 // A tab that shows another page or is frozen cannot do so, and may be closed first. It marks its records, and the tab that
 // discards such a record stores it again instead.
+// A large record can exceed the quota of `sessionStorage`, so another tab deletes it only by sending its text, or after it
+// was released: its tab releases it when it is closed, and so does the first tab that discards it.
 
 import { generateId } from "./conversation.js";
-import { KEY_PREFIX, deleteRecord, listRecordKeys, loadLargeRecords, readRecord, writeRecord } from "./draft_records.js";
+import { KEY_PREFIX, deleteRecord, isLargeRecord, listRecordKeys, loadLargeRecords, readRecord, writeRecord } from "./draft_records.js";
 import { NEW_CHAT_ID } from "./navigation.js";
 import { listConversations } from "./storage.js";
 
@@ -19,7 +21,8 @@ import { listConversations } from "./storage.js";
  * @property {string} key Of the record of `draft`.
  * @property {?string} storedKey The latest of this draft's keys whose record was stored.
  * @property {boolean} hasFailed The latest write that ended has failed.
- * @property {{key: string, draft: Draft}} [origin] The record that was opened, while `draft` still contains its text.
+ * @property {{key: string, draft: Draft, isProtected: boolean}} [origin] The record that was opened, while `draft` still
+ *   contains its text. It is protected if it is large, another tab wrote it, and it is not released.
  */
 
 /** With an id, the `sessionStorage` key of the record key that this tab last wrote. */
@@ -28,7 +31,9 @@ const OWN_KEY_PREFIX = "ownDraftKey:";
 const COPY_PREFIX = "copy:";
 /** With a record key, the `localStorage` key that exists while the tab that wrote the record runs no script. */
 const SUSPENDED_PREFIX = "suspended:";
-/** After such a record key, the key under which another tab has stored the record again. */
+/** With the key of a large record, the `localStorage` key that exists once the record is released. */
+const RELEASED_PREFIX = "released:";
+/** After a record key, the key under which another tab has stored the record again. */
 const RESTORED_SUFFIX = "-restored";
 
 /** @type {Map<string, OpenDraft>} By id. */
@@ -53,9 +58,10 @@ export async function loadDrafts() {
       if (key === deletedKey && key === getOwnKey(id)) saveDraft(id, draft);
     }
   };
-  // Closing a tab fires no `pageswap`. Browsers without that event tell it from a navigation only by `persisted`.
-  addEventListener("pageswap", markOwnRecords);
-  addEventListener("pagehide", (event) => event.persisted && markOwnRecords());
+  // Closing a tab fires no `pageswap`. In a browser without that event, any `pagehide` may be a navigation.
+  let mayBeNavigating = !("onpageswap" in window);
+  addEventListener("pageswap", () => (mayBeNavigating = true));
+  addEventListener("pagehide", (event) => (mayBeNavigating || event.persisted ? markOwnRecords() : releaseOwnRecords()));
   addEventListener("pageshow", (event) => event.persisted && restoreOwnDrafts());
   document.addEventListener("freeze", markOwnRecords);
   document.addEventListener("resume", restoreOwnDrafts);
@@ -69,10 +75,31 @@ function listOwnSessionKeys() {
 
 /** @returns {void} */
 function markOwnRecords() {
+  for (const sessionKey of listOwnSessionKeys()) setMark(SUSPENDED_PREFIX + sessionStorage[sessionKey]);
+}
+
+/** @returns {void} */
+function releaseOwnRecords() {
+  for (const sessionKey of listOwnSessionKeys()) releaseRecord(sessionStorage[sessionKey]);
+}
+
+/**
+ * @param {string} key
+ * @returns {void}
+ */
+function releaseRecord(key) {
+  if (isLargeRecord(key)) setMark(RELEASED_PREFIX + key);
+}
+
+/**
+ * @param {string} markKey
+ * @returns {void}
+ */
+function setMark(markKey) {
   try {
-    for (const sessionKey of listOwnSessionKeys()) localStorage.setItem(SUSPENDED_PREFIX + sessionStorage[sessionKey], "true");
+    localStorage.setItem(markKey, "true");
   } catch {
-    // While `localStorage` is full, only the copy in `sessionStorage` protects a draft.
+    // While `localStorage` is full, new records are large ones, which are protected without a mark.
   }
 }
 
@@ -90,6 +117,7 @@ async function restoreOwnDraft(sessionKey) {
   const [id, key] = [sessionKey.slice(OWN_KEY_PREFIX.length), sessionStorage[sessionKey]];
   const [draft, copyJson] = [readRecord(key), sessionStorage.getItem(COPY_PREFIX + key)];
   localStorage.removeItem(SUSPENDED_PREFIX + key);
+  localStorage.removeItem(RELEASED_PREFIX + key);
   if (draft && !openDrafts.has(id)) openRecord(id, key, draft);
   if (draft || !copyJson) return;
   await saveDraft(id, JSON.parse(copyJson));
@@ -131,7 +159,7 @@ export async function saveDraft(id, draft) {
   if (isStored && isSuperseded() && openDraft.storedKey === openDraft.key) {
     deleteSharedRecord(key);
   } else if (isStored) {
-    if (openDraft.storedKey) deleteSharedRecord(openDraft.storedKey, isTextKept);
+    deleteStoredRecord(openDraft, isTextKept);
     openDraft.storedKey = key;
     if (openDraft.origin && !containsDraft(draft, openDraft.origin.draft)) discardOrigin(openDraft);
   }
@@ -148,7 +176,8 @@ export async function saveDraft(id, draft) {
 export function deleteDraft(id, isSent = false) {
   const openDraft = openDrafts.get(id);
   if (!openDraft) return;
-  if (openDraft.storedKey) deleteSharedRecord(openDraft.storedKey, isSent);
+  deleteStoredRecord(openDraft, isSent);
+  if (isSent && openDraft.origin?.isProtected) deleteSharedRecord(openDraft.origin.key, true);
   if (isSent) localStorage.removeItem(SUSPENDED_PREFIX + openDraft.origin?.key);
   else discardOrigin(openDraft);
   // A write that is under way then deletes its record.
@@ -238,7 +267,17 @@ function clearOwnRecord(id) {
  * @returns {void}
  */
 function openRecord(id, key, draft) {
-  openDrafts.set(id, { draft, key, storedKey: key, hasFailed: false, origin: { key, draft } });
+  const isProtected = isLargeRecord(key) && key !== getOwnKey(id) && !localStorage.getItem(RELEASED_PREFIX + key);
+  openDrafts.set(id, { draft, key, storedKey: key, hasFailed: false, origin: { key, draft, isProtected } });
+}
+
+/**
+ * @param {OpenDraft} openDraft
+ * @param {boolean} [isTextKept]
+ * @returns {void}
+ */
+function deleteStoredRecord({ storedKey, origin }, isTextKept) {
+  if (storedKey && !(origin?.isProtected && origin.key === storedKey)) deleteSharedRecord(storedKey, isTextKept);
 }
 
 /**
@@ -248,8 +287,9 @@ function openRecord(id, key, draft) {
  */
 function discardOrigin(openDraft) {
   if (!openDraft.origin) return;
-  const { key, draft } = openDraft.origin;
+  const { key, draft, isProtected } = openDraft.origin;
   delete openDraft.origin;
+  if (isProtected) return releaseRecord(key);
   deleteSharedRecord(key);
   if (localStorage.getItem(SUSPENDED_PREFIX + key)) writeRecord(key + RESTORED_SUFFIX, draft, () => false);
   localStorage.removeItem(SUSPENDED_PREFIX + key);
@@ -284,6 +324,7 @@ function listDraftKeys(id) {
  */
 function deleteSharedRecord(key, isTextKept = false) {
   deleteRecord(key);
+  localStorage.removeItem(RELEASED_PREFIX + key);
   sessionStorage.removeItem(COPY_PREFIX + key);
   channel.postMessage({ key, isTextKept });
 }

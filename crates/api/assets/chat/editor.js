@@ -157,7 +157,7 @@ class Editor {
     const attachments = results.flatMap((result) => (result.status === "fulfilled" ? result.value : []));
     this.#changeDraft({ attachments: [...this.#draft.attachments, ...attachments] });
     this.#updateBusyState();
-    this.field.focus();
+    if (!document.activeElement?.matches("textarea, dialog *")) this.field.focus();
   }
 
   /**
