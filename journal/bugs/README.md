@@ -517,6 +517,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [After a restart, a stream of a model with a state recomputes more than 0.5 s of decoding](state-stream-recomputes-page.md)
 - [`layerpool chat` sends parts of the color codes of a paste](chat-prompt-keeps-color-codes.md)
 - [The PDF reader does not interpret drawings](pdf-drawings-not-read.md)
+- [Fixes of the PDF reader moved and dropped text, and formulas changed their value](pdf-fixes-move-text.md)
 - [Very small FP8 weights lose their scale](small-fp8-weights-lose-scale.md)
 - [A real-size takeover did not continue two long answers](real-size-standby-lacks-pages.md)
 - [One tokenizer can exceed the budget of a node that has no stage of its model](tokenizer-of-node-without-layers.md)

@@ -1,6 +1,6 @@
 # The PDF reader changed exponents and fractions, and read invisible text
 
-Status: partly fixed. [Text below an image](pdf-drawings-not-read.md) remains.
+Status: fixed. [Text below an image](pdf-drawings-not-read.md) and [further formulas](pdf-fixes-move-text.md) have files of their own.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G33.
 

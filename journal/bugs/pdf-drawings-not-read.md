@@ -1,13 +1,29 @@
-# The PDF reader does not interpret drawings
+# The PDF reader did not interpret drawings
 
-Status: open.
+Status: partly fixed. A check box that is a raster image is not read.
 
-**Found by** the author of those fixes, and a model-run tester. Known as the remainder of G32 and G33.
+**Found by** the author of earlier fixes, and a model-run tester. Known as the remainder of G32 and G33.
 
-**How it showed.** A printed form's drawn check marks leave no trace. Text that an image or a shape other than a rectangle covers is read. A table row whose cell wraps can leave the columns of its heading. An index below an exponent starts a new line.
+**How it showed.** A printed form's drawn check marks left no trace. Text below an image or a rounded shape was read. A table row whose cell wraps left the columns of its heading. An index below an exponent started a new line.
 
-**Cause.** The reader sees glyphs, clips and rectangles, and renders nothing.
+**Cause.** The reader saw glyphs, clips and rectangles.
 
-**Tried.** Treating images as covers would also hide the text that some scanners put below the page's image, which is that file's only text. Telling the two apart needs the pixels. Check marks and wrapped cells need a model of boxes and ruled lines, which was not attempted.
+**Fix.**
 
-**Test.** Three expected failures in tests/clients/media/test_documents.py show the first three.
+- `marks.rs` classifies small paths as boxes, circles, check marks and crosses. One that is level with text, and touches no other shape, becomes a symbol such as ☑, ☐, ◉ or ✗. A form field above it takes precedence.
+- Any opaque filled path of up to 64 elements covers text, and so does an image, where its mask is opaque. Some scanners put the transcript below the scan. So if the image fills half of the page or covers all of its text, and has the resolution to show it, the text stays and the page says so.
+- `wrapped_rows.rs` finds a row by its drawing order: the text moves up where the next cell starts. The cells must be aligned at the top, the middle or the bottom, and a neighboring row must have the same columns. `rules.rs` separates cells at ruled lines, which also join a centered heading to its left-aligned values.
+- An index with an exponent becomes `x_1^2`.
+
+**Failed attempts**, found by comparing the output of about 120 files before and after each change. They came from Chromium, LibreOffice, pdfTeX and Ghostscript, with 23 manuals of TeX Live and Debian.
+
+- Stripes of a drawn tiger became check marks. A mark must now touch no other shape.
+- The last two lines of one column of prose and all of the next passed as a row with bottom alignment. A row may now cut a block only at its tallest cell.
+- Joined cells hid a page's space glyphs from the count that decides what a gap means, so later rows lost their tabs.
+- The last ruled column had no right edge, and took a value from the column beside it.
+
+**What remains.** Reading a box of pixels needs image recognition, and marking each small image would mark every bullet and icon. An image with a color key, or with a mask of over a million pixels, covers nothing. A cell with several lines of numbers keeps its lines.
+
+**Cost.** Squares and circles of diagrams can become symbols. A small scan whose transcript is ordinary text below it loses that text if the page has other text.
+
+**Test.** The tests of marks, covers, cells and indices in tests/clients/media/test_documents.py. `test_check_box_that_is_an_image_is_read` is an expected failure.

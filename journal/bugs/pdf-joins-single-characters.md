@@ -1,15 +1,17 @@
-# The PDF reader joined words of one character
+# The PDF reader joined words of one character, and then split spaced words
 
-Status: fixed. Widely spaced digits of one number now separate, which positions alone cannot prevent.
+Status: partly fixed. In files of Ghostscript, Distiller and Quartz, widely spaced digits still read as separate numbers. No fix is possible for Ghostscript.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G31.
 
-**How it showed.** "Sizes 2 4 6" from pdfTeX became "Sizes 246".
+**How it showed.** "Sizes 2 4 6" from pdfTeX became "Sizes 246". After the first fix, a number with `Tc` of 0.25 em became "1 2 0 4 5 0". Chromium's `letter-spacing` of 0.2 em had always given "C o d e A B 1 2".
 
-**Cause.** The smallest gap of a run counted as letter spacing, also if every gap was a word space.
+**Cause.** The smallest gap of a run counted as letter spacing, also if every gap was a word space. Positions alone cannot tell the two apart, and the interpreter reports nothing else.
 
-**Fix.** A gap of 0.21 em or more counts as letter spacing only if the run has space glyphs, or has three or more letters, no digit, and gaps under 0.3 em. Five glyphs that start with letters may have 0.35 em.
+**Fix.** By positions, a gap of 0.21 em or more is letter spacing only if the run has space glyphs, or has three or more letters, no digit, and gaps under 0.3 em. Five glyphs that start with letters may have 0.35 em. `spacing.rs` adds what the operators say, as marked content that the interpreter passes on. Chromium and LibreOffice write every space as a glyph, so the median gap within one of their text objects is spacing. In other files, so is a `Tc` of 0.15 to 0.6 em on a string of three or more bytes.
 
-**Cost.** Digits that are spaced by over 0.21 em, in a run without a space, now read as separate numbers, as they look. A model-run tester showed that for a number with `Tc` of 0.25 em, whose glyphs have the same positions as TeX's list of digits.
+**Why the rest remains.** groff writes the list "1 2 3 4 5 6" as `2.5 0 (123456) ashow`, which is also how PostScript spaces one number. Ghostscript turns `ashow` into `Tc`, so one file stands for both texts. Distiller and Quartz convert such output too, and were not available to test. Those files are read as they look: a split keeps every digit apart, and a join would invent a number. Text in a form XObject is also judged by positions alone.
 
-**Test.** The case "word gaps" of `test_text_is_read_as_it_is_drawn` in tests/clients/media/test_documents.py.
+**Cost.** Each page's operators are parsed once more.
+
+**Test.** The case "word gaps" of `test_text_is_read_as_it_is_drawn`, and the tests of spaced digits, of letter spacing and of Ghostscript in tests/clients/media/test_documents.py. `test_number_that_ghostscript_spaces_widely_is_one_word` is an expected failure.

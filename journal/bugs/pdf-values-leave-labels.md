@@ -1,6 +1,6 @@
 # Values in a PDF left their sentence, label or column
 
-Status: partly fixed. [Drawings and wrapped cells](pdf-drawings-not-read.md) remain.
+Status: fixed. [Drawings and wrapped cells](pdf-drawings-not-read.md) and [this fix's regressions](pdf-fixes-move-text.md) have files of their own.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G32.
 

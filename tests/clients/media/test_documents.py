@@ -15,7 +15,7 @@ OPTIONS = {"model": "any", "extra_body": {"seed": 1}}
 QUESTION = "What does it cost?"
 HTML = """<meta charset=utf-8><h2>Office fit-out</h2><p>Café tables: <b>oak</b>, 1,200 €<br>AVAILABLE today</p>
 <table style="break-before: page"><tr><td>Chair<td>40<tr><td>Lamp<td>7</table>"""
-PDF_TEXT = "[Page 1]\nOffice fit-out\nCafé tables: oak, 1,200 €\nAVAILABLE today\n\n[Page 2]\nChair 40\nLamp 7"
+PDF_TEXT = "[Page 1]\nOffice fit-out\nCafé tables: oak, 1,200 €\nAVAILABLE today\n\n[Page 2]\nChair\t40\nLamp\t7"
 
 
 @pytest.fixture(scope="module")
@@ -306,28 +306,152 @@ def test_bytes_around_a_pdf_are_skipped_and_a_text_may_mention_its_header(node, 
     assert extract_text(node, b"A file starts with %PDF-1.7") == "A file starts with %PDF-1.7"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
 def test_drawn_check_mark_of_a_printed_form_is_read(node):
     box, check_mark = draw_text(90, 700, b"Rush") + b"72 698 12 12 re S ", b"74 704 m 77 700 l 82 709 l S"
     assert extract_text(node, build_pdf(box + check_mark)) != extract_text(node, build_pdf(box))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
 def test_text_below_an_image_is_not_read(node):
     image = b"q 200 0 0 50 60 680 cm BI /W 2 /H 2 /BPC 8 /CS /G ID aaaa EI Q "
     assert extract_lines(node, build_pdf(draw_text(72, 700, b"Old") + image + draw_text(72, 500, b"New"))) == ["New"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
 def test_row_with_a_wrapped_cell_keeps_its_columns(node, tmp_path):
     rows = "<tr><td>Item<td>Debit<td>Credit<tr><td>Low<br>chair<td><td>40<tr><td>Lamp<td>7<td>"
     lines = extract_lines(node, print_pdf(tmp_path, f"<table border=1>{rows}</table>"))
     assert "Low chair\t\t40" in lines
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-joins-single-characters")
 def test_number_with_widely_spaced_digits_is_one_word(node):
     assert extract_lines(node, build_pdf(b"3 Tc " + draw_text(72, 700, b"120450"))) == ["120450"]
+
+
+def set_producer(file, producer):
+    return add_objects(file, b"<</Producer(%s)>>" % producer).replace(b"trailer<<", b"trailer <</Info 6 0 R")
+
+
+def test_word_gaps_that_ghostscript_sets_as_character_spacing_separate_numbers(node):
+    file = set_producer(build_pdf(b"3 Tc " + draw_text(72, 700, b"123456")), b"GPL Ghostscript 10.00.0")
+    assert extract_lines(node, file) == ["1 2 3 4 5 6"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-joins-single-characters")
+def test_number_that_ghostscript_spaces_widely_is_one_word(node):
+    file = set_producer(build_pdf(b"3 Tc " + draw_text(72, 700, b"120450")), b"GPL Ghostscript 10.00.0")
+    assert extract_lines(node, file) == ["120450"]
+
+
+def test_letter_spacing_and_drawn_marks_are_read_as_chromium_shows_them(node, tmp_path):
+    html = """<p style="letter-spacing: 0.3em">Code AB12 9981</p>
+    <table cellspacing=0 cellpadding=2><tr><td>1<td>2<td>3<tr><td>4<td>5<td>6</table>
+    <p><input type=checkbox checked> Rush <input type=checkbox> Gift
+    <p><input type=radio checked> Oak <input type=radio> Ash
+    <p>Backup <svg width=14 height=14><path d="M2 2L12 12M12 2L2 12" stroke=red /></svg>
+    <p>Key <svg width=12 height=12><rect width=12 height=12 fill=red /></svg>"""
+    lines = [" ".join(line.split()) for line in extract_lines(node, print_pdf(tmp_path, html))]
+    assert lines == ["Code AB12 9981", "1 2 3", "4 5 6", "☑ Rush ☐ Gift", "◉ Oak ○ Ash", "Backup ✗", "Key"]
+
+
+def test_late_text_formulas_and_struck_text_keep_their_meaning(node, tmp_path):
+    curve = '<path id=p d="M20 200 Q 250 -100 480 200" fill=none /><text font-size=20><textPath href="#p">'
+    columns = '<div style="display: flex; gap: 40px"><div style="width: {}">{}</div><div>{}</div></div>'
+    cases = [
+        (
+            columns.format("300px", "<p>Parking?<p>No.", "<p>Yes, breakfast is free."),
+            "Parking?\nNo.\nYes, breakfast is free.",
+        ),
+        (columns.format("40px", "1<br>Plan", "250<br>Build"), "1\t250\nPlan\tBuild"),
+        ("Note <textarea>do not\nsign this</textarea>", "Note\ndo not\nsign this"),
+        (f"<svg width=500 height=260>{curve}Villa Illinois</textPath></text></svg>", "Villa Illinois"),
+        (
+            "<table><tr><td>To<td><u>Anna Meier</u><br>Sales<td>yes<tr><td>By<td>Zoe<td>no</table>",
+            "To\tAnna Meier Sales\tyes\nBy\tZoe\tno",
+        ),
+        ("Add 3<sup>1</sup>/<sub>2</sub> cups to 2<sup>n+1</sup> or x<sup>n</sup>", "Add 3 1/2 cups to 2^(n+1) or x^n"),
+        ("It is <del>twelve</del> <u>six</u> months", "It is [Struck out: twelve] six months"),
+    ]
+    html = "".join(f"<div style='break-after: page; font-family: Liberation Sans'>{case}</div>" for case, _ in cases)
+    pages = extract_text(node, print_pdf(tmp_path, html)).replace("\n\n", "\n").split("[Page ")[1:]
+    assert [page.split("\n", 1)[1].strip() for page in pages] == [expected for _, expected in cases]
+
+
+def test_upright_glyphs_below_each_other_are_vertical_text(node):
+    pairs = b"".join(b"<%02x><%04x>" % (code, ord(character)) for code, character in enumerate("木の机と椅子", 65))
+    unicode_map = b"begincmap 1 begincodespacerange<00><ff>endcodespacerange 6 beginbfchar%sendbfchar endcmap" % pairs
+    content = b"".join(
+        draw_text(300 - index // 3 * 20, 700 - index % 3 * 12, b"%c" % (65 + index)) for index in range(6)
+    )
+    file = replace_font(build_pdf(content), b"<</Type/Font/Subtype/Type1/BaseFont/Helvetica/ToUnicode 6 0 R>>")
+    assert extract_lines(node, add_objects(file, build_stream(unicode_map))) == ["木の机", "と椅子"]
+
+
+def test_root_and_displayed_fraction_keep_their_operands(node):
+    root = b"BT /G 12 Tf 100 710 Td (\\326) Tj ET 106.6 710 25 0.4 re f " + draw_text(107, 700, b"x+12")
+    fraction = draw_text(200, 608, b"12") + b"200 603 13.4 0.4 re f " + draw_text(200, 592, b"2a")
+    file = build_pdf(draw_text(72, 700, b"Let") + root + fraction).replace(b"/Font<<", b"/Font<</G 6 0 R")
+    file = add_objects(file, b"<</Type/Font/Subtype/Type1/BaseFont/Symbol>>")
+    assert extract_lines(node, file) == ["Let √(x+12)", "12/(2a)"]
+
+
+def test_drawn_box_below_a_field_leaves_its_state_to_the_field(node):
+    field = b"<</Subtype/Widget/FT/Btn/T(rush)/AS/Yes/Rect[72 698 84 710]>>"
+    file = build_pdf(draw_text(90, 700, b"Rush") + b"72 698 12 12 re S ", field)
+    assert extract_lines(node, file) == ["[rush: checked] Rush"]
+
+
+def test_cells_keep_their_columns_in_every_alignment(node, tmp_path):
+    rows = "<tr><th>Item<th>Note<th>Debit<th>Credit<tr><td>Low<br>chair<td>Oak<br>and<br>cane<td><td>40"
+    rows += "<tr><td>Lamp<td>Brass<td>7<td>"
+    styles = ["", "vertical-align: top", "vertical-align: bottom"]
+    tables = [f"<table cellpadding=9><tbody style='{style}'>{rows}</table>" for style in styles]
+    html = "<p style='break-before: page'></p>".join([*tables, f"<table border=1 width=100%>{rows}</table>"])
+    lines = [line for line in extract_lines(node, print_pdf(tmp_path, html)) if not line.startswith("[Page")]
+    assert lines == ["Item\tNote\tDebit\tCredit", "Low chair\tOak and cane\t\t40", "Lamp\tBrass\t7"] * 4
+
+
+def test_index_below_an_exponent_stays_in_its_line(node):
+    content = draw_text(72, 700, b"Let x") + draw_text(98.1, 705, b"2", 8) + draw_text(98.1, 696, b"1", 8)
+    assert extract_lines(node, build_pdf(content + draw_text(106, 700, b"be 3"))) == ["Let x_1^2 be 3"]
+
+
+def test_only_an_opaque_cover_hides_text_and_a_scan_keeps_its_transcript(node):
+    def extract_covered_lines(cover, image_entries=b"", mask_byte=b"\xff"):
+        file = build_pdf(draw_text(72, 700, b"Old") + cover + draw_text(72, 100, b"New"))
+        entries = b"/Subtype/Image/Width 400/Height 400/BitsPerComponent 8/ColorSpace/DeviceGray"
+        streams = build_stream(b"a" * 400**2, entries + image_entries), build_stream(mask_byte * 400**2, entries)
+        return extract_lines(node, add_objects(file.replace(b"/Font<<", b"/XObject<</I 6 0 R>>/Font<<"), *streams))
+
+    image = b"q 200 0 0 50 60 680 cm /I Do Q "
+    assert extract_covered_lines(image) == extract_covered_lines(image, b"/SMask 7 0 R") == ["New"]
+    assert extract_covered_lines(b"40 690 m 130 690 l 80 790 l f ") == ["New"]
+    assert extract_covered_lines(b"40 690 m 130 790 l 40 790 l f ") == ["Old", "New"]
+    assert extract_covered_lines(image, b"/SMask 7 0 R", b"\x40") == ["Old", "New"]
+    note, *lines = extract_covered_lines(b"q 600 0 0 800 0 0 cm /I Do Q ")
+    assert (note.startswith("[An image covers text"), lines) == (True, ["Old", "New"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
+def test_check_box_that_is_an_image_is_read(node):
+    def build_form(pixels):
+        image = b"q 12 0 0 12 72 698 cm BI /W 3 /H 3 /BPC 8 /CS /G ID %s EI Q " % pixels
+        return build_pdf(draw_text(90, 700, b"Rush") + image)
+
+    assert extract_text(node, build_form(b"0" * 9)) != extract_text(node, build_form(b"0000\xff0000"))
+
+
+def test_damaged_widths_of_a_font_are_refused(node):
+    font = b"<</Type/Font/Subtype/Type1/BaseFont/Helvetica/FirstChar 48/LastChar 50/Widths[556 %s 556]>>"
+    file = build_pdf(draw_text(72, 700, b"120")) + b"\n%%EOF"
+    assert extract_lines(node, replace_font(file, font % b"556")) == ["120"]
+    with pytest.raises(openai.BadRequestError, match="page 1 has a font that cannot be read"):
+        extract_text(node, replace_font(file, font % b"x56"))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known bug pdf-object-streams-unchecked")
+def test_changed_byte_of_an_uncompressed_value_is_refused(node):
+    file = build_pdf(draw_text(72, 700, b"Price"), b"<</Subtype/Widget/FT/Tx/T(price)/V(120)/Rect[200 697 250 712]>>")
+    with pytest.raises(openai.BadRequestError):
+        extract_text(node, file.replace(b"/V(120)", b"/V(720)"))
 
 
 def test_damaged_page_is_refused_although_a_part_is_readable(node):

@@ -1,8 +1,8 @@
-//! Joins glyphs that are drawn apart and read together: a letter with its accent, and the parts of a fraction.
+//! Joins glyphs that are drawn apart and read together: a letter with its accent, and a column of vertical text.
 
 use super::glyphs::Glyph;
-use super::lines::write_words;
-use hayro_interpret::kurbo::Rect;
+use super::lines::measure_gap;
+use std::ops::RangeInclusive;
 use unicode_normalization::UnicodeNormalization;
 
 /// The spacing and the combining form of each accent.
@@ -23,14 +23,25 @@ const ACCENTS: [(&str, char); 15] = [
     ("¸", '\u{327}'),
     ("˛", '\u{328}'),
 ];
-/// Distances in font sizes.
+/// TeX draws it before the relation that it negates.
+const NEGATING_SLASH: &str = "\u{338}";
+/// The scripts from this character on may be written vertically.
+const FIRST_VERTICAL_CHARACTER: char = '\u{2e80}';
+/// Distances in font sizes. Lines of horizontal text are further apart than `VERTICAL_ADVANCES`.
 const MAX_ACCENT_SHIFT: f64 = 0.5;
-const MAX_BAR_DISTANCE: f64 = 1.2;
-const MAX_BAR_OVERHANG: f64 = 0.2;
-const MAX_NEIGHBOR_GAP: f64 = 1.0;
+const VERTICAL_ADVANCES: RangeInclusive<f64> = 0.9..=1.12;
+const MAX_VERTICAL_MISALIGNMENT: f64 = 0.1;
+const MAX_PUNCTUATION_SHIFT: f64 = 0.6;
 
 /// An accent is drawn directly before or after its letter.
 pub fn join_accents(glyphs: &mut Vec<Glyph>) {
+    let negate_relation = |slash: &Glyph, relation: &Glyph| {
+        let text = || relation.text.chars().chain(NEGATING_SLASH.chars()).nfc().collect();
+        (slash.text == NEGATING_SLASH
+            && relation.left <= slash.right + MAX_ACCENT_SHIFT * slash.font_size
+            && relation.right > slash.right)
+            .then(|| Glyph { text: text(), ..relation.clone() })
+    };
     let add_accent = |letter: &Glyph, accent: &Glyph| {
         let &(_, mark) = ACCENTS.iter().find(|(text, _)| *text == accent.text)?;
         let is_over_letter = (letter.left..letter.right).contains(&accent.left.midpoint(accent.right))
@@ -40,51 +51,24 @@ pub fn join_accents(glyphs: &mut Vec<Glyph>) {
         (is_over_letter && letter.text.starts_with(char::is_alphabetic)).then(|| Glyph { text, ..letter.clone() })
     };
     glyphs.dedup_by(|next, previous| {
-        add_accent(next, previous).or_else(|| add_accent(previous, next)).map(|joined| *previous = joined).is_some()
+        let joined = add_accent(next, previous).or_else(|| add_accent(previous, next));
+        joined.or_else(|| negate_relation(previous, next)).map(|joined| *previous = joined).is_some()
     });
 }
 
-/// `bars` are the page's thin horizontal lines. A numerator is drawn directly before its denominator.
-pub fn join_fractions(glyphs: &mut Vec<Glyph>, bars: &[Rect]) {
-    let mut index = 1;
-    while index < glyphs.len() {
-        let (above, below) = (&glyphs[index - 1], &glyphs[index]);
-        let is_stacked = above.direction.x == 1.0 && below.left < above.right && below.baseline < above.baseline;
-        let mut candidates = bars.iter().take_while(|_| is_stacked);
-        match candidates.find_map(|&bar| find_fraction(glyphs, index, bar)) {
-            Some((range, fraction)) => {
-                index = range.start + 1;
-                glyphs.splice(range, [fraction]);
-            }
-            None => index += 1,
-        }
-    }
-}
-
-/// The fraction around `bar` whose denominator starts at `index`, and the glyphs that it replaces.
-fn find_fraction(glyphs: &[Glyph], index: usize, bar: Rect) -> Option<(std::ops::Range<usize>, Glyph)> {
-    let is_part = |glyph: &Glyph, side: f64| {
-        let (overhang, distance) = (MAX_BAR_OVERHANG * glyph.font_size, side * (glyph.baseline - bar.center().y));
-        glyph.left > bar.x0 - overhang
-            && glyph.right < bar.x1 + overhang
-            && (0.0..MAX_BAR_DISTANCE * glyph.font_size).contains(&distance)
+/// Chromium draws vertical text as upright glyphs, one below the other.
+pub fn join_vertical_text(glyphs: &mut [Glyph]) {
+    let is_wide = |glyph: &Glyph| glyph.text.starts_with(|first| first >= FIRST_VERTICAL_CHARACTER);
+    let is_below = |previous: &Glyph, next: &Glyph| {
+        // A font without vertical forms has its punctuation moved to the other corner.
+        let is_moved = [previous, next].iter().any(|glyph| !glyph.text.starts_with(char::is_alphanumeric));
+        let shift = if is_moved { MAX_PUNCTUATION_SHIFT } else { 0.0 };
+        let advances = VERTICAL_ADVANCES.start() - shift..=VERTICAL_ADVANCES.end() + shift;
+        is_wide(previous)
+            && is_wide(next)
+            && next.direction == previous.direction
+            && advances.contains(&-measure_gap(previous, next).y)
+            && (next.left - previous.left).abs() < (MAX_VERTICAL_MISALIGNMENT + shift) * previous.font_size
     };
-    let start = index - glyphs[..index].iter().rev().take_while(|glyph| is_part(glyph, 1.0)).count();
-    let end = index + glyphs[index..].iter().take_while(|glyph| is_part(glyph, -1.0)).count();
-    let parts = [&glyphs[start..index], &glyphs[index..end]];
-    let [numerator_width, denominator_width] = parts.map(|part| Some(part.last()?.right - part[0].left));
-    let margin = (bar.width() - numerator_width?.max(denominator_width?)) / 2.0;
-    // A table's border or an underline is no part of a line of text.
-    let neighbor = glyphs[..start].last().into_iter().chain(glyphs.get(end)).find(|glyph| {
-        (glyphs[index].baseline..bar.y0).contains(&glyph.baseline)
-            && glyph.baseline > glyphs[index].baseline
-            && (bar.x0 - glyph.right).max(glyph.left - bar.x1) < MAX_NEIGHBOR_GAP * glyph.font_size
-    })?;
-    let [numerator, denominator] = parts.map(|part| match write_words(part, false) {
-        text if text.chars().all(char::is_alphanumeric) => text,
-        text => format!("({text})"),
-    });
-    let text = format!(" {numerator}/{denominator} ");
-    (margin < MAX_BAR_OVERHANG * neighbor.font_size)
-        .then(|| (start..end, Glyph { text, is_actual_text: true, left: bar.x0, right: bar.x1, ..neighbor.clone() }))
+    glyphs.chunk_by_mut(is_below).filter(|column| column.len() > 1).flatten().for_each(Glyph::turn_downward);
 }

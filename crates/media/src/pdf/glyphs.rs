@@ -1,7 +1,11 @@
 //! Collects the text and the position of each visible glyph that a content stream draws.
 
 use super::annotations::decode_text_string;
-use super::clusters::{join_accents, join_fractions};
+use super::clusters::{join_accents, join_vertical_text};
+use super::formulas::{join_fractions, join_roots, join_scripts};
+use super::marks::SmallShapes;
+use super::rules::Rules;
+use super::spacing::{SPACED_TEXT_TAG, measure_median_spacing};
 use super::visibility::{PaintedAreas, is_colorless};
 use hayro_interpret::font::{self, GlyphRun, PositionedGlyph};
 use hayro_interpret::hayro_cmap::{BfString, WritingMode};
@@ -9,6 +13,7 @@ use hayro_interpret::hayro_syntax::object::{self, Dict};
 use hayro_interpret::kurbo::{Affine, BezPath, Rect, Shape, Vec2};
 use hayro_interpret::{BlendMode, ClipPath, Device, DrawMode, DrawProps, Image, ImageDrawProps, SoftMask};
 use std::collections::HashMap;
+use std::ops::Range;
 use unicode_normalization::UnicodeNormalization;
 
 const UNITS_PER_EM: f64 = 1000.0;
@@ -27,10 +32,14 @@ const MAX_BASELINE_ERROR: f64 = 0.06;
 const OVERPRINT_SEARCH_COUNT: usize = 256;
 /// In the page's units.
 const MAX_BAR_THICKNESS: f64 = 1.5;
+/// An image with fewer pixels in the height of a lowercase letter cannot show that letter.
+const MIN_SCAN_LETTER_PIXELS: f64 = 2.0;
+/// An image of this part of the page may be its scan.
+const MIN_SCAN_AREA_FRACTION: f64 = 0.5;
 const UNLIMITED_BOUNDS: Rect = Rect::new(-1e9, -1e9, 1e9, 1e9);
 
 /// Lengths are in the page's units, on axes that are rotated to `direction`.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Glyph {
     /// In logical order.
     pub text: String,
@@ -42,6 +51,12 @@ pub struct Glyph {
     pub right: f64,
     pub baseline: f64,
     pub font_size: f64,
+    /// In a table row with wrapped cells, the distance from `baseline` down to the row's last line.
+    pub row_depth: f64,
+    /// A ruled line, or the gap between two columns, separates it from the glyph before it.
+    pub starts_cell: bool,
+    /// If it starts a word, the space between the nearest ruled lines to its left and its right.
+    pub ruled_extent: Option<Range<f64>>,
 }
 
 impl Glyph {
@@ -60,9 +75,16 @@ impl Glyph {
         Affine::new([x, y, -y, x, 0.0, 0.0]).transform_rect_bbox(bounds)
     }
 
+    /// `bounds` are on the page's axes.
+    pub fn convert_from_page_axes(&self, bounds: Rect) -> Rect {
+        let Vec2 { x, y } = self.direction;
+        Affine::new([x, -y, y, x, 0.0, 0.0]).transform_rect_bbox(bounds)
+    }
+
     /// Whether `other`, which has the same text, repeats this glyph as its outline or shadow, or to look bold.
     fn is_repeated_by(&self, other: &Self) -> bool {
-        let shift = Vec2::new((other.left - self.left).abs(), (other.baseline - self.baseline).abs()) / self.font_size;
+        let offset = other.get_origin() - self.get_origin();
+        let shift = Vec2::new(self.direction.dot(offset).abs(), self.direction.cross(offset).abs()) / self.font_size;
         // On one baseline, a doubled letter is most of its width away.
         let half_width = (self.right - self.left) / self.font_size / 2.0;
         let max_shift = if shift.y > MAX_BASELINE_ERROR { MAX_SHADOW_SHIFT } else { half_width.min(MAX_SHADOW_SHIFT) };
@@ -72,9 +94,20 @@ impl Glyph {
             && shift.y < MAX_SHADOW_SHIFT
     }
 
+    /// On the page's axes.
+    fn get_origin(&self) -> Vec2 {
+        self.direction * self.left + self.direction.turn_90() * self.baseline
+    }
+
+    /// Makes an upright glyph part of a line that runs downward, with one em for each glyph.
+    pub fn turn_downward(&mut self) {
+        self.rotate_axes(-self.direction.turn_90());
+        (self.left, self.right) = (self.left - self.font_size, self.left);
+    }
+
     /// Expresses the position on the axes of `direction`.
     pub fn rotate_axes(&mut self, direction: Vec2) {
-        let origin = self.direction * self.left + self.direction.turn_90() * self.baseline;
+        let origin = self.get_origin();
         let (left, width) = (direction.dot(origin), self.right - self.left);
         (self.direction, self.left, self.right, self.baseline) =
             (direction, left, left + width, direction.cross(origin));
@@ -87,6 +120,24 @@ struct DrawnGlyph {
     /// It is clipped, covered or repeated.
     is_hidden: bool,
     is_colorless: bool,
+    /// It is below an image that may show it, as a scan shows its transcript.
+    is_below_image: bool,
+}
+
+/// What a content stream shows.
+pub struct VisibleContent {
+    /// In the order in which they were drawn.
+    pub glyphs: Vec<Glyph>,
+    pub shapes: SmallShapes,
+    /// Some of `glyphs` are below an image that may be a scan of them.
+    pub has_text_below_image: bool,
+}
+
+/// A marked-content sequence.
+enum Sequence {
+    Replacement(Replacement),
+    SpacedText { first_glyph_index: usize },
+    Other,
 }
 
 /// A marked-content sequence that has an `ActualText`.
@@ -100,9 +151,12 @@ struct Replacement {
 pub struct GlyphCollector {
     glyphs: Vec<DrawnGlyph>,
     indices_by_text: HashMap<String, Vec<usize>>,
-    open_sequences: Vec<Option<Replacement>>,
+    open_sequences: Vec<Sequence>,
     areas: PaintedAreas,
     bars: Vec<Rect>,
+    rules: Rules,
+    shapes: SmallShapes,
+    has_page_sized_image: bool,
 }
 
 impl GlyphCollector {
@@ -113,19 +167,28 @@ impl GlyphCollector {
         if page_bounds.is_none() {
             areas.add_backdrop(UNLIMITED_BOUNDS);
         }
-        let (glyphs, indices_by_text, open_sequences, bars) = Default::default();
-        Self { glyphs, indices_by_text, open_sequences, areas, bars }
+        let (glyphs, indices_by_text, open_sequences, bars, rules, shapes) = Default::default();
+        Self { glyphs, indices_by_text, open_sequences, areas, bars, rules, shapes, has_page_sized_image: false }
     }
 
-    /// In the order in which they were drawn.
-    pub fn into_visible_glyphs(self) -> Vec<Glyph> {
+    pub fn into_visible_content(mut self) -> VisibleContent {
         let is_visible = |drawn: &DrawnGlyph| {
             !drawn.is_hidden && (!drawn.is_colorless || drawn.glyph.is_blank() || self.areas.has_backdrop(drawn.bounds))
         };
-        let mut glyphs = Vec::from_iter(self.glyphs.into_iter().filter(is_visible).map(|drawn| drawn.glyph));
+        self.glyphs.retain(is_visible);
+        let is_scan =
+            self.has_page_sized_image || self.glyphs.iter().all(|drawn| drawn.is_below_image || drawn.glyph.is_blank());
+        self.glyphs.retain(|drawn| is_scan || !drawn.is_below_image);
+        let has_text_below_image = self.glyphs.iter().any(|drawn| drawn.is_below_image);
+        let mut glyphs = Vec::from_iter(self.glyphs.into_iter().map(|drawn| drawn.glyph));
         join_accents(&mut glyphs);
+        join_vertical_text(&mut glyphs);
+        self.rules.mark_struck_text(&mut glyphs);
+        join_roots(&mut glyphs, &self.bars);
         join_fractions(&mut glyphs, &self.bars);
-        glyphs
+        join_scripts(&mut glyphs, &self.bars);
+        self.rules.mark_separated_glyphs(&mut glyphs);
+        VisibleContent { glyphs, shapes: self.shapes, has_text_below_image }
     }
 
     /// It replaces an earlier glyph that it repeats.
@@ -147,7 +210,7 @@ impl GlyphCollector {
             self.areas.add_backdrop(bounds.inflate(-bounds.width() / 4.0, 0.0));
         }
         indices.push(self.glyphs.len());
-        self.glyphs.push(DrawnGlyph { glyph, bounds, is_hidden, is_colorless });
+        self.glyphs.push(DrawnGlyph { glyph, bounds, is_hidden, is_colorless, is_below_image: false });
     }
 
     /// A stroke extends `half_width` beyond `bounds`.
@@ -156,8 +219,41 @@ impl GlyphCollector {
         if bounds.height() < MAX_BAR_THICKNESS && bounds.width() > bounds.height() {
             self.bars.push(bounds);
         }
-        for sequence in self.open_sequences.iter_mut().flatten() {
-            sequence.drawing_bounds = Some(sequence.drawing_bounds.map_or(bounds, |earlier| earlier.union(bounds)));
+        for sequence in &mut self.open_sequences {
+            if let Sequence::Replacement(Replacement { drawing_bounds, .. }) = sequence {
+                *drawing_bounds = Some(drawing_bounds.map_or(bounds, |earlier| earlier.union(bounds)));
+            }
+        }
+    }
+
+    /// Extends each glyph from `first_index` on over the spacing that follows it.
+    fn apply_letter_spacing(&mut self, first_index: usize) {
+        let glyphs = self.glyphs.get_mut(first_index..).unwrap_or_default();
+        let shown_glyphs = glyphs.iter().filter(|drawn| !drawn.is_hidden).map(|drawn| &drawn.glyph);
+        if let Some(spacing) = measure_median_spacing(shown_glyphs) {
+            glyphs.iter_mut().for_each(|DrawnGlyph { glyph, .. }| glyph.right += spacing * glyph.font_size);
+        }
+    }
+
+    /// `ActualText` replaces glyphs that shaping has substituted or reordered, or text that is drawn as outlines.
+    fn replace_glyphs(&mut self, Replacement { text, first_glyph_index, drawing_bounds }: Replacement) {
+        let parts = Vec::from_iter(self.glyphs.drain(first_glyph_index..).filter(|drawn| !drawn.is_hidden));
+        let is_colorless = !parts.is_empty() && parts.iter().all(|drawn| drawn.is_colorless);
+        let cluster = parts.into_iter().map(|drawn| drawn.glyph).reduce(|first, glyph| Glyph {
+            left: first.left.min(glyph.left),
+            right: first.right.max(glyph.right),
+            // A combining mark has no width, and is off the baseline.
+            ..if first.right > first.left { first } else { glyph }
+        });
+        let convert_drawing = |Rect { x0: left, x1: right, y0: baseline, y1 }| {
+            let (direction, font_size) = (Vec2::new(1.0, 0.0), (y1 - baseline).max(1.0));
+            Glyph { direction, left, right, baseline, font_size, ..Glyph::default() }
+        };
+        if let Some(bounds) = drawing_bounds {
+            self.shapes.remove_shapes(|shape_bounds| bounds.contains(shape_bounds.center()));
+        }
+        if let Some(glyph) = cluster.or(drawing_bounds.map(convert_drawing)) {
+            self.add_glyph(Glyph { text, is_actual_text: true, ..glyph }, is_colorless);
         }
     }
 }
@@ -175,61 +271,73 @@ impl Device<'_> for GlyphCollector {
         }
     }
 
-    fn begin_marked_content(&mut self, _: &[u8], properties: Option<&Dict<'_>>) {
-        let text = properties.and_then(|properties| properties.get::<object::String>("ActualText"));
-        self.open_sequences.push(text.map(|text| Replacement {
-            text: normalize_glyph(&decode_text_string(text.as_bytes())),
-            first_glyph_index: self.glyphs.len(),
-            drawing_bounds: None,
-        }));
+    fn begin_marked_content(&mut self, tag: &[u8], properties: Option<&Dict<'_>>) {
+        let first_glyph_index = self.glyphs.len();
+        self.open_sequences.push(match properties.and_then(|entries| entries.get::<object::String>("ActualText")) {
+            Some(text) => {
+                let text = normalize_glyph(&decode_text_string(text.as_bytes()));
+                Sequence::Replacement(Replacement { text, first_glyph_index, drawing_bounds: None })
+            }
+            None if tag == SPACED_TEXT_TAG.as_bytes() => Sequence::SpacedText { first_glyph_index },
+            None => Sequence::Other,
+        });
     }
 
-    /// `ActualText` replaces glyphs that shaping has substituted or reordered, or text that is drawn as outlines.
     fn end_marked_content(&mut self) {
-        let Some(Replacement { text, first_glyph_index, drawing_bounds }) = self.open_sequences.pop().flatten() else {
-            return;
-        };
-        let parts = Vec::from_iter(self.glyphs.drain(first_glyph_index..).filter(|drawn| !drawn.is_hidden));
-        let is_colorless = !parts.is_empty() && parts.iter().all(|drawn| drawn.is_colorless);
-        let cluster = parts.into_iter().map(|drawn| drawn.glyph).reduce(|first, glyph| Glyph {
-            left: first.left.min(glyph.left),
-            right: first.right.max(glyph.right),
-            // A combining mark has no width, and is off the baseline.
-            ..if first.right > first.left { first } else { glyph }
-        });
-        let convert_drawing = |Rect { x0: left, x1: right, y0: baseline, y1 }| {
-            let (direction, font_size) = (Vec2::new(1.0, 0.0), (y1 - baseline).max(1.0));
-            Glyph { text: String::new(), is_actual_text: true, direction, left, right, baseline, font_size }
-        };
-        if let Some(glyph) = cluster.or(drawing_bounds.map(convert_drawing)) {
-            self.add_glyph(Glyph { text, is_actual_text: true, ..glyph }, is_colorless);
+        match self.open_sequences.pop() {
+            Some(Sequence::Replacement(replacement)) => self.replace_glyphs(replacement),
+            Some(Sequence::SpacedText { first_glyph_index }) => self.apply_letter_spacing(first_glyph_index),
+            Some(Sequence::Other) | None => {}
         }
     }
 
     fn draw_path(&mut self, path: &BezPath, properties: DrawProps<'_>, mode: &DrawMode) {
         let path = properties.transform * path;
-        let is_filled = matches!(mode, DrawMode::Fill(_) | DrawMode::FillAndStroke(..));
-        let covered_area = is_filled.then(|| self.areas.find_covered_area(&path, &properties)).flatten();
-        if let Some(area) = covered_area.filter(|area| area.size().min_side() > MAX_BAR_THICKNESS) {
+        let bounds = path.bounding_box();
+        let half_width = match mode {
+            DrawMode::Stroke(stroke) => {
+                f64::from(stroke.line_width) * properties.transform.determinant().abs().sqrt() / 2.0
+            }
+            _ => 0.0,
+        };
+        let cover = self.areas.find_path_cover(&path, &properties, mode);
+        if let Some(cover) = cover.filter(|cover| cover.bounds.size().min_side() > MAX_BAR_THICKNESS) {
             // A scanner may paint the paper over its transcript.
             let is_paper = is_colorless(&properties);
             let glyphs = self.glyphs.iter_mut().filter(|drawn| !(is_paper && drawn.is_colorless));
-            glyphs.for_each(|drawn| drawn.is_hidden |= area.contains_rect(drawn.bounds));
+            glyphs.for_each(|drawn| drawn.is_hidden = drawn.is_hidden || cover.contains_area(drawn.bounds));
+            self.shapes.remove_shapes(|shape_bounds| cover.contains_area(shape_bounds));
+            self.rules.remove_rules(|rule| cover.contains_area(rule.inflate(MAX_BAR_THICKNESS, MAX_BAR_THICKNESS)));
+        }
+        let is_clipped = self.areas.is_clipped(bounds);
+        if !is_clipped {
+            self.shapes.add_path(&path, &properties.paint, mode, half_width);
         }
         if !is_colorless(&properties) {
-            let half_width = match mode {
-                DrawMode::Stroke(stroke) => {
-                    f64::from(stroke.line_width) * properties.transform.determinant().abs().sqrt() / 2.0
-                }
-                _ => 0.0,
-            };
-            self.add_drawing(path.bounding_box(), half_width);
+            self.add_drawing(bounds, half_width);
+            if !is_clipped {
+                self.rules.add_path(&path, mode);
+            }
         }
     }
 
     fn draw_image(&mut self, image: Image<'_, '_>, properties: ImageDrawProps<'_>) {
         let pixel_bounds = Rect::new(0.0, 0.0, image.width().into(), image.height().into());
-        self.add_drawing(properties.transform.transform_rect_bbox(pixel_bounds), 0.0);
+        let bounds = properties.transform.transform_rect_bbox(pixel_bounds);
+        let is_candidate = |drawn: &DrawnGlyph| !drawn.is_hidden && !drawn.is_colorless;
+        let has_glyph_below = self.glyphs.iter().any(|drawn| is_candidate(drawn) && bounds.contains_rect(drawn.bounds));
+        let find_cover = || self.areas.find_image_cover(&image, properties.transform);
+        if let Some(cover) = has_glyph_below.then(find_cover).flatten() {
+            let pixels_per_unit = (pixel_bounds.area() / bounds.area()).sqrt();
+            for drawn in self.glyphs.iter_mut().filter(|drawn| is_candidate(drawn) && cover.contains_area(drawn.bounds))
+            {
+                drawn.is_below_image = true;
+                drawn.is_hidden = LETTER_HEIGHT * drawn.glyph.font_size * pixels_per_unit < MIN_SCAN_LETTER_PIXELS;
+            }
+            self.has_page_sized_image |= cover.bounds.area() >= MIN_SCAN_AREA_FRACTION * self.areas.get_page_area();
+        }
+        self.shapes.add_unknown_shape(bounds);
+        self.add_drawing(bounds, 0.0);
     }
 
     fn push_clip_path(&mut self, clip: &ClipPath) {
@@ -280,11 +388,9 @@ fn convert_glyph(glyph: &PositionedGlyph, page_transform: Affine, mode: WritingM
         BfString::String(text) => normalize_glyph(&text),
     };
     let (right, baseline) = (left + scale * f64::from(advance_width.unwrap_or(0.0)), direction.cross(origin));
-    let mut glyph = Glyph { text, is_actual_text: false, direction, left, right, baseline, font_size };
+    let mut glyph = Glyph { text, direction, left, right, baseline, font_size, ..Glyph::default() };
     if mode == WritingMode::Vertical {
-        // The line runs downward, with one em for each glyph.
-        glyph.rotate_axes(-direction.turn_90());
-        (glyph.left, glyph.right) = (glyph.left - font_size, glyph.left);
+        glyph.turn_downward();
     }
     font_size.is_normal().then_some(glyph)
 }

@@ -1,7 +1,7 @@
 //! Finds the damage that would remove or change a page's text. The interpreter, like a viewer, skips it silently.
 
 use hayro_interpret::hayro_syntax::content::{TypedIter, ops::TypedInstruction};
-use hayro_interpret::hayro_syntax::object::{Dict, Name, Object, ObjectIdentifier, Stream};
+use hayro_interpret::hayro_syntax::object::{Array, Dict, Name, Object, ObjectIdentifier, Stream};
 use hayro_interpret::hayro_syntax::page::Resources;
 use hayro_interpret::hayro_syntax::{Filter, Pdf};
 use miniz_oxide::inflate::{TINFLStatus, decompress_to_vec, decompress_to_vec_zlib};
@@ -62,7 +62,7 @@ impl IntegrityChecker {
         }
     }
 
-    /// The characters of a font come from its `ToUnicode` map and from its program.
+    /// The characters of a font come from its `ToUnicode` map and from its program, and their positions from its widths.
     fn check_font(&mut self, font: &Dict) -> Result<(), Damage> {
         let find_program = || {
             let descriptor = font.get::<Dict>("FontDescriptor")?;
@@ -71,10 +71,22 @@ impl IntegrityChecker {
         if font.obj_id().is_some_and(|id| !self.checked_objects.insert(id)) {
             return Ok(());
         }
+        let descendant = font.get::<Array>("DescendantFonts").and_then(|fonts| fonts.iter::<Dict>().next());
+        let widths = font.get::<Array>("Widths").or_else(|| descendant?.get("W"));
+        if widths.is_some_and(|widths| !has_only_numbers(&widths)) {
+            return Err(Damage::Font);
+        }
         let mut streams =
             resolve_entry(font, "ToUnicode")?.and_then(Object::into_stream).into_iter().chain(find_program());
         streams.try_for_each(|stream| decode_stream(&stream).map(drop).map_err(|_| Damage::Font))
     }
+}
+
+/// The parser ends an array at a byte that is no part of a number, a reference, `null` or an inner array.
+fn has_only_numbers(array: &Array) -> bool {
+    let lines = array.data().split(|byte| b"\r\n".contains(byte));
+    let mut bytes = lines.flat_map(|line| line.iter().take_while(|&&byte| byte != b'%'));
+    bytes.all(|byte| byte.is_ascii_digit() || b" \t\x0c\0.+-[]Rnul".contains(byte))
 }
 
 pub fn select_resources<'a>(form: &Stream<'a>, parent: &Resources<'a>) -> Resources<'a> {

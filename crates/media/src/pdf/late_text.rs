@@ -8,12 +8,18 @@ use super::lines::{KERNING_RANGE, Line, MAX_BASELINE_SHIFT, measure_gap};
 const MAX_ADJACENT_GAP: f64 = 0.6;
 const MAX_OVERLAP: f64 = 0.15;
 const MAX_PARAGRAPH_LINE_SPACING: f64 = 2.5;
+const MAX_WRAPPED_LINE_SPACING: f64 = 1.5;
+const MAX_SPACE_WIDTH: f64 = 0.4;
+const MIN_SENTENCE_WIDTH: f64 = 4.0;
 const MIN_PROSE_WIDTH: f64 = 6.0;
 const MAX_FORMULA_HEIGHT: f64 = 3.0;
 const MAX_SCRIPT_WIDTH: f64 = 1.5;
 const MIN_TEXT_BLOCK_LINE_COUNT: usize = 3;
 /// The last characters of a line that asks for a value.
-const LABEL_ENDINGS: [char; 3] = [':', '?', '_'];
+pub const LABEL_ENDINGS: [char; 3] = [':', '?', '_'];
+/// Those of them that no line of prose is likely to have.
+const FIELD_ENDINGS: [char; 2] = [':', '_'];
+const SENTENCE_ENDINGS: [char; 3] = ['.', '!', '?'];
 
 /// Of consecutive lines, one below the other.
 #[derive(Clone, Copy, PartialEq)]
@@ -33,17 +39,35 @@ pub fn merge_lines(lines: Vec<Line>) -> Vec<Line> {
     let lines = Vec::from_iter(lines.into_iter().flat_map(split_at_backward_jumps));
     let blocks = lines.chunk_by(is_same_paragraph);
     let kinds = Vec::from_iter(blocks.flat_map(|block| std::iter::repeat_n(classify_block(block), block.len())));
-    let mut merged = Vec::<(Line, BlockKind)>::new();
-    for (line, kind) in lines.into_iter().zip(kinds) {
-        let candidates = merged.iter().enumerate().filter_map(|(index, (target, target_kind))| {
-            let distance = measure_distance(target, &line)?;
-            let is_value = *target_kind == BlockKind::Labels && (kind != BlockKind::Prose || is_label(target))
-                || kind == BlockKind::Values && (*target_kind != BlockKind::Prose || is_label(target));
-            let skips_formula = || merged[index + 1..].iter().any(|(other, _)| is_between(target, other, &line));
-            ((distance < MAX_ADJACENT_GAP || is_value) && !skips_formula()).then_some((distance, index))
-        });
-        match candidates.min_by(|left, right| left.0.total_cmp(&right.0)) {
-            Some((_, index)) => insert_glyphs(&mut merged[index].0, line),
+    let (mut merged, mut is_previous_moved) = (Vec::<(Line, BlockKind)>::new(), false);
+    for (mut line, kind) in lines.into_iter().zip(kinds) {
+        // It must not pass the line that it continues.
+        let must_stay = !is_previous_moved && merged.last().is_some_and(|(previous, _)| is_next_line(previous, &line));
+        let candidates =
+            merged.iter().enumerate().filter(|_| !must_stay).filter_map(|(index, (target, target_kind))| {
+                let distance = measure_distance(target, &line)?;
+                let is_value = *target_kind == BlockKind::Labels && (kind != BlockKind::Prose || is_label(target))
+                    || kind == BlockKind::Values
+                        && (*target_kind != BlockKind::Prose || is_label(target))
+                        && (!is_sentence(&line) || ends_with(target, &FIELD_ENDINGS));
+                let skips_formula = || merged[index + 1..].iter().any(|(other, _)| is_between(target, other, &line));
+                let is_table_row = line[0].row_depth > 0.0;
+                ((distance < MAX_ADJACENT_GAP || is_value && !is_table_row) && !skips_formula())
+                    .then_some((distance, index))
+            });
+        let nearest = candidates.min_by(|left, right| left.0.total_cmp(&right.0));
+        is_previous_moved = nearest.is_some();
+        match nearest {
+            Some((distance, index)) => {
+                let target = &mut merged[index].0;
+                let follows_number = target.iter().rfind(|glyph| !glyph.is_blank()).is_some_and(is_digit);
+                let is_other_column = match measure_letter_width(&line) > 0.0 {
+                    true => !ends_with(target, &FIELD_ENDINGS),
+                    false => follows_number,
+                };
+                line[0].starts_cell = distance >= MAX_SPACE_WIDTH && is_other_column;
+                insert_glyphs(target, line);
+            }
             None => merged.push((line, kind)),
         }
     }
@@ -64,7 +88,27 @@ fn classify_block(lines: &[Line]) -> BlockKind {
 }
 
 fn is_label(line: &Line) -> bool {
-    line.iter().rfind(|glyph| !glyph.is_blank()).is_some_and(|glyph| glyph.text.ends_with(LABEL_ENDINGS))
+    ends_with(line, &LABEL_ENDINGS)
+}
+
+pub fn ends_with(glyphs: &[Glyph], endings: &[char]) -> bool {
+    glyphs.iter().rfind(|glyph| !glyph.is_blank()).is_some_and(|glyph| glyph.text.ends_with(endings))
+}
+
+fn is_digit(glyph: &Glyph) -> bool {
+    glyph.text.ends_with(char::is_numeric)
+}
+
+fn is_sentence(line: &Line) -> bool {
+    ends_with(line, &SENTENCE_ENDINGS) && measure_letter_width(line) > MIN_SENTENCE_WIDTH
+}
+
+/// Whether both have words, and `next` is directly below `previous`.
+fn is_next_line(previous: &Line, next: &Line) -> bool {
+    is_same_paragraph(previous, next)
+        && -measure_gap(&previous[0], &next[0]).y < MAX_WRAPPED_LINE_SPACING
+        && (next[0].left - previous[0].left).abs() < MAX_OVERLAP * previous[0].font_size
+        && measure_letter_width(previous).min(measure_letter_width(next)) > 0.0
 }
 
 /// Whether `other` is a raised or lowered part of a formula, which starts after `target` and before `line`.

@@ -2,12 +2,13 @@
 
 use super::bidi::{has_right_to_left_text, list_directions};
 use super::glyphs::Glyph;
-use super::lines::{KERNING_RANGE, Line, measure_gap, write_words};
+use super::lines::{KERNING_RANGE, Line, measure_gap, measure_line_spacing, write_words};
 use std::ops::{Range, RangeInclusive};
 
 /// Distances in font sizes.
 const MAX_LINE_SPACING: f64 = 2.0;
-const MAX_ROW_SPACING: f64 = 4.0;
+pub const MAX_ROW_SPACING: f64 = 4.0;
+const MAX_RULE_SHIFT: f64 = 0.2;
 const MAX_WORD_SPACING: f64 = 0.9;
 const MONOSPACE_WIDTHS: RangeInclusive<f64> = 0.45..=0.65;
 const MAX_WIDTH_ERROR: f64 = 0.02;
@@ -16,15 +17,15 @@ const MAX_UNIT_LETTER_COUNT: usize = 3;
 const MAX_COLUMN_COUNT: usize = 64;
 const MAX_INDENTATION: usize = 80;
 
-/// `names_typed_characters` is what the file's producer is known to do with the glyphs that right-to-left text mirrors.
-pub fn write_lines(mut lines: Vec<Line>, names_typed_characters: bool) -> String {
+/// Otherwise only gaps separate words, as in TeX's output.
+pub fn has_space_glyphs(lines: &[Line]) -> bool {
     let glyphs = lines.iter().flatten();
-    let directions = glyphs.clone().flat_map(|glyph| list_directions(&glyph.text));
-    let page = PageStyle {
-        is_right_to_left: directions.map(|is_right_to_left| if is_right_to_left { 1 } else { -1 }).sum::<i64>() > 0,
-        has_space_glyphs: glyphs.clone().filter(|glyph| glyph.is_blank()).count() * MAX_GLYPHS_PER_SPACE
-            >= glyphs.count(),
-    };
+    glyphs.clone().filter(|glyph| glyph.is_blank()).count() * MAX_GLYPHS_PER_SPACE >= glyphs.count()
+}
+
+/// `names_typed_characters` is what the file's producer is known to do with the glyphs that right-to-left text mirrors.
+pub fn write_lines(mut lines: Vec<Line>, has_space_glyphs: bool, names_typed_characters: bool) -> String {
+    let page = PageStyle::new(&lines, has_space_glyphs);
     let bracket_score: i32 = lines.iter().map(|line| page.score_brackets(line)).sum();
     if bracket_score < 0 || bracket_score == 0 && names_typed_characters {
         lines.iter_mut().flatten().for_each(|glyph| glyph.is_actual_text = true);
@@ -37,7 +38,7 @@ pub fn write_lines(mut lines: Vec<Line>, names_typed_characters: bool) -> String
             if let Some(previous) = lines[..index].last().and_then(|line| line.last()) {
                 let first = &lines[index][0];
                 let is_near =
-                    first.is_parallel_to(previous) && measure_gap(previous, first).y.abs() <= MAX_LINE_SPACING;
+                    first.is_parallel_to(previous) && measure_line_spacing(previous, first) <= MAX_LINE_SPACING;
                 text += if is_near { "\n" } else { "\n\n" };
             }
             text += line_text.trim_end();
@@ -75,21 +76,20 @@ fn write_code(lines: &[Line]) -> Option<Vec<String>> {
     Some(lines.map(write_line).collect())
 }
 
-struct PageStyle {
+pub struct PageStyle {
     /// Whether most letters are of right-to-left scripts.
-    is_right_to_left: bool,
-    /// Otherwise only gaps separate words, as in TeX's output.
+    pub is_right_to_left: bool,
     has_space_glyphs: bool,
 }
 
-struct Cell<'a> {
-    glyphs: &'a [Glyph],
-    extent: Range<f64>,
+pub struct Cell<'a> {
+    pub glyphs: &'a [Glyph],
+    pub extent: Range<f64>,
 }
 
 impl Cell<'_> {
     /// It may have a unit, or be a dash that stands for zero.
-    fn is_number(&self) -> bool {
+    pub fn is_number(&self) -> bool {
         let count_glyphs = |is_counted: fn(char) -> bool| {
             self.glyphs.iter().filter(|glyph| glyph.text.starts_with(is_counted)).count()
         };
@@ -98,6 +98,14 @@ impl Cell<'_> {
 }
 
 impl PageStyle {
+    pub fn new(lines: &[Line], has_space_glyphs: bool) -> Self {
+        let directions = lines.iter().flatten().flat_map(|glyph| list_directions(&glyph.text));
+        Self {
+            is_right_to_left: directions.map(|is_right_to_left| if is_right_to_left { 1 } else { -1 }).sum::<i64>() > 0,
+            has_space_glyphs,
+        }
+    }
+
     /// For a right-to-left line with a pair of brackets, 1 if the first opens it and -1 if the first closes it.
     fn score_brackets(&self, line: &Line) -> i32 {
         if !line.iter().any(|glyph| has_right_to_left_text(&glyph.text)) {
@@ -113,16 +121,24 @@ impl PageStyle {
 
     fn write_prose(&self, line: &Line) -> String {
         let indentation = line.iter().take_while(|glyph| glyph.is_blank() && !self.is_right_to_left).count();
-        " ".repeat(indentation) + &write_words(line, self.is_right_to_left)
+        let is_one_part = line.iter().any(|glyph| has_right_to_left_text(&glyph.text));
+        let parts = line.chunk_by(|previous, next| {
+            is_one_part || !next.starts_cell || KERNING_RANGE.contains(&measure_gap(previous, next).x)
+        });
+        let texts = parts.map(|part| write_words(part, self.is_right_to_left)).filter(|text| !text.is_empty());
+        " ".repeat(indentation) + &Vec::from_iter(texts).join("\t")
     }
 
     /// The leading `lines` whose cells form columns, if at least two of them have several cells.
     fn write_table(&self, lines: &[Line]) -> Option<Vec<String>> {
         let (mut columns, mut rows) = (Vec::new(), Vec::new());
+        let headings = self.split_cells(&lines[0]).into_iter().filter(|cell| !cell.is_number());
+        let mut ruled_columns = Vec::from_iter(headings.filter_map(|cell| cell.glyphs[0].ruled_extent.clone()));
         for (index, line) in lines.iter().enumerate() {
-            let cells = self.split_cells(line);
+            let mut cells = self.split_cells(line);
+            align_with_rules(&mut cells, &mut ruled_columns);
             let can_be_row = lines[..index].last().map_or(cells.len() > 1, |previous| {
-                line[0].is_parallel_to(&previous[0]) && measure_gap(&previous[0], &line[0]).y.abs() <= MAX_ROW_SPACING
+                line[0].is_parallel_to(&previous[0]) && measure_line_spacing(&previous[0], &line[0]) <= MAX_ROW_SPACING
             });
             let Some(new_columns) = can_be_row.then(|| merge_columns(&columns, &cells, index == 1)).flatten() else {
                 break;
@@ -144,12 +160,13 @@ impl PageStyle {
         (rows.iter().filter(|cells| cells.len() > 1).count() > 1).then(|| rows.iter().map(write_row).collect())
     }
 
-    fn split_cells<'a>(&self, line: &'a Line) -> Vec<Cell<'a>> {
+    pub fn split_cells<'a>(&self, line: &'a Line) -> Vec<Cell<'a>> {
         let is_same_cell = |previous: &Glyph, next: &Glyph| {
             let can_be_space = !self.has_space_glyphs || previous.is_blank() || next.is_blank();
             let gap = measure_gap(previous, next).x;
             let is_dot_leader = previous.text == "." && next.text == ".";
-            KERNING_RANGE.contains(&gap) || is_dot_leader || can_be_space && (0.0..MAX_WORD_SPACING).contains(&gap)
+            let is_space = can_be_space && !next.starts_cell && (0.0..MAX_WORD_SPACING).contains(&gap);
+            KERNING_RANGE.contains(&gap) || is_dot_leader || is_space
         };
         let build_cell = |glyphs: &'a [Glyph]| {
             let edges = glyphs.iter().filter(|glyph| !glyph.is_blank()).flat_map(|glyph| [glyph.left, glyph.right]);
@@ -157,6 +174,24 @@ impl PageStyle {
         };
         line.chunk_by(is_same_cell).filter_map(build_cell).collect()
     }
+}
+
+/// A cell that is alone in one of the ruled `columns` starts with it, and so overlaps its heading however both are
+/// aligned. A column with several cells is a group of columns, and is removed.
+fn align_with_rules(cells: &mut [Cell], columns: &mut Vec<Range<f64>>) {
+    columns.retain(|column| {
+        let is_member = |cell: &&mut Cell| {
+            cell.glyphs[0].ruled_extent.as_ref().is_some_and(|own| {
+                (own.start - column.start).abs().max((own.end - column.end).abs())
+                    < MAX_RULE_SHIFT * cell.glyphs[0].font_size
+            })
+        };
+        let mut members = Vec::from_iter(cells.iter_mut().filter(is_member));
+        if let [cell] = &mut members[..] {
+            cell.extent.start = cell.extent.start.min(column.start.next_up());
+        }
+        members.len() <= 1
+    });
 }
 
 /// The sorted `columns` after a row of `cells`. `None` if that row joins or splits a column, or shares none.
@@ -190,6 +225,6 @@ fn join_number_columns(columns: &mut Vec<Range<f64>>, rows: &[Vec<Cell>]) {
     });
 }
 
-fn has_overlap(left: &Range<f64>, right: &Range<f64>) -> bool {
+pub fn has_overlap(left: &Range<f64>, right: &Range<f64>) -> bool {
     left.start <= right.end && right.start <= left.end
 }

@@ -3,6 +3,9 @@
 use super::bidi::{has_right_to_left_text, restore_logical_order};
 use super::glyphs::Glyph;
 use super::late_text::merge_lines;
+use super::layout::has_space_glyphs;
+use super::spacing::SpacingStyle;
+use super::wrapped_rows::join_wrapped_rows;
 use hayro_interpret::kurbo::{Affine, Rect, Vec2};
 use std::ops::RangeInclusive;
 use unicode_normalization::char::is_combining_mark;
@@ -10,11 +13,16 @@ use unicode_normalization::char::is_combining_mark;
 /// Distances between consecutive glyphs, in font sizes.
 pub const KERNING_RANGE: RangeInclusive<f64> = -1.0..=0.15;
 const MIN_SCRIPT_SHIFT: f64 = 0.15;
+/// A letter that overlaps more, as in the logo of LaTeX, is no exponent.
+const MIN_EXPONENT_GAP: f64 = -0.1;
+const MAX_EXPONENT_SPACING: f64 = 0.5;
 pub const MAX_BASELINE_SHIFT: f64 = 0.7;
 /// The font size of an exponent or an index, as a part of its base's.
-const MAX_SCRIPT_SIZE: f64 = 0.9;
+pub const MAX_SCRIPT_SIZE: f64 = 0.9;
 /// How far the origin of a combining mark can be to the left of its letter's.
 const MAX_MARK_OVERHANG: f64 = 0.1;
+
+const EXPONENT_OPERATORS: [char; 9] = ['+', '-', '−', '/', '*', '×', '·', '⋅', '='];
 
 /// At least one glyph. All have the same `direction`.
 pub type Line = Vec<Glyph>;
@@ -24,7 +32,13 @@ pub fn measure_gap(previous: &Glyph, next: &Glyph) -> Vec2 {
     Vec2::new(next.left - previous.right, next.baseline - previous.baseline) / previous.font_size
 }
 
-pub fn group_lines(glyphs: Vec<Glyph>) -> Vec<Line> {
+/// From the last baseline of the line or table row of `previous` to that of `next`, in the font size of `previous`.
+pub fn measure_line_spacing(previous: &Glyph, next: &Glyph) -> f64 {
+    (previous.baseline - previous.row_depth - next.baseline).abs() / previous.font_size
+}
+
+/// Also returns `has_space_glyphs`, which joined cells would hide.
+pub fn group_lines(glyphs: Vec<Glyph>, spacing_style: SpacingStyle) -> (Vec<Line>, bool) {
     let (mut lines, mut previous) = (Vec::<Line>::new(), None::<Glyph>);
     for glyph in glyphs {
         let continuation = previous.replace(glyph.clone()).zip(lines.last_mut()).and_then(|(previous, line)| {
@@ -44,16 +58,17 @@ pub fn group_lines(glyphs: Vec<Glyph>) -> Vec<Line> {
         }
     }
     lines.retain(|line| !line.iter().all(Glyph::is_blank));
-    let mut lines = merge_lines(lines);
+    let has_space_glyphs = spacing_style == SpacingStyle::TextObjects || has_space_glyphs(&lines);
+    let mut lines = merge_lines(join_wrapped_rows(lines, has_space_glyphs));
     // Programs draw such a line from either end, or word by word.
     for line in lines.iter_mut().filter(|line| line.iter().any(|glyph| has_right_to_left_text(&glyph.text))) {
         sort_glyphs(line);
     }
-    lines
+    (lines, has_space_glyphs)
 }
 
 /// Sorts from left to right, and joins combining marks to their letters.
-fn sort_glyphs(line: &mut Line) {
+pub fn sort_glyphs(line: &mut Line) {
     let is_mark = |glyph: &Glyph| glyph.text.starts_with(is_combining_mark);
     let get_position = |glyph: &Glyph| glyph.left + f64::from(is_mark(glyph)) * MAX_MARK_OVERHANG * glyph.font_size;
     line.sort_by(|left, right| get_position(left).total_cmp(&get_position(right)));
@@ -69,7 +84,7 @@ pub fn insert_annotation(lines: &mut Vec<Line>, bounds: Rect, text: String) {
     let candidates = lines.iter().enumerate().filter_map(|(index, line)| {
         let (first, bounds) = (&line[0], rotate_bounds(line[0].direction));
         let x_distance = (first.left - bounds.x1).max(bounds.x0 - line[line.len() - 1].right).max(0.0);
-        let y_distance = (first.baseline - bounds.y1).max(0.0);
+        let y_distance = (first.baseline - first.row_depth - bounds.y1).max(0.0);
         let is_below = first.baseline + first.font_size / 2.0 < bounds.y0;
         (!is_below).then_some((y_distance > 0.0, x_distance + y_distance + (bounds.y1 - first.baseline).abs(), index))
     });
@@ -77,12 +92,13 @@ pub fn insert_annotation(lines: &mut Vec<Line>, bounds: Rect, text: String) {
     let build_glyph = |direction, baseline: Option<f64>, font_size: f64| {
         let Rect { x0: left, x1: right, y0, y1 } = rotate_bounds(direction);
         let baseline = baseline.unwrap_or((y1 - font_size).max(y0));
-        Glyph { text: format!(" {text} "), is_actual_text: true, direction, left, right, baseline, font_size }
+        let text = format!(" {text} ");
+        Glyph { text, is_actual_text: true, direction, left, right, baseline, font_size, ..Glyph::default() }
     };
     let Some((is_above, _, index)) = nearest else {
         return lines.insert(0, vec![build_glyph(Vec2::new(1.0, 0.0), None, bounds.height().max(1.0))]);
     };
-    let Glyph { direction, baseline, font_size, .. } = lines[index][0];
+    let Glyph { direction, baseline, font_size, row_depth, .. } = lines[index][0];
     let glyph = build_glyph(direction, (!is_above).then_some(baseline), font_size);
     if is_above {
         return lines.insert(index + 1, vec![glyph]);
@@ -94,19 +110,55 @@ pub fn insert_annotation(lines: &mut Vec<Line>, bounds: Rect, text: String) {
             || !KERNING_RANGE.contains(&measure_gap(&line[index - 1], &line[index]).x)
     };
     let next_index = (0..line.len()).find(|&index| line[index].left > glyph.left && is_word_start(index));
-    line.insert(next_index.unwrap_or(line.len()), glyph);
+    line.insert(next_index.unwrap_or(line.len()), Glyph { row_depth, ..glyph });
 }
 
 /// The words of `glyphs` in logical order, with single spaces between them.
 pub fn write_words(glyphs: &[Glyph], is_page_right_to_left: bool) -> String {
-    let mut clusters = Vec::new();
+    let (mut clusters, mut exponent_end) = (Vec::new(), None);
     for (index, glyph) in glyphs.iter().enumerate() {
-        let separator = glyphs[..index].last().and_then(|previous| select_separator(previous, glyph));
+        let mut separator = glyphs[..index].last().and_then(|previous| select_separator(previous, glyph));
+        if separator == Some("^") && exponent_end.is_none() {
+            let (exponent, rest) = split_exponent(&glyphs[index - 1], &glyphs[index..]);
+            if is_numerator(exponent, rest) {
+                separator = Some(" ");
+            } else if needs_brackets(exponent) {
+                (separator, exponent_end) = (Some("^("), Some(index + exponent.len() - 1));
+            }
+        }
         clusters.extend(separator.map(|separator| (separator, true)));
         clusters.push((glyph.text.as_str(), glyph.is_actual_text));
+        clusters.extend(exponent_end.take_if(|end| *end == index).map(|_| (")", true)));
     }
     let text = restore_logical_order(&clusters, is_page_right_to_left);
     Vec::from_iter(text.split([' ', '\t']).filter(|word| !word.is_empty())).join(" ")
+}
+
+/// The first of `glyphs` with those after it that are raised above `base`, and the others.
+fn split_exponent<'a>(base: &Glyph, glyphs: &'a [Glyph]) -> (&'a [Glyph], &'a [Glyph]) {
+    let is_raised = |pair: &&[Glyph]| {
+        measure_gap(base, &pair[1]).y > MIN_SCRIPT_SHIFT && measure_gap(&pair[0], &pair[1]).x < MAX_EXPONENT_SPACING
+    };
+    let raised = &glyphs[..1 + glyphs.windows(2).take_while(is_raised).count()];
+    glyphs.split_at(raised.iter().rposition(|glyph| !glyph.is_blank()).map_or(1, |index| index + 1))
+}
+
+/// Whether `raised` are the digits before the slash of a small fraction, with which `rest` then starts.
+fn is_numerator(raised: &[Glyph], rest: &[Glyph]) -> bool {
+    let [slash, denominator, ..] = rest else { return false };
+    let is_digit = |glyph: &Glyph| glyph.text.starts_with(char::is_numeric);
+    raised.iter().all(is_digit)
+        && matches!(slash.text.as_str(), "/" | "⁄")
+        && is_digit(denominator)
+        && denominator.font_size * MAX_SCRIPT_SIZE < raised[0].font_size
+}
+
+fn needs_brackets(exponent: &[Glyph]) -> bool {
+    let has_own_brackets =
+        exponent[0].text == "(" && exponent.iter().position(|glyph| glyph.text == ")") == Some(exponent.len() - 1);
+    !has_own_brackets
+        && exponent[1..].iter().any(|glyph| glyph.text.starts_with(EXPONENT_OPERATORS))
+        && !exponent[exponent.len() - 1].text.starts_with(EXPONENT_OPERATORS)
 }
 
 fn select_separator(previous: &Glyph, next: &Glyph) -> Option<&'static str> {
@@ -124,8 +176,8 @@ fn select_separator(previous: &Glyph, next: &Glyph) -> Option<&'static str> {
     let (is_smaller, is_larger) =
         (next.font_size < MAX_SCRIPT_SIZE * previous.font_size, previous.font_size < MAX_SCRIPT_SIZE * next.font_size);
     let starts_exponent = is_digit
-        || next.text.starts_with(['-', '−', '–', '+'])
-        || is_after_digit && next.text.starts_with(char::is_alphabetic);
+        || next.text.starts_with(char::is_alphabetic) && (is_after_digit || gap.x > MIN_EXPONENT_GAP)
+        || next.text.starts_with(['-', '−', '–', '+', '(']);
     if gap.y > 0.0 && (is_smaller && starts_exponent && !previous.is_blank() || are_digits && !is_larger) {
         return Some("^");
     }

@@ -3,14 +3,19 @@
 mod annotations;
 mod bidi;
 mod clusters;
+mod formulas;
 mod glyphs;
 mod integrity;
 mod late_text;
 mod layout;
 mod lines;
+mod marks;
+mod rules;
+mod spacing;
 mod visibility;
+mod wrapped_rows;
 
-use glyphs::{Glyph, GlyphCollector};
+use glyphs::{Glyph, GlyphCollector, VisibleContent};
 use hayro_interpret::hayro_syntax::content::TypedIter;
 use hayro_interpret::hayro_syntax::object::Dict;
 use hayro_interpret::hayro_syntax::page::{Page, Resources};
@@ -18,6 +23,7 @@ use hayro_interpret::hayro_syntax::{LoadPdfError, Pdf};
 use hayro_interpret::kurbo::{Affine, Rect};
 use hayro_interpret::{Context, InterpreterCache, InterpreterSettings, InterpreterWarning, RectExt, interpret};
 use integrity::{Damage, IntegrityChecker};
+use spacing::SpacingStyle;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -27,6 +33,7 @@ const START_MARKER: &[u8] = b"%PDF-";
 const START_MARKER_SEARCH_BYTES: usize = 1024;
 /// They map a glyph that right-to-left text mirrors to the character that was typed.
 const TYPED_CHARACTER_PRODUCERS: [&str; 2] = ["LibreOffice", "OpenOffice"];
+const TEXT_BELOW_IMAGE_NOTE: &str = "[An image covers text of this page. That text is its transcript, or is hidden]";
 
 /// The offset of the header, before which viewers allow other bytes. A text that only mentions the header has none.
 pub fn find_pdf_start(file: &[u8]) -> Option<usize> {
@@ -73,6 +80,7 @@ pub fn extract_pdf_text(file: Vec<u8>, max_text_bytes: usize) -> Result<String, 
         checker: IntegrityChecker::default(),
         form_resources: catalog.get::<Dict>("AcroForm").and_then(|form| form.get("DR")).map(Resources::new),
         names_typed_characters: TYPED_CHARACTER_PRODUCERS.iter().any(|name| producer.contains(name)),
+        spacing_style: SpacingStyle::from_producer(&producer),
     };
     let (mut text, mut text_page_count, mut has_unreadable_page) = (String::new(), 0, false);
     for (page, page_number) in pdf.pages().iter().zip(1..) {
@@ -106,6 +114,7 @@ struct PageReader<'a> {
     /// Of the fields whose appearance has none.
     form_resources: Option<Resources<'a>>,
     names_typed_characters: bool,
+    spacing_style: SpacingStyle,
 }
 
 impl<'a> PageReader<'a> {
@@ -113,14 +122,19 @@ impl<'a> PageReader<'a> {
         integrity::check_page_streams(page.raw())?;
         let crop_box = page.intersected_crop_box().to_kurbo();
         let page_bounds = if crop_box.is_zero_area() { page.media_box().to_kurbo() } else { crop_box };
-        let glyphs =
-            self.read_glyphs(page, page.page_stream().unwrap_or_default(), page.resources(), Some(page_bounds))?;
-        let mut lines = lines::group_lines(glyphs.clone());
+        let VisibleContent { glyphs, mut shapes, has_text_below_image } =
+            self.read_content(page, page.page_stream().unwrap_or_default(), page.resources(), Some(page_bounds))?;
+        let (mut lines, has_space_glyphs) = lines::group_lines(glyphs.clone(), self.spacing_style);
         let read_area = |area: Rect| {
             let is_inside = |glyph: &&Glyph| area.contains(glyph.get_bounds().center());
             lines::write_words(&Vec::from_iter(glyphs.iter().filter(is_inside).cloned()), false)
         };
-        for (bounds, annotation) in annotations::list_annotations(page.raw())? {
+        let annotations = annotations::list_annotations(page.raw())?;
+        annotations.iter().for_each(|(bounds, annotation)| shapes.add_annotation(*bounds, annotation));
+        for (bounds, symbol) in shapes.list_marks(&glyphs) {
+            lines::insert_annotation(&mut lines, bounds, symbol.into());
+        }
+        for (bounds, annotation) in annotations {
             if !bounds.overlaps(page_bounds) {
                 continue;
             }
@@ -131,7 +145,8 @@ impl<'a> PageReader<'a> {
             };
             lines::insert_annotation(&mut lines, bounds, text);
         }
-        Ok(layout::write_lines(lines, self.names_typed_characters))
+        let text = layout::write_lines(lines, has_space_glyphs, self.names_typed_characters);
+        Ok(if has_text_below_image { format!("{TEXT_BELOW_IMAGE_NOTE}\n{text}") } else { text })
     }
 
     /// Empty if `annotation` has none.
@@ -139,20 +154,22 @@ impl<'a> PageReader<'a> {
         let Some(stream) = annotations::find_appearance(annotation) else { return Ok(String::new()) };
         let (content, form_resources) = (integrity::decode_stream(&stream)?, self.form_resources.clone());
         let mut read_glyphs = |default_resources: &Resources<'a>| {
-            self.read_glyphs(page, &content, &integrity::select_resources(&stream, default_resources), None)
+            let resources = integrity::select_resources(&stream, default_resources);
+            self.read_content(page, &content, &resources, None).map(|content| content.glyphs)
         };
         let glyphs =
             read_glyphs(page.resources()).or_else(|damage| read_glyphs(form_resources.as_ref().ok_or(damage)?))?;
-        Ok(layout::write_lines(lines::group_lines(glyphs), self.names_typed_characters))
+        let (lines, has_space_glyphs) = lines::group_lines(glyphs, self.spacing_style);
+        Ok(layout::write_lines(lines, has_space_glyphs, self.names_typed_characters))
     }
 
-    fn read_glyphs(
+    fn read_content(
         &mut self,
         page: &Page<'a>,
         content: &[u8],
         resources: &Resources<'a>,
         bounds: Option<Rect>,
-    ) -> Result<Vec<Glyph>, Damage> {
+    ) -> Result<VisibleContent, Damage> {
         self.checker.check_content(content, resources)?;
         let has_unreadable_font = Arc::new(AtomicBool::new(false));
         let flag = has_unreadable_font.clone();
@@ -162,10 +179,11 @@ impl<'a> PageReader<'a> {
         let mut context =
             Context::new(Affine::IDENTITY, page.media_box().to_kurbo(), &self.cache, page.xref(), settings);
         let mut collector = GlyphCollector::new(bounds);
-        interpret(TypedIter::new(content), resources, &mut context, &mut collector);
+        let content = spacing::mark_spaced_text(content, self.spacing_style);
+        interpret(TypedIter::new(&content), resources, &mut context, &mut collector);
         match has_unreadable_font.load(Relaxed) {
             true => Err(Damage::Font),
-            false => Ok(collector.into_visible_glyphs()),
+            false => Ok(collector.into_visible_content()),
         }
     }
 }

@@ -1,0 +1,124 @@
+//! Ruled lines, which separate the cells of a table however near their texts are, or strike text out.
+
+use super::bidi::has_right_to_left_text;
+use super::glyphs::Glyph;
+use super::lines::{KERNING_RANGE, MAX_BASELINE_SHIFT, measure_gap};
+use hayro_interpret::DrawMode;
+use hayro_interpret::kurbo::{BezPath, PathSeg, Point, Rect, Shape};
+use std::ops::RangeInclusive;
+
+/// In the page's units.
+const MAX_RULE_THICKNESS: f64 = 2.5;
+const MIN_RULE_LENGTH: f64 = 6.0;
+const MAX_RULE_SLANT: f64 = 0.1;
+/// A page with more is a drawing, and has none.
+const MAX_RULE_COUNT: usize = 8192;
+/// Distances in font sizes.
+const MAX_UNDERLINE_DEPTH: f64 = 0.25;
+const LETTER_MIDDLE: f64 = 0.25;
+const STRIKE_HEIGHTS: RangeInclusive<f64> = 0.15..=0.45;
+const MAX_STRIKE_OVERHANG: f64 = 0.6;
+
+#[derive(Default)]
+pub struct Rules {
+    bounds: Vec<Rect>,
+    /// Those of `bounds` that are no edge of a larger shape.
+    separate_bounds: Vec<Rect>,
+}
+
+impl Rules {
+    /// `path` is in the page's units.
+    pub fn add_path(&mut self, path: &BezPath, mode: &DrawMode) {
+        let is_rule = |bounds: &Rect, max_thickness| {
+            bounds.size().min_side() <= max_thickness && bounds.size().max_side() >= MIN_RULE_LENGTH
+        };
+        if self.bounds.len().max(self.separate_bounds.len()) > MAX_RULE_COUNT {
+            return;
+        }
+        let parts = path.subpaths().map(|elements| elements.bounding_box());
+        let thin_parts = Vec::from_iter(parts.filter(|bounds| is_rule(bounds, MAX_RULE_THICKNESS)));
+        self.separate_bounds.extend(&thin_parts);
+        if matches!(mode, DrawMode::Fill(_)) {
+            self.bounds.extend(thin_parts);
+        } else {
+            let lines = path.segments().filter(|segment| matches!(segment, PathSeg::Line(_)));
+            self.bounds.extend(lines.map(|line| line.bounding_box()).filter(|bounds| is_rule(bounds, MAX_RULE_SLANT)));
+        }
+    }
+
+    pub fn remove_rules(&mut self, is_removed: impl Fn(Rect) -> bool) {
+        if self.bounds.len() <= MAX_RULE_COUNT {
+            self.bounds.retain(|&rule| !is_removed(rule));
+            self.separate_bounds.retain(|&rule| !is_removed(rule));
+        }
+    }
+
+    /// Brackets the glyphs that a rule of their own length crosses.
+    pub fn mark_struck_text(&self, glyphs: &mut [Glyph]) {
+        if self.bounds.len() > MAX_RULE_COUNT {
+            return;
+        }
+        let is_struck_by = |glyph: &Glyph, rule: &Rect| {
+            let rule = glyph.convert_from_page_axes(*rule);
+            STRIKE_HEIGHTS.contains(&((rule.center().y - glyph.baseline) / glyph.font_size))
+                && (rule.x0..rule.x1).contains(&glyph.left.midpoint(glyph.right))
+                && rule.width() > rule.height()
+        };
+        let mut rest = glyphs;
+        while let Some(first) = rest.first() {
+            let center = first.get_bounds().center();
+            let mut near_rules = self
+                .separate_bounds
+                .iter()
+                .filter(|rule| rule.inflate(first.font_size, first.font_size).contains(center));
+            let rule = near_rules.find(|rule| is_struck_by(first, rule));
+            let count = rule.map_or(1, |rule| rest.iter().take_while(|glyph| is_struck_by(glyph, rule)).count());
+            let run;
+            (run, rest) = rest.split_at_mut(count);
+            let Some(rule) = rule.map(|rule| run[0].convert_from_page_axes(*rule)) else { continue };
+            let overhang = (run[0].left - rule.x0).max(rule.x1 - run[count - 1].right) / run[0].font_size;
+            let is_right_to_left = run.iter().any(|glyph| has_right_to_left_text(&glyph.text));
+            let has_word = run.iter().any(|glyph| glyph.text.starts_with(char::is_alphanumeric));
+            let mut shown = Vec::from_iter(run.iter_mut().filter(|glyph| !glyph.is_blank()));
+            if is_right_to_left {
+                shown.reverse();
+            }
+            if overhang < MAX_STRIKE_OVERHANG && has_word {
+                shown[0].text.insert_str(0, "[Struck out: ");
+                shown.last_mut().expect("a word has a glyph").text.push(']');
+                shown.iter_mut().for_each(|glyph| glyph.is_actual_text = true);
+            }
+        }
+    }
+
+    /// Sets `Glyph::starts_cell` and `Glyph::ruled_extent`.
+    pub fn mark_separated_glyphs(&self, glyphs: &mut [Glyph]) {
+        if self.bounds.len() > MAX_RULE_COUNT {
+            return;
+        }
+        for index in 0..glyphs.len() {
+            let (previous, glyph) = (glyphs[..index].last(), &glyphs[index]);
+            let gap = previous.map(|previous| measure_gap(previous, glyph));
+            if gap.is_some_and(|gap| KERNING_RANGE.contains(&gap.x) && gap.y.abs() <= MAX_BASELINE_SHIFT) {
+                continue;
+            }
+            let center = Point::new(glyph.left.midpoint(glyph.right), glyph.baseline + LETTER_MIDDLE * glyph.font_size);
+            // The nearest rules to the left, to the right and above.
+            let (mut left, mut right, mut top) = (f64::MIN, f64::MAX, f64::MAX);
+            for rule in self.bounds.iter().map(|rule| glyph.convert_from_page_axes(*rule)) {
+                if rule.height() > rule.width() && (rule.y0..=rule.y1).contains(&center.y) {
+                    (left, right) =
+                        if rule.x1 < center.x { (left.max(rule.x1), right) } else { (left, right.min(rule.x0)) };
+                } else if rule.width() > rule.height() && (rule.x0..=rule.x1).contains(&center.x) && rule.y0 > center.y
+                {
+                    top = top.min(rule.y0);
+                }
+            }
+            glyphs[index].starts_cell = previous.is_some_and(|previous| {
+                (previous.left..center.x).contains(&left)
+                    || top < previous.baseline - MAX_UNDERLINE_DEPTH * previous.font_size
+            });
+            glyphs[index].ruled_extent = (left > f64::MIN && right < f64::MAX).then_some(left..right);
+        }
+    }
+}
