@@ -327,7 +327,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Stored pages were lost, shared or misnamed
 
-- [A request that runs during `cache clear` leaves its conversation in the cache](running-request-outlasts-cache-clear.md)
+- [A request that ran during `cache clear` left its conversation in the cache](running-request-outlasts-cache-clear.md)
 - [Models with a state recomputed answers and common prefixes](state-models-recompute-answers.md)
 - [A new chain abandoned its page reads, and a backup never copied skipped pages](new-chain-abandons-page-reads.md)
 - [A confirmed `cache clear` left hits on a stalled disk, and kept the items of responses](cache-clear-leaves-hits.md)

@@ -1,14 +1,33 @@
 # A real-size takeover did not continue two long answers
 
-Status: both likely causes are fixed, but the run has not been repeated since. No stream failed in the 90 s that were observed.
+Status: fixed. Known as J1.
 
-**How it showed.** Three nodes served `synthetic:studio,layers=2` with `--sessions 2 --context 32768`. Two users had 30,000 tokens each. The spare was stopped three times for 8 s, its files were dropped
-from the page cache, and the last stage lost power. The standby served after 18.2 s, and no token came within 90 s. The spare never reached a stream's last page, so it probably computed the rest again.
+**Found by** the author of the takeovers, in one run.
 
-**Evidence.** When the prefills ended, a minute before the loss, the spare had 328 MiB of the stages' 489 MiB of pages. Builds and tests shared its disk.
-With 5,000 tokens and eight experts, the same steps gave a gap of 6.0 s, and the spare copied 79 MiB within 1.5 s. With real-size layers and prompts of 1,500 tokens, it kept up to 500 MiB.
+**How it showed.** Three nodes served `synthetic:studio,layers=2` with `--sessions 2 --context 32768`. Two users had 30,000 tokens each, and the last stage lost power.
+The standby served after 18.2 s, and no token came within 90 s. The spare had 328 MiB of the stages' 489 MiB of pages, and status called it ready. Builds and tests shared its disk.
 
-**Likely causes.** Pages take at most half of the free space, which was not recorded. A backup [never copied the pages that it had skipped, and a new chain gave up its reads too early](new-chain-abandons-page-reads.md).
-With 45 GB free and neither fix, two later runs of the same steps continued after 19.8 and 20.0 s, and their restores took 0.3 s. That points to the first cause.
+**Cause.** Pages take at most half of the free space, and a backup [never copied those that it had skipped](new-chain-abandons-page-reads.md). The free space of that run was not recorded, so this is an inference:
+a spare with a full disk reproduces the missing pages.
 
-**What to do.** Repeat the run with `LAYERPOOL_LOG=layerpool_page_store=trace`, also with a spare whose disk is full during the prefills.
+**Runs.** `testbed durability takeover takeover-after-full-disk` now repeats it. With the release build of 9a8a042d, on four cores and one run each, every node generating its weights:
+
+| Scenario | The spare's pages after the prefills | Longest gap | Tokens computed again |
+| --- | --- | --- | --- |
+| `takeover` | 495 of 498 MB | 13.2 s, of which 8.3 s were the load | 26 |
+| `takeover-after-full-disk` | Almost none. It copied all once it had room | 39.7 s, of which 21 s were the load | 10 |
+
+In the second run, the scenario synced 2.5 GB of pages just after the loss, which probably delayed the commits. It now does that earlier.
+
+**Status was still wrong in three ways.** It counted only pages that a backup had refused. It missed those that a backup had evicted for newer ones, those that it had not yet copied, and those
+that the stage itself could not store. And a backup with a smaller disk than its source stayed incomplete for good, for conversations that had ended.
+
+**Fix.** A store records the latest time of use of what it has refused, skipped or evicted. A session's pages all count as used at its start, so the pages that arrive show the oldest running session,
+and a loss counts only if it is no older (`page-store/src/losses.rs`). A first listing counts until it is copied, and a later one after 2 s. Coverage adds the figures of the chain's machines to those of the standby's.
+
+**A failed attempt** counted every eviction while the disk was smaller than all slots' contexts. In `repeated-lids` the spare was then never ready again, although it had evicted only ended conversations.
+
+**Cost.** One machine's missing pages mark every loss of its chain as not fully copied. A session that computes no page for 5 s, while others do, counts as ended.
+
+**Tests.** The two scenarios. `evicted_page_of_a_running_session_counts_as_missing` and `pages_that_a_backup_is_late_to_copy_count_as_missing` in crates/page-store/tests/store.rs,
+`lost_pages_count_until_their_session_has_ended`, and `standby_is_not_ready_while_the_stage_cannot_store_pages` in crates/layerpool/tests/cluster/disks/copies.rs.

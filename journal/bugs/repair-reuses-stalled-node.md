@@ -11,10 +11,11 @@ again, and nothing served for 193 s beside two idle machines. Status blamed a pa
 
 **Fix.** After two checks 2 s apart, a stalled node gives up each chain and refuses it with that reason, until it computes again.
 
-**Cost.** A node that recovers from a stall loads its layers again. A thread that hangs between two steps is still not detected;
-only ptrace is known to cause that.
+**Cost.** A node that recovers from a stall loads its layers again.
+
+**Between two steps** (J48), a thread that hung was not detected, because only a step started the timeout. Each command to the thread now starts it too, at the cost of one uncontended lock.
 
 A single node could still be [blamed for its hop to itself](stalled-node-blames-own-hop.md).
 
-**Tests.** `one_failed_check_is_no_stall` covers the checks. No test in the suites stops a thread for a minute; the tester's
+**Tests.** `one_failed_check_is_no_stall` covers the checks, and `thread_that_hangs_outside_a_step_is_stalled_until_it_continues` that timeout. No test in the suites stops a thread for a minute; the tester's
 script showed the rest.

@@ -1,13 +1,22 @@
-# A request that runs during `cache clear` leaves its conversation in the cache
+# A request that ran during `cache clear` left its conversation in the cache
 
-Status: open; no fix was tried. Known as the last part of H25.
+Status: fixed. Known as the last part of H25.
 
 **Found by** a model's review of the history.
 
-**How it shows.** After the command, the prompt of an answer that was running still has `cached_tokens` in its own scope.
+**How it showed.** After the command, the prompt of an answer that was running still had `cached_tokens` in its own scope. Its later pages and snapshots were written to disk.
+The same held for its response items, its retry draft and the draft model's pages.
 
-**Cause.** The command drops unused pages. A running session needs its own, and returns them to the cache when it ends.
+**Cause.** The command dropped what was unused. A running request filled each cache again when it ended, and a stage stamped a write with its own generation.
 
-**A likely fix.** Record the cache generation in each session, and neither keep nor store the pages of an earlier one.
+**Fix.** The API mixes the cache generation into every scope, so no later request finds anything of an earlier one, in any cache that is keyed by scope.
+A request carries its generation to each write of a page, segment, snapshot or checkpoint, and the store drops those of another generation.
+A flag in the session was rejected: a move or a restart of the first stage loses it, and it reaches none of the other caches.
 
-**Test.** `prompt_of_a_request_that_runs_during_cache_clear_is_not_cached_afterward` in crates/layerpool/tests/cluster/access/finality.rs is expected to fail.
+**Cost.** Four messages have a further field. A cluster that has ever cleared its cache computes each conversation once more after the upgrade.
+An answer that outlasts the command computes its whole conversation again after an outage. Its pages stay in memory, unreachable, until others replace them.
+
+**A related miss.** One repeated prompt once had no cached tokens after `cache clear`, a change of `--sessions` and a handover (J8). It was not reproduced. A node that learns of the command late
+still deletes what it has stored meanwhile, which would explain it.
+
+**Test.** `request_that_runs_during_cache_clear_leaves_nothing_in_the_cache` in crates/layerpool/tests/cluster/access/finality.rs, which was an expected failure.

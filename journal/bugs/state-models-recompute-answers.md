@@ -12,5 +12,13 @@ Status: fixed.
 
 **Cost.** One further stored snapshot for each answer, and one for each 1,024 of its tokens.
 
-**Tests.** `follow_up_and_edit_of_a_fast_answer_continue_from_stored_snapshots` and `concurrent_requests_compute_a_cached_prefix_without_a_snapshot_once` in crates/pipeline/src/scheduler/tests/snapshots.rs.
-Two tests there had accepted the recomputation, and now allow one page. One of them also allows the further snapshot on disk.
+**Two remainders,** found by a model-run tester at 9a8a042d, made follow-ups compute 91 to 481 tokens again.
+A page boundary within a prompt's last eight tokens got no snapshot, which a short answer's follow-up needs. It now gets one.
+And with three chats in each slot, a work skipped its snapshot if all were referenced, or an answer's latest was evicted before it was stored. Such a work now waits for one in flight,
+each session that may start has one reserved, and an unstored snapshot is evicted last. That can delay a token by another session's chunk.
+
+Among superseded snapshots, those that are being stored are now evicted last. A fast answer had overwritten the one at 1,024 tokens before the stages had copied it.
+
+**Tests.** `follow_up_of_a_short_answer_continues_from_the_last_page_boundary`, `follow_ups_continue_from_the_last_page_boundary_while_all_states_are_in_use`,
+ `follow_up_and_edit_of_a_fast_answer_continue_from_stored_snapshots` and `concurrent_requests_compute_a_cached_prefix_without_a_snapshot_once` in crates/pipeline/src/scheduler/tests/snapshots.rs.
+Two tests there had accepted the recomputation, and now allow one page.

@@ -72,16 +72,19 @@ pub async fn authenticate_request(
     if identity.is_none() && exposure == Exposure::Loopback {
         check_local_origin(request.headers())?;
     }
+    let cache_generation = state.policy.borrow().cache_generation;
     let permission = match identity {
         Some(Ok((permission, caller))) => {
-            request.extensions_mut().insert(caller);
+            request.extensions_mut().insert(caller.with_cache_generation(cache_generation));
             permission
         }
         Some(Err(error)) => Permission::Denied(error),
         None if !needs_key => {
             let headers = request.headers();
             let caller = Caller::from_loopback(&state.admin_key, list_keys(headers).next(), headers);
-            request.extensions_mut().insert(caller.attach_labels(OWNER_NAME, None));
+            request
+                .extensions_mut()
+                .insert(caller.attach_labels(OWNER_NAME, None).with_cache_generation(cache_generation));
             Permission::Keyless
         }
         None => {

@@ -7,8 +7,8 @@ use layerpool_grammar::GrammarCompiler;
 use layerpool_model::{ModelError, ModelMetadata, SamplingDefaults, VisionConfig};
 use layerpool_tokenizer::{Tokenizer, WordPieceTokenizer};
 use layerpool_types::{
-    CacheScope, ContentHash, GenerationError, GenerationEvent, GenerationRequest, ModelBinding, ModelKey,
-    ModelNameHash, ResolvedName, SamplingParameters,
+    ChainId, ContentHash, GenerationError, GenerationEvent, GenerationRequest, ModelBinding, ModelKey, ModelNameHash,
+    ResolvedName, SamplingParameters,
 };
 use std::sync::Arc;
 use tokio::sync::mpsc;
@@ -54,8 +54,20 @@ pub trait Backend: Send + Sync + 'static {
     /// receiver is always drained promptly, however slowly the client reads; dropping it cancels the request.
     fn start_generation(&self, model: ModelBinding, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent>;
 
+    /// Continues a cancelled request after its `tokens`. `origin` is their plan's epoch, and the chain of the last one.
+    /// `None` if that plan no longer serves.
+    fn resume_generation(
+        &self,
+        _model: ModelBinding,
+        _request: &GenerationRequest,
+        _origin: (u64, ChainId),
+        _tokens: &[u32],
+    ) -> Option<mpsc::Receiver<GenerationEvent>> {
+        None
+    }
+
     /// Announces that a follow-up will continue `tokens`, a prefix of what a chain of `epoch` has just computed.
-    fn store_prefix(&self, _epoch: u64, _scope: CacheScope, _conversation_key: u64, _tokens: Vec<u32>) {}
+    fn store_prefix(&self, _epoch: u64, _request: &GenerationRequest, _tokens: Vec<u32>) {}
 
     /// Whether a complete chain is serving.
     fn is_serving(&self) -> bool;

@@ -14,6 +14,8 @@ pub struct Caller {
     pub name: String,
     /// `None` for the machine's owner, whose access cannot be revoked.
     pub key_id: Option<KeyId>,
+    /// See `GenerationRequest::cache_generation`.
+    pub cache_generation: u64,
     queue_key: u64,
     scope_key: [u8; 32],
     /// Other people may have the same `scope_key`.
@@ -51,6 +53,7 @@ impl Caller {
         Self {
             name: String::new(),
             key_id: None,
+            cache_generation: 0,
             queue_key: u64::from_le_bytes(std::array::from_fn(|index| queue_hash[index])),
             scope_key: hash_parts(&derive_hash("layerpool cache scope 1"), claims.iter().copied()),
             has_shared_key: false,
@@ -59,6 +62,14 @@ impl Caller {
 
     pub fn attach_labels(self, name: impl Into<String>, key_id: Option<KeyId>) -> Self {
         Self { name: name.into(), key_id, ..self }
+    }
+
+    /// Each `cache clear` starts new scopes, so no cache returns what a request that was running has put there.
+    pub fn with_cache_generation(mut self, cache_generation: u64) -> Self {
+        if cache_generation > 0 {
+            self.scope_key = blake3::keyed_hash(&self.scope_key, &cache_generation.to_le_bytes()).into();
+        }
+        Self { cache_generation, ..self }
     }
 
     /// Requests with equal queue keys share one turn in the queue, and one share of the node's limits.

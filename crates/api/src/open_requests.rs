@@ -66,6 +66,8 @@ struct RequestProgress {
     lacks_chain: bool,
     prompt_tokens: u32,
     output_tokens: u32,
+    /// The most that `output_tokens` has been. A resumed stream repeats tokens, which count only once.
+    counted_tokens: u32,
     charged_bytes: u64,
     /// `charged_bytes` are outside the limit. One request at a time can have this, so that the largest valid request is
     /// possible, and takes nothing from other callers.
@@ -329,6 +331,16 @@ impl OutputCharge {
         Ok(())
     }
 
+    /// The request runs again, after the `token_count` tokens that its client has.
+    pub fn record_resumption(&self, token_count: u32) {
+        {
+            let progress = &mut *self.request.progress.lock();
+            (progress.state, progress.is_aborted) = (Some(RequestState::Waiting), false);
+            (progress.output_tokens, progress.speed_samples) = (token_count, None);
+        }
+        self.table.arrivals.notify_one();
+    }
+
     pub fn release_bytes(&self, byte_count: usize) {
         self.request.progress.lock().output_bytes -= byte_count as u64;
     }
@@ -365,10 +377,8 @@ impl OpenRequest {
     }
 
     pub fn record_event(&self, event: &GenerationEvent) {
-        match event {
-            GenerationEvent::Started { .. } => self.record_prompt_usage(),
-            GenerationEvent::Token(_) => self.record_usage(KeyUsage { output_tokens: 1, ..KeyUsage::default() }),
-            _ => {}
+        if matches!(event, GenerationEvent::Started { .. }) {
+            self.record_prompt_usage();
         }
         let progress = &mut *self.progress.lock();
         progress.queue_position = None;
@@ -384,6 +394,10 @@ impl OpenRequest {
             GenerationEvent::Started { .. } | GenerationEvent::Chain(_) => Some(RequestState::Generating),
             GenerationEvent::Token(_) => {
                 progress.output_tokens += 1;
+                if progress.output_tokens > progress.counted_tokens {
+                    progress.counted_tokens = progress.output_tokens;
+                    self.record_usage(KeyUsage { output_tokens: 1, ..KeyUsage::default() });
+                }
                 let sample = (Instant::now(), progress.output_tokens);
                 let samples = progress.speed_samples.get_or_insert([sample; 2]);
                 if sample.0 - samples[1].0 >= SPEED_INTERVAL {

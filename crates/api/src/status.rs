@@ -183,7 +183,7 @@ pub struct LossCoverage {
     pub node: String,
     /// Of the best standby chain without `node`; zero if there is none.
     pub slot_count: u32,
-    /// The shards that this chain's machines have not copied yet, and the pages that they could not store.
+    /// The shards that this chain's machines have not copied yet, and the pages that they lack.
     pub missing_bytes: u64,
 }
 

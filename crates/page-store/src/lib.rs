@@ -7,6 +7,7 @@
 mod file;
 mod index;
 mod key;
+mod losses;
 mod protocol;
 mod reader;
 mod replication;

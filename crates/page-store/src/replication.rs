@@ -36,6 +36,8 @@ const LATE_WRITE_PERIOD: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Each attempt to copy skipped pages lists all pages again, so its delay doubles up to this.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
+/// Listed pages count as missing once their copy has taken this long. A backup always lags by about a second.
+const MAX_COPY_DELAY: Duration = Duration::from_secs(2);
 /// Small files are requested together up to these limits, since a round trip for each could not keep up on Wi-Fi.
 const MAX_BATCH_BYTES: u64 = 256 << 10;
 const MAX_BATCH_FILE_COUNT: usize = 32;
@@ -60,6 +62,8 @@ pub(crate) struct Follower {
     pub has_answered: AtomicBool,
     /// The bytes of the listed pages that the store has refused, or failed to write.
     skipped_bytes: AtomicU64,
+    /// From when the pages of a listing count as missing, and the bytes that remain of it.
+    backlog: Mutex<Option<(Instant, u64)>>,
     /// Notified after each listing while `skipped_bytes` is not zero.
     skip: Notify,
     /// The source's segments when a request last needed them.
@@ -91,6 +95,7 @@ impl PageService {
                 state: SourceState::Ahead.into(),
                 has_answered: false.into(),
                 skipped_bytes: 0.into(),
+                backlog: None.into(),
                 skip: Notify::new(),
                 segment_listing: None.into(),
             });
@@ -121,6 +126,24 @@ impl PageService {
         let followers = self.followers.lock();
         let backups = followers.iter().filter(|(follower, _)| follower.purpose == CopyPurpose::Backup);
         backups.map(|(follower, _)| follower.skipped_bytes.load(Relaxed)).sum()
+    }
+
+    /// The bytes that a takeover of the running sessions may lack on this disk.
+    pub(crate) fn count_missing_bytes(&self) -> u64 {
+        let (skipped_bytes, followers) = (self.sum_skipped_bytes(), self.followers.lock());
+        let backups = followers.iter().filter(|(follower, _)| follower.purpose == CopyPurpose::Backup);
+        let backlogs = backups.filter_map(|(follower, _)| *follower.backlog.lock());
+        let late_bytes =
+            backlogs.filter(|(deadline, _)| *deadline <= Instant::now()).map(|(_, byte_count)| byte_count).sum();
+        // A repeated listing includes the skipped pages.
+        self.store.losses.lock().count_missing_bytes(skipped_bytes).max(late_bytes)
+    }
+
+    /// `listing` has the files that a source has just stored or used.
+    fn record_computed_pages(&self, listing: &Listing) {
+        let (mut losses, now) = (self.store.losses.lock(), SystemTime::now());
+        let oldest_time = listing.iter().filter_map(|file| now.checked_sub(file.age)).min();
+        oldest_time.into_iter().for_each(|used_at| losses.record_computed_page(used_at, Instant::now().into_std()));
     }
 
     async fn follow_source(self: Arc<Self>, follower: Arc<Follower>) {
@@ -165,16 +188,25 @@ impl PageService {
         let Follower { format, layers, purpose, .. } = follower;
         let request =
             Request::ListChanges { format_tag: format.compute_tag(), layers: layers.clone(), purpose: *purpose };
-        let (mut is_complete, mut skipped_bytes) = (true, 0);
+        let (mut is_complete, mut skipped_bytes, mut is_first_listing) = (true, 0, true);
         loop {
             let listing: Listing = client.send_request(&request).await?;
             follower.has_answered.store(true, Relaxed);
             is_complete &= listing.len() < MAX_LISTED_FILE_COUNT;
-            for files in split_into_batches(self.find_missing_files(listing, layers).await?) {
+            if !is_first_listing && *purpose == CopyPurpose::Backup {
+                self.record_computed_pages(&listing);
+            }
+            let deadline = Instant::now() + if is_first_listing { Duration::ZERO } else { MAX_COPY_DELAY };
+            let missing_files = self.find_missing_files(listing, layers).await?;
+            let mut remaining_bytes: u64 = missing_files.iter().map(MissingFile::count_bytes).sum();
+            for files in split_into_batches(missing_files) {
                 *follower.state.lock() = SourceState::Ahead;
+                follower.backlog.lock().get_or_insert((deadline, 0)).1 = remaining_bytes;
+                remaining_bytes -= files.iter().map(MissingFile::count_bytes).sum::<u64>();
                 skipped_bytes += self.copy_files(&mut client, follower, files).await?;
             }
             follower.skipped_bytes.store(skipped_bytes, Relaxed);
+            *follower.backlog.lock() = None;
             if skipped_bytes > 0 {
                 is_complete = false;
                 follower.skip.notify_one();
@@ -186,6 +218,9 @@ impl PageService {
                 if !listing.is_empty() {
                     poll_time = Instant::now() + SEGMENT_POLL_INTERVAL;
                 }
+                if !is_first_listing {
+                    self.record_computed_pages(&listing);
+                }
                 // On a link that cannot carry both, pages come first.
                 let deadline = Instant::now() + POLL_INTERVAL;
                 let batches = split_into_batches(self.find_missing_files(listing, layers).await?);
@@ -193,6 +228,7 @@ impl PageService {
                     self.copy_files(&mut client, follower, files).await?;
                 }
             }
+            is_first_listing = false;
             sleep_until(poll_time).await;
             while !client.send_request::<bool>(&Request::AwaitChange).await? {}
         }
@@ -236,7 +272,8 @@ impl PageService {
         });
         let missing_bytes: u64 = files.iter().map(MissingFile::count_bytes).sum();
         let select_files = move |store: &PageStore| {
-            files.retain(|file| store.has_room(file.count_bytes(), file.used_at));
+            let skipped_files = files.extract_if(.., |file| !store.has_room(file.count_bytes(), file.used_at));
+            skipped_files.for_each(|file| store.losses.lock().record_skipped_page(file.used_at));
             files
         };
         let files = self.run_blocking(select_files).await.unwrap_or_default();
@@ -247,6 +284,7 @@ impl PageService {
             let failures = received.iter().filter(|(file, bytes, authenticators)| {
                 !store.write_file(file.id, bytes, authenticators, WriteStamp { generation, used_at: file.used_at })
             });
+            let failures = failures.inspect(|(file, ..)| store.losses.lock().record_skipped_page(file.used_at));
             failures.map(|(file, ..)| file.count_bytes()).sum()
         };
         let failed_bytes = self.run_blocking(write_files).await.unwrap_or(selected_bytes);

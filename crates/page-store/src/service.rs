@@ -16,7 +16,7 @@ use std::{
 };
 use tokio::{
     runtime::{Builder, Handle},
-    sync::Semaphore,
+    sync::{Semaphore, watch},
     time::Instant,
 };
 use tokio_util::task::AbortOnDropHandle;
@@ -38,6 +38,7 @@ pub struct PageService {
     pub(crate) store: Arc<PageStore>,
     transport: Transport,
     hits: Mutex<CacheHits>,
+    missing_bytes: watch::Sender<u64>,
     /// The runtime that owns the sockets.
     network_runtime: Handle,
     page_runtime: Handle,
@@ -72,6 +73,7 @@ impl PageService {
             store,
             transport,
             hits: Mutex::default(),
+            missing_bytes: watch::Sender::default(),
             network_runtime: Handle::current(),
             page_runtime: runtime.handle().clone(),
             estimate_link,
@@ -97,6 +99,11 @@ impl PageService {
 
     pub fn get_store(&self) -> &Arc<PageStore> {
         &self.store
+    }
+
+    /// The bytes that a takeover may lack on this disk, rounded up to a power of two. Updated every `SYNC_INTERVAL`.
+    pub fn watch_missing_bytes(&self) -> watch::Receiver<u64> {
+        self.missing_bytes.subscribe()
     }
 
     pub fn record_hits(&self, hits: CacheHits) {
@@ -152,6 +159,10 @@ impl PageService {
 
     async fn maintain_store(self: Arc<Self>) {
         loop {
+            // This precedes a raised limit, whose listing takes a moment to show the evicted pages again.
+            let byte_count = self.count_missing_bytes();
+            let byte_count = if byte_count == 0 { 0 } else { byte_count.next_power_of_two() };
+            self.missing_bytes.send_if_modified(|current| std::mem::replace(current, byte_count) != byte_count);
             self.run_blocking(|store| {
                 store.sync_files(SYNC_TIMEOUT);
                 store.delete_expired(SystemTime::now());

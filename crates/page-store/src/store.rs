@@ -6,6 +6,7 @@ use crate::{
     file::{FileId, PageFile, write_page_file},
     index::Index,
     key::{Authenticator, PageKey, PageName},
+    losses::{Loss, Losses},
 };
 use layerpool_types::CacheStatus;
 use parking_lot::{Mutex, MutexGuard};
@@ -41,6 +42,8 @@ pub struct PageStore {
     index: Mutex<Index>,
     /// The files that could not be deleted, and their sizes. Locked last.
     undeleted_files: Mutex<BTreeMap<PathBuf, u64>>,
+    /// Never held during I/O.
+    pub(crate) losses: Mutex<Losses>,
     generation: AtomicU64,
     budget_bytes: AtomicU64,
     capacity_bytes: AtomicU64,
@@ -60,7 +63,8 @@ struct WriterState {
 
 #[derive(Clone, Copy, Debug)]
 pub struct WriteStamp {
-    /// The store's generation when the write was requested. A write that a clearing has overtaken is dropped.
+    /// That of the request which computed the page, or of the store that it is copied from. A write that a clearing has
+    /// overtaken is dropped.
     pub generation: u64,
     pub used_at: SystemTime,
 }
@@ -74,6 +78,7 @@ impl PageStore {
             writer: Mutex::default(),
             index: Mutex::default(),
             undeleted_files: Mutex::default(),
+            losses: Mutex::default(),
             generation: generations.max().unwrap_or(0).into(),
             budget_bytes: 0.into(),
             capacity_bytes: u64::MAX.into(),
@@ -128,6 +133,7 @@ impl PageStore {
         let is_new = self.generation.swap(generation, Relaxed) != generation;
         if is_new {
             index.remove_all_files();
+            *self.losses.lock() = Losses::default();
         }
         is_new
     }
@@ -163,7 +169,25 @@ impl PageStore {
         let (cipher, parts) = (key.derive_cipher(), bytes.chunks_exact_mut(bytes.len() / layers.len()));
         let authenticators: Vec<_> =
             layers.clone().zip(parts).map(|(layer, part)| cipher.encrypt_layer(layer, part)).collect();
-        self.write_file(FileId::new(key.derive_name(), layers), bytes, &authenticators, stamp);
+        let is_stored = self.write_file(FileId::new(key.derive_name(), layers), bytes, &authenticators, stamp);
+        self.record_computed_page(bytes.len() as u64, stamp, is_stored);
+    }
+
+    fn record_computed_page(&self, byte_count: u64, stamp: WriteStamp, is_stored: bool) {
+        if stamp.generation == self.get_generation() {
+            let mut losses = self.losses.lock();
+            losses.record_computed_page(stamp.used_at, Instant::now());
+            if !is_stored {
+                losses.refused.record_page(byte_count, stamp.used_at);
+            }
+        }
+    }
+
+    /// Whether a stage should call `write_page` for a page of `byte_count`. Otherwise the page counts as missing.
+    pub fn admit_page(&self, byte_count: u64, stamp: WriteStamp) -> bool {
+        let is_admitted = stamp.generation == self.get_generation() && self.has_room(byte_count, stamp.used_at);
+        self.record_computed_page(byte_count, stamp, is_admitted);
+        is_admitted
     }
 
     /// Records a use of the page, and returns whether all of `layers` are stored.
@@ -223,6 +247,8 @@ impl PageStore {
         let (limit_bytes, lowest_bytes) = (self.compute_limit(&writer), self.lowest_limit_bytes.load(Relaxed));
         if limit_bytes - lowest_bytes > lowest_bytes / LIMIT_INCREASE_DIVISOR {
             self.lowest_limit_bytes.store(limit_bytes, Relaxed);
+            // Backups now copy them again.
+            self.losses.lock().evicted = Loss::default();
             self.limit_increases.send_replace(());
         }
     }
@@ -349,7 +375,8 @@ impl PageStore {
             let index = self.lock_index();
             index.list_by_use().next().filter(|(_, entry)| must_evict(&index, entry.used_at))
         };
-        while let Some((id, _)) = select_file() {
+        while let Some((id, entry)) = select_file() {
+            self.losses.lock().evicted.record_page(entry.byte_count, entry.used_at);
             self.delete_file(writer, id);
         }
     }

@@ -60,7 +60,11 @@ impl Disk {
     }
 
     fn start_service(&self, transport: &Transport) -> Arc<PageService> {
-        let link = LinkEstimate { bits_per_second: 1 << 33, round_trip_microseconds: 1, loss_per_million: 0 };
+        self.start_service_at_rate(transport, 1 << 33)
+    }
+
+    fn start_service_at_rate(&self, transport: &Transport, bits_per_second: u64) -> Arc<PageService> {
+        let link = LinkEstimate { bits_per_second, round_trip_microseconds: 1, loss_per_million: 0 };
         PageService::start_service(self.store.clone(), transport.clone(), Box::new(move |_| Some(link))).unwrap()
     }
 }
@@ -216,6 +220,36 @@ async fn backup_copies_evicted_and_skipped_pages_once_its_disk_has_room() {
     disks[1].store.set_budget(3 * FILE_BYTES);
     wait_until(|| list_copies() == [true; 3] && services[1].get_status().pending_source_count == 0).await;
     assert_eq!(services[1].sum_skipped_bytes(), 0);
+}
+
+#[tokio::test]
+async fn evicted_page_of_a_running_session_counts_as_missing() {
+    let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
+    let services = [0, 1].map(|index| disks[index].start_service(&transports[index]));
+    let missing_bytes = services[1].watch_missing_bytes();
+    disks[0].write_page(&derive_key(0), 0..4, 300);
+    disks[1].store.set_budget(2 * FILE_BYTES);
+    services[1].set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Backup), (0..4).collect())].into());
+    wait_until(|| disks[1].has_page(0) && *missing_bytes.borrow() == 0).await;
+    // The page 1 of a running session makes room for those of a later one.
+    disks[0].write_page(&derive_key(1), 0..4, 200);
+    wait_until(|| disks[1].has_page(1)).await;
+    (2..4).for_each(|token| disks[0].write_page(&derive_key(token), 0..4, 100));
+    disks[0].store.touch_page(&derive_key(1), 0..4, SystemTime::now() - Duration::from_millis(199_900));
+    wait_until(|| *missing_bytes.borrow() >= FILE_BYTES).await;
+    disks[1].store.set_budget(4 * FILE_BYTES);
+    wait_until(|| disks[1].has_page(1) && *missing_bytes.borrow() == 0).await;
+}
+
+#[tokio::test]
+async fn pages_that_a_backup_is_late_to_copy_count_as_missing() {
+    let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
+    let _source = disks[0].start_service(&transports[0]);
+    // At a quarter of this rate, the pages take a minute.
+    let backup = disks[1].start_service_at_rate(&transports[1], 1_000_000);
+    (0..500).for_each(|token| disks[0].write_page(&derive_key(token), 0..4, 0));
+    backup.set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Backup), (0..4).collect())].into());
+    wait_until(|| *backup.watch_missing_bytes().borrow() > 100 * FILE_BYTES).await;
 }
 
 #[tokio::test]

@@ -177,7 +177,10 @@ pub enum Output {
         tokens: Vec<u32>,
     },
     /// For the first stage's disk.
-    StoreCheckpoint(PageKey),
+    StoreCheckpoint {
+        key: PageKey,
+        cache_generation: u64,
+    },
     /// Asks which of `keys` are stored.
     FindSnapshots {
         slot: u32,

@@ -41,7 +41,7 @@ pub struct NodeFacts {
     /// The uncommitted revocations that this node spreads. One live member spreads each.
     pub revoked_keys: Vec<KeyId>,
     pub storage: StorageFacts,
-    /// The KV pages that this node, as a backup, could not store. Rounded up to a power of two.
+    /// The KV pages that this node could not store, or as a backup is late to copy. Rounded up to a power of two.
     pub skipped_page_bytes: u64,
     /// With the hash of the draft model. A failure outlasts its assignment by some minutes.
     pub drafter_outcome: Option<(ContentHash, DrafterOutcome)>,

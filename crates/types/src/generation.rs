@@ -76,6 +76,8 @@ pub struct GenerationRequest {
     /// Requests with equal keys share one turn in the queue.
     pub user_key: u64,
     pub cache_scope: CacheScope,
+    /// The cluster's cache generation when the request arrived. No stage stores its KV after a later `cache clear`.
+    pub cache_generation: u64,
     /// Present if several people may share `cache_scope`: the end of the client's own text in `prompt`. Such a request
     /// reuses cached KV only up to an earlier request's `checkpoint_position`, or up to the end of its output.
     pub checkpoint_position: Option<u32>,
@@ -100,6 +102,7 @@ impl GenerationRequest {
             sampling: SamplingParameters::default(),
             user_key: 0,
             cache_scope: CacheScope::default(),
+            cache_generation: 0,
             checkpoint_position: None,
             conversation_key: 0,
             is_follow_up: false,

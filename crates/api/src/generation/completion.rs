@@ -1,6 +1,6 @@
 //! Turns a backend's tokens into text, reasoning and tool calls, and checks that the stream is whole.
 
-use super::relay::{RelayedEvents, relay_events, relay_pending_events};
+use super::relay::{RelayedEvents, STALL_ERROR_CODE, relay_events, relay_pending_events};
 use super::resubmission::{EarlierSubmission, Resubmission, Submission};
 use super::stop::{StopFilter, count_tokens_before_stop};
 use crate::Backend;
@@ -11,7 +11,9 @@ use crate::request::ValidRequest;
 use axum::http::StatusCode;
 use layerpool_chat::{OutputEvent, OutputParser};
 use layerpool_grammar::StreamDecoder;
-use layerpool_types::{FinishReason, GenerationError, GenerationEvent, PrefillProgress, SampledToken, WaitReason};
+use layerpool_types::{
+    ChainId, FinishReason, GenerationError, GenerationEvent, PrefillProgress, SampledToken, WaitReason,
+};
 use std::sync::Arc;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
@@ -37,8 +39,9 @@ pub struct Completion {
     charge: OutputCharge,
     decoder: StreamDecoder,
     stop_filter: StopFilter,
-    /// Recorded only if the request has stop strings.
-    output_tokens: Option<Vec<u32>>,
+    /// The stop token is included.
+    output_tokens: Vec<u32>,
+    latest_chain: Option<ChainId>,
     backend: Arc<dyn Backend>,
     /// Characters that the tokens so far have decoded to.
     text_offset: usize,
@@ -132,7 +135,8 @@ impl Completion {
             output_token_count: 0,
             reasoning_token_count: 0,
             events: relay_pending_events(events, charge.clone()),
-            output_tokens: (!request.stop_strings.is_empty()).then(Vec::new),
+            output_tokens: Vec::new(),
+            latest_chain: None,
             backend: resubmission.state.backend.clone(),
             resubmission: Some(resubmission),
             pending_submission: None,
@@ -175,8 +179,13 @@ impl Completion {
                 (self.request, self.resubmission, self.pending_submission) = (request, resubmission, None);
                 self.events = relay_events(events, self.charge.clone());
             }
-            let event =
-                self.events.recv().await.unwrap_or_else(|| Err(build_chain_error("the stream closed early")))?;
+            let event = match self.events.recv().await.ok_or_else(|| build_chain_error("the stream closed early"))? {
+                Err(error) if error.code == STALL_ERROR_CODE => {
+                    self.events = self.resume_generation().ok_or(error)?;
+                    continue;
+                }
+                result => result?,
+            };
             let has_model_changed = event == GenerationEvent::Failed(GenerationError::ModelChanged);
             let Some(resubmission) = self.resubmission.take_if(|_| has_model_changed) else { return Ok(event) };
             let (earlier, request) = (EarlierSubmission::from_request(&self.request), self.charge.request.clone());
@@ -192,13 +201,23 @@ impl Completion {
         }
     }
 
+    /// The client reads again, after its slot was freed and its backlog discarded.
+    fn resume_generation(&self) -> Option<RelayedEvents> {
+        let origin = self.epoch.zip(self.latest_chain).filter(|_| !self.output_tokens.is_empty())?;
+        let ValidRequest { model, generation, .. } = &self.request;
+        let source = self.backend.resume_generation(model.get_binding(), generation, origin, &self.output_tokens)?;
+        self.charge.record_resumption(self.output_token_count);
+        Some(relay_events(source, self.charge.clone()))
+    }
+
     /// A follow-up omits a stop string and the tokens after it, and a stored page is found only by all of its tokens.
     fn store_delivered_prefix(&self) -> Option<()> {
-        let (tokens, generation) = (self.output_tokens.as_ref()?, &self.request.generation);
+        let tokens = &self.output_tokens[..self.output_tokens.len() - usize::from(self.has_stop_token)];
+        let generation = &self.request.generation;
         let token_texts = tokens.iter().map(|&id| self.request.model.tokenizer.get_token_bytes(id));
         let token_count = count_tokens_before_stop(token_texts, self.stop_filter.get_matched_string()?)?;
         let prefix = [&generation.prompt, &tokens[..token_count]].concat();
-        self.backend.store_prefix(self.epoch?, generation.cache_scope, generation.conversation_key, prefix);
+        self.backend.store_prefix(self.epoch?, generation, prefix);
         Some(())
     }
 
@@ -233,6 +252,7 @@ impl Completion {
             GenerationEvent::Chain(id) if is_started => {
                 let chain = ChainUse { id: id.to_string(), first_token: self.output_token_count };
                 self.chains.push(chain.clone());
+                self.latest_chain = Some(id);
                 Ok(Update::Chain(chain))
             }
             GenerationEvent::Token(token) if token.is_grammar_failure_transient => {
@@ -261,12 +281,12 @@ impl Completion {
 
     fn handle_token(&mut self, token: SampledToken) -> Result<Output, ApiError> {
         self.output_token_count += 1;
+        self.output_tokens.push(token.id);
         self.tracker.record_token();
         let mut output = Output::default();
         self.has_stop_token = self.request.generation.stop_tokens.contains(&token.id);
         if !self.has_stop_token {
             let id = token.id;
-            self.output_tokens.iter_mut().for_each(|tokens| tokens.push(id));
             let text = self.decoder.push_token(&self.request.model.tokenizer, id);
             if token.logprob.is_some() {
                 output.tokens.push((token, self.text_offset));

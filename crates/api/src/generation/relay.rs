@@ -1,4 +1,4 @@
-//! Decouples a backend from a slow client, and cancels the request of a client that has stopped reading.
+//! Decouples a backend from a slow client, and frees the slot of a client that has stopped reading.
 
 use crate::error::ApiError;
 use crate::open_requests::OutputCharge;
@@ -11,6 +11,8 @@ use tokio::time::{Instant, sleep_until};
 
 /// How long a client may accept no output, once its socket buffers are full.
 const STALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// A client gets this error only if its stream cannot be resumed.
+pub const STALL_ERROR_CODE: &str = "client_stalled";
 
 pub type RelayedEvents = mpsc::Receiver<Result<GenerationEvent, ApiError>>;
 
@@ -62,7 +64,7 @@ pub fn relay_pending_events(
                 }
                 () = sleep_until(deadline), if !backlog.is_empty() => {
                     let message = format!("the client read no output for {STALL_TIMEOUT:?}");
-                    break Some(ApiError::new(StatusCode::REQUEST_TIMEOUT, "client_stalled", message));
+                    break Some(ApiError::new(StatusCode::REQUEST_TIMEOUT, STALL_ERROR_CODE, message));
                 }
                 event = source.recv(), if is_source_open => {
                     if backlog.is_empty() {

@@ -205,6 +205,33 @@ async fn client_that_reads_a_kilobyte_a_second_is_not_stalled() {
 }
 
 #[tokio::test]
-async fn client_that_reads_too_little_to_open_its_window_is_stalled() {
-    assert!(!read_slowly(10).await);
+async fn client_that_reads_too_little_to_open_its_window_frees_its_slot_and_gets_the_whole_answer() {
+    let mut fixture = Fixture::start_server(None).await;
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4096).unwrap();
+    let (job, mut stream) = fixture.start_job_on_socket(socket, "HTTP/1.0", json!({"stream": true}), "").await;
+    let answer = String::from_iter((0..1500).map(|number| format!("{number};")));
+    let events = job.build_answer(&answer);
+    let chain = layerpool_types::ChainId { epoch: 1, hash: layerpool_types::ContentHash([0; 32]) };
+    job.send_events([events[0].clone(), layerpool_types::GenerationEvent::Chain(chain)]).await;
+    job.send_events(events[1..4000].to_vec()).await;
+    let mut bytes = vec![0; 150];
+    for part in bytes.chunks_mut(10) {
+        stream.read_exact(part).await.unwrap();
+        advance_clock(Duration::from_secs(8)).await;
+    }
+    assert!(job.events.is_closed());
+    let send_rest = async {
+        let resumed = fixture.jobs.recv().await.unwrap();
+        resumed.send_events(events[1 + resumed.request.prompt.len() - job.request.prompt.len()..].to_vec()).await;
+        std::future::pending().await
+    };
+    let text = tokio::select! { text = read_text(stream) => text.unwrap(), text = send_rest => text };
+    let chunks = text.lines().filter_map(|line| serde_json::from_str::<Value>(line.strip_prefix("data: ")?).ok());
+    let parts = chunks.filter_map(|chunk| Some(chunk["choices"][0]["delta"]["content"].as_str()?.to_owned()));
+    assert!(
+        String::from_iter(parts) == answer && text.trim_end().ends_with("[DONE]"),
+        "{:?}",
+        text.lines().rfind(|line| !line.is_empty())
+    );
 }

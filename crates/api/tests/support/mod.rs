@@ -3,7 +3,7 @@
 use layerpool_api::{AdminCommand, AdminError, Backend, ClusterStatus, PlanRecord, ServedModel, async_trait};
 use layerpool_model::{ModelMetadata, SyntheticSpec};
 use layerpool_tokenizer::Tokenizer;
-use layerpool_types::{CacheScope, ContentHash, FinishReason, GenerationEvent, GenerationRequest, SampledToken};
+use layerpool_types::{ContentHash, FinishReason, GenerationEvent, GenerationRequest, SampledToken};
 use std::sync::Arc;
 use tokio::sync::{mpsc, watch};
 
@@ -111,7 +111,19 @@ impl Backend for ScriptedBackend {
         receiver
     }
 
-    fn store_prefix(&self, _epoch: u64, _scope: CacheScope, _conversation_key: u64, tokens: Vec<u32>) {
+    /// The job's prompt ends with `tokens`.
+    fn resume_generation(
+        &self,
+        model: layerpool_types::ModelBinding,
+        request: &GenerationRequest,
+        _origin: (u64, layerpool_types::ChainId),
+        tokens: &[u32],
+    ) -> Option<mpsc::Receiver<GenerationEvent>> {
+        let prompt = [&request.prompt, tokens].concat();
+        Some(self.start_generation(model, GenerationRequest { prompt, ..request.clone() }))
+    }
+
+    fn store_prefix(&self, _epoch: u64, _request: &GenerationRequest, tokens: Vec<u32>) {
         self.stored_prefixes.lock().unwrap().push(tokens);
     }
 

@@ -13,7 +13,7 @@ use layerpool_api::{
 };
 use layerpool_control::{ChainView, ClusterCondition, ControlError};
 use layerpool_types::{
-    CacheScope, ChainPhase, ChainReport, GenerationError, GenerationEvent, GenerationRequest, KeyId, LinkListener,
+    ChainId, ChainPhase, ChainReport, GenerationError, GenerationEvent, GenerationRequest, KeyId, LinkListener,
     ModelBinding, ModelNameHash, ResolvedName,
 };
 use std::{sync::Arc, time::Duration};
@@ -46,6 +46,17 @@ impl Backend for Node {
         (if model.is_added { &self.added_models.router } else { &self.router }).start_request(model.key, request)
     }
 
+    fn resume_generation(
+        &self,
+        model: ModelBinding,
+        request: &GenerationRequest,
+        origin: (u64, ChainId),
+        tokens: &[u32],
+    ) -> Option<mpsc::Receiver<GenerationEvent>> {
+        let router = if model.is_added { &self.added_models.router } else { &self.router };
+        router.resume_request(model.key, request.clone(), origin, tokens.to_vec())
+    }
+
     fn list_added_models(&self) -> Vec<ModelDescription> {
         let (view, mut models) = (self.context.get_view(), self.added_models.list_models());
         models.retain(|model| !is_default_name(&view, ModelNameHash::new(&model.id)));
@@ -76,10 +87,10 @@ impl Backend for Node {
         }
     }
 
-    fn store_prefix(&self, epoch: u64, scope: CacheScope, conversation_key: u64, tokens: Vec<u32>) {
+    fn store_prefix(&self, epoch: u64, request: &GenerationRequest, tokens: Vec<u32>) {
         let is_added = self.context.get_view().list_added_chains().any(|chain| chain.epoch == epoch);
         let router = if is_added { &self.added_models.router } else { &self.router };
-        router.store_prefix(epoch, scope, conversation_key, tokens);
+        router.store_prefix(epoch, request, tokens);
     }
 
     fn is_serving(&self) -> bool {

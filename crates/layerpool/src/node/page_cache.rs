@@ -52,6 +52,7 @@ impl PageCache {
         let cache = Arc::new(Self { context, pages, host, router });
         tokio::spawn(cache.clone().follow_cache_generation());
         tokio::spawn(cache.clone().follow_page_sources());
+        tokio::spawn(cache.clone().announce_missing_pages());
         cache
     }
 
@@ -79,12 +80,18 @@ impl PageCache {
         loop {
             let view = views.borrow_and_update().clone();
             self.update_page_sources(&view);
-            let skipped_bytes = self.pages.sum_skipped_bytes();
-            let skipped_bytes = if skipped_bytes == 0 { 0 } else { skipped_bytes.next_power_of_two() };
-            self.context.membership.update_facts(|facts| facts.skipped_page_bytes = skipped_bytes);
             if let Ok(Err(_)) = timeout(REFRESH_INTERVAL, views.changed()).await {
                 return;
             }
+        }
+    }
+
+    async fn announce_missing_pages(self: Arc<Self>) {
+        let mut missing_bytes = self.pages.watch_missing_bytes();
+        missing_bytes.mark_changed();
+        while missing_bytes.changed().await.is_ok() {
+            let byte_count = *missing_bytes.borrow_and_update();
+            self.context.membership.update_facts(|facts| facts.skipped_page_bytes = byte_count);
         }
     }
 

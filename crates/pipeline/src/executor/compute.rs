@@ -84,6 +84,8 @@ impl ComputeThread {
     }
 
     pub(crate) fn send_command(&self, command: Command) {
+        // This comes first, since the thread clears the step only after it has taken a command.
+        self.stall_detector.expect_step(Instant::now());
         _ = self.commands.send(command);
     }
 
@@ -181,4 +183,27 @@ fn wait_for_command(pool: &mut ComputePool, commands: &mpsc::Receiver<Command>, 
     pool.set_spin_duration(if expects_work && may_spin { BUSY_SPIN_DURATION } else { DEFAULT_SPIN_DURATION });
     pool.wake_workers();
     Some(command)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn thread_that_hangs_outside_a_step_is_stalled_until_it_continues() {
+        let compute = ComputeThread::start_threads(1, Isa::detect_best()).unwrap();
+        let barrier = Arc::new(std::sync::Barrier::new(2));
+        let task_barrier = barrier.clone();
+        compute.send_command(Command::Run(Box::new(move |_| _ = [task_barrier.wait(), task_barrier.wait()])));
+        barrier.wait();
+        compute.send_command(Command::Remove(0));
+        let start_time = Instant::now();
+        let is_stalled_after = |seconds| compute.stall_detector.is_stalled(start_time + Duration::from_secs(seconds));
+        assert_eq!([1, 61, 62].map(is_stalled_after), [false, false, true]);
+        barrier.wait();
+        while is_stalled_after(62) {
+            assert!(start_time.elapsed() < Duration::from_secs(60), "an idle thread is stalled");
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
 }

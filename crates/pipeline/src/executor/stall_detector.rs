@@ -12,7 +12,7 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct StallDetector {
     task_counter: TaskCounter,
-    /// `None` while the compute thread is idle or pauses.
+    /// `None` while the compute thread is idle or pauses, and has no command to take.
     progress: Mutex<Option<StepProgress>>,
 }
 
@@ -29,6 +29,11 @@ impl StallDetector {
 
     pub fn start_step(&self, now: Instant) {
         *self.progress.lock() = Some(StepProgress { observed_at: now, task_count: None });
+    }
+
+    /// Starts the timeout unless it runs, so that a thread which hangs between two steps is detected too.
+    pub fn expect_step(&self, now: Instant) {
+        self.progress.lock().get_or_insert(StepProgress { observed_at: now, task_count: None });
     }
 
     pub fn clear_step(&self) {

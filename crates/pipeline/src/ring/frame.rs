@@ -264,6 +264,8 @@ pub struct SnapshotStoreRequest {
     pub is_computed: bool,
     /// A snapshot that is deleted once this one is stored.
     pub obsolete_key: Option<PageKey>,
+    /// See `GenerationRequest::cache_generation`.
+    pub cache_generation: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -287,6 +289,8 @@ pub struct StoreRequest {
     pub first_computed_index: u32,
     /// The pages count as used at the session's start.
     pub session_age: Duration,
+    /// See `GenerationRequest::cache_generation`.
+    pub cache_generation: u64,
 }
 
 impl StoreRequest {

@@ -59,6 +59,7 @@ pub enum RouterMessage<'a> {
     StorePrefix {
         chain: ChainId,
         scope: CacheScope,
+        cache_generation: u64,
         tokens: Cow<'a, [u32]>,
     },
     CopyOutputs(OutputUpdates),
@@ -163,8 +164,8 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                 write_message(&mut writer, &StreamMessage::Bindings(host.name_resolver.list_bindings(name))).await?
             }
             RouterMessage::CopyOutputs(updates) => copies.apply_updates(&host.retry_drafts, updates),
-            RouterMessage::StorePrefix { chain, scope, tokens } => {
-                send_command(chain, StageCommand::StorePrefix(scope, tokens.into_owned()));
+            RouterMessage::StorePrefix { chain, scope, cache_generation, tokens } => {
+                send_command(chain, StageCommand::StorePrefix { scope, cache_generation, tokens: tokens.into_owned() });
                 write_message(&mut writer, &StreamMessage::PrefixStored).await?;
             }
             RouterMessage::Submit { chain, stream_number, plan_epoch, request, mut earlier } => {

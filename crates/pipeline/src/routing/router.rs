@@ -19,9 +19,7 @@ use crate::{
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use layerpool_transport::{Connection, Service, Transport};
-use layerpool_types::{
-    CacheScope, ChainId, GenerationError, GenerationEvent, GenerationRequest, ModelKey, NodeId, WaitReason,
-};
+use layerpool_types::{ChainId, GenerationError, GenerationEvent, GenerationRequest, ModelKey, NodeId, WaitReason};
 use relay::Relay;
 use std::{borrow::Cow, io, sync::Arc, time::Duration};
 use tokio::{
@@ -93,13 +91,44 @@ impl Router {
 
     /// Runs `request` on a chain of `model`. Dropping the receiver cancels it.
     pub fn start_request(&self, model: ModelKey, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
+        self.spawn_request(move |router, client| async move { router.run_request(model, &request, client).await })
+    }
+
+    /// Continues a cancelled request after its `tokens`, the last of which came from `chain` under the plan `epoch`.
+    /// Returns `None` if no chain of that plan is left.
+    pub fn resume_request(
+        &self,
+        model: ModelKey,
+        request: GenerationRequest,
+        (epoch, chain): (u64, ChainId),
+        tokens: Vec<u32>,
+    ) -> Option<mpsc::Receiver<GenerationEvent>> {
+        let is_listed = |other: &ResumableChain| other.model == model.hash && other.chain.is_listed_by(epoch);
+        self.table.borrow().resumable_chains.iter().any(is_listed).then_some(())?;
+        Some(self.spawn_request(move |router, client| async move {
+            let _permit = router.permits.try_acquire().map_err(|_| GenerationError::QueueFull)?;
+            let mut relay = router.create_relay(&request, client);
+            relay.restore_output(epoch, chain, &tokens);
+            let connection = match find_finish_reason(&request, &tokens) {
+                Some(_) => None,
+                None => router.reconnect_chain(chain).await,
+            };
+            router.run_with_moves((model, chain), connection, &mut relay).await
+        }))
+    }
+
+    /// A failure of `run_request` becomes the last event.
+    fn spawn_request<F: Future<Output = Result<(), GenerationError>> + Send + 'static>(
+        &self,
+        run_request: impl FnOnce(Self, mpsc::Sender<GenerationEvent>) -> F,
+    ) -> mpsc::Receiver<GenerationEvent> {
         let (client, events) = mpsc::channel(64);
-        let router = self.clone();
+        let request = run_request(self.clone(), client.clone());
         tokio::spawn(async move {
             tokio::select! {
                 // A connected request sees its cancellation first, and releases its lease.
                 biased;
-                result = router.run_request(model, &request, client.clone()) => if let Err(error) = result {
+                result = request => if let Err(error) = result {
                     _ = client.send(GenerationEvent::Failed(error)).await;
                 },
                 () = client.closed() => {}
@@ -108,8 +137,13 @@ impl Router {
         events
     }
 
+    fn create_relay<'a>(&'a self, request: &'a GenerationRequest, client: mpsc::Sender<GenerationEvent>) -> Relay<'a> {
+        Relay::new(request, client, self.retry_drafts.start_recording(request), self.open_streams.open_stream())
+    }
+
     /// Asks the chain of the plan `epoch` that has `tokens` in memory to store their last page, so that the disk has them.
-    pub fn store_prefix(&self, epoch: u64, scope: CacheScope, conversation_key: u64, tokens: Vec<u32>) {
+    pub fn store_prefix(&self, epoch: u64, request: &GenerationRequest, tokens: Vec<u32>) {
+        let &GenerationRequest { cache_scope: scope, cache_generation, conversation_key, .. } = request;
         let (router, mut routes) = (self.clone(), self.table.borrow().routes.clone());
         routes.retain(|route| route.chain.is_listed_by(epoch));
         rank_routes(&mut routes, scope, conversation_key);
@@ -118,7 +152,12 @@ impl Router {
         tokio::spawn(async move {
             let send_message = async |route: Route| {
                 let mut connection = router.connect_node(route.first_node).await?;
-                let message = RouterMessage::StorePrefix { chain: route.chain, scope, tokens: Cow::Borrowed(&tokens) };
+                let message = RouterMessage::StorePrefix {
+                    chain: route.chain,
+                    scope,
+                    cache_generation,
+                    tokens: Cow::Borrowed(&tokens),
+                };
                 exchange_message(&mut connection, &message).await
             };
             join_all(routes.into_iter().map(send_message)).await;
@@ -138,8 +177,7 @@ impl Router {
         client: mpsc::Sender<GenerationEvent>,
     ) -> Result<(), GenerationError> {
         let _permit = self.permits.try_acquire().map_err(|_| GenerationError::QueueFull)?;
-        let mut relay =
-            Relay::new(request, client, self.retry_drafts.start_recording(request), self.open_streams.open_stream());
+        let mut relay = self.create_relay(request, client);
         let (mut tables, mut has_reported_wait) = (self.table.clone(), false);
         let arrival_time = Instant::now();
         let (mut loading_seen_at, mut outage_seen_at) = (arrival_time, arrival_time);
@@ -197,10 +235,14 @@ impl Router {
     async fn run_on_chain(
         &self,
         chain: ChainId,
-        connection: Connection,
+        connection: Option<Connection>,
         relay: &mut Relay<'_>,
     ) -> Result<(), GenerationError> {
-        let Err(mut error) = relay.run_connection(chain, connection).await else { return Ok(()) };
+        let result = match connection {
+            Some(connection) => relay.run_connection(chain, connection).await,
+            None => Err(GenerationError::ChainFailed("its first stage does not answer".into())),
+        };
+        let Err(mut error) = result else { return Ok(()) };
         while !relay.output.tokens.is_empty() {
             if let Some(reason) = find_finish_reason(relay.request, &relay.output.tokens) {
                 relay.output.is_finished = true;
@@ -212,15 +254,17 @@ impl Router {
                 break;
             }
             sleep(RETRY_DELAY).await;
-            let first_node = self.table.borrow().find_resumable(chain).map(|chain| chain.first_node);
-            if let Some(node) = first_node
-                && let Ok(connection) = self.connect_node(node).await
-            {
+            if let Some(connection) = self.reconnect_chain(chain).await {
                 let Err(next_error) = relay.run_connection(chain, connection).await else { return Ok(()) };
                 error = next_error;
             }
         }
         Err(error)
+    }
+
+    async fn reconnect_chain(&self, chain: ChainId) -> Option<Connection> {
+        let first_node = self.table.borrow().find_resumable(chain)?.first_node;
+        self.connect_node(first_node).await.ok()
     }
 
     async fn run_attempt(&self, model: ModelKey, relay: &mut Relay<'_>) -> Result<(), GenerationError> {
@@ -234,15 +278,25 @@ impl Router {
                 !current.iter().any(|route| routes.contains(route))
             }) => None,
         };
-        let (mut chain, mut connection) =
-            selection.ok_or_else(|| GenerationError::Unavailable("no chain answered".into()))?;
+        let (chain, connection) = selection.ok_or_else(|| GenerationError::Unavailable("no chain answered".into()))?;
+        self.run_with_moves((model, chain), Some(connection), relay).await
+    }
+
+    /// Runs the request on `chain`, and then on each chain to which it moves.
+    async fn run_with_moves(
+        &self,
+        (model, mut chain): (ModelKey, ChainId),
+        mut connection: Option<Connection>,
+        relay: &mut Relay<'_>,
+    ) -> Result<(), GenerationError> {
         loop {
-            Offer { chain, connection, .. } = tokio::select! {
+            let offer = tokio::select! {
                 result = self.find_next_chain((model, chain), relay.request, relay.outage.subscribe()) => result?,
                 offer = self.find_free_slot((model, chain), relay.request, relay.queue_position.subscribe()) => offer,
                 offer = self.find_chain_with_room((model, chain), relay.request, relay.preemption.subscribe()) => offer,
                 result = self.run_on_chain(chain, connection, relay) => return result,
             };
+            (chain, connection) = (offer.chain, Some(offer.connection));
         }
     }
 

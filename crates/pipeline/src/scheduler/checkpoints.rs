@@ -64,7 +64,8 @@ impl Scheduler {
         let positions = [has_ended_prompt.then_some(position), has_ended_answer.then_some(confirmed_count)];
         for position in positions.into_iter().flatten() {
             let key = self.cache.add_checkpoint(&session.table, position).derive_checkpoint();
-            self.outputs.extend((position >= PAGE_LENGTH).then_some(Output::StoreCheckpoint(key)));
+            let output = Output::StoreCheckpoint { key, cache_generation: session.request.cache_generation };
+            self.outputs.extend((position >= PAGE_LENGTH).then_some(output));
         }
     }
 }

@@ -101,7 +101,10 @@ impl Scheduler {
         } else {
             self.plan_decode_step(session)
         };
-        plan.filter(|plan| plan.known_row_count > 0 || !plan.drafts.is_empty())
+        plan.filter(|plan| {
+            let row_count = plan.known_row_count as usize + plan.drafts.len();
+            row_count > 0 && !self.awaits_free_snapshot(session, row_count)
+        })
     }
 
     fn plan_prompt_chunk(&self, session: &Session) -> Option<WorkPlan> {

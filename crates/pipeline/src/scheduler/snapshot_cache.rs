@@ -9,8 +9,21 @@ struct Entry {
     key: Option<PageKey>,
     version: u64,
     reference_count: u32,
-    /// The lowest is evicted first. Zero without a key, and once a later snapshot has superseded this one.
+    /// Zero without a key.
     release_order: u64,
+    /// A later snapshot of the same run exists.
+    is_superseded: bool,
+    /// Its session has not told the stages to store it.
+    is_unstored: bool,
+}
+
+impl Entry {
+    /// The lowest is evicted first. The stages may not have copied a superseded snapshot yet, and a current one that is
+    /// not stored is the only one from which its answer can continue.
+    fn get_eviction_rank(&self) -> (bool, bool, u64) {
+        let is_current = self.key.is_some() && !self.is_superseded;
+        (is_current, self.key.is_some() && is_current == self.is_unstored, self.release_order)
+    }
 }
 
 pub(super) struct SnapshotCache {
@@ -34,7 +47,7 @@ impl SnapshotCache {
     /// References a new snapshot. `None` if all are referenced.
     pub fn allocate_snapshot(&mut self) -> Option<SnapshotAllocation> {
         let idle_entries = self.entries.iter_mut().zip(0..).filter(|(entry, _)| entry.reference_count == 0);
-        let (entry, index) = idle_entries.min_by_key(|(entry, _)| (entry.release_order, entry.key.is_some()))?;
+        let (entry, index) = idle_entries.min_by_key(|(entry, _)| entry.get_eviction_rank())?;
         self.last_version = self.last_version.wrapping_add(1);
         *entry = Entry { version: self.last_version, reference_count: 1, ..Entry::default() };
         Some(SnapshotAllocation { index, version: entry.version })
@@ -45,11 +58,22 @@ impl SnapshotCache {
         self.entries[allocation.index as usize].key = Some(key);
     }
 
+    pub fn set_unstored(&mut self, allocation: SnapshotAllocation, is_unstored: bool) {
+        let entry = &mut self.entries[allocation.index as usize];
+        if entry.version == allocation.version {
+            entry.is_unstored = is_unstored;
+        }
+    }
+
+    pub fn count_idle_snapshots(&self) -> usize {
+        self.entries.iter().filter(|entry| entry.reference_count == 0).count()
+    }
+
     /// No stage may still read or write the snapshot for this reference.
     pub fn release_snapshot(&mut self, allocation: SnapshotAllocation) {
         let entry = &mut self.entries[allocation.index as usize];
         self.release_count += 1;
-        entry.reference_count -= 1;
+        (entry.reference_count, entry.is_superseded) = (entry.reference_count - 1, false);
         entry.release_order = if entry.key.is_some() { self.release_count } else { 0 };
     }
 
@@ -57,7 +81,7 @@ impl SnapshotCache {
     pub fn supersede_snapshot(&mut self, allocation: SnapshotAllocation) {
         let entry = &mut self.entries[allocation.index as usize];
         if entry.version == allocation.version {
-            entry.release_order = 0;
+            entry.is_superseded = true;
         }
     }
 

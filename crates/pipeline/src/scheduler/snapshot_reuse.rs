@@ -119,7 +119,9 @@ impl Scheduler {
             source.filter(|_| position <= session.stream.output_start)
         {
             let key = self.derive_snapshot_key(slot, position);
-            let request = SnapshotStoreRequest { allocation, key, is_computed: false, obsolete_key: None };
+            let session = self.slots[slot].as_ref().expect("the slot is occupied");
+            let request =
+                SnapshotStoreRequest { is_computed: false, ..session.build_snapshot_store_request(allocation, key) };
             self.outputs.push_back(Output::Pages(PageMessage::StoreSnapshot(request)));
         }
         self.run_after_prefix(slot, position, now);

@@ -11,7 +11,11 @@ use super::{
 use crate::ring::frame::{PageMessage, SnapshotStoreRequest, WorkId};
 use layerpool_page_store::PageKey;
 use layerpool_types::{MAX_SNAPSHOT_TARGETS, SnapshotAllocation, SnapshotTarget, StateAccess};
-use std::{collections::BTreeSet, ops::RangeInclusive, time::Instant};
+use std::{
+    collections::BTreeSet,
+    ops::{Range, RangeInclusive},
+    time::Instant,
+};
 
 /// A text that differs anywhere in an earlier prompt or answer computes at most this many of its tokens again.
 pub(super) const PROMPT_INTERVAL_TOKENS: usize = 1024;
@@ -52,16 +56,43 @@ impl Session {
         let (allocation, key) = self.snapshots.unstored_snapshot.take()?;
         let [obsolete_key, newer_key] = self.stream.snapshot_keys;
         self.stream.snapshot_keys = [newer_key, Some(key)];
-        Some(SnapshotStoreRequest { allocation, key, is_computed: true, obsolete_key })
+        Some(SnapshotStoreRequest { obsolete_key, ..self.build_snapshot_store_request(allocation, key) })
+    }
+
+    pub(super) fn build_snapshot_store_request(
+        &self,
+        allocation: SnapshotAllocation,
+        key: PageKey,
+    ) -> SnapshotStoreRequest {
+        let cache_generation = self.request.cache_generation;
+        SnapshotStoreRequest { allocation, key, is_computed: true, obsolete_key: None, cache_generation }
     }
 
     /// No work or read of the session may be in flight.
     pub(super) fn release_snapshots(&mut self, cache: &mut SnapshotCache) {
+        self.snapshots.interim_snapshot.into_iter().for_each(|allocation| cache.set_unstored(allocation, false));
         let read_target = if let SessionState::ReadingSnapshot(target) = self.state { Some(target) } else { None };
         let targets = self.snapshots.pending_targets.drain(..).map(|(_, target)| target);
         for target in targets.chain(self.snapshots.source.take()).chain(read_target) {
             cache.release_snapshot(target.allocation);
         }
+    }
+
+    /// Where the work with the rows of `positions` takes snapshots, last first.
+    fn list_snapshot_positions(&self, positions: Range<usize>) -> impl Iterator<Item = usize> {
+        let boundaries =
+            (positions.start / PAGE_LENGTH..positions.end / PAGE_LENGTH).map(|index| (index + 1) * PAGE_LENGTH);
+        let needs_snapshot = |position: &usize| {
+            self.snapshots.branch_positions.contains(position)
+                || position.is_multiple_of(PROMPT_INTERVAL_TOKENS)
+                || position + PAGE_LENGTH > self.prompt_length
+        };
+        boundaries.rev().filter(needs_snapshot).take(MAX_SNAPSHOT_TARGETS)
+    }
+
+    fn has_snapshot_in_flight(&self) -> bool {
+        let is_in_flight = |id: WorkId| self.in_flight.iter().any(|work| work.id == id);
+        self.snapshots.pending_targets.iter().any(|&(id, _)| is_in_flight(id))
     }
 
     /// For the work `next_work_id`, which has the issued rows from `start_position`.
@@ -71,16 +102,10 @@ impl Session {
         start_position: usize,
         cache: &mut SnapshotCache,
     ) -> StateAccess {
-        let boundaries =
-            (start_position / PAGE_LENGTH..self.issued_count / PAGE_LENGTH).map(|index| (index + 1) * PAGE_LENGTH);
-        let positions = boundaries.rev().filter(|position| {
-            self.snapshots.branch_positions.contains(position)
-                || position.is_multiple_of(PROMPT_INTERVAL_TOKENS)
-                || (*position > self.stream.output_start && position + PAGE_LENGTH > self.prompt_length)
-        });
+        let positions = self.list_snapshot_positions(start_position..self.issued_count);
         let allocate_target =
             |position| Some(SnapshotTarget { position: position as u32, allocation: cache.allocate_snapshot()? });
-        let mut snapshot_targets = Vec::from_iter(positions.take(MAX_SNAPSHOT_TARGETS).map_while(allocate_target));
+        let mut snapshot_targets = Vec::from_iter(positions.map_while(allocate_target));
         snapshot_targets.reverse();
         self.snapshots.pending_targets.extend(snapshot_targets.iter().map(|&target| (self.next_work_id, target)));
         let source = self.snapshots.source.filter(|source| source.position as usize == start_position);
@@ -94,6 +119,19 @@ impl Session {
 }
 
 impl Scheduler {
+    /// Whether the next `row_count` rows of `session` wait until a work in flight has released a snapshot. Each session
+    /// that may start keeps one for its restore.
+    pub(super) fn awaits_free_snapshot(&self, session: &Session, row_count: usize) -> bool {
+        let target_count =
+            session.list_snapshot_positions(session.issued_count..session.issued_count + row_count).count();
+        let sessions = self.slots.iter().flatten();
+        let count_reserved =
+            || self.slots.len() - sessions.clone().filter(|other| other.state == SessionState::Running).count();
+        target_count > 0
+            && self.snapshot_cache.count_idle_snapshots() < target_count + count_reserved()
+            && sessions.clone().any(Session::has_snapshot_in_flight)
+    }
+
     /// Call this once the tokens of the completed work `id` are confirmed.
     pub(super) fn confirm_snapshots(&mut self, slot: usize, id: WorkId, now: Instant) {
         let session = self.slots[slot].as_mut().expect("the slot is occupied");
@@ -113,14 +151,15 @@ impl Scheduler {
                     .into_iter()
                     .filter(|_| is_interim)
                     .for_each(|other| self.snapshot_cache.supersede_snapshot(other));
-                let is_permanent =
-                    position <= session.stream.output_start || position.is_multiple_of(PROMPT_INTERVAL_TOKENS);
+                let is_permanent = !is_interim && position <= session.stream.output_start
+                    || position.is_multiple_of(PROMPT_INTERVAL_TOKENS);
                 let is_due = now >= snapshots.latest_store_time.unwrap_or(session.running_since) + SEGMENT_INTERVAL;
                 snapshots.unstored_snapshot = (!is_permanent).then_some((allocation, key));
                 let request = match is_permanent {
-                    true => Some(SnapshotStoreRequest { allocation, key, is_computed: true, obsolete_key: None }),
+                    true => Some(session.build_snapshot_store_request(allocation, key)),
                     false => is_due.then(|| session.take_snapshot_store_request()).flatten(),
                 };
+                self.snapshot_cache.set_unstored(allocation, request.is_none());
                 if let Some(request) = request {
                     session.snapshots.latest_store_time = Some(now);
                     self.outputs.push_back(Output::Pages(PageMessage::StoreSnapshot(request)));

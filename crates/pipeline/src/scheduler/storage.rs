@@ -44,11 +44,12 @@ fn derive_partial_key(root_key: PageKey, tokens: &[u32]) -> Option<PageKey> {
 
 impl Scheduler {
     /// Stores the last page of `tokens` under their key, if memory has them. The page's later rows do not matter.
-    pub fn store_prefix(&mut self, scope: CacheScope, tokens: &[u32]) {
+    pub fn store_prefix(&mut self, scope: CacheScope, cache_generation: u64, tokens: &[u32]) {
         let root_key = self.config.page_format.derive_root_key(scope);
         let Some(allocation) = self.cache.find_last_page(root_key, tokens).filter(|_| self.is_linked) else { return };
         if self.cache.has_shared_scope(allocation) && tokens.len() >= PAGE_LENGTH {
-            self.outputs.push_back(Output::StoreCheckpoint(derive_last_key(root_key, tokens).derive_checkpoint()));
+            let key = derive_last_key(root_key, tokens).derive_checkpoint();
+            self.outputs.push_back(Output::StoreCheckpoint { key, cache_generation });
         }
         let Some(page) = derive_partial_key(root_key, tokens).map(|key| (allocation, key)) else { return };
         self.outputs.push_back(Output::Pages(PageMessage::Store(StoreRequest {
@@ -58,6 +59,7 @@ impl Scheduler {
             first_index: (tokens.len() / PAGE_LENGTH) as u32,
             first_computed_index: 0,
             session_age: Duration::ZERO,
+            cache_generation,
         })));
     }
 }
@@ -126,6 +128,7 @@ impl Session {
             first_index: first_index as u32,
             first_computed_index: (self.cached_tokens / PAGE_LENGTH) as u32,
             session_age: now - self.running_since,
+            cache_generation: self.request.cache_generation,
         }
     }
 }

@@ -266,7 +266,7 @@ impl MockChain {
                 Output::Drafter(..) => unreachable!("the chain has no draft model"),
                 Output::Pages(PageMessage::StoreSnapshot(request)) => self.states.pending_writes.push(request),
                 Output::Pages(PageMessage::CancelRestore(_)) => {}
-                Output::StoreCheckpoint(key) => self.checkpoints.push(key),
+                Output::StoreCheckpoint { key, .. } => self.checkpoints.push(key),
                 Output::Pages(_)
                 | Output::FindPages { .. }
                 | Output::FindCheckpoint { .. }

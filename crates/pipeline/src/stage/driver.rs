@@ -54,7 +54,11 @@ pub enum StageCommand {
     },
     AcceptLeaseReply(LeaseQuery, Vec<u64>),
     AcceptTile(TileId, Result<Vec<f32>, GenerationError>),
-    StorePrefix(CacheScope, Vec<u32>),
+    StorePrefix {
+        scope: CacheScope,
+        cache_generation: u64,
+        tokens: Vec<u32>,
+    },
     SetDrafterLink(Option<mpsc::UnboundedSender<(RequestId, DraftCommand)>>),
     AcceptDrafts(RequestId, DraftRun),
     ClearCache,
@@ -160,11 +164,11 @@ impl StageDriver {
                     scheduler.handle_encoded_tile(id, result, now);
                 }
             }
-            StageCommand::StorePrefix(scope, tokens) => self
+            StageCommand::StorePrefix { scope, cache_generation, tokens } => self
                 .protocol
                 .get_scheduler_mut()
                 .into_iter()
-                .for_each(|scheduler| scheduler.store_prefix(scope, &tokens)),
+                .for_each(|scheduler| scheduler.store_prefix(scope, cache_generation, &tokens)),
             StageCommand::SetStageSpeeds(speeds) => {
                 _ = self.protocol.get_scheduler_mut().map(|scheduler| scheduler.set_stage_speeds(&speeds))
             }
@@ -222,7 +226,7 @@ impl StageDriver {
             Output::Event(id, event) => _ = self.clients.get(&id).map(|client| client.send(event)),
             Output::FindPages { slot, parent, tokens } => self.pages.start_lookup(slot, parent, tokens),
             Output::FindCheckpoint { slot, parent, tokens } => self.pages.start_checkpoint_lookup(slot, parent, tokens),
-            Output::StoreCheckpoint(key) => self.pages.store_checkpoint(key),
+            Output::StoreCheckpoint { key, cache_generation } => self.pages.store_checkpoint(key, cache_generation),
             Output::Pages(PageMessage::Store(request)) => self.pages.writer.store_pages(&request),
             Output::Pages(PageMessage::Restore(request)) => self.pages.start_restore(request),
             Output::Pages(PageMessage::Restored(result)) => self.pages.finish_restore(result),

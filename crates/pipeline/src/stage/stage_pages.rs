@@ -179,10 +179,10 @@ impl StagePages {
     }
 
     /// Writes a file whose name alone matters. It belongs to one of the stage's layers, so that backups copy it.
-    pub fn store_checkpoint(&self, key: PageKey) {
+    pub fn store_checkpoint(&self, key: PageKey, generation: u64) {
         let (service, layers) = (self.memory.service.clone(), self.checkpoint_layer..self.checkpoint_layer + 1);
         let Ok(permit) = self.checkpoint_permits.clone().try_acquire_owned() else { return };
-        let stamp = WriteStamp { generation: service.get_store().get_generation(), used_at: SystemTime::now() };
+        let stamp = WriteStamp { generation, used_at: SystemTime::now() };
         let write_file = move |store: &PageStore| (store.write_page(&key, layers, &mut [0], stamp), permit).0;
         drop(self.memory.service.spawn_task(async move { service.run_blocking(write_file).await }).detach());
     }

@@ -130,6 +130,35 @@ async fn stream_prefers_the_loading_standby_that_has_its_pages_to_an_idle_replic
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cancelled_stream_resumes_only_on_chains_of_its_plan() {
+    let mut random = ChaCha8Rng::seed_from_u64(5);
+    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
+    let [chain, replica, later] =
+        [(1, 0), (1, 1), (2, 2)].map(|(epoch, node)| cluster.build_chain(epoch, &[(node, 0)]));
+    let _stages = cluster.start_chain(&chain);
+    let mut request = make_request(&mut random, &[], 100, 200);
+    request.sampling.grammar = Some("start: /([0-9]{9};){199}/".into());
+    let resume_request = |cluster: &Cluster, outcome: &Outcome| {
+        let (position, tokens) = (outcome.chains.last().unwrap().0, outcome.tokens.iter().map(|token| token.id));
+        cluster.routers[3].resume_request(MODEL_KEY, request.clone(), (outcome.epoch, position), tokens.collect())
+    };
+    let outcome = Outcome::default().read_until(&mut cluster.submit_request(3, &request), 45).await;
+    let mut events = resume_request(&cluster, &outcome).unwrap();
+    let outcome = outcome.read_until(&mut events, 100).await;
+    drop(events);
+    let _other_stages = [&replica, &later].map(|other| cluster.start_chain(other));
+    cluster.remove_chain(&chain);
+    let mut events = resume_request(&cluster, &outcome).unwrap();
+    let outcome = outcome.read_until(&mut events, 200).await;
+    // The client has the last token, and lacks only the finish reason.
+    let mut events = resume_request(&cluster, &outcome).unwrap();
+    let outcome = outcome.read_until(&mut events, usize::MAX).await;
+    cluster.check_moved_stream(&request, &outcome, 1, &[&chain, &replica]);
+    cluster.remove_chain(&replica);
+    assert!(resume_request(&cluster, &outcome).is_none());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stream_fails_beside_a_chain_of_a_later_plan_or_of_another_history() {
     for (other_epoch, plan_epochs) in [(3, vec![2, 3]), (1, vec![1, 3])] {
         let mut random = ChaCha8Rng::seed_from_u64(3);

@@ -28,7 +28,9 @@ async fn most_tokens_are_drafted_and_equal_the_reference_also_under_a_grammar() 
             request.sampling.grammar = grammar.map(str::to_owned);
             let earlier_count = cluster.hosts[0].get_counters().accepted_draft_token_count;
             let outcome = collect_outcome(cluster.submit_request(0, &request)).await;
-            assert_eq!(outcome.cached_tokens == 0, prefix.is_empty());
+            // A state's snapshot is at a page boundary.
+            let cached_count = if cluster.profile.has_state() { prefix.len() / 64 * 64 } else { prefix.len() };
+            assert_eq!(outcome.cached_tokens as usize, cached_count, "{architecture}");
             assert_eq!(outcome.tokens, cluster.generate_expected(&request));
             let accepted_count = cluster.hosts[0].get_counters().accepted_draft_token_count - earlier_count;
             // Only one stage's drafts always precede the next work, whatever the machine's load.

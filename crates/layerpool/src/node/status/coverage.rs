@@ -28,16 +28,16 @@ pub(super) fn describe_coverage(
             let keys = stage.list_shards(standby.get_layer_count()).filter(|key| !facts.has_shard(standby.model, *key));
             ((is_spare || own_nodes.contains(&stage.node))
                 && !is_over_budget(&standby.stages, stage.node, facts.budget_bytes))
-            .then(|| {
-                if chain.chain.stages.contains(stage) {
-                    0
-                } else {
-                    sum_shard_disk_bytes(&workload.profile, keys) + facts.skipped_page_bytes
-                }
-            })
+            .then(|| if chain.chain.stages.contains(stage) { 0 } else { sum_shard_disk_bytes(&workload.profile, keys) })
         };
         let usable = Vec::from_iter(view.list_standbys(chain.id).filter_map(|standby| {
-            Some((standby.stages.iter().map(|stage| sum_missing_bytes(&standby, stage)).sum::<Option<u64>>()?, standby))
+            let shard_bytes =
+                standby.stages.iter().map(|stage| sum_missing_bytes(&standby, stage)).sum::<Option<u64>>()?;
+            // A page that a stage has not stored is not copied either.
+            let nodes = BTreeSet::from_iter(standby.stages.iter().map(|stage| &stage.node).chain(&own_nodes));
+            let page_bytes: u64 =
+                nodes.into_iter().filter_map(|node| Some(members.get(node)?.facts.skipped_page_bytes)).sum();
+            Some((shard_bytes + page_bytes, standby))
         }));
         let describe_loss = |node: String, is_lost: &dyn Fn(&NodeId) -> bool| {
             // A takeover is a commit.

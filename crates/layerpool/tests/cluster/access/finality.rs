@@ -4,7 +4,7 @@ use super::{
     durability::{find_pair_roles, revoke_without_quorum},
     *,
 };
-use layerpool_testbed::faults::copy_directory;
+use layerpool_testbed::faults::{copy_directory, list_page_files};
 use std::fs;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -178,9 +178,8 @@ async fn owner_command_that_cannot_be_stored_outlasts_a_restart() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug running-request-outlasts-cache-clear")]
-async fn prompt_of_a_request_that_runs_during_cache_clear_is_not_cached_afterward() {
-    let cluster = start_loopback_cluster(1).await.unwrap();
+async fn request_that_runs_during_cache_clear_leaves_nothing_in_the_cache() -> Result<()> {
+    let cluster = start_loopback_cluster(1).await?;
     let node = &cluster.nodes[0];
     let (client, mut reply) = (ChatClient::new(&node.endpoint, TIMEOUT), None);
     let clear_cache = |record: &RequestRecord| {
@@ -190,9 +189,20 @@ async fn prompt_of_a_request_that_runs_during_cache_clear_is_not_cached_afterwar
         }
     };
     client.observe_request(create_single_turn_request(300, 30_000, 1), clear_cache).await;
-    reply.unwrap().unwrap();
-    wait_for_requests(&node.endpoint, |list| list.requests.is_empty()).await.unwrap();
+    reply.context("the answer has no text")??;
+    wait_for_requests(&node.endpoint, |list| list.requests.is_empty()).await?;
+    let check_empty = async || {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let paths = list_page_files(&node.data_directory);
+        ensure!(paths.is_empty(), "the disk has the pages {paths:?}");
+        Ok(())
+    };
+    wait_until("the pages are deleted", TIMEOUT, check_empty).await?;
     let client = ChatClient::new(&node.endpoint, TIMEOUT);
-    let usage = client.complete_request(create_single_turn_request(300, 1, 1)).await.unwrap().usage.unwrap();
-    assert_eq!(usage.cached_tokens, 0, "known bug running-request-outlasts-cache-clear");
+    for is_cached in [false, true] {
+        let usage = client.complete_request(create_single_turn_request(300, 1, 1)).await?.usage.context("no usage")?;
+        assert_eq!(usage.cached_tokens, if is_cached { usage.prompt_tokens - 1 } else { 0 });
+    }
+    let check_stored = async || list_page_files(&node.data_directory).pop().context("the disk has no page");
+    wait_until("a later request is stored", TIMEOUT, check_stored).await.map(drop)
 }

@@ -183,6 +183,16 @@ async fn failing_backup_copies_are_named_in_status_and_logged_once() -> Result<(
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn standby_is_not_ready_while_it_cannot_store_pages() -> Result<()> {
+    check_coverage_without_pages(false).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn standby_is_not_ready_while_the_stage_cannot_store_pages() -> Result<()> {
+    check_coverage_without_pages(true).await
+}
+
+/// The writes fail on the stage if `is_stage_blocked`, and otherwise on the spares.
+async fn check_coverage_without_pages(is_stage_blocked: bool) -> Result<()> {
     let testbed = Testbed::create_uniform(3, "200 MB", Isolation::Loopback)?;
     let options = ClusterOptions::new(BINARY, "synthetic:micro", 1, 1024);
     let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
@@ -191,13 +201,19 @@ async fn standby_is_not_ready_while_it_cannot_store_pages() -> Result<()> {
     };
     let status = cluster.wait_for_status("the standby is ready", TIMEOUT, is_ready).await?;
     // A file in the place of their directory makes each write of a page fail.
-    let spares = cluster.nodes.iter().filter(|node| status.coverage.iter().all(|loss| loss.node != node.name));
-    let blocked_paths = Vec::from_iter(spares.map(|node| node.data_directory.join("pages")));
+    let is_blocked = |node: &&Node| status.coverage.iter().any(|loss| loss.node == node.name) == is_stage_blocked;
+    let blocked_paths =
+        Vec::from_iter(cluster.nodes.iter().filter(is_blocked).map(|node| node.data_directory.join("pages")));
     blocked_paths.iter().try_for_each(|path| fs::write(path, ""))?;
     let client = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT);
     client.complete_request(create_single_turn_request(300, 2, 1)).await?;
     let lacks_pages = |status: &ClusterStatus| status.coverage.iter().any(|loss| loss.missing_bytes > 0);
     cluster.wait_for_status("the standby lacks pages", TIMEOUT, lacks_pages).await?;
     blocked_paths.iter().try_for_each(fs::remove_file)?;
+    if is_stage_blocked {
+        // The pages of a session count for some seconds after its last write.
+        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+        client.complete_request(create_single_turn_request(300, 2, 1)).await?;
+    }
     cluster.wait_for_status("the standby has copied the pages", 2 * TIMEOUT, is_ready).await.map(drop)
 }

@@ -79,6 +79,13 @@ impl<'a> Relay<'a> {
         }
     }
 
+    /// The client already has `tokens` of the plan `epoch`, the last of which came from `chain`.
+    pub fn restore_output(&mut self, epoch: u64, chain: ChainId, tokens: &[u32]) {
+        (self.plan_epoch, self.chain, self.output_chain) = (Some(epoch), Some(chain), Some(chain));
+        self.output.add_tokens(tokens);
+        self.stream.set_chain(Some(chain));
+    }
+
     /// Submits the request, or the rest of it, and relays its events.
     pub async fn run_connection(&mut self, chain: ChainId, connection: Connection) -> Result<(), GenerationError> {
         let (mut reader, mut writer) = tokio::io::split(connection);

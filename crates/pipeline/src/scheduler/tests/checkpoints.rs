@@ -76,7 +76,7 @@ fn follow_up_of_a_shared_scope_computes_only_its_new_tokens() {
 fn follow_up_of_a_shared_scope_that_omits_a_stop_string_is_cached() {
     let mut chain = MockChain::new(LARGE_CONFIG);
     let history = chain.run_shared_turn(&create_text(0, 100));
-    chain.scheduler.store_prefix(CacheScope::default(), &history[..150]);
+    chain.scheduler.store_prefix(CacheScope::default(), 0, &history[..150]);
     chain.break_chain(Outage::FirstStage);
     assert_eq!(chain.count_reused_tokens(&create_guess(&history, 150)), 150);
 }

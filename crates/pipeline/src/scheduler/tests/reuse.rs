@@ -267,7 +267,7 @@ fn follow_up_that_omits_the_end_of_the_answer_reuses_the_stored_rows() {
         let (mut chain, first) = (MockChain::new(CONFIG), GenerationRequest::new(vec![1; 200], 70));
         chain.run_request(0, &first);
         let prefix = [&first.prompt[..], &generate_expected(&first)[..kept_count]].concat();
-        chain.scheduler.store_prefix(first.cache_scope, &prefix);
+        chain.scheduler.store_prefix(first.cache_scope, 0, &prefix);
         chain.break_chain(Outage::FirstStage);
         let follow_up = GenerationRequest::new([prefix, vec![2; 30]].concat(), 1);
         assert!(chain.run_request(1, &follow_up) <= 30, "{kept_count} kept tokens");
@@ -279,7 +279,7 @@ fn prefix_is_stored_only_if_its_own_scope_has_all_of_it_in_memory() {
     let mut chain = MockChain::new(CONFIG);
     chain.run_request(0, &create_uniform_request(1, 100));
     for (scope_byte, length, expected_count) in [(1, 90, 0), (0, 101, 0), (0, 90, 1)] {
-        chain.scheduler.store_prefix(CacheScope([scope_byte; 32]), &vec![1; length]);
+        chain.scheduler.store_prefix(CacheScope([scope_byte; 32]), 0, &vec![1; length]);
         chain.collect_outputs();
         assert_eq!(chain.pending_writes.len(), expected_count, "scope {scope_byte}, {length} tokens");
     }

@@ -5,7 +5,7 @@ use crate::{
     ring::frame::{SnapshotRestoreRequest, SnapshotStoreRequest},
     scheduler::snapshots::PROMPT_INTERVAL_TOKENS,
 };
-use layerpool_types::{MAX_TENTATIVE_ROWS, SnapshotAllocation};
+use layerpool_types::{MAX_TENTATIVE_ROWS, SnapshotAllocation, StateCapacity};
 
 pub(super) const STATE_CONFIG: SchedulerConfig =
     SchedulerConfig { snapshot_count: 8, context_tokens: 16_384, ..SLOW_CONFIG };
@@ -132,6 +132,55 @@ fn follow_ups_and_edits_continue_from_the_nearest_snapshot_in_memory_and_on_disk
 }
 
 #[test]
+fn follow_up_of_a_short_answer_continues_from_the_last_page_boundary() {
+    for (prompt_length, max_tokens) in [(192, 64), (196, 40), (199, 20), (200, 20)] {
+        for outage in [Outage::Link, Outage::FirstStage] {
+            let mut chain = MockChain::new(STATE_CONFIG);
+            let history = chain.run_first_turn(prompt_length, max_tokens);
+            chain.break_chain(outage);
+            assert_eq!(chain.run_branch(&history, history.len()), 192, "{prompt_length} tokens, {outage:?}");
+        }
+    }
+}
+
+#[test]
+fn follow_ups_continue_from_the_last_page_boundary_while_all_states_are_in_use() {
+    let StateCapacity { state_count, snapshot_count } = StateCapacity::from_slot_count(2);
+    let config = SchedulerConfig { slot_count: 2, max_session_count: state_count, snapshot_count, ..STATE_CONFIG };
+    for seed in 0..8 {
+        let (mut chain, mut random) = (MockChain::new(config), ChaCha8Rng::seed_from_u64(seed));
+        (chain.stage_count, chain.step_duration) = (20, Duration::from_micros(100));
+        let (mut chats, mut next_id) = (vec![None::<(RequestId, Vec<u32>, usize)>; state_count as usize], 0);
+        while next_id < 150 {
+            for (chat, index) in chats.iter_mut().zip(0..) {
+                let mut history = Vec::new();
+                if let Some((id, tokens, expected)) = chat {
+                    if !chain.events[id].last().is_some_and(GenerationEvent::is_final) {
+                        continue;
+                    }
+                    let start_event = GenerationEvent::Started { epoch: CONFIG.epoch, cached_tokens: *expected as u32 };
+                    assert!(
+                        chain.events[id].contains(&start_event),
+                        "seed {seed}: {id} lacks {expected} cached tokens"
+                    );
+                    history = Some(std::mem::take(tokens)).filter(|tokens| tokens.len() < 700).unwrap_or_default();
+                }
+                let (added_count, max_tokens) = (random.random_range(20..150), random.random_range(1..150));
+                let request = create_request(&mut random, &history, added_count, max_tokens);
+                let expected = history.len().saturating_sub(1) / PAGE_LENGTH * PAGE_LENGTH;
+                *chat = Some((next_id, [&request.prompt[..], &generate_expected(&request)].concat(), expected));
+                let (user_key, cache_scope) = (index.into(), CacheScope([index; 32]));
+                chain.submit_request(next_id, GenerationRequest { user_key, cache_scope, ..request });
+                next_id += 1;
+            }
+            assert!(chain.run_step(&mut random), "seed {seed}: no work is in flight");
+            chain.collect_outputs();
+            chain.write_pages();
+        }
+    }
+}
+
+#[test]
 fn system_prompt_has_a_snapshot_once_a_second_conversation_has_left_it() {
     let mut chain = MockChain::new(STATE_CONFIG);
     let history = chain.run_first_turn(1900, 1);
@@ -171,15 +220,19 @@ fn stage_that_lacks_the_latest_snapshots_costs_few_attempts() {
 
 #[test]
 fn interrupted_answer_computes_at_most_one_interval_again_and_keeps_few_snapshots() {
-    for outage in [Outage::Link, Outage::FirstStage] {
-        for token_count in (1..1500).step_by(97) {
+    // Only the longer answer passes `PROMPT_INTERVAL_TOKENS`, where it keeps a further snapshot for edits.
+    let answers = [(900, 0), (1600, 1)];
+    for (outage, (max_tokens, interval_count)) in
+        [Outage::Link, Outage::FirstStage].into_iter().flat_map(|outage| answers.map(|answer| (outage, answer)))
+    {
+        for token_count in (1..max_tokens as usize - 100).step_by(97) {
             let mut chain = MockChain::new(SchedulerConfig { snapshot_count: 40, ..STATE_CONFIG });
-            let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 100, 1600);
+            let request = create_request(&mut ChaCha8Rng::seed_from_u64(0), &[], 100, max_tokens);
             chain.interrupt_request(&request, token_count, outage);
             let computed_count = chain.hits.last().unwrap().computed_tokens as usize;
             assert!(computed_count <= PAGE_LENGTH, "{outage:?}: {computed_count} rows at token {token_count}");
-            // One of the prompt, one at `PROMPT_INTERVAL_TOKENS`, and two for each start of the first stage.
-            let max_count = if outage == Outage::Link { 4 } else { 6 };
+            // One of the prompt, and two for each start of the first stage.
+            let max_count = interval_count + if outage == Outage::Link { 3 } else { 5 };
             assert!(chain.states.disk.len() <= max_count, "{} snapshots are stored", chain.states.disk.len());
         }
     }
@@ -188,8 +241,7 @@ fn interrupted_answer_computes_at_most_one_interval_again_and_keeps_few_snapshot
 #[test]
 fn follow_up_and_edit_of_a_fast_answer_continue_from_stored_snapshots() {
     for (shared_count, expected) in [(3400, 3392), (2500, 2 * PROMPT_INTERVAL_TOKENS)] {
-        // The mock writes late, so no snapshot's memory may be reused before then.
-        let mut chain = MockChain::new(SchedulerConfig { snapshot_count: 64, ..STATE_CONFIG });
+        let mut chain = MockChain::new(STATE_CONFIG);
         chain.step_duration = Duration::from_micros(1);
         let history = chain.run_first_turn(100, 3300);
         chain.break_chain(Outage::FirstStage);

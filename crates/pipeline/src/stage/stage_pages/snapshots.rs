@@ -60,20 +60,20 @@ impl StageSnapshots {
     pub fn start_write(self: &Arc<Self>, request: SnapshotStoreRequest) {
         let Ok(permit) = self.write_permits.clone().try_acquire_owned() else { return };
         let (snapshots, service) = (self.clone(), &self.memory.service);
-        let stamp = WriteStamp { generation: service.get_store().get_generation(), used_at: SystemTime::now() };
+        let stamp = WriteStamp { generation: request.cache_generation, used_at: SystemTime::now() };
         drop(service.spawn_task(async move { (snapshots.write_snapshot(request, stamp).await, permit) }).detach());
     }
 
     /// Returns `None` if the stage has stopped, or has reused the snapshot's memory.
     async fn write_snapshot(self: &Arc<Self>, request: SnapshotStoreRequest, stamp: WriteStamp) -> Option<()> {
-        let SnapshotStoreRequest { allocation, key, is_computed, obsolete_key } = request;
+        let SnapshotStoreRequest { allocation, key, is_computed, obsolete_key, .. } = request;
         let (service, _guard) = (&self.memory.service, self.write_lock.lock().await);
         for (first_part, layers) in self.list_files() {
             let (byte_count, touched_layers) = (layers.len() * self.layer_bytes, layers.clone());
             // A computed snapshot replaces its files, one of which may be the damaged one that caused the computation.
             let is_due = move |store: &PageStore| {
                 (is_computed || !store.touch_page(&key, touched_layers, stamp.used_at))
-                    && store.has_room(byte_count as u64, stamp.used_at)
+                    && store.admit_page(byte_count as u64, stamp)
             };
             if service.run_blocking(is_due).await? {
                 // Not zeros, so that the page faults happen here and not on the compute thread.

@@ -109,7 +109,7 @@ impl PageWriter {
             return None;
         }
         let _permit = self.permits.clone().try_acquire_many_owned(request.pages.len().max(1) as u32).ok()?;
-        let (generation, now) = (self.memory.service.get_store().get_generation(), SystemTime::now());
+        let (generation, now) = (request.cache_generation, SystemTime::now());
         let segment = request.segment.iter().filter(|(_, rows)| !rows.is_empty() && rows.end < PAGE_TOKENS);
         let segment = segment.map(|(page, rows)| (*page, Some(rows.start as usize..rows.end as usize)));
         let pages = request.pages.iter().map(|&page| (page, None)).chain(segment);
@@ -147,7 +147,7 @@ impl PageWriter {
         }
         writes.retain(|PageWrite { page: (_, key), stamp, is_computed, .. }| {
             (*is_computed || !store.touch_page(key, self.memory.layers.clone(), stamp.used_at))
-                && store.has_room(self.memory.get_page_bytes() as u64, stamp.used_at)
+                && store.admit_page(self.memory.get_page_bytes() as u64, *stamp)
         });
         writes
     }

@@ -73,13 +73,18 @@ pub async fn stall_client(harness: &mut Harness) -> Result<String> {
     harness.send_request(0, 20, 30).changed().await?;
     let free_time = get_unix_time();
     let body = String::from_utf8(response.into_body().collect().await?.to_bytes().into())?;
-    let last_event = body.trim_end().lines().last().unwrap_or_default();
-    ensure!(last_event.contains("client_stalled"), "the stalled stream ends with {last_event:.200}");
+    let (buffered_text, _) = body.split_once(": waiting").context("the stalled stream was not resumed")?;
+    let (token_count, last_event) =
+        (body.matches("top_logprobs").count(), body.trim_end().lines().last().unwrap_or_default());
+    ensure!(
+        token_count == LONGEST_OUTPUT_TOKENS && last_event == "data: [DONE]",
+        "the stalled stream has {token_count} tokens, and ends with {last_event:.200}"
+    );
     let request_count = harness.check_no_request_failed(start_time).await?;
     let records = harness.collect_requests(start_time).await;
     ensure!(records.iter().all(|record| record.end_time > free_time), "the case needs streams that outlast the stall");
     // The buffers were full when the stream that started with the stalled one had as many tokens as they held.
-    let buffered_count = body.matches("top_logprobs").count();
+    let buffered_count = buffered_text.matches("top_logprobs").count();
     let companion = records.iter().min_by(|a, b| a.start_time.total_cmp(&b.start_time)).context("no stream ended")?;
     let full_time = companion.chunk_times.get(buffered_count).context("the buffers held the whole output")?;
     let seconds = free_time - full_time;
