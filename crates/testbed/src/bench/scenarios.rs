@@ -309,9 +309,23 @@ impl ScenarioRunner<'_> {
 }
 
 /// The chat scenarios keep all users in flight, so every request-second counts.
-/// Answers that missed their stop token count only in `Measure::ChatStopShare`.
+/// An answer that misses its stop token repeats itself, and is fast with drafts. Each rate and latency is therefore the
+/// worse of those with and without such answers.
 fn summarize_chat(all_records: &[RequestRecord]) -> Vec<(Measure, f64)> {
-    let records = &Vec::from_iter(all_records.iter().filter(|record| !record.has_missed_stop_token()).cloned());
+    let records = Vec::from_iter(all_records.iter().filter(|record| !record.has_missed_stop_token()).cloned());
+    let select_value = |((measure, value), (_, value_of_all)): ((Measure, f64), (Measure, f64))| match measure {
+        Measure::ChatRate | Measure::ChatDecodeRate | Measure::ChatLowestRate => (measure, value.min(value_of_all)),
+        Measure::ChatAnswerLength
+        | Measure::ChatPrefillRatio
+        | Measure::ChatPromptLength
+        | Measure::ChatContextLength => (measure, value),
+        Measure::ChatStopShare => (measure, value_of_all),
+        _ => (measure, value.max(value_of_all)),
+    };
+    measure_chat(&records).into_iter().zip(measure_chat(all_records)).map(select_value).collect()
+}
+
+fn measure_chat(records: &[RequestRecord]) -> Vec<(Measure, f64)> {
     let summary = LoadSummary::from_records(records, 1);
     let requests = records.iter().filter_map(|record| Some((record.usage?, record.end_time - record.start_time)));
     let rates = requests.clone().map(|(usage, seconds)| usage.completion_tokens as f64 / seconds);
@@ -325,7 +339,7 @@ fn summarize_chat(all_records: &[RequestRecord]) -> Vec<(Measure, f64)> {
         (Measure::ChatRate, summary.tokens_per_session_second),
         (Measure::ChatDecodeRate, (output_tokens - answer_count) / decode_seconds.sum::<f64>()),
         (Measure::ChatAnswerLength, output_tokens / answer_count),
-        (Measure::ChatStopShare, 100.0 * stop_count as f64 / all_records.len() as f64),
+        (Measure::ChatStopShare, 100.0 * stop_count as f64 / answer_count),
         (Measure::ChatMedianGap, summary.gap_seconds.p50),
         (Measure::ChatP99Gap, summary.gap_seconds.p99),
         (Measure::ChatFollowUpFirstToken, summary.follow_up_first_token_seconds.p50),
@@ -337,4 +351,28 @@ fn summarize_chat(all_records: &[RequestRecord]) -> Vec<(Measure, f64)> {
         (Measure::ChatPromptLength, summary.prompt_tokens as f64 / summary.completed_count as f64),
         (Measure::ChatContextLength, contexts.sum::<u64>() as f64 / summary.output_tokens as f64),
     ]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::load::{Outcome, Usage};
+
+    #[test]
+    fn answer_without_a_stop_token_counts_only_where_it_is_slow() {
+        let build_record = |finish_reason: &str, gap_seconds: f64| RequestRecord {
+            request: serde_json::json!({"ignore_eos": false}),
+            end_time: 10.0 * gap_seconds,
+            outcome: Outcome::Completed,
+            chunk_times: (1..=10).map(|index| f64::from(index) * gap_seconds).collect(),
+            finish_reason: Some(finish_reason.into()),
+            usage: Some(Usage { prompt_tokens: 10, completion_tokens: 10, cached_tokens: 0 }),
+            ..Default::default()
+        };
+        for (gap_seconds, expected) in [(0.25, [1.0, 1.0]), (3.0, [0.5, 3.0])] {
+            let values = summarize_chat(&[build_record("stop", 1.0), build_record("length", gap_seconds)]);
+            let find_value = |measure| values.iter().find(|(other, _)| *other == measure).unwrap().1;
+            assert_eq!([Measure::ChatDecodeRate, Measure::ChatP99Gap].map(find_value), expected);
+        }
+    }
 }

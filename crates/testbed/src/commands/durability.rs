@@ -7,10 +7,14 @@ use layerpool_testbed::durability::{
     Conversation, Experiment, STEP_TIMEOUT, Scenario, ScenarioSizes, complete_streams, describe_resumption,
     start_streams, wait_until_copied,
 };
+use layerpool_testbed::faults::Disk;
 use layerpool_testbed::load::{ChatClient, get_unix_time, write_json_lines};
 use layerpool_testbed::{Cluster, Endpoint, run_to_completion, wait_until};
 use std::path::PathBuf;
 use std::process::Command;
+
+/// Of a sparse image, which holds a few layers of real size.
+const DISK_BYTES: u64 = 64 << 30;
 
 #[derive(clap::Args)]
 pub struct DurabilityOptions {
@@ -66,14 +70,18 @@ pub async fn run_durability(options: DurabilityOptions) -> Result<()> {
     let (testbed, cluster_options) = (options.deployment.create_testbed()?, &options.deployment.cluster);
     let model_argument = format!("--model={}", cluster_options.model);
     let mut cluster = Cluster::prepare_nodes(&testbed, cluster_options, 0..testbed.fleet.machines.len())?;
+    let scenarios = if options.scenarios.is_empty() { Scenario::value_variants() } else { &options.scenarios };
+    let disk_nodes = cluster.nodes.iter().filter(|_| scenarios.contains(&Scenario::TakeoverAfterFullDisk));
+    let disks = disk_nodes.map(|node| Disk::mount_new_image(&node.host_directory.join("disk"), DISK_BYTES));
+    let disks = disks.collect::<Result<_>>()?;
     cluster.start_creator().await?;
     if options.is_model_on_all_nodes {
         cluster.nodes[1..].iter_mut().for_each(|node| node.role_arguments.push(model_argument.clone()));
     }
     cluster.start_remaining_nodes()?;
     options.deployment.wait_until_serving(&mut cluster).await?;
-    let mut experiment = Experiment::new(&mut cluster, options.sizes);
-    for &scenario in if options.scenarios.is_empty() { Scenario::value_variants() } else { &options.scenarios } {
+    let mut experiment = Experiment::new(&mut cluster, disks, options.sizes);
+    for &scenario in scenarios {
         println!("== {scenario:?}");
         experiment.run_scenario(scenario).await?;
     }

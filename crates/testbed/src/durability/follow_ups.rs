@@ -1,14 +1,11 @@
 //! The time to the first token of follow-up turns.
 
 use super::{Conversation, Experiment, wait_until_copied};
-use crate::faults::list_page_files;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use layerpool_types::format_size;
-use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use rand::{Rng, SeedableRng, distr::weighted::WeightedIndex};
 use rand_chacha::ChaCha8Rng;
-use std::fs::File;
 use tokio::sync::Mutex;
 
 const MESSAGE_BYTES: usize = 90;
@@ -50,14 +47,9 @@ impl Experiment<'_> {
         self.restart_nodes([]).await.map(drop)
     }
 
-    /// Pages are read from the device, and not from the kernel's cache.
     async fn time_turn(&mut self, label: &str, conversation: &mut Conversation, byte_count: usize) -> Result<()> {
         self.wait_until_serving().await?;
-        let paths = self.cluster.nodes.iter().flat_map(|node| list_page_files(&node.data_directory));
-        for file in paths.flat_map(File::open) {
-            file.sync_data()?;
-            posix_fadvise(&file, 0, 0, PosixFadviseAdvice::POSIX_FADV_DONTNEED)?;
-        }
+        self.evict_page_files()?;
         conversation.send_message(&self.create_client(), byte_count, ANSWER_TOKENS).await?;
         println!("{label}: {}", conversation.describe_last_turn().context("the answer has no text")?);
         Ok(())

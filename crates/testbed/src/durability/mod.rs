@@ -5,10 +5,12 @@ mod follow_ups;
 mod interruptions;
 mod sharing;
 mod streams;
+mod takeovers;
 
 pub use conversation::{Conversation, wait_until_copied};
 pub use streams::{complete_streams, describe_resumption, start_streams};
 
+use crate::faults::Disk;
 use crate::load::{ChatClient, RequestRecord};
 use crate::{Cluster, status::ClusterStatus};
 use anyhow::{Context, Result};
@@ -35,6 +37,10 @@ pub enum Scenario {
     Retry,
     /// A stage is drained at the start of an answer. Needs a spare
     Drain,
+    /// A stage loses power while every slot streams after a long prompt. Needs a spare, and namespaces
+    Takeover,
+    /// The same, and the spare's disk is full during the prefills
+    TakeoverAfterFullDisk,
     /// One user holds every slot, and another asks one line
     Preemption,
     /// 40 people with long conversations, a few far busier than the rest
@@ -60,14 +66,16 @@ pub struct ScenarioSizes {
 /// Clients use the first node, unless that is the one to fail.
 pub struct Experiment<'a> {
     cluster: &'a mut Cluster,
+    /// By node. Only `Scenario::TakeoverAfterFullDisk` needs them.
+    disks: Vec<Disk>,
     sizes: ScenarioSizes,
     last_seed: u32,
     records: Vec<RequestRecord>,
 }
 
 impl<'a> Experiment<'a> {
-    pub fn new(cluster: &'a mut Cluster, sizes: ScenarioSizes) -> Self {
-        Self { last_seed: (cluster.testbed.seed as u32) << 16, cluster, sizes, records: Vec::new() }
+    pub fn new(cluster: &'a mut Cluster, disks: Vec<Disk>, sizes: ScenarioSizes) -> Self {
+        Self { last_seed: (cluster.testbed.seed as u32) << 16, cluster, disks, sizes, records: Vec::new() }
     }
 
     /// Prints what it measures.
@@ -79,6 +87,8 @@ impl<'a> Experiment<'a> {
             Scenario::InterruptedPrefill => self.time_interrupted_prefill().await,
             Scenario::Retry => self.time_retry().await,
             Scenario::Drain => self.time_drain().await,
+            Scenario::Takeover => self.time_takeover(false).await,
+            Scenario::TakeoverAfterFullDisk => self.time_takeover(true).await,
             Scenario::Preemption => self.time_preemption().await,
             Scenario::WorkingDay => self.run_working_day().await,
         }

@@ -133,6 +133,9 @@ pub async fn run_campaign(
             change.finish_and_revert(harness).await?;
         }
         status = harness.wait_until_recovered().await?;
+        if let Some(model_changes) = &model_changes {
+            model_changes.wait_for_added_model(harness).await?;
+        }
         if status.count_serving_slots() < harness.get_session_count() {
             *counts.entry("fewer slots under a penalty".to_owned()).or_default() += 1;
         }

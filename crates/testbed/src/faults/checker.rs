@@ -9,16 +9,33 @@ use std::ops::Range;
 /// Of the synthetic models: one KV head of size 64, keys and values, 16 bits each.
 pub const KV_BYTES_PER_TOKEN_AND_LAYER: u64 = 64 * 2 * 2;
 /// The anonymous part of the documented 64 MiB beyond a budget, with the byte-level vocabulary of a synthetic model.
-const FIXED_OVERHEAD_BYTES: u64 = 30_000_000;
+pub const FIXED_OVERHEAD_BYTES: u64 = 30_000_000;
 
-/// The least that `layer` needs for the sessions of `chain`.
+/// The least that `layer` needs for the sessions of `chain`, from the shapes of the preset.
 fn count_cache_bytes(preset: &str, chain: &ChainStatus, layer: u32) -> u64 {
+    const KV_BYTES: u64 = KV_BYTES_PER_TOKEN_AND_LAYER;
+    // A ring of `length` records, which also holds 32 unconfirmed rows, and its snapshot of `snapshot_length`.
+    let count_ring = |record_bytes: u64, length: u64, snapshot_length: u64| {
+        [0, record_bytes * (length + 32), record_bytes * snapshot_length]
+    };
+    let window = count_ring(128, 127, 127);
+    // The bytes of each part for a token, for a session's state and for a snapshot.
+    let parts = match preset {
+        "indexed" if layer < 3 || layer % 4 == 2 => vec![[KV_BYTES + 128, 0, 0]],
+        "recurrent" if layer % 4 != 3 => vec![[0, 44_000, 18_000]],
+        "hybrid" if layer % 4 != 3 => vec![[0, 44_000, 11_000]],
+        // One index key for four positions.
+        "hybrid" => vec![[KV_BYTES + 128 / 4, 0, 0]],
+        "windowed" if layer.is_multiple_of(2) => vec![[0, (128 + 64) * KV_BYTES, 128 * KV_BYTES]],
+        "compressed" if layer < 2 => vec![window],
+        // Keys and index keys for pools of four positions, or keys for pools of 128.
+        "compressed" if layer.is_multiple_of(2) => vec![window, [(128 + 64) / 4, 0, 0], count_ring(1024 + 512, 7, 4)],
+        "compressed" => vec![window, [1, 0, 0], count_ring(512, 127, 64)],
+        _ => vec![[KV_BYTES, 0, 0]],
+    };
     let slot_count = u64::from(chain.slot_count);
-    if matches!(preset, "recurrent" | "hybrid") && layer % 4 != 3 {
-        let (state_bytes, snapshot_bytes) = (44_000, if preset == "hybrid" { 11_000 } else { 18_000 });
-        return 3 * slot_count * state_bytes + 4 * (slot_count + 1) * snapshot_bytes;
-    }
-    KV_BYTES_PER_TOKEN_AND_LAYER * slot_count * u64::from(chain.context_tokens)
+    let counts = [slot_count * u64::from(chain.context_tokens), 3 * slot_count, 4 * (slot_count + 1)];
+    parts.into_iter().flat_map(|part| part.into_iter().zip(counts)).map(|(byte_count, count)| byte_count * count).sum()
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -363,6 +380,9 @@ mod tests {
         check_defect(Promise::MemoryBudget, |history| {
             history.observations[0].status.chains[0].stages[0].cache_bytes = 0
         });
+        // The stages count keys and values, but no index keys or states.
+        check_defect(Promise::MemoryBudget, |history| history.preset = "indexed".into());
+        check_defect(Promise::MemoryBudget, |history| history.preset = "compressed".into());
         check_defect(Promise::MemoryBudget, |history| history.checkpoints[0].budgets.extend([("b".to_owned(), 3599)]));
         check_defect(Promise::MemoryBudget, |history| history.peak_memory_bytes.extend([("a".to_owned(), 1 << 30)]));
         check_defect(Promise::CompleteChain, |history| {

@@ -38,7 +38,7 @@ pub enum Topology {
     Wireless,
     /// Three wired nodes, which need their two on Wi-Fi for six slots
     NeededLaptops,
-    /// Three nodes that each hold most of the model, and so two chains' stages
+    /// Four nodes that each hold most of the model, and so two chains' stages
     Large,
     /// The 14 machines of the studio
     Studio,
@@ -79,7 +79,7 @@ impl Topology {
                 fleet.machines[3..].iter_mut().for_each(|machine| machine.budget_bytes = 20 * layer_bytes);
                 fleet
             }
-            Self::Large => build_fleet(3, WIRED_LINK, 0, 90)?,
+            Self::Large => build_fleet(4, WIRED_LINK, 0, 90)?,
             Self::Studio => Fleet::load_studio(),
         };
         let scale = layer_bytes as f64 / STUDIO_LAYER_BYTES;

@@ -139,8 +139,18 @@ impl Harness {
         prompt_bytes: usize,
         max_tokens: usize,
     ) -> tokio::sync::watch::Receiver<Option<String>> {
+        let request = self.create_request(prompt_bytes, max_tokens);
+        self.send_created_request(node_index, request)
+    }
+
+    /// As `send_request`.
+    pub fn send_created_request(
+        &mut self,
+        node_index: usize,
+        request: serde_json::Value,
+    ) -> tokio::sync::watch::Receiver<Option<String>> {
         let client = ChatClient::new(&self.cluster.nodes[node_index].endpoint, HANG_TIMEOUT);
-        let (request, recorder) = (self.create_request(prompt_bytes, max_tokens), self.recorder.clone());
+        let recorder = self.recorder.clone();
         let (progress, receiver) = tokio::sync::watch::channel(None);
         self.requests.spawn(async move {
             let send_chain_id =

@@ -1,12 +1,12 @@
 //! Changes between models of different depths and contexts, beside chains on demand, replicas, a draft model and an
 //! added model.
 
-use super::harness::{CONTEXT_TOKENS, HANG_TIMEOUT, Harness};
+use super::harness::{CONTEXT_TOKENS, HANG_TIMEOUT, Harness, RECOVERY_TIMEOUT};
 use super::history::SelectedModel;
-use crate::load::{ChatClient, create_single_turn_request};
-use crate::run_to_completion;
+use crate::load::{ChatClient, Outcome, create_single_turn_request, get_unix_time};
 use crate::status::ClusterStatus;
-use anyhow::Result;
+use crate::{run_to_completion, wait_until};
+use anyhow::{Result, ensure};
 use std::process::Command;
 use std::time::Duration;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -43,6 +43,23 @@ impl ModelChanges {
         let cancellation = CancellationToken::new();
         (0..USER_COUNT).for_each(|user_index| start_user(harness, user_index, cancellation.clone()));
         Ok(Self { change_count: 0, _users: cancellation.drop_guard() })
+    }
+
+    /// Call this once the cluster has recovered from a fault.
+    pub async fn wait_for_added_model(&self, harness: &Harness) -> Result<()> {
+        let start_time = get_unix_time();
+        let check_requests = async || {
+            let history = harness.recorder.lock();
+            let mut records = history.requests.iter().filter(|record| record.start_time > start_time);
+            let has_answer = records.any(|record| {
+                let model = history.find_request_model(record).filter(|_| record.outcome == Outcome::Completed);
+                record.request["model"] == ADDED_NAME
+                    && model.is_some_and(|model| model.layer_count == ADDED_LAYER_COUNT)
+            });
+            ensure!(has_answer, "no request for {ADDED_NAME:?} has completed");
+            Ok(())
+        };
+        wait_until("the added model answers", RECOVERY_TIMEOUT, check_requests).await
     }
 
     /// Selects the next model, directly after chains were added for the queue. Returns a label for the chains that it replaces.

@@ -2,6 +2,7 @@
 
 use super::outages::add_extra_node;
 use crate::faults::changes::{CHANGE_TIMEOUT, FETCH_BITS_PER_SECOND, LONGER_CONTEXT_TOKENS, PlanChange};
+use crate::faults::checker::FIXED_OVERHEAD_BYTES;
 use crate::faults::harness::RECOVERY_TIMEOUT;
 use crate::faults::{FaultKind, Harness};
 use crate::load::{RequestRecord, get_unix_time};
@@ -11,7 +12,7 @@ use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Link;
 use rand::{Rng, seq::IndexedRandom};
 use std::process::Stdio;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// All clients use this node, which no fault touches.
 const CLIENT_INDEX: usize = 0;
@@ -64,7 +65,7 @@ pub async fn interrupt_change(harness: &mut Harness, change: PlanChange) -> Resu
     let is_complete = |status: &ClusterStatus| {
         status.count_serving_slots() > 0 && status.chains.iter().all(has_change) && status.pending_chains.is_empty()
     };
-    let mut fault_time = start_time;
+    let (mut fault_time, mut return_time) = (start_time, Instant::now());
     for is_handover_awaited in [false, true] {
         let check_phase = async || {
             if stream.has_changed().is_err() {
@@ -84,9 +85,21 @@ pub async fn interrupt_change(harness: &mut Harness, change: PlanChange) -> Resu
         let duration = Duration::from_millis(harness.random.random_range(1000..8000));
         harness.monitor_nodes(duration).await?;
         harness.undo_fault(fault).await?;
+        return_time = Instant::now();
         stream.mark_unchanged();
         // The receiver also wakes when the stream ends, and its outcome is checked below.
         _ = tokio::time::timeout(RECOVERY_TIMEOUT, stream.changed()).await.context("the stream does not continue")?;
+    }
+    if change == PlanChange::Memory {
+        let node = &mut harness.cluster.nodes[CHANGED_INDEX];
+        let check_memory = async || {
+            let (status, held_bytes) = (node.endpoint.fetch_status().await?, node.measure_resources()?.anonymous_bytes);
+            let is_free = status.chains.iter().all(has_change) && held_bytes <= budget_bytes + FIXED_OVERHEAD_BYTES;
+            ensure!(is_free, "it holds {held_bytes} bytes of a budget of {budget_bytes}: {}", status.describe_state());
+            Ok(())
+        };
+        let timeout = RECOVERY_TIMEOUT.saturating_sub(return_time.elapsed());
+        wait_until("the node is within its lower budget", timeout, check_memory).await?;
     }
     let output = tokio::time::timeout(CHANGE_TIMEOUT, command).await.context("the command does not end")???;
     ensure!(output.status.success(), "the command failed: {}", String::from_utf8_lossy(&output.stderr));

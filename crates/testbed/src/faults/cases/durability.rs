@@ -9,15 +9,15 @@ use anyhow::{Context, Result, ensure};
 use layerpool_types::PAGE_TOKENS;
 
 const ANSWER_TOKENS: usize = 8;
-/// A model with state has a snapshot at least this many tokens before the end of a prompt.
-const PROMPT_SNAPSHOT_MARGIN: u64 = 8;
+/// For a model with state. The computed tokens of such an answer include a page boundary, and so a snapshot.
+const STATE_ANSWER_TOKENS: usize = PAGE_TOKENS as usize + 1;
 
 /// One conversation continues through faults, each of which must keep or lose its pages as stated.
 pub async fn follow_stored_pages(harness: &mut Harness) -> Result<String> {
     let status = harness.form_settled_cluster().await?;
     harness.wait_until_stored(&harness.list_other_nodes(&[0])).await?;
     let mut conversation = Conversation::new(1);
-    send_turn(harness, &mut conversation, 300).await?;
+    send_turn(harness, &mut conversation, if has_state(harness) { 200 } else { 300 }).await?;
     let mut stranger = Conversation { seed: 2, turns: conversation.turns.clone() };
     check_follow_up(harness, &mut stranger, "another scope's turn", false).await?;
     check_disks_have_no_text(harness, &conversation)?;
@@ -66,10 +66,15 @@ pub async fn follow_stored_pages(harness: &mut Harness) -> Result<String> {
     Ok("a conversation stayed cached through a power cut, damaged pages, a drain and a lost stage, until it was cleared".into())
 }
 
+fn has_state(harness: &Harness) -> bool {
+    !matches!(&*harness.recorder.lock().preset, "sparse" | "indexed")
+}
+
 async fn send_turn(harness: &mut Harness, conversation: &mut Conversation, byte_count: usize) -> Result<()> {
     harness.wait_until_recovered().await?;
+    let answer_tokens = if has_state(harness) { STATE_ANSWER_TOKENS } else { ANSWER_TOKENS };
     conversation
-        .send_message(&ChatClient::new(&harness.cluster.nodes[0].endpoint, HANG_TIMEOUT), byte_count, ANSWER_TOKENS)
+        .send_message(&ChatClient::new(&harness.cluster.nodes[0].endpoint, HANG_TIMEOUT), byte_count, answer_tokens)
         .await?;
     harness.recorder.lock().requests.extend(conversation.turns.last().cloned());
     Ok(())
@@ -83,20 +88,11 @@ async fn check_follow_up(
 ) -> Result<()> {
     send_turn(harness, conversation, 20).await?;
     let (cached_count, computed_count) = conversation.list_hits().next_back().context("the answer has no usage")?;
-    let expected_counts = if !is_hit {
-        vec![0]
-    } else if matches!(&*harness.recorder.lock().preset, "sparse" | "indexed") {
-        vec![computed_count]
-    } else {
-        // The stored snapshot of the previous prompt, or that of its answer, which only memory has.
-        let prompt_count = computed_count + 1 - ANSWER_TOKENS as u64;
-        [prompt_count - PROMPT_SNAPSHOT_MARGIN, computed_count]
-            .map(|count| count - count % u64::from(PAGE_TOKENS))
-            .into()
-    };
+    let unstored_count = if has_state(harness) { computed_count % u64::from(PAGE_TOKENS) } else { 0 };
+    let expected_count = if is_hit { computed_count - unstored_count } else { 0 };
     ensure!(
-        expected_counts.contains(&cached_count),
-        "after {event}, {cached_count} tokens were cached, expected one of {expected_counts:?}"
+        cached_count == expected_count,
+        "after {event}, {cached_count} tokens were cached, expected {expected_count}"
     );
     Ok(())
 }

@@ -55,6 +55,10 @@ pub enum Case {
     WirelessStagesLeave,
     /// The same when a draining chain loses a stage
     LossDuringDrain,
+    /// As many streams as the standby has slots continue within 8 s when all wireless stages leave, and none fails
+    WirelessStagesLeaveAtPeak,
+    /// The same when a stage restarts after 30 s, and its standby has fewer slots
+    RestartBesideSmallerStandby,
     /// Streams continue within 20 s when a stage's paths drop large packets before its standby is copied
     LargePacketLossDuringCopies,
     /// `pause` on a stage frees its memory within 2 s, and streams continue within 4 s
@@ -75,6 +79,8 @@ pub enum Case {
     ShortRestart,
     /// No stream fails when a stage loses power and restarts
     ShortPowerLoss,
+    /// No stream fails when a stage restarts while 48 conversations share the slots
+    RestartWithManySessions,
     /// No stream fails when the leader's stage, or another, is paused for 30 s beside a spare that its plan does not list
     ShortPauseBesideSpare,
     /// The same when it is cut off
@@ -107,7 +113,7 @@ pub enum Case {
     TwoClusters,
     /// Clients that disconnect free their slots within 2 s
     ClientDisconnects,
-    /// A client that stops reading frees its slot and disturbs nobody
+    /// A client that stops reading frees its slot, disturbs nobody, and continues once it reads again
     ClientStalls,
     /// No stream fails through drain, memory, model set, Ctrl-C, leave and remove
     PlannedChanges,
@@ -144,9 +150,10 @@ impl Case {
         match self {
             Self::KilledStage | Self::PausedStage | Self::CutOffStage => Topology::Replicas,
             Self::ShortPause | Self::ShortCutOff => Topology::Pair,
+            Self::RestartWithManySessions => Topology::Tight,
             Self::StoredPages | Self::ShortPauseBesideSpare => Topology::Triple,
             Self::ShortCutOffBesideSpare | Self::ShortRestartBesideSpare => Topology::Triple,
-            Self::ShortRestart | Self::ShortPowerLoss => Topology::Tight,
+            Self::ShortRestart | Self::ShortPowerLoss | Self::RestartBesideSmallerStandby => Topology::Tight,
             Self::FaultsDuringDrain | Self::FaultsDuringMemory | Self::FaultsDuringContextChange => Topology::Tight,
             Self::FaultsDuringModelSet | Self::FaultsDuringRestoration => Topology::Tight,
             Self::CreatorLoss | Self::TwoClusters | Self::PlannedChanges => Topology::Mixed,
@@ -157,7 +164,7 @@ impl Case {
             Self::StandbyAfterCutOff | Self::StandbyAfterPause => Topology::Triple,
             Self::UnlistedRepair | Self::UnlistedRepairAfterPause | Self::UnlistedRepairAfterCutOff => Topology::Triple,
             Self::RepeatedLids => Topology::Wireless,
-            Self::WirelessStagesLeave => Topology::NeededLaptops,
+            Self::WirelessStagesLeave | Self::WirelessStagesLeaveAtPeak => Topology::NeededLaptops,
             Self::LossDuringDrain => Topology::Large,
             Self::ChangeUnderAnswers => Topology::Pair,
             Self::LargePacketLossDuringCopies | Self::PauseCommand | Self::RetryAfterNodeLoss => Topology::Triple,
@@ -217,7 +224,10 @@ impl Case {
             Self::ShortCutOffBesideSpare => outlast_outages_beside_spare(harness, FaultKind::OutboundLoss).await,
             Self::ShortRestartBesideSpare => outlast_outages_beside_spare(harness, FaultKind::Kill).await,
             Self::RepeatedLids => takeovers::close_lids(harness).await,
-            Self::WirelessStagesLeave => takeovers::remove_wireless_stages(harness).await,
+            Self::WirelessStagesLeave => takeovers::remove_wireless_stages(harness, false).await,
+            Self::WirelessStagesLeaveAtPeak => takeovers::remove_wireless_stages(harness, true).await,
+            Self::RestartBesideSmallerStandby => takeovers::restart_beside_smaller_standby(harness).await,
+            Self::RestartWithManySessions => short_outages::restart_with_many_sessions(harness).await,
             Self::LossDuringDrain => takeovers::lose_stage_during_drain(harness).await,
             Self::LargePacketLossDuringCopies => takeovers::drop_large_packets_during_copies(harness).await,
             Self::PauseCommand => takeovers::pause_stage(harness).await,

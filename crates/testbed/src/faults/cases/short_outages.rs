@@ -3,8 +3,10 @@
 use super::check_same_plan;
 use super::outages::add_extra_node;
 use super::stage_failures::{find_repair_time, form_pair_with_gateway};
+use crate::faults::harness::RECOVERY_TIMEOUT;
 use crate::faults::{FaultKind, Harness};
 use crate::load::get_unix_time;
+use crate::wait_until;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use std::time::{Duration, Instant};
@@ -15,6 +17,10 @@ const RESUMPTION_SECONDS: f64 = 3.0;
 pub const OUTAGE_SECONDS: u64 = 30;
 /// The `--extra-sessions` of these cases.
 pub const EXTRA_SESSION_COUNT: u32 = 2;
+/// Those that six slots run without `--extra-sessions`.
+const DEFAULT_SESSION_COUNT: usize = 48;
+/// Six slots hold this many whole conversations of `restart_with_many_sessions`.
+const MIN_RESUMED_COUNT: usize = 18;
 
 /// Fails each stage in turn for `outage_seconds`.
 pub async fn outlast_outages(harness: &mut Harness, kind: FaultKind, outage_seconds: u64) -> Result<String> {
@@ -29,12 +35,63 @@ pub async fn outlast_outages(harness: &mut Harness, kind: FaultKind, outage_seco
     Ok(format!("all streams resumed within {longest_seconds:.2} s of an outage of {outage_seconds} s"))
 }
 
-/// Kills each of four stages in turn. Without `--placement`, three of them would hold a standby with fewer slots.
-pub async fn outlast_restarts(harness: &mut Harness) -> Result<String> {
+/// Without `--placement`, three of the four stages would hold a standby with fewer slots.
+fn force_placement(harness: &mut Harness) -> Result<()> {
     let stages = [0, 1, 2, 3].map(|index| (harness.get_host_name(index), 24));
     let placement_argument = harness.testbed.write_placement(stages)?;
     harness.cluster.nodes[0].role_arguments.push(placement_argument);
+    Ok(())
+}
+
+/// Kills each of four stages in turn.
+pub async fn outlast_restarts(harness: &mut Harness) -> Result<String> {
+    force_placement(harness)?;
     outlast_outages(harness, FaultKind::Kill, OUTAGE_SECONDS).await
+}
+
+/// Restarts each stage in turn under the default limit on sessions, while more conversations run than the pages hold.
+pub async fn restart_with_many_sessions(harness: &mut Harness) -> Result<String> {
+    force_placement(harness)?;
+    let status = harness.form_settled_cluster().await?;
+    let mut longest_seconds = 0.0f64;
+    for target in harness.list_stage_nodes(&status.chains)? {
+        let (client_index, mut streams) = (harness.list_other_nodes(&[target])[0], Vec::new());
+        for index in 0..DEFAULT_SESSION_COUNT {
+            let mut request = harness.create_request(20, 200);
+            // Each scope's first request may preempt the second one of scope 0, and so needs no room to grow.
+            request["user"] = index.saturating_sub(1).to_string().into();
+            streams.push(harness.send_created_request(client_index, request));
+            if index < 2 {
+                streams[index].changed().await?;
+            }
+        }
+        let count_streams = async || {
+            let open_count =
+                streams.iter().filter(|stream| stream.has_changed().is_ok() && stream.borrow().is_some()).count();
+            ensure!(open_count > MIN_RESUMED_COUNT * 4 / 3, "{open_count} open streams have a token");
+            Ok(())
+        };
+        wait_until("more streams run than can finish together", RECOVERY_TIMEOUT, count_streams).await?;
+        let fault_time = get_unix_time();
+        let fault = harness.inject_fault(FaultKind::Kill, target, target).await?;
+        harness.monitor_nodes(Duration::from_secs(3)).await?;
+        harness.undo_fault(fault).await?;
+        let return_time = get_unix_time();
+        harness.check_no_request_failed(fault_time).await?;
+        let records = harness.collect_requests(return_time).await;
+        let open_records = records.iter().filter(|record| record.chunk_times[0] < fault_time);
+        let times = open_records.filter_map(|record| record.chunk_times.iter().find(|&&time| time > return_time));
+        let mut delays = Vec::from_iter(times.map(|time| time - return_time));
+        delays.sort_by(f64::total_cmp);
+        let seconds = delays.get(MIN_RESUMED_COUNT - 1).copied().unwrap_or(f64::INFINITY);
+        ensure!(
+            seconds <= RESUMPTION_SECONDS,
+            "the streams resumed after {delays:.1?} s, expected {MIN_RESUMED_COUNT} within {RESUMPTION_SECONDS} s"
+        );
+        longest_seconds = longest_seconds.max(seconds);
+        check_same_plan(&harness.wait_until_recovered().await?, &status)?;
+    }
+    Ok(format!("no request failed, and {MIN_RESUMED_COUNT} streams resumed within {longest_seconds:.2} s"))
 }
 
 /// Fails the leader's stage, and then the other one. A spare with the model file joins during each outage, so a repair

@@ -4,6 +4,7 @@ use super::stage_failures::form_pair_with_spare;
 use crate::faults::harness::RECOVERY_TIMEOUT;
 use crate::faults::{FaultKind, Harness};
 use crate::load::{RequestRecord, get_unix_time};
+use crate::status::ClusterStatus;
 use crate::wait_until;
 use anyhow::{Result, ensure};
 use futures::future::try_join_all;
@@ -16,6 +17,10 @@ const OUTPUT_TOKENS: usize = 600;
 /// returns while the streams run on the standby.
 pub async fn continue_on_standby(harness: &mut Harness, kind: FaultKind, is_leader_lost: bool) -> Result<String> {
     let status = form_pair_with_spare(harness).await?;
+    if harness.cluster.options.creator_arguments.iter().any(|argument| argument.starts_with("--draft=")) {
+        let has_drafter = |status: &ClusterStatus| status.find_serving_drafter().is_some();
+        harness.cluster.wait_for_status("the draft model serves", RECOVERY_TIMEOUT, has_drafter).await?;
+    }
     let target = harness.select_stage_node(&status, is_leader_lost)?;
     let client_indices =
         harness.list_other_nodes(&[target]).into_iter().cycle().take(harness.get_session_count() as usize);

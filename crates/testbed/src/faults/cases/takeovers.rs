@@ -1,6 +1,8 @@
 //! Cases in which machines leave, or the plan changes, while long answers keep starting in every slot.
 
-use super::{outages::split_wired_nodes, paths::PathFault, stage_failures::form_pair_with_spare};
+use super::{
+    outages::split_wired_nodes, paths::PathFault, short_outages::OUTAGE_SECONDS, stage_failures::form_pair_with_spare,
+};
 use crate::faults::harness::{HANG_TIMEOUT, RECOVERY_TIMEOUT};
 use crate::faults::{FaultKind, Harness};
 use crate::load::{ChatClient, RequestRecord, get_unix_time};
@@ -62,6 +64,32 @@ impl Harness {
         Ok(summary)
     }
 
+    /// Requires that no request failed, and that as many of the streams that were open at `fault_time` as the standby
+    /// has slots had no gap above `MAX_GAP_SECONDS`. The others may wait for room.
+    async fn check_answers_beyond_slots(
+        &mut self,
+        answers: DropGuard,
+        fault_time: f64,
+        slot_count: u32,
+    ) -> Result<String> {
+        drop(answers);
+        self.check_no_request_failed(fault_time).await?;
+        let mut records = self.collect_requests(fault_time).await;
+        records.retain(|record| record.chunk_times.first().is_some_and(|&time| time < fault_time));
+        ensure!(
+            records.len() > slot_count as usize,
+            "the case needs more streams than the standby's {slot_count} slots"
+        );
+        let mut gaps = Vec::from_iter(records.iter().map(|record| record.list_gaps().fold(0.0, f64::max)));
+        gaps.sort_by(f64::total_cmp);
+        let summary = format!("the streams' longest gaps were {gaps:.1?} s, on a standby with {slot_count} slots");
+        ensure!(
+            gaps[slot_count as usize - 1] <= MAX_GAP_SECONDS,
+            "{summary}; expected {MAX_GAP_SECONDS} s at most for each slot"
+        );
+        Ok(summary)
+    }
+
     /// Waits until a chain serves and none names a node of `lost_indices`.
     async fn wait_until_replaced(&self, lost_indices: &[usize]) -> Result<ClusterStatus> {
         let check_stages = async || {
@@ -105,19 +133,42 @@ pub async fn close_lids(harness: &mut Harness) -> Result<String> {
     harness.wait_until_recovered().await.map(|_| summary)
 }
 
-pub async fn remove_wireless_stages(harness: &mut Harness) -> Result<String> {
+/// Answers run in all slots if `is_at_peak`, and otherwise in as many as the wired machines have alone.
+pub async fn remove_wireless_stages(harness: &mut Harness, is_at_peak: bool) -> Result<String> {
     harness.form_settled_cluster().await?;
     let status = harness.wait_until_covered().await?;
     let slot_count =
         status.wireless_coverage.as_ref().context("status has no row for the wireless machines")?.slot_count;
     let (wired, wireless) = split_wired_nodes(harness);
-    let (start_time, answers) = (get_unix_time(), harness.repeat_answers_in_slots(&wired, slot_count));
+    let answer_count = if is_at_peak { harness.get_session_count() } else { slot_count };
+    let (start_time, answers) = (get_unix_time(), harness.repeat_answers_in_slots(&wired, answer_count));
     harness.monitor_nodes(WARM_UP_DURATION).await?;
+    let fault_time = get_unix_time();
     wireless.iter().try_for_each(|&index| harness.pause_node(index))?;
     harness.wait_until_replaced(&wireless).await?;
-    let summary = harness.check_answers(answers, start_time, MAX_GAP_SECONDS).await?;
+    let summary = match is_at_peak {
+        true => harness.check_answers_beyond_slots(answers, fault_time, slot_count).await?,
+        false => harness.check_answers(answers, start_time, MAX_GAP_SECONDS).await?,
+    };
     wireless.iter().try_for_each(|&index| harness.resume_node(index))?;
     harness.wait_until_recovered().await.map(|_| summary)
+}
+
+/// The last of four stages is killed, and returns while the other three run a standby with fewer slots.
+pub async fn restart_beside_smaller_standby(harness: &mut Harness) -> Result<String> {
+    harness.form_settled_cluster().await?;
+    let status = harness.wait_until_covered().await?;
+    let target = harness.list_stage_nodes(&status.chains)?.pop().context("no chain serves")?;
+    let loss = status.coverage.iter().find(|loss| loss.node == harness.cluster.nodes[target].name);
+    let slot_count = loss.context("status has no row for the last stage")?.slot_count;
+    let answers = harness.repeat_answers(&harness.list_other_nodes(&[target]));
+    harness.monitor_nodes(WARM_UP_DURATION).await?;
+    let fault_time = get_unix_time();
+    let fault = harness.inject_fault(FaultKind::Kill, target, target).await?;
+    harness.monitor_nodes(Duration::from_secs(OUTAGE_SECONDS)).await?;
+    harness.undo_fault(fault).await?;
+    harness.wait_until_recovered().await?;
+    harness.check_answers_beyond_slots(answers, fault_time, slot_count).await
 }
 
 pub async fn pause_stage(harness: &mut Harness) -> Result<String> {
@@ -203,10 +254,9 @@ pub async fn retry_on_another_node(harness: &mut Harness) -> Result<String> {
 /// The stage that a draining chain shares with its successor is killed.
 pub async fn lose_stage_during_drain(harness: &mut Harness) -> Result<String> {
     let status = harness.form_settled_cluster().await?;
-    let slot_count =
-        harness.wait_until_covered().await?.coverage.iter().map(|loss| loss.slot_count).fold(u32::MAX, u32::min);
+    harness.wait_until_covered().await?;
     let stages = harness.list_stage_nodes(&status.chains)?;
-    let (start_time, answers) = (get_unix_time(), harness.repeat_answers_in_slots(&stages[..1], slot_count));
+    let (start_time, answers) = (get_unix_time(), harness.repeat_answers(&stages[..1]));
     harness.monitor_nodes(WARM_UP_DURATION).await?;
     let mut command = harness.cluster.nodes[stages[0]].create_cli_command(&["drain"]);
     let drain = tokio::task::spawn_blocking(move || command.output());
