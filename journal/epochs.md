@@ -22,10 +22,10 @@ the case of a quorum of one, and need no code of their own. A cluster whose lead
 
 The leader commits only a lower bound, `min_next_epoch`. Raising the epoch itself, as before, made a restart look like a new plan.
 
-A clock that is set back with the disk leaves a random gap of up to 1,000, so one such restore in a thousand repeats an epoch. Status, `/cluster/plans` and
+A clock that is set back with the disk leaves a random gap, which [cannot exclude a repetition](bugs/clock-restore-repeats-epoch.md). Status, `/cluster/plans` and
 every response therefore carry the plan's hash too.
 
-**Cost.** Plan numbers have 13 digits after the first restart of a whole cluster, which includes an upgrade.
+**Cost.** Plan numbers have 16 digits after the first restart of a whole cluster, which includes an upgrade.
 
 ## No recovery without an operator
 

@@ -158,6 +158,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A history forked, or a voter was lost
 
+- [An epoch can name two plans after the clock is set back with the disks](clock-restore-repeats-epoch.md)
 - [Voters with slow disks split one election after another](slow-disk-command-seeds.md)
 - [A creator without `control.redb` started a second history](creator-restarts-history.md)
 - [One dead voter of three and one restart stop all planning](dead-voter-and-restart-stop-planning.md)
@@ -345,6 +346,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Failures and running streams were inferred from timers
 
+- [Streams failed during two concurrent commands](streams-fail-beside-two-commands.md)
+- [The replacement of a slow stage waited for the running answers](slow-stage-awaits-answers.md)
 - [Short connection resets replaced a working chain by an equal one](equal-chain-replaces-working-one.md)
 - [A chain was replaced before the streams of its predecessor had reached it](moving-streams-have-no-lease.md)
 - [After `model set --sessions`, an answer failed although its plan listed a ready standby](standby-unused-after-change-of-sessions.md)
@@ -486,6 +489,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Added models lacked what the default model has
 
+- [The default model took an added model's name](default-model-takes-added-name.md)
+- [The disk space for an added model was miscounted](added-model-disk-miscounted.md)
 - [Two chains of added models had one epoch](added-model-epoch-repeats.md)
 - [`remove` expelled the only holder of an added model](added-model-last-copy-removed.md)
 - [The default model answered a request for an added model](added-model-name-from-stale-view.md)
@@ -511,7 +516,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 - [Scripted fault cases fail outside CI](scripted-cases-fail.md)
 - [A node built with MinGW fails its self-test](windows-self-test-fails.md)
-- [Streams failed during two concurrent commands](streams-fail-beside-two-commands.md)
+- [An answer of a replaced model has no standby](replaced-model-has-no-standby.md)
 - [SmolVLM as GGUF reads no images](smolvlm-gguf-reads-no-images.md)
 - [Keys and machines that a removed machine admitted stay valid](removed-machine-keeps-its-keys.md)
 - [After a restart, a stream of a model with a state recomputes more than 0.5 s of decoding](state-stream-recomputes-page.md)

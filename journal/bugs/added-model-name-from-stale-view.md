@@ -1,6 +1,6 @@
 # The default model answered a request for an added model
 
-Status: the wrong answer is fixed. After the loss of a chain that has no replacement, `model set` takes effect although it exits with 1; an ordinary test asserts that, and it remains open.
+Status: fixed. The cost below, refused commands, is necessary.
 
 **Found by** a model-run tester, at eeb1596.
 
@@ -37,18 +37,21 @@ changed a name, so either its requests or the command must fail.
 A machine whose process has announced a SIGTERM and is gone counts as confirmed, unless another member is absent, since two outdated machines could confirm each other's state after a restart.
 At first any refused connection counted. A second tester got a wrong answer with a firewall that rejects packets, so that now holds only over loopback.
 
-`model add` and `model remove` run this check before their commit, so a refusal changes nothing, and again after it. So does `model set` for retired chains. It checks the chains in the state only once the new model serves,
-since it is the remedy for their loss; its error then says that the cluster is set. Status names the absent machines of retired chains.
-Each names the machines after 15 s, and exits with 1.
+All three commands run this check before their commit, so a refusal changes nothing. It names the machines after 15 s. For `model set`, any one stage of a chain suffices, since that stage ends the chain once it is replaced.
+After the commit they repeat the check without a timeout, while status names the absent machines: exit status 1 would deny a change that is in force, and 0 would promise too much.
+
+At first `model set` checked the chains in the state only once the new model served, since it is the remedy for their loss. It then took effect and exited with 1, as it also did after the loss of only a first stage.
+If every machine of a chain is unreachable, no outcome has all three of: the command takes effect unaided, chains serve without a quorum, and no request gets the former model. The cut-off side sees the same silence whether the others are off or have changed the model.
+The command therefore needs the operator's `layerpool remove` there. After the loss of some stages, it succeeds unaided.
 
 **Cost.** Availability of commands: `model add` is refused while the first stage of a chain of the default model or of an embedding model is unreachable, or all machines of a replaced one, until they return or are removed.
 `model remove` is refused likewise for the name's own chains, and `model set` for those of another default model. That includes a machine that was switched off right after `pause`. The end of a chain takes one more commit. Reports to the leader carry a version. `control.redb` has a further table, without a new format version.
 
 **The script.** `j9_default_model_answers_added_name.py` requires `model add` to succeed during the partition. It now ends with a set-up error, which quotes the refusal.
 
-**Not covered.** `layerpool remove` and `layerpool recover` declare machines as gone, so the commands no longer wait for them. Waiting after a recovery was tried, and failed `model set` there.
+**Not covered.** `layerpool remove` and `layerpool recover` declare machines as gone, so the commands no longer wait for them. Waiting after a recovery was tried, and failed `model set` there. So did the first check of the chains in the state; the summary now lists those that a recovery has declared as off, until one of their nodes reports.
 A chain that was replaced before the upgrade is in no table, but a machine of that release reaches no member. Routes that run on no chain, such as `/v1/models` and `count_tokens`, answer from their node's state.
 
 **Tests.** `test_addition_is_refused_while_a_replaced_chain_may_serve`, `test_removal_is_refused_while_the_models_machine_is_unreachable` and the two `test_model_set_` cases
 in tests/clients/media/test_model_names.py, and `test_addition_is_refused_while_the_first_embedding_model_is_unreachable` in test_embeddings.py.
-`refused_connection_does_not_confirm_an_added_name` is in crates/layerpool/tests/cluster/operations/absent_chains.rs.
+`refused_connection_does_not_confirm_an_added_name` and two more `model_set_` cases are in crates/layerpool/tests/cluster/operations/absent_chains.rs.

@@ -1,6 +1,6 @@
 # `recover` discarded confirmed removals, revocations and keys
 
-Id: F14 (KB1). Status: partly fixed. The fork itself cannot be prevented. `plan_behind_a_partition_survives_a_recovery` is an expected failure. An epoch that repeats after the clock is set back has no test, since it occurs in one restore of a thousand.
+Id: F14 (KB1). Status: partly fixed. The fork itself cannot be prevented. `plan_behind_a_partition_survives_a_recovery` is an expected failure.
 
 Found by a model-run test of the control plane, after it had been a documented limit.
 

@@ -1,11 +1,27 @@
 # Streams failed during two concurrent commands
 
-Status: open, and not reproduced.
+Status: fixed, apart from the cases under "Not covered". [A replaced model has no standby](replaced-model-has-no-standby.md) is a separate bug.
 
-**Found by** a model-run tester of the fixes, at f79753b3 without 38ca9219.
+**Found by** a model-run tester of the fixes, at f79753b3. A second one found the absent router, the draining stage and the lowered budget at 9a8a042d.
 
-**How it showed.** With no fault, a `drain` beside a `model set` failed two streams with `chain_failed`. Plan 7 followed the drain's pending plan 6 after 47 ms. In the same run, one stream failed during `pause` beside a change of context. About 40 targeted trials and a second run of the seed passed. Whether aaf55d4e has it is unknown.
+**How it showed.** With no fault, a `drain` beside a `model set` failed two streams with `chain_failed`. Plan 7 followed the drain's pending plan 6 after 47 ms. In the same run, one stream failed during `pause` beside a change of context.
+About 40 targeted trials passed. The simulator missed it because its streams moved in no time, and also onto draining chains, which a router does not use.
+With both corrected, a `pause` beside `model set` failed 20 of the first 41 seeds, and a `drain` one of 60.
 
-**Cause.** Unknown. The tester guesses that `Preconditions` ignores a healthy pending chain's `stream_epoch`, so that an earlier proposal can commit after the handover.
+| Cause | Fix |
+| --- | --- |
+| A pending chain lost its record of waiting streams at its activation, before their routers had moved them. The next change drained it as empty | No optional change replaces it for 5 s after the activation |
+| A router that was frozen or cut off was awaited only if it was a stage of a broken chain | The leader pings every node that may be a router of a removed chain, and awaits it for up to 60 s. It keeps its vote meanwhile, although it drains |
+| Waiting streams were checked when a change was reviewed, and from the verdict before that step's handover. This explains the 47 ms; it was found by reading | They are read from the draft, and again before the commit |
+| A paused stage gets no grace, so a draining chain was removed in the step that saw the pause, before its standby could be planned | The chain stays for up to 10 s if its streams' plan lists a standby |
+| A draining machine was no host for the standby that another stage's loss needed, unless its chain already drained | It counts as available while its chain is broken and has streams |
+| A machine that lowered its budget while it loaded the streams' next chain counted as having refused it | It keeps that chain, like one that has loaded |
 
-**Test.** None, since no trigger is known.
+**Failed attempt.** Counting the moving streams as streams of the new chain for those 5 s. When takeovers follow each other faster, streams that have long ended are passed on for ever, and their plan never leaves the history.
+
+**Cost.** After streams have moved, an optional change starts up to 5 s later, or 60 s if a possible router is absent. Routers are known by one of 64 bits, so an unrelated machine can cause that wait. A drain takes one more plan after the loss of another stage.
+
+**Not covered.** The leader learns of a router up to 3 s after its first stream, and a new leader does not know the routers of a chain that is already removed. Either matters only if that router is also absent during two changes.
+A machine that has already given up its layers takes none back for a standby, since its owner may be using its memory. Nor does one load a chain that exceeds a budget which was lowered before the load began.
+
+**Tests.** crates/control/src/simulation/scenarios/concurrent_commands.rs. Its first three scenarios passed seeds 0 to 1059.

@@ -177,10 +177,10 @@ impl Commands {
             }
             Request::Synchronize => return Some(Ok(())),
             Request::ChangeSelection(change) if change.is_applied(&state) => return Some(Ok(())),
-            Request::ChangeSelection(change) if change.is_outdated(&state) => {
-                return refuse("another command has set the model since this one started".into());
-            }
-            Request::ChangeSelection(change) => Command::ChangeSelection(change.clone()),
+            Request::ChangeSelection(change) => match change.find_conflict(&state) {
+                Some(reason) => return refuse(reason),
+                None => Command::ChangeSelection(change.clone()),
+            },
             Request::RemoveNode(node) | Request::RemoveCheckedNode(node, _) if !state.is_admitted(node) => {
                 return refuse(format!("node {node} is not a member of this cluster"));
             }

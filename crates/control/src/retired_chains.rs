@@ -50,7 +50,7 @@ impl ReportedVersions {
                 version.generation == committed.version.generation
                     && Some(version.index) >= committed.retired_chains.get_changed_index(&id)
             };
-            if self.is_lost(draft, chain)
+            if self.is_lost(draft, id, chain)
                 || chain.nodes.iter().filter_map(|node| self.versions.get(node)).any(has_applied)
             {
                 draft.retired_chains.remove_row(&id);
@@ -60,17 +60,28 @@ impl ReportedVersions {
             let remaining_ids = BTreeSet::from_iter(list_chains(draft).map(|(id, ..)| id));
             for (id, added_name, chain) in list_chains(committed).filter(|(id, ..)| !remaining_ids.contains(id)) {
                 let chain = ChainSummary::new(added_name, chain);
-                if !self.is_lost(draft, &chain) {
+                if !self.is_lost(draft, id, &chain) {
                     draft.retired_chains.insert_row(id, chain);
                 }
             }
         }
+        let silent_chains = list_chains(committed)
+            .filter(|(id, _, chain)| self.is_declared_off(draft, *id, chain.stages.iter().map(|stage| &stage.node)));
+        let lost_chain_ids = BTreeSet::from_iter(silent_chains.map(|(id, ..)| id));
+        if draft.summary.get_row(&()).is_some_and(|summary| summary.lost_chain_ids != lost_chain_ids) {
+            draft.update_summary(|summary| summary.lost_chain_ids = lost_chain_ids);
+        }
     }
 
     /// Whether `layerpool remove` or `layerpool recover` has declared that `chain` will not run again.
-    fn is_lost(&self, state: &State, chain: &ChainSummary) -> bool {
-        chain.nodes.iter().any(|node| state.is_removed(node))
-            || self.is_recovery && !chain.nodes.iter().any(|node| self.versions.contains_key(node))
+    fn is_lost(&self, state: &State, id: ChainId, chain: &ChainSummary) -> bool {
+        chain.nodes.iter().any(|node| state.is_removed(node)) || self.is_declared_off(state, id, &chain.nodes)
+    }
+
+    /// Whether none of the `nodes` of the chain `id` has reported since a recovery.
+    fn is_declared_off<'a>(&self, state: &State, id: ChainId, nodes: impl IntoIterator<Item = &'a NodeId>) -> bool {
+        (self.is_recovery || state.summary.get_row(&()).is_some_and(|summary| summary.lost_chain_ids.contains(&id)))
+            && !nodes.into_iter().any(|node| self.versions.contains_key(node))
     }
 }
 

@@ -213,14 +213,35 @@ impl SelectionChange {
         }
     }
 
-    /// For a change that is not applied, whether another command has committed since it started.
-    pub(crate) fn is_outdated(&self, state: &State) -> bool {
+    /// For a change that is not applied, the reason why `state` refuses it.
+    pub(crate) fn find_conflict(&self, state: &State) -> Option<String> {
         let latest_revision = state.get_model().map(|model| model.latest_revision).unwrap_or_default();
-        matches!(self, Self::Select { replaced, .. } if *replaced != latest_revision)
+        // The confirmed selection returns if the requested one is withdrawn.
+        let is_default_name = |name: &str| {
+            let mut selections =
+                state.get_model().into_iter().flat_map(|model| model.iter_selections().chain([&model.confirmed]));
+            selections.any(|selection| selection.workload.profile.name.eq_ignore_ascii_case(name))
+        };
+        match self {
+            Self::Select { replaced, .. } if *replaced != latest_revision => {
+                Some("another command has set the model since this one started".into())
+            }
+            // A merge can leave both with one name, which must not prevent a change of options.
+            Self::Select { selection, .. } if !is_default_name(&selection.workload.profile.name) => {
+                let mut added_models = state.added_models.iter_rows().filter(|(_, model)| model.selection.is_some());
+                let (_, model) = added_models
+                    .find(|(_, model)| model.name.eq_ignore_ascii_case(&selection.workload.profile.name))?;
+                Some(format!("an added model has the name {0}: run `layerpool model remove {0}` first", model.name))
+            }
+            Self::SetAddedModel(model) if model.selection.is_some() && is_default_name(&model.name) => {
+                Some(format!("the default model has the name {}: set --name", model.name))
+            }
+            _ => None,
+        }
     }
 
     pub(crate) fn apply_to_state(&self, state: &mut State, unix_seconds: u64) {
-        if self.is_applied(state) || self.is_outdated(state) {
+        if self.is_applied(state) || self.find_conflict(state).is_some() {
             return;
         }
         let mut model = match (state.get_model(), self) {

@@ -118,6 +118,9 @@ pub struct Summary {
     pub slowdowns: BTreeMap<NodeId, Slowdown>,
     /// A hash of the listings and the declarations for which backups were last assigned.
     pub backup_key: Option<ContentHash>,
+    /// The chains of which no node has reported since `layerpool recover` declared the absent machines as off.
+    #[serde(default)]
+    pub lost_chain_ids: BTreeSet<ChainId>,
 }
 
 macro_rules! define_state {

@@ -11,7 +11,10 @@ use layerpool_types::{
     Chain, ChainId, ChainPhase, ContentHash, DrafterAssignment, LinkEstimate, ModelNameHash, NodeId, ShardSet,
 };
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// The newest committed state that this node has seen.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -50,6 +53,8 @@ pub struct ControlView {
     pub added_revisions: Vec<(ModelNameHash, Revision)>,
     /// Chains that have left the state, and of which no node has reported that it knows this.
     pub retired_chains: Vec<Arc<crate::ChainSummary>>,
+    /// The chains in the state whose machines `layerpool recover` has declared as off.
+    pub lost_chain_ids: BTreeSet<ChainId>,
     /// `listings` is complete for the plans from this one on.
     pub complete_epoch: u64,
     pub condition: ClusterCondition,
@@ -71,6 +76,8 @@ pub struct ControlView {
     pub nodes: BTreeMap<NodeId, Arc<NodeRecord>>,
     /// Shards of `workload` that this node should copy to its disk in the background.
     pub backup_shards: ShardSet,
+    /// The same for every node.
+    pub backups: BTreeMap<NodeId, Arc<ShardSet>>,
     /// Pairs of live nodes that cannot exchange the model's traffic.
     pub failed_paths: Vec<(NodeId, NodeId)>,
     /// The most recent plans, oldest first.
@@ -340,6 +347,7 @@ pub(crate) fn build_view(
         },
         added_plans: state.added_plans.iter_rows().map(|(_, plan)| plan.clone()).collect(),
         drafters: state.drafters.iter_rows().filter(|_| !is_removed).map(|(id, row)| (id, row.clone())).collect(),
+        lost_chain_ids: summary.lost_chain_ids.clone(),
         complete_epoch: state.header.complete_epoch,
         placement_problem: Some(summary.problem.clone()).filter(|problem| !problem.is_empty()),
         shortfall_bytes: summary.shortfall_bytes,
@@ -349,6 +357,7 @@ pub(crate) fn build_view(
         slowdowns: summary.slowdowns.clone(),
         nodes: state.nodes.iter_rows().map(|(id, record)| (id, record.clone())).collect(),
         backup_shards: state.backups.get_row(&id).map(|shards| ShardSet::clone(shards)).unwrap_or_default(),
+        backups: state.backups.iter_rows().map(|(node, shards)| (node, shards.clone())).collect(),
         failed_paths: state.list_failed_paths().collect(),
         plans: state.plans.iter_rows().map(|(_, plan)| plan.clone()).collect(),
         access: state.into(),

@@ -1,9 +1,9 @@
 //! Replaces a chain whose stage has become slow. The leader has observed that for a while, so no trial follows.
 
 use crate::{
-    ChainLayout, ChangeKind, Decision, Hop, Inputs, PolicyState, Workload,
+    ChainLayout, ChangeKind, Decision, Hop, Inputs, PolicyState, Workload, compute_node_bytes,
     context::{Context, count_slots, list_nodes},
-    list_hops,
+    get_usable_bytes, list_hops,
     objective::Horizon,
     penalty::IMPROVEMENT_PENALTY_LIMIT,
     policy::Proposal,
@@ -54,8 +54,17 @@ impl SlowdownSearch {
             }
             *self = Self { key, next_search_ms: now_ms + SEARCH_INTERVAL_MS, proposals };
         }
-        let changes = self.proposals.iter().map(|proposal| proposal.clone().into_change(&context)).collect();
-        // A proposal has hops of its own, which must not wait for these.
+        let build_change = |proposal: &Proposal| {
+            let (mut change, current) = (proposal.clone().into_change(&context), &inputs.chains[proposal.replaced[0]]);
+            // Running streams cannot move to another chain, so it must not win for lack of the standbys' measurements.
+            if current.standbys.iter().all(|standby| change.added != [standby.into()]) {
+                let hops = BTreeSet::from_iter(current.standbys.iter().flat_map(|standby| list_hops(&standby.stages)));
+                change.unmeasured_hops.extend(hops.intersection(&self.key.2));
+            }
+            change
+        };
+        let changes = self.proposals.iter().map(build_change).collect();
+        // A proposal has hops of its own, which go first.
         let stale_hops = self.key.2.iter().copied().filter(|_| self.proposals.is_empty()).collect();
         Decision { changes, stale_hops, ..Decision::default() }
     }
@@ -69,6 +78,15 @@ fn list_stale_hops(inputs: Inputs, slow_nodes: &BTreeSet<NodeId>, now_ms: u64) -
     let hops = standbys.filter(|standby| !is_slow(standby)).flat_map(|standby| list_hops(&standby.stages));
     hops.filter(|hop| inputs.pool.hops.get(hop).is_none_or(|known| now_ms >= known.measured_at_ms + MAX_HOP_AGE_MS))
         .collect()
+}
+
+/// Whether every node of `layout` can load it while `chain` is loaded.
+fn fits_beside(inputs: Inputs, chain: &Chain, layout: &ChainLayout) -> bool {
+    let chains = [chain, &layout.clone().into_chain(0, inputs.workload)];
+    layout.stages.iter().all(|stage| {
+        let usable_bytes = get_usable_bytes(inputs.pool.nodes[&stage.node].budget_bytes);
+        compute_node_bytes(&inputs.workload.profile, &chains, stage.node) <= usable_bytes
+    })
 }
 
 fn propose_replacement(
@@ -91,7 +109,9 @@ fn propose_replacement(
     let is_spare = |id| !used_nodes.contains(&id);
     let hosts = build_shifting_hosts(context, &Vec::from_iter(&current.chain.stages), &context.list_hosts(is_spare));
     let best = search_plan(context, &hosts, slot_count).filter(|added| added.len() == 1).map(attach_tokens);
-    let min_standby_tokens = min_tokens.max(best.as_ref().map_or(0.0, |(tokens, _)| MIN_STANDBY_FRACTION * tokens));
+    // A chain that needs this one's memory serves nobody until the running streams have ended.
+    let prompt_best = best.as_ref().filter(|(_, added)| fits_beside(inputs, &current.chain, &added[0]));
+    let min_standby_tokens = min_tokens.max(prompt_best.map_or(0.0, |(tokens, _)| MIN_STANDBY_FRACTION * tokens));
     let mut standbys = list_usable_standbys(context, current, is_spare, &BTreeSet::new());
     standbys.retain(|chain| chain.slot_count == slot_count && Some(chain.epoch) <= current.stream_epoch);
     let standbys = standbys.into_iter().map(|chain| attach_tokens(vec![chain.into()]));

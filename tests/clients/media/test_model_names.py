@@ -117,11 +117,16 @@ def test_model_set_is_refused_while_a_replaced_chain_may_serve(cluster):
     assert create_completion(stage, "any").choices == create_completion(node, "any").choices != former_choices
 
 
-def test_model_set_after_a_loss_takes_effect_and_names_the_machine(cluster):
+def test_model_set_after_the_loss_of_a_whole_chain_changes_nothing_until_its_machine_is_removed(cluster):
     node, stage, _ = cluster.start_nodes(["20MB", "400MB", "1MB"], "--model", "synthetic:sparse", *DEFAULT_MODEL[2:])
     node.wait_for_voters(3)
     with stage.freeze_process():
-        assert "but node-1 cannot be reached" in node.run_refused_command("model", "set", FIRST_SOURCE)
+        error = node.run_refused_command("model", "set", FIRST_SOURCE)
+        assert "nothing was changed, because node-1 cannot be reached" in error
+        status = node.fetch_json("/cluster/status")
+        assert (status["model"]["name"], status["pending_chains"]) == ("synthetic-sparse", [])
+        node.run_command("remove", "node-1")
+        node.run_command("model", "set", FIRST_SOURCE)
         assert create_completion(node, "any").model == "synthetic-micro"
 
 

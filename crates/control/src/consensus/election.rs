@@ -18,6 +18,8 @@ const CAMPAIGN_DEFERRAL: Duration = Duration::from_millis(100);
 const MAX_BACKOFF_EXPONENT: u64 = 4;
 /// The least number of epochs that `skip_epochs` skips, if the clock is behind.
 pub(super) const MIN_EPOCH_GAP: u64 = 1000;
+/// Keeps epochs below 2^53, which JavaScript reads exactly, until the year 2255.
+const EPOCHS_PER_SECOND: u64 = 1_000_000;
 
 pub(super) struct Campaign {
     term: u64,
@@ -121,11 +123,11 @@ impl Consensus {
         }
     }
 
-    /// No history commits a plan each millisecond, so the time exceeds every epoch of an earlier one. The random part
-    /// separates histories that start in the same second.
+    /// No history commits `EPOCHS_PER_SECOND` plans a second, so the time exceeds every epoch of an earlier one. The random
+    /// part separates histories that start in the same second.
     fn skip_epochs(&mut self, header: &mut Header) {
-        let first_epoch = (header.epoch + MIN_EPOCH_GAP).max(self.unix_seconds * 1000);
-        header.min_next_epoch = header.min_next_epoch.max(first_epoch + self.random.random_range(0..MIN_EPOCH_GAP));
+        let first_epoch = (header.epoch + MIN_EPOCH_GAP).max(self.unix_seconds * EPOCHS_PER_SECOND);
+        header.min_next_epoch = header.min_next_epoch.max(first_epoch + self.random.random_range(0..EPOCHS_PER_SECOND));
     }
 
     /// Two campaigns at once would split the votes, which costs a whole election timeout. So this node postpones its

@@ -10,22 +10,25 @@ use std::time::Duration;
 pub(super) struct Arrival {
     /// The oldest plan among the streams.
     pub epoch: u64,
-    /// The routers that were cut off or frozen together with the lost chain.
-    pub absent_routers: Vec<NodeId>,
+    /// The nodes that may have their clients. A stream moves only while its router answers.
+    pub routers: Vec<NodeId>,
     loss_time: Duration,
     /// When the streams were last unable to move.
     blocked_time: Duration,
 }
 
 impl Arrival {
-    pub fn new(now: Duration, epoch: u64, absent_routers: Vec<NodeId>) -> Self {
-        Self { epoch, absent_routers, loss_time: now, blocked_time: now }
+    pub fn new(now: Duration, epoch: u64, routers: Vec<NodeId>) -> Self {
+        Self { epoch, routers, loss_time: now, blocked_time: now }
     }
 
     /// Returns `false` once the streams have had the time to reach their new chain, or their leases have expired.
-    pub fn advance_time(&mut self, step: &Step, health: &Health, is_chain_linked: bool) -> bool {
+    pub fn advance_time(&mut self, step: &mut Step, health: &mut Health, is_chain_linked: bool) -> bool {
+        for router in &self.routers {
+            health.request_report(step, *router, Timer::InterruptedReportAge.get_duration());
+        }
         let awaits_router = step.now < self.loss_time + Timer::MaxGrace
-            && self.absent_routers.iter().any(|router| health.is_silent(step.now, router));
+            && self.routers.iter().any(|router| health.is_silent(step.now, router));
         if awaits_router || !is_chain_linked {
             self.blocked_time = step.now;
         }

@@ -274,6 +274,7 @@ impl PlanJob {
         });
         let mut pool = Pool::from_measurements(nodes.collect(), self.hops.clone());
         self.apply_slowdowns(&mut pool);
+        self.offer_draining_stages(state, &mut pool);
         pool.exclusions.clone_from(&self.exclusions);
         pool.equivalent_models = equivalent_models;
         let mut selections = self.state.get_model().into_iter().flat_map(|model| model.iter_selections());

@@ -240,7 +240,8 @@ impl Coordinator {
         self.admit_members(&mut step);
         // A new leader would prolong the wait, since it must first observe the fault itself.
         let awaits_stage = step.draft.summary.get_row(&()).is_some_and(|summary| !summary.awaited_nodes.is_empty());
-        let keeps_leader = awaits_stage || self.planning.is_preparing_change();
+        // It would not know of the streams that are still moving, either.
+        let keeps_leader = awaits_stage || self.planning.is_preparing_change() || self.verdicts.awaits_streams(now);
         let is_leaving = |node: &NodeId| self.removals.contains_key(node) || self.merges.removes_node(node);
         self.voter_selector.update_voters(&mut step, consensus, keeps_leader, is_leaving);
         self.health.update_nodes(&mut step);

@@ -18,7 +18,13 @@ use super::{
     validation::{INVALID_PROPOSAL_TEXT, check_layout, retain_valid_standbys},
     verdict::{Verdict, Verdicts},
 };
-use crate::{members::is_reachable, members::lacks_shard_source, node::Effects, state::State, view::is_chain_for};
+use crate::{
+    chain_status::ChainState,
+    members::{is_reachable, lacks_shard_source},
+    node::Effects,
+    state::State,
+    view::is_chain_for,
+};
 use layerpool_membership::HopError;
 use layerpool_planner::{ChainLayout, Change, ChangeKind, Hop};
 use layerpool_transport::compute_next_tick;
@@ -185,9 +191,13 @@ impl Planning {
         if std::mem::take(&mut self.has_panicked) {
             step.draft.update_summary(|summary| summary.problem = "the planner failed: see the leader's log".into());
         }
-        self.candidates
-            .iter_mut()
-            .for_each(|candidate| candidate.check_preconditions(&step.draft, &self.inputs.preconditions));
+        for candidate in &mut self.candidates {
+            candidate.check_preconditions(&step.draft, &self.inputs.preconditions);
+            // Streams may have been handed over to a replaced chain since the review.
+            candidate.replacements.retain(|replacement| {
+                !replacement.is_optional || !replacement.replaced.iter().any(|id| is_resuming(step, verdicts, id))
+            });
+        }
         self.candidates.retain(|candidate| !candidate.replacements.is_empty());
         if let Some(proposal) = self
             .proposal
@@ -485,9 +495,11 @@ fn is_resuming(step: &Step, verdicts: &Verdicts, id: &ChainId) -> bool {
         let is_reloading = status.outage_start_ms.is_some_and(may_reload)
             && (verdict.observation.is_fetched()
                 || !step.draft.chains.get_row(id).is_some_and(|chain| has_lost_source(chain)));
-        (status.is_pending() || is_reloading || verdict.awaits_router())
-            && !verdict.is_faulty()
-            && verdict.stream_epoch.is_some()
+        // The verdict precedes a handover of this step.
+        let has_streams =
+            verdict.stream_epoch.is_some() || matches!(status.state, ChainState::Pending { stream_epoch: Some(_), .. });
+        !verdict.is_faulty()
+            && ((status.is_pending() || is_reloading) && has_streams || verdict.awaits_streams(step.now))
     })
 }
 
@@ -516,7 +528,10 @@ fn describe_backoff(step: &Step, health: &Health, node: &NodeId) -> Option<Strin
 }
 
 /// Chains that replace nothing are checked separately, so that one refusal does not hold back the others.
-fn split_change(replaced: Vec<ChainId>, Change { added, required_disk_bytes, reason, .. }: Change) -> Vec<Replacement> {
+fn split_change(
+    replaced: Vec<ChainId>,
+    Change { kind, added, required_disk_bytes, reason, .. }: Change,
+) -> Vec<Replacement> {
     let groups = if replaced.is_empty() { added.into_iter().map(|layout| vec![layout]).collect() } else { vec![added] };
     let required_disk_bytes = Arc::new(required_disk_bytes);
     let build_replacement = |added| Replacement {
@@ -525,6 +540,7 @@ fn split_change(replaced: Vec<ChainId>, Change { added, required_disk_bytes, rea
         standbys: Vec::new(),
         required_disk_bytes: required_disk_bytes.clone(),
         reason: reason.clone(),
+        is_optional: kind != ChangeKind::Repair,
     };
     groups.into_iter().map(build_replacement).collect()
 }

@@ -25,6 +25,8 @@ pub(super) struct Replacement {
     pub standbys: Vec<Vec<ChainLayout>>,
     pub required_disk_bytes: Arc<BTreeMap<NodeId, u64>>,
     pub reason: String,
+    /// It repairs no broken chain.
+    pub is_optional: bool,
 }
 
 pub(super) fn list_target_chains(state: &State) -> impl Iterator<Item = (ChainId, &Arc<Chain>, &Arc<ChainStatus>)> {

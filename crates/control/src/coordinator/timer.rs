@@ -125,6 +125,8 @@ define_timers! {
     // Drains.
     /// A superseded chain with streams keeps its place for this long after a fault, so that a standby can be planned.
     StandbyDecisionTimeout = 2_000,
+    /// The same for a superseded or draining chain whose streams' plan lists a standby without its refusing nodes.
+    StandbyCommitTimeout = 10_000,
     /// Cluster clock. A drain ends with its last request, or after this long if the chain has no stream.
     DrainTimeout = 2 * 3_600_000,
     /// Cluster clock. Bounds a drain that keeps new requests waiting. On a 420 GB model, a prompt of 32,768 tokens and

@@ -325,14 +325,21 @@ fn make_outgoing(state: &mut State, subject: &Subject, continuation: Option<Chai
     activate_plan(state, continuation.map_or(0, |id| id.epoch));
 }
 
-fn has_lost_streams(step: &Step, verdicts: &Verdicts, Subject { id, status, verdict, .. }: &Subject) -> bool {
-    is_outage_final(step, status, verdict, || {
-        // The chain may recover before another has fetched its shards.
-        let pending = list_subjects(&step.draft, verdicts, ChainStatus::is_pending).into_iter();
-        let fetching_ids =
-            Vec::from_iter(pending.filter(|other| !other.verdict.observation.is_fetched()).map(|other| other.id));
-        ends_streams(&step.draft, *id, verdict, &fetching_ids)
-    })
+fn has_lost_streams(step: &Step, verdicts: &Verdicts, subject: &Subject) -> bool {
+    let Subject { id, status, verdict, .. } = subject;
+    // A paused or removed node gets no grace, during which the standby could be committed.
+    let awaits_standby = verdict.fault_time.is_some_and(|time| step.now < time + Timer::StandbyCommitTimeout)
+        && !verdict.refusals.is_empty()
+        && has_standby(&step.draft, subject)
+        && ends_streams(&step.draft, *id, verdict, &[]);
+    !awaits_standby
+        && is_outage_final(step, status, verdict, || {
+            // The chain may recover before another has fetched its shards.
+            let pending = list_subjects(&step.draft, verdicts, ChainStatus::is_pending).into_iter();
+            let fetching_ids =
+                Vec::from_iter(pending.filter(|other| !other.verdict.observation.is_fetched()).map(|other| other.id));
+            ends_streams(&step.draft, *id, verdict, &fetching_ids)
+        })
 }
 
 /// Whether an interrupted chain that gets no repair has no stream that could still complete on it.

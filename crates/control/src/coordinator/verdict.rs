@@ -50,6 +50,8 @@ struct History {
     hop_faults: HopFaults,
     streams: Option<StreamSummary>,
     arrivals: Vec<Arrival>,
+    /// The time of the activation, if streams have waited for it.
+    move_start_time: Option<Duration>,
     /// The nodes that are blamed for a stall of an added model's chain.
     stalled_nodes: Vec<NodeId>,
 }
@@ -75,6 +77,10 @@ impl Verdicts {
         self.verdicts.values().filter_map(|verdict| verdict.stream_epoch).min()
     }
 
+    pub fn awaits_streams(&self, now: Duration) -> bool {
+        self.verdicts.values().any(|verdict| verdict.awaits_streams(now))
+    }
+
     pub fn update_chains(&mut self, step: &mut Step, health: &mut Health, paths: &Paths) {
         let state = step.draft.clone();
         let is_added = self.has_added_chains;
@@ -93,7 +99,7 @@ impl Verdicts {
             }
         }
         let ended = self.verdicts.extract_if(.., |id, _| !is_committed(id));
-        let lost_chains = Vec::from_iter(ended.filter(|(_, verdict)| verdict.observation.is_interrupted));
+        let lost_chains = Vec::from_iter(ended.filter(|(_, verdict)| verdict.stream_epoch.is_some()));
         for (&id, &(chain, ref status)) in &chains {
             let observation = Observation::from_reports(step, health, paths, (id, chain, status));
             observation.request_reports(step, health, status.get_phase());
@@ -105,10 +111,11 @@ impl Verdicts {
             verdict.model_key = Some((chain.model, chain.context_tokens));
             for (lost_id, lost) in lost_chains.iter().filter(|(_, lost)| lost.model_key == verdict.model_key) {
                 let Some(epoch) = lost.stream_epoch.filter(|epoch| id.is_listed_by(*epoch)) else { continue };
-                // A pending chain has the other streams in its committed state.
-                let routers =
-                    if status.predecessor == Some(*lost_id) { lost.list_absent_routers() } else { Vec::new() };
-                if !status.is_pending() || !routers.is_empty() {
+                // A pending chain has the other streams in its committed state. An intact chain has handed its own over.
+                let is_successor = status.predecessor == Some(*lost_id)
+                    || matches!(status.state, ChainState::Pending { stream_epoch: Some(_), .. });
+                let routers = if is_successor { lost.list_routers(step, health) } else { Vec::new() };
+                if !status.is_pending() && lost.observation.is_interrupted || !routers.is_empty() {
                     verdict.history.arrivals.push(Arrival::new(step.now, epoch, routers));
                 }
             }
@@ -156,18 +163,25 @@ impl Verdict {
         self.history.streams.is_some()
     }
 
-    /// Whether streams of the chain's predecessor can move here only once their router returns.
-    pub fn awaits_router(&self) -> bool {
-        self.history.arrivals.iter().any(|arrival| !arrival.absent_routers.is_empty())
+    /// Whether streams of another chain may be moving here, and have no lease yet.
+    pub fn awaits_streams(&self, now: Duration) -> bool {
+        self.history.arrivals.iter().any(|arrival| !arrival.routers.is_empty())
+            || self.history.move_start_time.is_some_and(|time| now < time + Timer::StreamMoveTimeout)
     }
 
-    /// The silent stages that may have the clients of the chain's streams. A process that has exited has none.
-    fn list_absent_routers(&self) -> Vec<NodeId> {
-        let streams = self.history.streams.filter(|_| !self.observation.has_exited_stage());
-        let is_router = |node: &NodeId| {
-            streams.is_some_and(|streams| streams.router_bits & StreamSummary::compute_router_bit(*node) != 0)
+    /// The nodes that may have the clients of the chain's streams, and of those that it awaits. A process that has
+    /// exited has none.
+    fn list_routers(&self, step: &Step, health: &Health) -> Vec<NodeId> {
+        let router_bits = self.history.streams.map_or(0, |streams| streams.router_bits);
+        let has_exited =
+            |node: &NodeId| self.observation.has_exited_stage() && self.observation.silent_nodes.contains(node);
+        let is_awaited = |node: &NodeId| {
+            health.is_silent(step.now, node)
+                && self.history.arrivals.iter().any(|arrival| arrival.routers.contains(node))
         };
-        self.observation.silent_nodes.iter().copied().filter(is_router).collect()
+        let is_router = |node: &NodeId| router_bits & StreamSummary::compute_router_bit(*node) != 0 || is_awaited(node);
+        let nodes = step.draft.nodes.iter_rows().filter(|(_, record)| !record.is_removed).map(|(node, _)| node);
+        nodes.filter(|node| is_router(node) && !has_exited(node)).collect()
     }
 
     /// The nodes that make the chain faulty, each with the reason.
@@ -178,11 +192,21 @@ impl Verdict {
         silent.chain(ends).chain(self.refusals.clone()).collect()
     }
 
-    fn record_observation(&mut self, step: &Step, health: &mut Health, status: &ChainStatus, observation: Observation) {
+    fn record_observation(
+        &mut self,
+        step: &mut Step,
+        health: &mut Health,
+        status: &ChainStatus,
+        observation: Observation,
+    ) {
         let (history, phase) = (&mut self.history, status.get_phase());
+        let was_pending = history.phase == Some(ChainPhase::Pending);
         let is_new_phase = history.phase.replace(phase) != Some(phase);
         if is_new_phase && phase == ChainPhase::Active && !self.is_added {
             observation.nodes.iter().for_each(|node| health.record_activation(*node));
+        }
+        if was_pending && is_new_phase && self.stream_epoch.is_some() {
+            history.move_start_time = Some(step.now);
         }
         if is_new_phase || observation.reports != self.observation.reports {
             history.progress_time = step.now;
@@ -226,8 +250,12 @@ impl Verdict {
         let has_streams =
             self.history.phase == Some(ChainPhase::Draining) || !observation.is_linked && self.stream_epoch.is_some();
         let has_exited = observation.has_exited_stage() && observation.silent_nodes.contains(&node);
-        let keeps_layers =
-            has_streams && !has_exited && (observation.is_loaded(&node) || !observation.reports.contains_key(&node));
+        let keeps_layers = has_streams
+            && !has_exited
+            && matches!(
+                observation.reports.get(&node),
+                None | Some(ChainReport::Loading { .. } | ChainReport::Loaded { .. })
+            );
         let declared_reason = facts.and_then(|facts| match facts.availability {
             Availability::Paused | Availability::MemoryPressure => Some("it gave up its memory"),
             _ if keeps_layers => None,

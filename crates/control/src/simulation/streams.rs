@@ -10,6 +10,8 @@ pub struct Stream {
     chain: Arc<Chain>,
     epoch: u64,
     is_early: bool,
+    /// The chain to which it is moving, and since when.
+    destination: Option<(ChainId, Duration)>,
 }
 
 #[derive(Default)]
@@ -22,6 +24,8 @@ pub struct Streams {
     /// The node that has the clients of `running`. Its streams move only while machine 0 can reach it.
     pub router: Option<NodeId>,
     is_router_absent: bool,
+    /// The time from a chain's activation until a stream has a lease on it.
+    pub move_delay: Duration,
     pub move_count: usize,
     pub failure_count: usize,
 }
@@ -55,7 +59,8 @@ impl World {
             let streams = chains.filter_map(|(chain_id, chain)| {
                 let mut views = self.list_views().flat_map(|view| &view.chains);
                 let view = views.find(|view| view.id == chain_id && view.phase != ChainPhase::Pending)?;
-                Some(Stream { chain_id, chain: chain.clone(), epoch: view.request_epoch, is_early: false })
+                let (chain, epoch) = (chain.clone(), view.request_epoch);
+                Some(Stream { chain_id, chain, epoch, is_early: false, destination: None })
             });
             self.streams.running = streams.collect();
         }
@@ -69,11 +74,15 @@ impl World {
         let chains = || state.list_chains().filter(|(_, _, status)| status.state != ChainState::Replaced);
         self.streams.running.retain_mut(|stream| {
             let is_listed = |chain: &Chain| chain.epoch <= stream.epoch && chain.can_exchange_streams(&stream.chain);
-            let listed = Vec::from_iter(chains().filter(|(_, chain, _)| is_listed(chain)));
-            if listed.iter().all(|(id, _, _)| *id != stream.chain_id)
-                && let Some((id, _, _)) = listed.iter().find(|(_, _, status)| status.is_serving())
-            {
-                (stream.chain_id, stream.is_early) = (*id, true);
+            let mut listed = Vec::from_iter(chains().filter(|(_, chain, _)| is_listed(chain)));
+            listed.retain(|(id, _, status)| *id == stream.chain_id || status.get_phase() != ChainPhase::Draining);
+            let has_own_chain = listed.iter().any(|(id, _, _)| *id == stream.chain_id);
+            stream.destination = listed
+                .iter()
+                .find(|(_, _, status)| !has_own_chain && status.is_serving())
+                .map(|(id, _, _)| stream.destination.filter(|(known, _)| known == id).unwrap_or((*id, self.now)));
+            if let Some((id, _)) = stream.destination.take_if(|(_, time)| self.now >= *time + self.streams.move_delay) {
+                (stream.chain_id, stream.is_early) = (id, true);
                 self.streams.move_count += 1;
             }
             self.streams.failure_count += usize::from(listed.is_empty());

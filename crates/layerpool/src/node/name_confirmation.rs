@@ -5,7 +5,7 @@
 
 use super::{context::NodeContext, model_names::resolve_name, names::DisplayNames};
 use futures::StreamExt;
-use layerpool_control::{ChainSummary, ControlError, ControlView, ModelSelection, Workload};
+use layerpool_control::{ChainSummary, ControlError, ControlView, Workload};
 use layerpool_membership::{Member, MemberState};
 use layerpool_pipeline::fetch_bindings;
 use layerpool_transport::Service;
@@ -35,25 +35,40 @@ pub async fn confirm_name(
     name: ModelNameHash,
     is_affected: impl Fn(&ChainSummary) -> bool,
 ) -> Result<(), String> {
-    confirm_chains(context, name, &is_affected, &is_affected).await
+    confirm_chains(context, name, is_affected, 1).await
 }
 
-/// The two predicates select among the chains in the state, and among the retired ones.
+/// Like `confirm_name`, for a committed change, which can neither be refused nor be reported as in force. It therefore has
+/// no timeout, and ends early only once `is_replaced`. Status names the absent machines meanwhile.
+pub async fn wait_for_confirmation(
+    context: &NodeContext,
+    name: ModelNameHash,
+    is_affected: impl Fn(&ChainSummary) -> bool,
+    is_replaced: impl Fn(&ControlView) -> bool,
+) {
+    while !is_replaced(&context.get_view())
+        && let Err(node_names) = confirm_name(context, name, &is_affected).await
+    {
+        tracing::debug!("a committed change of a model awaits {node_names}");
+    }
+}
+
+/// A chain in the state needs the confirmation of any of its first `stage_count` stages.
 async fn confirm_chains(
     context: &NodeContext,
     name: ModelNameHash,
     is_affected: impl Fn(&ChainSummary) -> bool,
-    is_retired_affected: impl Fn(&ChainSummary) -> bool,
+    stage_count: usize,
 ) -> Result<(), String> {
     let (deadline, mut current_nodes) = (Instant::now() + CONFIRMATION_TIMEOUT, BTreeSet::new());
     loop {
         let view = context.get_view();
-        let first_nodes = list_chains(&view).filter(&is_affected).map(|chain| chain.nodes[0]);
+        let list_nodes = |chain: ChainSummary| Vec::from_iter(chain.nodes.into_iter().take(stage_count));
         // Each set needs the confirmation of one node.
-        let mut node_sets =
-            Vec::from_iter(first_nodes.filter(|node| !current_nodes.contains(node)).map(|node| vec![node]));
+        let mut node_sets = Vec::from_iter(list_chains(&view).filter(&is_affected).map(list_nodes));
+        node_sets.retain(|nodes| !nodes.iter().any(|node| current_nodes.contains(node)));
         let retired_sets =
-            view.retired_chains.iter().filter(|chain| is_retired_affected(chain)).map(|chain| chain.nodes.clone());
+            view.retired_chains.iter().filter(|chain| is_affected(chain)).map(|chain| chain.nodes.clone());
         let retired_sets = Vec::from_iter(retired_sets);
         let nodes = BTreeSet::from_iter(node_sets.iter().chain(&retired_sets).flatten().copied());
         let queries = futures::stream::iter(nodes).map(|node| query_node(context, &view, node, name));
@@ -61,7 +76,7 @@ async fn confirm_chains(
         let results: Vec<_> = queries.collect().await;
         current_nodes
             .extend(results.iter().filter(|(_, result)| *result == QueryResult::Current).map(|(node, _)| *node));
-        node_sets.retain(|nodes| !current_nodes.contains(&nodes[0]));
+        node_sets.retain(|nodes| !nodes.iter().any(|node| current_nodes.contains(node)));
         node_sets.extend(retired_sets);
         let is_stopped = |node: &NodeId| {
             let is_refused = results.contains(&(*node, QueryResult::Refused));
@@ -83,11 +98,11 @@ fn has_other_default_model(chain: &ChainSummary, workload: &Workload) -> bool {
     chain.added_name.is_none() && chain.model.hash != workload.model
 }
 
-/// Fails if a retired chain could outlast a change to `workload`. A chain in the state does not count, since the change
-/// may be the remedy for its loss.
-pub async fn check_retired_chains(context: &NodeContext, workload: &Workload) -> Result<(), ControlError> {
+/// Fails if a chain of another model could outlast a change to `workload`. One reachable stage suffices to end a chain,
+/// so the change remains the remedy for the loss of the others.
+pub async fn check_default_chains(context: &NodeContext, workload: &Workload) -> Result<(), ControlError> {
     let name = ModelNameHash::new(&workload.profile.name);
-    let result = confirm_chains(context, name, |_| false, |chain| has_other_default_model(chain, workload)).await;
+    let result = confirm_chains(context, name, |chain| has_other_default_model(chain, workload), usize::MAX).await;
     result.map_err(|node_names| {
         ControlError::Unavailable(format!(
             "nothing was changed, because {node_names} cannot be reached and could keep answering with the former model: \
@@ -108,27 +123,20 @@ pub fn describe_retired_chains(context: &NodeContext, view: &ControlView) -> Opt
     ))
 }
 
-/// Waits until no chain of another default model admits requests, if `selection` has begun to serve.
-pub async fn confirm_default_model(context: &NodeContext, selection: &ModelSelection) -> Result<(), ControlError> {
-    let workload = &selection.workload;
-    if context.get_view().workload.as_ref().is_none_or(|served| served.model != workload.model) {
-        return Ok(());
-    }
-    let is_affected = |chain: &ChainSummary| has_other_default_model(chain, workload);
-    confirm_name(context, ModelNameHash::new(&workload.profile.name), is_affected).await.map_err(|node_names| {
-        ControlError::Unavailable(format!(
-            "the cluster is set to {workload}, but {node_names} cannot be reached and could keep answering with the former \
-             model: reconnect each, or run `layerpool remove` for it"
-        ))
-    })
+/// Waits until no chain of another default model admits requests, if `workload` has begun to serve.
+pub async fn confirm_default_model(context: &NodeContext, workload: &Workload) {
+    let name = ModelNameHash::new(&workload.profile.name);
+    let serves_other_model = |view: &ControlView| view.workload.as_ref().is_none_or(|own| own.model != workload.model);
+    wait_for_confirmation(context, name, |chain| has_other_default_model(chain, workload), serves_other_model).await;
 }
 
 fn list_chains(view: &ControlView) -> impl Iterator<Item = ChainSummary> {
-    let added_chains = (view.added_models.iter())
-        .flat_map(|model| model.chains.iter().map(|chain| ChainSummary::new(Some(&model.name), &chain.chain)));
-    let removed_chains =
-        view.removed_model_chains.iter().map(|(name, chain)| ChainSummary::new(Some(name), &chain.chain));
-    view.chains.iter().map(|chain| ChainSummary::new(None, &chain.chain)).chain(added_chains).chain(removed_chains)
+    let added_chains =
+        view.added_models.iter().flat_map(|model| model.chains.iter().map(|chain| (Some(model.name.as_str()), chain)));
+    let removed_chains = view.removed_model_chains.iter().map(|(name, chain)| (Some(name.as_str()), chain));
+    let chains = view.chains.iter().map(|chain| (None, chain)).chain(added_chains).chain(removed_chains);
+    let chains = chains.filter(|(_, chain)| !view.lost_chain_ids.contains(&chain.id));
+    chains.map(|(name, chain)| ChainSummary::new(name, &chain.chain))
 }
 
 async fn query_node(

@@ -89,11 +89,18 @@ impl<'a> Capacity<'a> {
         vacancy.memory_bytes.saturating_sub(self.occupied_bytes.get(&vacancy.node).copied().unwrap_or(0))
     }
 
+    /// Whether `node` reads the shards of `workload` from its source, and so needs no disk space for them.
+    fn is_source(&self, node: &NodeId, workload: &Workload) -> bool {
+        self.step.members.get(node).is_some_and(|member| member.facts.storage.source_models.contains(&workload.model))
+    }
+
     /// For a chain that remains.
     pub fn reserve_nodes(&mut self, chain: &Chain, workload: &Workload) {
         for stage in &chain.stages {
+            let is_stored = !self.is_source(&stage.node, workload);
             let Some(vacancy) = self.vacancies.get_mut(&stage.node) else { continue };
-            let disk_bytes = sum_shard_disk_bytes(&workload.profile, stage.list_shards(chain.get_layer_count()));
+            let keys = stage.list_shards(chain.get_layer_count()).filter(|_| is_stored);
+            let disk_bytes = sum_shard_disk_bytes(&workload.profile, keys);
             vacancy.memory_bytes = vacancy.memory_bytes.saturating_sub(stage.memory.get_total_bytes());
             vacancy.disk_bytes = vacancy.disk_bytes.saturating_sub(disk_bytes);
             vacancy.bytes_per_second /= 2;
@@ -144,7 +151,8 @@ impl<'a> Capacity<'a> {
             };
             let candidates = self.vacancies.values().filter(|vacancy| is_candidate(&vacancy.node)).map(|vacancy| {
                 let memory_bytes = if awaits_memory { vacancy.memory_bytes } else { self.count_free_bytes(vacancy) };
-                Vacancy { memory_bytes, ..*vacancy }
+                let disk_bytes = if self.is_source(&vacancy.node, workload) { u64::MAX } else { vacancy.disk_bytes };
+                Vacancy { memory_bytes, disk_bytes, ..*vacancy }
             });
             place_added_model(workload, &Vec::from_iter(candidates), has_path)
         };

@@ -1,9 +1,9 @@
 //! Replaces a chain that has no fault by a standby that waiting streams need.
 
 use super::{PlanJob, Proposal, is_chain_for};
-use crate::chain_status::ChainState;
+use crate::{chain_status::ChainState, coordinator::preconditions::Preconditions, state::State};
 use layerpool_planner::{
-    Change, CurrentChain, Decision, Inputs, PolicyState, Workload, estimate_transfer_seconds, plan_reclamation,
+    Change, CurrentChain, Decision, Inputs, PolicyState, Pool, Workload, estimate_transfer_seconds, plan_reclamation,
     plan_takeover,
 };
 use layerpool_types::{Availability, Chain, ChainId, ChainPhase};
@@ -46,6 +46,19 @@ impl PlanJob {
         })
     }
 
+    /// Makes the draining nodes available whose chain in `state` has lost another stage and has streams. Such a node
+    /// awaits those streams anyway, and their only standby may need it.
+    pub(super) fn offer_draining_stages(&self, state: &State, pool: &mut Pool) {
+        let Preconditions { chains, served_chains, faulty_drains, .. } = &self.preconditions;
+        let conditions = chains.iter().chain(served_chains).filter(|(_, condition)| condition.stream_epoch.is_some());
+        let ids = conditions.map(|(id, _)| id).chain(faulty_drains.keys());
+        for stage in ids.filter_map(|id| state.chains.get_row(id)).flat_map(|chain| &chain.stages) {
+            if self.is_draining_stage(&stage.node) && !self.members[&stage.node].facts.is_exiting {
+                pool.nodes.entry(stage.node).and_modify(|node| node.availability = Availability::Available);
+            }
+        }
+    }
+
     /// The chains that are not in service, and can continue the streams of the plan `stream_epoch` from `chain`.
     fn list_stream_standbys(&self, chain: &Chain, stream_epoch: u64) -> Vec<Chain> {
         let listed = self.state.iter_open_listings().flat_map(|listing| listing.list_chains());
@@ -78,13 +91,7 @@ impl PlanJob {
             |other| self.state.statuses.get_row(other).is_some_and(|status| status.predecessor == Some(id));
         let successor_index = chain_ids.iter().position(|other| chain_ids.len() == 1 || is_successor(other));
         let standbys = self.list_stream_standbys(chain, stream_epoch);
-        // A node that awaits these streams anyway may keep serving them.
-        let mut pool = self.build_pool(workload);
-        for stage in chain.stages.iter().filter(|stage| self.is_draining_stage(&stage.node)) {
-            if !self.members[&stage.node].facts.is_exiting {
-                pool.nodes.entry(stage.node).and_modify(|node| node.availability = Availability::Available);
-            }
-        }
+        let pool = self.build_pool(workload);
         let reason = format!("the draining chain {id} has lost a stage, and its answers need a standby");
         let replace_successor = |index: usize| {
             let mut chains = chains.to_vec();

@@ -218,3 +218,25 @@ fn epochs_do_not_repeat_after_a_restore_of_the_only_voter() {
     });
     assert!(epochs[0] < epochs[1], "{epochs:?}");
 }
+
+#[test]
+fn default_model_and_added_model_never_get_one_name() {
+    // The later command starts after the earlier one, or together with it.
+    for (is_addition_first, delay_seconds) in [(true, 2), (false, 2), (true, 0), (false, 0)] {
+        let mut world = World::start_serving(1, &[(12, WIRED_LINK); 3], true);
+        let workload = build_workload(1);
+        let mut requests = [
+            world.start_model_command(1, workload.clone(), false),
+            world.build_addition(&workload.profile.name.to_uppercase(), Some(build_workload(ADDED_INDEX))),
+        ];
+        requests.rotate_left(is_addition_first.into());
+        let [earlier, later] = requests;
+        world.submit_request(1, earlier);
+        world.run_seconds(delay_seconds);
+        world.submit_request(2, later);
+        world.run_seconds(5);
+        let view = world.get_process(0).view.clone();
+        assert_ne!(view.requested_workload.as_deref() == Some(&workload), view.added_models.len() == 1);
+        assert!(delay_seconds == 0 || matches!(world.last_result, Some(Err(crate::ControlError::Refused(_)))));
+    }
+}

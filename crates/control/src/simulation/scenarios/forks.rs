@@ -9,7 +9,7 @@ use crate::{ControlView, SelectionChange, access::AccessChange, commands::Reques
 use layerpool_planner::Workload;
 use layerpool_types::{Availability, KeyId, KeyKind, KeyRecord};
 use rand::Rng;
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 const START_UNIX_SECONDS: u64 = 1_800_000_000;
 
@@ -334,6 +334,36 @@ fn old_disks_of_all_machines_repeat_no_epoch() {
     }
 }
 
+/// Restores the only machine's disk and clock, and returns the epoch of a plan for model `model_index`.
+fn commit_plan_after_restore(world: &mut World, disk_count: usize, model_index: u8) -> u64 {
+    world.checker.expects_fork = true;
+    world.machines[0].disks.truncate(disk_count);
+    world.start_process(0);
+    world.wait_until(20, |world| get_view(world, 0).leader.is_some());
+    change_model(world, 0, model_index);
+    get_view(world, 0).active_epoch
+}
+
+#[test]
+fn hundred_restores_of_the_disk_together_with_the_clock_repeat_no_epoch() {
+    let mut world = start_cluster(1, 1);
+    let disk_count = world.machines[0].disks.len();
+    let epochs = BTreeSet::from_iter((0..100).map(|_| commit_plan_after_restore(&mut world, disk_count, 1)));
+    assert!(epochs.len() == 100 && epochs.last() < Some(&(1 << 53)), "{epochs:?}");
+}
+
+#[test]
+#[should_panic(expected = "known bug clock-restore-repeats-epoch")]
+fn restore_of_the_disk_the_clock_and_the_random_state_repeats_no_epoch() {
+    let [first_epoch, second_epoch] = [1, 3].map(|model_index| {
+        let mut world = start_cluster(1, 1);
+        world.install_models(0, 0..4);
+        let disk_count = world.machines[0].disks.len();
+        commit_plan_after_restore(&mut world, disk_count, model_index)
+    });
+    assert_ne!(first_epoch, second_epoch, "known bug clock-restore-repeats-epoch");
+}
+
 #[test]
 fn epochs_stay_consecutive_after_an_election_without_a_restarted_voter() {
     let mut world = start_cluster(1, 5);
@@ -384,6 +414,20 @@ fn removal_revokes_the_keys_that_the_machine_created() {
     world.run_request(other, Request::RemoveNode(world.machines[machine].id)).unwrap();
     world.run_seconds(30);
     assert!(!accepts_key(get_view(&world, other), "ana"), "known bug removed-machine-keeps-its-keys");
+}
+
+#[test]
+#[should_panic(expected = "known bug paused-leave-needs-voter")]
+fn departure_while_the_only_voter_is_off_is_committed_after_its_return() {
+    let mut world = start_cluster(1, 2);
+    let voter = get_machine_index(world.checker.newest.header.leader.unwrap());
+    let id = world.machines[1 - voter].id;
+    world.kill_processes([voter]);
+    world.run_request(1 - voter, Request::RemoveNode(id)).unwrap_err();
+    world.kill_processes([1 - voter]);
+    world.start_process(voter);
+    world.run_seconds(60);
+    assert!(world.checker.newest.is_removed(&id), "known bug paused-leave-needs-voter");
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod added_models;
 mod change_faults;
 mod churn;
 mod commands;
+mod concurrent_commands;
 mod demand;
 mod disk_budgets;
 mod drafters;

@@ -3,7 +3,7 @@
 use super::standbys::{LOAD_SECONDS, start_answer};
 use crate::simulation::{
     WIRED_LINK, World,
-    machine::{WIRELESS_LINK, get_machine_index},
+    machine::{WIRELESS_LINK, compute_budget_bytes, get_machine_index},
     seeds::assert_seeds_pass,
     steps::{Fault, WIRED_FLEET},
 };
@@ -35,6 +35,19 @@ fn slow_stage_is_named_within_twenty_seconds_and_its_answer_moves_within_a_minut
         assert_eq!(world.streams.move_count, 1, "seed {seed}");
         Ok(())
     });
+}
+
+#[test]
+fn answer_moves_to_its_standby_although_a_chain_that_needs_its_memory_is_faster() {
+    // The standby needs the busy wireless machine, and the first one holds the model alone once its budget is raised.
+    let mut world = start_answer(1, &[(6, WIRED_LINK), (6, WIRED_LINK), (6, WIRELESS_LINK)]);
+    world.set_cpu_share(2, Some(15));
+    world.machines[1].speed_percent = 2;
+    world.wait_until(20, |world| world.names_slow_machines(&[1]));
+    world.run_seconds(25);
+    world.machines[0].budget_bytes = compute_budget_bytes(12);
+    world.publish_facts(0);
+    world.wait_until(20, |world| world.has_replaced_machine(1));
 }
 
 #[test]

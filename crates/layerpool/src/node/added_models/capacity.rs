@@ -2,10 +2,10 @@
 
 use crate::node::context::NodeContext;
 use anyhow::ensure;
-use layerpool_control::{AddedModelView, ChainView, ControlView, Workload};
+use layerpool_control::{AddedModelView, ChainView, ControlView, RetainedModel, Workload};
 use layerpool_membership::MemberState;
 use layerpool_planner::{Vacancy, get_usable_bytes, place_added_model, sum_shard_disk_bytes};
-use layerpool_types::{Availability, ChainPhase};
+use layerpool_types::{Availability, ChainPhase, ContentHash, NodeFacts, NodeId, ShardSet};
 use std::collections::BTreeMap;
 
 /// A name without a chain loses nothing, and its model waits for room.
@@ -15,8 +15,7 @@ pub fn check_replacement(
     replaced: &AddedModelView,
     workload: &Workload,
 ) -> anyhow::Result<()> {
-    let is_kept = |chain: &&ChainView| chain.phase != ChainPhase::Draining;
-    if *replaced.workload == *workload || !replaced.chains.iter().any(|chain| is_kept(&chain)) {
+    if *replaced.workload == *workload || !replaced.chains.iter().any(is_kept) {
         return Ok(());
     }
     let members = context.get_members();
@@ -28,24 +27,17 @@ pub fn check_replacement(
     let mut vacancies = BTreeMap::from_iter(available_members.map(|(&node, member)| {
         let drafter_bytes = view.drafters.get(&node).map_or(0, |drafter| drafter.memory.get_total_bytes());
         let memory_bytes = get_usable_bytes(member.facts.budget_bytes).saturating_sub(drafter_bytes);
-        let disk_bytes = member.facts.disk_budget_bytes;
+        let disk_bytes = compute_free_disk_bytes(view, (node, &member.facts), replaced);
+        // This machine has opened the source, which its gossip may not show yet.
+        let is_source = node == context.get_id() || member.facts.storage.source_models.contains(&workload.model);
+        let disk_bytes = if is_source { u64::MAX } else { disk_bytes };
         (node, Vacancy { node, memory_bytes, disk_bytes, runs_default_model: false, bytes_per_second: 0 })
     }));
     let default_chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active);
-    let default_chains = default_chains.filter_map(|chain| Some((view.find_workload(chain.chain.model)?, chain)));
-    let other_models = view.added_models.iter().filter(|model| model.name != replaced.name);
-    let added_chains =
-        other_models.flat_map(|model| model.chains.iter().filter(is_kept).map(|chain| (&model.workload, chain)));
-    for (other_workload, ChainView { chain, .. }) in default_chains.chain(added_chains) {
-        for stage in &chain.stages {
-            let Some(vacancy) = vacancies.get_mut(&stage.node) else { continue };
-            vacancy.memory_bytes = vacancy.memory_bytes.saturating_sub(stage.memory.get_total_bytes());
-            if !members[&stage.node].facts.storage.source_models.contains(&chain.model) {
-                let disk_bytes =
-                    sum_shard_disk_bytes(&other_workload.profile, stage.list_shards(chain.get_layer_count()));
-                vacancy.disk_bytes = vacancy.disk_bytes.saturating_sub(disk_bytes);
-            }
-        }
+    let added_chains = list_other_chains(view, replaced).map(|(_, chain)| chain);
+    for stage in default_chains.chain(added_chains).flat_map(|chain| &chain.chain.stages) {
+        let Some(vacancy) = vacancies.get_mut(&stage.node) else { continue };
+        vacancy.memory_bytes = vacancy.memory_bytes.saturating_sub(stage.memory.get_total_bytes());
     }
     let has_path = |left, right| !view.failed_paths.iter().any(|path| [(left, right), (right, left)].contains(path));
     ensure!(
@@ -54,4 +46,42 @@ pub fn check_replacement(
         super::status::describe_shortfall(workload)
     );
     Ok(())
+}
+
+fn is_kept(chain: &ChainView) -> bool {
+    chain.phase != ChainPhase::Draining
+}
+
+/// The chains of the added models other than `replaced`.
+fn list_other_chains<'a>(
+    view: &'a ControlView,
+    replaced: &AddedModelView,
+) -> impl Iterator<Item = (&'a AddedModelView, &'a ChainView)> {
+    let models = view.added_models.iter().filter(|model| model.name != replaced.name);
+    models.flat_map(|model| model.chains.iter().filter(|chain| is_kept(chain)).map(move |chain| (model, chain)))
+}
+
+/// What the default model's stages and copies, the draft model and the other added models leave of a node's disk budget.
+fn compute_free_disk_bytes(view: &ControlView, (node, facts): (NodeId, &NodeFacts), replaced: &AddedModelView) -> u64 {
+    let mut shards = BTreeMap::<ContentHash, ShardSet>::new();
+    let chains = view.chains.iter().chain(list_other_chains(view, replaced).map(|(_, chain)| chain));
+    for ChainView { chain, .. } in chains {
+        let stages = chain.stages.iter().filter(|stage| stage.node == node);
+        shards
+            .entry(chain.model)
+            .or_default()
+            .extend(stages.flat_map(|stage| stage.list_shards(chain.get_layer_count())));
+    }
+    if let Some((workload, keys)) = view.workload.as_ref().zip(view.backups.get(&node)) {
+        shards.entry(workload.model).or_default().extend(keys.iter());
+    }
+    let sum_model_bytes = |model: RetainedModel| {
+        let mut keys = shards.remove(&model.hash).unwrap_or_default();
+        if view.drafters.get(&node).is_some_and(|drafter| drafter.model == model.hash) {
+            keys.extend(model.list_drafter_shards());
+        }
+        let is_source = facts.storage.source_models.contains(&model.hash);
+        if is_source { 0 } else { sum_shard_disk_bytes(&model.profile, keys) }
+    };
+    facts.disk_budget_bytes.saturating_sub(view.list_retained_models().into_iter().map(sum_model_bytes).sum())
 }

@@ -2,8 +2,12 @@
 
 use super::{AddedModels, capacity::check_replacement, running_commands::RunningCommand, status::describe_model};
 use crate::node::{
-    context::NodeContext, defaults::resolve_cache_directory, model_names::get_workload_key, models::ModelRequest,
-    name_confirmation::confirm_name, names::DisplayNames,
+    context::NodeContext,
+    defaults::resolve_cache_directory,
+    model_names::get_workload_key,
+    models::ModelRequest,
+    name_confirmation::{confirm_name, wait_for_confirmation},
+    names::DisplayNames,
 };
 use anyhow::{Context, bail, ensure};
 use layerpool_api::ClusterState;
@@ -155,13 +159,8 @@ async fn commit_selection(
     let model = AddedModel { name: name.into(), revision: start.revision, first_revision, selection };
     context.control.change_selection(SelectionChange::SetAddedModel(model.into())).await?;
     drop(command);
-    let is_replaced = find_revision(&context.get_view(), name_hash) != Some(start.revision);
-    ensure!(!is_replaced, "another command has removed or replaced {name}");
-    confirm_name(context, name_hash, is_affected).await.map_err(|node_names| {
-        ControlError::Unavailable(format!(
-            "the change is committed, but {node_names} became unreachable and can answer for {name} as before until \
-             it reconnects"
-        ))
-    })?;
+    let is_replaced = |view: &ControlView| find_revision(view, name_hash) != Some(start.revision);
+    ensure!(!is_replaced(&context.get_view()), "another command has removed or replaced {name}");
+    wait_for_confirmation(context, name_hash, is_affected, is_replaced).await;
     Ok(())
 }

@@ -71,6 +71,6 @@ pub(super) fn describe_shortfall(Workload { profile, session_count, context_toke
     let [memory, disk] =
         [get_required_budget_bytes(memory.get_total_bytes()), sum_model_disk_bytes(profile)].map(format_size);
     format!(
-        "the other models do not leave {memory} of memory and {disk} of disk for it: add a machine, or lower --context"
+        "the other models do not leave {memory} of memory and {disk} of disk for it: add a machine, raise --disk, or lower --context"
     )
 }

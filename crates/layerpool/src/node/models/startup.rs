@@ -145,7 +145,7 @@ impl ShardSupply {
         loop {
             match self.context.control.change_selection(change.clone()).await {
                 Ok(()) => return Ok(true),
-                Err(ControlError::Refused(_)) => return Ok(false),
+                Err(ControlError::Refused(_)) if is_replaced() => return Ok(false),
                 Err(ControlError::Unavailable(_)) => tokio::time::sleep(RETRY_DELAY).await,
                 Err(error) => return Err(error.into()),
             }

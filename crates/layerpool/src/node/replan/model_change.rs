@@ -5,7 +5,7 @@ use crate::node::{
     admin::is_model_lost,
     draft_status::wait_for_drafter,
     models::{ModelOptions, ModelRequest, OpenedModel},
-    name_confirmation::{check_retired_chains, confirm_default_model},
+    name_confirmation::{check_default_chains, confirm_default_model},
 };
 use anyhow::{Context, bail, ensure};
 use layerpool_control::{ControlError, ControlView, ModelSelection, SelectedSource, SelectionChange, Workload};
@@ -81,8 +81,12 @@ impl PlanCommands {
             describe_refusal(&workload)
         );
         capacity_result.with_context(|| describe_refusal(&workload))?;
-        if self.context.get_view().workload.as_ref().is_some_and(|served| served.model != workload.model) {
-            check_retired_chains(&self.context, &workload).await?;
+        // No chain serves before the first activation, and new options leave every name its model.
+        let view = self.context.get_view();
+        let selects_model = view.active_epoch > 0
+            && (opened.is_some() || view.workload.as_ref().is_some_and(|served| served.model != workload.model));
+        if selects_model {
+            check_default_chains(&self.context, &workload).await?;
         }
         // A change that started later takes precedence, even if its source takes longer to read.
         self.model_changes.subscribe().wait_for(|ids| ids.last() == Some(&id)).await?;
@@ -96,7 +100,9 @@ impl PlanCommands {
             result => result?,
         }
         let outcome = self.wait_for_selection(&selection, is_provisional, &earlier_view).await?;
-        confirm_default_model(&self.context, &selection).await?;
+        if selects_model {
+            confirm_default_model(&self.context, &workload).await;
+        }
         let had_draft = earlier_view.model.as_ref().is_some_and(|model| model.get_current().draft.is_some());
         Ok(match wait_for_drafter(&self.context).await {
             Some(description) => format!("{outcome} Draft model: {description}."),

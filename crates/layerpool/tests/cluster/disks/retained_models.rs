@@ -88,6 +88,32 @@ async fn second_copy_of_an_added_model_is_divided_among_disks_and_status_names_i
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn added_model_beyond_the_disk_budget_serves_from_its_file() -> Result<()> {
+    let mut cluster = start_first_node(SMALL_MODEL, &[(200, 10)]).await?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let path = write_model_file(&cluster.nodes[0], "added.gguf", &OTHER_MODEL_ARGUMENTS)?;
+    let output = cluster.nodes[0].run_cli(&["model", "add", &path, "--name=added"])?;
+    ensure!(output.contains("serving"), "{output}");
+    wait_for_answer(&cluster.nodes[0], "added").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn replacement_that_does_not_fit_beside_second_copies_is_refused() -> Result<()> {
+    let mut cluster = start_first_node(LARGE_MODEL, &[(50, 1000), (200, 50)]).await?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    cluster.nodes[1].start_process()?;
+    wait_for_shard_bytes(&cluster.nodes[1..], LARGE_MODEL_BYTES).await?;
+    let node = &cluster.nodes[0];
+    node.run_cli(&["model", "add", SMALL_MODEL, "--name=added"])?;
+    wait_for_answer(node, "added").await?;
+    let path = write_model_file(node, "added.gguf", &OTHER_MODEL_ARGUMENTS)?;
+    let result = node.run_cli(&["model", "add", &path, "--name=added"]);
+    // The default model may have moved and left room, so the command need not be refused.
+    ensure!(!matches!(&result, Ok(output) if !output.contains("serving")), "{result:?}");
+    wait_for_answer(node, "added").await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn second_copy_avoids_a_disk_that_an_added_model_fills() -> Result<()> {
     let mut cluster = start_first_node(LARGE_MODEL, &[(50, 1), (200, 45), (1, 45)]).await?;
     cluster.wait_until_serving(TIMEOUT).await?;

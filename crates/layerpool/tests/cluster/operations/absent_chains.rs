@@ -1,8 +1,9 @@
 //! Commands on a model name while the machine of a chain is absent.
 
-use super::TIMEOUT;
+use super::{TIMEOUT, check_answer};
 use anyhow::{Context, Result};
-use layerpool_testbed::{Cluster, ClusterOptions, Isolation, Testbed, skip_unless_root};
+use layerpool_testbed::{Cluster, ClusterOptions, Isolation, Testbed, skip_unless_root, status::ClusterStatus};
+use std::time::Duration;
 
 /// A firewall that rejects packets causes the same error as a killed process, while the chain still serves.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -21,5 +22,49 @@ async fn refused_connection_does_not_confirm_an_added_name() -> Result<()> {
     let result = cluster.nodes[(index + 1) % 4].run_cli(&["model", "add", "synthetic:micro,layers=2", "--name=small"]);
     let error = format!("{:#}", result.err().context("the command succeeded")?);
     assert!(error.contains(&format!("because {stage_name} cannot be reached")), "{error}");
+    Ok(())
+}
+
+/// Starts `synthetic:sparse`, which needs 150 MB, and waits for three voters.
+async fn start_voters(budgets: [u64; 3]) -> Result<(Cluster, ClusterStatus)> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse", 1, 256);
+    let testbed = Testbed::create_uniform(budgets.len(), "1 GB", Isolation::Loopback)?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..budgets.len())?;
+    cluster.nodes.iter_mut().zip(budgets).for_each(|(node, budget_bytes)| node.budget_bytes = budget_bytes);
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let status = cluster.wait_for_status("three nodes vote", TIMEOUT, |status| status.voters.len() == 3).await?;
+    Ok((cluster, status))
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn model_set_succeeds_after_the_loss_of_a_first_stage_without_a_replacement() -> Result<()> {
+    let (mut cluster, status) = start_voters([1_000_000, 100_000_000, 100_000_000]).await?;
+    let index = cluster.find_node(&status.chains[0].stages[0].node)?;
+    cluster.nodes[index].pause_process()?;
+    cluster.nodes[0].run_cli(&["model", "set", "synthetic:micro"])?;
+    check_answer(&cluster.nodes[0]).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn model_set_awaits_the_return_of_a_chain_that_is_lost_after_its_check() -> Result<()> {
+    let (mut cluster, status) = start_voters([1_000_000, 165_000_000, 1_000_000]).await?;
+    cluster.nodes[2].run_cli(&["memory", "600MB"])?;
+    let mut command = cluster.nodes[0].create_cli_command(&["model", "set", "synthetic:sparse,layers=60"]);
+    let command = tokio::task::spawn_blocking(move || command.output());
+    let has_new_chain = |later: &ClusterStatus| {
+        let mut stages = later.chains.iter().chain(&later.pending_chains).flat_map(|chain| &chain.stages);
+        stages.any(|stage| stage.first_layer + stage.layer_count == 60)
+    };
+    cluster.wait_for_status("the change is committed", TIMEOUT, has_new_chain).await?;
+    cluster.nodes[1].pause_process()?;
+    let has_new_model = |later: &ClusterStatus| later.model != status.model && later.count_serving_slots() > 0;
+    cluster.wait_for_status("the new model serves", TIMEOUT, has_new_model).await?;
+    // The check before a commit gives up after 15 s.
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    cluster.nodes[1].resume_process()?;
+    let output = tokio::time::timeout(TIMEOUT, command).await???;
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     Ok(())
 }

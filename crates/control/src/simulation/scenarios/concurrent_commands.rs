@@ -1,0 +1,182 @@
+//! An owner's command beside a `model set` or a fault, under a running answer.
+
+use super::standbys::start_answer;
+use crate::{
+    Workload,
+    simulation::{
+        WIRED_LINK, World, build_workload,
+        machine::SESSION_COUNT,
+        seeds::assert_seeds_pass,
+        steps::{FAULTS, Fault, build_host_fleet, build_other_workload, build_shorter_workload},
+    },
+};
+use layerpool_types::Availability;
+use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Command {
+    Drain,
+    Memory,
+    Pause,
+    SetModel,
+    SetContext,
+    SetSessions,
+}
+
+impl World {
+    /// Returns before the command has taken effect. An owner's command runs on machine `index`.
+    fn start_command(&mut self, command: Command, index: usize) {
+        let workload = match command {
+            Command::Drain => return self.set_availability(index, Availability::Draining),
+            Command::Memory => return self.lower_budget(index),
+            Command::Pause => return self.set_availability(index, Availability::Paused),
+            Command::SetModel => build_other_workload(),
+            Command::SetContext => build_shorter_workload(1),
+            Command::SetSessions => Workload { session_count: SESSION_COUNT - 1, ..build_workload(0) },
+        };
+        let request = self.start_model_command(0, workload, true);
+        self.submit_request(0, request);
+    }
+}
+
+fn run_commands(seed: u64, owner_command: Command) -> Result<(), String> {
+    let random = &mut ChaCha8Rng::seed_from_u64(!seed);
+    // Machine 0 has the model files and no memory. The others hold the model without any one of them.
+    let (host_count, layer_count) = *[(4, 4), (5, 4), (3, 6), (2, 12)].choose(random).unwrap();
+    let mut fleet = vec![(layer_count, WIRED_LINK); host_count + 1];
+    fleet[0].0 = 0;
+    let mut world = World::start_serving(seed, &fleet, true);
+    let index = *world.list_stage_machines().choose(random).unwrap();
+    (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
+    let mut draw_duration = |limits_ms: &[u64]| {
+        let limit_ms = *limits_ms.choose(random).unwrap();
+        Duration::from_millis(random.random_range(0..limit_ms))
+    };
+    world.load_time = draw_duration(&[300, 4000]);
+    world.planning_time = draw_duration(&[1, 300]);
+    world.streams.move_delay = draw_duration(&[300, 2000]);
+    let delay = draw_duration(&[500, 2000, 8000]);
+    world.run_seconds(2);
+
+    let model_command = [Command::SetModel, Command::SetContext, Command::SetSessions][seed as usize % 3];
+    let mut commands = [owner_command, model_command];
+    commands.rotate_left(seed as usize / 3 % 2);
+    world.start_command(commands[0], index);
+    world.run_for(delay)?;
+    let is_still_stage = world.list_stage_machines().contains(&index);
+    if commands[1] != Command::Memory || is_still_stage {
+        world.start_command(commands[1], index);
+    }
+    let describe_failure = |world: &World, failure| {
+        format!("{failure} after {commands:?} on machine {index}, {delay:?} apart\n{}", world.describe_plans())
+    };
+    let loss_time = world.run_until(Duration::from_secs(45), |world| world.streams.failure_count > 0)?;
+    // `answer_of_a_replaced_model_outlasts_a_pause` has this case.
+    let has_replaced_model = commands[1] == Command::Pause
+        && model_command != Command::SetSessions
+        && world.checker.newest.get_served_workload().is_some_and(|served| **served != build_workload(0));
+    if (loss_time.is_some() || !world.is_answer_running()) && !has_replaced_model {
+        return Err(describe_failure(&world, "the answer does not run"));
+    }
+    (world.request_time, world.answer_start_time) = (Duration::from_secs(1), None);
+    let time = world.run_until(Duration::from_secs(700), World::has_all_slots)?;
+    time.map(drop).ok_or_else(|| describe_failure(&world, "the change is incomplete"))
+}
+
+#[test]
+fn answer_outlasts_a_drain_beside_a_model_command() {
+    assert_seeds_pass(60, |seed| run_commands(seed, Command::Drain));
+}
+
+#[test]
+fn answer_outlasts_a_lower_budget_beside_a_model_command() {
+    assert_seeds_pass(60, |seed| run_commands(seed, Command::Memory));
+}
+
+#[test]
+fn answer_outlasts_a_pause_beside_a_model_command() {
+    assert_seeds_pass(60, |seed| run_commands(seed, Command::Pause));
+}
+
+#[test]
+#[should_panic(expected = "known bug replaced-model-has-no-standby")]
+fn answer_of_a_replaced_model_outlasts_a_pause() {
+    let mut world = start_answer(1, &[(12, WIRED_LINK); 4]);
+    let index = world.list_stage_machines()[0];
+    world.start_command(Command::SetModel, 0);
+    world.wait_until(60, |world| {
+        world.list_views().all(|view| view.workload.as_deref() == Some(&build_other_workload()))
+    });
+    assert!(world.is_answer_running());
+    world.start_command(Command::Pause, index);
+    world.run_seconds(45);
+    assert!(world.is_answer_running(), "known bug replaced-model-has-no-standby");
+}
+
+#[test]
+fn answer_whose_router_is_absent_outlasts_a_drain_and_a_model_command() {
+    assert_seeds_pass(12, |seed| {
+        let mut world = start_answer(seed, &[build_host_fleet(4), vec![(0, WIRED_LINK)]].concat());
+        world.streams.router = Some(world.machines[5].id);
+        // Only periodic reports name the routers.
+        world.run_seconds(4);
+        world.start_fault([Fault::Freeze, Fault::Partition][seed as usize % 2], 5);
+        world.start_command(Command::Drain, world.find_target());
+        world.run_seconds(2);
+        world.start_command([Command::SetContext, Command::SetModel][seed as usize / 2 % 2], 0);
+        world.run_seconds([5, 15, 40][seed as usize / 4 % 3]);
+        world.end_fault(5);
+        world.wait_until(10, World::is_answer_running);
+        world.assert_throughout(30, World::is_answer_running);
+        Ok(())
+    });
+}
+
+#[test]
+fn answer_outlasts_the_loss_of_a_stage_at_the_start_of_a_drain_of_another() {
+    assert_seeds_pass(24, |seed| {
+        let mut world = start_answer(seed, &build_host_fleet(5));
+        let stages = world.list_stage_machines();
+        let (drained, target) = (stages[seed as usize % 3], stages[(seed as usize + 1) % 3]);
+        match FAULTS.get(seed as usize / 3 % 5) {
+            Some(fault) => world.start_fault(*fault, target),
+            None => world.start_command(Command::Pause, target),
+        }
+        world.start_command(Command::Drain, drained);
+        world.wait_until(20, |world| world.streams.move_count > 0 && world.is_answer_running());
+        world.assert_throughout(60, |world| world.streams.failure_count == 0);
+        (world.request_time, world.answer_start_time) = (Duration::from_secs(1), None);
+        world.wait_until(60, |world| !world.list_stage_machines().contains(&drained));
+        Ok(())
+    });
+}
+
+#[test]
+fn answer_outlasts_a_restart_of_the_stage_that_has_lowered_its_budget() {
+    assert_seeds_pass(18, |seed| {
+        let mut world = start_answer(seed, &build_host_fleet([4, 7][seed as usize / 3 % 2]));
+        let stages = world.list_stage_machines();
+        let index = stages[seed as usize % stages.len()];
+        world.start_command(Command::Memory, index);
+        world.run_seconds(10);
+        world.kill_processes([index]);
+        world.run_seconds([0, 2, 5][seed as usize / 6 % 3]);
+        world.start_process(index);
+        world.run_seconds(20);
+        world.is_answer_running().then_some(()).ok_or_else(|| world.describe_plans())
+    });
+}
+
+#[test]
+fn answer_outlasts_a_lower_budget_of_the_machine_that_loads_its_next_chain() {
+    let mut world = start_answer(1, &[(0, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK)]);
+    world.load_time = Duration::from_secs(20);
+    world.start_command(Command::Drain, world.find_target());
+    world.wait_until(10, |world| !world.is_answer_running());
+    world.run_seconds(5);
+    world.start_command(Command::Memory, world.find_target());
+    world.wait_until(25, World::is_answer_running);
+    world.assert_throughout(60, World::is_answer_running);
+}
