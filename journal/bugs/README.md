@@ -244,6 +244,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A vocabulary with a repeated token got another hash](duplicate-token-changes-hash.md)
 - [A response format's description never reached the model](format-description-ignored.md)
 - [Output ran on after end-of-generation tokens that stop llama.cpp](hidden-end-tokens-do-not-stop.md)
+- [Text with rare combining marks got other tokens than in Transformers](rare-marks-change-embeddings.md)
 - [Ignored fields of `thinking` and `output_config` were not listed](ignored-fields-unlisted.md)
 - [An image in a result that is JSON text blocked the conversation](image-in-json-text.md)
 - [The first template of Qwen3-Instruct-2507 counted as a reasoning template](instruct-template-counted-as-reasoning.md)

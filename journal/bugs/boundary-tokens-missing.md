@@ -1,6 +1,6 @@
 # BOS and EOS were missing from prompts unless `tokenizer_config.json` named them
 
-Id: s3-clients-3 (of F44's kind). Status: partly fixed, with one kept difference. `token_map_overrides_a_configuration_without_added_tokens` is an expected failure.
+Id: s3-clients-3 (of F44's kind). Status: fixed. [`add_bos_token`](tokenizer-settings-ignored.md) deliberately follows Transformers 4.
 
 Found by a model-run test of clients, which compared generated model directories with Transformers 5.27. No published model with a trigger was found.
 
@@ -17,9 +17,7 @@ still empty. Both are fixed. A token with `lstrip` that only the map names is no
 
 **Rejected.** Refusing such post-processors and templates would stop models that serve today.
 
-**Kept difference.** If `tokenizer_config.json` has both roles, the map is not read, although it wins in Transformers when there is no
-`added_tokens_decoder`. Transformers writes both files from the same values. No earlier release downloaded the map, so requiring it
-would keep such a hub model from opening after an upgrade without the hub.
+At first the map was not read if `tokenizer_config.json` had both roles, so that a hub model would open after an upgrade without the hub. A selected model now opens from its cached files in any case. So the map wins wherever it does in Transformers, and status names `model set` if that changes the metadata (`token_map_overrides_a_configuration_without_added_tokens`).
 
 **Cost.** A model with a trigger gets another hash and is reloaded; the others keep theirs. A hub model whose map is now needed downloads it once, [if the hub answers](offline-upgrade-needs-token-map.md).
 

@@ -1,6 +1,6 @@
 # An invalid strict call in unclosed reasoning fails instead of being steered
 
-Status: open. It is a regression of the fix for [a strict tool that changed text](strict-tool-changes-text.md).
+Status: partly fixed. A call after an unclosed code fence still fails instead. It is a regression of the fix for [a strict tool that changed text](strict-tool-changes-text.md).
 
 **Found by** a model that read the changed tests.
 
@@ -8,6 +8,13 @@ Status: open. It is a regression of the fix for [a strict tool that changed text
 
 **Cause.** When a call starts in reasoning, nothing shows whether it is a draft, which must stay unchanged, or the reply's call.
 
-**Not tried.** A second matcher could allow the stop token in reasoning only after a valid call. The model would then have to close its reasoning and repeat the call under the mask.
+**Fix.** crates/grammar/src/reasoning_guard.rs masks nothing within a draft. At each start marker it copies the matcher of the answer, and feeds the copy the block. If the output ends with a block that no copy accepts, the stop tokens are masked, and `</think>` gets their logit. A model that wants to stop therefore closes its reasoning, and repeats its call under the mask. If it then writes nothing, the reply is still `invalid_tool_call`.
+The parser takes the valid blocks that end the output, and an invalid one before them is a draft. With and without `strict`, `</think>` in a JSON string of a whole call no longer ends the reasoning.
 
-**Tests.** The expected failures in crates/chat/tests/chat/calls.rs are `mask_refuses_an_invalid_call_that_ends_the_reasoning`, `invalid_draft_directly_before_a_call_in_the_reasoning_is_no_call` and `call_that_ends_the_reasoning_can_have_its_end_marker_in_a_json_string`.
+**Rejected.** Masking only the stop token lets a greedy model repeat its invalid call up to `max_tokens`. A second grammar for the calls would double the time to compile 500 tools.
+
+**Remainder.** After an unclosed fence, nothing could take the place of the stop token: closing the fence turns the call into text without a word, and repeating it turns [an example into a call](calls-lost-or-invented.md). Under a forced format, `</think>` in a draft's JSON string still ends the reasoning, and the model then writes its call again.
+
+**Cost.** The repeated call's tokens, and up to four copies of the matcher. A seed gives other text if the model tried to stop in its reasoning.
+
+**Tests.** In crates/chat/tests/chat/calls.rs: `model_that_stops_after_an_invalid_call_in_its_reasoning_closes_it_instead`, `call_that_ends_the_reasoning_can_have_its_end_marker_in_a_json_string`, and the restored assertions of `constrained_call_can_end_the_reasoning` and `every_constrained_output_with_calls_in_its_reasoning_parses_to_valid_calls`. `mask_refuses_an_invalid_call_after_an_unclosed_fence` is the expected failure.

@@ -39,3 +39,6 @@ Where such text exists, the reply fails. The client therefore gets what the samp
 
 An escape would need a model that was trained to write it. [The manual](../../docs/api.md#calls) states the limit, and
 `value_can_contain_a_delimiter_and_the_next_argument` is the expected failure.
+
+Token ids do not help where the closing tag is one token, since a prompt encodes that text as the same token within a value. Nor can a mask remove the error for an unclosed tag: a model that omits a closing tag writes the same text as one that quotes a head.
+The random walks therefore accept that error only if the mask itself shows that the output has opened an argument within a value (`is_ambiguous` in crates/chat/tests/chat/main.rs). Their fragments provoke that in about a quarter of the walks.

@@ -1,6 +1,6 @@
 # Texts of a history were replaced, dropped or fused
 
-Status: partly fixed. Nothing is lost, but Mistral's templates still get two texts out of order.
+Status: fixed.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G28.
 
@@ -18,8 +18,10 @@ Status: partly fixed. Nothing is lost, but Mistral's templates still get two tex
 
 3,540 random histories on the 118 templates of `trl` then showed two more cases, which are fixed: Gemma 4 fused consecutive answers, and Llama 3.1 dropped the calls of a first message.
 
-**Remainder.** Mistral's templates allow one assistant text in a turn, so the text beside a call joins the turn's next text, after the result. In a tool loop they also get the system message in the last user message. Flattening would keep the order, but would take the model's own format from every call and result of the conversation.
+Mistral's templates allow one assistant text in a turn, so the text beside a call at first joined the turn's next text, after the result. It is now inserted into the rendered prompt before its call's marker, where the model wrote it (crates/chat/src/call_texts.rs). Flattening would also keep the order, but would take the model's own format from every call and result.
 
-**Cost.** In `/v1/messages`, the parts of a cut answer in the middle of a history are now separate turns, since nothing marks them. Every history is rendered twice.
+Another tester suspected that an answer loses its text before `</think>`. It did: Qwen's, GLM's and DeepSeek's templates split every answer there. The markers after a leading block of reasoning are now escaped while the template runs. A history with both cases and a later system message has all its texts in order with each of the 118 templates.
 
-**Tests.** histories.rs in crates/chat/tests/chat and in crates/api/tests/http. `text_beside_a_call_keeps_its_order_in_a_template_that_needs_alternating_roles` is the expected failure. `final_assistant_messages_are_one_turn_in_anthropics_protocol` and `calls_are_encoded_as_the_template_needs_them_whatever_their_arguments` had asserted the fusion and the `{}`.
+**Cost.** In `/v1/messages`, the parts of a cut answer in the middle of a history are now separate turns, since nothing marks them. Every history is rendered twice. Reasoning that a client sends in an answer without its `<think>` stays in the prompt.
+
+**Tests.** histories.rs in crates/chat/tests/chat and in crates/api/tests/http. `final_assistant_messages_are_one_turn_in_anthropics_protocol` and `calls_are_encoded_as_the_template_needs_them_whatever_their_arguments` had asserted the fusion and the `{}`.

@@ -17,16 +17,27 @@ value has an allowed spelling. A model that insists on a masked one can end with
   with ten times that limit, 1,000 ranges took 45 MB more.
 - U+007F must be escaped.
 
-**Tests.** `spellings::constant_may_have_an_escape`, `spellings::restricted_number_may_have_a_mantissa_outside_its_range` and `spellings::restricted_number_may_have_a_mantissa_above_10` are expected to fail.
-
 ## Numbers of the prompt
 
 **Fix.** In every report the model copied its number. The last 256 numbers with an exponent in the prompt, including its schemas, are now allowed wherever their value is valid.
 
 **Rejected.** Validating bounds after sampling allows every spelling, but makes each value outside a bound an error where the mask now corrects it. A mask that allows every mantissa [turned 8.5 into 8.5e-7](bounded-number-changed.md).
 
-**Remainder.** A spelling that the prompt lacks can still be masked, as can an escape in a constant. `09` is no JSON, and ends as `0`.
-
 **Cost.** A model that starts an invalid number with the first digits of one in the prompt gets that one.
 
-**Tests.** `number_of_the_prompt_can_be_copied_wherever_its_value_is_valid` in crates/chat/tests/chat/spellings.rs. `valid_value_can_have_a_spelling_that_the_prompt_lacks` is the expected failure. `large_constant_that_a_float_holds_exactly_is_generated` now also accepts the prompt's `1e+16`.
+**Tests.** `number_of_the_prompt_can_be_copied_wherever_its_value_is_valid` in crates/chat/tests/chat/spellings.rs. `large_constant_that_a_float_holds_exactly_is_generated` now also accepts the prompt's `1e+16`.
+
+## Other numbers, and constants
+
+**Fix.** A masked token may follow if it has 75% of the model's probability, and starts an exponent, follows a leading zero, or gives a range a mantissa from 1 to 10 (crates/grammar/src/number_override.rs). The matcher is rolled back to the start of the number and gets a wildcard byte instead. [The whole reply is validated](lenient-schema-keyword-ignored.md), so `3e-4` and `25e3` arrive as written, and `09` is an error instead of `0`.
+A constant or a declared name can have `\uXXXX` and `\/`, since the decoder now follows JSON's punctuation to recognize a string.
+
+**Rejected.** Without the condition on the probability, every model that is unsure could leave its range, and a strict schema would fail where it is now steered.
+
+**Failed attempt.** A margin of 2 over the second logit failed 4 of 100 answers of the synthetic model, which a mask had steered into an exponent.
+
+**Cost.** A model that insists on an invalid value fails where it got another one. SmolLM2, copying `8.5` under `maximum: 5` and `85` under `maximum: 1`, had returned 1.5 and 0.
+
+**Remainder.** A model that is less sure of a masked spelling is still steered, and no mask can know which value it meant. A constant has no escape after a `<` or a `[`.
+
+**Tests.** `valid_value_can_have_a_spelling_that_the_prompt_lacks` and `invalid_number_is_masked_or_fails_the_reply` in spellings.rs. `valid_spelling_is_allowed_whatever_its_logit` is the expected failure.

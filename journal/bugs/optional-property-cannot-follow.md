@@ -16,8 +16,12 @@ each exceeded the 256 KiB of schemas. Expanding only small objects would leave t
 **Fix.** crates/chat/src/json_rules.rs writes the rules for objects and arrays, and leaves the scalars to llguidance. A parametric rule records the properties that have come, in 64 bits. A call's arguments have any order, in JSON and between tags. In a response, required properties keep the schema's order, on which clients rely to make a model reason first, and optional ones can come anywhere. With more than 64 properties, required ones keep their order in a call too, and the last optional ones can repeat.
 600 answers and calls of a synthetic model under random schemas were all valid for the Python package `jsonschema`.
 
-**Remainder.** An object with `patternProperties`, `minProperties` or `maxProperties`, one within `prefixItems`, and a schema whose references are no JSON pointers are still compiled by llguidance, in the schema's order.
+The rules also cover `patternProperties`, `minProperties`, `maxProperties` and `prefixItems`. An undeclared name has a terminal for each set of patterns that it can match (crates/chat/src/search_patterns.rs), and the top 16 bits of the state count the properties that are not required. A first version counted in a rule of its own, with which valid objects were masked; the count now changes on entry to the property's rule.
+
+A model-run tester found that a percent-encoded `$ref`, or a count such as `2.0`, left the whole schema to llguidance, and changed the type of a tagged argument. Both are now read as JSON Schema defines them.
+
+**Remainder.** A schema that refers to an `$anchor` or an `$id` is still compiled by llguidance, in the schema's order. Resolving those was not tried. With more than four patterns, an undeclared name can match only one. An object that is a constant has the order of its own keys.
 
 **Cost.** A grammar is larger, so its limit is now 1 MiB. A request with 500 strict tools took 1.5 s instead of 1.1 s. An optional property whose bounds contradict each other is now refused.
 
-**Tests.** `optional_property_can_follow_a_later_one` and `required_properties_of_a_response_have_the_order_of_the_schema` in crates/chat/tests/chat/calls.rs replace a test that asserted the bug, and constraints.rs has more. `optional_property_can_follow_a_later_one_beside_pattern_properties` is the expected failure.
+**Tests.** `optional_property_can_follow_a_later_one` and `required_properties_of_a_response_have_the_order_of_the_schema` in crates/chat/tests/chat/calls.rs replace a test that asserted the bug, and constraints.rs has more. `properties_have_any_order_beside_patterns_and_counts_and_in_tuples` and `reference_can_be_percent_encoded_and_a_count_can_have_a_fraction` cover the later keywords, and `optional_property_can_follow_a_later_one_behind_an_anchor` is the expected failure.

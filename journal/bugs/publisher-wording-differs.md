@@ -1,6 +1,6 @@
 # DeepSeek V4's checkpoints and Kimi K2.5 get tools in another form than their publishers'
 
-Status: open.
+Status: fixed.
 
 **Found by** a model-run tester, at aaf55d4e. Known as H18 and J16.
 
@@ -8,8 +8,10 @@ Status: open.
 
 **Cause.** Both publishers ship that text in Python code, which a node does not run.
 
-**Fix.** None was tried. The exact text would have to be copied from that code, and no weights or prompts of these models were available to check a reimplementation against. A GGUF file, or a `chat_template.jinja` beside the weights, supplies DeepSeek's text.
+**Fix.** crates/chat/src/typescript_tools.rs supplies `tools_ts_str` to a template that names it. For 1,000 random lists of tools its text equalled that of the encoder in the Python package `tinker-cookbook`, including the 93 for which both leave the template to write JSON.
 
-**Cost.** None.
+DeepSeek's paragraphs are not copied. crates/model/src/safetensors/deepseek_v4_wording.rs reads the constants from the checkpoint's own `encoding/encoding_dsv4.py`, which also follows the two sets of efforts that its releases have. A directory without that file keeps the built-in words, with a warning. The former shard is an incomplete encoding, so status names `model set`. No real weights were run.
 
-**Tests.** `kimi_template_gets_its_tools_as_typescript` in crates/chat/tests/chat/prompts.rs is the expected failure.
+**Cost.** Prompts with tools or an effort change once. A DeepSeek V4 checkpoint gets another hash.
+
+**Tests.** `kimi_template_gets_its_tools_as_typescript` in crates/chat/tests/chat/prompts.rs, and `template_has_the_instructions_of_the_checkpoint` in crates/model/src/tests/deepseek_v4.rs.

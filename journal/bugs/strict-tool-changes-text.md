@@ -1,6 +1,6 @@
 # A strict tool changed text, reasoning and the calls of other tools
 
-Status: partly fixed. Valid replies are unchanged, but [a call in unclosed reasoning is no longer steered](call-in-reasoning-not-steered.md).
+Status: fixed. Its regression has [a file of its own](call-in-reasoning-not-steered.md).
 
 **Found by** a model-run tester, at aaf55d4e. Known as G24.
 
@@ -15,3 +15,5 @@ Status: partly fixed. Valid replies are unchanged, but [a call in unclosed reaso
 **Cost.** An invalid call of a strict tool that ends the reasoning, follows an unclosed fence or has an unusual head was steered, and is now `invalid_tool_call`. The mask still demands a constrained call's closing delimiters, and JSON for a list. A seed gives other text under a constraint. With SmolLM2 on one core, 100 tokens beside five strict tools took 1.8 s before and after.
 
 **Tests.** `valid_reply_is_unchanged_by_a_constraint` in crates/chat/tests/chat/constraints.rs: 840 seeded replies in 14 formats. Tests that asserted a mask in reasoning, or on a function that is not strict, now assert the error or any object, and the former expectations in reasoning are expected failures. The random walks accept the new whitespace, and an error for a call in unclosed reasoning.
+
+**A second regression.** The new rules quoted a property name as JSON does, and Lark refuses a raw U+007F, so such a schema got 400. 27317f4f escapes it. `schema_can_have_a_delete_character` in calls.rs covers names, constants, patterns and descriptions in responses and in both kinds of call.

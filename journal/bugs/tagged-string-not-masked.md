@@ -1,6 +1,6 @@
 # A tagged string can violate its length or pattern
 
-Status: partly fixed. `minLength`, a `maxLength` above 4,096 and a pattern that allows `<` are still checked only afterwards.
+Status: partly fixed. No constrained call returns a violation, but some are still errors instead of being steered.
 
 **Found by** a model-run tester, at aaf55d4e. Known as H16.
 
@@ -10,8 +10,10 @@ Status: partly fixed. `minLength`, a `maxLength` above 4,096 and a pattern that 
 
 **Fix.** The mask applies `maxLength` up to the first closing tag, so a valid value that contains such a tag is still unchanged.
 
-**Remainder.** A value that is too short can be prevented only by masking within its closing tag. The start of that tag would then stay in the value, which turns an error into a wrong answer.
+A value that is too short could be prevented only by masking within its closing tag, whose start would then stay in the value. So the model may close an invalid value. The grammar then repeats the argument's head, masks the second value character by character, and the parser discards the first.
 
-**Cost.** A string at its limit is ended there, as in JSON.
+**Remainder.** These are checked only afterwards: a length above 4,096, a pattern that spells `<`, a string beside a type other than null, an undeclared argument, and a value that contains an element or a closing tag of the format.
 
-**Tests.** `unquoted_string_with_an_invalid_length_or_pattern_fails_a_strict_call` in crates/chat/tests/chat/tagged_strings.rs now asserts that mask. `mask_enforces_a_minimum_length_of_an_unquoted_string` is the expected failure.
+**Cost.** A string at its limit is ended there, as in JSON. A second value has no `<`. A valid value is written again if its text before a closing tag within it is invalid by itself.
+
+**Tests.** `model_writes_a_string_again_that_is_too_short_or_lacks_its_pattern` and `every_allowed_unquoted_string_has_a_valid_length` in crates/chat/tests/chat/tagged_strings.rs. `mask_enforces_the_length_of_a_string_with_a_closing_tag` is the expected failure.

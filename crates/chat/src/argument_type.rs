@@ -1,11 +1,12 @@
 //! The type of a tagged argument. Its strings have no quotes, so the schema decides whether its text is JSON.
 
 use super::json_text::{compact_json, convert_python_literal};
-use super::schema::{Alternative, FunctionSchema, Parameter};
+use super::schema::{Alternative, FunctionSchema, Parameter, parse_count};
 use super::schema_limits::is_supported_pattern;
 use super::schema_validation::{
-    Validator, find_unchecked_string_keyword, list_constant_sets, list_patterns, matches_type, translate_pattern,
+    Validator, find_unmasked_string_keyword, list_constant_sets, list_patterns, matches_type, translate_pattern,
 };
+use super::search_patterns::{TextEncoding, has_literal, write_search_terminal};
 use super::syntax::quote_alternatives;
 use regex_syntax::hir::{Class, Hir, HirKind, Look};
 use serde_json::{Value, json};
@@ -18,10 +19,11 @@ const PYTHON_CONSTANTS: [(&str, Value); 3] =
 
 /// What a grammar allows as a tagged value. It never requires quotes around a string, which the prompt does not show.
 pub enum ValueForm<'a> {
-    /// The mask cannot apply a minimum length or a pattern that allows `<`: the closing tag after a value that does not
-    /// match yet would become its text. Such a value is validated when the call is complete.
     AnyText {
         max_length: Option<u64>,
+        /// A Lark expression for the valid texts, if a minimum length or a pattern restricts them. Within a text, the
+        /// mask cannot apply it: the closing tag after a value that does not match yet would become a part of that value.
+        valid_texts: Option<String>,
     },
     /// The texts that match this Lark expression, none of which has a `<`.
     RestrictedText(String),
@@ -30,7 +32,7 @@ pub enum ValueForm<'a> {
     },
 }
 
-/// Fails if the function is strict, and a string has a keyword that neither the mask nor the validator applies.
+/// Fails if the function is strict, and a string has a keyword that no mask applies.
 pub fn select_value_form<'a>(
     function: &'a FunctionSchema<'a>,
     parameter: &'a Parameter<'a>,
@@ -51,7 +53,7 @@ pub fn select_value_form<'a>(
     }
     for member in strings.clone().flatten().filter(|_| is_strict) {
         let has_unsupported_pattern = member["pattern"].as_str().is_some_and(|pattern| !is_supported_pattern(pattern));
-        if let Some(keyword) = find_unchecked_string_keyword(member).or(has_unsupported_pattern.then_some("pattern")) {
+        if let Some(keyword) = find_unmasked_string_keyword(member).or(has_unsupported_pattern.then_some("pattern")) {
             return Err(format!("has the unsupported {keyword:?} {}", member[keyword]));
         }
     }
@@ -59,14 +61,18 @@ pub fn select_value_form<'a>(
     let has_other_type = [json!(true), json!(0), json!([]), json!({})].iter().any(is_type_allowed);
     let null = is_type_allowed(&Value::Null).then(|| quote_alternatives(["null"]));
     let find_max_length =
-        |members: &Alternative| members.iter().filter_map(|member| member["maxLength"].as_u64()).min();
+        |members: &Alternative| members.iter().filter_map(|member| parse_count(&member["maxLength"])).min();
     let max_length = strings.clone().try_fold(0, |length, members| Some(find_max_length(members)?.max(length)));
     let max_length = max_length.map(|length| if null.is_some() { length.max("null".len() as u64) } else { length });
     let max_length = max_length.filter(|&length| !has_other_type && length <= MAX_MASKED_LENGTH);
-    let expressions: Option<Vec<String>> = strings.map(build_string_expression).chain(null.map(Some)).collect();
-    Ok(expressions
-        .filter(|_| !has_other_type)
-        .map_or(ValueForm::AnyText { max_length }, |each| ValueForm::RestrictedText(each.join(" | "))))
+    let join_expressions = |build_expression: fn(&Alternative) -> Option<String>, null: Option<String>| {
+        let expressions: Option<Vec<String>> = strings.clone().map(build_expression).chain(null.map(Some)).collect();
+        expressions.filter(|_| !has_other_type).map(|expressions| expressions.join(" | "))
+    };
+    let valid_texts =
+        join_expressions(build_search_expression, null.is_some().then(|| quote_alternatives(["null", "None"])));
+    Ok(join_expressions(build_string_expression, null)
+        .map_or(ValueForm::AnyText { max_length, valid_texts }, ValueForm::RestrictedText))
 }
 
 /// The members of `PYTHON_CONSTANTS` that are valid values of `parameter`.
@@ -105,13 +111,32 @@ fn build_string_expression(alternative: &Alternative) -> Option<String> {
         return None;
     }
     for member in alternative {
-        let [minimum, maximum] = ["minLength", "maxLength"].map(|keyword| member[keyword].as_u64());
+        let [minimum, maximum] = ["minLength", "maxLength"].map(|keyword| parse_count(&member[keyword]));
         let maximum = maximum.and_then(|length| i32::try_from(length).ok()).map(|length| length.to_string());
         if minimum.is_some() || maximum.is_some() {
             factors.push(format!("/(?s:.{{{},{}}})/", minimum.unwrap_or(0), maximum.unwrap_or_default()));
         }
     }
     Some(format!("({})", factors.join(" & ")))
+}
+
+/// A Lark expression for the strings of `alternative`. `None` unless a length or a pattern restricts them, and
+/// some of them have no `<`.
+fn build_search_expression(alternative: &Alternative) -> Option<String> {
+    let patterns = Vec::from_iter(alternative.iter().copied().flat_map(list_patterns));
+    let mut factors =
+        Vec::from_iter(patterns.iter().filter_map(|each| write_search_terminal(each, TextEncoding::Plain)));
+    let list_lengths =
+        |keyword: &'static str| alternative.iter().filter_map(move |member| parse_count(&member[keyword]));
+    let minimum = list_lengths("minLength").max().unwrap_or(0);
+    let maximum = list_lengths("maxLength").min().filter(|&length| length <= MAX_MASKED_LENGTH);
+    // The limit of a text that can be `null` is at least that word's length.
+    let is_short = maximum.is_some_and(|length| length < "null".len() as u64);
+    let is_restricted =
+        (minimum > 0 || is_short || !factors.is_empty()) && minimum <= maximum.unwrap_or(MAX_MASKED_LENGTH);
+    factors.push(format!("/(?s:.{{{minimum},{}}})/", maximum.map_or(String::new(), |length| length.to_string())));
+    (is_restricted && !patterns.iter().any(|pattern| has_literal(pattern, b'<')))
+        .then(|| format!("({})", factors.join(" & ")))
 }
 
 /// Whether `pattern` describes a whole text, which has no `<`.

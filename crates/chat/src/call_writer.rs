@@ -7,6 +7,10 @@ use serde_json::Value;
 
 /// Writes calls in OpenAI's form as the model would, for a prompt. Arguments that are a string are written verbatim.
 pub fn write_calls(format: &ToolFormat, calls: &[Value]) -> String {
+    write_blocks(format, calls).join("\n")
+}
+
+pub fn write_blocks(format: &ToolFormat, calls: &[Value]) -> Vec<String> {
     let calls: Vec<String> = calls.iter().enumerate().map(|(index, call)| write_call(format, call, index)).collect();
     let blocks = match format.call_separator {
         Some(separator) => vec![calls.join(&mark_delimiter(separator))],
@@ -15,7 +19,7 @@ pub fn write_calls(format: &ToolFormat, calls: &[Value]) -> String {
     let [list_start, list_end] = format.list_delimiters;
     let [start_marker, end_marker] = [format.start_marker, format.end_marker.unwrap_or_default()].map(mark_delimiter);
     let write_block = |block| format!("{start_marker}{list_start}{block}{list_end}{end_marker}");
-    blocks.iter().map(write_block).collect::<Vec<_>>().join("\n")
+    blocks.iter().map(write_block).collect()
 }
 
 fn write_call(format: &ToolFormat, call: &Value, index: usize) -> String {

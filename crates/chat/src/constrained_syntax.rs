@@ -3,7 +3,7 @@
 use super::argument_type::{ValueForm, allows_only_strings, list_python_constants, select_value_form};
 use super::json_rules::{JsonRules, JsonStyle};
 use super::schema::{self, FunctionSchema, Parameter};
-use super::syntax::{ArgumentList, Field, Lexeme, MemberOrder, Node, NodeId, Occurrence, TreeBuilder};
+use super::syntax::{ArgumentList, Field, Lexeme, MemberOrder, Node, NodeId, Occurrence, TreeBuilder, quote_text};
 use super::tagged_arguments::ArgumentTags;
 use super::{ChatError, ChatInput};
 use layerpool_grammar::tool_format::{ToolFormat, is_name_character};
@@ -93,7 +93,7 @@ impl SyntaxBuilder<'_> {
                 ChatError::Schema(format!("the parameter {:?} {reason}", name.unwrap_or("additionalProperties")))
             })?;
             let is_unquoted = matches!(form, ValueForm::AnyText { .. });
-            let values = self.add_values(form, &function, parameter, is_strict)?;
+            let values = self.add_values(form, name, &function, parameter, is_strict)?;
             let [text, json] = match self.tags.json_name_end {
                 Some(_) => values,
                 None => [Some(self.tree.add_choice(values.into_iter().flatten())), None],
@@ -114,7 +114,7 @@ impl SyntaxBuilder<'_> {
         // Some templates of a family omit the line feed before the end marker.
         let end_tags: Vec<&str> = tags.list_end_tags().collect();
         let ends = ["\n", ""].map(|separator| tree.add_lazy_text(end_tags.join(separator)));
-        let (end, separator) = (tree.add_choice(ends), &tags.value_end.trim_start()[tags.closing_tag.len()..]);
+        let (end, separator) = (tree.add_choice(ends), tags.get_value_separator());
         let (separator, name_start) = (tree.add_exact_text(separator), tree.add_exact_text(tags.name_start));
         let label = tree.add_node(Node::Label(Field::DiscardedTag, String::new()));
         let (early_end, late_end) =
@@ -139,6 +139,7 @@ impl SyntaxBuilder<'_> {
     fn add_values(
         &mut self,
         form: ValueForm,
+        name: Option<&str>,
         function: &FunctionSchema,
         parameter: &Parameter,
         is_strict: bool,
@@ -147,11 +148,13 @@ impl SyntaxBuilder<'_> {
         let states_types = self.tags.json_name_end.is_some();
         let has_json = matches!(form, ValueForm::Json { .. }) || (states_types && !allows_only_strings(parameter));
         let mut constants = if states_types { Vec::new() } else { list_python_constants(function, parameter) };
-        let mut texts = Vec::new();
+        let (mut texts, mut retry) = (Vec::new(), None);
         match form {
-            ValueForm::AnyText { max_length } => {
+            ValueForm::AnyText { max_length, valid_texts } => {
                 constants.clear();
-                texts.push(self.add_unquoted_text(max_length));
+                let valid_texts = valid_texts.filter(|_| name.is_some());
+                texts.push(self.add_unquoted_text(max_length, valid_texts.as_deref()));
+                retry = name.zip(valid_texts).map(|(name, valid_texts)| self.add_retry(name, max_length, &valid_texts));
             }
             ValueForm::RestrictedText(expression) => {
                 texts.push(self.tree.add_lexeme(Lexeme::RestrictedText { expression, end }));
@@ -170,31 +173,71 @@ impl SyntaxBuilder<'_> {
         let text = (!texts.is_empty()).then(|| {
             let text = self.tree.add_choice(texts);
             let padded_text = self.tree.add_sequence([padding, text]);
-            self.tree.add_node(Node::Capture(Field::RawValue, padded_text))
+            let value = self.tree.add_node(Node::Capture(Field::RawValue, padded_text));
+            self.tree.add_choice([value].into_iter().chain(retry))
         });
         Ok([text, json.transpose()?])
+    }
+
+    /// The expression for one of `valid_texts`, its optional padding and its closing tag.
+    fn write_valid_segment(&self, valid_texts: &str) -> String {
+        let closing_tag = quote_text(self.tags.closing_tag);
+        match quote_text(self.tags.value_padding[1]).as_str() {
+            "" => format!("(({valid_texts}) {closing_tag})"),
+            padding => format!("((({valid_texts}) {padding} | ({valid_texts}) & ~(TEXT {padding})) {closing_tag})"),
+        }
+    }
+
+    /// A value that is none of `valid_texts` and has opened no element. It is discarded, and the model writes the argument
+    /// `name` again. The mask then applies to each character, and excludes `<`.
+    fn add_retry(&mut self, name: &str, max_length: Option<u64>, valid_texts: &str) -> NodeId {
+        let (filter, tags) = (Some(format!("~{}", self.write_valid_segment(valid_texts))), self.tags);
+        let (tree, limit) = (&mut self.tree, max_length.zip(Some(tags.value_padding[1])));
+        let (parts, excluded_part) = (vec![tags.closing_tag.to_owned()], Some(tags.build_element_start()));
+        let (padding, separator) = (tree.add_exact_text(tags.value_padding[0]), tags.get_value_separator());
+        let expression = format!("({valid_texts}) & /[^<]*/");
+        let text = tree.add_lexeme(Lexeme::RestrictedText { expression, end: tags.value_end });
+        let value = tree.add_sequence([padding, text]);
+        let invalid_text = tree.add_lexeme(Lexeme::Text { parts, excluded_start: None, limit, excluded_part, filter });
+        let separator = (!separator.is_empty()).then(|| tree.add_lazy_text(separator.to_owned()));
+        let head = tree.add_lazy_text([tags.name_start, name, tags.name_end].concat());
+        let label = tree.add_node(Node::Label(Field::DiscardedTag, String::new()));
+        let value = tree.add_node(Node::Capture(Field::RawValue, value));
+        tree.add_sequence([padding, invalid_text].into_iter().chain(separator).chain([head, label, value]))
     }
 
     /// Any text, with its closing tag. It consists of segments that each end with that tag, and continues until a lazy
     /// literal follows one: the end of the call, or the head of an argument that the schema allows next. After a segment
     /// that has opened no element for its tag to close, the start of any head ends the value.
-    /// Only `max_length` masks text, and only in the first segment.
-    fn add_unquoted_text(&mut self, max_length: Option<u64>) -> NodeId {
+    /// Only the first segment is masked: by `max_length`, and unless it has opened an element by `valid_texts`.
+    fn add_unquoted_text(&mut self, max_length: Option<u64>, valid_texts: Option<&str>) -> NodeId {
+        let element_start = self.tags.build_element_start();
+        let write_filter =
+            |texts| format!("({} | TEXT {} TEXT)", self.write_valid_segment(texts), quote_text(&element_start));
+        let filter = valid_texts.map(write_filter);
         let (tree, tags) = (&mut self.tree, self.tags);
         let characters = BLANK_CHARACTERS.map(|character| tree.add_lazy_text(character.into()));
         let blank = tree.add_choice(characters);
         let blanks = tree.add_node(Node::Repetition(blank));
-        let (element_start, end) = (tags.closing_tag.replace(['/', '>'], ""), tags.closing_tag);
-        let mut add_segments = |excluded_start, max_length: Option<u64>| {
+        let end = tags.closing_tag;
+        let mut add_segments = |excluded_start, max_length: Option<u64>, filter: Option<String>| {
             [&[element_start.as_str(), end][..], &[end]].map(|parts| {
                 let (parts, limit) =
                     (parts.iter().map(|&part| part.into()).collect(), max_length.zip(Some(tags.value_padding[1])));
-                let text = tree.add_lexeme(Lexeme::Text { parts, excluded_start, limit });
+                let text = Lexeme::Text { parts, excluded_start, limit, excluded_part: None, filter: filter.clone() };
+                let text = tree.add_lexeme(text);
                 tree.add_sequence([text, blanks])
             })
         };
-        let [first, after_element, after_plain] = [(None, max_length), (None, None), (Some(tags.name_start), None)]
-            .map(|(start, length)| add_segments(start, length));
+        // A value continues after its first closing tag only if that fits into `max_length`.
+        let only_segment = max_length.map(|_| add_segments(None, max_length, filter.clone())[1]);
+        let first_length = max_length.map(|length| length.checked_sub(end.chars().count() as u64));
+        if let (Some(only_segment), Some(None)) = (only_segment, first_length) {
+            return only_segment;
+        }
+        let [first, after_element, after_plain] =
+            [(None, first_length.flatten(), filter), (None, None, None), (Some(tags.name_start), None, None)]
+                .map(|(start, length, filter)| add_segments(start, length, filter));
         let later_plains = tree.add_node(Node::Repetition(after_plain[1]));
         let [[first_element, first_plains], [element, plains]] = [first, after_element].map(|[element, plain]| {
             let plains = tree.add_sequence([plain, later_plains]);
@@ -203,6 +246,6 @@ impl SyntaxBuilder<'_> {
         });
         let elements = tree.add_node(Node::Repetition(element));
         let with_elements = tree.add_sequence([first_element, elements, plains]);
-        tree.add_choice([with_elements, first_plains])
+        tree.add_choice([with_elements, first_plains].into_iter().chain(only_segment))
     }
 }

@@ -5,16 +5,29 @@ use super::history::{CallEncoding, get_content};
 use super::renderer::Renderer;
 use super::{ChatInput, escape, harmony};
 use layerpool_grammar::is_format_marker;
-use layerpool_grammar::tool_format::{TOOL_FORMATS, ToolFormat, is_name_character};
+use layerpool_grammar::tool_format::{TOOL_FORMATS, ToolFormat, UnmarkedCall, is_name_character};
 use layerpool_tokenizer::Tokenizer;
+use regex::{Captures, Regex};
 use serde_json::{Value, json};
 use std::borrow::Cow;
+use std::sync::LazyLock;
+
+/// An escape, which the end of the text may cut, or the start of an exponent.
+static SPELLING_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"\\(?:u([0-9a-fA-F]{0,4})|x([0-9a-f]{0,2})|[\\bfnrt])|[0-9][eE]").expect("the pattern is valid")
+});
+/// A model's words, and those with which `write_calls` replaces them.
+const SYNONYMS: [(&str, &str); 2] = [("none", "null"), ("parameters", "arguments")];
 
 /// Whether `text` ends within a block of calls, in any format with markers.
 pub fn has_unfinished_call(text: &str) -> bool {
-    TOOL_FORMATS
-        .into_iter()
-        .any(|format| text.contains(format.start_marker) && find_unfinished_block(text, format).is_some())
+    find_unfinished_call_start(text).is_some()
+}
+
+/// The offset of the block that `has_unfinished_call` finds.
+pub fn find_unfinished_call_start(text: &str) -> Option<usize> {
+    let formats = TOOL_FORMATS.into_iter().filter(|format| text.contains(format.start_marker));
+    formats.filter_map(|format| find_unfinished_block(text, format)).min()
 }
 
 fn find_unfinished_block(text: &str, format: &ToolFormat) -> Option<usize> {
@@ -51,7 +64,10 @@ pub fn split_unfinished_call(message: &Value, renderer: &Renderer, tokenizer: &T
 pub fn remove_continued_calls<'a>(input: &'a ChatInput, renderer: &Renderer) -> Cow<'a, [Value]> {
     let messages = &input.messages;
     let find_fragment = |message: &Value| {
-        find_unfinished_call(get_content(message), renderer).filter(|_| message["role"] == "assistant")
+        let text = Some(get_content(message)).filter(|_| message["role"] == "assistant")?;
+        let may_be_call =
+            renderer.tool_format.unmarked_call == UnmarkedCall::WholeAnswer && text.trim_start().starts_with('{');
+        find_unfinished_call(text, renderer).or(may_be_call.then_some(0))
     };
     if !messages.iter().any(|message| find_fragment(message).is_some()) {
         return Cow::Borrowed(messages);
@@ -79,21 +95,42 @@ pub fn remove_continued_calls<'a>(input: &'a ChatInput, renderer: &Renderer) -> 
     Cow::Owned(messages)
 }
 
-/// Whether `fragment` starts the text of `calls`, or of their last ones. Only letters are compared, since whitespace and
-/// indexes can differ.
+/// Whether `fragment` starts the text of `calls`, or of their last ones.
 fn is_start_of_calls(fragment: &str, calls: &Value, renderer: &Renderer) -> bool {
     let mut message = json!({"tool_calls": calls});
     CallEncoding::default().encode_calls(&mut message);
     let Some(calls) = message["tool_calls"].as_array() else { return false };
-    let list_letters = |text: &str| text.chars().filter(|character| character.is_alphabetic()).collect::<String>();
     if renderer.uses_harmony {
-        let arguments = list_letters(harmony::strip_header(fragment));
+        let arguments = list_fragment_letters(harmony::strip_header(fragment));
         return calls
             .iter()
             .any(|call| list_letters(&call["function"]["arguments"].to_string()).starts_with(&arguments));
     }
-    let (format, fragment) = (renderer.tool_format, list_letters(fragment));
+    let format = renderer.tool_format;
+    let marker = if fragment.trim_start().starts_with('{') { format.start_marker } else { "" };
+    let fragment = list_fragment_letters(&[marker, fragment].concat());
     // A block of several calls is cut as a whole, unless each of its calls has a start marker.
     let mut blocks = calls.chunks(1).chain([&calls[..]]);
     blocks.any(|calls| list_letters(&write_calls(format, calls)).starts_with(&fragment))
+}
+
+/// The letters that all spellings of a call share. Its whitespace, indexes, escapes, numbers and constants can differ.
+fn list_letters(text: &str) -> String {
+    let decode_escape = |escape: &Captures| {
+        let digits =
+            escape.get(1).filter(|digits| digits.len() == 4).or(escape.get(2).filter(|digits| digits.len() == 2));
+        String::from_iter(digits.and_then(|digits| char::from_u32(u32::from_str_radix(digits.as_str(), 16).ok()?)))
+    };
+    let text = SPELLING_PATTERN.replace_all(text, decode_escape);
+    // The halves of a surrogate pair decode to nothing.
+    let letters = text.chars().filter(|character| character.is_alphabetic() && character.len_utf16() == 1);
+    let letters = String::from_iter(letters.flat_map(char::to_lowercase));
+    SYNONYMS.into_iter().fold(letters, |letters, (word, synonym)| letters.replace(word, synonym))
+}
+
+/// As `list_letters`, without a final part of one of `SYNONYMS`.
+fn list_fragment_letters(fragment: &str) -> String {
+    let letters = list_letters(fragment);
+    let prefixes = SYNONYMS.into_iter().flat_map(|(word, _)| (1..word.len()).map(move |length| &word[..length]));
+    prefixes.filter_map(|prefix| letters.strip_suffix(prefix)).min().unwrap_or(&letters).to_owned()
 }

@@ -9,6 +9,7 @@
 
 use super::json_text::{is_inexact_number, rewrite_tokens};
 use layerpool_grammar::tool_format::DSML_TOKEN;
+use layerpool_grammar::{THINK_END, THINK_START};
 use layerpool_tokenizer::Tokenizer;
 use regex::Regex;
 use serde::de::IgnoredAny;
@@ -21,12 +22,14 @@ use std::sync::LazyLock;
 const ESCAPE: char = '\u{fdd0}';
 const DIGIT_COUNT: usize = 6;
 /// Precedes a control token that the template or the node wrote.
-const TOKEN_MARK: char = '\u{fdd1}';
+pub const TOKEN_MARK: char = '\u{fdd1}';
 /// Encloses a number that passes through the template as a string, to keep its digits.
 const NUMBER_MARK: char = '\u{fdd2}';
 /// Encloses the index of an image.
 pub const IMAGE_MARK: char = '\u{fdd3}';
-pub const RESERVED_CHARACTERS: [char; 4] = [ESCAPE, TOKEN_MARK, NUMBER_MARK, IMAGE_MARK];
+/// Encloses the index of the text that precedes a call.
+pub const CALL_MARK: char = '\u{fdd4}';
+pub const RESERVED_CHARACTERS: [char; 5] = [ESCAPE, TOKEN_MARK, NUMBER_MARK, IMAGE_MARK, CALL_MARK];
 /// serde_json decodes the string under a key with this prefix a second time.
 const PRIVATE_KEY_PREFIX: &str = "$serde_json::";
 
@@ -38,6 +41,9 @@ static MARKED_NUMBER_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
 /// As `escape_value`, but a call's arguments in JSON text are escaped by what they decode to.
 pub fn escape_message(tokenizer: &Tokenizer, message: &Value) -> Value {
     let mut escaped = escape_value(tokenizer, message.clone());
+    if let Some(Value::String(content)) = escaped.get_mut("content").filter(|_| message["role"] == "assistant") {
+        escape_reasoning_markers(content);
+    }
     for (index, call) in message["tool_calls"].as_array().into_iter().flatten().enumerate() {
         if let Some(json) = call["function"]["arguments"].as_str() {
             // The history has malformed arguments as a text.
@@ -52,6 +58,14 @@ pub fn escape_message(tokenizer: &Tokenizer, message: &Value) -> Value {
         }
     }
     escaped
+}
+
+/// Templates take all text before an assistant's last `THINK_END` for reasoning, and omit it. Only a leading block is.
+fn escape_reasoning_markers(content: &mut String) {
+    let block_end = content.find(THINK_END).map_or(content.len(), |index| index + THINK_END.len());
+    let answer = content.split_off(if content.trim_start().starts_with(THINK_START) { block_end } else { 0 });
+    let escape_marker = |text: String, marker: &str| text.replace(marker, &marker.replace('<', &format_escape('<')));
+    *content += &[THINK_START, THINK_END].into_iter().fold(answer, escape_marker);
 }
 
 /// Escapes every string and object key.

@@ -25,17 +25,13 @@ pub struct Function {
     pub is_constrained: bool,
 }
 
-/// Why a call does not satisfy the request.
-pub struct Violation {
-    pub reason: String,
-    /// Whether the reply must fail. The schema of a function that is not `strict` only guides sampling.
-    pub is_fatal: bool,
-}
-
 impl FunctionTable {
     pub fn new(input: &ChatInput) -> Self {
         let build_entry = |function: &Value| {
-            let (schema, is_strict) = (function["parameters"].to_string(), function["strict"] == true);
+            let mut schema = function["parameters"].clone();
+            // As in the grammar, the arguments are an object whatever the schema says.
+            schema.get_mut("type").into_iter().for_each(|type_name| *type_name = "object".into());
+            let (schema, is_strict) = (schema.to_string(), function["strict"] == true);
             let is_constrained = input.is_function_constrained(function);
             Some((function["name"].as_str()?.to_owned(), Function { schema, is_strict, is_constrained }))
         };
@@ -65,17 +61,16 @@ impl FunctionTable {
         (text.parse().unwrap_or_default(), text.len())
     }
 
-    /// `arguments` is a JSON object.
-    pub fn find_violation(&self, name: &str, arguments: &str) -> Option<Violation> {
+    /// Why a call does not satisfy the request. `arguments` is a JSON object.
+    pub fn find_violation(&self, name: &str, arguments: &str) -> Option<String> {
         let Some(function) = self.functions.get(name) else {
             let reason = format!("tool_choice does not allow the function {name:?}");
-            return self.restricts_names.then_some(Violation { reason, is_fatal: true });
+            return self.restricts_names.then_some(reason);
         };
         let value: Value = function.is_constrained.then(|| arguments.parse().ok())??;
         let (schema, schema_bytes) = self.parse_schema(name);
         let normal_form = FunctionSchema::new(&schema, schema_bytes + arguments.len());
         let reason = format!("the arguments of a call of {name:?} do not match its schema: {arguments}");
-        Validator::is_certainly_invalid(&normal_form, &value, &schema)
-            .then_some(Violation { reason, is_fatal: function.is_strict })
+        Validator::is_certainly_invalid(&normal_form, &value, &schema).then_some(reason)
     }
 }

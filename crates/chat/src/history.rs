@@ -1,6 +1,6 @@
 //! Rewrites a conversation for templates that cannot render all of it. Messages are objects in OpenAI's form.
 
-use super::call_writer::{convert_call_id, write_calls};
+use super::call_writer::{convert_call_id, write_blocks, write_calls};
 use super::json::format_json;
 use layerpool_grammar::tool_format::ToolFormat;
 use serde_json::{Map, Value, json};
@@ -80,9 +80,14 @@ pub fn convert_call_ids(messages: &mut [Value], format: &ToolFormat) {
 }
 
 pub fn move_calls_to_content(message: &mut Value, format: &ToolFormat) {
+    move_separated_calls(message, format, ["\n"; 2]);
+}
+
+/// `separators` precede the first block of calls, and each later one.
+pub fn move_separated_calls(message: &mut Value, format: &ToolFormat, separators: [&str; 2]) {
     CallEncoding::default().encode_calls(message);
     if let Some(Value::Array(calls)) = message.as_object_mut().and_then(|fields| fields.remove("tool_calls")) {
-        append_content(message, "\n", &write_calls(format, &calls));
+        append_content(message, separators[0], &write_blocks(format, &calls).join(separators[1]));
     }
 }
 
@@ -110,25 +115,6 @@ pub fn relocate_texts(messages: &mut Vec<Value>, indexes: &BTreeSet<usize>, form
             message["content"] = instructions["content"].take();
         }
         None => messages.insert(0, instructions),
-    }
-}
-
-/// Leaves one assistant text in each turn, for templates that need alternating roles. The text beside the calls at each
-/// of `indexes` precedes the next text of its turn, if there is one, and its index is removed.
-pub fn merge_turn_texts(messages: &mut [Value], indexes: &mut BTreeSet<usize>) {
-    let mut previous_index = None;
-    for index in 0..messages.len() {
-        let message = &messages[index];
-        if message["role"] == "user" {
-            previous_index = None;
-        } else if message["role"] == "assistant" && (indexes.contains(&index) || !message["tool_calls"].is_array()) {
-            if let Some(source_index) = previous_index.filter(|source_index| indexes.remove(source_index)) {
-                let content = std::mem::replace(&mut messages[source_index]["content"], "".into());
-                let later_content = std::mem::replace(&mut messages[index]["content"], content);
-                append_content(&mut messages[index], "\n\n", later_content.as_str().unwrap_or_default());
-            }
-            previous_index = Some(index);
-        }
     }
 }
 

@@ -3,9 +3,10 @@
 //! is left with the scalars, and with the containers that have one of `DELEGATED_KEYWORDS`.
 
 use super::ChatError;
-use super::schema::{Alternative, FunctionSchema, is_annotation, list_required_names};
+use super::schema::{Alternative, FunctionSchema, is_annotation, list_required_names, parse_count};
 use super::schema_limits::{adapt_schema, check_byte_count};
-use super::schema_validation::{Validator, has_unchecked_keyword, list_constant_sets, matches_type};
+use super::schema_validation::{Validator, find_item_schema, has_unmasked_keyword, list_constant_sets, matches_type};
+use super::search_patterns::{TextEncoding, write_search_terminal};
 use super::syntax::{MemberOrder, Occurrence, quote_alternatives, quote_text};
 use indexmap::IndexSet;
 use layerpool_grammar::MAX_GRAMMAR_BYTES;
@@ -19,11 +20,16 @@ const TERMINALS: &str = r#"COMMA: /, ?/
 COLON: /: ?/
 STRING: /"([^"\\\x00-\x1F\x7F]|\\["\\bfnrt]|\\u00([01][0-9a-fA-F]|7[fF]))*"/
 "#;
-const DELEGATED_KEYWORDS: [&str; 6] =
-    ["const", "enum", "patternProperties", "minProperties", "maxProperties", "prefixItems"];
+const DELEGATED_KEYWORDS: [&str; 2] = ["const", "enum"];
 /// The normal form has applied them.
 const COMBINING_KEYWORDS: [&str; 4] = ["$ref", "allOf", "anyOf", "oneOf"];
-const OBJECT_KEYWORDS: [&str; 3] = ["properties", "required", "additionalProperties"];
+const OBJECT_KEYWORDS: [&str; 4] = ["properties", "required", "additionalProperties", "patternProperties"];
+const ARRAY_KEYWORDS: [&str; 2] = ["items", "prefixItems"];
+/// Of the state of an object with `minProperties` or `maxProperties`. They count its members that are not required.
+const COUNTER_BITS: std::ops::Range<u32> = 48..64;
+const MAX_COUNTED_MEMBERS: u64 = (1 << (COUNTER_BITS.end - COUNTER_BITS.start)) - 1;
+/// With more patterns, an undeclared name can match at most one.
+const MAX_COMBINED_PATTERN_COUNT: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum JsonStyle {
@@ -32,6 +38,9 @@ pub enum JsonStyle {
     /// The client gets it without its whitespace.
     Arguments,
 }
+
+/// The expressions for a name and for its value.
+type Property = (String, String, Occurrence);
 
 /// The rules for all JSON values of one grammar. They define the terminals `WS`, `COMMA` and `COLON`.
 pub struct JsonRules {
@@ -103,7 +112,8 @@ impl JsonRules {
 fn has_unordered_object(schema: &Value, style: JsonStyle) -> bool {
     let is_unordered = schema["properties"].as_object().is_some_and(|properties| {
         let required_names: HashSet<&str> = list_required_names(&[schema]).collect();
-        properties.len() + usize::from(schema["additionalProperties"] != false) > 1
+        let has_other_names = schema["additionalProperties"] != false || schema.get("patternProperties").is_some();
+        properties.len() + usize::from(has_other_names) > 1
             && (style == JsonStyle::Arguments || properties.keys().any(|name| !required_names.contains(name.as_str())))
     });
     let fields = schema.as_object().into_iter().flat_map(|fields| fields.values());
@@ -169,14 +179,12 @@ impl<'a> ValueWriter<'a> {
         let has_keyword = |keywords: &[&str]| {
             members.iter().any(|member| keywords.iter().any(|&keyword| member.get(keyword).is_some()))
         };
-        let is_delegated = has_keyword(&DELEGATED_KEYWORDS)
-            || members
-                .iter()
-                .any(|member| member["items"].is_array() || (self.is_strict && has_unchecked_keyword(member)));
+        let is_delegated =
+            has_keyword(&DELEGATED_KEYWORDS) || self.is_strict && members.iter().copied().any(has_unmasked_keyword);
         let mut type_names = list_type_names(members);
         type_names.retain(|&name| match name {
             "object" => !is_delegated && has_keyword(&OBJECT_KEYWORDS),
-            "array" => !is_delegated && has_keyword(&["items"]),
+            "array" => !is_delegated && has_keyword(&ARRAY_KEYWORDS),
             _ => false,
         });
         type_names
@@ -197,7 +205,7 @@ impl<'a> ValueWriter<'a> {
             let is_applied = |keyword: &str| {
                 container_types.contains(&if OBJECT_KEYWORDS.contains(&keyword) {
                     "object"
-                } else if keyword == "items" {
+                } else if ARRAY_KEYWORDS.contains(&keyword) {
                     "array"
                 } else {
                     ""
@@ -225,75 +233,173 @@ impl<'a> ValueWriter<'a> {
             members.iter().filter_map(|member| member["properties"].as_object()).flat_map(|map| map.keys());
         let names: IndexSet<&str> = declared_names.map(String::as_str).chain(list_required_names(members)).collect();
         let required_names: HashSet<&str> = list_required_names(members).collect();
-        let (mut properties, mut occurrences) = (Vec::new(), Vec::new());
-        let quote_name = |name: &str| Value::from(name).to_string();
+        let patterns = members.iter().filter_map(|member| member["patternProperties"].as_object()).flatten();
+        let patterns: IndexSet<&'a str> = patterns.map(|(pattern, _)| pattern.as_str()).collect();
+        let (mut properties, validator) = (Vec::new(), Validator::new(self.function, false));
         for &name in &names {
-            let find_schema =
-                |member: &&'a Value| member["properties"].get(name).or(member.get("additionalProperties"));
-            match (
-                self.add_value(&Vec::from_iter(members.iter().filter_map(find_schema)))?,
-                required_names.contains(name),
-            ) {
-                (None, true) => return None,
-                (None, false) => {}
-                (Some(value), is_required) => {
-                    properties.push((quote_text(&quote_name(name)), value));
-                    occurrences.push(if is_required { Occurrence::Required } else { Occurrence::Optional });
-                }
+            let mut matched_patterns = Vec::new();
+            for &pattern in &patterns {
+                matched_patterns.extend(validator.matches_pattern(name, pattern)?.then_some(pattern));
+            }
+            let is_required = required_names.contains(name);
+            let occurrence = if is_required { Occurrence::Required } else { Occurrence::Optional };
+            match self.add_value(&list_property_schemas(members, Some(name), &matched_patterns))? {
+                Some(value) => properties.push((quote_text(&quote_name(name)), value, occurrence)),
+                None if is_required => return None,
+                None => {}
             }
         }
-        let additional_schemas = Vec::from_iter(members.iter().filter_map(|member| member.get("additionalProperties")));
-        let (name, space) = (self.output.create_name(), self.get_whitespace());
-        if let Some(value) = self.add_value(&additional_schemas)? {
-            if names.is_empty() {
-                let property = format!("STRING {space} COLON {space} {value} {space}");
-                return Some(format!("\"{{\" {space} ({property} (COMMA {space} {property})*)? \"}}\""));
-            }
-            let terminal = name.to_uppercase();
-            self.rules +=
-                &format!("{terminal}: STRING & ~{}\n", quote_alternatives(names.iter().copied().map(quote_name)));
-            properties.push((terminal, value));
-            // Where the schema merely does not forbid other names, a model that misspells a required one is steered.
-            let is_expected = self.style == JsonStyle::Arguments && !additional_schemas.is_empty();
-            occurrences.push(if is_expected { Occurrence::Repeated } else { Occurrence::Trailing });
-        }
-        if properties.is_empty() {
-            return Some(format!("\"{{\" {space} \"}}\""));
-        }
-        let order = MemberOrder::new(&occurrences, self.style == JsonStyle::Response);
-        let write_property = |(index, (key, value)): (usize, &(String, String))| {
-            format!("{key} COLON {space} {value} {name}n{}", order.write_transition(index))
+        properties.extend(self.add_undeclared_properties(members, &names, &patterns)?);
+        let list_counts = |keyword: &str| {
+            let counts = members.iter().filter_map(|member| member.get(keyword));
+            counts.map(parse_count).collect::<Option<Vec<u64>>>()
         };
+        let required_count = required_names.len() as u64;
+        let minimum = list_counts("minProperties")?.into_iter().max().unwrap_or(0).saturating_sub(required_count);
+        let maximum =
+            list_counts("maxProperties")?.into_iter().min().unwrap_or(u64::MAX).checked_sub(required_count)?;
+        let is_repeated =
+            |(.., occurrence): &Property| matches!(occurrence, Occurrence::Repeated | Occurrence::Trailing);
+        let capacity =
+            if properties.iter().any(is_repeated) { u64::MAX } else { properties.len() as u64 - required_count };
+        (minimum <= maximum.min(capacity).min(MAX_COUNTED_MEMBERS)).then_some(())?;
+        Some(self.write_properties(&properties, minimum, Some(maximum).filter(|&count| count < MAX_COUNTED_MEMBERS)))
+    }
+
+    /// A property for the names other than `names` that match the same ones of `patterns`, if they can have a value.
+    fn add_undeclared_properties(
+        &mut self,
+        members: &Alternative<'a>,
+        names: &IndexSet<&str>,
+        patterns: &IndexSet<&'a str>,
+    ) -> Option<Vec<Property>> {
+        let terminals = patterns.iter().map(|pattern| write_search_terminal(pattern, TextEncoding::Json));
+        let (terminals, mut subsets) = (terminals.collect::<Option<Vec<_>>>()?, vec![Vec::new()]);
+        for &pattern in patterns {
+            let count = if patterns.len() <= MAX_COMBINED_PATTERN_COUNT { subsets.len() } else { 1 };
+            subsets.extend(Vec::from_iter(subsets[..count].iter().map(|subset| [&subset[..], &[pattern]].concat())));
+        }
+        let mut properties = Vec::new();
+        for subset in subsets {
+            let schemas = list_property_schemas(members, None, &subset);
+            let Some(value) = self.add_value(&schemas)? else { continue };
+            let write_condition = |(pattern, terminal)| {
+                format!(r#" & {}("\"" {terminal} "\"")"#, if subset.contains(pattern) { "" } else { "~" })
+            };
+            let mut conditions = String::from_iter(patterns.iter().zip(&terminals).map(write_condition));
+            if !names.is_empty() {
+                conditions += &format!(" & ~{}", quote_alternatives(names.iter().copied().map(quote_name)));
+            }
+            let mut key = "STRING".to_owned();
+            if !conditions.is_empty() {
+                key = self.output.create_name().to_uppercase();
+                self.rules += &format!("{key}: STRING{conditions}\n");
+            }
+            (self.rules.len() <= MAX_GRAMMAR_BYTES).then_some(())?;
+            // Where the schema merely does not forbid other names, a model that misspells a required one is steered.
+            let is_expected = self.style == JsonStyle::Arguments && !schemas.is_empty();
+            properties.push((key, value, if is_expected { Occurrence::Repeated } else { Occurrence::Trailing }));
+        }
+        Some(properties)
+    }
+
+    /// The object has from `minimum` to `maximum` of the properties that are not required.
+    fn write_properties(&mut self, properties: &[Property], minimum: u64, maximum: Option<u64>) -> String {
+        let (name, space) = (self.output.create_name(), self.get_whitespace());
+        let has_required = properties.iter().any(|(.., occurrence)| *occurrence == Occurrence::Required);
+        if properties.is_empty() || (maximum == Some(0) && !has_required) {
+            return format!("\"{{\" {space} \"}}\"");
+        }
+        let is_counted = minimum > 0 || maximum.is_some();
+        let occurrences = Vec::from_iter(properties.iter().map(|(.., occurrence)| *occurrence));
+        let bit_count = if is_counted { COUNTER_BITS.start } else { u64::BITS };
+        let order = MemberOrder::from_low_bits(&occurrences, self.style == JsonStyle::Response, bit_count);
         let (complete, exhausted) = (order.write_complete_condition(), order.write_exhausted_condition());
+        let (mut can_end, mut can_continue) = (complete.clone(), format!("not({exhausted})"));
+        let counter = format!("[{}:{}]", COUNTER_BITS.start, COUNTER_BITS.end);
+        let has_room = maximum.map_or("ge(_, 0)".to_owned(), |count| format!("lt({counter}, {count})"));
+        let mut alternatives = Vec::new();
+        for (index, (key, value, occurrence)) in properties.iter().enumerate() {
+            let key_space = if key == "STRING" { space } else { "" };
+            let (member, transition) =
+                (format!("{key} {key_space} COLON {space} {value}"), order.write_transition(index));
+            if is_counted && *occurrence != Occurrence::Required {
+                self.rules += &format!("{name}p{index}::_: {member} {name}n{transition}\n");
+                alternatives.push(format!("{name}p{index}::incr({counter}) %if {has_room}"));
+            } else {
+                alternatives.push(format!("{member} {name}n{transition}"));
+            }
+        }
+        if is_counted {
+            can_end = format!("and({can_end}, ge({counter}, {minimum}))");
+            can_continue = format!("and({can_continue}, or(not({complete}), {has_room}))");
+        }
         self.rules += &format!(
-            "{name}::_: {}\n{name}n::_: {space} \"}}\" %if {complete} | {space} COMMA {space} {name}::_ %if not({exhausted})\n",
-            Vec::from_iter(properties.iter().enumerate().map(write_property)).join(" | ")
+            "{name}::_: {}\n{name}n::_: {space} \"}}\" %if {can_end} | {space} COMMA {space} {name}::_ %if {can_continue}\n",
+            alternatives.join(" | ")
         );
-        Some(format!("\"{{\" {space} ({name}::0{})", if order.is_complete(0) { " | \"}\"" } else { "" }))
+        format!("\"{{\" {space} ({name}::0{})", if !has_required && minimum == 0 { " | \"}\"" } else { "" })
     }
 
     fn write_array(&mut self, members: &Alternative<'a>) -> Option<String> {
         let list_counts = |keyword: &str| {
             let counts = members.iter().filter_map(|member| member.get(keyword));
-            counts.map(|count| i32::try_from(count.as_u64()?).ok()).collect::<Option<Vec<i32>>>()
+            counts
+                .map(|count| usize::try_from(i32::try_from(parse_count(count)?).ok()?).ok())
+                .collect::<Option<Vec<_>>>()
         };
         let minimum = list_counts("minItems")?.into_iter().max().unwrap_or(0);
-        let maximum = list_counts("maxItems")?.into_iter().min();
-        let item = self.add_value(&Vec::from_iter(members.iter().filter_map(|member| member.get("items"))))?;
-        let space = self.get_whitespace();
-        let Some(item) = item.filter(|_| maximum.is_none_or(|maximum| maximum >= minimum.max(1))) else {
-            return (minimum == 0).then(|| format!("\"[\" {space} \"]\""));
-        };
-        let range =
-            format!("{},{}", minimum.max(1) - 1, maximum.map_or(String::new(), |maximum| (maximum - 1).to_string()));
-        let later_items = (maximum != Some(1)).then(|| format!("(COMMA {space} {item} {space}){{{range}}}"));
-        let items = format!("{item} {space} {}", later_items.unwrap_or_default());
-        Some(format!("\"[\" {space} ({items}){} \"]\"", if minimum == 0 { "?" } else { "" }))
+        let mut maximum = list_counts("maxItems")?.into_iter().min();
+        let tuples = members.iter().flat_map(|member| ARRAY_KEYWORDS.map(|keyword| member[keyword].as_array()));
+        // The last of `items` repeats, and is not the first item.
+        let (last_index, mut items) = (tuples.flatten().map(Vec::len).max().unwrap_or(0).max(1), Vec::new());
+        while items.len() <= last_index && maximum != Some(items.len()) {
+            let schemas = Vec::from_iter(members.iter().filter_map(|member| find_item_schema(member, items.len())));
+            match self.add_value(&schemas)? {
+                Some(item) => items.push(item),
+                None => maximum = Some(items.len()),
+            }
+        }
+        maximum.is_none_or(|maximum| maximum >= minimum).then_some(())?;
+        let (space, mut rest) = (self.get_whitespace(), String::new());
+        for (index, item) in items.iter().enumerate().rev() {
+            let repetition = if index == last_index {
+                let maximum = maximum.map_or(String::new(), |maximum| (maximum - index).to_string());
+                format!("{{{},{maximum}}}", minimum.saturating_sub(index))
+            } else {
+                if index < minimum { "" } else { "?" }.to_owned()
+            };
+            // Lark limits the depth of parentheses.
+            if index > 0 && !rest.is_empty() {
+                let name = self.output.create_name();
+                self.rules += &format!("{name}: {rest}\n");
+                rest = name;
+            }
+            let separator = if index > 0 { format!("COMMA {space}") } else { String::new() };
+            rest = format!("({separator} {item} {space} {rest}){repetition}");
+        }
+        Some(format!("\"[\" {space} {rest} \"]\""))
     }
 
     fn get_whitespace(&self) -> &'static str {
         if self.style == JsonStyle::Arguments { "WS?" } else { "" }
     }
+}
+
+fn quote_name(name: &str) -> String {
+    Value::from(name).to_string()
+}
+
+/// The schemas that `members` have for a property whose name matches `patterns`, and is `name` if it is declared.
+fn list_property_schemas<'a>(members: &Alternative<'a>, name: Option<&str>, patterns: &[&str]) -> Vec<&'a Value> {
+    let list_member_schemas = |member: &&'a Value| {
+        let pattern_schemas = patterns.iter().filter_map(|pattern| member["patternProperties"].get(pattern));
+        let declaration = name.and_then(|name| member["properties"].get(name));
+        let mut schemas = Vec::from_iter(declaration.into_iter().chain(pattern_schemas));
+        schemas.extend(member.get("additionalProperties").filter(|_| schemas.is_empty()));
+        schemas
+    };
+    members.iter().flat_map(list_member_schemas).collect()
 }
 
 fn list_restrictions(member: &Value) -> impl Iterator<Item = (&String, &Value)> {

@@ -3,6 +3,7 @@
 mod argument_type;
 mod assembled_tokens;
 mod call_order;
+mod call_texts;
 mod call_writer;
 mod code_tracker;
 mod constrained_syntax;
@@ -23,16 +24,19 @@ mod marker_parser;
 mod output_grammar;
 mod output_parser;
 mod renderer;
+mod reply_validator;
 mod scanner;
 mod schema;
 mod schema_limits;
 mod schema_validation;
+mod search_patterns;
 mod string_formats;
 mod syntax;
 mod tagged_arguments;
 mod tool_parser;
+mod typescript_tools;
 
-pub use continuation::has_unfinished_call;
+pub use continuation::{find_unfinished_call_start, has_unfinished_call};
 pub use images::ImageTexts;
 pub use json_text::has_inexact_number;
 pub use output_parser::{OutputEvent, OutputParser};
@@ -45,6 +49,7 @@ use json_text::list_scientific_numbers;
 use layerpool_grammar::{THINK_END, THINK_START, allow_number_spellings, append_continued_text};
 use layerpool_tokenizer::Tokenizer;
 use marker_parser::{MarkerParser, ReasoningMode};
+use output_parser::FormatParser;
 use renderer::Renderer;
 use serde_json::{Map, Value};
 use std::collections::HashSet;
@@ -147,7 +152,7 @@ pub enum ToolChoice {
 #[derive(Clone, Debug)]
 pub struct ResponseSchema {
     pub schema: Value,
-    /// Whether a keyword that cannot be enforced is an error. Otherwise it is ignored.
+    /// Whether a keyword that cannot be enforced is an error. Otherwise the answer is checked afterwards.
     pub is_strict: bool,
 }
 
@@ -217,7 +222,8 @@ impl ChatTemplate {
                     .then(|| harmony::build_grammar(input, start, &continued_text))
                     .transpose()?;
                 grammar.iter_mut().for_each(add_prompt_numbers);
-                let output_parser = OutputParser::Harmony(HarmonyParser::new(input, start, &continued_text));
+                let parser = FormatParser::Harmony(HarmonyParser::new(input, start, &continued_text));
+                let output_parser = OutputParser::new(parser, input);
                 return Ok(ChatPrompt { tokens: encode_prompt(), image_indexes, output_parser, grammar });
             }
         };
@@ -242,7 +248,7 @@ impl ChatTemplate {
         Ok(ChatPrompt {
             tokens: encode_prompt(),
             image_indexes,
-            output_parser: OutputParser::Markers(Box::new(output_parser)),
+            output_parser: OutputParser::new(FormatParser::Markers(Box::new(output_parser)), input),
             grammar,
         })
     }
@@ -289,8 +295,10 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
         } else {
             let has_calls = message["tool_calls"].is_array();
             message["content"] = if has_calls { text.trim_end() } else { &text }.into();
-            history::move_calls_to_content(message, renderer.tool_format);
-            history::append_content(message, if has_calls { "\n" } else { "" }, &call);
+            let separators =
+                renderer.capabilities.block_separators.each_ref().map(|each| each.as_deref().unwrap_or("\n"));
+            history::move_separated_calls(message, renderer.tool_format, separators);
+            history::append_content(message, if has_calls { separators[1] } else { "" }, &call);
         }
     }
     if let Some(message) =

@@ -11,7 +11,7 @@ use super::output_parser::{OutputEvent, Progress};
 use super::scanner::{Mismatch, ScanResult};
 use super::tagged_arguments::ArgumentTags;
 use super::tool_parser::{BlockEvents, ToolParser};
-use layerpool_grammar::tool_format::UnmarkedCall;
+use layerpool_grammar::tool_format::{TOOL_FORMATS, UnmarkedCall};
 use layerpool_grammar::{THINK_END, THINK_START};
 
 /// Starts a Llama call without a marker, and also an answer in JSON.
@@ -77,6 +77,8 @@ pub struct MarkerParser {
     /// text before those can show that it has been cut.
     pub(super) delays_calls: bool,
     delayed_events: Vec<OutputEvent>,
+    /// The error of an invalid call that has ended the reasoning. It counts as a draft if a call or an answer follows.
+    draft_error: Option<OutputEvent>,
 }
 
 impl MarkerParser {
@@ -103,6 +105,7 @@ impl MarkerParser {
             has_later_text: false,
             delays_calls: false,
             delayed_events: Vec::new(),
+            draft_error: None,
         }
     }
 
@@ -160,7 +163,7 @@ impl MarkerParser {
 
     pub(super) fn is_in_answer(&self) -> bool {
         let is_in_call = matches!(self.state, State::ToolBlock { marker } if marker != UNMARKED_JSON_START)
-            && self.clone().parse_all_blocks(Progress::Finished).is_err();
+            && self.clone().parse_all_blocks(self.buffer.len(), Progress::Finished).is_err();
         !self.is_reasoning() && !is_in_call
     }
 
@@ -190,13 +193,17 @@ impl MarkerParser {
             }
             match state {
                 Some(state) => self.state = state,
-                None => return events,
+                None => {
+                    events.extend(self.draft_error.take_if(|_| progress == Progress::Finished));
+                    return events;
+                }
             }
         }
     }
 
     /// Appends `event` to `events`, or delays it. An error that follows a delayed call replaces it.
     fn route_event(&mut self, event: OutputEvent, events: &mut Vec<OutputEvent>) {
+        self.draft_error.take_if(|_| !matches!(event, OutputEvent::Reasoning(_)));
         match event {
             OutputEvent::InvalidCall(_) if self.has_later_text => {
                 self.delayed_events.clear();
@@ -224,20 +231,14 @@ impl MarkerParser {
                 let (text, marker) = self.take_until_marker(&markers, is_final);
                 self.emit_reasoning(text, events);
                 if marker.is_none() && self.has_forced_format && progress == Progress::Finished {
-                    events.push(OutputEvent::InvalidCall(
-                        "the output ends with a malformed call in its reasoning".into(),
-                    ));
+                    let reason = "the output ends with a malformed call in its reasoning";
+                    self.draft_error.get_or_insert(OutputEvent::InvalidCall(reason.into()));
                 }
                 if marker? == THINK_END {
                     self.consume_marker(THINK_END);
                     return Some(State::BeforeText);
                 }
-                if !self.buffer.contains(THINK_END) && self.take_final_calls(progress, events)? {
-                    return Some(State::Text);
-                }
-                let text = self.take_prefix(self.count_marker_bytes(marker?));
-                self.emit_reasoning(text, events);
-                Some(State::Reasoning)
+                self.take_reasoning_block(marker?, progress, events)
             }
             State::BeforeText if format.is_some_and(|format| format.unmarked_call == UnmarkedCall::WholeAnswer) => {
                 match visible.chars().next() {
@@ -261,6 +262,67 @@ impl MarkerParser {
             }
             State::ToolBlock { marker } => self.take_block(marker, progress, events).map(|()| State::Text),
         }
+    }
+
+    /// Takes the blocks at the start of the buffer as calls if they are valid and end the output, and otherwise the start
+    /// of the first as reasoning. Returns the next state, or `None` if more output is needed.
+    fn take_reasoning_block(
+        &mut self,
+        marker: &str,
+        progress: Progress,
+        events: &mut Vec<OutputEvent>,
+    ) -> Option<State> {
+        let (block_ends, reasoning_end) = self.find_reasoning_end(progress)?;
+        let is_running = progress == Progress::Running;
+        let may_end = || (1..THINK_END.len()).any(|length| self.buffer.ends_with(&THINK_END[..length]));
+        let blocks = match reasoning_end {
+            Some(end) => {
+                // The parser continues a block only with a longer text.
+                self.tool_parser.as_mut()?.release_blocks(usize::MAX);
+                let blocks = self.parse_all_blocks(end, Progress::Finished);
+                self.tool_parser.as_mut()?.release_blocks(usize::MAX);
+                blocks.ok()
+            }
+            None if is_running && may_end() => return None,
+            None => match self.parse_all_blocks(self.buffer.len(), progress) {
+                Ok(_) | Err(Mismatch::Unfinished) if is_running => return None,
+                blocks => blocks.ok().filter(|_| progress == Progress::Finished),
+            },
+        };
+        if let Some(blocks) = blocks {
+            match blocks.concat().into_iter().find(|event| matches!(event, OutputEvent::InvalidCall(_))) {
+                None if reasoning_end.is_none() => {
+                    self.emit_calls(&blocks, 0, events);
+                    return Some(State::Text);
+                }
+                error => self.draft_error = error.or(self.draft_error.take()),
+            }
+        }
+        let quoting_block_end = block_ends.first().filter(|&&end| self.buffer[..end].contains(THINK_END));
+        let text = self.take_prefix(quoting_block_end.copied().unwrap_or(self.count_marker_bytes(marker)));
+        self.emit_reasoning(text, events);
+        Some(State::Reasoning)
+    }
+
+    /// The offset of the first `THINK_END` in the buffer that is not in a JSON string of its leading blocks, after the
+    /// ends of the blocks that precede it. `None` if more output is needed.
+    ///
+    /// A tagged value has no quotes, and a forced format masks the text after any `THINK_END`, so there the first counts.
+    fn find_reasoning_end(&mut self, progress: Progress) -> Option<(Vec<usize>, Option<usize>)> {
+        let (mut block_ends, mut rest) = (Vec::new(), self.buffer.as_str());
+        while let Some(index) = rest.find(THINK_END) {
+            let mut delimiters = TOOL_FORMATS.iter().filter_map(|format| format.argument_delimiters);
+            if self.has_forced_format || delimiters.any(|[name_start, ..]| rest[..index].contains(name_start)) {
+                break;
+            }
+            rest = match self.tool_parser.as_mut()?.parse_block(rest, self.output_bytes, progress, false) {
+                Ok((_, later_text)) => later_text,
+                Err(Mismatch::Unfinished) if progress == Progress::Running => return None,
+                Err(_) => break,
+            };
+            block_ends.push(self.buffer.len() - rest.len());
+        }
+        Some((block_ends, rest.find(THINK_END).map(|index| self.buffer.len() - rest.len() + index)))
     }
 
     /// Takes the text before the next of `markers`. Returns the next state, or `None` if more output is needed.
@@ -329,7 +391,7 @@ impl MarkerParser {
     /// Takes the buffer if it consists of blocks with which the model has ended its output, and returns whether it
     /// does. `None` if more output is needed.
     fn take_final_calls(&mut self, progress: Progress, events: &mut Vec<OutputEvent>) -> Option<bool> {
-        match (self.parse_all_blocks(progress), progress) {
+        match (self.parse_all_blocks(self.buffer.len(), progress), progress) {
             (Ok(_) | Err(Mismatch::Unfinished), Progress::Running) => None,
             (Ok(calls), Progress::Finished) => {
                 self.emit_calls(&calls, 0, events);
@@ -339,10 +401,12 @@ impl MarkerParser {
         }
     }
 
-    fn parse_all_blocks(&mut self, progress: Progress) -> ScanResult<Vec<BlockEvents>> {
-        let (mut blocks, mut text) = (Vec::new(), self.buffer.as_str());
+    /// Parses the first `byte_count` bytes of the buffer. In reasoning, the grammar has checked the final blocks.
+    fn parse_all_blocks(&mut self, byte_count: usize, progress: Progress) -> ScanResult<Vec<BlockEvents>> {
+        let (mut blocks, mut text, is_masked) = (Vec::new(), &self.buffer[..byte_count], self.is_reasoning());
+        let output_bytes = self.output_bytes - self.buffer.len() + byte_count;
         while let Some(parser) = self.tool_parser.as_mut().filter(|_| !text.trim_start().is_empty()) {
-            let (calls, rest) = parser.parse_block(text, self.output_bytes, progress, false)?;
+            let (calls, rest) = parser.parse_block(text, output_bytes, progress, is_masked)?;
             blocks.push(calls);
             text = rest;
         }

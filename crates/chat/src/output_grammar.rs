@@ -9,7 +9,7 @@ use super::syntax::{quote_alternatives, quote_text, write_rules};
 use super::tagged_arguments::ArgumentTags;
 use super::{ChatError, ChatInput, ToolChoice};
 use layerpool_grammar::tool_format::{ToolFormat, UnmarkedCall};
-use layerpool_grammar::{MAX_GRAMMAR_BYTES, MAX_SCHEMA_BYTES, THINK_END, THINK_START};
+use layerpool_grammar::{MAX_GRAMMAR_BYTES, MAX_SCHEMA_BYTES, THINK_END, THINK_START, guard_reasoning};
 use serde_json::Value;
 
 pub const MISSING_TOOL_MESSAGE: &str = "a tool call is required, and there is no tool";
@@ -37,7 +37,10 @@ pub fn build_grammar(
     let tagged_calls = builder.add_calls()?;
     let answer = builder.write_answer()?;
     let reply = builder.write_reply(reasoning);
-    let grammar = format!("start: {reply}\nanswer: {answer}\n{}{}", builder.rules, builder.json.rules);
+    let mut grammar = format!("start: {reply}\nanswer: {answer}\n{}{}", builder.rules, builder.json.rules);
+    if !input.tools.is_empty() && !matches!(reasoning, ReasoningMode::Absent) {
+        guard_reasoning(&mut grammar, format, !matches!(reasoning, ReasoningMode::Optional));
+    }
     check_byte_count(grammar.len(), MAX_GRAMMAR_BYTES)?;
     Ok((grammar, tagged_calls))
 }
@@ -164,10 +167,10 @@ impl GrammarBuilder<'_> {
         } else if input.tools.is_empty() {
             "reasoning SPACE? answer"
         } else {
-            // A model may end its output with a call, without closing its reasoning.
+            // A model may end its output with a call, without closing its reasoning. `guard_reasoning` checks that call.
             let names =
                 quote_alternatives(input.list_callable_functions().filter_map(|function| function["name"].as_str()));
-            let (start, end) = (self.write_block_start(), format.end_marker.map_or(r"/[\]}]/".to_owned(), quote_text));
+            let (start, end) = (self.write_block_start(), quote_alternatives(format.list_block_ends()));
             self.rules += &format!("OPEN_REASONING: TEXT {start} BLANKS \"\\\"\"? {names} TEXT {end} BLANKS\n");
             "reasoning SPACE? answer | OPEN_REASONING"
         };

@@ -1,8 +1,10 @@
 //! Splits streamed output into text, reasoning and tool calls. The result does not depend on how the output is divided
 //! into pushes.
 
+use super::ChatInput;
 use super::harmony::HarmonyParser;
 use super::marker_parser::MarkerParser;
+use super::reply_validator::ReplyValidator;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum OutputEvent {
@@ -15,6 +17,8 @@ pub enum OutputEvent {
     },
     /// The reason why a call cannot be returned as the model wrote it. The reply must fail.
     InvalidCall(String),
+    /// The reason why the whole text is not what the response schema describes. The reply must fail.
+    InvalidAnswer(String),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,37 +32,52 @@ pub enum Progress {
 
 /// A malformed or unfinished call becomes text.
 #[derive(Clone, Debug)]
-pub enum OutputParser {
+pub struct OutputParser {
+    format: FormatParser,
+    validator: Option<ReplyValidator>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) enum FormatParser {
     Markers(Box<MarkerParser>),
     Harmony(HarmonyParser),
 }
 
 impl OutputParser {
-    /// The size of the tools' syntax and of what is kept of a continued message.
+    pub(super) fn new(format: FormatParser, input: &ChatInput) -> Self {
+        Self { format, validator: ReplyValidator::new(input) }
+    }
+
+    /// The size of the schemas, of the tools' syntax and of what is kept of a continued message.
     pub fn count_retained_bytes(&self) -> usize {
-        match self {
-            Self::Markers(parser) => parser.count_retained_bytes(),
-            Self::Harmony(parser) => parser.count_retained_bytes(),
-        }
+        self.validator.as_ref().map_or(0, ReplyValidator::count_retained_bytes)
+            + match &self.format {
+                FormatParser::Markers(parser) => parser.count_retained_bytes(),
+                FormatParser::Harmony(parser) => parser.count_retained_bytes(),
+            }
     }
 
     pub fn is_reasoning(&self) -> bool {
-        match self {
-            Self::Markers(parser) => parser.is_reasoning(),
-            Self::Harmony(parser) => parser.is_reasoning(),
+        match &self.format {
+            FormatParser::Markers(parser) => parser.is_reasoning(),
+            FormatParser::Harmony(parser) => parser.is_reasoning(),
         }
     }
 
     pub fn push_text(&mut self, text: &str) -> Vec<OutputEvent> {
-        match self {
-            Self::Markers(parser) => parser.push_text(text),
-            Self::Harmony(parser) => parser.push_text(text),
-        }
+        let events = match &mut self.format {
+            FormatParser::Markers(parser) => parser.push_text(text),
+            FormatParser::Harmony(parser) => parser.push_text(text),
+        };
+        self.validator.iter_mut().for_each(|validator| validator.record_events(&events));
+        events
     }
 
     /// For an output that the model has ended.
     pub fn finish_output(&mut self) -> Vec<OutputEvent> {
-        self.parse_buffer(Progress::Finished)
+        let mut events = self.parse_buffer(Progress::Finished);
+        events.extend(self.validator.as_ref().and_then(ReplyValidator::find_error));
+        events
     }
 
     /// For an output that the token limit has ended.
@@ -68,17 +87,19 @@ impl OutputParser {
 
     /// Releases what is held back, at a point where the answer may end. `None` inside reasoning or a call.
     pub fn flush_answer(&mut self) -> Option<Vec<OutputEvent>> {
-        let is_in_answer = match self {
-            Self::Markers(parser) => parser.is_in_answer(),
-            Self::Harmony(parser) => parser.is_in_answer(),
+        let is_in_answer = match &self.format {
+            FormatParser::Markers(parser) => parser.is_in_answer(),
+            FormatParser::Harmony(parser) => parser.is_in_answer(),
         };
-        is_in_answer.then(|| self.finish_output())
+        is_in_answer.then(|| self.parse_buffer(Progress::Finished))
     }
 
     fn parse_buffer(&mut self, progress: Progress) -> Vec<OutputEvent> {
-        match self {
-            Self::Markers(parser) => parser.parse_buffer(progress),
-            Self::Harmony(parser) => parser.parse_buffer(progress),
-        }
+        let events = match &mut self.format {
+            FormatParser::Markers(parser) => parser.parse_buffer(progress),
+            FormatParser::Harmony(parser) => parser.parse_buffer(progress),
+        };
+        self.validator.iter_mut().for_each(|validator| validator.record_events(&events));
+        events
     }
 }

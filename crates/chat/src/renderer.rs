@@ -1,7 +1,9 @@
 //! One Jinja template, and what it can render. That is found by rendering small conversations, not from its source.
 
+use super::call_texts::{insert_call_texts, take_call_texts};
 use super::history::{self, CallEncoding};
 use super::jinja_modulo::replace_modulo_operators;
+use super::typescript_tools::{TYPESCRIPT_VARIABLE, write_typescript_tools};
 use super::{ChatError, ChatInput, escape, harmony, images, jinja};
 use layerpool_grammar::tool_format::{HERMES, ToolFormat};
 use layerpool_grammar::{THINK_END, THINK_START};
@@ -18,6 +20,7 @@ pub const THINKING_VARIABLES: [&str; 2] = ["enable_thinking", "thinking"];
 /// No template contains these texts.
 const PROBE_TEXT: &str = "probe7181";
 const SECOND_PROBE_TEXT: &str = "probe7182";
+const THIRD_PROBE_TEXT: &str = "probe7183";
 /// A variable of Qwen3's templates. Those of its thinking models have a switch or open the block in the prompt. The first
 /// template of Qwen3-Instruct-2507 does neither, and only retains the code that renders earlier reasoning.
 const QWEN3_VARIABLE: &str = "last_query_index";
@@ -34,6 +37,7 @@ pub struct Renderer {
     pub has_reasoning: bool,
     /// Whether it omits a content that is a string, as those of some vision models do.
     needs_content_parts: bool,
+    has_typescript_tools: bool,
     pub capabilities: Capabilities,
 }
 
@@ -47,10 +51,12 @@ pub struct Capabilities {
     /// What it writes between the generation prompt and the text of an earlier answer without reasoning. `None` if an
     /// earlier answer does not start with that prompt.
     pub answer_prefix: Option<String>,
+    /// The whitespace that it writes between a text and a block of calls, and between two blocks.
+    pub block_separators: [Option<String>; 2],
     renders_user_message: bool,
     renders_system_message: bool,
     renders_second_system_message: bool,
-    /// Whether it renders a system message that follows a message of another role.
+    /// Whether it renders a system message that follows a message of another role, and in that order.
     renders_later_system_message: bool,
     renders_tools: bool,
     /// `None` if the template renders no tool calls.
@@ -74,6 +80,7 @@ impl Renderer {
             uses_harmony,
             has_reasoning: uses_harmony || source.contains(THINK_START) || source.contains(THINK_END),
             needs_content_parts: false,
+            has_typescript_tools: source.contains(TYPESCRIPT_VARIABLE),
             capabilities: Capabilities::default(),
         };
         let renders_probe = |message| {
@@ -139,12 +146,24 @@ impl Renderer {
             )
         };
         let has_both_probes = |text: String| text.contains(PROBE_TEXT) && text.contains(SECOND_PROBE_TEXT);
+        let later_system_text = render_systems_around(&[user.clone(), build_message("assistant", THIRD_PROBE_TEXT)]);
         let probe_answer = build_message("assistant", PROBE_TEXT);
         let follow_up_text = render(&[user.clone(), probe_answer, user.clone()], &Value::Null, Some(false));
         let answer_prefix = follow_up_text.strip_prefix(&off_text).and_then(|text| text.split_once(PROBE_TEXT));
         let two_answers =
             [user.clone(), build_message("assistant", PROBE_TEXT), build_message("assistant", SECOND_PROBE_TEXT)];
+        let mut two_calls = build_message("assistant", PROBE_TEXT);
+        let call = json!({"id": "000000000", "type": "function", "function": {"name": "a", "arguments": {}}});
+        two_calls["tool_calls"] = json!([call, call]);
+        call_encoding.unwrap_or_default().encode_calls(&mut two_calls);
+        let two_calls_text = render(&[user.clone(), two_calls], &Value::Null, None);
+        let find_separator = |end: Option<&str>| {
+            let rest = &two_calls_text[two_calls_text.find(PROBE_TEXT)?..];
+            let (separator, _) = rest.split_once(end?)?.1.split_once(self.tool_format.start_marker)?;
+            separator.trim().is_empty().then(|| separator.to_owned())
+        };
         Capabilities {
+            block_separators: [Some(PROBE_TEXT), self.tool_format.end_marker].map(find_separator),
             answer_prefix: answer_prefix.map(|(prefix, _)| prefix.to_owned()),
             renders_user_message: render(&[build_message("user", PROBE_TEXT)], &Value::Null, None).contains(PROBE_TEXT),
             fuses_answers: render(&two_answers, &Value::Null, None).contains(&[PROBE_TEXT, SECOND_PROBE_TEXT].concat()),
@@ -155,7 +174,8 @@ impl Renderer {
                 && (!is_qwen3 || default_text.contains(THINK_START)),
             renders_system_message: render(&[system.clone(), user.clone()], &Value::Null, None).contains(PROBE_TEXT),
             renders_second_system_message: has_both_probes(render_systems_around(&[])),
-            renders_later_system_message: has_both_probes(render_systems_around(&[user.clone(), answer.clone()])),
+            renders_later_system_message: later_system_text.contains(PROBE_TEXT)
+                && later_system_text.rfind(SECOND_PROBE_TEXT) > later_system_text.find(THIRD_PROBE_TEXT),
             renders_tools: has_native_format && render(question, &build_tools(PROBE_TEXT), None).contains(PROBE_TEXT),
             renders_tool_results: has_native_format
                 && renders_tool_turn(call_encoding.unwrap_or_default(), "a", PROBE_TEXT),
@@ -208,7 +228,7 @@ impl Renderer {
                 history::convert_result_to_user_message(message);
             }
         }
-        let mut result = self.render_completely(&mut messages, &tools, variables);
+        let mut result = self.render_with_call_texts(&mut messages, &tools, variables);
         // A template that has run out of fuel has not refused the history.
         let is_refused =
             |result: &Result<String, Error>| result.as_ref().is_err_and(|error| error.kind() != ErrorKind::OutOfFuel);
@@ -225,7 +245,7 @@ impl Renderer {
         ];
         for repair in repairs {
             if is_refused(&result) && repair(&mut messages, &mut tools) {
-                let next_result = self.render_completely(&mut messages, &tools, variables);
+                let next_result = self.render_with_call_texts(&mut messages, &tools, variables);
                 result = if is_refused(&next_result) { result } else { next_result };
             }
         }
@@ -248,6 +268,24 @@ impl Renderer {
         true
     }
 
+    fn render_with_call_texts(
+        &self,
+        messages: &mut Vec<Value>,
+        tools: &Value,
+        variables: &Map<String, Value>,
+    ) -> Result<String, Error> {
+        let has_call_text =
+            |message: &Value| message["tool_calls"].is_array() && !history::get_content(message).is_empty();
+        if !self.capabilities.refuses_two_texts_in_a_turn || !messages.iter().any(has_call_text) {
+            return self.render_completely(messages, tools, variables);
+        }
+        let mut marked_messages = messages.clone();
+        let texts = take_call_texts(&mut marked_messages, &self.find_omitted_texts(messages, tools, variables)?);
+        let prompt = self.render_completely(&mut marked_messages, tools, variables)?;
+        insert_call_texts(&prompt, texts, self.tool_format)
+            .ok_or_else(|| Error::new(ErrorKind::InvalidOperation, "it omits the text beside a call"))
+    }
+
     /// Fails if the template omits the text of a message wherever that is.
     fn render_completely(
         &self,
@@ -255,11 +293,8 @@ impl Renderer {
         tools: &Value,
         variables: &Map<String, Value>,
     ) -> Result<String, Error> {
-        let mut omitted_indexes = self.find_omitted_texts(messages, tools, variables)?;
+        let omitted_indexes = self.find_omitted_texts(messages, tools, variables)?;
         if !omitted_indexes.is_empty() {
-            if self.capabilities.refuses_two_texts_in_a_turn {
-                history::merge_turn_texts(messages, &mut omitted_indexes);
-            }
             history::relocate_texts(messages, &omitted_indexes, self.tool_format);
             if self.capabilities.renders_user_message
                 && let Some(&index) = self.find_omitted_texts(messages, tools, variables)?.first()
@@ -322,6 +357,12 @@ impl Renderer {
             false => Cow::Borrowed(message),
         };
         let messages = messages.iter().map(convert_message).collect();
+        let (mut variables, mut tools) = (Cow::Borrowed(variables), Cow::Borrowed(tools));
+        if self.has_typescript_tools {
+            tools.to_mut().sort_all_objects();
+            variables.to_mut().entry(TYPESCRIPT_VARIABLE).or_insert_with(|| write_typescript_tools(&tools).into());
+        }
+        let (variables, tools) = (&*variables, &*tools);
         self.environment.get_template(TEMPLATE_NAME)?.render(Serde(Context { variables, messages, tools }))
     }
 }

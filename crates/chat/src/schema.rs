@@ -1,6 +1,7 @@
 //! The normal form of a function's JSON schema, from which the grammar, the parser and the validator all work.
 
 use indexmap::IndexMap;
+use percent_encoding::percent_decode_str;
 use serde_json::{Map, Value, json};
 use std::cell::Cell;
 use std::collections::HashSet;
@@ -207,5 +208,10 @@ pub fn resolve_reference<'a>(schema: &'a Value, root: &'a Value) -> &'a Value {
 }
 
 pub fn find_target<'a>(schema: &Value, root: &'a Value) -> Option<&'a Value> {
-    root.pointer(schema["$ref"].as_str()?.strip_prefix('#')?)
+    root.pointer(&percent_decode_str(schema["$ref"].as_str()?.strip_prefix('#')?).decode_utf8().ok()?)
+}
+
+/// The value of a keyword such as `minItems`, which may be written as `2.0`.
+pub fn parse_count(value: &Value) -> Option<u64> {
+    value.as_f64().filter(|count| *count >= 0.0 && count.fract() == 0.0).map(|count| count as u64)
 }

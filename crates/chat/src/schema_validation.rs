@@ -2,13 +2,13 @@
 
 use super::schema::{Alternative, FunctionSchema, MAX_SCHEMA_DEPTH};
 use super::string_formats::find_format_pattern;
-use regex::Regex;
+use fancy_regex::{Regex, RegexBuilder};
 use serde_json::Value;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 
-/// The keywords that restrict values and are not checked. Those before `uniqueItems` also apply to strings.
-const UNCHECKED_KEYWORDS: [&str; 13] = [
+/// The keywords that restrict values and that no mask enforces. Those before `uniqueItems` also apply to strings.
+const UNMASKED_KEYWORDS: [&str; 13] = [
     "not",
     "if",
     "$dynamicRef",
@@ -23,7 +23,11 @@ const UNCHECKED_KEYWORDS: [&str; 13] = [
     "dependentSchemas",
     "unevaluatedProperties",
 ];
-const UNCHECKED_STRING_KEYWORD_COUNT: usize = 4;
+const UNMASKED_STRING_KEYWORD_COUNT: usize = 4;
+/// Those that the validator does not apply either.
+const UNCHECKED_KEYWORDS: [&str; 4] = ["$dynamicRef", "$recursiveRef", "unevaluatedItems", "unevaluatedProperties"];
+/// Bounds the time of one match of a pattern with a lookaround or a backreference.
+const MAX_BACKTRACK_COUNT: usize = 100_000;
 /// Relative. Most decimal divisors are no exact `f64`.
 const QUOTIENT_TOLERANCE: f64 = 4.0 * f64::EPSILON;
 
@@ -32,32 +36,42 @@ pub struct Validator<'a> {
     /// Whether a match must be certain. Otherwise only types, constants and required properties count.
     is_exact: bool,
     /// The result for a keyword that is not checked, or for a schema beyond the limits.
-    matches_if_unknown: bool,
+    matches_if_unknown: Cell<bool>,
     /// By pattern. `None` if it does not compile.
     regexes: RefCell<HashMap<&'a str, Option<Regex>>>,
 }
 
 impl<'a> Validator<'a> {
     pub fn new(function: &'a FunctionSchema<'a>, is_exact: bool) -> Self {
-        Self { function, is_exact, matches_if_unknown: false, regexes: RefCell::default() }
+        Self { function, is_exact, matches_if_unknown: false.into(), regexes: RefCell::default() }
     }
 
     /// Whether `value` violates a checked keyword of `schema`, which is a part of `function`.
     pub fn is_certainly_invalid(function: &'a FunctionSchema<'a>, value: &Value, schema: &'a Value) -> bool {
-        !Self { matches_if_unknown: true, ..Self::new(function, true) }.matches_schema(value, schema, 0)
+        !Self { matches_if_unknown: true.into(), ..Self::new(function, true) }.matches_schema(value, schema, 0)
     }
 
     fn matches_schema(&self, value: &Value, schema: &'a Value, depth: usize) -> bool {
         schema.is_null()
-            || (self.function.list_alternatives(&[schema]))
-                .map_or(self.matches_if_unknown, |alternatives| self.matches_at_depth(value, &alternatives, depth))
+            || (self.function.list_alternatives(&[schema])).map_or(self.matches_if_unknown.get(), |alternatives| {
+                self.matches_at_depth(value, &alternatives, depth)
+            })
     }
 
-    /// `None` if `pattern` does not compile.
-    fn matches_pattern(&self, text: &str, pattern: &'a str) -> Option<bool> {
+    /// Whether `value` does not match `schema`. An unknown result is also `matches_if_unknown` here.
+    fn differs_from_schema(&self, value: &Value, schema: &'a Value, depth: usize) -> bool {
+        self.matches_if_unknown.update(|matches| !matches);
+        let is_match = self.matches_schema(value, schema, depth);
+        self.matches_if_unknown.update(|matches| !matches);
+        !is_match
+    }
+
+    /// `None` if `pattern` does not compile, or if it needs too many steps.
+    pub fn matches_pattern(&self, text: &str, pattern: &'a str) -> Option<bool> {
         let mut regexes = self.regexes.borrow_mut();
-        let regex = regexes.entry(pattern).or_insert_with(|| Regex::new(&translate_pattern(pattern)).ok());
-        regex.as_ref().map(|regex| regex.is_match(text))
+        let build_regex =
+            || RegexBuilder::new(&translate_pattern(pattern)).backtrack_limit(MAX_BACKTRACK_COUNT).build();
+        regexes.entry(pattern).or_insert_with(|| build_regex().ok()).as_ref()?.is_match(text).ok()
     }
 
     pub fn matches_alternatives(&self, value: &Value, alternatives: &[Alternative<'a>]) -> bool {
@@ -66,7 +80,7 @@ impl<'a> Validator<'a> {
 
     fn matches_at_depth(&self, value: &Value, alternatives: &[Alternative<'a>], depth: usize) -> bool {
         if depth >= MAX_SCHEMA_DEPTH {
-            return self.matches_if_unknown;
+            return self.matches_if_unknown.get();
         }
         alternatives.iter().any(|members| members.iter().all(|member| self.matches_member(value, member, depth)))
     }
@@ -74,13 +88,12 @@ impl<'a> Validator<'a> {
     fn matches_member(&self, value: &Value, schema: &'a Value, depth: usize) -> bool {
         let matches_part = |part: &Value, schema: &'a Value| self.matches_schema(part, schema, depth + 1);
         let matches_item = |(index, item): (usize, &Value)| {
-            let positional_schema = schema["prefixItems"].get(index).or(schema["items"].get(index));
-            matches_part(item, positional_schema.unwrap_or(&schema["items"]))
+            find_item_schema(schema, index).is_none_or(|schema| matches_part(item, schema))
         };
         let matches_field = |(name, field): (&String, &Value)| {
             let mut schemas = Vec::from_iter(schema["properties"].get(name));
             for (pattern, pattern_schema) in schema["patternProperties"].as_object().into_iter().flatten() {
-                let Some(is_match) = self.matches_pattern(name, pattern) else { return self.matches_if_unknown };
+                let Some(is_match) = self.matches_pattern(name, pattern) else { return self.matches_if_unknown.get() };
                 schemas.extend(is_match.then_some(pattern_schema));
             }
             schemas.extend(schemas.is_empty().then_some(&schema["additionalProperties"]));
@@ -94,7 +107,8 @@ impl<'a> Validator<'a> {
         let mut required_names = schema["required"].as_array().into_iter().flatten().filter_map(Value::as_str);
         matches_type(value, schema)
             && list_constant_sets(schema).all(has_value)
-            && (!self.is_exact || self.matches_restrictions(value, schema))
+            && (!self.is_exact
+                || self.matches_restrictions(value, schema) && self.matches_unmasked_keywords(value, schema, depth + 1))
             && value.as_array().into_iter().flatten().enumerate().all(matches_item)
             && value.as_object().is_none_or(|fields| {
                 required_names.all(|name| fields.contains_key(name)) && fields.iter().all(matches_field)
@@ -103,14 +117,55 @@ impl<'a> Validator<'a> {
 
     fn matches_restrictions(&self, value: &Value, schema: &'a Value) -> bool {
         let quotient = value.as_f64().zip(schema["multipleOf"].as_f64()).map(|(number, divisor)| number / divisor);
-        (self.matches_if_unknown || !has_unchecked_keyword(schema))
-            && matches_bounds(value, schema, self.matches_if_unknown)
+        let matches_if_unknown = self.matches_if_unknown.get();
+        (matches_if_unknown || UNCHECKED_KEYWORDS.iter().all(|keyword| schema.get(keyword).is_none()))
+            && matches_bounds(value, schema, matches_if_unknown)
             && quotient
                 .is_none_or(|quotient| (quotient - quotient.round()).abs() <= quotient.abs() * QUOTIENT_TOLERANCE)
             && value.as_str().is_none_or(|text| {
-                list_patterns(schema)
-                    .all(|pattern| self.matches_pattern(text, pattern).unwrap_or(self.matches_if_unknown))
+                list_patterns(schema).all(|pattern| self.matches_pattern(text, pattern).unwrap_or(matches_if_unknown))
             })
+    }
+
+    fn matches_unmasked_keywords(&self, value: &Value, schema: &'a Value, depth: usize) -> bool {
+        let matches_keyword = |value: &Value, keyword: &str| self.matches_schema(value, &schema[keyword], depth);
+        let matches_items = |items: &Vec<Value>| {
+            let is_first = |(index, item)| !items[..index].iter().any(|earlier| is_equal(earlier, item));
+            let matches_counts = |contains| {
+                let matching_items = items.iter().filter(|item| self.matches_schema(item, contains, depth));
+                let certain_items = items.iter().filter(|item| !self.differs_from_schema(item, contains, depth));
+                matching_items.count() as u64 >= schema["minContains"].as_u64().unwrap_or(1)
+                    && schema["maxContains"].as_u64().is_none_or(|maximum| certain_items.count() as u64 <= maximum)
+            };
+            (schema["uniqueItems"] != true || items.iter().enumerate().all(is_first))
+                && schema.get("contains").is_none_or(matches_counts)
+        };
+        let matches_fields = |fields: &serde_json::Map<String, Value>| {
+            let maps = ["dependencies", "dependentRequired", "dependentSchemas"].map(|name| schema[name].as_object());
+            let matches_dependency = |(name, dependency): (&String, &'a Value)| match dependency.as_array() {
+                _ if !fields.contains_key(name) => true,
+                Some(names) => names.iter().filter_map(Value::as_str).all(|name| fields.contains_key(name)),
+                None => self.matches_schema(value, dependency, depth),
+            };
+            maps.into_iter().flatten().flatten().all(matches_dependency)
+                && fields.keys().all(|name| matches_keyword(&name.as_str().into(), "propertyNames"))
+        };
+        let matches_branch = |condition| {
+            matches_keyword(value, "if") && matches_keyword(value, "then")
+                || self.differs_from_schema(value, condition, depth) && matches_keyword(value, "else")
+        };
+        schema.get("not").is_none_or(|negated| self.differs_from_schema(value, negated, depth))
+            && schema.get("if").is_none_or(matches_branch)
+            && value.as_array().is_none_or(matches_items)
+            && value.as_object().is_none_or(matches_fields)
+    }
+}
+
+/// The schema that the array `schema` has for its item at `index`.
+pub fn find_item_schema(schema: &Value, index: usize) -> Option<&Value> {
+    match &schema["items"] {
+        Value::Array(positional_schemas) => positional_schemas.get(index).or(schema.get("additionalItems")),
+        _ => schema["prefixItems"].get(index).or(schema.get("items")),
     }
 }
 
@@ -131,13 +186,13 @@ fn is_equal(left: &Value, right: &Value) -> bool {
     }
 }
 
-pub fn has_unchecked_keyword(schema: &Value) -> bool {
-    UNCHECKED_KEYWORDS.iter().any(|keyword| schema.get(keyword).is_some())
+pub fn has_unmasked_keyword(schema: &Value) -> bool {
+    UNMASKED_KEYWORDS.iter().any(|keyword| schema.get(keyword).is_some())
 }
 
-/// A keyword of `schema` that restricts strings and is not checked.
-pub fn find_unchecked_string_keyword(schema: &Value) -> Option<&'static str> {
-    let mut keywords = UNCHECKED_KEYWORDS.into_iter().take(UNCHECKED_STRING_KEYWORD_COUNT);
+/// A keyword of `schema` that restricts strings and that no mask enforces.
+pub fn find_unmasked_string_keyword(schema: &Value) -> Option<&'static str> {
+    let mut keywords = UNMASKED_KEYWORDS.into_iter().take(UNMASKED_STRING_KEYWORD_COUNT);
     let has_unknown_format = schema["format"].as_str().is_some_and(|name| find_format_pattern(name).is_none());
     keywords.find(|keyword| schema.get(keyword).is_some()).or(has_unknown_format.then_some("format"))
 }

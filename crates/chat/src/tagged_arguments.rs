@@ -53,6 +53,16 @@ impl ArgumentTags {
         })
     }
 
+    /// The whitespace after a closing tag.
+    pub fn get_value_separator(&self) -> &'static str {
+        &self.value_end.trim_start()[self.closing_tag.len()..]
+    }
+
+    /// The start of an element that `closing_tag` would close.
+    pub fn build_element_start(&self) -> String {
+        self.closing_tag.replace(['/', '>'], "")
+    }
+
     /// The tags that always follow the last argument of a call.
     pub fn list_end_tags(&self) -> impl Iterator<Item = &'static str> {
         let end_marker = self.format.end_marker.filter(|_| self.format.call_separator.is_none());

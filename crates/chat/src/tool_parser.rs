@@ -9,7 +9,7 @@ use super::schema::FunctionSchema;
 use super::schema_validation::Validator;
 use super::syntax::{Field, Matcher, Node, NodeId};
 use super::tagged_arguments::ArgumentTags;
-use layerpool_grammar::tool_format::{ToolFormat, UnmarkedCall};
+use layerpool_grammar::tool_format::ToolFormat;
 use serde_json::Value;
 use serde_json::value::RawValue;
 use std::collections::{BTreeMap, HashSet};
@@ -73,9 +73,7 @@ impl ToolParser {
 
     /// The texts with which a block can start within other text.
     pub fn list_block_starts(&self) -> Vec<&'static str> {
-        let call_start =
-            (self.format.unmarked_call == UnmarkedCall::Anywhere).then_some(self.format.call_delimiters[0]);
-        self.format.list_start_markers().chain(call_start).collect()
+        self.format.list_block_starts().collect()
     }
 
     /// Forgets the blocks that start before `offset` in the output.
@@ -145,18 +143,14 @@ impl ToolParser {
     }
 
     fn check_calls(&self, mut events: Vec<OutputEvent>, has_discarded_tag: bool) -> Calls {
-        let mut is_valid = true;
         for event in &mut events {
-            let OutputEvent::ToolCall { name, arguments } = event else {
-                is_valid = false;
-                continue;
-            };
-            let violation = self.functions.find_violation(name, arguments);
-            is_valid &= violation.is_none();
-            if let Some(violation) = violation.filter(|violation| violation.is_fatal) {
-                *event = OutputEvent::InvalidCall(violation.reason);
+            if let OutputEvent::ToolCall { name, arguments } = event
+                && let Some(reason) = self.functions.find_violation(name, arguments)
+            {
+                *event = OutputEvent::InvalidCall(reason);
             }
         }
+        let is_valid = events.iter().all(|event| matches!(event, OutputEvent::ToolCall { .. }));
         Calls { events: events.into(), is_valid, has_discarded_tag }
     }
 

@@ -3,6 +3,7 @@
 //! llguidance allows `\u` for control characters only, so a model that starts `\u00fc` would be forced into one of them.
 //! Such escapes are therefore decoded before it sees them, and patterns, lengths and names apply to the characters.
 
+use super::number_override::WILDCARD_BYTES;
 use super::{GrammarError, convert_error, is_format_marker};
 use llguidance::Matcher;
 use llguidance::toktrie::{SimpleVob, TokEnv};
@@ -12,6 +13,8 @@ use std::sync::Arc;
 /// Only a JSON string accepts both spellings of one of these characters, and refuses `INVALID_ESCAPE`.
 const PROBE_ESCAPES: [[&[u8]; 2]; 2] = [[br"\u007f", br"\u007F"], [br"\u000a", br"\u000A"]];
 const INVALID_ESCAPE: &[u8] = br"\q";
+/// The code points that encoders escape although JSON does not require it.
+const ESCAPED_RANGES: [RangeInclusive<u32>; 3] = [0x2F..=0x2F, 0x80..=0xD7FF, 0xE000..=0x10FFFF];
 const UNICODE_ESCAPE_BYTES: usize = 6;
 
 /// The tokens of one vocabulary that the decoder needs.
@@ -19,7 +22,7 @@ pub struct EscapeTokens {
     environment: TokEnv,
     /// By byte.
     byte_tokens: Vec<Option<u32>>,
-    /// Those that contain `\/` or `\u`.
+    /// Those that contain `\/` or `\u`, or that end with a backslash after the punctuation of JSON.
     escape_tokens: Vec<u32>,
     marker_tokens: Vec<u32>,
 }
@@ -28,7 +31,10 @@ impl EscapeTokens {
     pub fn new(environment: TokEnv) -> Self {
         let trie = environment.tok_trie();
         let byte_tokens = (0..=u8::MAX).map(|byte| trie.token_id(&[byte])).collect();
-        let has_escape = |&id: &u32| trie.token(id).windows(2).any(|pair| matches!(pair, br"\/" | br"\u"));
+        let has_escape = |&id: &u32| match trie.token(id) {
+            [head @ .., b'\\'] if head.iter().all(|byte| b"{[,: \"".contains(byte)) => true,
+            bytes => bytes.windows(2).any(|pair| matches!(pair, br"\/" | br"\u")),
+        };
         let escape_tokens = (0..trie.vocab_size() as u32).filter(has_escape).collect();
         let is_marker = |&id: &u32| str::from_utf8(trie.token(id)).is_ok_and(is_format_marker);
         let marker_tokens = (0..trie.vocab_size() as u32).filter(is_marker).collect();
@@ -46,15 +52,41 @@ enum EscapeState {
     Incomplete(Vec<u8>),
 }
 
+/// Where the text ends, as far as its punctuation shows. It misses a string after its first `<` or `[`, with which the
+/// markers of calls start.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Position {
+    BeforeValue,
+    InString,
+    AfterBackslash,
+    Other,
+}
+
+impl Position {
+    fn advance_past(self, text: &[u8]) -> Self {
+        text.iter().fold(self, |position, byte| match (position, byte) {
+            (_, b'[') => Self::BeforeValue,
+            (Self::InString, b'\\') => Self::AfterBackslash,
+            (Self::InString, b'"' | b'\n') | (_, b'<') => Self::Other,
+            (Self::InString | Self::AfterBackslash, _) | (Self::BeforeValue, b'"') => Self::InString,
+            (_, b'{' | b',' | b':') => Self::BeforeValue,
+            _ if byte.is_ascii_whitespace() => position,
+            _ => Self::Other,
+        })
+    }
+}
+
+#[derive(Clone)]
 pub struct EscapeDecoder {
     matcher: Matcher,
     tokens: Arc<EscapeTokens>,
     state: EscapeState,
+    position: Position,
 }
 
 impl EscapeDecoder {
     pub fn new(matcher: Matcher, tokens: Arc<EscapeTokens>) -> Self {
-        Self { matcher, tokens, state: EscapeState::Outside }
+        Self { matcher, tokens, state: EscapeState::Outside, position: Position::BeforeValue }
     }
 
     pub fn compute_mask(&mut self) -> Result<SimpleVob, GrammarError> {
@@ -64,12 +96,14 @@ impl EscapeDecoder {
             EscapeState::Incomplete(_) => (trie.alloc_token_set(), (0..trie.vocab_size() as u32).collect()),
             _ => (self.matcher.compute_mask_or_eos().map_err(convert_error)?, tokens.escape_tokens.clone()),
         };
+        let wildcard_tokens = WILDCARD_BYTES.iter().filter_map(|&byte| tokens.byte_tokens[usize::from(byte)]);
         for id in candidates {
             match self.decode_token(trie.token(id)) {
                 Some((text, _)) if self.is_unchanged(&text, trie.token(id)) => {}
                 result => mask.set(id as usize, result.is_some_and(|(text, _)| self.accepts_text(&text))),
             }
         }
+        wildcard_tokens.for_each(|id| mask.disallow_token(id));
         // llguidance forces the tokens of a prefix that two markers share, unless those are at most four.
         if mask.num_set() == 1 && matches!(self.state, EscapeState::Outside) {
             let is_valid = |&&id: &&u32| self.matcher.validate_tokens(&[id]).is_ok_and(|count| count == 1);
@@ -93,8 +127,25 @@ impl EscapeDecoder {
                 Some(self.list_byte_tokens(&text)).filter(|ids| ids.len() == text.len()).ok_or_else(build_error)?
             }
         };
-        self.state = state;
+        (self.state, self.position) = (state, self.position.advance_past(&text));
         self.matcher.consume_tokens(&ids).map_err(convert_error)
+    }
+
+    pub fn accept_text(&mut self, text: &[u8]) -> Result<(), GrammarError> {
+        let ids = self.tokens.environment.tok_trie().greedy_tokenize(text);
+        ids.into_iter().try_for_each(|id| self.accept_token(id))
+    }
+
+    /// Replaces the last `token_count` tokens of the matcher, which have no escape, by `text`.
+    pub fn replace_tokens(&mut self, token_count: usize, text: &[u8]) -> Result<(), GrammarError> {
+        self.position = Position::Other;
+        self.matcher.rollback(token_count).map_err(convert_error)?;
+        self.matcher.consume_tokens(&self.list_byte_tokens(text)).map_err(convert_error)
+    }
+
+    /// Whether the text can end here.
+    pub fn is_complete(&mut self) -> bool {
+        self.matcher.is_accepting().unwrap_or(false)
     }
 
     fn is_unchanged(&self, text: &[u8], token: &[u8]) -> bool {
@@ -132,12 +183,16 @@ impl EscapeDecoder {
         Some((text, state))
     }
 
-    /// Whether `text` ends in a JSON string in which llguidance would allow `\u00`.
+    /// Whether `text` ends in a JSON string in which llguidance would allow `\u00`, or a character that models escape.
     fn can_start_escape(&mut self, text: &[u8]) -> bool {
-        let mut accepts_escape = |escape: &[u8]| self.accepts_text(&[text, escape].concat());
-        accepts_escape(br"\u00")
-            && !accepts_escape(INVALID_ESCAPE)
-            && PROBE_ESCAPES.into_iter().any(|spellings| spellings.into_iter().all(&mut accepts_escape))
+        let is_in_string = self.position.advance_past(text) == Position::InString;
+        let mut accepts_suffix = |suffix: &[u8]| self.accepts_text(&[text, suffix].concat());
+        if accepts_suffix(INVALID_ESCAPE) {
+            return false;
+        }
+        accepts_suffix(br"\u00")
+            && PROBE_ESCAPES.into_iter().any(|spellings| spellings.into_iter().all(&mut accepts_suffix))
+            || is_in_string && ESCAPED_RANGES.into_iter().any(|range| self.accepts_any_character(text, range))
     }
 
     fn accepts_any_character(&mut self, text: &[u8], code_points: RangeInclusive<u32>) -> bool {
@@ -154,7 +209,7 @@ impl EscapeDecoder {
         false
     }
 
-    fn accepts_text(&mut self, text: &[u8]) -> bool {
+    pub fn accepts_text(&mut self, text: &[u8]) -> bool {
         self.count_accepted_bytes(text) == text.len()
     }
 

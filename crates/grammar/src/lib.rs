@@ -7,10 +7,13 @@
 //! clients therefore calls [`enable_grammar_workers`], and each grammar then runs in a child process that has limits.
 
 mod escape_decoder;
+mod number_override;
 mod number_spellings;
 mod output_text;
 mod parser;
 mod protocol;
+mod reasoning_guard;
+mod token_mask;
 pub mod tool_format;
 mod worker;
 mod worker_client;
@@ -19,6 +22,7 @@ mod worker_table;
 
 pub use number_spellings::allow_number_spellings;
 pub use output_text::{StreamDecoder, THINK_END, THINK_START, get_hidden_text, is_format_marker};
+pub use reasoning_guard::guard_reasoning;
 pub use worker::run_grammar_worker;
 pub use worker_client::lend_worker_memory;
 pub use worker_memory::{OVERHEAD_BYTES, count_grammar_worker_bytes};
@@ -171,12 +175,7 @@ impl GrammarMatcher {
             Location::Inline(parser) => &parser.compute_mask()?,
             Location::Worker(session) => session.compute_mask(&|| false)?,
         };
-        let words = mask.iter().copied().chain(std::iter::repeat(0));
-        for (logits, word) in logits.chunks_mut(u32::BITS as usize).zip(words) {
-            for (bit_index, logit) in logits.iter_mut().enumerate() {
-                *logit = if word >> bit_index & 1 == 1 { *logit } else { f32::NEG_INFINITY };
-            }
-        }
+        mask.apply_to_logits(logits);
         Ok(())
     }
 

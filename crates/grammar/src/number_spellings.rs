@@ -6,6 +6,7 @@
 //! A mantissa outside the range stays masked, or a model that means 8.5 under a `maximum` of 5 would be forced to add an
 //! exponent. The numbers of the prompt are exempt, so that the model can copy `3e-4` under a `maximum` of 1.
 
+use super::number_override::WILDCARD_BYTES;
 use super::{GrammarError, convert_error};
 use llguidance::derivre::raw::{DerivCache, ExprSet};
 use llguidance::derivre::{ExprRef, RegexAst, RegexBuilder};
@@ -50,7 +51,7 @@ pub fn list_number_spellings(grammar: &str) -> Vec<(String, String)> {
     spellings.filter_map(add_decimal).collect()
 }
 
-/// Extends each JSON lexeme that accepts some fractions, but no exponent, or the decimal of one of `spellings`.
+/// Extends the lexeme of each JSON number, also by its wildcards.
 pub fn add_number_spellings(lexer: &mut LexerSpec, spellings: &[(String, String)]) -> Result<(), GrammarError> {
     let mut builder = SpellingBuilder::new(&mut lexer.regex_builder)?;
     let extended_regexes = lexer.lexemes.iter().map(|lexeme| builder.extend_lexeme(lexeme, spellings));
@@ -121,33 +122,29 @@ impl<'a> SpellingBuilder<'a> {
             self.accepts_text(start, decimal.as_bytes()) && !self.accepts_text(start, spelling.as_bytes())
         });
         let mut alternatives = Vec::from_iter(spellings.map(|(spelling, _)| RegexAst::Literal(spelling.clone())));
-        let regex = self.add_derived_spellings(start)?;
-        if alternatives.is_empty() {
-            return Ok(regex);
+        if DIGITS.chain(*b"-").all(|byte| self.advance_state(start, &[byte]) == ExprRef::NO_MATCH) {
+            return Ok(None);
         }
+        let fraction_states = self.list_fraction_states(start);
+        let has_range = fraction_states.iter().any(|&state| self.accepts_all_fractions(state));
+        alternatives.extend(WILDCARD_BYTES.into_iter().take(1 + usize::from(has_range)).map(RegexAst::Byte));
+        // Many clients would not read another spelling of an integer as an integer.
+        let is_extended = !fraction_states.is_empty() && !self.accepts_text(start, b"1e1");
+        let regex = is_extended.then(|| self.add_derived_spellings(start, has_range)).transpose()?;
         alternatives.push(regex.unwrap_or(RegexAst::ExprRef(start)));
         Ok(Some(RegexAst::Or(alternatives)))
     }
 
     /// The repetitions are bounded, so that a model cannot loop where the number cannot end.
-    fn add_derived_spellings(&mut self, start: ExprRef) -> Result<Option<RegexAst>, GrammarError> {
-        if self.accepts_text(start, b"1e1") {
-            return Ok(None);
-        }
-        let fraction_states = self.list_fraction_states(start);
-        // Many clients would not read another spelling of an integer as an integer.
-        if fraction_states.is_empty() {
-            return Ok(None);
-        }
+    fn add_derived_spellings(&mut self, start: ExprRef, has_range: bool) -> Result<RegexAst, GrammarError> {
         let mut alternatives = vec![RegexAst::ExprRef(start)];
         for (form, zeros) in [(r"-?[0-9]+", r"\.0{1,17}"), (r"-?[0-9]+\.[0-9]+", "0{1,17}")] {
             let numbers = RegexAst::And(vec![RegexAst::ExprRef(start), self.parse_regex(form)?]);
             alternatives.push(RegexAst::Concat(vec![numbers, self.parse_regex(zeros)?]));
         }
         // With an exponent, a `multipleOf` of 0.01 would not end `3.14159` at `3.14`, but force `3.14159e3`.
-        let has_range = fraction_states.into_iter().any(|state| self.accepts_all_fractions(state));
         if !has_range || self.digit_regexes.len() >= MAX_GRAMMAR_STATE_COUNT {
-            return Ok(Some(RegexAst::Or(alternatives)));
+            return Ok(RegexAst::Or(alternatives));
         }
         self.max_state_count = MAX_GRAMMAR_STATE_COUNT.min(self.digit_regexes.len() + MAX_LEXEME_STATE_COUNT);
         let numbers = RegexAst::Or(vec![self.build_scientific(start, "")?, self.build_scientific(start, "-")?]);
@@ -156,7 +153,7 @@ impl<'a> SpellingBuilder<'a> {
             let form = RegexAst::Concat(vec![mantissas, self.parse_regex("[eE][+-]?[0-9]+")?]);
             alternatives.push(RegexAst::And(vec![numbers, form]));
         }
-        Ok(Some(RegexAst::Or(alternatives)))
+        Ok(RegexAst::Or(alternatives))
     }
 
     /// The fractions of `plain_numbers` from 1 to 10, and the first digits that `start` accepts. Any other mantissa could

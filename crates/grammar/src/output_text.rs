@@ -23,10 +23,14 @@ pub fn is_format_marker(text: &str) -> bool {
             || TOOL_FORMATS.iter().any(|format| format.contains_text(text)))
 }
 
-/// What a generated token adds to the text. A control token adds nothing, unless it marks reasoning or tool calls.
+/// What a generated token adds to the text. A control token adds nothing, unless it marks reasoning or tool calls, or
+/// separates two files.
 pub fn get_output_bytes(tokenizer: &Tokenizer, id: u32) -> &[u8] {
     let bytes = tokenizer.get_token_bytes(id);
-    if !tokenizer.is_control_token(id) || str::from_utf8(bytes).is_ok_and(|text| is_output_marker(tokenizer, text)) {
+    if !tokenizer.is_control_token(id)
+        || tokenizer.is_continued_separator(id)
+        || str::from_utf8(bytes).is_ok_and(|text| is_output_marker(tokenizer, text))
+    {
         bytes
     } else {
         &[]

@@ -1,8 +1,11 @@
 //! The calls into llguidance.
 
 use super::escape_decoder::{EscapeDecoder, EscapeTokens};
+use super::number_override::{NumberOverride, WILDCARD_BYTES, list_number_tokens};
 use super::number_spellings::{add_number_spellings, list_number_spellings};
-use super::{CONTINUED_TEXT_SEPARATOR, GrammarError, convert_error};
+use super::reasoning_guard::{ReasoningGuard, parse_guard_comment};
+use super::token_mask::TokenMask;
+use super::{CONTINUED_TEXT_SEPARATOR, GrammarError, THINK_END, convert_error};
 use crate::output_text::get_output_bytes;
 use layerpool_tokenizer::Tokenizer;
 use llguidance::api::{GrammarInit, ParserLimits, TopLevelGrammar};
@@ -27,8 +30,6 @@ const MAX_TRIE_TOKEN_BYTES: usize = 1023;
 /// bound on their length makes that hold for strings with a `maxLength` too.
 const STRING_TOKEN_PATTERN: &str = r#"[^"\\\x00-\x1F\x7F]{1,30}"#;
 
-/// Bit `id % 32` of word `id / 32` is set if the token can follow.
-pub type TokenMask = Vec<u32>;
 pub type TextEncoder = Box<dyn Fn(&[u8]) -> Vec<u32> + Send + Sync>;
 
 pub fn run_on_large_stack<T: Send>(task: impl FnOnce() -> Result<T, GrammarError> + Send) -> Result<T, GrammarError> {
@@ -53,6 +54,7 @@ impl TokenList {
     pub fn new(tokenizer: &Tokenizer) -> Self {
         let stop_tokens = tokenizer.get_stop_tokens().to_vec();
         let get_trie_bytes = |id| match get_output_bytes(tokenizer, id) {
+            bytes if bytes.iter().any(|byte| WILDCARD_BYTES.contains(byte)) => &[],
             bytes if bytes.len() <= MAX_TRIE_TOKEN_BYTES && !stop_tokens.contains(&id) => bytes,
             _ => &[],
         };
@@ -62,13 +64,14 @@ impl TokenList {
     }
 }
 
-pub struct GrammarParserFactory(ParserFactory, Arc<EscapeTokens>);
+pub struct GrammarParserFactory(ParserFactory, Arc<EscapeTokens>, Arc<[u32]>);
 
 impl GrammarParserFactory {
     pub fn new(tokens: TokenList, encode_text: TextEncoder) -> Result<Self, GrammarError> {
         let TokenList { bytes, lengths, stop_tokens } = tokens;
         let mut bytes = bytes.into_iter();
-        let words: Vec<Vec<u8>> = lengths.iter().map(|&length| bytes.by_ref().take(length.into()).collect()).collect();
+        let words = lengths.iter().map(|&length| bytes.by_ref().take(length.into()).collect());
+        let words: Vec<Vec<u8>> = words.chain(WILDCARD_BYTES.map(|byte| vec![byte])).collect();
         let &first_stop_token = stop_tokens.first().ok_or_else(|| convert_error("the model has no stop token"))?;
         let info = TokRxInfo::new(words.len() as u32, first_stop_token);
         let trie = TokTrie::from(&info, &words).with_eos_tokens(&stop_tokens);
@@ -85,7 +88,8 @@ impl GrammarParserFactory {
             verbose_errors: false,
             ..ParserLimits::default()
         };
-        Ok(Self(factory, Arc::new(EscapeTokens::new(environment))))
+        let number_tokens = list_number_tokens(environment.tok_trie());
+        Ok(Self(factory, Arc::new(EscapeTokens::new(environment)), number_tokens))
     }
 
     /// The first mask reports a fault of `grammar`.
@@ -93,6 +97,7 @@ impl GrammarParserFactory {
         let (rules, continued_text) = grammar.split_once(CONTINUED_TEXT_SEPARATOR).unwrap_or((&grammar, ""));
         let continued_tokens = self.0.tok_env().tok_trie().greedy_tokenize(continued_text.as_bytes());
         grammar.truncate(rules.len());
+        let guard_options = parse_guard_comment(&grammar);
         let matcher = Matcher::new(panic_utils::catch_unwind(AssertUnwindSafe(|| {
             let spellings = list_number_spellings(&grammar);
             let source = GrammarInit::Serialized(TopLevelGrammar::from_lark(grammar));
@@ -103,27 +108,66 @@ impl GrammarParserFactory {
         if let Some(error) = matcher.get_error() {
             return GrammarParser(Err(convert_error(error)));
         }
-        let mut decoder = EscapeDecoder::new(matcher, self.1.clone());
-        GrammarParser(match continued_tokens.into_iter().try_for_each(|id| decoder.accept_token(id)) {
-            Ok(()) => Ok(decoder),
-            Err(_) => Err(convert_error("the unfinished call in the final message does not match it")),
-        })
+        let (decoder, environment) = (EscapeDecoder::new(matcher, self.1.clone()), self.0.tok_env().clone());
+        let guard = guard_options.map(|(format, is_open)| ReasoningGuard::new(&decoder, format, is_open));
+        GrammarParser(guard.transpose().and_then(|guard| {
+            let mut state = ParserState { decoder, guard, numbers: NumberOverride::new(self.2.clone()), environment };
+            match continued_tokens.into_iter().try_for_each(|id| state.accept_token(id)) {
+                Ok(()) => Ok(state),
+                Err(_) => Err(convert_error("the unfinished call in the final message does not match it")),
+            }
+        }))
     }
 }
 
-pub struct GrammarParser(Result<EscapeDecoder, GrammarError>);
+pub struct GrammarParser(Result<ParserState, GrammarError>);
 
 impl GrammarParser {
     pub fn compute_mask(&mut self) -> Result<TokenMask, GrammarError> {
-        Ok(self.get_decoder()?.compute_mask()?.as_slice().to_vec())
+        self.get_state()?.compute_mask()
     }
 
     pub fn accept_token(&mut self, id: u32) -> Result<(), GrammarError> {
-        self.get_decoder()?.accept_token(id)
+        self.get_state()?.accept_token(id)
     }
 
-    fn get_decoder(&mut self) -> Result<&mut EscapeDecoder, GrammarError> {
+    fn get_state(&mut self) -> Result<&mut ParserState, GrammarError> {
         self.0.as_mut().map_err(|error| error.clone())
+    }
+}
+
+struct ParserState {
+    decoder: EscapeDecoder,
+    /// `None` once the answer has begun.
+    guard: Option<ReasoningGuard>,
+    numbers: NumberOverride,
+    environment: TokEnv,
+}
+
+impl ParserState {
+    fn compute_mask(&mut self) -> Result<TokenMask, GrammarError> {
+        let (mut mask, mut substitutes) = (self.decoder.compute_mask()?, Vec::new());
+        if let Some(guard) = self.guard.as_mut().filter(|guard| guard.is_open()) {
+            let (trie, allows_stop) = (self.environment.tok_trie(), guard.allows_stop());
+            let end_token = trie.token_id(THINK_END.as_bytes()).filter(|&id| mask.is_allowed(id));
+            for &id in trie.eos_tokens() {
+                if !allows_stop || !mask.is_allowed(id) {
+                    mask.disallow_token(id);
+                    substitutes.extend(end_token.map(|end_token| (id, end_token)));
+                }
+            }
+        }
+        let overrides = self.numbers.update_mask(&mut self.decoder, self.environment.tok_trie(), &mut mask);
+        Ok(TokenMask { words: mask.as_slice().to_vec(), substitutes, overrides })
+    }
+
+    fn accept_token(&mut self, id: u32) -> Result<(), GrammarError> {
+        let trie = self.environment.tok_trie();
+        if trie.eos_tokens().contains(&id) && self.guard.as_mut().is_some_and(|guard| !guard.allows_stop()) {
+            return Err(convert_error("the output cannot end with an invalid call"));
+        }
+        self.guard.take_if(|guard| !guard.accept_token(id, trie.token(id)));
+        self.numbers.accept_token(&mut self.decoder, id, trie.token(id))
     }
 }
 

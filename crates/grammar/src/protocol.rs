@@ -1,7 +1,8 @@
 //! The messages between a node and a grammar worker, and the worker's limits.
 
 use super::GrammarError;
-use super::parser::{TokenList, TokenMask};
+use super::parser::TokenList;
+use super::token_mask::TokenMask;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::io::{self, Read, Write};
 use std::time::Duration;

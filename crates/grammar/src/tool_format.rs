@@ -172,6 +172,18 @@ impl ToolFormat {
         [self.start_marker].into_iter().chain(self.alternative_marker)
     }
 
+    /// The texts with which a block can start within other text.
+    pub fn list_block_starts(&self) -> impl Iterator<Item = &'static str> + use<> {
+        let call_start = (self.unmarked_call == UnmarkedCall::Anywhere).then_some(self.call_delimiters[0]);
+        self.list_start_markers().chain(call_start)
+    }
+
+    /// The texts with which a block can end. At the end of the output, a model may omit the end marker.
+    pub fn list_block_ends(&self) -> impl Iterator<Item = &'static str> + use<> {
+        let ends = [self.call_delimiters[2], self.list_delimiters[1], self.end_marker.unwrap_or("}")];
+        ends.into_iter().map(str::trim).filter(|end| !end.is_empty())
+    }
+
     /// Whether only the end marker shows that a call has all of its name and arguments, as in GLM's formats.
     pub fn needs_end_marker(&self) -> bool {
         self.argument_delimiters.is_some() && self.call_delimiters[2].is_empty()

@@ -1,9 +1,10 @@
 //! The child process that runs one grammar at a time. It exits at a limit, when it is idle and when its node ends.
 
-use super::parser::{GrammarParser, GrammarParserFactory, TokenMask, run_on_large_stack};
+use super::parser::{GrammarParser, GrammarParserFactory, run_on_large_stack};
 use super::protocol::{
     CPU_LIMIT_EXIT_CODE, MAX_HEAP_BYTES, MAX_STEP_CPU_TIME, WorkerReply, WorkerRequest, read_message, write_message,
 };
+use super::token_mask::TokenMask;
 use super::{GrammarError, convert_error};
 use layerpool_platform::{
     get_heap_growth, limit_heap_growth, lower_process_priority, measure_process_cpu_time, release_free_heap,

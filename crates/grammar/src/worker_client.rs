@@ -4,10 +4,11 @@
 //! replaced by one that replays the text, and a grammar fails only if that worker reaches the highest possible limit. This
 //! is also how a resumed stream starts, so neither an interruption nor an eviction changes the result.
 
-use super::parser::{TokenList, TokenMask};
+use super::parser::TokenList;
 use super::protocol::{
     CPU_LIMIT_EXIT_CODE, MAX_STEP_CPU_TIME, WorkerReply, WorkerRequest, read_message, write_message,
 };
+use super::token_mask::TokenMask;
 use super::worker_memory::{MIN_STEP_BYTES, MemoryDemand};
 use super::worker_table::WorkerTable;
 use super::{GrammarError, convert_error, encode_forced_text};
@@ -153,8 +154,7 @@ impl WorkerSession {
     }
 
     pub fn accept_token(&mut self, id: u32) -> Result<(), GrammarError> {
-        let (word_index, bit_index) = ((id / u32::BITS) as usize, id % u32::BITS);
-        if self.mask.take().is_some_and(|mask| mask.get(word_index).is_none_or(|word| word >> bit_index & 1 == 0)) {
+        if self.mask.take().is_some_and(|mask| !mask.allows_token(id)) {
             return Err(GrammarError::Invalid(format!("token {id} cannot follow")));
         }
         self.tokens.push(id);

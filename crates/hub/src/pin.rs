@@ -9,7 +9,7 @@ use super::listing::{ListedFile, Listing, parse_listing};
 use super::remote_file::RemoteFile;
 use layerpool_model::cache_file::write_file_atomically;
 use layerpool_model::progress::map_in_parallel;
-use layerpool_model::safetensors::{POOLING_NAME, TIKTOKEN_NAME};
+use layerpool_model::safetensors::{ENCODER_NAME, POOLING_NAME, TIKTOKEN_NAME};
 use layerpool_model::{ModelError, Result};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -171,7 +171,7 @@ fn may_belong_to_model(name: &str) -> bool {
         |extensions: [&str; 2]| extensions.iter().any(|extension| name.to_lowercase().ends_with(extension));
     has_extension([".gguf", ".jinja"])
         || has_extension([".json", ".safetensors"]) && !name.contains('/')
-        || [POOLING_NAME, TIKTOKEN_NAME].contains(&name)
+        || [ENCODER_NAME, POOLING_NAME, TIKTOKEN_NAME].contains(&name)
 }
 
 fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {

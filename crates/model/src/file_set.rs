@@ -68,7 +68,8 @@ fn list_model_directory(directory: &Path) -> std::io::Result<BTreeSet<String>> {
     let mut names = list_entries(directory)?;
     let template_names = list_entries(&directory.join(safetensors::TEMPLATE_DIRECTORY)).into_iter().flatten();
     names.extend(template_names.map(|name| format!("{}{name}", safetensors::TEMPLATE_DIRECTORY)));
-    names.extend(directory.join(safetensors::POOLING_NAME).exists().then(|| safetensors::POOLING_NAME.into()));
+    let nested_names = [safetensors::POOLING_NAME, safetensors::ENCODER_NAME].into_iter();
+    names.extend(nested_names.filter(|name| directory.join(name).exists()).map(String::from));
     let has_model = safetensors::contains_model(&names) || names.iter().any(|name| is_gguf_model(name));
     if has_model { Ok(names) } else { list_file_names(directory) }
 }

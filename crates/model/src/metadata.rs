@@ -8,6 +8,7 @@
 mod format_1;
 
 use crate::error::invalid;
+use crate::safetensors::{deepseek_v4, deepseek_v4_wording::WORDING_COMMENT};
 use crate::{ModelError, ModelHeader, Result, SamplingDefaults};
 use layerpool_tokenizer::{QWEN2_PATTERN, QWEN35_PATTERN, Vocabulary};
 use serde::{Deserialize, Serialize};
@@ -53,15 +54,24 @@ impl ModelMetadata {
     /// The shard in every format, newest first. Each is built on demand. Use one only if a manifest has its hash.
     pub fn list_encodings(&self) -> impl Iterator<Item = MetadataEncoding> {
         let encode_newest = || MetadataEncoding { bytes: self.encode_bytes(), is_incomplete: false };
-        let former_encoding = std::iter::once_with(|| self.encode_with_qwen2_pattern()).flatten();
-        std::iter::once_with(encode_newest).chain(format_1::list_encodings(self)).chain(former_encoding)
+        let former_encodings = [false, true].into_iter().filter_map(|is_version_9| self.encode_former(is_version_9));
+        std::iter::once_with(encode_newest).chain(format_1::list_encodings(self)).chain(former_encodings)
     }
 
-    /// Wire version 9 stored Qwen2's pattern for Qwen3.5's checkpoints.
-    fn encode_with_qwen2_pattern(&self) -> Option<MetadataEncoding> {
-        (self.vocabulary.options.split_patterns == [QWEN35_PATTERN]).then(|| {
-            let mut metadata = self.clone();
-            metadata.vocabulary.options.split_patterns = vec![QWEN2_PATTERN.into()];
+    /// The shard of wire version 10 for a checkpoint, or that of version 9, which also had Qwen2's pattern for Qwen3.5.
+    /// `None` if it equals a newer one.
+    fn encode_former(&self, is_version_9: bool) -> Option<MetadataEncoding> {
+        let mut metadata = self.clone();
+        let options = &mut metadata.vocabulary.options;
+        options.continues_at_separators = false;
+        if is_version_9 {
+            (options.split_patterns == [QWEN35_PATTERN])
+                .then(|| options.split_patterns = vec![QWEN2_PATTERN.into()])?;
+        }
+        if let Some(template) = metadata.chat_template.as_mut().filter(|source| source.starts_with(WORDING_COMMENT)) {
+            *template = deepseek_v4::CHAT_TEMPLATE.into();
+        }
+        (metadata != *self).then(|| {
             metadata.update_size();
             MetadataEncoding { bytes: metadata.encode_bytes(), is_incomplete: true }
         })

@@ -95,6 +95,9 @@ def render_chat(tokenizer: Any, template: str, chat: Json) -> str | None:
 
 
 def list_missing_parts(chat: Json, text: str) -> list[str]:
+    """A later system message counts as missing if it precedes the answer that it follows."""
+    if ANSWER in chat["messages"] and text.rfind("PART_later") < text.find("PART_answer"):
+        text = text.replace("PART_later", "")
     return [part for part in PARTS if part in json.dumps(chat) and part not in text]
 
 

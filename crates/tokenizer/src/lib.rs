@@ -34,32 +34,13 @@ use std::borrow::Cow;
 use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
-use unicode_normalization::UnicodeNormalization;
+use unicode_normalization_alignments::{UnicodeNormalization, is_nfc};
 use vocabulary::{SPACE_MARKER, TokenTable};
 
-/// Control tokens at which llama.cpp also ends a generation: the ends of a turn or a sequence, and the padding and the
-/// separators that end a fill-in-the-middle. They are not stored as stop tokens, which would change the hashes of models.
-const IMPLIED_STOP_TEXTS: [&str; 19] = [
-    "<end_of_turn>",
-    "<end_of_utterance>",
-    "<EOT>",
-    "_<EOT>",
-    "[EOT]",
-    "[EOS]",
-    "</s>",
-    "<eos>",
-    "<|fim_pad|>",
-    "<fim-pad>",
-    "<fim_pad>",
-    "<PAD>",
-    "[PAD]",
-    "<|fim_repo|>",
-    "<|repo_name|>",
-    "<fim-repo>",
-    "<REPO>",
-    "<reponame>",
-    "<|file_sep|>",
-];
+/// Control tokens at which llama.cpp also ends a generation: the ends of a turn or a sequence. They are not stored as stop
+/// tokens, which would change the hashes of models.
+const IMPLIED_STOP_TEXTS: [&str; 8] =
+    ["<end_of_turn>", "<end_of_utterance>", "<EOT>", "_<EOT>", "[EOT]", "[EOS]", "</s>", "<eos>"];
 
 static SHARED_INSTANCES: Mutex<Vec<Weak<Tokenizer>>> = Mutex::new(Vec::new());
 
@@ -97,7 +78,8 @@ impl Tokenizer {
             }
         }
         let implied_stop_tokens = tokens.list_ids(TokenKind::Control).filter(|id| {
-            IMPLIED_STOP_TEXTS.iter().any(|text| text.as_bytes() == tokens.get_bytes(*id))
+            (IMPLIED_STOP_TEXTS.iter().any(|text| text.as_bytes() == tokens.get_bytes(*id))
+                || tokens.is_separator(*id) && !options.continues_at_separators)
                 && !options.stop_tokens.contains(id)
         });
         Ok(Self {
@@ -165,6 +147,11 @@ impl Tokenizer {
         self.tokens.get_kind(id) == Some(TokenKind::Control)
     }
 
+    /// Whether `id` is padding or separates files, and generation continues after it.
+    pub fn is_continued_separator(&self, id: u32) -> bool {
+        self.options.continues_at_separators && self.tokens.is_separator(id) && !self.stop_tokens.contains(&id)
+    }
+
     pub fn get_stop_tokens(&self) -> &[u32] {
         &self.stop_tokens
     }
@@ -216,8 +203,12 @@ impl Tokenizer {
     }
 
     fn normalize_text<'a>(&self, text: &'a str, is_input_start: bool) -> Cow<'a, str> {
-        let needs_composing = self.options.composes_characters && !unicode_normalization::is_nfc(text);
-        let text = if needs_composing { Cow::Owned(text.nfc().collect()) } else { Cow::Borrowed(text) };
+        let needs_composing = self.options.composes_characters && !is_nfc(text);
+        let text = if needs_composing {
+            Cow::Owned(text.nfc().map(|(character, _)| character).collect())
+        } else {
+            Cow::Borrowed(text)
+        };
         let Alphabet::Characters(prefix) = self.options.alphabet else { return text };
         let text = text.replace(SPACE_MARKER, " ");
         let has_prefix = match prefix {

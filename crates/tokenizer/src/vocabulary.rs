@@ -19,6 +19,21 @@ pub const SPACE_MARKER: char = '▁';
 const STOP_TEXTS: [&str; 7] =
     ["<|im_end|>", "<|endoftext|>", "<|end_of_text|>", "<|eot_id|>", "<|eom_id|>", "<|end|>", "<｜end▁of▁sentence｜>"];
 
+/// The padding and the separators of files, with which llama.cpp ends a fill-in-the-middle.
+const SEPARATOR_TEXTS: [&str; 11] = [
+    "<|fim_pad|>",
+    "<fim-pad>",
+    "<fim_pad>",
+    "<PAD>",
+    "[PAD]",
+    "<|fim_repo|>",
+    "<|repo_name|>",
+    "<fim-repo>",
+    "<REPO>",
+    "<reponame>",
+    "<|file_sep|>",
+];
+
 /// A vocabulary with both is that of Harmony, gpt-oss's format. There they replace `<|end|>`, which ends only one
 /// message of a reply.
 pub const HARMONY_STOP_TEXTS: [&str; 2] = ["<|return|>", "<|call|>"];
@@ -75,6 +90,9 @@ pub struct TokenizerOptions {
     pub bos_token: Option<u32>,
     pub eos_token: Option<u32>,
     pub stop_tokens: Vec<u32>,
+    /// Whether generation continues after those of `SEPARATOR_TEXTS` that `stop_tokens` lacks, as in Transformers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub continues_at_separators: bool,
 }
 
 pub enum MergeSource<'a> {
@@ -135,6 +153,11 @@ impl TokenTable {
         let get_end = |id: u32| self.entries.get(id as usize).map(|&(end, _)| end as usize);
         let start = id.checked_sub(1).and_then(get_end).unwrap_or(0);
         get_end(id).and_then(|end| self.bytes.get(start..end)).unwrap_or_default()
+    }
+
+    pub fn is_separator(&self, id: u32) -> bool {
+        self.get_kind(id) == Some(TokenKind::Control)
+            && SEPARATOR_TEXTS.iter().any(|text| text.as_bytes() == self.get_bytes(id))
     }
 
     /// The ids of `kind` that have text.
@@ -241,6 +264,12 @@ impl Vocabulary {
         };
         let ids = (0..tables[0].get_count().max(tables[1].get_count()) as u32).filter(is_ordinary);
         ids.map(|id| (id, tables.map(|table| table.get_bytes(id)))).find(|(_, [own, other])| own != other)
+    }
+
+    /// Whether `TokenizerOptions::continues_at_separators` has an effect.
+    pub fn has_undeclared_separator(&self) -> bool {
+        let tokens = &self.tables.tokens;
+        tokens.list_ids(TokenKind::Control).any(|id| tokens.is_separator(id) && !self.options.stop_tokens.contains(&id))
     }
 
     pub fn get_split_patterns(&self) -> &[String] {

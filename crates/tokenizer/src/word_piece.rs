@@ -2,23 +2,26 @@
 
 use crate::error::Result;
 use crate::{TokenKind, TokenMatcher, Vocabulary};
-use regex_automata::meta::Regex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use std::sync::LazyLock;
-use unicode_normalization::UnicodeNormalization;
+use unicode_categories::UnicodeCategories;
+use unicode_normalization_alignments::UnicodeNormalization;
 
 /// Starts a piece that continues a word.
 pub const CONTINUATION_PREFIX: &str = "##";
-/// Punctuation and CJK ideographs, each of which is a word.
-const SINGLE_CLASS: &str = r"[:punct:]\p{P}\u{4E00}-\u{9FFF}\u{3400}-\u{4DBF}\u{F900}-\u{FAFF}\u{20000}-\u{2A6DF}\u{2A700}-\u{2B81F}\u{2B920}-\u{2CEAF}\u{2F800}-\u{2FA1F}";
 
-static WORDS: LazyLock<Regex> = LazyLock::new(|| compile_pattern(&format!(r"[{SINGLE_CLASS}]|[^\s{SINGLE_CLASS}]+")));
-static CONTROLS: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"[\p{Cc}\p{Cf}\p{Co}\u{FFFD}--\t\n\r]"));
-static ACCENTS: LazyLock<Regex> = LazyLock::new(|| compile_pattern(r"\p{Mn}"));
+/// Whether `character` is punctuation or a CJK ideograph, each of which is a word.
+fn is_single_word(character: char) -> bool {
+    character.is_ascii_punctuation()
+        || character.is_punctuation()
+        || matches!(u32::from(character), 0x3400..=0x4DBF | 0x4E00..=0x9FFF | 0xF900..=0xFAFF | 0x20000..=0x2A6DF
+            | 0x2A700..=0x2B81F | 0x2B920..=0x2CEAF | 0x2F800..=0x2FA1F)
+}
 
-fn compile_pattern(pattern: &str) -> Regex {
-    Regex::new(pattern).expect("the pattern is valid")
+fn split_words(text: &str) -> impl Iterator<Item = &str> {
+    let parts = text.split_whitespace().flat_map(|run| run.split_inclusive(is_single_word));
+    let words = parts.flat_map(|part| <[&str; 2]>::from(part.split_at(part.trim_end_matches(is_single_word).len())));
+    words.filter(|word| !word.is_empty())
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,9 +58,9 @@ impl WordPieceTokenizer {
         let mut tokens = vec![self.options.boundary_tokens[0]];
         self.control_tokens.split_text(text, &mut tokens, |run, _, tokens| {
             let run = self.normalize_text(run);
-            for word in WORDS.find_iter(&run) {
+            for word in split_words(&run) {
                 let token_count = tokens.len();
-                if self.append_pieces(&run[word.range()], tokens).is_none() {
+                if self.append_pieces(word, tokens).is_none() {
                     tokens.splice(token_count.., [self.options.unknown_token]);
                 }
             }
@@ -67,11 +70,14 @@ impl WordPieceTokenizer {
     }
 
     fn normalize_text(&self, text: &str) -> String {
-        let remove_matches =
-            |pattern: &Regex, text: &str| String::from_iter(pattern.split(text).map(|span| &text[span]));
-        let mut text = remove_matches(&CONTROLS, text);
+        let is_control = |character: char| character.is_other() && !matches!(character, '\t' | '\n' | '\r');
+        let mut text = text.replace(|character| is_control(character) || character == char::REPLACEMENT_CHARACTER, "");
         if self.options.strips_accents && !text.is_ascii() {
-            text = remove_matches(&ACCENTS, &String::from_iter(text.nfd()));
+            text = text
+                .nfd()
+                .map(|(character, _)| character)
+                .filter(|character| !character.is_mark_nonspacing())
+                .collect();
         }
         if self.options.is_lowercase { text.chars().flat_map(char::to_lowercase).collect() } else { text }
     }

@@ -358,6 +358,10 @@ impl Completion {
                     let message = format!("the model wrote an invalid call: {reason}");
                     return Err(ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "invalid_tool_call", message));
                 }
+                OutputEvent::InvalidAnswer(reason) => {
+                    let message = format!("the model wrote an invalid answer: {reason}");
+                    return Err(ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "invalid_answer", message));
+                }
                 OutputEvent::ToolCall { name, arguments } => {
                     output.text += &self.stop_filter.flush_text();
                     let id = format!("call_{}_{}", self.id, self.tool_call_count);

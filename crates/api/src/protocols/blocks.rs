@@ -1,6 +1,7 @@
 //! Divides output into consecutive blocks of one kind: Anthropic's content blocks, and OpenAI's output items.
 
 use crate::generation::{Output, StopReason};
+use layerpool_chat::find_unfinished_call_start;
 
 #[derive(PartialEq, Eq)]
 pub enum BlockKind {
@@ -26,14 +27,20 @@ pub fn append_output<'a>(blocks: &mut Vec<Block>, output: &'a Output) -> Vec<(us
     let calls = output
         .tool_calls
         .iter()
-        .map(|call| (BlockKind::ToolCall { id: call.id.clone(), name: call.name.clone() }, &call.arguments));
+        .map(|call| (BlockKind::ToolCall { id: call.id.clone(), name: call.name.clone() }, call.arguments.as_str()));
     let is_empty_response = blocks.is_empty()
         && !output.has_content()
         && !matches!(output.stop_reason, None | Some(StopReason::NoOutputRequested));
     let mut events = Vec::new();
-    for (kind, text) in
-        [(BlockKind::Reasoning, &output.reasoning), (BlockKind::Text, &output.text)].into_iter().chain(calls)
-    {
+    // A call that the token limit has cut follows the whole ones, so that the response can be continued.
+    let has_cut_calls = !output.tool_calls.is_empty()
+        && matches!(output.stop_reason, Some(StopReason::MaxTokens | StopReason::ContextFull));
+    let cut_offset = has_cut_calls.then(|| find_unfinished_call_start(&output.text)).flatten();
+    let (text, cut_call) =
+        output.text.split_at(cut_offset.map_or(output.text.len(), |offset| output.text[..offset].trim_end().len()));
+    let cut_call = (!cut_call.is_empty()).then_some((BlockKind::Text, cut_call));
+    let texts = [(BlockKind::Reasoning, output.reasoning.as_str()), (BlockKind::Text, text)];
+    for (kind, text) in texts.into_iter().chain(calls).chain(cut_call) {
         if text.is_empty() && !(is_empty_response && kind == BlockKind::Text) {
             continue;
         }

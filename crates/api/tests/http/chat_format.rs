@@ -56,6 +56,37 @@ async fn strict_call_with_an_invalid_string_is_an_error_in_every_protocol() {
 }
 
 #[tokio::test]
+async fn answer_that_violates_its_schema_is_an_error() {
+    let mut fixture = Fixture::start_server(None).await;
+    let format = json!({"type": "json_schema", "json_schema": {"schema": {"uniqueItems": true}}});
+    for (answer, is_streamed, expected_status) in [("[1,2]", false, 200), ("[1,1]", false, 500), ("[1,1]", true, 200)] {
+        let body = build_chat(json!({"response_format": format, "stream": is_streamed}));
+        let response = fixture.request_answer(CHAT_PATH, body, answer).await;
+        assert_eq!(response.status(), expected_status);
+        assert_eq!(response.text().await.unwrap().contains("invalid_answer"), answer == "[1,1]");
+    }
+}
+
+#[tokio::test]
+async fn whole_response_with_a_cut_second_call_is_continued() {
+    let fragment = "<tool_call>\n{\"name\": \"f\", \"argu";
+    let answer = format!("Ok.\n{fragment}ments\": {{}}}}\n</tool_call>\n{fragment}");
+    let (mut fixture, question) = (Fixture::start_server(None).await, json!({"role": "user", "content": "Q"}));
+    let tools = json!([{"type": "function", "name": "f", "input_schema": {}}]);
+    for (path, input_name, limit_name) in
+        [("/v1/responses", "input", "max_output_tokens"), ("/v1/messages", "messages", "max_tokens")]
+    {
+        let mut body = json!({input_name: [question], "tools": tools, limit_name: answer.len()});
+        body["tools"][0].as_object_mut().unwrap().retain(|name, _| name != "type" || input_name == "input");
+        let response = read_json(fixture.request_answer(path, body.clone(), &answer).await).await;
+        let message = || vec![json!({"role": "assistant", "content": response["content"]})];
+        body[input_name].as_array_mut().unwrap().extend(response["output"].as_array().cloned().unwrap_or_else(message));
+        let prompt = fixture.start_job(path, body).await.0.get_prompt_text();
+        assert!(prompt.ends_with(&answer), "{response} gave {prompt}");
+    }
+}
+
+#[tokio::test]
 async fn call_has_the_sampled_digits_in_every_protocol() {
     let answer = format!(r#"<tool_call>{{"name": "f", "arguments": {{"a": {PARCEL_NUMBER}}}}}</tool_call>"#);
     let mut fixture = Fixture::start_server(None).await;

@@ -142,8 +142,8 @@ impl HarmonyParser {
         let arguments = compact_json(body[..body.len() - rest.len()].trim()).filter(|json| json.starts_with('{'))?;
         let byte_count = (rest.is_empty() || rest.starts_with(END_MARKER)).then_some(self.buffer.len() - rest.len())?;
         self.buffer.drain(..byte_count);
-        Some(match self.functions.find_violation(&name, &arguments).filter(|violation| violation.is_fatal) {
-            Some(violation) => OutputEvent::InvalidCall(violation.reason),
+        Some(match self.functions.find_violation(&name, &arguments) {
+            Some(reason) => OutputEvent::InvalidCall(reason),
             None => OutputEvent::ToolCall { name, arguments },
         })
     }

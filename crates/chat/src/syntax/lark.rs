@@ -62,13 +62,15 @@ fn write_argument_rules(list: &ArgumentList, id: usize, expressions: &[String], 
 fn write_lexeme(lexeme: &Lexeme) -> String {
     match lexeme {
         Lexeme::Literal { text, .. } => quote_text(text),
-        Lexeme::Text { parts, excluded_start, limit } => {
+        Lexeme::Text { parts, excluded_start, limit, excluded_part, filter } => {
             let exclusion = excluded_start.map(|start| format!(" & ~({} TEXT)", quote_text(start)));
             let limit = limit.zip(parts.last()).map(|((length, padding), end)| {
                 format!(" & (/(?s:.{{0,{length}}})/ {})", quote_alternatives([end, &[padding, end].concat()]))
             });
             let parts: Vec<String> = parts.iter().map(|part| format!("TEXT {}", quote_text(part))).collect();
-            format!("({}){}{}", parts.join(" "), exclusion.unwrap_or_default(), limit.unwrap_or_default())
+            let part_exclusion = excluded_part.as_ref().map(|part| format!(" & ~(TEXT {} TEXT)", quote_text(part)));
+            let conditions = [exclusion, limit, part_exclusion, filter.as_ref().map(|filter| format!(" & {filter}"))];
+            format!("({}){}", parts.join(" "), String::from_iter(conditions.into_iter().flatten()))
         }
         Lexeme::UndeclaredHead { tags, declared_names, end } => {
             let exclusion = quote_alternatives(declared_names.iter().map(String::as_str).chain([""]));

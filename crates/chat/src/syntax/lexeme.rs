@@ -19,6 +19,9 @@ pub enum Lexeme {
         excluded_start: Option<&'static str>,
         /// The mask allows this many characters, and then only this padding and the last part.
         limit: Option<(u64, &'static str)>,
+        excluded_part: Option<String>,
+        /// The mask also restricts the text to this Lark expression.
+        filter: Option<String>,
     },
     /// Lazy. A text up to the first `end`. The mask restricts it to the Lark `expression`, which matches no `end`.
     RestrictedText {
@@ -78,6 +81,7 @@ impl Lexeme {
 
     pub fn count_heap_bytes(&self) -> usize {
         match self {
+            Self::Text { filter: Some(filter), .. } => filter.len(),
             Self::Text { parts, .. } | Self::UndeclaredHead { declared_names: parts, .. } => {
                 parts.iter().map(|text| size_of::<String>() + text.len()).sum()
             }
@@ -97,7 +101,13 @@ impl Lexeme {
             {
                 Err(Mismatch::from_remaining_text(text))
             }
-            Self::Text { parts, .. } => state.skip_parts(text, parts),
+            Self::Text { parts, excluded_part, .. } => {
+                let rest = state.skip_parts(text, parts)?;
+                match excluded_part.as_ref().is_some_and(|part| text[..text.len() - rest.len()].contains(part)) {
+                    true => Err(Mismatch::from_remaining_text(text)),
+                    false => Ok(rest),
+                }
+            }
             Self::RestrictedText { end, .. } => state.skip_parts(text, &[end]),
             Self::Json { .. } => state.json.strip_value(text.trim_start(), is_final),
             Self::UndeclaredHead { tags, declared_names, end } => {

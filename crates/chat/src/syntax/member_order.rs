@@ -31,21 +31,27 @@ pub struct MemberOrder {
     complete_value: u64,
     /// The state that no member can follow. `None` if one always can.
     exhausted_state: Option<u64>,
+    bit_count: u32,
 }
 
 impl MemberOrder {
     /// The required members keep their order if `keeps_required_order`, or if the state has too few bits. An optional
     /// member for which no bit is left can repeat.
     pub fn new(occurrences: &[Occurrence], keeps_required_order: bool) -> Self {
+        Self::from_low_bits(occurrences, keeps_required_order, u64::BITS)
+    }
+
+    /// As `new`, with only the lowest `bit_count` bits of the state.
+    pub fn from_low_bits(occurrences: &[Occurrence], keeps_required_order: bool, bit_count: u32) -> Self {
         let count_members = |expected| occurrences.iter().filter(|&&occurrence| occurrence == expected).count() as u64;
         let required_count = count_members(Occurrence::Required);
         let has_counter =
-            keeps_required_order || required_count + count_members(Occurrence::Optional) > u64::BITS.into();
+            keeps_required_order || required_count + count_members(Occurrence::Optional) > bit_count.into();
         let (required_bit_count, complete_value) = match has_counter {
             true => (u64::BITS - required_count.leading_zeros(), required_count),
             false => (required_count as u32, build_mask(required_count as u32)),
         };
-        let (mut required_indexes, mut optional_bits) = (0..required_count, required_bit_count..u64::BITS);
+        let (mut required_indexes, mut optional_bits) = (0..required_count, required_bit_count..bit_count);
         let select_tracking = |occurrence: &Occurrence| match occurrence {
             Occurrence::Required if has_counter => required_indexes.next().map(Tracking::Counter),
             Occurrence::Required => required_indexes.next().map(|index| Tracking::Bit(index as u32)),
@@ -60,7 +66,7 @@ impl MemberOrder {
             Tracking::Counter(_) => Some(state),
             Tracking::Untracked | Tracking::UntrackedAfterRequired => None,
         });
-        Self { trackings, required_bit_count, complete_value, exhausted_state }
+        Self { trackings, required_bit_count, complete_value, exhausted_state, bit_count }
     }
 
     /// The state after the member `index`, if that can follow in `state`. The first state is 0.
@@ -100,7 +106,7 @@ impl MemberOrder {
     }
 
     pub fn write_exhausted_condition(&self) -> String {
-        self.exhausted_state.map_or("lt(_, 0)".to_owned(), |state| format!("eq(_, {state:#x})"))
+        self.exhausted_state.map_or("lt(_, 0)".to_owned(), |state| format!("eq([0:{}], {state:#x})", self.bit_count))
     }
 }
 

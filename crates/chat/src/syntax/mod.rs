@@ -68,7 +68,7 @@ pub enum Field {
     RawValue,
     /// Likewise, after a head which states that the value is not a string.
     RawJson,
-    /// The mask has steered the model after a tag that the schema refuses.
+    /// The mask has steered the model after a tag or a value that the schema refuses.
     DiscardedTag,
 }
 

@@ -159,12 +159,12 @@ fn constrained_call_can_end_the_reasoning() {
             );
             assert_eq!(parse_reasoning(format!("{block} b</think>{block}")), [Reasoning(format!("{block} b")), call()]);
             let invalid_block = block.replace('2', "true");
-            assert!(matches!(parse_reasoning(invalid_block.clone())[..], [InvalidCall(_)]), "{family}");
+            assert!(!is_output_allowed(&source, &input, &invalid_block), "{family}");
             assert_eq!(parse_reasoning(format!("{invalid_block}</think>{block}")), [Reasoning(invalid_block), call()]);
         }
         let compact_block = r#"<tool_call>{"name":"find","arguments":{"days":true}}</tool_call>"#;
         let events = parse_allowed_output(HERMES, &input, &format!("<think>{compact_block}{JSON_CALL}"));
-        assert!(matches!(events[..], [InvalidCall(_), _]), "{events:?}");
+        assert_eq!(events, [Reasoning(compact_block.into()), call()]);
     }
 }
 
@@ -257,20 +257,19 @@ fn every_constrained_output_with_calls_in_its_reasoning_parses_to_valid_calls() 
         let (tools, tool_choice, source) = (tools.clone(), ToolChoice::Required, format!("{family}<think>"));
         let input = ChatInput { tools, tool_choice, allows_parallel_tool_calls, ..build_history(&[("user", "")]) };
         let prompt = ChatTemplate::new(&source, None).unwrap().encode_chat(&TOKENIZER, &input).unwrap();
-        let mut call_count = 0;
+        let answer_input = ChatInput { enable_thinking: Some(false), ..input.clone() };
+        let answer_prompt = ChatTemplate::new(&source, None).unwrap().encode_chat(&TOKENIZER, &answer_input).unwrap();
+        let (answer_grammar, mut call_count) = (answer_prompt.grammar.unwrap(), 0);
         for _ in 0..8 {
             let output = generate_text(prompt.grammar.as_ref().unwrap(), &fragments, &mut random);
             let mut events = parse_output(&source, &input, &output);
             events.retain(|event| !matches!(event, Reasoning(_)));
-            // Reasoning is not masked, so an invalid call that ends it fails the reply.
-            if !output.contains("</think>") && events.iter().any(|event| matches!(event, InvalidCall(_))) {
-                continue;
-            }
             assert!(events.len() == 1 || (allows_parallel_tool_calls && events.len() > 1), "{source}: {output:?}");
-            // The fragments can start a call within a value without quotes.
-            if TAGGED_FAMILIES.contains(&family) {
-                events.retain(|event| !matches!(event, InvalidCall(reason) if reason.contains("unclosed tag")));
-            }
+            // The fragments can start an argument within a value without quotes.
+            let answer = output.split_once("</think>").map_or("", |(_, answer)| answer.trim_start());
+            events.retain(
+                |event| !matches!(event, InvalidCall(reason) if is_ambiguous(family, &answer_grammar, answer, reason)),
+            );
             call_count += events.len();
             for event in events {
                 let ToolCall { arguments, .. } = event else { panic!("{source}: {output:?} gave {event:?}") };
@@ -630,9 +629,60 @@ fn example_in_a_fence_that_is_never_closed_is_text() {
 }
 
 #[test]
+fn properties_have_any_order_beside_patterns_and_counts_and_in_tuples() {
+    let (properties, integer) = (json!({"city": {}, "name": {}}), json!({"type": "integer"}));
+    let object = json!({"properties": properties});
+    for (schema, valid_texts, invalid_texts) in [
+        (
+            json!({"properties": properties, "additionalProperties": false,
+                "patternProperties": {"^x|y$": integer, "a": {"enum": [2, 5, "b", []]}, "^\\s\"$": {}}}),
+            r#"{"name":2,"city":1} {"x":9,"name":"b","y\ny":9,"city":1} {"xa":5,"\n\"":[]} {"a":[]}"#,
+            r#"{"name":6} {"city":"b"} {"xa":6} {"xa":[]} {"b":1} {"\ny":[]} {"n\"":1} {"name":1,"name":1}"#,
+        ),
+        (
+            json!({"properties": properties, "minProperties": 1, "maxProperties": 2}),
+            r#"{"name":2,"city":1} {"b":1} {"b":1,"city":1}"#,
+            r#"{} {"name":2,"city":1,"b":1} {"a":1,"b":1,"c":1}"#,
+        ),
+        (
+            json!({"properties": {"a": {}, "city": {}, "name": {}}, "required": ["a"], "maxProperties": 2}),
+            r#"{"name":2,"a":1} {"a":1} {"a":1,"b":1}"#,
+            r#"{"name":2,"city":1} {"name":2,"a":1,"city":1}"#,
+        ),
+        (
+            json!({"prefixItems": [integer, object, integer], "items": {"type": "null"}, "minItems": 2, "maxItems": 4}),
+            r#"[1,{"name":2,"city":1}] [1,{},2] [1,{},2,null]"#,
+            r#"[1] [{},1] [1,{},null] [1,{},2,3] [1,{},2,null,null]"#,
+        ),
+        (json!({"prefixItems": [object], "items": false}), r#"[] [{"name":2,"city":1}]"#, "[{},{}]"),
+    ] {
+        let input = build_find_input(json!({"a": schema}), true);
+        for (texts, expected) in [(valid_texts, true), (invalid_texts, false)] {
+            for text in texts.split(' ') {
+                assert_eq!(is_response_allowed(schema.clone(), text), expected, "{schema} {text}");
+                let output = format!("[TOOL_CALLS]find[ARGS]{{\"a\": {text}}}");
+                assert_eq!(is_output_allowed(MISTRAL_3, &input, &output), expected, "{schema} {text}");
+            }
+        }
+    }
+}
+
+#[test]
+fn reference_can_be_percent_encoded_and_a_count_can_have_a_fraction() {
+    let mut input = build_find_input(json!({"a": {"$ref": "#/$defs/Id%3CT%3E"}}), true);
+    input.tools[0]["function"]["parameters"]["$defs"] = json!({"Id<T>": {"type": "string"}});
+    let events = parse_allowed_output(QWEN_CODER, &input, &write_tagged_call(QWEN_CODER, &[("a", "12")]));
+    assert_eq!(events, [build_call(json!({"a": "12"}))]);
+    let object = json!({"properties": {"city": {}, "name": {}}});
+    let schema = json!({"items": {"$ref": "#/$defs/%C3%A9%20"}, "minItems": 1.0, "$defs": {"é ": object}});
+    assert!(is_response_allowed(schema.clone(), r#"[{"name": 2, "city": 1}]"#) && !is_response_allowed(schema, "[]"));
+}
+
+#[test]
 #[should_panic(expected = "known bug optional-property-cannot-follow")]
-fn optional_property_can_follow_a_later_one_beside_pattern_properties() {
-    let schema = json!({"type": "object", "properties": {"city": {}, "name": {}}, "patternProperties": {"^x": {}}});
+fn optional_property_can_follow_a_later_one_behind_an_anchor() {
+    let object = json!({"$anchor": "a", "properties": {"city": {}, "name": {}}});
+    let schema = json!({"$ref": "#a", "$defs": {"object": object}});
     assert!(is_response_allowed(schema, r#"{"name": 2, "city": 1}"#), "known bug optional-property-cannot-follow");
 }
 
@@ -673,9 +723,23 @@ fn first_line_after_the_reasoning_keeps_its_indentation() {
 }
 
 #[test]
-fn property_name_can_have_a_delete_character() {
-    let schema = json!({"type": "object", "properties": {"a\u{7f}": {}, "b": {}}});
-    assert!(is_response_allowed(schema, "{\"b\": 1, \"a\u{7f}\": 2}"));
+fn schema_can_have_a_delete_character() {
+    let (name, value) = ("a\u{7f}", json!({"a\u{7f}": "b"}));
+    for schema in [
+        json!({"properties": {name: {}, "b": {}}}),
+        json!({"properties": {name: {}}, "required": [name], "additionalProperties": false}),
+        json!({"properties": {name: {"type": "string", "description": name, "pattern": "^[^\u{7f}]$"}}}),
+        json!({"properties": {name: {"enum": [name, "b"]}}}),
+    ] {
+        assert!(is_response_allowed(schema.clone(), &value.to_string()), "{schema}");
+        let mut input = ChatInput { tool_choice: ToolChoice::Required, ..build_find_input(json!({}), true) };
+        input.tools[0]["function"]["parameters"] = schema;
+        let outputs =
+            [(GLM, write_tagged_call(GLM, &[(name, "b")])), (MISTRAL_3, format!("[TOOL_CALLS]find[ARGS]{value}"))];
+        for (family, output) in outputs {
+            assert_eq!(parse_allowed_output(family, &input, &output), [build_call(value.clone())]);
+        }
+    }
 }
 
 fn build_reasoning_input(is_strict: bool) -> ChatInput {
@@ -684,39 +748,59 @@ fn build_reasoning_input(is_strict: bool) -> ChatInput {
 }
 
 #[test]
-#[should_panic(expected = "known bug call-in-reasoning-not-steered")]
-fn mask_refuses_an_invalid_call_that_ends_the_reasoning() {
-    let input = ChatInput { tool_choice: ToolChoice::Required, ..build_reasoning_input(true) };
-    let tagged_calls = TAGGED_FAMILIES.map(|family| (family, write_tagged_call(family, &[("days", "2")])));
-    for (family, block) in tagged_calls.into_iter().chain([(HERMES, JSON_CALL.to_owned())]) {
-        let source = format!("{family}<think>");
-        assert_eq!(parse_allowed_output(&source, &input, &block), [build_call(json!({"days": 2}))]);
-        assert!(
-            !is_output_allowed(&source, &input, &block.replace('2', "true")),
-            "known bug call-in-reasoning-not-steered"
-        );
+fn model_that_stops_after_an_invalid_call_in_its_reasoning_closes_it_instead() {
+    let tokenizer = build_tokenizer(&["<think>", "</think>"], TokenKind::Added);
+    let (stop_token, end_token) = (tokenizer.get_stop_tokens()[0], tokenizer.encode_text("</think>")[0]);
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
+    for (family, tool_choice) in
+        FAMILIES.into_iter().flat_map(|family| [(family, ToolChoice::Auto), (family, ToolChoice::Required)])
+    {
+        let input = ChatInput { tool_choice, ..build_reasoning_input(true) };
+        let format = tool_format::ToolFormat::detect_format(family).unwrap();
+        let [block, invalid_block] = [json!(2), json!([])]
+            .map(|days| super::constraints::write_blocks(format, &[("find", json!({"days": days}))], &mut random));
+        let opened_source = format!("{family}<think>");
+        for (source, start) in [(opened_source.clone(), "a\n"), (format!("{opened_source}."), "\n<think>a\n")] {
+            let prompt = ChatTemplate::new(&source, None).unwrap().encode_chat(&tokenizer, &input).unwrap();
+            let (compiler, grammar) = (GrammarCompiler::new(tokenizer.clone()), prompt.grammar.unwrap());
+            for (text, expected) in [(&block, stop_token), (&invalid_block, end_token)] {
+                let mut matcher = compiler.compile_grammar(&grammar).unwrap();
+                format!("{start}{text}").bytes().for_each(|byte| matcher.accept_token(byte.into()).unwrap());
+                let mut logits = vec![0.0; tokenizer.get_token_count()];
+                logits[stop_token as usize] = 1.0;
+                matcher.mask_logits(&mut logits).unwrap();
+                assert_eq!(logits.iter().position(|&logit| logit == 1.0), Some(expected as usize), "{source} {text}");
+            }
+            let events = parse_allowed_output(&source, &input, &format!("{start}{invalid_block}</think>{block}"));
+            assert_eq!(events, [Reasoning(format!("a\n{invalid_block}")), build_call(json!({"days": 2}))]);
+            // The call is not dropped silently.
+            for end in ["", "</think>\n"] {
+                let events = parse_output(&source, &input, &format!("{start}{invalid_block}{end}"));
+                assert!(matches!(events[..], [Reasoning(_), InvalidCall(_)]), "{source} gave {events:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn call_that_ends_the_reasoning_can_have_its_end_marker_in_a_json_string() {
+    let (block, call) = (JSON_CALL.replace(r#""days": 2"#, r#""code": "</think>""#), json!({"code": "</think>"}));
+    for input in [false, true].map(build_reasoning_input) {
+        let events = parse_allowed_output(HERMES, &input, &format!("<think>{block} b{block}"));
+        assert_eq!(events, [Reasoning(format!("{block} b")), build_call(call.clone())]);
+        let events = parse_allowed_output(HERMES, &input, &format!("<think>{JSON_CALL}{block}"));
+        assert_eq!(events, [json!({"days": 2}), call.clone()].map(build_call));
     }
 }
 
 #[test]
 #[should_panic(expected = "known bug call-in-reasoning-not-steered")]
-fn invalid_draft_directly_before_a_call_in_the_reasoning_is_no_call() {
-    let draft = r#"<tool_call>{"name":"find","arguments":{"days":true}}</tool_call>"#;
-    let events = parse_allowed_output(HERMES, &build_reasoning_input(true), &format!("<think>{draft}{JSON_CALL}"));
-    assert_eq!(
-        events,
-        [Reasoning(draft.into()), build_call(json!({"days": 2}))],
+fn mask_refuses_an_invalid_call_after_an_unclosed_fence() {
+    let output = format!("```\n{}", JSON_CALL.replace('2', "true"));
+    assert!(
+        !is_output_allowed(HERMES, &build_reasoning_input(true), &output),
         "known bug call-in-reasoning-not-steered"
     );
-}
-
-#[test]
-#[should_panic(expected = "known bug call-in-reasoning-not-steered")]
-fn call_that_ends_the_reasoning_can_have_its_end_marker_in_a_json_string() {
-    let block = JSON_CALL.replace(r#""days": 2"#, r#""code": "</think>""#);
-    let events = parse_allowed_output(HERMES, &build_reasoning_input(true), &format!("<think>{block} b{block}"));
-    let expected = [Reasoning(format!("{block} b")), build_call(json!({"code": "</think>"}))];
-    assert_eq!(events, expected, "known bug call-in-reasoning-not-steered");
 }
 
 #[test]

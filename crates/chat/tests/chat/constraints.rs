@@ -74,7 +74,7 @@ fn write_json(value: &Value, random: &mut impl Rng) -> String {
     if random.random_bool(0.3) { format!("{value:#}") } else { value.to_string() }
 }
 
-fn write_blocks(format: &ToolFormat, calls: &[(&str, Value)], random: &mut impl Rng) -> String {
+pub fn write_blocks(format: &ToolFormat, calls: &[(&str, Value)], random: &mut impl Rng) -> String {
     let write_call = |(name, arguments): &(&str, Value)| {
         let arguments = match format.argument_delimiters {
             None => write_json(arguments, random),
@@ -304,10 +304,41 @@ fn marker_token_is_allowed_where_two_markers_share_a_long_prefix() {
 }
 
 #[test]
+fn violation_of_a_keyword_that_no_mask_enforces_fails_the_reply() {
+    for (schema, valid_text, invalid_text) in [
+        (json!({"type": "array", "uniqueItems": true}), "[1,2]", "[1,2,1.0]"),
+        (json!({"type": "array", "contains": {"const": 1}, "maxContains": 1}), "[2,1]", "[1,1]"),
+        (json!({"type": "array", "contains": {"const": 1}}), "[2,1]", "[2]"),
+        (json!({"type": "array", "items": {"pattern": r"^(?!-)\w*(.)\1$"}}), r#"["abb"]"#, r#"["--"]"#),
+        (json!({"type": "integer", "not": {"enum": [3]}}), "2", "3"),
+        (json!({"type": "integer", "if": {"minimum": 5}, "then": {"const": 7}, "else": {"const": 2}}), "2", "6"),
+        (json!({"type": "object", "minProperties": 2}), r#"{"a":1,"b":1}"#, r#"{"a":1,"a":1}"#),
+        (json!({"type": "object", "propertyNames": {"maxLength": 1}}), r#"{"a":1}"#, r#"{"ab":1}"#),
+        (json!({"type": "object", "dependentRequired": {"a": ["b"]}}), r#"{"b":1}"#, r#"{"a":1}"#),
+        (json!({"type": "integer", "maximum": 5, "not": {"unevaluatedItems": false}}), "2", "2e1"),
+    ] {
+        let response_schema = Some(ResponseSchema { schema: schema.clone(), is_strict: false });
+        let input = ChatInput { response_schema, ..build_history(&[("user", "")]) };
+        for (source, start) in [("", ""), (HARMONY, FINAL)] {
+            let parse_answer = |text| parse_allowed_output(source, &input, &format!("{start}{text}"));
+            assert_eq!(parse_answer(valid_text), [Text(valid_text.into())]);
+            assert!(matches!(parse_answer(invalid_text)[..], [Text(_), InvalidAnswer(_)]), "{schema}");
+        }
+        let mut input = build_find_input(json!({"a": schema}), false);
+        // Some clients name the type as Python does.
+        input.tools[0]["function"]["parameters"]["type"] = "dict".into();
+        let parse_call = |input, text| parse_allowed_output(GLM, input, &write_tagged_call(GLM, &[("a", text)]));
+        assert!(matches!(parse_call(&input, invalid_text)[..], [ToolCall { .. }]), "{schema}");
+        let input = ChatInput { tool_choice: ToolChoice::Required, ..input.clone() };
+        assert!(matches!(parse_call(&input, valid_text)[..], [ToolCall { .. }]), "{schema}");
+        assert!(matches!(parse_call(&input, invalid_text)[..], [InvalidCall(_)]), "{schema}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug lenient-schema-keyword-ignored")]
-fn lenient_schema_enforces_unique_items() {
-    let response_schema =
-        Some(ResponseSchema { schema: json!({"type": "array", "uniqueItems": true}), is_strict: false });
-    let input = ChatInput { response_schema, ..Default::default() };
-    assert!(!is_output_allowed("", &input, "[1, 1]"), "known bug lenient-schema-keyword-ignored");
+fn answer_that_matches_two_members_of_a_one_of_fails_the_reply() {
+    let schema = json!({"oneOf": [{"type": "integer"}, {"type": "number"}]});
+    let input = ChatInput { response_schema: Some(ResponseSchema { schema, is_strict: false }), ..Default::default() };
+    assert_ne!(parse_allowed_output("", &input, "1"), [Text("1".into())], "known bug lenient-schema-keyword-ignored");
 }

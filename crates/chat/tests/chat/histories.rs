@@ -173,6 +173,35 @@ fn cut_second_call_is_continued_and_then_rendered_once() {
 }
 
 #[test]
+fn cut_second_call_follows_the_separators_of_the_template() {
+    let call = write_tagged_call(GLM_4_7, &[]);
+    let calls = "{% for call in m.tool_calls %}{{ '\n\n' if loop.first }}<tool_call>{{ call.function.name }}</tool_call>{% endfor %}";
+    let source = GLM_4_7.replace("<think>", &PLAIN.replace("{{ m.content }}", &format!("{{{{ m.content }}}}{calls}")));
+    let mut message = build_call_message(&["find", "find"], "{}");
+    message["content"] = "All.\n\n<tool_call>fi".into();
+    let prompt = render_template(&source, &continue_message(&build_find_input(json!({}), false), message)).unwrap();
+    assert!(prompt.ends_with(&format!("All.\n\n{call}{call}<tool_call>fi")), "{prompt}");
+}
+
+#[test]
+fn fragment_of_a_continued_call_is_omitted_whatever_its_spelling() {
+    let (arguments, spelling) =
+        (r#"{"a": [true, null, 1000.0, "é𝐀\n"]}"#, r#"{"a": [true, null, 1e3, "\u00e9\ud835\udc00\u000a"]}"#);
+    for (family, output, min_length) in [
+        (QWEN_CODER, write_tagged_call(QWEN_CODER, &[("a", r"[True, None, 1E3, '\xe9𝐀\n']")]), "<tool_call>".len()),
+        (HERMES, format!(r#"<tool_call>{{"name": "find", "parameters": {spelling}}}"#), "<tool_call>".len()),
+        (LLAMA, format!(r#"{{"name": "find", "parameters": {spelling}}}"#), 1),
+    ] {
+        let (source, call) = (format!("{family}{PLAIN}"), build_call_message(&["find"], arguments));
+        let expected = render_messages(&source, vec![call.clone()]).unwrap();
+        for (fragment, _) in (min_length..output.len()).filter_map(|offset| output.split_at_checked(offset)) {
+            let messages = vec![build_message("assistant", fragment), call.clone()];
+            assert_eq!(render_messages(&source, messages).unwrap(), expected);
+        }
+    }
+}
+
+#[test]
 fn markers_of_a_continued_call_are_control_tokens() {
     let markers = ["<|tool_calls_section_begin|>", "<|tool_call_begin|>", "<|tool_call_argument_begin|>"];
     let (tokenizer, [start, call, arguments]) = (build_tokenizer(&markers, TokenKind::Control), markers);
@@ -203,16 +232,22 @@ fn call_reaches_a_template_that_takes_the_first_message_for_a_question() {
 }
 
 #[test]
-#[should_panic(expected = "known bug history-text-lost-or-fused")]
 fn text_beside_a_call_keeps_its_order_in_a_template_that_needs_alternating_roles() {
     let source = "{# [TOOL_CALLS] #}{% for m in messages if m.role != 'tool' and not m.tool_calls %}\
         {{ raise_exception('roles') if (m.role == 'user') != (loop.index0 is even) }}{% endfor %}\
-        {% for m in messages %}{{ m.tool_calls[0].function.name if m.tool_calls else m.content }}{% endfor %}";
+        {% for m in messages %}{{ '[TOOL_CALLS]' ~ m.tool_calls[0].function.name if m.tool_calls else m.content }}{% endfor %}";
     let mut call = build_call_message(&["f"], "{}");
     call["content"] = "1".into();
-    let messages = vec![build_message("user", "?"), call, build_result("f"), build_message("assistant", "2")];
-    let prompt = render_messages(source, messages).unwrap();
-    assert!(prompt.find('1').unwrap() < prompt.find('F').unwrap(), "known bug history-text-lost-or-fused: {prompt}");
+    let mut messages = vec![build_message("user", "?"), call.clone(), build_result("f")];
+    assert_eq!(render_messages(source, messages.clone()).unwrap(), "?1[TOOL_CALLS]fF");
+    call["content"] = "[TOOL_CALLS]\u{fdd4}".into();
+    messages.extend([call, build_result("f"), build_message("assistant", "2")]);
+    let expected = "?1[TOOL_CALLS]fF[TOOL_CALLS]\u{fdd4}[TOOL_CALLS]fF2";
+    assert_eq!(render_messages(source, messages.clone()).unwrap(), expected);
+    let tokenizer = build_tokenizer(&["[TOOL_CALLS]"], TokenKind::Control);
+    let input = ChatInput { messages, ..Default::default() };
+    let tokens = ChatTemplate::new(source, None).unwrap().encode_chat(&tokenizer, &input).unwrap().tokens;
+    assert_eq!(tokens.into_iter().filter(|&id| tokenizer.is_control_token(id)).count(), 2);
 }
 
 #[test]
@@ -225,14 +260,25 @@ fn whole_call_beside_text_that_names_a_marker_is_not_continued() {
 }
 
 #[test]
-#[should_panic(expected = "known bug follow-up-differs-from-earlier-prompt")]
 fn later_system_message_keeps_its_position_in_a_template_that_moves_it() {
     let source = "{% for m in messages if m.role == 'system' %}[system]{{ m.content }};{% endfor %}".to_owned()
         + &PLAIN.replace("in messages", "in messages if m.role != 'system'");
     let input = build_history(&[("system", "S"), ("user", "Q"), ("assistant", "A"), ("system", "T"), ("user", "R")]);
     let prompt = render_template(&source, &input).unwrap();
-    assert!(
-        prompt.find('A').unwrap() < prompt.find('T').unwrap(),
-        "known bug follow-up-differs-from-earlier-prompt: {prompt}"
-    );
+    assert_eq!(prompt, "[system]S;[user]Q;[assistant]A;[user]T\n\nR;[assistant]");
+}
+
+#[test]
+fn answer_keeps_its_text_before_an_end_of_reasoning() {
+    let source = PLAIN.replace("m.content", "m.content.split('</think>')[-1] if m.role == 'assistant' else m.content");
+    for (content, expected) in [
+        ("Write </think> last.", "Write </think> last."),
+        ("Write <think>a</think> first.", "Write <think>a</think> first."),
+        ("\n<think>a</think>Write </think> last.", "Write </think> last."),
+    ] {
+        let mut input = build_history(&[("user", "Q"), ("assistant", content)]);
+        assert_eq!(render_template(&source, &input).unwrap(), format!("[user]Q;[assistant]{expected};[assistant]"));
+        input.continues_final_message = true;
+        assert_eq!(render_template(&source, &input).unwrap(), format!("[user]Q;[assistant]{expected}"));
+    }
 }

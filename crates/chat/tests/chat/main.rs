@@ -11,7 +11,7 @@ mod syntax;
 mod tagged_strings;
 mod tokens;
 
-use OutputEvent::{InvalidCall, Reasoning, Text, ToolCall};
+use OutputEvent::{InvalidAnswer, InvalidCall, Reasoning, Text, ToolCall};
 use layerpool_chat::*;
 use layerpool_grammar::*;
 use layerpool_model::*;
@@ -443,6 +443,23 @@ fn generate_text(grammar: &str, extra_fragments: &[&str], random: &mut impl Rng)
     }
 }
 
+/// Whether `reason` is an ambiguous end of a value, and `output` does open an argument within a value, where `grammar`
+/// allows any name. A model that has omitted a closing tag, or that quotes a call, writes the same text.
+fn is_ambiguous(family: &str, grammar: &str, output: &str, reason: &str) -> bool {
+    let Some([name_start, ..]) = tool_format::ToolFormat::detect_format(family).unwrap().argument_delimiters else {
+        return false;
+    };
+    let mut matcher = GrammarCompiler::new(TOKENIZER.clone()).compile_grammar(grammar).unwrap();
+    let unknown_name = TOKENIZER.encode_text("?")[0];
+    let is_within_value = |part: &str| {
+        TOKENIZER.encode_text(part).into_iter().for_each(|id| matcher.accept_token(id).unwrap());
+        let mut logits = vec![0.0; TOKENIZER.get_token_count()];
+        matcher.mask_logits(&mut logits).unwrap();
+        part.ends_with(name_start) && logits[unknown_name as usize] == 0.0
+    };
+    reason.contains("unclosed tag") && output.split_inclusive(name_start).any(is_within_value)
+}
+
 #[test]
 fn every_text_that_a_grammar_allows_parses_to_what_was_requested() {
     check_sampled_texts(true);
@@ -495,10 +512,16 @@ fn check_sampled_texts(is_second_tool_strict: bool) {
                     }
                     ToolCall { name, arguments } => assert_eq!([name, arguments], ["find_all", "{}"], "{output:?}"),
                     Reasoning(_) => {}
+                    InvalidAnswer(reason) => panic!("{output:?}: {reason}"),
+                    // No grammar can record the names of undeclared arguments.
+                    InvalidCall(reason) if reason == r#"a call of "find_all" repeats an argument"# => {
+                        assert!(!is_second_tool_strict && input.tool_choice == ToolChoice::Auto, "{output:?}");
+                        call_count += 1;
+                    }
                     // Only free text can repeat the end of a call.
                     InvalidCall(reason) => {
                         assert!(TAGGED_FAMILIES.contains(source) || *source == DEEPSEEK_4, "{output:?}");
-                        assert!(!input.has_forced_format() && reason.contains("occurs again"), "{output:?}")
+                        assert!(!input.has_forced_format() && reason.contains("occurs again"), "{reason}: {output:?}")
                     }
                 }
             }

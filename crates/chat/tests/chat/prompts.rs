@@ -120,7 +120,8 @@ fn texts_beside_calls_keep_the_results_of_a_template_that_needs_alternating_role
     // As in Mistral's templates, calls and results do not count as turns.
     let source = "{# [TOOL_CALLS] #}{% for m in messages if m.role != 'tool' and not m.tool_calls %}\
         {{ raise_exception('roles') if (m.role == 'user') != (loop.index0 is even) }}{% endfor %}\
-        {% for m in messages %}[{{ m.role }}]{{ m.tool_calls[0].function.name if m.tool_calls else m.content }}{% endfor %}";
+        {% for m in messages %}[{{ m.role }}]\
+        {{ '[TOOL_CALLS]' ~ m.tool_calls[0].function.name if m.tool_calls else m.content }}{% endfor %}";
     let build_step = |id, text: &str| {
         let mut message = build_call_message(&[id], "{}");
         message["content"] = text.into();
@@ -130,9 +131,8 @@ fn texts_beside_calls_keep_the_results_of_a_template_that_needs_alternating_role
     let answer = vec![json!({"role": "assistant", "content": "3"})];
     let turn = [question, build_step("a", "1"), build_step("b", "2")].concat();
     let input = ChatInput { messages: [turn.clone(), answer, turn].concat(), ..Default::default() };
-    let expected = "[user]?[assistant]a[tool]A[assistant]b[tool]B[assistant]1\n\n2\n\n3\
-        [user]?[assistant]a[tool]A[assistant]1\n\n2\n[TOOL_CALLS][{\"name\": \"b\", \"arguments\": {}}][tool]B";
-    assert_eq!(render_template(source, &input).unwrap(), expected);
+    let turn = "[user]?[assistant]1[TOOL_CALLS]a[tool]A[assistant]2[TOOL_CALLS]b[tool]B";
+    assert_eq!(render_template(source, &input).unwrap(), format!("{turn}[assistant]3{turn}"));
 }
 
 #[test]
@@ -297,11 +297,23 @@ fn continuation_completes_a_truncated_call() {
 }
 
 #[test]
-#[should_panic(expected = "known bug publisher-wording-differs")]
 fn kimi_template_gets_its_tools_as_typescript() {
     let source = format!("{KIMI}{{{{ tools_ts_str or tools | tojson }}}}");
-    let prompt = render_template(&source, &build_input()).unwrap();
-    assert!(prompt.contains("type find = "), "known bug publisher-wording-differs: {prompt}");
+    let properties = json!({
+        "tags": {"type": "array", "minItems": 1, "items": {"$ref": "#/$defs/Tag", "description": "One\n\ntag"}},
+        "days": {"type": "integer", "minimum": 1, "maximum": 9, "default": 2},
+        "code": {"anyOf": [{"enum": ["a", true]}, {"type": ["object", "null"]}]},
+    });
+    let mut input = build_find_input(properties, false);
+    let parameters = &mut input.tools[0]["function"]["parameters"];
+    (parameters["required"], parameters["additionalProperties"]) = (json!(["tags"]), false.into());
+    parameters["$defs"] = json!({"Tag": {"type": "object", "properties": {"a": {}}}});
+    let expected = "# Tools\n\n## functions\nnamespace functions {\ninterface Tag {\n  a?: any\n}\ntype find = (_: {\n  \
+        // minItems: 1\n  tags: Array<\n    // One\n\n    // tag\n    Tag\n  >,\n  code?: \"a\" | True | {} | null,\n  \
+        // maximum: 9, minimum: 1\n  // Default: 2\n  days?: number,\n  [k: string]: never\n}) => any;\n}\n";
+    assert_eq!(render_template(&source, &input).unwrap(), expected);
+    let prompt = render_template(&source, &build_find_input(json!({"a": {"const": 1}}), false)).unwrap();
+    assert!(prompt.contains(r#""parameters": {"properties": {"a": {"const": 1}}, "type": "object"}"#), "{prompt}");
 }
 
 #[test]

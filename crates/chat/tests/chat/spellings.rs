@@ -98,9 +98,88 @@ fn value_with_a_masked_spelling_has_a_plain_one() {
     }
 }
 
+/// The reply of a model whose logit for the next byte of `output` is `margin`, and 0 for all other tokens. `None` if
+/// the mask refuses one.
+fn parse_preferred_output(source: &str, input: &ChatInput, output: &str, margin: f32) -> Option<Vec<OutputEvent>> {
+    let tokenizer = build_tokenizer(&[], TokenKind::Added);
+    let prompt = ChatTemplate::new(source, None).unwrap().encode_chat(&tokenizer, input).unwrap();
+    let mut matcher = GrammarCompiler::new(tokenizer.clone()).compile_grammar(&prompt.grammar.unwrap()).unwrap();
+    for id in output.bytes().map(u32::from).chain([tokenizer.get_stop_tokens()[0]]) {
+        let mut logits = vec![0.0; tokenizer.get_token_count()];
+        logits[id as usize] = margin;
+        matcher.mask_logits(&mut logits).unwrap();
+        (logits[id as usize] == margin).then(|| matcher.accept_token(id).unwrap())?;
+    }
+    Some(parse_pieces(&prompt.output_parser, vec![output]))
+}
+
+#[test]
+fn valid_value_can_have_a_spelling_that_the_prompt_lacks() {
+    let other_spellings = [
+        (json!({"type": "number", "minimum": -1, "maximum": 1}), "-1.5E-04", ""),
+        (json!({"type": "number", "minimum": 100}), "1.5e2", ""),
+        (json!({"multipleOf": 0.25}), "2.5e-1", ""),
+        (json!({"enum": [1e-5, 1]}), "1e-05", ""),
+        (json!({"properties": {"größe": {"enum": ["a/b", "a😀"]}}}), r#"{"gr\u00f6\u00dfe":"a\/b"}"#, ""),
+        (json!({"items": {"enum": ["a/b", "a😀"]}}), r#"["a\ud83d\ude00"]"#, ""),
+    ];
+    for (schema, spelling, _) in list_unusual_spellings().into_iter().chain(other_spellings) {
+        for (schema, text) in
+            [(json!({"items": schema}), format!("[{spelling}, {spelling}]")), (schema, spelling.into())]
+        {
+            let response_schema = Some(ResponseSchema { schema: schema.clone(), is_strict: true });
+            let input = ChatInput { response_schema, ..Default::default() };
+            assert_eq!(parse_preferred_output("", &input, &text, 7.0), Some(vec![Text(text.clone())]), "{schema}");
+            assert!(is_output_allowed("", &input, &text), "{schema}");
+            let input = build_find_input(json!({"a": schema}), true);
+            let tagged_call =
+                (!text.starts_with('"')).then(|| (QWEN_CODER, write_tagged_call(QWEN_CODER, &[("a", &text)])));
+            let json_call = (MISTRAL_3, format!("[TOOL_CALLS]find[ARGS]{{\"a\": {text}}}"));
+            for (family, output) in tagged_call.into_iter().chain([json_call]) {
+                let events = parse_preferred_output(family, &input, &output, 7.0).expect(&output);
+                let [ToolCall { arguments, .. }] = &events[..] else { panic!("{output} gave {events:?}") };
+                assert_eq!(arguments.parse::<Value>().unwrap()["a"], text.parse::<Value>().unwrap());
+            }
+        }
+    }
+}
+
+#[test]
+fn invalid_number_is_masked_or_fails_the_reply() {
+    let (integer, fraction) = (json!({"type": "integer", "maximum": 12}), json!({"type": "number", "maximum": 1}));
+    for (schema, text, can_override) in [
+        (&integer, "09", true),
+        (&integer, "2e3", true),
+        (&fraction, "8.5", true),
+        (&fraction, "3e4", true),
+        (&integer, "13", false),
+        (&integer, "1.5", false),
+        (&fraction, "3e", false),
+        (&fraction, "3e999", false),
+        (&json!({"type": "number", "multipleOf": 0.01}), "3.141", false),
+    ] {
+        let response_schema = Some(ResponseSchema { schema: schema.clone(), is_strict: true });
+        let call_input =
+            ChatInput { tool_choice: ToolChoice::Required, ..build_find_input(json!({"a": schema}), true) };
+        for (source, input, output) in [
+            ("", ChatInput { response_schema, ..Default::default() }, text.to_owned()),
+            (GLM, call_input.clone(), write_tagged_call(GLM, &[("a", text)])),
+            (MISTRAL_3, call_input, format!("[TOOL_CALLS]find[ARGS]{{\"a\": {text}}}")),
+        ] {
+            assert_eq!(parse_preferred_output(source, &input, &output, 6.0), None, "{output}");
+            let events = parse_preferred_output(source, &input, &output, 7.0);
+            assert_eq!(events.is_some(), can_override, "{output}");
+            assert!(
+                events.is_none_or(|events| matches!(events[..], [.., InvalidAnswer(_) | InvalidCall(_)])),
+                "{output}"
+            );
+        }
+    }
+}
+
 #[test]
 #[should_panic(expected = "known bug json-spelling-masked")]
-fn valid_value_can_have_a_spelling_that_the_prompt_lacks() {
+fn valid_spelling_is_allowed_whatever_its_logit() {
     for (schema, spelling, _) in list_unusual_spellings() {
         assert!(is_value_allowed(&schema, spelling), "known bug json-spelling-masked: {schema} masks {spelling}");
     }
@@ -232,6 +311,6 @@ fn number_of_the_prompt_can_be_copied_wherever_its_value_is_valid() {
     ] {
         let response_schema = Some(ResponseSchema { schema: schema.clone(), is_strict: true });
         let input = ChatInput { response_schema, ..build_history(&[("user", "Try 3e-4, 1.5e2, 25e3 or 1e3.")]) };
-        assert_eq!(is_output_allowed(PLAIN, &input, number), expected, "{schema} {number}");
+        assert_eq!(parse_preferred_output(PLAIN, &input, number, 0.0).is_some(), expected, "{schema} {number}");
     }
 }

@@ -112,7 +112,11 @@ fn every_text_that_the_grammar_admits_parses_to_exactly_its_calls() {
             let output = generate_text(prompt.grammar.as_ref().unwrap(), &fragments, &mut random);
             let events = parse_output(family, &input, &output);
             assert_eq!(parse_pieces(&prompt.output_parser, split_randomly(&output, &mut random)), events, "{output:?}");
-            if events.iter().any(|event| matches!(event, InvalidCall(reason) if reason.ends_with("is ambiguous"))) {
+            if let Some(InvalidCall(reason)) = events.iter().find(|event| matches!(event, InvalidCall(_))) {
+                assert!(
+                    is_ambiguous(family, prompt.grammar.as_ref().unwrap(), &output, reason),
+                    "{reason}: {output:?}"
+                );
                 error_count += 1;
                 continue;
             }
@@ -164,8 +168,8 @@ fn grammar_constrains_the_rest_of_a_continued_call() {
         let input = build_continuation(&content);
         assert_eq!(parse_allowed_output(&source, &input, " 2}}\n</tool_call>"), [build_call(json!({"days": 2}))]);
         let invalid_rest = " true}}\n</tool_call>";
-        assert!(matches!(parse_output(&source, &input, invalid_rest)[..], [InvalidCall(_)]), "{content}");
-        assert_eq!(is_output_allowed(&source, &input, invalid_rest), content.starts_with("<think>"));
+        assert!(matches!(parse_output(&source, &input, invalid_rest)[..], [.., InvalidCall(_)]), "{content}");
+        assert!(!is_output_allowed(&source, &input, invalid_rest), "{content}");
     }
     let prompt =
         ChatTemplate::new(&source, None).unwrap().encode_chat(&TOKENIZER, &build_continuation(&format!("{head} t")));

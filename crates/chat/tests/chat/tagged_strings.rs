@@ -78,18 +78,24 @@ fn end_of_reasoning_abandons_a_bounded_string_only_in_a_draft() {
 }
 
 #[test]
-fn every_returned_unquoted_string_has_a_valid_length() {
+fn every_allowed_unquoted_string_has_a_valid_length() {
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(0);
     let input = build_bounded_string_input();
     for family in TAGGED_FAMILIES {
         let grammar =
             ChatTemplate::new(family, None).unwrap().encode_chat(&TOKENIZER, &input).unwrap().grammar.unwrap();
-        let outputs = std::iter::repeat_with(|| generate_text(&grammar, &[], &mut random)).take(2000);
-        let replies = outputs.map(|output| (parse_output(family, &input, &output), output));
-        let replies: Vec<_> = replies.filter(|(events, _)| !matches!(events[..], [InvalidCall(_)])).take(50).collect();
-        assert_eq!(replies.len(), 50, "{family}");
-        for (events, output) in replies {
-            let Some(ToolCall { arguments, .. }) = events.last() else { panic!("{output:?} gave {events:?}") };
+        for output in std::iter::repeat_with(|| generate_text(&grammar, &[], &mut random)).take(100) {
+            let events = parse_output(family, &input, &output);
+            // The mask counts a value only up to the first closing tag within it, for which only `c` has room.
+            let closing_tag = if [GLM, GLM_4_7].contains(&family) { "</arg_value>" } else { "</parameter>" };
+            let is_uncounted = |reason: &str| reason.starts_with("the argument \"c\"") && reason.contains(closing_tag);
+            let arguments = match &events[..] {
+                [ToolCall { arguments, .. }] => arguments,
+                [InvalidCall(reason)] if is_uncounted(reason) || is_ambiguous(family, &grammar, &output, reason) => {
+                    continue;
+                }
+                _ => panic!("{output:?} gave {events:?}"),
+            };
             let arguments: Value = arguments.parse().unwrap();
             for (name, lengths) in [("a", 1..=3), ("b", 0..=2), ("c", 0..=40)] {
                 let value = arguments.get(name).filter(|value| name != "b" || !value.is_null());
@@ -130,9 +136,10 @@ fn unquoted_string_with_an_invalid_length_or_pattern_fails_a_strict_call() {
         }
         for text in ["", "x"] {
             let output = write_tagged_call(family, &[("a", text)]);
+            assert!(!is_output_allowed(family, &input, &output) && !is_output_allowed(family, &lenient_input, &output));
             let reason = format!("the argument \"a\" of a call of \"find\" does not match its schema: {}", json!(text));
-            assert_eq!(parse_allowed_output(family, &input, &output), [InvalidCall(reason)]);
-            assert_eq!(parse_allowed_output(family, &lenient_input, &output), [build_call(json!({"a": text}))]);
+            assert_eq!(parse_output(family, &input, &output), [InvalidCall(reason)]);
+            assert!(matches!(parse_output(family, &lenient_input, &output)[..], [InvalidCall(_)]), "{output}");
         }
     }
 }
@@ -263,11 +270,29 @@ fn value_can_contain_a_delimiter_and_the_next_argument() {
 }
 
 #[test]
+fn model_writes_a_string_again_that_is_too_short_or_lacks_its_pattern() {
+    for schema in [json!({"type": "string", "minLength": 3}), json!({"type": ["string", "null"], "pattern": "c|^d$"})] {
+        let input = build_find_input(json!({"a": schema, "b": {"type": "string"}}), true);
+        for family in TAGGED_FAMILIES {
+            let write_call = |texts: &[&str]| {
+                let arguments = Vec::from_iter(texts.iter().map(|&text| ("a", text)).chain([("b", "1")]));
+                write_tagged_call(family, &arguments)
+            };
+            for texts in [&["<bc"][..], &["", "b\nc"], &["db", "bcb"]] {
+                let expected = build_call(json!({"a": texts.last(), "b": "1"}));
+                assert_eq!(parse_allowed_output(family, &input, &write_call(texts)), [expected]);
+            }
+            for texts in [&["b"][..], &["b\n"], &["b", "b"], &["b", "bc</"], &["abc", "abc"]] {
+                assert!(!is_output_allowed(family, &input, &write_call(texts)), "{family} {schema} {texts:?}");
+            }
+        }
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug tagged-string-not-masked")]
-fn mask_enforces_a_minimum_length_of_an_unquoted_string() {
-    let input = build_find_input(json!({"a": {"type": "string", "minLength": 3}}), true);
-    assert!(
-        !is_output_allowed(GLM, &input, &write_tagged_call(GLM, &[("a", "b")])),
-        "known bug tagged-string-not-masked"
-    );
+fn mask_enforces_the_length_of_a_string_with_a_closing_tag() {
+    let input = build_find_input(json!({"a": {"type": "string", "maxLength": 20}}), true);
+    let output = write_tagged_call(GLM, &[("a", "a</arg_value> and more text")]);
+    assert!(!is_output_allowed(GLM, &input, &output), "known bug tagged-string-not-masked");
 }

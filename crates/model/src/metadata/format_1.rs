@@ -260,7 +260,8 @@ fn encode_variant(metadata: &ModelMetadata, variant: Variant) -> Result<Metadata
     // As in `assemble_model`.
     record.header.metadata_bytes = u64::MAX;
     record.header.metadata_bytes = encode_record(&record, &extension).len() as u64;
-    Ok(MetadataEncoding { bytes: encode_record(&record, &extension), is_incomplete: variant == Variant::ReducedGguf })
+    let is_incomplete = variant == Variant::ReducedGguf || options.continues_at_separators;
+    Ok(MetadataEncoding { bytes: encode_record(&record, &extension), is_incomplete })
 }
 
 fn encode_record(record: &Record, extension: &Extension) -> Vec<u8> {

@@ -1,6 +1,7 @@
 //! Hugging Face model directories: `config.json`, a vocabulary and weights in one or several safetensors files.
 
 pub(crate) mod deepseek_v4;
+pub(crate) mod deepseek_v4_wording;
 mod delta_net;
 pub(crate) mod encodings;
 mod hyperparameters;
@@ -14,6 +15,7 @@ mod text_encoder;
 mod vision;
 pub(crate) mod vocabulary;
 
+pub use deepseek_v4_wording::ENCODER_NAME;
 pub use kimi::TIKTOKEN_NAME;
 pub use text_encoder::{POOLING_NAME, read_text_encoder};
 
@@ -76,13 +78,14 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     let generation_config = read_optional("generation_config.json")?;
     let stop_ids = generation_config.get("eos_token_id").filter(|ids| !ids.is_null());
     let stop_ids = stop_ids.unwrap_or(&config["eos_token_id"]);
-    let vocabulary = if model_type == kimi::MODEL_TYPE && !file_names.contains(TOKENIZER_NAME) {
+    let mut vocabulary = if model_type == kimi::MODEL_TYPE && !file_names.contains(TOKENIZER_NAME) {
         kimi::read_vocabulary(&read_text(TIKTOKEN_NAME, opener)?, &tokenizer_config, stop_ids)?
     } else {
         let row_count = config["vocab_size"].as_u64().map_or(usize::MAX, |size| size as usize);
         let file = read_json(TOKENIZER_NAME, opener)?;
         vocabulary::read_vocabulary(file, &model_type, &tokenizer_config, row_count, stop_ids)?
     };
+    vocabulary.options.continues_at_separators = vocabulary.has_undeclared_separator();
     // A processor's template, which has the images, replaces the tokenizer's.
     let has_processor_template = tower.is_some() && file_names.contains(PROCESSOR_TEMPLATE_NAME);
     let processor_config = has_processor_template.then(|| read_json(PROCESSOR_TEMPLATE_NAME, opener)).transpose()?;
@@ -98,7 +101,9 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     let layer_count = hyperparameters.get_size("block_count")?;
     if architecture.has_compressed_attention {
         tensors = deepseek_v4::normalize_names(tensors, layer_count)?;
-        chat_templates.entry(DEFAULT_TEMPLATE_NAME.into()).or_insert(deepseek_v4::CHAT_TEMPLATE.into());
+        if !chat_templates.contains_key(DEFAULT_TEMPLATE_NAME) {
+            chat_templates.insert(DEFAULT_TEMPLATE_NAME.into(), read_encoder_template(file_names, opener)?);
+        }
     }
     hyperparameters::check_optional_tensors(&config, &tensors)?;
     let is_tied = config["tie_word_embeddings"] == true;
@@ -167,6 +172,17 @@ fn read_templates(
         templates.extend(configured.as_str().map(|template| (DEFAULT_TEMPLATE_NAME.into(), template.into())));
     }
     Ok(templates)
+}
+
+/// The template of a DeepSeek V4 checkpoint that has none.
+pub(crate) fn read_encoder_template(file_names: &BTreeSet<String>, opener: FileOpener) -> Result<String> {
+    let source = file_names.contains(ENCODER_NAME).then(|| read_text(ENCODER_NAME, opener)).transpose()?;
+    Ok(source.as_deref().and_then(deepseek_v4_wording::build_template).unwrap_or_else(|| {
+        tracing::warn!(
+            "no {ENCODER_NAME} has the model's instructions for tools and effort, so prompts have other words"
+        );
+        deepseek_v4::CHAT_TEMPLATE.into()
+    }))
 }
 
 fn read_text(name: &str, opener: FileOpener) -> Result<String> {

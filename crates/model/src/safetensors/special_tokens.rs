@@ -13,10 +13,9 @@ pub fn get_token_text(token: &Value) -> Option<&str> {
     token.as_str().or(token["content"].as_str())
 }
 
-/// Whether `special_tokens_map.json` applies. Transformers also reads it if `config` has both roles. It then only
-/// repeats them.
+/// Whether `special_tokens_map.json` applies.
 pub fn needs_token_map(config: &Value) -> bool {
-    config.get("added_tokens_decoder").is_none() && BOUNDARY_ROLES.iter().any(|role| config.get(role).is_none())
+    config.get("added_tokens_decoder").is_none()
 }
 
 /// Applies the entries of `token_map` to `config`, and adds the default tokens of its class.

@@ -68,3 +68,42 @@ fn file_with_a_prediction_layer_has_the_same_main_layers() {
     });
     assert_eq!(compute_manifest(&model.unwrap()), compute_manifest(&open_edited("deepseek4", |_, _| {}).unwrap()));
 }
+
+#[test]
+fn template_has_the_instructions_of_the_checkpoint() {
+    let tools =
+        "\r\nTOOLS_TEMPLATE = \"\"\"Use \"<{dsml_token}tool_calls>\"\r\n{tool_schemas}\r\n{thinking_end_token}\"\"\"";
+    for (efforts, expected_texts) in [
+        ("\nREASONING_EFFORT_MAX = (\n  \"M\\n\"\n  \"m.\"\n)\n\"\"\"Comment\"\"\"", ["", "", "M\nm."]),
+        (
+            "\nREASONING_EFFORT_PROMPTS: dict = {\"low\": \"\", \"high\": (\"H\" \"h\"), \"max\": \"M\"}",
+            ["", "Hh", "M"],
+        ),
+    ] {
+        let (names, source) = ([crate::safetensors::ENCODER_NAME.to_owned()].into(), [efforts, tools].concat());
+        let mut opener = |_: &str| Ok(Extent::from_bytes(source.clone().into_bytes()));
+        let template = crate::safetensors::read_encoder_template(&names, &mut opener).unwrap();
+        let mut metadata = open_edited("deepseek4", |_, _| {}).unwrap().get_metadata().clone();
+        let tokenizer = layerpool_tokenizer::Tokenizer::new(&metadata.vocabulary).unwrap();
+        for (effort, expected) in ["low", "high", "max"].into_iter().zip(expected_texts) {
+            let input = layerpool_chat::ChatInput {
+                messages: vec![json!({"role": "system", "content": "S"}), json!({"role": "user", "content": "Q"})],
+                tools: ["a", "b"].map(|name| json!({"function": {"name": name}})).into(),
+                enable_thinking: Some(true),
+                variables: [("reasoning_effort".to_owned(), effort.into())].into_iter().collect(),
+                ..Default::default()
+            };
+            let prompt = layerpool_chat::ChatTemplate::new(&template, None).unwrap().encode_chat(&tokenizer, &input);
+            let bytes =
+                prompt.unwrap().tokens.into_iter().skip(1).flat_map(|id| tokenizer.get_token_bytes(id).to_vec());
+            let tools = "Use \"<｜DSML｜tool_calls>\"\n{\"name\": \"a\"}\n{\"name\": \"b\"}\n</think>";
+            let expected = format!("{expected}S\n\n{tools}<｜User｜>Q<｜Assistant｜><think>");
+            assert_eq!(String::from_utf8(bytes.collect()).unwrap(), expected);
+        }
+        metadata.chat_template = Some(crate::safetensors::deepseek_v4::CHAT_TEMPLATE.into());
+        metadata.update_size();
+        let former_bytes = metadata.encode_bytes();
+        metadata.chat_template = Some(template);
+        assert!(metadata.list_encodings().any(|encoding| encoding.bytes == former_bytes && encoding.is_incomplete));
+    }
+}

@@ -351,10 +351,7 @@ fn repeated_text_or_id_in_the_vocabulary_gives_the_manifest_of_its_map() {
 #[test]
 fn hidden_end_of_generation_token_stops_and_is_not_stored_as_a_stop_token() {
     for (text, is_special, expected) in [
-        ("<|fim_pad|>", true, &[3, 4, 5][..]),
-        ("<|repo_name|>", false, &[3, 4, 5]),
-        ("<|file_sep|>", false, &[3, 4, 5]),
-        ("<end_of_turn>", true, &[3, 4, 5]),
+        ("<end_of_turn>", true, &[3, 4, 5][..]),
         ("<EOT>", true, &[3, 4, 5]),
         ("<EOT>", false, &[3, 4]),
         ("<|fim_middle|>", true, &[3, 4]),
@@ -370,17 +367,24 @@ fn hidden_end_of_generation_token_stops_and_is_not_stored_as_a_stop_token() {
 }
 
 #[test]
-#[should_panic(expected = "known bug hidden-end-tokens-do-not-stop")]
-fn checkpoint_stops_only_at_the_tokens_that_it_declares() {
-    let tokens =
-        json!([{"id": 4, "content": "<end>", "special": true}, {"id": 5, "content": "<reponame>", "special": true}]);
-    let model = open_with_setting("tokenizer.json", "added_tokens", tokens).unwrap();
-    let tokenizer = Tokenizer::new(&model.get_metadata().vocabulary).unwrap();
-    assert_eq!(tokenizer.get_stop_tokens(), [3, 4], "known bug hidden-end-tokens-do-not-stop");
+fn checkpoint_continues_after_a_separator_at_which_a_former_shard_stops() {
+    for (text, is_special) in
+        [("<reponame>", true), ("<|fim_pad|>", true), ("<|repo_name|>", false), ("<|file_sep|>", false)]
+    {
+        let tokens =
+            json!([{"id": 4, "content": "<end>", "special": true}, {"id": 5, "content": text, "special": is_special}]);
+        let model = open_with_setting("tokenizer.json", "added_tokens", tokens).unwrap();
+        // The former shards have the options of a GGUF file.
+        for (index, encoding) in model.get_metadata().list_encodings().enumerate() {
+            let vocabulary = crate::ModelMetadata::decode_bytes(&encoding.bytes).unwrap().vocabulary;
+            let (tokenizer, is_former) = (Tokenizer::new(&vocabulary).unwrap(), index > 0);
+            assert_eq!(tokenizer.get_stop_tokens(), if is_former { &[3, 4, 5][..] } else { &[3, 4] }, "{text}");
+            assert_eq!([encoding.is_incomplete, !tokenizer.is_continued_separator(5)], [is_former; 2], "{text}");
+        }
+    }
 }
 
 #[test]
-#[should_panic(expected = "known bug boundary-tokens-missing")]
 fn token_map_overrides_a_configuration_without_added_tokens() {
     let mut files = build_directory();
     files.insert(
@@ -389,7 +393,7 @@ fn token_map_overrides_a_configuration_without_added_tokens() {
     );
     files.insert("special_tokens_map.json".into(), json!({"bos_token": "b"}).to_string().into_bytes());
     let bos_token = open_files(&files).unwrap().get_metadata().vocabulary.options.bos_token;
-    assert_eq!(bos_token, Some(3), "known bug boundary-tokens-missing");
+    assert_eq!(bos_token, Some(3));
 }
 
 #[test]

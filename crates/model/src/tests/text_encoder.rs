@@ -92,3 +92,26 @@ fn settings_that_would_change_a_vector_are_refused_by_name() {
     read_config(json!({file_name: {"prompts": {"query": ""}, "default_prompt_name": "query", "truncate_dim": 32}}))
         .unwrap();
 }
+
+#[test]
+fn characters_have_the_categories_that_transformers_knows() {
+    let mut tokenizer = json!({
+        "normalizer": {"type": "BertNormalizer", "clean_text": true, "handle_chinese_chars": true, "lowercase": true},
+        "pre_tokenizer": {"type": "BertPreTokenizer"},
+    });
+    tokenizer["model"] =
+        json!({"continuing_subword_prefix": "##", "vocab": {"[UNK]": 0, "[CLS]": 1, "[SEP]": 2, "a": 3, "##a": 4}});
+    let model = open_encoder(json!({"tokenizer.json": tokenizer}), ["weight", "bias"]).unwrap();
+    let options = model.get_header().config.text_encoder.as_ref().unwrap().word_piece;
+    let tokenizer = layerpool_tokenizer::WordPieceTokenizer::new(&model.get_metadata().vocabulary, options).unwrap();
+    // A mark, a format character and punctuation of Unicode 8, and then of later versions.
+    for (characters, expected) in [
+        ("\u{301}\u{1734}\u{200d}", &[1, 3, 4, 2][..]),
+        ("!\u{166d}東", &[1, 3, 0, 3, 2]),
+        ("\u{1abf}\u{8e2}\u{2e43}", &[1, 0, 2]),
+    ] {
+        for character in characters.chars() {
+            assert_eq!(tokenizer.encode_text(&format!("a{character}a")), expected, "{character:?}");
+        }
+    }
+}

@@ -182,7 +182,11 @@ async fn keyword_that_cannot_be_enforced_is_refused_only_if_strict() -> Result<(
         let schema = json!({"type": "object", "properties": {"enum": schema}, "required": ["enum"]});
         let record = send_schema(&cluster.nodes[0], schema.clone(), true).await;
         assert!(is_schema_error(&record) && record.text.is_empty(), "{schema} gave {:?}", record.text);
-        assert_eq!(send_schema(&cluster.nodes[0], schema.clone(), false).await.outcome, Outcome::Completed, "{schema}");
+        // The synthetic model does not read its schema, so the check after sampling can fail.
+        let RequestRecord { outcome, text, .. } = send_schema(&cluster.nodes[0], schema.clone(), false).await;
+        let is_violated =
+            matches!(&outcome, Outcome::ErrorEvent(message) if message.contains("does not match the response"));
+        assert!(outcome == Outcome::Completed || is_violated && text.ends_with('}'), "{schema} gave {outcome:?}");
     }
     Ok(())
 }

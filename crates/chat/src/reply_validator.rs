@@ -1,0 +1,61 @@
+//! Checks a whole reply whose format is forced, since no mask enforces every keyword and every spelling of a number.
+
+use super::ChatInput;
+use super::ToolChoice;
+use super::output_parser::OutputEvent;
+use super::schema::FunctionSchema;
+use super::schema_validation::Validator;
+use serde::de::IgnoredAny;
+use serde_json::Value;
+
+#[derive(Clone, Debug)]
+pub struct ReplyValidator {
+    /// As JSON text. `None` if the reply must be a call.
+    response_schema: Option<String>,
+    answer: String,
+    /// Whether the reply has a call or an error, which the parser has checked.
+    has_call: bool,
+}
+
+impl ReplyValidator {
+    /// `None` if the reply is free, or if a part of it is in the prompt.
+    pub fn new(input: &ChatInput) -> Option<Self> {
+        let response = input.response_schema.as_ref().filter(|_| input.tool_choice == ToolChoice::Auto);
+        let response_schema = response.map(|response| response.schema.to_string());
+        (input.has_forced_format() && !input.continues_final_message).then(|| Self {
+            response_schema,
+            answer: String::new(),
+            has_call: false,
+        })
+    }
+
+    pub fn count_retained_bytes(&self) -> usize {
+        self.response_schema.as_ref().map_or(0, String::len)
+    }
+
+    pub fn record_events(&mut self, events: &[OutputEvent]) {
+        for event in events {
+            match event {
+                OutputEvent::Text(text) => self.answer += text,
+                OutputEvent::Reasoning(_) => {}
+                _ => self.has_call = true,
+            }
+        }
+    }
+
+    /// The error of a reply that the model has ended.
+    pub fn find_error(&self) -> Option<OutputEvent> {
+        let schema_text = match &self.response_schema {
+            _ if self.has_call => return None,
+            None => return Some(OutputEvent::InvalidCall("it is malformed".to_owned())),
+            Some(text) => text,
+        };
+        if let Err(error) = serde_json::from_str::<IgnoredAny>(&self.answer) {
+            return Some(OutputEvent::InvalidAnswer(format!("it is no JSON: {error}")));
+        }
+        let [schema, value]: [Value; 2] = [schema_text.parse().ok()?, self.answer.parse().ok()?];
+        let normal_form = FunctionSchema::new(&schema, schema_text.len() + self.answer.len());
+        Validator::is_certainly_invalid(&normal_form, &value, &schema)
+            .then(|| OutputEvent::InvalidAnswer("it does not match the response schema".to_owned()))
+    }
+}
