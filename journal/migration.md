@@ -18,7 +18,7 @@ positional encoding, so no stored type could change.
 - Stored pages are deleted, since the numerics changed.
 
 **Rejected.** Migrating in memory when the disk is full. Every later write would need to know whether the old files are still authoritative, which
-is how the previous release got three fallbacks for one revocation. The node now exits and names the full disk; deleting the pages first usually makes the room.
+is how the previous release got three fallbacks for one revocation. The node exited and named the full disk. That was [later reversed](bugs/upgrade-on-full-disk.md).
 
 ## Machines on different releases
 

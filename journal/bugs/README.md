@@ -130,6 +130,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Links and revocations had several authorities
 
+- [`remove` of a machine that had left kept the join code valid](remove-after-leave-keeps-join-code.md)
+- [`leave` succeeded although only one disk had it](leave-confirmed-on-one-disk.md)
 - [No command could use a TLS link](commands-trust-no-certificate.md)
 - [Replacing the file `api-key` left the former key valid](replaced-key-file-keeps-link.md)
 - [A link of the first release was valid again after `share --stop`](imported-link-outlasts-stop.md)
@@ -277,6 +279,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Memory or CPU time was outside a budget
 
+- [The leader of 1,000 nodes exceeded its budget by 35 MB](leader-keeps-free-heap.md)
 - [Files were decoded after their request or key had ended](decoding-outlives-request.md)
 - [Programs in the node's session stalled every stream](busy-session-starves-compute.md)
 - [After a freeze, new prompts got no compute for eleven times as long](freeze-starves-prefill.md)
@@ -295,6 +298,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A full, slow or damaged disk was mishandled
 
+- [The default disk budget rose beyond the disk, or not at all](default-budget-counts-unwritten-bytes.md)
 - [A node does not start after an upgrade on a full disk](upgrade-on-full-disk.md)
 - [A blocked read of one model's source kept its memory and all uploads](blocked-read-keeps-memory-and-uploads.md)
 - [A stalled shard disk froze the whole node](stalled-shard-disk-freezes-node.md)
@@ -425,6 +429,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Gossip, names and connections failed under load or behind a filter
 
+- [A background copy takes most of a slow link](background-copy-fills-slow-link.md)
 - [Control messages used only the first path](control-uses-one-path.md)
 - [A drafter that cannot reach the leader's shards stays assigned](drafter-cut-off-from-leader.md)
 - [A recorded datagram is accepted again after a restart](datagram-replay.md)
@@ -447,6 +452,12 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A command raced with another, or reported the wrong state
 
+- [A refused `remove` blocked evictions for an hour](refused-remove-blocks-eviction.md)
+- [One machine cancelled every `upgrade`, and nothing said so](upgrade-cancelled-silently.md)
+- [`resume` reported a cancellation, and some machines restarted](resume-cancels-part-of-upgrade.md)
+- [An abandoned `model add` blocked `upgrade` while the hub was down](stalled-command-blocks-upgrade.md)
+- [`upgrade` left an added model's machine on another wire version](upgrade-omits-added-model.md)
+- [Status named one source problem of each node, and a layer that no model had](status-shows-one-source-problem.md)
 - [`layerpool upgrade` ended nodes that could not start again](upgrade-ends-unstartable-node.md)
 - [`leave` beside `remove` lost the last copies of the model](leave-and-remove-lose-model.md)
 - [The dashboard's figures were wrong for added models, drafts and waiting answers](dashboard-figures-wrong.md)

@@ -14,7 +14,8 @@ get the same value, or computation would starve them. A node that was started wi
 first case now keeps 4.6% of its rate instead of 0.33%.
 
 **The remaining limit.** Beyond five busy threads a core, the share falls in proportion. Some such limit is necessary, since even normal priority gets under 6% beside 16.
-Replacing starved threads by ones at normal priority was not built: the step that is running would still have to end first. Windows and macOS are unchanged and were not measured.
+Replacing starved threads by ones at normal priority was not built: the step that is running would still have to end first. A scheduling group of its own would remove the limit (J88), but an unprivileged process gets one only with a new session, which loses the terminal's Ctrl-C,
+and only outside a control group with a CPU controller. The service has one. Windows and macOS are unchanged and were not measured.
 
 **Cost.** Compute no longer has the lowest priority. What the throttle does not cover, namely loading, a job's first 250 ms and the rest of a running step, can take a quarter of a core from a program
 in the node's session. One run each on three cores, with three compute threads, gave these shares of the loops' CPU time, and in parentheses the tokens in 6 s:

@@ -12,6 +12,8 @@ also after a restart, although the source was present.
 **Fix.** When a download finds the disk full, the node deletes a damaged or unreadable file of a shard that it needs, and tries again. As for any eviction of such a file, a peer
 or its own source must first confirm an intact copy.
 
-**Cost.** If no intact copy can be confirmed, as with a source file that was deleted while in use, the file stays and the download fails until there is space.
+If only a volatile copy is left, as with a source file that was deleted while in use (J49), none is confirmed. The damaged file then becomes the download's partial file, so a user who is still copying it loses nothing.
+
+**Cost.** An unreadable file may be intact, so it stays unless a copy is confirmed.
 
 **Test.** `download_takes_the_space_of_its_damaged_file_on_a_full_disk` in crates/store/tests/exchange/copies.rs, which needs root.

@@ -14,6 +14,8 @@ with a new confirmation by a peer. A successful deletion clears the record.
 
 **Rejected.** Counting the bytes throughout would make a node on a read-only disk give up every other backup in turn. Repeating only the deletion could remove what has become the last copy.
 
-**Cost.** The node can exceed `--disk` for up to 5 minutes after its disk is writable again. While a read-only disk is over budget, the excess files are verified and evicted again at those intervals.
+After a read-only disk, the node also tests a write every second, and scans at once when that succeeds (J55).
 
-**Test.** `file_whose_deletion_failed_counts_against_the_budget` in crates/store/tests/exchange/copies.rs.
+**Cost.** After any other cause, the node can exceed `--disk` for up to 5 minutes. While a read-only disk is over budget, the excess files are verified and evicted again at those intervals.
+
+**Test.** `file_whose_deletion_failed_counts_against_the_budget` and `file_that_a_read_only_disk_has_kept_counts_as_soon_as_the_disk_is_writable` in crates/store/tests/exchange/copies.rs.

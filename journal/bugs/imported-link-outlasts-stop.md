@@ -1,6 +1,6 @@
 # A link of the first release was valid again after `share --stop`
 
-Status: fixed. Known as G45.
+Status: partly fixed. Known as G45.
 
 **Found by** two model-run testers.
 
@@ -8,8 +8,11 @@ Status: fixed. Known as G45.
 
 **Cause.** That release kept a link only in files, and a stop revokes the links that the state lists.
 
-**Fix.** The migration stores the link with the number of revoked links that its node knew. Every stop raises that number, in every release, so the leader
+**Fix.** The migration stores the link with the number of revoked links that its node knew. Every stop since 574afca raises that number, so the leader
 commits the link as revoked if its own state has more. No clock is involved, and a stop under an earlier release counts too.
+
+**What remains.** A stop under c50e309 that found no link has left no trace. And if the link's machine is the only voter and starts alone, it commits the import itself, and a later merge with a recovered history
+that has a stop treats it as any new link. Both need a machine of the first release. No fix was attempted. `link_that_the_only_voter_imports_alone_does_not_outlast_a_stop` is expected to fail.
 
 **Cost.** Any other revocation of a link in that period also ends the imported one, and `share` makes a new one. `control.redb` has a new optional field.
 

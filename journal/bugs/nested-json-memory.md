@@ -17,8 +17,9 @@ found takes that node to 79 MB, where 87 MB are allowed.
 A model that read the code found a way around all of these limits: serde_json parses a string under the key
 `$serde_json::private::RawValue` as JSON. That key is now refused with `invalid_json`, also inside `arguments`.
 
-**Limit.** This was measured at contexts up to 32k. The limits on a body's bytes and on arguments grow with the context,
-so that a full prompt always fits, and their memory grows with them.
+**Longer contexts (J31).** The limits on a body's bytes and values grow with the context, and only those of 32k fit the overhead. The worst bodies took 20 bytes for each byte of text, 1,100 for each object in a call's
+arguments and 200 for each token id. Above 32k, the part of that estimate beyond 48 MiB is charged to the memory of open requests, as is any body above 2 MiB while it is read. One that cannot fit gets 413.
+An ordinary prompt of 500,000 tokens is charged nothing, and a budget of 16 GB holds 900,000 token ids. The test is `largest_bodies_of_a_long_context_fit_the_fixed_overhead`.
 
 **Cost.** 413 beyond the new limits, or `invalid_schema` for a response's schema. A request with many values can wait
 for a large body to be parsed.

@@ -14,3 +14,6 @@ state, commits the link with the new key and revokes the former one, unless a st
 **Cost.** It takes effect at the next start, and needs a quorum. A new field in `settings.json`, which the first start of this release fills in.
 
 **Test.** `replaced_key_file_revokes_the_former_key_of_the_link` in crates/layerpool/tests/cluster/access/finality.rs.
+
+**At the first start.** A tester replaced the file before the upgrade's restart, when no former key is recorded, and that key stayed valid. Now a key that the state lacks replaces the node's links then too.
+The test is `key_file_that_is_replaced_before_the_upgrade_revokes_the_former_key`.

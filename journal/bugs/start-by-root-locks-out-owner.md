@@ -12,6 +12,6 @@ Id: s3-operator-3 (a regression). Status: fixed.
 
 **Rejected.** Refusing a directory of another user would stop containers that run as root on a user's volume.
 
-**Cost.** A new shard that root creates still belongs to root. New state files [get the owner of their directory](first-start-by-root-locks-out-owner.md).
+**Cost.** None. New state files, shards and directories (J55) [get the owner of their directory](first-start-by-root-locks-out-owner.md).
 
-**Test.** `file_that_root_replaces_keeps_its_owner` in crates/platform, which needs root.
+**Test.** `file_that_root_replaces_keeps_its_owner` in crates/platform and `shard_that_root_downloads_gets_the_owner_of_the_data_directory` in crates/store, which need root.

@@ -161,7 +161,8 @@ impl Commands {
             }
             // A removal is permanent, so even an outdated state proves it.
             Request::RemoveNode(node) | Request::RemoveCheckedNode(node, _)
-                if state.is_removed(node) || *node == self.id && self.has_left =>
+                if *node == self.id && (self.has_left || state.is_removed(node))
+                    || state.is_removed(node) && !state.has_left(node) =>
             {
                 return Some(Ok(()));
             }
@@ -181,6 +182,10 @@ impl Commands {
                 Some(reason) => return refuse(reason),
                 None => Command::ChangeSelection(change.clone()),
             },
+            // Its departure has not replaced the join secret.
+            Request::RemoveNode(node) | Request::RemoveCheckedNode(node, _) if state.has_left(node) => {
+                Command::RemoveNode(*node, None)
+            }
             Request::RemoveNode(node) | Request::RemoveCheckedNode(node, _) if !state.is_admitted(node) => {
                 return refuse(format!("node {node} is not a member of this cluster"));
             }

@@ -39,7 +39,7 @@ pub use listing::ListingView;
 pub use retained_models::RetainedModel;
 pub use retired_chains::ChainSummary;
 pub use selection::{DraftSelection, ModelSelection, ModelState, Revision, SelectedSource, SelectionChange};
-pub use storage::{ReleasedAccess, StorageError, migrate_state};
+pub use storage::{ReleasedAccess, StorageError, UnstoredState, migrate_state};
 pub use view::*;
 
 use commands::Request;

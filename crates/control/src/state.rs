@@ -291,6 +291,11 @@ impl State {
         self.nodes.get_row(node).is_some_and(|record| !record.is_removed)
     }
 
+    /// Whether `node` has run `leave`, and no `remove` has followed.
+    pub fn has_left(&self, node: &NodeId) -> bool {
+        self.nodes.get_row(node).is_some_and(|record| record.has_left())
+    }
+
     pub fn is_removed(&self, node: &NodeId) -> bool {
         self.nodes.get_row(node).is_some_and(|record| record.is_removed)
     }

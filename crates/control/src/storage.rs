@@ -3,7 +3,7 @@
 mod migration;
 mod row_file;
 
-pub use migration::{ReleasedAccess, migrate_state};
+pub use migration::{ReleasedAccess, UnstoredState, migrate_state};
 
 use crate::{
     consensus::DurableState,

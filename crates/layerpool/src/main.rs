@@ -41,6 +41,7 @@ fn abort_on_panic() {
 
 fn main() -> ExitCode {
     layerpool_platform::fix_mmap_threshold();
+    layerpool_platform::limit_arena_count();
     abort_on_panic();
     layerpool_grammar::enable_grammar_workers(commands::GRAMMAR_WORKER_COMMAND);
     layerpool_media::enable_media_workers();

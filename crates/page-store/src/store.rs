@@ -337,7 +337,7 @@ impl PageStore {
         // The generation may change during the write. `delete_cleared_pages` then deletes the file.
         let directory = self.directory.join(stamp.generation.to_string());
         let path = directory.join(id.format_file_name());
-        let result = fs::create_dir_all(directory)
+        let result = layerpool_platform::create_owned_directory(&directory)
             .and_then(|()| write_page_file(&path, ciphertext, authenticators))
             .and_then(|file| file.set_modified(stamp.used_at));
         if let Err(error) = result {

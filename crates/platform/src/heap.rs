@@ -52,6 +52,17 @@ pub fn fix_mmap_threshold() {
     }
 }
 
+/// Makes all threads share two heaps. Call it before the first thread starts. glibc otherwise gives each thread its own,
+/// whose free memory no other can use, so a process keeps the sum of its threads' peaks.
+pub fn limit_arena_count() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    {
+        const ARENA_COUNT: libc::c_int = 2;
+        // SAFETY: `mallopt` takes the allocator's lock, and the parameter affects only later threads.
+        unsafe { libc::mallopt(libc::M_ARENA_MAX, ARENA_COUNT) };
+    }
+}
+
 #[cfg(all(test, target_os = "linux", target_env = "gnu"))]
 mod tests {
     use super::*;

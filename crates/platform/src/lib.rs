@@ -32,15 +32,18 @@ pub use cpu_share::CpuShareSampler;
 pub use descriptors::raise_descriptor_limit;
 pub use directory_sync::sync_parent_directory;
 pub use editor_signals::{ResizeSignalGuard, reset_interrupt_handler};
-pub use heap::{fix_mmap_threshold, release_free_heap, release_mapped_code};
+pub use heap::{fix_mmap_threshold, limit_arena_count, release_free_heap, release_mapped_code};
 pub use huge_pages::HugePageBuffer;
 pub use memory::{FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memory_budget, get_total_memory};
 pub use memory_pressure::MemoryPressureMonitor;
 pub use power::{IdleSleepBlock, is_on_battery};
-pub use private_file::{is_exclusive_file, read_optional_file, restrict_permissions, write_private_file};
+pub use private_file::{
+    copy_parent_owner, create_owned_directory, is_exclusive_file, read_optional_file, restrict_permissions,
+    write_private_file,
+};
 pub use processor::read_processor_model;
 pub use reserved_file::{create_overwritable_file, open_reserved_file, write_padded_text, write_reserved_file};
-pub use restart::{find_program_path, read_process_start_time, restart_process};
+pub use restart::{find_program_path, has_had_other_threads, read_process_start_time, restart_process};
 pub use service::{install_service, uninstall_service};
 pub use socket_owner::is_proxy_socket;
 pub use swap::measure_swap_activity;

@@ -7,7 +7,7 @@ use std::{fs, path::Path};
 pub fn write_private_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let write_file = || {
         let directory = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
-        fs::create_dir_all(directory)?;
+        create_owned_directory(directory)?;
         let mut file = tempfile::NamedTempFile::new_in(directory)?;
         copy_owner(path, file.as_file());
         file.write_all(bytes)?;
@@ -21,13 +21,35 @@ pub fn write_private_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
 /// Gives `file` the owner of the regular file at `path`, which it is to replace, or that of the directory if `path` does
 /// not exist. Otherwise one run by root would lock that owner out. It has no effect for another user, who cannot give
 /// files away.
-#[cfg_attr(not(unix), expect(unused_variables))]
 pub(crate) fn copy_owner(path: &Path, file: &fs::File) {
+    match fs::symlink_metadata(path) {
+        Ok(metadata) => set_owner(file, Some(metadata).filter(fs::Metadata::is_file)),
+        Err(_) => copy_parent_owner(path, file),
+    }
+}
+
+/// As `create_dir_all`, and gives each new directory the owner of its parent, for the reason of `copy_owner`.
+pub fn create_owned_directory(path: &Path) -> io::Result<()> {
+    let is_missing = |path: &&Path| !path.as_os_str().is_empty() && !path.exists();
+    let missing_paths = Vec::from_iter(path.ancestors().take_while(is_missing));
+    fs::create_dir_all(path)?;
+    for path in missing_paths.into_iter().rev() {
+        if let Ok(directory) = fs::File::open(path) {
+            copy_parent_owner(path, &directory);
+        }
+    }
+    Ok(())
+}
+
+/// Gives `file`, which is at `path`, the owner of its directory.
+pub fn copy_parent_owner(path: &Path, file: &fs::File) {
+    set_owner(file, path.parent().and_then(|directory| directory.metadata().ok()));
+}
+
+#[cfg_attr(not(unix), expect(unused_variables))]
+fn set_owner(file: &fs::File, metadata: Option<fs::Metadata>) {
     #[cfg(unix)]
-    if let Some(metadata) = match fs::symlink_metadata(path) {
-        Ok(metadata) => Some(metadata).filter(fs::Metadata::is_file),
-        Err(_) => path.parent().and_then(|directory| directory.metadata().ok()),
-    } {
+    if let Some(metadata) = metadata {
         use std::os::unix::fs::MetadataExt;
         _ = std::os::unix::fs::fchown(file, Some(metadata.uid()), Some(metadata.gid()));
     }

@@ -42,3 +42,24 @@ pub fn restart_process(_program: &Path, _name: &str, _value: &str) -> io::Error 
     let message = "Windows cannot replace a process; unless the node is a service, run `layerpool up` again";
     io::Error::new(io::ErrorKind::Unsupported, message)
 }
+
+/// Whether this process has had other threads than its present ones, as a node has before `exec`, and a shell has not.
+/// True if the system does not say.
+pub fn has_had_other_threads() -> bool {
+    #[cfg(target_os = "linux")]
+    {
+        /// A node's threads wait far more often while it starts, and a new process's output thread once or twice.
+        const MIN_WAIT_COUNT: libc::c_long = 10;
+        let [thread_count, process_count] = [libc::RUSAGE_THREAD, libc::RUSAGE_SELF].map(|scope| {
+            // SAFETY: all zeros are a valid `rusage`, and the call only writes to it.
+            unsafe {
+                let mut usage: libc::rusage = std::mem::zeroed();
+                libc::getrusage(scope, &mut usage);
+                usage.ru_nvcsw
+            }
+        });
+        process_count - thread_count >= MIN_WAIT_COUNT
+    }
+    #[cfg(not(target_os = "linux"))]
+    true
+}

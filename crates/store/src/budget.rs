@@ -69,11 +69,15 @@ impl Store {
         self.update_cache_budget();
     }
 
+    /// Unlike `get_used_bytes`, this omits what downloads have reserved and not yet written. Blocks.
+    pub fn measure_file_bytes(&self) -> u64 {
+        let files = crate::store::list_files(&self.get_shard_directory()).into_iter().flatten();
+        files.map(|(_, _, byte_count)| byte_count).sum()
+    }
+
     /// Measures the room on a disk that has been full. Blocks.
     pub fn measure_capacity(&self) {
-        // Not every reserved byte has been written.
-        let files = crate::store::list_files(&self.get_shard_directory()).into_iter().flatten();
-        let shard_bytes: u64 = files.map(|(_, _, byte_count)| byte_count).sum();
+        let shard_bytes = self.measure_file_bytes();
         let cache_bytes = self.get_cache_bytes();
         let Ok(free_bytes) = fs4::available_space(self.get_directory()) else { return };
         let mut index = self.lock_index();
@@ -85,7 +89,8 @@ impl Store {
 
     /// Writes, syncs and deletes a small file beside the shards. Blocks.
     pub fn test_write(&self) -> Result<(), StoreError> {
-        let path = self.get_shard_directory().join("write-test");
+        self.create_shard_directory()?;
+        let path = self.get_shard_directory().join(format!("write-test-{:x}", rand::random::<u64>()));
         let result = File::create(&path).and_then(|mut file| file.write_all(&[0]).and_then(|()| file.sync_data()));
         result.and(fs::remove_file(&path)).map_err(StoreError::for_path(self.get_shard_directory()))
     }

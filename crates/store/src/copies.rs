@@ -31,6 +31,19 @@ const SECTOR_BYTES: usize = 512;
 /// Covers the confirmation of a removed node's other shards, and the commit of the removal.
 const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(3600);
 
+/// One attempt to remove `node`. A holder that has confirmed a shard for it no longer relies on that node's copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+pub struct Departure {
+    pub node: NodeId,
+    attempt_id: u64,
+}
+
+impl Departure {
+    pub fn new(node: NodeId) -> Self {
+        Self { node, attempt_id: rand::random() }
+    }
+}
+
 /// A complete file whose last read failed. `Index::files` lists it as partial, so that it can be downloaded again.
 pub(crate) struct UnreadableFile {
     shard: Shard,
@@ -129,6 +142,7 @@ impl Store {
     pub fn check_copies(&self) {
         self.check_sources();
         self.scan_manifests();
+        self.check_read_only_disk();
         self.scan_shards();
         self.restore_missing_files();
         let is_missing = |hash| matches!(self.get_path(hash, FileState::Complete).try_exists(), Ok(false));
@@ -180,9 +194,9 @@ impl Store {
     }
 
     /// Whether this node's copy is intact, would survive a restart and is not being evicted. Reads all of it, and
-    /// blocks. From then on, no copy is evicted on the strength of `departing_node`'s.
-    pub fn confirm_shard(&self, model: ContentHash, key: ShardKey, departing_node: Option<NodeId>) -> bool {
-        self.lock_index().departures.extend(departing_node.map(|node| (node, Instant::now() + DEPARTURE_TIMEOUT)));
+    /// blocks. From then on, no copy is evicted on the strength of the departing node's.
+    pub fn confirm_shard(&self, model: ContentHash, key: ShardKey, departure: Option<Departure>) -> bool {
+        self.lock_index().departures.extend(departure.map(|departure| (departure, Instant::now() + DEPARTURE_TIMEOUT)));
         self.check_sources();
         let Some(shard) = self.find_shard(model, key) else { return false };
         let is_kept = || {
@@ -226,7 +240,7 @@ impl Index {
     }
 
     pub fn is_departing(&self, node: NodeId) -> bool {
-        self.departures.get(&node).is_some_and(|&end_time| Instant::now() < end_time)
+        self.departures.iter().any(|(departure, &end_time)| departure.node == node && Instant::now() < end_time)
     }
 }
 
@@ -255,22 +269,22 @@ impl ShardExchange {
     }
 
     /// Returns those of `keys` for which `holder`, which may be this node, has confirmed its copy. It stops relying on
-    /// the copies of `departing_node`.
+    /// the copies of the departing node, until `cancel_departure`.
     pub async fn confirm_shards(
         &self,
         holder: NodeId,
         model: ContentHash,
         keys: impl IntoIterator<Item = (ShardKey, u64)>,
-        departing_node: NodeId,
+        departure: Departure,
     ) -> ShardSet {
         let (mut confirmed_keys, mut connections) = (ShardSet::new(), ConnectionCache::default());
-        let departing_node = Some(departing_node);
+        let departure = Some(departure);
         for (key, byte_count) in keys {
             let result = if holder == self.transport.get_node_id() {
                 let store = self.store.clone();
-                run_blocking(move || store.confirm_shard(model, key, departing_node)).await
+                run_blocking(move || store.confirm_shard(model, key, departure)).await
             } else {
-                let request = Request::Confirm { model, key, departing_node };
+                let request = Request::Confirm { model, key, departure };
                 self.request_confirmation(holder, &request, byte_count, &mut connections).await
             };
             // A holder that does not answer would cost each further shard a timeout.
@@ -280,9 +294,19 @@ impl ShardExchange {
         confirmed_keys
     }
 
+    /// Lets `holder`, which may be this node, rely on the departing node's copies again.
+    pub async fn cancel_departure(&self, holder: NodeId, departure: Departure) {
+        if holder == self.transport.get_node_id() {
+            self.store.lock_index().departures.remove(&departure);
+        } else {
+            let request = Request::CancelDeparture(departure);
+            _ = self.request_confirmation(holder, &request, 0, &mut ConnectionCache::default()).await;
+        }
+    }
+
     /// Whether `peer` has just verified its copy of `shard` and is not evicting it.
     pub(crate) async fn confirm_copy(&self, shard: &Shard, peer: NodeId, connections: &mut ConnectionCache) -> bool {
-        let request = Request::Confirm { model: shard.model.hash, key: shard.get_key(), departing_node: None };
+        let request = Request::Confirm { model: shard.model.hash, key: shard.get_key(), departure: None };
         matches!(
             self.request_confirmation(peer, &request, shard.get_manifest().byte_count, connections).await,
             Ok(true)

@@ -65,7 +65,6 @@ impl Store {
     }
 }
 
-/// Unlike `list_files`, this does not create `directory`, which a user may be about to move back.
 fn list_paths(directory: &Path) -> Vec<(ContentHash, PathBuf)> {
     let paths = fs::read_dir(directory).into_iter().flatten().map_while(Result::ok).map(|entry| entry.path());
     paths.filter_map(|path| Some((parse_file_name(&path)?, path))).collect()

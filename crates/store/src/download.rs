@@ -27,6 +27,8 @@ use tokio::{
 
 /// The share of the link's rate that a background download takes.
 const BACKGROUND_RATE_FRACTION: f64 = 0.2;
+/// A background download reads no more at once than its rate allows in this time.
+const MAX_PAUSE_SECONDS: f64 = 1.0;
 /// A redirect is refused if its target is this many times slower and would add `MIN_REFUSED_DELAY_SECONDS`.
 const SLOW_TARGET_RATIO: u64 = 4;
 const MIN_REFUSED_DELAY_SECONDS: f64 = 2.0;
@@ -258,7 +260,14 @@ impl Downloader {
             if self.must_yield() {
                 return Ok((partial, Ok(())));
             }
-            let byte_count = partial.get_missing_bytes().min(partial.buffer.len() as u64) as usize;
+            let expected_bytes_per_second =
+                exchange.peers.estimate_download_rate(peer).unwrap_or(u64::MAX) as f64 / 8.0;
+            let paced_bytes_per_second = match self.priority {
+                Priority::Foreground => f64::INFINITY,
+                Priority::Background => (expected_bytes_per_second * BACKGROUND_RATE_FRACTION).max(1.0),
+            };
+            let max_byte_count = (paced_bytes_per_second * MAX_PAUSE_SECONDS) as u64;
+            let byte_count = partial.get_missing_bytes().min(partial.buffer.len() as u64).min(max_byte_count) as usize;
             let mut unfilled = &mut partial.buffer[..byte_count];
             let fill_buffer = async {
                 while !unfilled.is_empty() {
@@ -283,11 +292,8 @@ impl Downloader {
             }
             self.add_progress(partial.get_offset().saturating_sub(route.reported_bytes));
             route.reported_bytes = route.reported_bytes.max(partial.get_offset());
-            let expected_bytes_per_second =
-                exchange.peers.estimate_download_rate(peer).unwrap_or(u64::MAX) as f64 / 8.0;
             if self.priority == Priority::Background {
-                let seconds = byte_count as f64 / (expected_bytes_per_second * BACKGROUND_RATE_FRACTION).max(1.0);
-                paced_until += Duration::from_secs_f64(seconds).min(IO_TIMEOUT / 8);
+                paced_until += Duration::from_secs_f64(byte_count as f64 / paced_bytes_per_second);
                 tokio::time::sleep_until(paced_until).await;
             }
             if window.0.elapsed() >= RATE_WINDOW {

@@ -6,7 +6,7 @@
 use crate::{
     ShardExchange, Store, StoreError,
     exchange::ConnectionCache,
-    store::{FileState, Index, Shard},
+    store::{FileState, Index, Shard, ShardFile},
 };
 use layerpool_types::{ContentHash, NodeId, ShardKey};
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
@@ -205,6 +205,28 @@ impl ShardExchange {
             return crate::protocol::run_blocking(remove_file).await.map(|()| true);
         }
         Ok(false)
+    }
+
+    /// Makes a damaged file of `requested` the partial file of its download, which then needs no further space. Returns
+    /// whether it found one that a peer can send. That peer's copy may be volatile, so the file is not deleted: a user who
+    /// is still copying it completes the partial file.
+    pub(crate) async fn resume_damaged_file(&self, requested: &[Shard]) -> std::io::Result<bool> {
+        let shards =
+            requested.iter().filter(|shard| self.select_holder(shard.model.hash, shard.get_key(), &[]).is_some());
+        let (store, shards) = (self.store.clone(), Vec::from_iter(shards.cloned()));
+        let resume_file = move |shard: &Shard| {
+            let (hash, mut index) = (shard.get_hash(), store.lock_index());
+            // An unreadable file may be intact.
+            if !has_idle_unverified_file(&index, hash) || index.unreadable_files.contains_key(&hash) {
+                return false;
+            }
+            let Some(removal) = store.remove_unverified_file(&mut index, hash) else { return false };
+            let (byte_count, state) = (shard.get_manifest().byte_count, FileState::Partial);
+            index.files.insert(hash, ShardFile { byte_count, state, verified_bytes: 0 });
+            drop(index);
+            store.finish_renaming(removal, &store.get_path(hash, state))
+        };
+        crate::protocol::run_blocking(move || shards.iter().any(resume_file)).await
     }
 
     /// Removes the file that `select_file` names, on a blocking thread, and returns whether it named one.

@@ -102,7 +102,9 @@ impl ShardExchange {
             // The space for a shard may be that of its damaged file, which the budget does not add to the download.
             if error.is_storage_full() {
                 let requested = Vec::from_iter(keys.iter().filter_map(|&key| self.store.find_shard(model, key)));
-                if self.evict_unverified_file(&requested, &mut ConnectionCache::default(), true).await? {
+                if self.evict_unverified_file(&requested, &mut ConnectionCache::default(), true).await?
+                    || self.resume_damaged_file(&requested).await?
+                {
                     continue;
                 }
             }

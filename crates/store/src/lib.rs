@@ -23,6 +23,7 @@ mod upload;
 mod verify;
 
 pub use budget::{DiskBudget, DiskCache};
+pub use copies::Departure;
 pub use error::StoreError;
 pub use exchange::{PeerDirectory, Priority, ShardExchange};
 pub use sources::{SourceCoverage, SourceHandle};

@@ -71,10 +71,12 @@ impl PartialShard {
     /// Continues after what an earlier download wrote, up to its first bad chunk.
     pub fn open_reservation(reservation: Reservation) -> Result<Self, StoreError> {
         reservation.store.update_cache_budget();
+        reservation.store.create_shard_directory()?;
         let shard = &reservation.shard;
         let path = reservation.store.get_path(shard.get_hash(), FileState::Partial);
         let file = File::options().read(true).write(true).create(true).truncate(false).open(&path);
         let mut file = file.map_err(StoreError::for_path(&path))?;
+        layerpool_platform::copy_parent_owner(&path, &file);
         let (mut verifier, mut buffer) = (ChunkVerifier::default(), vec![0; shard.model.buffer_bytes]);
         if file.metadata().is_ok_and(|metadata| metadata.len() >= reservation.verified_bytes) {
             file.seek(SeekFrom::Start(reservation.verified_bytes)).map_err(StoreError::for_path(&path))?;

@@ -1,6 +1,6 @@
 //! The messages of `Service::Shards`. A connection carries one request and its response at a time.
 
-use crate::Priority;
+use crate::{Departure, Priority};
 use layerpool_transport::{Connection, read_message, write_message};
 use layerpool_types::{ContentHash, MAX_UPLOAD_COUNT, Manifest, NodeId, ShardKey};
 use serde::{Deserialize, Serialize};
@@ -35,8 +35,10 @@ pub(crate) enum Request {
         model: ContentHash,
         key: ShardKey,
         /// A node that is about to be removed, whose copies the peer must no longer rely on.
-        departing_node: Option<NodeId>,
+        departure: Option<Departure>,
     },
+    /// The removal was refused.
+    CancelDeparture(Departure),
 }
 
 #[derive(Debug, Serialize, Deserialize)]

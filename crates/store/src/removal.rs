@@ -7,7 +7,7 @@ use crate::{
 use layerpool_types::ContentHash;
 use std::{
     fs, io,
-    path::PathBuf,
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -18,6 +18,8 @@ const MAX_RESCAN_DELAY: Duration = Duration::from_secs(300);
 pub(crate) struct UndeletableFile {
     failure_time: Instant,
     pub rescan_time: Instant,
+    /// Its disk has been read-only since that deletion.
+    is_read_only: bool,
 }
 
 /// An entry of `Index::removed_paths`, for `Store::finish_removal`.
@@ -54,11 +56,31 @@ impl Store {
         index.removed_paths.remove(&path);
         index.removal_count += 1;
         let earlier_failure = index.undeletable_paths.remove(&path);
-        if error.is_some() {
+        if let Some(error) = error {
             let now = Instant::now();
             let failure_time = earlier_failure.map_or(now, |file| file.failure_time);
             let rescan_time = now + (now - failure_time).min(MAX_RESCAN_DELAY);
-            index.undeletable_paths.insert(path, UndeletableFile { failure_time, rescan_time });
+            let is_read_only = error.kind() == io::ErrorKind::ReadOnlyFilesystem;
+            index.undeletable_paths.insert(path, UndeletableFile { failure_time, rescan_time, is_read_only });
+        }
+    }
+
+    /// Instead of `finish_removal`. Returns whether it succeeded. Blocks.
+    pub(crate) fn finish_renaming(&self, Removal(path): Removal, new_path: &Path) -> bool {
+        let result = fs::rename(&path, new_path);
+        let mut index = self.lock_index();
+        index.removed_paths.remove(&path);
+        index.removal_count += 1;
+        result.is_ok()
+    }
+
+    /// Makes the next scan find the undeletable files of a disk that is no longer read-only. Blocks.
+    pub(crate) fn check_read_only_disk(&self) {
+        let has_read_only_file = self.lock_index().undeletable_paths.values().any(|file| file.is_read_only);
+        if has_read_only_file && self.test_write().is_ok() {
+            for file in self.lock_index().undeletable_paths.values_mut().filter(|file| file.is_read_only) {
+                (file.rescan_time, file.is_read_only) = (Instant::now(), false);
+            }
         }
     }
 

@@ -1,7 +1,7 @@
 //! The index of what this node has: `manifests/HASH`, `shards/HASH`, `shards/HASH.part`, and sources.
 
 use crate::{
-    DiskBudget, DiskCache, Priority, StoreError,
+    Departure, DiskBudget, DiskCache, Priority, StoreError,
     copies::{ReturnCheck, UnreadableFile},
     removal::UndeletableFile,
     sources::Source,
@@ -9,7 +9,7 @@ use crate::{
 };
 use layerpool_transport::{read_state_file, write_state_file};
 use layerpool_types::{
-    ContentHash, Manifest, NodeId, ShardKey, ShardManifest, ShardSet, ShardSource, get_transfer_buffer_bytes,
+    ContentHash, Manifest, ShardKey, ShardManifest, ShardSet, ShardSource, get_transfer_buffer_bytes,
 };
 use parking_lot::{Mutex, MutexGuard};
 use std::{
@@ -19,7 +19,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Instant,
 };
@@ -40,6 +40,7 @@ pub(crate) struct Shared {
     holdings: watch::Sender<Holdings>,
     loss_count: watch::Sender<u64>,
     received_bytes: AtomicU64,
+    has_created_directory: AtomicBool,
 }
 
 /// The values of `NodeFacts::holdings`, `NodeFacts::volatile_holdings` and `NodeFacts::equivalent_models`.
@@ -84,7 +85,7 @@ pub(crate) struct Index {
     /// How often a copy has been lost other than by eviction.
     pub loss_count: u64,
     /// Nodes that are being removed, and until when their copies justify no eviction.
-    pub departures: BTreeMap<NodeId, Instant>,
+    pub departures: BTreeMap<Departure, Instant>,
     pub pins: BTreeMap<ContentHash, ShardSet>,
     /// Whether `pins` are those of a confirmed state. Until then, any file may be the last copy of a current model.
     pub are_pins_confirmed: bool,
@@ -158,8 +159,25 @@ impl Store {
             holdings,
             loss_count: watch::Sender::new(0),
             received_bytes: 0.into(),
+            has_created_directory: false.into(),
         };
-        Ok(Self(Arc::new(shared)))
+        let store = Self(Arc::new(shared));
+        match store.create_shard_directory() {
+            Err(error) if !error.is_storage_full() => Err(error),
+            _ => Ok(store),
+        }
+    }
+
+    /// A backup may lack the empty directories, and a full disk may refuse them at the start. After one success this does
+    /// nothing, since a user may be about to move a missing directory back. Blocks.
+    pub(crate) fn create_shard_directory(&self) -> Result<(), StoreError> {
+        if !self.0.has_created_directory.load(Ordering::Relaxed) {
+            for path in [MANIFEST_DIRECTORY, SHARD_DIRECTORY].map(|name| self.0.directory.join(name)) {
+                layerpool_platform::create_owned_directory(&path).map_err(StoreError::for_path(&path))?;
+            }
+            self.0.has_created_directory.store(true, Ordering::Relaxed);
+        }
+        Ok(())
     }
 
     pub fn find_manifest(&self, model: ContentHash) -> Option<Arc<Manifest>> {
@@ -408,10 +426,12 @@ impl ShardData {
     }
 }
 
-/// Creates `directory` and lists the hash, path and size of each file that is named `HASH` or `HASH.part`.
+/// Lists the hash, path and size of each file that is named `HASH` or `HASH.part`. None if `directory` does not exist.
 pub(crate) fn list_files(directory: &Path) -> Result<Vec<(ContentHash, PathBuf, u64)>, StoreError> {
     let list_entries = || {
-        fs::create_dir_all(directory)?;
+        if !directory.try_exists()? {
+            return io::Result::Ok(Vec::new());
+        }
         let mut files = Vec::new();
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();

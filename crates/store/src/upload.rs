@@ -102,10 +102,14 @@ impl Uploader {
                     },
                     _ => Some(Response::Missing),
                 },
-                Request::Confirm { model, key, departing_node } => {
+                Request::CancelDeparture(departure) => {
+                    self.store.lock_index().departures.remove(&departure);
+                    Some(Response::Confirmed)
+                }
+                Request::Confirm { model, key, departure } => {
                     let (_permit, store) = (self.permits.acquire().await, self.store.clone());
                     let shard_bytes = store.find_shard(model, key).map_or(0, |shard| shard.get_manifest().byte_count);
-                    let confirm_shard = move || store.confirm_shard(model, key, departing_node);
+                    let confirm_shard = move || store.confirm_shard(model, key, departure);
                     let is_confirmed =
                         self.run_read(model, get_confirmation_timeout(shard_bytes), confirm_shard).await?;
                     Some(if is_confirmed { Response::Confirmed } else { Response::Missing })

@@ -28,6 +28,8 @@ pub struct NodeFacts {
     /// This process has received SIGTERM, which often precedes a restart.
     pub is_terminating: bool,
     pub upgrade: UpgradeFacts,
+    /// Why this node could not start again with its new executable.
+    pub restart_problem: Option<String>,
     /// Verified shards that this node would also have after a restart, by manifest hash.
     pub holdings: Vec<(ContentHash, ShardSet)>,
     /// Further shards that it still reads from a model file that was deleted or changed. They count as no copy.
@@ -75,13 +77,13 @@ pub struct UpgradeFacts {
     pub keeps_wire_version: bool,
     /// The latest `layerpool upgrade` that this node has taken part in. Each has a higher id than the previous one.
     pub id: u64,
-    /// Every upgrade up to this id is cancelled.
+    /// Every upgrade up to this id is cancelled, unless all of its nodes have already reached `Restarting`.
     pub cancelled_id: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum UpgradePhase {
-    /// The file cannot be run.
+    /// The file cannot be run, or the node has a `restart_problem`.
     Unusable,
     /// The node serves as before, until any member is in a later phase.
     Installed,

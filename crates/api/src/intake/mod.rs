@@ -1,6 +1,7 @@
 //! Admits a generation request of any protocol, and reads and parses its body within the node's limits.
 
 mod middleware;
+mod parse_memory;
 
 pub use middleware::{admit_chat_body, receive_admin_body};
 
@@ -75,8 +76,9 @@ pub async fn receive_request<T: Send + 'static>(
         let added_contexts = state.backend.list_added_models().into_iter().map(|model| model.context_length);
         let contexts = added_contexts.chain(state.backend.get_model().map(|model| model.context_tokens));
         let max_text_bytes = get_max_text_bytes(contexts.max().unwrap_or(0));
-        // The permit covers only a body of text.
-        let charge_bytes = |byte_count| match byte_count > max_text_bytes {
+        let max_text_bytes = max_text_bytes.min(state.capacity.prompt_bytes.try_into().unwrap_or(usize::MAX));
+        // The permit covers only a body of this size.
+        let charge_bytes = |byte_count| match byte_count > MIN_BODY_LIMIT_BYTES {
             true => state.open_requests.charge_bytes(&tracker.request, byte_count as u64, state.capacity.prompt_bytes),
             false => Ok(()),
         };
@@ -126,6 +128,13 @@ pub async fn resolve_and_parse_body<T: Send + 'static>(
         Some(permit) => permit,
         None => state.body_queues.acquire_permit(caller.get_queue_key(), Some(body.json.len() as u64)).await?,
     };
+    let max_bytes = state.capacity.prompt_bytes;
+    let compute_charge = move |json: &Bytes| parse_memory::compute_parse_charge(json, max_bytes);
+    if model.context_tokens > parse_memory::COVERED_CONTEXT_TOKENS
+        && let parse_bytes @ 1.. = permit.clone().run_parser(body.json.clone(), max_value_count, compute_charge).await?
+    {
+        state.open_requests.charge_bytes(request, parse_bytes + body.original.len() as u64, max_bytes)?;
+    }
     permit.run_parser(body.json.clone(), max_value_count, move |_| parse_body(&body, model, &caller)).await
 }
 

@@ -215,7 +215,7 @@ async fn client_that_reads_too_little_to_open_its_window_frees_its_slot_and_gets
     let chain = layerpool_types::ChainId { epoch: 1, hash: layerpool_types::ContentHash([0; 32]) };
     job.send_events([events[0].clone(), layerpool_types::GenerationEvent::Chain(chain)]).await;
     job.send_events(events[1..4000].to_vec()).await;
-    let mut bytes = vec![0; 150];
+    let mut bytes = [0; 150];
     for part in bytes.chunks_mut(10) {
         stream.read_exact(part).await.unwrap();
         advance_clock(Duration::from_secs(8)).await;

@@ -285,8 +285,10 @@ impl Coordinator {
     fn apply_commands(&mut self, step: &mut Step) {
         self.access_changes.drain(..).for_each(|change| change.apply_to_state(&mut step.draft));
         self.selection_changes.drain(..).for_each(|change| change.apply_to_state(&mut step.draft, step.unix_seconds));
-        self.removals
-            .retain(|node, (time, ..)| step.draft.is_admitted(node) && step.now < *time + Timer::RemovalTimeout);
+        self.removals.retain(|node, (time, has_left, _)| {
+            let is_needed = step.draft.is_admitted(node) || !*has_left && step.draft.has_left(node);
+            is_needed && step.now < *time + Timer::RemovalTimeout
+        });
         // A voter is replaced first, since revoking it could cost the quorum.
         for (&node, &(_, has_left, removed_count)) in &self.removals {
             let is_current = removed_count.is_none_or(|count| count == count_removed_nodes(&step.draft));

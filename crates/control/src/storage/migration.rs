@@ -20,13 +20,24 @@ pub struct ReleasedAccess {
     pub link: Option<(KeyId, SocketAddr)>,
 }
 
-/// Converts the state of `node` and adds `access` to it, in one write. Repeating this changes nothing.
+/// A converted state that the disk has not taken. The earlier files still hold the same.
+pub struct UnstoredState(DurableState);
+
+impl crate::StoredState {
+    /// The first successful write of the state completes its migration.
+    pub fn from_unstored(data_directory: &Path, cluster_id: ClusterId, state: UnstoredState) -> Self {
+        Self { storage: Storage::new(data_directory, cluster_id), durable: state.0, is_new_cluster: false }
+    }
+}
+
+/// Converts the state of `node` and adds `access` to it, in one write. Repeating this changes nothing. Returns the state
+/// if that write fails.
 pub fn migrate_state(
     data_directory: &Path,
     cluster_id: ClusterId,
     node: NodeId,
     access: &ReleasedAccess,
-) -> Result<(), ControlError> {
+) -> Result<Option<UnstoredState>, ControlError> {
     let mut storage = Storage::new(data_directory, cluster_id);
     migrate_file(&mut storage, node, access).map_err(|error| ControlError::Storage { path: storage.file.path, error })
 }
@@ -43,10 +54,14 @@ impl Revision {
     }
 }
 
-fn migrate_file(storage: &mut Storage, node: NodeId, access: &ReleasedAccess) -> Result<(), StorageError> {
+fn migrate_file(
+    storage: &mut Storage,
+    node: NodeId,
+    access: &ReleasedAccess,
+) -> Result<Option<UnstoredState>, StorageError> {
     let released_row = storage.file.read_row()?.filter(|(version, _)| *version != FORMAT_VERSION);
     let mut state = match &released_row {
-        None if *access == ReleasedAccess::default() => return Ok(()),
+        None if *access == ReleasedAccess::default() => return Ok(None),
         None => storage.load_state()?.unwrap_or_default(),
         Some((version, bytes)) => {
             let (cluster_id, state) = decode_released_record(*version, bytes)?;
@@ -77,7 +92,16 @@ fn migrate_file(storage: &mut Storage, node: NodeId, access: &ReleasedAccess) ->
         ),
         (None, _) => {}
     }
-    storage.save_state(&state)
+    match storage.save_state(&state) {
+        Err(error) if state.accepted.version.index > 0 => {
+            tracing::warn!(
+                "{} keeps its earlier format until it can be written: {error}",
+                storage.get_path().display()
+            );
+            Ok(Some(UnstoredState(state)))
+        }
+        result => result.map(|()| None),
+    }
 }
 
 /// The cluster is `None` in formats 1 and 2.

@@ -11,11 +11,23 @@ const FILE_NAME: &str = "settings.json";
 
 pub type ReleasedSettings = Map<String, Value>;
 
-/// Returns `None` unless the file has format 1. Its reader reports a corrupt file or an unknown version.
-pub fn read_released_settings(directory: &Path) -> anyhow::Result<Option<ReleasedSettings>> {
+/// Returns `None` if the file is absent or corrupt, which its reader reports.
+pub fn read_settings(directory: &Path) -> anyhow::Result<Option<ReleasedSettings>> {
     let bytes = read_optional_file(&directory.join(FILE_NAME))?.unwrap_or_default();
-    let settings = serde_json::from_slice::<ReleasedSettings>(&bytes).ok();
-    Ok(settings.filter(|settings| settings.get("format_version").is_some_and(|version| version == 1)))
+    Ok(serde_json::from_slice(&bytes).ok())
+}
+
+pub fn is_released(settings: &ReleasedSettings) -> bool {
+    settings.get("format_version").is_some_and(|version| version == 1)
+}
+
+/// Returns the text if the disk does not take it.
+fn store_settings(directory: &Path, settings: &ReleasedSettings) -> anyhow::Result<Option<String>> {
+    let text = serde_json::to_string_pretty(settings)?;
+    let error = write_padded_text(&directory.join(FILE_NAME), text.clone()).err();
+    Ok(error
+        .inspect(|error| tracing::warn!("the settings keep their earlier format until they can be written: {error}"))
+        .map(|_| text))
 }
 
 /// Adds the revision that an uncommitted `up --model` is to replace, which only the unconverted control state shows.
@@ -23,20 +35,21 @@ pub fn store_replaced_revision(directory: &Path, settings: &mut ReleasedSettings
     let request_index = settings.get("unfinished_change").and_then(|change| change.get(1)?.as_u64());
     if let Some(revision) = request_index.and_then(|index| Revision::convert_released_index(directory, index)) {
         settings.insert("replaced_revision".into(), serde_json::to_value(revision)?);
-        write_padded_text(&directory.join(FILE_NAME), serde_json::to_string_pretty(settings)?)?;
+        store_settings(directory, settings)?;
     }
     Ok(())
 }
 
+/// Returns the converted text if the disk does not take it.
 pub fn migrate_settings(
     directory: &Path,
     mut settings: ReleasedSettings,
     memory_option_bytes: Option<u64>,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<String>> {
     convert_memory_limit(&mut settings, memory_option_bytes);
     settings.insert("models".into(), serde_json::to_value(convert_model_settings(&settings)?)?);
     settings.insert("format_version".into(), 2.into());
-    Ok(write_padded_text(&directory.join(FILE_NAME), serde_json::to_string_pretty(&settings)?)?)
+    store_settings(directory, &settings)
 }
 
 /// The first two releases stored `--memory` and `layerpool memory` in one field, so a limit that differs from the option

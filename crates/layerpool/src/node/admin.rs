@@ -11,7 +11,7 @@ use super::{
     names::{DisplayNames, is_removed},
 };
 use anyhow::{Context, bail, ensure};
-use last_copies::verify_shard_loss;
+use last_copies::DepartureCheck;
 use layerpool_control::{ControlError, ControlView};
 use layerpool_store::ShardExchange;
 use layerpool_types::NodeId;
@@ -30,6 +30,8 @@ pub async fn remove_member(
     query: &str,
     is_forced: bool,
 ) -> anyhow::Result<String> {
+    // An outdated view may know only a removed machine of that name.
+    context.control.synchronize_view().await.context("no machine was removed")?;
     let (id, name) = find_member(context, query.trim())?;
     ensure!(id != context.get_id(), "{name} is this machine; use `layerpool leave`");
     let is_repeated = is_removed(&context.get_view(), &id);
@@ -66,24 +68,31 @@ pub async fn remove_unless_needed(
         (view.get_latest_revision(), Vec::from_iter(view.added_models.iter().map(|model| model.workload.model)))
     };
     context.control.synchronize_view().await?;
-    loop {
+    let mut check = DepartureCheck::new(exchange, id);
+    let result = loop {
         let view = context.get_view();
-        if let Some(loss) = verify_shard_loss(context, exchange, &view, id).await {
-            return Ok(Some(loss));
+        if let Some(loss) = check.verify_shard_loss(context, &view).await {
+            break Ok(Some(loss));
         }
-        context.control.synchronize_view().await?;
+        if let Err(error) = context.control.synchronize_view().await {
+            break Err(error);
+        }
         if list_models(&context.get_view()) != list_models(&view) {
             continue;
         }
-        let result = context.control.remove_checked_node(id, count_removals(&view)).await;
-        if let Err(ControlError::Refused(_)) = result {
-            context.control.synchronize_view().await?;
-            if count_removals(&context.get_view()) != count_removals(&view) {
-                continue;
+        match context.control.remove_checked_node(id, count_removals(&view)).await {
+            Err(error @ ControlError::Refused(_)) => {
+                let is_current = context.control.synchronize_view().await.is_ok();
+                if !is_current || count_removals(&context.get_view()) == count_removals(&view) {
+                    break Err(error);
+                }
             }
+            // After any other error, a leader may still commit it.
+            result => return result.map(|()| None),
         }
-        return result.map(|()| None);
-    }
+    };
+    check.cancel_departure().await;
+    result
 }
 
 /// Finds a member by its exact name, or else by its name in another letter case or the start of its id. A removed

@@ -32,8 +32,10 @@ impl NodeContext {
         let listen = settings.get_listen_address();
         let identity = Identity::load_or_create(&path)?;
         let is_only_member = settings.is_creator && has_always_been_alone(&path, identity.get_node_id());
-        let mut stored_state =
-            StoredState::load_or_create(&path, credentials.cluster_id, identity.get_node_id(), is_only_member)?;
+        let mut stored_state = match data_directory.take_unstored_state() {
+            Some(state) => StoredState::from_unstored(&path, credentials.cluster_id, state),
+            None => StoredState::load_or_create(&path, credentials.cluster_id, identity.get_node_id(), is_only_member)?,
+        };
         stored_state.is_new_cluster = settings.has_new_cluster;
         if stored_state.is_empty() {
             // A creator that has lost its state gets it from the members, like a machine that joins.

@@ -3,6 +3,7 @@
 use super::models::ModelSettings;
 use anyhow::{Context, anyhow, bail, ensure};
 use layerpool_api::WRITE_TIMEOUT;
+use layerpool_control::UnstoredState;
 use layerpool_platform::{open_reserved_file, restrict_permissions, write_padded_text};
 use serde::{Deserialize, Serialize};
 use std::{
@@ -58,6 +59,9 @@ pub struct Settings {
     pub link_key_id: Option<layerpool_types::KeyId>,
     /// That of the release that has last run the node, or zero if it is below 10.
     pub wire_version: u8,
+    /// An earlier release's, while the control state's file lacks them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub pending_revocations: Vec<layerpool_types::KeyId>,
 }
 
 impl Settings {
@@ -87,6 +91,7 @@ pub struct DataDirectory {
     settings: parking_lot::Mutex<Settings>,
     /// The content of the file, which is unknown after a failed write. Locked during a write.
     stored_settings: parking_lot::Mutex<Option<Settings>>,
+    unstored_state: parking_lot::Mutex<Option<UnstoredState>>,
     _lock: File,
 }
 
@@ -114,10 +119,29 @@ impl DataDirectory {
         for error in SECRET_FILE_NAMES.iter().filter_map(|name| restrict_permissions(&path.join(name)).err()) {
             tracing::warn!("{error}");
         }
-        crate::migration::migrate_directory(&path, memory_option_bytes)
+        let unstored = crate::migration::migrate_directory(&path, memory_option_bytes)
             .with_context(|| format!("cannot upgrade the data directory {}", path.display()))?;
-        let settings = read_settings(&path.join(SETTINGS_FILE_NAME)).with_context(describe_error)?;
-        Ok(Self { path, stored_settings: Some(settings.clone()).into(), settings: settings.into(), _lock: lock })
+        let settings = match &unstored.settings {
+            Some(text) => decode_settings(text.as_bytes()),
+            None => read_settings(&path.join(SETTINGS_FILE_NAME)),
+        };
+        let mut settings = settings.with_context(describe_error)?;
+        let stored_settings = unstored.settings.is_none().then(|| settings.clone()).into();
+        if unstored.state.is_none() {
+            settings.pending_revocations.clear();
+        }
+        Ok(Self {
+            path,
+            stored_settings,
+            settings: settings.into(),
+            unstored_state: unstored.state.into(),
+            _lock: lock,
+        })
+    }
+
+    /// The control state, if the migration could not write it.
+    pub fn take_unstored_state(&self) -> Option<UnstoredState> {
+        self.unstored_state.lock().take()
     }
 
     /// Fails if `open_directory` would, because the file system has become read-only.

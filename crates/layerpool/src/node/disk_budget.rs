@@ -1,28 +1,37 @@
 //! The disk budget of a node without `--disk`, which follows the space that other programs free.
 
+use super::context::NodeContext;
+use layerpool_membership::SMALL_CLUSTER_SIZE;
 use layerpool_page_store::PageStore;
 use layerpool_store::Store;
-use std::{io, sync::Arc, time::Duration};
+use std::{io, path::Path, sync::Arc, time::Duration};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 /// Every member receives each change, so the budget rises only by more than this fraction of itself.
 const MIN_GROWTH_DIVISOR: u64 = 8;
+/// The same in a small cluster, or while no plan fits.
+const FINE_GROWTH_DIVISOR: u64 = 1024;
 
 /// Blocks.
 pub fn measure_default_budget(store: &Store, pages: &PageStore) -> io::Result<u64> {
-    let used_bytes = store.get_used_bytes() + pages.get_status().stored_bytes;
-    layerpool_platform::get_default_disk_budget(store.get_directory(), used_bytes)
+    let used_bytes = store.measure_file_bytes() + pages.get_status().stored_bytes;
+    // A full disk may have refused the store's directory.
+    let directory = store.get_directory().ancestors().find(|path| path.exists()).unwrap_or(Path::new("."));
+    layerpool_platform::get_default_disk_budget(directory, used_bytes)
 }
 
 /// The store itself lowers the budget when a write finds the disk full.
-pub async fn raise_default_budget(store: Store, pages: Arc<PageStore>, clock: layerpool_transport::Clock) {
+pub async fn raise_default_budget(store: Store, pages: Arc<PageStore>, context: NodeContext) {
     loop {
-        clock.sleep_until_tick(SAMPLE_INTERVAL).await;
+        context.transport.get_clock().sleep_until_tick(SAMPLE_INTERVAL).await;
+        let is_fine =
+            context.get_members().len() <= SMALL_CLUSTER_SIZE || context.get_view().placement_problem.is_some();
+        let divisor = if is_fine { FINE_GROWTH_DIVISOR } else { MIN_GROWTH_DIVISOR };
         let (store, pages) = (store.clone(), pages.clone());
         let update_budget = move || {
             let budget_bytes = store.get_disk_budget().configured_bytes;
             let new_bytes = measure_default_budget(&store, &pages).unwrap_or(0);
-            if new_bytes > budget_bytes + budget_bytes / MIN_GROWTH_DIVISOR {
+            if new_bytes > budget_bytes + budget_bytes / divisor {
                 store.set_disk_budget(new_bytes);
                 store.measure_capacity();
             }

@@ -78,6 +78,15 @@ impl Drop for Charge {
     }
 }
 
+/// Returns what bursts of connections, plans and status requests have freed, which is in no budget.
+pub async fn release_heap_periodically(clock: layerpool_transport::Clock) {
+    const RELEASE_INTERVAL: std::time::Duration = std::time::Duration::from_secs(5);
+    loop {
+        clock.sleep_until_tick(RELEASE_INTERVAL).await;
+        _ = tokio::task::spawn_blocking(layerpool_platform::release_free_heap).await;
+    }
+}
+
 impl MemoryLedger {
     pub fn watch_charged_bytes(&self) -> watch::Receiver<u64> {
         self.charged_bytes.subscribe()

@@ -127,8 +127,9 @@ impl Node {
         let context = NodeContext::connect_to_cluster(data_directory, credentials, facts, reports.subscribe()).await?;
 
         let transport = &context.transport;
+        tokio::spawn(ledger::release_heap_periodically(transport.get_clock()));
         if settings.disk_bytes.is_none() {
-            tokio::spawn(disk_budget::raise_default_budget(store.clone(), page_store.clone(), transport.get_clock()));
+            tokio::spawn(disk_budget::raise_default_budget(store.clone(), page_store.clone(), context.clone()));
         }
         let directory = Arc::new(peers::GossipDirectory {
             node_id: context.get_id(),

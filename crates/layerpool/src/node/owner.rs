@@ -266,7 +266,7 @@ impl OwnerControls {
             Ok(())
         })?;
         self.context.membership.update_facts(|facts| facts.resume_count += 1);
-        let upgrade_outcome = cancel_upgrade(&self.context);
+        let upgrade_outcome = cancel_upgrade(&self.context).await;
         self.store_change().await.map(|()| format!("Resumed. The cluster may use this machine again.{upgrade_outcome}"))
     }
 

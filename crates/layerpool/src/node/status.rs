@@ -101,6 +101,7 @@ impl StatusBuilder {
                 .chain(super::name_confirmation::describe_retired_chains(&self.context, &view))
                 .chain(describe_slow_stages(&view, &members, &names))
                 .chain(super::upgrade::describe_upgrade(&self.context, &members))
+                .chain(super::upgrade::describe_restart_problems(&members, &names))
                 .chain(describe_full_disks(&members, &names))
                 .chain(describe_lost_sources(&members, &names))
                 .chain(self.shards.list_model_warnings(&view, &members))

@@ -9,14 +9,14 @@ pub use executable::{Executable, format_wire_version};
 pub use restart::{RestartState, has_process_run_node};
 
 use super::{Node, context::NodeContext, doctor::format_names, names::DisplayNames};
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use executable::Replacement;
 use layerpool_api::get_unix_seconds;
 use layerpool_membership::{MemberMap, MemberState};
 use layerpool_types::{ChainPhase, GenerationError, NodeId, UpgradeFacts, UpgradePhase};
 use std::collections::BTreeSet;
-use std::{convert::Infallible, io, time::Duration};
-use tokio::time::sleep;
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use tokio::time::{sleep, timeout};
 
 const FILE_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -24,6 +24,7 @@ const PHASE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RESTART_DELAY: Duration = Duration::from_millis(500);
 /// An open request that has waited this long for a chain fails, since the upgrade refuses all others meanwhile.
 const CHAIN_WAIT_TIMEOUT: Duration = Duration::from_secs(15);
+const CANCELLATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Node {
     pub fn register_command(&self) -> RunningCommand<'_> {
@@ -48,7 +49,10 @@ impl Node {
             }
             print_line(&format!("The upgrade has stopped: {error:#}. The node keeps running."));
             update_facts(&self.context, |facts| {
-                (facts.phase, facts.cancelled_id) = (Some(UpgradePhase::Installed), facts.cancelled_id.max(id));
+                // Others may already have restarted because of that phase.
+                if facts.phase.replace(UpgradePhase::Installed) != Some(UpgradePhase::Restarting) {
+                    facts.cancelled_id = facts.cancelled_id.max(id);
+                }
             });
         }
     }
@@ -86,8 +90,7 @@ impl Node {
                 None => sleep(PHASE_POLL_INTERVAL).await,
             }
         };
-        context.data_directory.check_reopening().await.context("the node could not start again")?;
-        context.data_directory.store_settings().await.context("a restart would lose this machine's settings")?;
+        check_data_directory(context).await?;
         reach_phase(context, id, UpgradePhase::Prepared).await?;
         update_facts(context, |facts| facts.phase = Some(UpgradePhase::Finishing));
         let _block = requests.block_admission();
@@ -110,9 +113,16 @@ async fn wait_for_command(context: &NodeContext, executable: &Executable) -> u64
     loop {
         context.transport.get_clock().sleep_until_tick(FILE_POLL_INTERVAL).await;
         let replacement = executable.inspect_replacement().await;
+        let problem = match replacement {
+            Some(Replacement::Working { .. }) => check_data_directory(context).await.err(),
+            _ => None,
+        };
+        context
+            .membership
+            .update_facts(|facts| facts.restart_problem = problem.as_ref().map(|error| format!("{error:#}")));
         let phase = replacement.map(|replacement| match replacement {
-            Replacement::Unusable => UpgradePhase::Unusable,
-            Replacement::Working { .. } => UpgradePhase::Installed,
+            Replacement::Working { .. } if problem.is_none() => UpgradePhase::Installed,
+            _ => UpgradePhase::Unusable,
         });
         let (running_id, mut accepted_id) = (find_running_id(&context.get_members()), None);
         update_facts(context, |facts| {
@@ -134,7 +144,7 @@ async fn wait_for_command(context: &NodeContext, executable: &Executable) -> u64
 /// Fails once the upgrade `id` must not continue.
 async fn watch_upgrade(context: &NodeContext, executable: &Executable, id: u64) -> anyhow::Result<Infallible> {
     loop {
-        check_cancellation(&context.get_members(), id)?;
+        check_cancellation(context, &context.get_members(), id)?;
         check_executable(executable).await?;
         sleep(PHASE_POLL_INTERVAL).await;
     }
@@ -146,9 +156,29 @@ async fn check_executable(executable: &Executable) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn check_cancellation(members: &MemberMap, id: u64) -> anyhow::Result<()> {
-    ensure!(id > find_cancelled_id(members), "`layerpool resume` or a machine that cannot restart has cancelled it");
+async fn check_data_directory(context: &NodeContext) -> anyhow::Result<()> {
+    context.data_directory.check_reopening().await.context("the node could not start again")?;
+    context.data_directory.store_settings().await.context("a restart would lose this machine's settings")
+}
+
+/// `Restarting` is a node's vote for the upgrade `id`. From then on, only another node's vote against it counts.
+fn check_cancellation(context: &NodeContext, members: &MemberMap, id: u64) -> anyhow::Result<()> {
+    let mut own_facts = UpgradeFacts::default();
+    update_facts(context, |facts| own_facts = *facts);
+    let is_cancelled = match own_facts.phase {
+        Some(UpgradePhase::Restarting) => has_opposing_vote(members, id),
+        _ => id <= find_cancelled_id(members).max(own_facts.cancelled_id),
+    };
+    ensure!(!is_cancelled, "`layerpool resume` or a machine that cannot restart has cancelled it");
     Ok(())
+}
+
+/// Whether a node of the upgrade `id` has cancelled it before `Restarting`, so that no node restarts.
+fn has_opposing_vote(members: &MemberMap, id: u64) -> bool {
+    let is_opposed = |facts: UpgradeFacts| {
+        facts.id >= id && facts.cancelled_id >= id && facts.phase != Some(UpgradePhase::Restarting)
+    };
+    members.values().any(|member| is_opposed(member.facts.upgrade))
 }
 
 fn update_facts(context: &NodeContext, update: impl FnOnce(&mut UpgradeFacts)) {
@@ -157,11 +187,14 @@ fn update_facts(context: &NodeContext, update: impl FnOnce(&mut UpgradeFacts)) {
 
 /// Publishes `phase`, and waits until every live member that takes part in the upgrade `id` has reached it.
 async fn reach_phase(context: &NodeContext, id: u64, phase: UpgradePhase) -> anyhow::Result<()> {
-    update_facts(context, |facts| facts.phase = Some(phase));
+    update_facts(context, |facts| facts.phase = if facts.cancelled_id < id { Some(phase) } else { facts.phase });
     loop {
         let members = context.get_members();
-        check_cancellation(&members, id)?;
-        if list_participants(&members, id).all(|(_, other)| other >= phase) {
+        check_cancellation(context, &members, id)?;
+        // A member does not join an upgrade that another has tried to cancel.
+        let can_join = id > find_cancelled_id(&members);
+        let is_awaited = |other| other < phase && (can_join || other >= UpgradePhase::Requested);
+        if !list_participants(&members, id).any(|(_, other)| is_awaited(other)) {
             return Ok(());
         }
         sleep(PHASE_POLL_INTERVAL).await;
@@ -203,7 +236,7 @@ fn format_nodes(context: &NodeContext, members: &MemberMap, nodes: impl IntoIter
     format_names(&Vec::from_iter(BTreeSet::from_iter(nodes.into_iter().map(|node| names.get_name(&node)))))
 }
 
-/// Says what `layerpool upgrade` would restart. Fails unless all voters and a complete chain can then talk to it.
+/// Says what `layerpool upgrade` would restart. Fails unless all voters and a complete chain of each model can then talk to it.
 fn check_readiness(context: &NodeContext, members: &MemberMap) -> anyhow::Result<String> {
     let view = context.get_view();
     let installed = BTreeSet::from_iter(list_installed_facts(members).map(|(node, _)| node));
@@ -220,6 +253,9 @@ fn check_readiness(context: &NodeContext, members: &MemberMap) -> anyhow::Result
         chains.map(|chain| BTreeSet::from_iter(chain.chain.stages.iter().map(|stage| stage.node).filter(is_outdated)));
     let mut needed = outdated_stages.min_by_key(BTreeSet::len).unwrap_or_default();
     needed.extend(view.voters.iter().copied().filter(is_outdated));
+    // An added model whose machine is off has no service to lose.
+    let added_chains = view.list_added_chains().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
+    needed.extend(added_chains.flat_map(|chain| &chain.chain.stages).map(|stage| stage.node).filter(is_outdated));
     if !needed.is_empty() {
         let names = format_nodes(context, members, needed);
         bail!("`layerpool upgrade` still needs a running node with the new executable on {names}");
@@ -232,10 +268,12 @@ fn check_readiness(context: &NodeContext, members: &MemberMap) -> anyhow::Result
 
 pub fn start_upgrade(context: &NodeContext) -> anyhow::Result<String> {
     let members = context.get_members();
-    let names = check_readiness(context, &members)?;
+    let problems = describe_restart_problems(&members, &DisplayNames::new(&context.get_view(), &members));
+    let problems = String::from_iter(problems.iter().map(|problem| format!("\nWarning: {problem}.")));
+    let names = check_readiness(context, &members).map_err(|error| anyhow!("{error}{problems}"))?;
     ensure!(
         list_installed_facts(&members).any(|(node, _)| node == context.get_id()),
-        "this machine has no new executable; run the command on one that has"
+        "this machine has no new executable; run the command on one that has{problems}"
     );
     let latest_id = members.values().map(|member| member.facts.upgrade.id).fold(find_cancelled_id(&members), u64::max);
     // The time exceeds the ids that only an absent machine remembers.
@@ -247,19 +285,38 @@ pub fn start_upgrade(context: &NodeContext) -> anyhow::Result<String> {
     });
     Ok(format!(
         "Restarting {names}, once the running commands and the open requests have ended. New requests are refused \
-         until then, and `layerpool resume` cancels the upgrade."
+         until then, and `layerpool resume` cancels the upgrade.{problems}"
     ))
 }
 
 /// Returns a sentence for the reply to `layerpool resume`, which is empty unless an upgrade is running.
-pub fn cancel_upgrade(context: &NodeContext) -> &'static str {
-    let members = context.get_members();
-    let Some(id) = find_running_id(&members) else { return "" };
-    if list_participants(&members, id).all(|(_, phase)| phase == UpgradePhase::Restarting) {
-        return " It is too late to cancel the upgrade.";
+pub async fn cancel_upgrade(context: &NodeContext) -> &'static str {
+    const LATE_REPLY: &str = " It is too late to cancel the upgrade.";
+    let Some(id) = find_running_id(&context.get_members()) else { return "" };
+    let mut has_restarted = false;
+    update_facts(context, |facts| {
+        has_restarted = facts.id == id && facts.cancelled_id < id && !is_running(facts);
+        facts.cancelled_id = if has_restarted { facts.cancelled_id } else { facts.cancelled_id.max(id) };
+    });
+    if has_restarted {
+        return LATE_REPLY;
     }
-    update_facts(context, |facts| facts.cancelled_id = id);
-    " The upgrade is cancelled."
+    let is_decided = |members: &Arc<MemberMap>| {
+        let is_undecided = |facts: &UpgradeFacts| is_running(facts) && facts.phase != Some(UpgradePhase::Restarting);
+        has_opposing_vote(members, id) || !list_live_facts(members).any(|(_, facts)| is_undecided(&facts))
+    };
+    match timeout(CANCELLATION_TIMEOUT, context.membership.watch_members().wait_for(is_decided)).await {
+        Ok(Ok(members)) if has_opposing_vote(&members, id) => " The upgrade is cancelled.",
+        Ok(_) => LATE_REPLY,
+        Err(_) => " No machine of the upgrade has confirmed its cancellation yet.",
+    }
+}
+
+/// A line for each live member that has a new executable and could not start again.
+pub fn describe_restart_problems(members: &MemberMap, names: &DisplayNames) -> Vec<String> {
+    let live_members = members.iter().filter(|(_, member)| member.state != MemberState::Dead);
+    let problems = live_members.filter_map(|(node, member)| Some((node, member.facts.restart_problem.as_ref()?)));
+    problems.map(|(node, problem)| format!("`layerpool upgrade` omits {}: {problem}", names.get_name(node))).collect()
 }
 
 /// A line for status, while some machine has a new executable.
@@ -281,4 +338,25 @@ pub fn describe_upgrade(context: &NodeContext, members: &MemberMap) -> Option<St
     };
     let names = format_nodes(context, members, nodes);
     Some(format!("the upgrade waits for {cause} on {names}; `layerpool resume` cancels it"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layerpool_membership::Member;
+    use layerpool_types::NodeFacts;
+
+    #[test]
+    fn only_a_node_of_the_upgrade_that_has_not_agreed_to_restart_can_oppose_it() {
+        use UpgradePhase::*;
+        for (phase, id, expected) in
+            [(Some(Idle), 7, true), (Some(Installed), 7, true), (Some(Restarting), 7, false), (None, 0, false)]
+        {
+            let upgrade = UpgradeFacts { phase, id, cancelled_id: 7, ..UpgradeFacts::default() };
+            let (facts, (start_id, addresses, link)) =
+                (NodeFacts { upgrade, ..NodeFacts::default() }, Default::default());
+            let member = Member { state: MemberState::Alive, start_id, facts: facts.into(), addresses, link };
+            assert_eq!(has_opposing_vote(&[(NodeId([1; 32]), member)].into(), 7), expected, "{phase:?}");
+        }
+    }
 }

@@ -1,6 +1,7 @@
 //! Many people on one cluster: their keys, the shared address, and limits that keep one client from stopping others.
 
 mod capacity;
+mod departures;
 mod durability;
 mod finality;
 mod keys;

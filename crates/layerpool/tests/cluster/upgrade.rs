@@ -1,6 +1,6 @@
 //! `layerpool upgrade`, on real processes over loopback.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use layerpool_testbed::load::{ChatClient, RequestRecord, create_single_turn_request};
 use layerpool_testbed::{
     Cluster, ClusterOptions, Isolation, Node, Reference, Testbed, status::ClusterStatus, wait_until,
@@ -78,7 +78,7 @@ async fn upgrade_restarts_each_node_once_after_the_running_stream() -> Result<()
 }
 
 /// Each node is started through a symbolic link of its own, and any one of them holds the model.
-fn prepare_linked_cluster(node_count: usize) -> Result<Cluster> {
+pub fn prepare_linked_cluster(node_count: usize) -> Result<Cluster> {
     let testbed = Testbed::create_uniform(node_count, "1 GB", Isolation::Loopback)?;
     let options = ClusterOptions::new(PROGRAM, "synthetic:micro", 1, LONG_ANSWER_TOKENS as u32);
     let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..node_count)?;
@@ -89,7 +89,7 @@ fn prepare_linked_cluster(node_count: usize) -> Result<Cluster> {
     Ok(cluster)
 }
 
-async fn start_cluster(mut cluster: Cluster) -> Result<Cluster> {
+pub async fn start_cluster(mut cluster: Cluster) -> Result<Cluster> {
     cluster.start_creator().await?;
     cluster.start_remaining_nodes()?;
     cluster.wait_until_serving(TIMEOUT).await?;
@@ -97,7 +97,7 @@ async fn start_cluster(mut cluster: Cluster) -> Result<Cluster> {
 }
 
 /// Replaces the executables of all nodes at `indices`, and runs `upgrade` on the first.
-async fn start_upgrade(cluster: &mut Cluster, indices: &[usize]) -> Result<()> {
+pub async fn start_upgrade(cluster: &mut Cluster, indices: &[usize]) -> Result<()> {
     for index in indices {
         install_script(&cluster.nodes[*index].binary, &format!("exec {PROGRAM} \"$@\""))?;
     }
@@ -116,7 +116,7 @@ fn count_restarts(node: &Node) -> Result<usize> {
     Ok(node.read_log()?.matches("Restarting with the new executable").count())
 }
 
-async fn wait_for_restart(node: &Node) -> Result<()> {
+pub async fn wait_for_restart(node: &Node) -> Result<()> {
     let has_restarted = async || {
         ensure!(count_restarts(node)? == 1, "{}", node.read_log()?);
         node.endpoint.check_health().await
@@ -236,13 +236,57 @@ async fn node_that_could_not_start_again_is_not_restarted() -> Result<()> {
     install_script(&cluster.nodes[1 - voter_index].binary, &format!("exec {PROGRAM} \"$@\""))?;
     wait_for_warning(&mut cluster, &format!("with the new executable on {voter}")).await?;
     // As on a read-only disk, the lock cannot be opened for writing.
-    let lock_path = cluster.nodes[1].data_directory.join("lock");
+    let lock_path = cluster.nodes[voter_index].data_directory.join("lock");
     fs::remove_file(&lock_path).and_then(|()| fs::create_dir(&lock_path))?;
-    start_upgrade(&mut cluster, &[0, 1]).await?;
-    let has_stopped = async || {
-        ensure!(cluster.nodes[1].read_log()?.contains("could not start again"), "the upgrade is running");
+    install_script(&cluster.nodes[voter_index].binary, &format!("exec {PROGRAM} \"$@\""))?;
+    let (expected, other) = (format!("omits {voter}: the node could not start again"), &cluster.nodes[1 - voter_index]);
+    let is_named = async || {
+        let warnings = other.endpoint.fetch_status().await?.warnings;
+        ensure!(warnings.iter().any(|warning| warning.contains(&expected)), "{warnings:?}");
         Ok(())
     };
-    wait_until("the upgrade has stopped", TIMEOUT, has_stopped).await?;
+    wait_until("status names the machine", TIMEOUT, is_named).await?;
+    let error = other.run_cli(&["upgrade"]).expect_err("the voter cannot restart").to_string();
+    assert!(error.contains(&expected), "{error}");
+    assert_eq!([count_restarts(&cluster.nodes[0])?, count_restarts(&cluster.nodes[1])?], [0, 0]);
     cluster.wait_until_serving(TIMEOUT).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resume_on_a_machine_that_is_ready_to_restart_cancels_the_upgrade_while_another_is_not() -> Result<()> {
+    let mut cluster = prepare_linked_cluster(3)?;
+    let placement_argument = cluster.testbed.write_placement([("node-0".to_owned(), 96)])?;
+    cluster.nodes[0].role_arguments.push(placement_argument);
+    let mut cluster = start_cluster(cluster).await?;
+    // It enters through a machine that does not restart, so only the stage waits for it.
+    let long_answer = start_long_answer(&cluster.nodes[2]).await?;
+    start_upgrade(&mut cluster, &[0, 1]).await?;
+    let is_stage_awaited = async || {
+        let warnings = cluster.nodes[1].endpoint.fetch_status().await?.warnings;
+        ensure!(warnings.iter().any(|warning| warning.contains("the running answers on node-0;")), "{warnings:?}");
+        Ok(())
+    };
+    wait_until("only the stage is not ready", TIMEOUT, is_stage_awaited).await?;
+    let reply = cluster.nodes[1].run_cli(&["resume"])?;
+    drop(long_answer);
+    assert!(reply.contains("The upgrade is cancelled"), "{reply}");
+    for node in &cluster.nodes[..2] {
+        let has_stopped = async || node.read_log()?.find("The upgrade has stopped").context("it is running");
+        wait_until("the upgrade has stopped", TIMEOUT, has_stopped).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgrade_needs_the_machine_of_an_added_model() -> Result<()> {
+    let mut cluster = prepare_linked_cluster(2)?;
+    // Only the second node has room for the added model.
+    cluster.nodes[0].budget_bytes = 50_000_000;
+    cluster.nodes[0].role_arguments.retain(|argument| !argument.starts_with("--context"));
+    let placement_argument = cluster.testbed.write_placement([("node-0".to_owned(), 96)])?;
+    cluster.nodes[0].role_arguments.extend(["--context=256".into(), placement_argument]);
+    let mut cluster = start_cluster(cluster).await?;
+    cluster.nodes[0].run_cli(&["model", "add", "synthetic:micro,layers=95", "--name=added", "--context=4096"])?;
+    install_script(&cluster.nodes[0].binary, "echo 'layerpool 9.0.0 (wire version 255)'")?;
+    wait_for_warning(&mut cluster, "with the new executable on node-1").await.map(drop)
 }

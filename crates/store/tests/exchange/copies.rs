@@ -1,6 +1,7 @@
 //! Which copies count, and which files may be deleted.
 
 use super::*;
+use layerpool_store::Departure;
 
 async fn wait_for_keys(store: &Store, model: &TestModel, layers: &[u32]) {
     let mut holdings = store.watch_holdings();
@@ -68,8 +69,14 @@ async fn a_deleted_source_counts_only_for_the_shards_that_were_preserved() {
     let nodes = start_nodes(2, &model).await;
     *model.is_deleted.lock() = true;
     let (source, keys) = (nodes[0].transport.get_node_id(), [0, 1].map(|layer| (ShardKey::Layer(layer), LAYER_BYTES)));
-    let confirm_layers =
-        || nodes[1].exchange.confirm_shards(source, model.get_hash(), keys, nodes[1].transport.get_node_id());
+    let confirm_layers = || {
+        nodes[1].exchange.confirm_shards(
+            source,
+            model.get_hash(),
+            keys,
+            Departure::new(nodes[1].transport.get_node_id()),
+        )
+    };
     assert_eq!(confirm_layers().await, ShardSet::new());
     assert_eq!(nodes[0].read_layer(&model, 0).unwrap(), model.shards[&ShardKey::Layer(0)]);
     nodes[0].exchange.preserve_shards(model.get_hash(), &[ShardKey::Layer(1)]).await.unwrap();
@@ -83,8 +90,34 @@ async fn no_copy_is_evicted_in_favor_of_a_node_that_is_being_removed() {
     let nodes = start_nodes(2, &model).await;
     nodes[1].store.set_disk_budget(LAYER_BYTES);
     nodes[1].fetch_layers(&model, &[0]).await.unwrap();
-    assert!(nodes[1].store.confirm_shard(model.get_hash(), ShardKey::Layer(0), Some(nodes[0].transport.get_node_id())));
+    assert!(nodes[1].store.confirm_shard(
+        model.get_hash(),
+        ShardKey::Layer(0),
+        Some(Departure::new(nodes[0].transport.get_node_id()))
+    ));
     assert!(matches!(nodes[1].fetch_layers(&model, &[1]).await, Err(StoreError::DiskBudget { .. })));
+}
+
+#[tokio::test]
+async fn copy_is_evicted_once_every_attempt_to_remove_its_other_holder_is_cancelled() {
+    let model = TestModel::generate_random(41, 1);
+    let nodes = start_nodes(2, &model).await;
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+    nodes[1].store.set_pins(vec![(model.get_hash(), to_keys(&[]))]);
+    nodes[1].store.set_disk_budget(LAYER_BYTES / 2);
+    let [source, holder] = [0, 1].map(|index| nodes[index].transport.get_node_id());
+    let departures = [(); 2].map(|()| Departure::new(source));
+    for departure in departures {
+        nodes[0]
+            .exchange
+            .confirm_shards(holder, model.get_hash(), [(ShardKey::Layer(0), LAYER_BYTES)], departure)
+            .await;
+    }
+    for departure in departures {
+        assert!(nodes[1].exchange.enforce_budget().await.is_err());
+        nodes[0].exchange.cancel_departure(holder, departure).await;
+    }
+    assert!(nodes[1].exchange.enforce_budget().await.unwrap());
 }
 
 #[tokio::test]
@@ -317,8 +350,16 @@ async fn download_takes_the_space_of_its_damaged_file_on_a_full_disk() {
     if layerpool_testbed::skip_unless_root("download_takes_the_space_of_its_damaged_file_on_a_full_disk") {
         return;
     }
+    for is_source_deleted in [false, true] {
+        replace_damaged_file_on_a_full_disk(is_source_deleted).await;
+    }
+}
+
+#[cfg(target_os = "linux")]
+async fn replace_damaged_file_on_a_full_disk(is_source_deleted: bool) {
     let model = TestModel::generate_random(39, 1);
     let nodes = start_nodes(2, &model).await;
+    *model.is_deleted.lock() = is_source_deleted;
     let (_testbed, disk) = mount_shard_disk(&nodes[1]);
     nodes[1].fetch_layers(&model, &[0]).await.unwrap();
     let mut file = fs::File::options().write(true).open(nodes[1].get_layer_path(&model, 0)).unwrap();
@@ -408,7 +449,56 @@ async fn source_that_hangs_keeps_no_upload_from_another_model() {
     nodes[0].add_source(&hanging_model);
     let _stall = hanging_model.read_lock.write().await;
     let ([source, other], keys) = ([0, 1].map(|index| nodes[index].transport.get_node_id()), [(ShardKey::Layer(0), 0)]);
-    let confirm_layer = |_| nodes[1].exchange.confirm_shards(source, hanging_model.get_hash(), keys, other);
+    let confirm_layer =
+        |_| nodes[1].exchange.confirm_shards(source, hanging_model.get_hash(), keys, Departure::new(other));
     join_all((0..layerpool_types::MAX_UPLOAD_COUNT).map(confirm_layer)).await;
     nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn file_that_a_read_only_disk_has_kept_counts_as_soon_as_the_disk_is_writable() {
+    if layerpool_testbed::skip_unless_root("file_that_a_read_only_disk_has_kept_counts_as_soon_as_the_disk_is_writable")
+    {
+        return;
+    }
+    let model = TestModel::generate_random(44, 1);
+    let nodes = start_nodes(2, &model).await;
+    let (node, (testbed, _disk)) = (&nodes[1], mount_shard_disk(&nodes[1]));
+    let remount_disk = |options| {
+        let mut command = std::process::Command::new("mount");
+        command.args(["-o", options]).arg(testbed.get_directory().join("node/disk"));
+        layerpool_testbed::run_to_completion(&mut command).unwrap();
+    };
+    node.fetch_layers(&model, &[0]).await.unwrap();
+    node.store.set_pins(vec![(model.get_hash(), to_keys(&[]))]);
+    node.store.set_disk_budget(LAYER_BYTES / 2);
+    remount_disk("remount,ro");
+    // The second failure delays the next scan by this time.
+    _ = node.exchange.enforce_budget().await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    node.store.check_copies();
+    _ = node.exchange.enforce_budget().await;
+    remount_disk("remount,rw");
+    node.store.check_copies();
+    assert!(node.store.get_used_bytes() >= LAYER_BYTES);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn shard_that_root_downloads_gets_the_owner_of_the_data_directory() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    const USER_ID: u32 = 65534;
+    if layerpool_testbed::skip_unless_root("shard_that_root_downloads_gets_the_owner_of_the_data_directory") {
+        return;
+    }
+    let model = TestModel::generate_random(45, 1);
+    let nodes = start_nodes(2, &model).await;
+    let path = nodes[1].get_layer_path(&model, 0);
+    chown(path.parent().unwrap(), Some(USER_ID), None).unwrap();
+    nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+    assert_eq!(path.metadata().unwrap().uid(), USER_ID);
+    let directory = path.with_file_name("new");
+    Store::open_directory(&directory, 0).unwrap();
+    assert_eq!(directory.join("shards").metadata().unwrap().uid(), USER_ID);
 }

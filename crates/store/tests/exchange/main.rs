@@ -98,17 +98,25 @@ type Announced = Arc<Mutex<Vec<(NodeId, Store)>>>;
 /// The nodes that load each model together.
 static SWARMS: Mutex<BTreeMap<ContentHash, Vec<NodeId>>> = Mutex::new(BTreeMap::new());
 
+/// In bits per second, for the nodes that have a slow link.
+static UPLINK_RATES: Mutex<BTreeMap<NodeId, u64>> = Mutex::new(BTreeMap::new());
+
 struct TestDirectory(NodeId, Announced);
 
 impl PeerDirectory for TestDirectory {
     fn list_holders(&self, model: ContentHash, key: ShardKey) -> Vec<NodeId> {
         let announced = self.1.lock();
-        let holders = announced.iter().filter(|(id, store)| *id != self.0 && list_keys(store, model).contains(&key));
+        let can_send = |store: &Store| {
+            let volatile = store.watch_holdings().borrow().volatile.clone();
+            list_keys(store, model).contains(&key)
+                || volatile.iter().any(|(hash, keys)| *hash == model && keys.contains(&key))
+        };
+        let holders = announced.iter().filter(|(id, store)| *id != self.0 && can_send(store));
         holders.map(|(id, _)| *id).collect()
     }
 
-    fn estimate_download_rate(&self, _: NodeId) -> Option<u64> {
-        Some(1_000_000_000)
+    fn estimate_download_rate(&self, peer: NodeId) -> Option<u64> {
+        Some(UPLINK_RATES.lock().get(&peer).copied().unwrap_or(1_000_000_000))
     }
 
     fn list_swarm_peers(&self, model: ContentHash, _: &ShardSet) -> Vec<NodeId> {
@@ -500,4 +508,33 @@ async fn an_unwritable_file_is_an_error_and_the_fetch_succeeds_later() {
     assert_eq!(list_keys(&nodes[1].store, model.get_hash()), ShardSet::new());
     fs::remove_dir(partial_path).unwrap();
     nodes[1].fetch_layers(&model, &[0]).await.unwrap();
+}
+
+/// Returns the bytes that a background download of layer 0 gets in each second of its first three.
+async fn measure_background_rate(nodes: &[Node], model: &TestModel) -> f64 {
+    nodes[1].fetch_layers(model, &[]).await.unwrap();
+    let (start_time, keys) = (std::time::Instant::now(), to_keys(&[0]));
+    let fetch = nodes[1].exchange.fetch_shards(model.get_hash(), &keys, Priority::Background, |_, _| {});
+    timeout(Duration::from_secs(3), fetch).await.unwrap_err();
+    nodes[1].store.get_received_bytes() as f64 / start_time.elapsed().as_secs_f64()
+}
+
+#[tokio::test]
+async fn background_download_leaves_most_of_a_link_that_is_slow_for_its_buffer() {
+    let model = TestModel::generate_sized(42, 1, 4_000_000);
+    let nodes = start_nodes(2, &model).await;
+    UPLINK_RATES.lock().insert(nodes[0].transport.get_node_id(), 80_000);
+    let share = measure_background_rate(&nodes, &model).await / 10_000.0;
+    assert!(share < 0.3, "{share}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug background-copy-fills-slow-link")]
+async fn background_download_leaves_most_of_a_link_that_is_slower_than_its_estimate() {
+    let model = TestModel::generate_sized(43, 1, 4_000_000);
+    let nodes = start_nodes(2, &model).await;
+    // Each read has 16 KiB.
+    *model.read_delay.lock() = Duration::from_millis(250);
+    let share = measure_background_rate(&nodes, &model).await / 65_536.0;
+    assert!(share < 0.3, "known bug background-copy-fills-slow-link: {share}");
 }

@@ -5,7 +5,7 @@ use crate::Cluster;
 use crate::load::Distribution;
 use crate::status::ClusterStatus;
 use anyhow::Result;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 /// Reading the files of 1,000 processes takes 0.1 s.
@@ -21,8 +21,6 @@ pub struct CostMeter {
     cpu_seconds: Vec<f64>,
     used_cpu_seconds: f64,
     leader_cpu_seconds: f64,
-    /// The most anonymous memory beyond the budget, of a node that was not the leader and of one that was.
-    peak_excess_bytes: [i64; 2],
 }
 
 impl CostMeter {
@@ -38,7 +36,6 @@ impl CostMeter {
                 .await?,
             used_cpu_seconds: 0.0,
             leader_cpu_seconds: 0.0,
-            peak_excess_bytes: [i64::MIN; 2],
         })
     }
 
@@ -47,7 +44,6 @@ impl CostMeter {
             return Ok(());
         }
         self.sample_time = Instant::now();
-        let budgets: HashMap<_, _> = status.members.iter().map(|member| (&member.name, member.budget_bytes)).collect();
         for (node, cpu_seconds) in
             cluster.nodes.iter_mut().zip(&mut self.cpu_seconds).filter(|(node, _)| node.is_started())
         {
@@ -55,8 +51,6 @@ impl CostMeter {
             let seconds = (usage.cpu_seconds - std::mem::replace(cpu_seconds, usage.cpu_seconds)).max(0.0);
             self.used_cpu_seconds += seconds;
             self.leader_cpu_seconds += if is_leader { seconds } else { 0.0 };
-            let peak = &mut self.peak_excess_bytes[usize::from(is_leader)];
-            *peak = (*peak).max(usage.anonymous_bytes as i64 - budgets[&node.name] as i64);
         }
         Ok(())
     }
@@ -71,8 +65,6 @@ impl CostMeter {
             100.0 * self.leader_cpu_seconds / seconds,
             100.0 * self.used_cpu_seconds / seconds / core_count.get() as f64,
         );
-        let [other, leader] = self.peak_excess_bytes.map(|bytes| bytes as f64 / 1e6);
-        println!("  most memory beyond the budget: the leader {leader:.1} MB, any other node {other:.1} MB (limit 30)");
         let indexes = Vec::from_iter((0..cluster.nodes.len()).filter(|index| !restarted_indexes.contains(index)));
         let endpoints = Vec::from_iter(indexes.iter().map(|&index| cluster.nodes[index].endpoint.clone()));
         let plan = endpoints[0].fetch_body(&format!("/cluster/plans/{epoch}")).await?;

@@ -1,6 +1,7 @@
 //! Failures of one node, of many nodes and of a switch, under light load.
 
 use super::death_log::DeathLog;
+use super::memory::MemoryMeter;
 use super::{POLL_INTERVAL, Phase, TIMEOUT, is_fully_serving, map_statuses};
 use crate::Cluster;
 use crate::load::{LoadOptions, RequestRecord, RunningLoad};
@@ -25,6 +26,7 @@ const AGREEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 pub struct FailureRun<'a> {
     pub cluster: &'a mut Cluster,
     pub random: ChaCha8Rng,
+    memory: &'a mut MemoryMeter,
     /// The names of the nodes that are dead or cut off now, and of those that ever were.
     pub absent: BTreeSet<String>,
     touched: BTreeSet<String>,
@@ -36,6 +38,7 @@ pub async fn run_failure_phase(
     cluster: &mut Cluster,
     phase: Phase,
     death_log: &mut DeathLog,
+    memory: &mut MemoryMeter,
 ) -> Result<Vec<RequestRecord>> {
     let (seed, node_count) = (cluster.testbed.seed + phase as u64, cluster.nodes.len());
     let options =
@@ -43,7 +46,7 @@ pub async fn run_failure_phase(
     let endpoints: Vec<_> = cluster.list_endpoints().into_iter().step_by(10).collect();
     let load = RunningLoad::start_users(&endpoints, &options, cluster.options.context_tokens, seed);
     let (absent, touched, evicted) = Default::default();
-    let mut run = FailureRun { cluster, random: ChaCha8Rng::seed_from_u64(seed), absent, touched, evicted };
+    let mut run = FailureRun { cluster, random: ChaCha8Rng::seed_from_u64(seed), memory, absent, touched, evicted };
     let before = run.wait_for_recovery().await?.0;
     let mut phase_records = Vec::new();
     match phase {
@@ -89,6 +92,7 @@ impl FailureRun<'_> {
         let status = untouched.choose(&mut self.random).context("no node is left")?.endpoint.fetch_status().await?;
         let dead = status.members.iter().filter(|member| member.state == "dead").map(|member| &member.name);
         self.evicted.extend(dead.filter(|name| !self.touched.contains(*name)).cloned());
+        self.memory.sample_nodes(self.cluster, status.leader.as_ref())?;
         Ok(status)
     }
 

@@ -8,6 +8,7 @@ mod first_load;
 mod fleet;
 mod formation;
 mod interfaces;
+mod memory;
 mod power_losses;
 mod slow_machine;
 mod steady;
@@ -65,24 +66,27 @@ pub async fn run_scale(binary: &Path, options: &TestbedOptions, node_count: usiz
     let mut cluster = Cluster::prepare_nodes(&testbed, &cluster_options, 0..node_count)?;
     let mut death_log = death_log::DeathLog::enable_on_nodes(&mut cluster);
     formation::form_cluster(&mut cluster).await?;
-    let mut records = Vec::new();
+    let (mut records, mut memory) = (Vec::new(), memory::MemoryMeter::default());
     for &phase in phases {
         death_log.check_new_lines(&cluster, &BTreeSet::new())?;
         let result = match phase {
             Phase::Idle => steady::measure_idle(&mut cluster).await.map(|()| Vec::new()),
             Phase::Interfaces => interfaces::time_interfaces(&cluster).await.map(|()| Vec::new()),
             Phase::Load => steady::measure_load(&cluster).await,
-            _ => failures::run_failure_phase(&mut cluster, phase, &mut death_log).await,
+            _ => failures::run_failure_phase(&mut cluster, phase, &mut death_log, &mut memory).await,
         };
         // A node's exit and its log explain a failed request to it.
         cluster.check_processes()?;
         records.extend(result?);
+        let leader = cluster.nodes[0].endpoint.fetch_status().await?.leader;
+        memory.sample_nodes(&mut cluster, leader.as_ref())?;
+        memory.print_peaks();
     }
     death_log.check_new_lines(&cluster, &BTreeSet::new())?;
     drop(cluster);
     verify_records(&testbed, &cluster_options, &records).await?;
     ensure!(death_log.evicted.is_empty(), "live nodes were reported dead: {:?}", death_log.evicted);
-    Ok(())
+    memory.check_peaks()
 }
 
 /// Forms two clusters on alternate hosts of one fleet of `node_count` nodes, and checks that they stay apart.

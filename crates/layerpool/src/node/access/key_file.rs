@@ -16,7 +16,8 @@ impl AccessManager {
         let former_id = directory.get_settings().link_key_id;
         let bytes = tokio::fs::read(directory.get_path().join("api-key")).await?;
         let id = KeyId::hash_key(trim_value(&String::from_utf8_lossy(&bytes)));
-        if let Some(former_id) = former_id.filter(|former_id| *former_id != id) {
+        let replaced_ids = former_id.map_or_else(|| self.list_unrecorded_former_keys(id), |former_id| vec![former_id]);
+        for former_id in replaced_ids.into_iter().filter(|former_id| *former_id != id) {
             while let Err(error) = self.replace_link_key(former_id, id).await {
                 tracing::debug!("cannot replace the link's key yet: {error:#}");
                 tokio::time::sleep(RETRY_DELAY).await;
@@ -27,6 +28,13 @@ impl AccessManager {
             settings.link_key_id = settings.link_key_id.filter(|_| settings.link_key_id != former_id).or(Some(id));
         });
         directory.store_settings().await
+    }
+
+    /// Earlier releases have not recorded the file's key. It has replaced those of this node's links if the state lacks it.
+    fn list_unrecorded_former_keys(&self, id: KeyId) -> Vec<KeyId> {
+        let view = self.context.get_view();
+        let own_links = view.access.list_links().filter(|link| link.node == self.context.get_id());
+        own_links.filter(|_| !view.access.keys.contains_key(&id)).map(|link| link.id).collect()
     }
 
     /// Does nothing unless `former_id` is a link in the current state, so that a missed `share --stop` stays in force.

@@ -18,9 +18,7 @@ pub enum SecondCopy {
 
 /// Returns once two members have stored every commit in this node's view, or once no other member runs.
 pub async fn wait_for_second_copy(context: &NodeContext) -> Result<SecondCopy, ControlError> {
-    let view = context.get_view();
-    let others = view.nodes.iter().filter(|(id, record)| !record.is_removed && **id != context.get_id());
-    let others = Vec::from_iter(others.map(|(id, _)| *id));
+    let others = list_other_members(context);
     if others.is_empty() {
         return Ok(SecondCopy::NoOtherMember);
     }
@@ -35,4 +33,17 @@ pub async fn wait_for_second_copy(context: &NodeContext) -> Result<SecondCopy, C
         }
         _ = members.wait_for(|members| list_running(members).is_empty()) => Ok(SecondCopy::MembersOff),
     }
+}
+
+/// Whether this node's departure would be on one disk, although several members remain.
+pub fn has_one_running_peer_of_several(context: &NodeContext) -> bool {
+    let (others, members) = (list_other_members(context), context.get_members());
+    let is_alive = |id: &&NodeId| members.get(id).is_some_and(|member| member.state == MemberState::Alive);
+    others.len() > 1 && others.iter().filter(is_alive).count() < 2
+}
+
+fn list_other_members(context: &NodeContext) -> Vec<NodeId> {
+    let view = context.get_view();
+    let others = view.nodes.iter().filter(|(id, record)| !record.is_removed && **id != context.get_id());
+    others.map(|(id, _)| *id).collect()
 }

@@ -5,10 +5,14 @@ use futures::future::join_all;
 use layerpool_control::{ControlView, RetainedModel};
 use layerpool_membership::{Member, MemberMap, MemberState};
 use layerpool_planner::{Workload, get_shard_disk_bytes, list_weight_shards};
-use layerpool_store::ShardExchange;
+use layerpool_store::{Departure, ShardExchange};
 use layerpool_types::{ContentHash, ModelPreparation, NodeId, ShardKey};
 use rand::seq::SliceRandom;
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 /// A request can arrive before its source's gossip, usually by about a second.
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -23,28 +27,41 @@ pub fn describe_shard_loss(context: &NodeContext, id: NodeId) -> Option<String> 
     })
 }
 
-/// Like `describe_shard_loss`, but a copy counts only after its holder has read and verified it.
-pub async fn verify_shard_loss(
-    context: &NodeContext,
-    exchange: &ShardExchange,
-    view: &ControlView,
-    id: NodeId,
-) -> Option<String> {
-    for model in &view.list_retained_models() {
-        if let Some(loss) = verify_model_loss(context, exchange, view, model, id).await {
-            return Some(loss);
-        }
+/// The verifications for one removal, whose holders stop relying on the departing node's copies.
+pub struct DepartureCheck<'a> {
+    exchange: &'a ShardExchange,
+    departure: Departure,
+    asked_holders: BTreeSet<NodeId>,
+}
+
+impl<'a> DepartureCheck<'a> {
+    pub fn new(exchange: &'a ShardExchange, id: NodeId) -> Self {
+        Self { exchange, departure: Departure::new(id), asked_holders: BTreeSet::new() }
     }
-    None
+
+    /// Like `describe_shard_loss`, but a copy counts only after its holder has read and verified it.
+    pub async fn verify_shard_loss(&mut self, context: &NodeContext, view: &ControlView) -> Option<String> {
+        for model in &view.list_retained_models() {
+            if let Some(loss) = verify_model_loss(context, self, view, model).await {
+                return Some(loss);
+            }
+        }
+        None
+    }
+
+    /// Call this only if the removal can no longer be committed.
+    pub async fn cancel_departure(self) {
+        join_all(self.asked_holders.iter().map(|&holder| self.exchange.cancel_departure(holder, self.departure))).await;
+    }
 }
 
 async fn verify_model_loss(
     context: &NodeContext,
-    exchange: &ShardExchange,
+    check: &mut DepartureCheck<'_>,
     view: &ControlView,
     model: &RetainedModel,
-    id: NodeId,
 ) -> Option<String> {
+    let (exchange, departure, id) = (check.exchange, check.departure, check.departure.node);
     if view.workload.as_ref().is_none_or(|served| served.model != model.hash) {
         wait_for_announcements(context, model).await;
     }
@@ -59,8 +76,9 @@ async fn verify_model_loss(
         for (&key, holders) in &mut unconfirmed {
             requests.entry(holders.remove(0)).or_default().push((key, get_shard_disk_bytes(&model.profile, key)));
         }
+        check.asked_holders.extend(requests.keys());
         let confirmations =
-            requests.into_iter().map(|(holder, keys)| exchange.confirm_shards(holder, model.hash, keys, id));
+            requests.into_iter().map(|(holder, keys)| exchange.confirm_shards(holder, model.hash, keys, departure));
         for key in join_all(confirmations).await.into_iter().flatten() {
             unconfirmed.remove(&key);
         }

@@ -55,7 +55,7 @@ impl ShardSupply {
         if is_served || !stage_keys.is_empty() {
             stage_keys.insert(ShardKey::Metadata);
         }
-        let backup_keys = if is_served { view.backup_shards.clone() } else { ShardSet::new() };
+        let backup_keys = if is_served { list_backup_keys(view, &model) } else { ShardSet::new() };
         Assignment { model, backup_keys, stage_keys }
     }
 
@@ -150,6 +150,25 @@ impl ShardSupply {
     }
 }
 
+/// After a change of model, the assignment is the former model's until the leader has replaced it.
+fn list_backup_keys(view: &ControlView, model: &RetainedModel) -> ShardSet {
+    model.list_shards().filter(|key| view.backup_shards.contains(key)).collect()
+}
+
 pub(super) fn describe_backup_error(error: &StoreError) -> String {
     format!("backup copies of layers cannot be stored: {error}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layerpool_types::{ModelProfile, ShardProfile};
+
+    #[test]
+    fn backup_of_a_layer_that_only_the_former_model_has_is_not_fetched() {
+        let profile = ModelProfile { layers: vec![ShardProfile::default(); 2], ..ModelProfile::default() }.into();
+        let model = RetainedModel { hash: ContentHash([1; 32]), profile, source: None, is_default: true };
+        let view = ControlView { backup_shards: [1, 2].map(ShardKey::Layer).into(), ..ControlView::default() };
+        assert_eq!(list_backup_keys(&view, &model), [ShardKey::Layer(1)].into());
+    }
 }

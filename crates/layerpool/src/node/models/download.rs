@@ -11,7 +11,7 @@ use layerpool_model::{Activity, MetadataEncoding, ModelFile, ModelHeader, ModelM
 use layerpool_planner::Workload;
 use layerpool_platform::IdleSleepBlock;
 use layerpool_store::SourceHandle;
-use layerpool_types::{Manifest, Progress, ShardKey, ShardSet, ShardSource};
+use layerpool_types::{Manifest, Progress, ShardKey, ShardSet, ShardSource, UpgradePhase};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 
@@ -19,6 +19,11 @@ use std::{sync::Arc, time::Duration};
 pub(super) const HUB_OUTAGE_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
 /// After this long, status names the hub's error. The caller repeats the attempt.
 const HEADER_OUTAGE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// An upgrade waits this long for a download that waits for its hub or for space.
+const UPGRADE_STALL_SECONDS: u32 = 10;
+const HUB_WAIT_ACTIVITY: &str = "waiting for the hub";
+const DISK_WAIT_ACTIVITY: &str = "waiting for free space on the model cache's full disk";
 
 pub(super) type ProgressSlot = Mutex<Option<Progress>>;
 
@@ -39,8 +44,8 @@ pub fn convert_progress(progress: layerpool_model::Progress) -> Progress {
         Activity::Synthesizing => "synthesizing",
         Activity::Hashing => "hashing",
         Activity::Verifying => "verifying",
-        Activity::WaitingForHub => "waiting for the hub",
-        Activity::WaitingForDisk => "waiting for free space on the model cache's full disk",
+        Activity::WaitingForHub => HUB_WAIT_ACTIVITY,
+        Activity::WaitingForDisk => DISK_WAIT_ACTIVITY,
     };
     Progress { activity: activity.to_owned(), done_bytes: progress.done_bytes, total_bytes: progress.total_bytes }
 }
@@ -51,6 +56,23 @@ impl ShardSupply {
         let mut slots = self.progress_slots.lock();
         slots.retain(|slot| slot.strong_count() > 0);
         slots.iter().rev().find_map(|slot| slot.upgrade()?.lock().clone())
+    }
+
+    /// Returns an error for a command's download once that is stalled and delays an upgrade. Nobody may be waiting for
+    /// the command, and nothing else ends it. An `up` delays no upgrade, and continues after it.
+    pub(super) async fn watch_stalled_download(&self) -> anyhow::Error {
+        let mut stall_seconds = 0;
+        while stall_seconds < UPGRADE_STALL_SECONDS {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let is_waiting =
+                |progress: Progress| [HUB_WAIT_ACTIVITY, DISK_WAIT_ACTIVITY].contains(&&*progress.activity);
+            let phase = self.context.get_members().get(&self.context.get_id()).and_then(|own| own.facts.upgrade.phase);
+            let is_stalled = phase == Some(UpgradePhase::Requested)
+                && self.get_source_progress().is_some_and(is_waiting)
+                && self.get_settings().unfinished_start.is_none();
+            stall_seconds = if is_stalled { stall_seconds + 1 } else { 0 };
+        }
+        anyhow::anyhow!("the download was stalled, so `layerpool upgrade` has ended the command; repeat it afterward")
     }
 
     /// Like `ModelRequest::read_workload`, for a command that nobody waits for.

@@ -2,7 +2,7 @@
 
 use super::{
     ShardSupply,
-    selection::{SourceCondition, SourceKey, SourceRole, describe_source_problem},
+    selection::{SourceCondition, SourceKey, SourceRole, describe_source_problem, join_problems},
 };
 use crate::node::names::{DisplayNames, is_removed};
 use layerpool_api::PreparationStatus;
@@ -101,7 +101,7 @@ impl ShardSupply {
             is_opening_source: view.nodes.is_empty() || conditions.iter().any(is_opening),
             damaged_models: self.get_settings().list_own_damaged_models(self.context.get_id()),
             source_problem: describe_source_problem(&view, &conditions),
-            backup_problem: self.backup_problems.lock().values().next().cloned(),
+            backup_problem: join_problems(self.backup_problems.lock().values().cloned()),
             disk_problem: write_problem.clone().or(disk_problem),
             budget_problem: self.find_budget_problem(),
         };

@@ -234,10 +234,18 @@ pub(super) fn describe_source_problem(
             (Copy, SomeOtherWeights) => format!("a part of {location} is not used, since it differs from {name}"),
         })
     };
-    view.iter_retained_selections().find_map(|selection| {
-        let mut own_sources = sources.iter().filter(|(key, ..)| key.model == selection.hash);
-        own_sources.find_map(|source| describe_source(&selection, source))
-    })
+    let describe_selection = |selection: RetainedModel| {
+        let own_sources = sources.iter().filter(|(key, ..)| key.model == selection.hash);
+        Vec::from_iter(own_sources.filter_map(|source| describe_source(&selection, source)))
+    };
+    join_problems(view.iter_retained_selections().flat_map(describe_selection))
+}
+
+/// The distinct `problems` as one text. `None` if there is none.
+pub(super) fn join_problems(problems: impl Iterator<Item = String>) -> Option<String> {
+    std::collections::BTreeSet::from_iter(problems)
+        .into_iter()
+        .reduce(|text, problem| format!("{text}. Also, {problem}"))
 }
 
 #[cfg(test)]
@@ -375,6 +383,13 @@ mod tests {
             ];
             assert_eq!(assign_sources(&view, &settings, NODE), expected.into());
         }
+    }
+
+    #[test]
+    fn status_names_every_source_that_has_a_problem() {
+        let sources = ["first", "second"].map(|name| (build_key(name, 1), SourceRole::Copy, SourceCondition::Detached));
+        let problem = describe_source_problem(&build_view(None), &sources).unwrap();
+        assert!(problem.contains("first has changed") && problem.contains("second has changed"), "{problem}");
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use super::{POLL_INTERVAL, PlanCommands};
 use crate::node::{
+    access::has_one_running_peer_of_several,
     admin::{describe_shard_loss, format_loss_warning, remove_unless_needed},
     context::NodeContext,
 };
@@ -62,6 +63,8 @@ impl PlanCommands {
         )?;
         let id = self.context.get_id();
         let loss = describe_shard_loss(&self.context, id);
+        // After its removal, this node can ask no member.
+        let has_single_copy = has_one_running_peer_of_several(&self.context);
         let is_committed = self.owner.run_departure(self.commit_removal()).await?;
         // Another holder may have been removed meanwhile.
         let mut warning = format_loss_warning(loss.or_else(|| describe_shard_loss(&self.context, id)));
@@ -82,6 +85,12 @@ impl PlanCommands {
             is_committed,
             "this machine has left, but no leader confirmed its removal, so the others may still admit it and its share \
              link. Run `layerpool remove {}` on one of them, and delete {path}{warning}",
+            directory.get_settings().get_name()
+        );
+        ensure!(
+            !has_single_copy,
+            "this machine has left, but only one machine has stored that, and the loss of its disk would undo it. Run \
+             `layerpool remove {}` once a second one runs, and delete {path}{warning}",
             directory.get_settings().get_name()
         );
         Ok(format!(

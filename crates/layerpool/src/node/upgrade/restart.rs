@@ -36,7 +36,11 @@ pub fn has_process_run_node(data_directory: &Path) -> bool {
     let has_absolute_path = std::env::args_os().next().is_some_and(|program| Path::new(&program).is_absolute());
     let write_times =
         NODE_FILE_NAMES.iter().filter_map(|name| data_directory.join(name).metadata().ok()?.modified().ok());
-    let (Some(write_time), true) = (write_times.max(), has_absolute_path) else { return false };
+    let (Some(write_time), true) =
+        (write_times.max(), has_absolute_path && layerpool_platform::has_had_other_threads())
+    else {
+        return false;
+    };
     layerpool_platform::read_process_start_time().is_some_and(|start_time| {
         start_time <= write_time && start_time.elapsed().is_ok_and(|age| age >= MIN_RESTARTED_PROCESS_AGE)
     })

@@ -144,8 +144,6 @@ async fn start_on_full_disk(has_spares: bool) -> Result<(Cluster, Disk)> {
     let directory = cluster.nodes[0].data_directory.clone();
     let disk = Disk::mount_new_image(directory.parent().unwrap(), 64 << 20)?;
     copy_directory(&Path::new(FIXTURE_DIRECTORY).join("node-0"), &directory)?;
-    // The release created this directory at every start. The fixture lacks it, because Git stores no empty one.
-    fs::create_dir(directory.join("shards/shards"))?;
     let spares = [("revoked-keys", 64 << 10), ("settings.json", 4096), ("share-address", 4096), ("api-address", 4096)];
     for (name, byte_count) in spares.into_iter().filter(|_| has_spares) {
         fs::write(directory.join(format!(".{name}.layerpool-spare")), vec![0; byte_count])?;
@@ -172,20 +170,6 @@ async fn migration_on_a_full_disk_uses_the_space_that_the_earlier_release_reserv
     let (mut cluster, _disk) = start_on_full_disk(true).await?;
     assert!(wait_for_start(&mut cluster).await?, "{}", cluster.nodes[0].read_log()?);
     cluster.nodes[0].kill_process();
-    check_stored_revocation(&mut cluster, "revoked-key").await
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn migration_on_a_full_disk_names_the_cause_and_loses_nothing() -> Result<()> {
-    if skip_unless_root("migration_on_a_full_disk_names_the_cause_and_loses_nothing") {
-        return Ok(());
-    }
-    let (mut cluster, disk) = start_on_full_disk(false).await?;
-    wait_until("the node exits", TIMEOUT, async || cluster.check_processes().err().context("it is running")).await?;
-    let log = cluster.nodes[0].read_log()?;
-    assert!(log.contains("cannot upgrade the data directory") && log.contains("No space left"), "{log}");
-    cluster.nodes[0].kill_process();
-    disk.free_space()?;
     check_stored_revocation(&mut cluster, "revoked-key").await
 }
 
@@ -240,12 +224,61 @@ async fn link_of_the_first_release_does_not_outlast_a_stop_that_its_machine_has_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug upgrade-on-full-disk")]
-async fn node_without_reserved_space_starts_after_an_upgrade_on_a_full_disk() {
-    let mut has_started = false;
-    if !skip_unless_root("node_without_reserved_space_starts_after_an_upgrade_on_a_full_disk") {
-        let (mut cluster, _disk) = start_on_full_disk(false).await.unwrap();
-        has_started = wait_for_start(&mut cluster).await.unwrap();
+async fn node_without_reserved_space_starts_after_an_upgrade_on_a_full_disk() -> Result<()> {
+    if skip_unless_root("node_without_reserved_space_starts_after_an_upgrade_on_a_full_disk") {
+        return Ok(());
     }
-    assert!(has_started, "known bug upgrade-on-full-disk");
+    let (mut cluster, disk) = start_on_full_disk(false).await?;
+    assert!(wait_for_start(&mut cluster).await?, "{}", cluster.nodes[0].read_log()?);
+    cluster.nodes[0].kill_process();
+    check_stored_revocation(&mut cluster, "revoked-key").await?;
+    disk.free_space()?;
+    for _ in 0..2 {
+        check_stored_revocation(&mut cluster, "revoked-key").await?;
+    }
+    assert!(!cluster.nodes[0].data_directory.join("revoked-keys").exists());
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn revocation_in_the_settings_outlasts_a_start_that_can_write_only_those() -> Result<()> {
+    let mut cluster = prepare_first_node()?;
+    let directory = cluster.nodes[0].data_directory.clone();
+    let mut settings: Value = serde_json::from_str(&read_fixture("node-0/settings.json")?)?;
+    settings["pending_revocations"] = serde_json::to_value([KeyId::hash_key(&read_fixture("valid-key")?)])?;
+    fs::write(directory.join("settings.json"), settings.to_string())?;
+    // A linked file is not overwritten, and the directory prevents its replacement.
+    fs::hard_link(directory.join("control.redb"), directory.join("backup"))?;
+    fs::create_dir(directory.join("control.new"))?;
+    check_stored_revocation(&mut cluster, "valid-key").await?;
+    fs::remove_dir(directory.join("control.new"))?;
+    for _ in 0..2 {
+        check_stored_revocation(&mut cluster, "valid-key").await?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug imported-link-outlasts-stop")]
+async fn link_that_the_only_voter_imports_alone_does_not_outlast_a_stop() {
+    let fixture_directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-1-pair");
+    let mut cluster = prepare_fixture_nodes(fixture_directory, 2).unwrap();
+    let [voter, other] = cluster.nodes.get_disjoint_mut([0, 1]).unwrap();
+    fs::write(voter.data_directory.join("share-address"), Testbed::allocate_loopback_address().to_string()).unwrap();
+    let api_key = "the-link-key-of-the-first-release";
+    fs::write(voter.data_directory.join("api-key"), api_key).unwrap();
+    let check_link = |node: &layerpool_testbed::Node| {
+        node.run_cli(&["keys", "list"])?.find("link of node-0").context("it is not listed")
+    };
+    other.start_process().unwrap();
+    wait_until("the other machine leads", TIMEOUT, async || other.run_cli(&["recover"])).await.unwrap();
+    other.run_cli(&["share", "--stop"]).unwrap();
+    other.kill_process();
+    voter.start_process().unwrap();
+    wait_until("the link is imported", TIMEOUT, async || check_link(voter)).await.unwrap();
+    voter.run_cli(&["keys", "create", "Ana"]).unwrap();
+    other.start_process().unwrap();
+    let is_merged = async || other.run_cli(&["keys", "list"])?.find("Ana").context("the key is not listed");
+    wait_until("the histories are merged", TIMEOUT, is_merged).await.unwrap();
+    assert!(check_link(other).is_err(), "known bug imported-link-outlasts-stop");
 }

@@ -21,6 +21,8 @@ use std::{fs, os::unix::fs::PermissionsExt, path::Path, process::Command};
 
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-5");
 const LINK_ADDRESS: &str = "127.57.5.11:21182";
+/// Held while `node-1` runs.
+static LINK_ADDRESS_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 fn read_fixture(name: &str) -> Result<String> {
     Ok(fs::read_to_string(Path::new(FIXTURE_DIRECTORY).join(name))?.trim().to_owned())
@@ -28,6 +30,7 @@ fn read_fixture(name: &str) -> Result<String> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn cluster_of_version_5_keeps_its_plan_its_models_and_the_effect_of_every_command() -> Result<()> {
+    let _guard = LINK_ADDRESS_LOCK.lock().await;
     let mut cluster = prepare_three_nodes(FIXTURE_DIRECTORY)?;
     let reference = Reference::start_processes(&cluster.testbed, &cluster.options, 1).await?;
     let expected_plans: Value = serde_json::from_str(&read_fixture("plans.json")?)?;
@@ -89,15 +92,25 @@ async fn model_option_is_no_command_only_in_the_restart_by_that_release() -> Res
     let node = &mut cluster.nodes[0];
     node.role_arguments = vec!["--model=deleted.gguf".into(), "--placement=deleted.toml".into()];
     let (program, script_path) = (node.binary.clone(), node.host_directory.join("earlier-release"));
-    let script =
+    let wrapper_path = node.host_directory.join("wrapper");
+    let wrapper =
         format!("#!/bin/sh\ntouch \"$LAYERPOOL_DATA_DIR/peers\"\nsleep 3\nexec {} \"$@\"\n", program.display());
-    fs::write(&script_path, script)?;
-    fs::set_permissions(&script_path, fs::Permissions::from_mode(0o755))?;
+    // Like a node, it has a second thread.
+    let script = format!(
+        "#!/usr/bin/python3\nimport os, sys, threading, time\n\
+         threading.Thread(target=lambda: [time.sleep(0.001) for _ in range(100)]).start()\n\
+         time.sleep(1)\nos.execv({wrapper_path:?}, sys.argv)\n"
+    );
+    for (path, text) in [(&wrapper_path, wrapper), (&script_path, script)] {
+        fs::write(path, text)?;
+        fs::set_permissions(path, fs::Permissions::from_mode(0o755))?;
+    }
     let read_models = |directory: &Path| {
         anyhow::Ok(serde_json::from_slice::<Value>(&fs::read(directory.join("settings.json"))?)?["models"].take())
     };
     let expected = read_models(&node.data_directory)?;
-    for (binary, is_restart) in [(&program, false), (&script_path, true), (&script_path, false)] {
+    for (binary, is_restart) in [(&program, false), (&wrapper_path, false), (&script_path, true), (&script_path, false)]
+    {
         node.binary.clone_from(binary);
         node.start_process()?;
         let result = node.wait_for_api(TIMEOUT).await;
@@ -105,5 +118,22 @@ async fn model_option_is_no_command_only_in_the_restart_by_that_release() -> Res
         assert_eq!(read_models(&node.data_directory)?["start_request"], expected["start_request"]);
         node.kill_process();
     }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn key_file_that_is_replaced_before_the_upgrade_revokes_the_former_key() -> Result<()> {
+    let _guard = LINK_ADDRESS_LOCK.lock().await;
+    let (mut cluster, new_key) = (prepare_three_nodes(FIXTURE_DIRECTORY)?, "a-key-that-the-owner-has-chosen");
+    fs::write(cluster.nodes[1].data_directory.join("api-key"), new_key)?;
+    cluster.start_remaining_nodes()?;
+    let (node, former_key) = (&cluster.nodes[0], read_fixture("link-key")?);
+    let is_revoked = async || {
+        let endpoint = Endpoint { api_key: Some(former_key.clone()), ..node.endpoint.clone() };
+        ensure!(endpoint.fetch_path("/v1/models").await?.0 == 401, "the former key works");
+        Ok(())
+    };
+    wait_until("the former key is revoked", TIMEOUT, is_revoked).await?;
+    ensure!(node.run_cli(&["keys", "list"])?.contains("link of node-1"), "the link has ended");
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 use super::limits::send_bytes;
 use super::*;
+use layerpool_model::SyntheticSpec;
 use layerpool_platform::FIXED_OVERHEAD_BYTES;
 use layerpool_testbed::load::{ChatClient, create_single_turn_request};
 use serde_json::json;
@@ -198,5 +199,38 @@ async fn events_do_not_parse_the_parameters_that_they_repeat() -> Result<()> {
         }
     }
     assert!(cpu_seconds[1] < 2.0 * cpu_seconds[0], "refused and answered requests took {cpu_seconds:?} s");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn largest_bodies_of_a_long_context_fit_the_fixed_overhead() -> Result<()> {
+    const LONG_CONTEXT_TOKENS: usize = 327_680;
+    let testbed = Testbed::create_uniform(1, "40 MB", Isolation::Loopback)?;
+    let (program, path) = (env!("CARGO_BIN_EXE_layerpool"), testbed.get_directory().join("model.gguf"));
+    let spec = SyntheticSpec::build_small("llama");
+    SyntheticSpec { context_limit: LONG_CONTEXT_TOKENS as u32, ..spec }.write_file(&path, &|_| {})?;
+    let options = ClusterOptions::new(program, path.display().to_string(), 1, LONG_CONTEXT_TOKENS as u32);
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, [0])?;
+    cluster.start_creator().await?;
+    let node = &mut cluster.nodes[0];
+    let endpoint = node.endpoint.clone();
+    let send_message = async |message: &Value| {
+        let request = format_request("/v1/messages/count_tokens", &json!({"messages": [message]}));
+        let (mut stream, mut response) = (endpoint.open_connection().await?, String::new());
+        stream.write_all(request.as_bytes()).await?;
+        stream.read_to_string(&mut response).await?;
+        anyhow::Ok(response)
+    };
+    let ordinary_message = json!({"role": "user", "content": "word ".repeat(LONG_CONTEXT_TOKENS)});
+    let is_accepted = async || send_message(&ordinary_message).await?.find("200 OK").context("it is refused");
+    wait_until("an ordinary long prompt is accepted", TIMEOUT, is_accepted).await?;
+    let nested_values = vec![json!({"a": {"a": {"a": {"a": 1}}}}); LONG_CONTEXT_TOKENS / 5];
+    for message in [
+        json!({"role": "user", "content": "a".repeat(15 << 20)}),
+        json!({"role": "user", "content": "a", "unknown": nested_values}),
+    ] {
+        let (_, peak_bytes) = measure_peak_memory(node, send_message(&message)).await?;
+        check_peak_memory(node, peak_bytes)?;
+    }
     Ok(())
 }

@@ -475,3 +475,43 @@ async fn relay_without_its_hub_names_the_hub_and_accepts_another_model() -> Resu
     assert!(cluster.nodes[0].run_cli(&["model", "set", "synthetic:micro"])?.starts_with("Serving"));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgrade_ends_a_command_whose_hub_is_down() -> Result<()> {
+    use crate::upgrade::{prepare_linked_cluster, start_cluster, start_upgrade, wait_for_restart};
+    let mut cluster = prepare_linked_cluster(1)?;
+    let path = cluster.testbed.get_directory().join("model.gguf");
+    write_model(&path, 1)?;
+    let (listener, content) = (tokio::net::TcpListener::bind("127.0.0.1:0").await?, Arc::new(fs::read(&path)?));
+    let node = &mut cluster.nodes[0];
+    node.environment.push(("HF_ENDPOINT".into(), format!("http://{}", listener.local_addr()?)));
+    node.environment.push(("HF_HOME".into(), node.host_directory.join("empty").display().to_string()));
+    // It serves the listing and the header, but not the end of the file.
+    let handle_request = async move |uri: Uri, headers: HeaderMap| {
+        let response = build_response(&content, &uri, &headers);
+        let suffix = format!("-{}/{}", content.len() - 1, content.len());
+        match response
+            .headers()
+            .get(header::CONTENT_RANGE)
+            .is_some_and(|range| range.as_bytes().ends_with(suffix.as_bytes()))
+        {
+            true => StatusCode::SERVICE_UNAVAILABLE.into_response(),
+            false => response,
+        }
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(handle_request)).into_future());
+    let mut cluster = start_cluster(cluster).await?;
+    let mut command = cluster.nodes[0].create_cli_command(&["model", "add", SOURCE, "--name=added"]);
+    let addition = tokio::task::spawn_blocking(move || layerpool_testbed::run_to_completion(&mut command));
+    let is_waiting = async || {
+        let status: serde_json::Value = cluster.nodes[0].endpoint.fetch_json("/cluster/status").await?;
+        (status["local"]["progress"]["activity"] == "waiting for the hub").then_some(()).context("it does not wait")
+    };
+    wait_until("the download waits", TIMEOUT, is_waiting).await?;
+    start_upgrade(&mut cluster, &[0]).await?;
+    let result = wait_for_restart(&cluster.nodes[0]).await;
+    cluster.nodes[0].kill_process();
+    let error = addition.await?.expect_err("the hub is down").to_string();
+    assert!(error.contains("`layerpool upgrade` has ended the command"), "{error}");
+    result
+}
