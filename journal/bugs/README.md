@@ -441,6 +441,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [The `.local` name stayed with a gateway that refused requests](name-points-to-departing-gateway.md)
 - [No cluster formed on four kinds of network, and ZFS counted as memory pressure](networks-without-a-cluster.md)
 - [Keys and prompts cross the LAN in the clear](plain-http.md)
+- [A local client needed a key because of another program of its account](local-client-taken-for-proxy.md)
 - [One caller evicted the others' response items and attachments](caller-evicts-other-items.md)
 - [`share --stop` did not warn that only one disk had it](share-stop-omits-warning.md)
 - [An interface that was created again with its address received no mDNS](recreated-interface-misses-mdns.md)

@@ -18,7 +18,7 @@ does if the kernel says that a system account owns the connecting socket, as wit
 all HTTP/1.0 requests, which nginx sends by default: local clients use that version too.
 
 **A proxy that runs as root or as a person** sends the same bytes from the same account as a local client. But its process also holds its client's connection. So a keyless request needs a key while the process
-that sent it has accepted a connection from another machine. Each request is checked, since a proxy reuses connections. Processes of one account that the node cannot inspect count as one. Port 22 is exempt, because
+that sent it has accepted a connection from another machine. Each request is checked, since a proxy reuses connections. Processes of one account and control group that the node cannot inspect [count as one](local-client-taken-for-proxy.md). Port 22 is exempt, because
 `ssh -L` has authenticated its user. Refusing every process that listens on the network was rejected: a web application that only its owner uses would need a key.
 
 **What remains.** The node sees no such connection for a tunnel that dials out (`ssh -R`), a proxy in another network namespace or on UDP, or on macOS and Windows. Nor does it for a client that resets its

@@ -58,9 +58,9 @@ pub async fn authenticate_request(
 ) -> Result<Response, ApiError> {
     let identify = |headers: &HeaderMap| identify_caller(&state, headers, peer.ip().to_canonical());
     let mut identity = identify(request.headers());
-    let needs_key = exposure != Exposure::Loopback
-        || is_forwarded_from_network(request.headers())
-        || (identity.is_none() && is_local_proxy(peer, local_address).await);
+    let is_remote = exposure != Exposure::Loopback || is_forwarded_from_network(request.headers());
+    let is_presumed_proxy = !is_remote && identity.is_none() && is_local_proxy(peer, local_address).await;
+    let needs_key = is_remote || is_presumed_proxy;
     // An unconfirmed state may lack a key that has since been created and revoked, which loopback refuses too.
     if identity.is_none() && (needs_key || state.policy.borrow().is_unconfirmed) {
         identity = match wait_for_new_key(&state, request.headers()).await {
@@ -88,8 +88,17 @@ pub async fn authenticate_request(
             Permission::Keyless
         }
         None => {
-            let message = "this address needs the header `Authorization: Bearer KEY`, with a key from `layerpool share` \
-                           or `layerpool keys create`";
+            let subject = match is_presumed_proxy {
+                true => {
+                    "a client that may be a proxy, because it has a service's account or it or a program beside it \
+                         serves another machine (see `ss -tnp`),"
+                }
+                false => "this address",
+            };
+            let message = format!(
+                "{subject} needs the header `Authorization: Bearer KEY`, with a key from `layerpool share` or `layerpool \
+                 keys create`"
+            );
             Permission::Denied(ApiError::new(StatusCode::UNAUTHORIZED, "invalid_api_key", message))
         }
     };

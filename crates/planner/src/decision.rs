@@ -68,7 +68,7 @@ pub struct Decision {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum PlacementError {
-    #[error("the pool's memory is {} short", format_size(*missing_bytes))]
+    #[error("the pool's memory is {} short (one more machine with that budget suffices)", format_size(*missing_bytes))]
     Memory {
         /// One more node with this budget makes the workload fit.
         missing_bytes: u64,

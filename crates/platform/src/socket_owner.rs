@@ -28,8 +28,8 @@ mod linux {
     /// Its clients have logged in to an account of this machine.
     const SSH_PORT: u16 = 22;
 
-    /// Whether the process of `client` has accepted a connection from another machine. The processes of its
-    /// account that cannot be inspected count as one.
+    /// Whether the process of `client` has accepted a connection from another machine. Processes that cannot be
+    /// inspected count as one if they have the same account and control group, which differs for each service and session.
     pub fn has_remote_client(client: &TcpSocket) -> bool {
         let mut listeners = list_listeners();
         listeners.retain(|socket| !socket.local.ip().is_loopback() && socket.local.port() != SSH_PORT);
@@ -57,7 +57,7 @@ mod linux {
             }
             accepted.retain(|socket| !inodes.contains(&socket.inode));
         }
-        !accepted.is_empty()
+        accepted.iter().any(|socket| socket.cgroup_id == client.cgroup_id)
     }
 
     fn list_process_directories() -> impl Iterator<Item = PathBuf> {

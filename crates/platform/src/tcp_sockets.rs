@@ -7,6 +7,8 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const REQUEST_BYTES: u32 = 72;
 const HEADER_BYTES: usize = 16;
+const SOCKET_MESSAGE_BYTES: usize = 72;
+const INET_DIAG_CGROUP_ID: u16 = 21;
 const LISTEN_STATE_MASK: u32 = 1 << 10;
 /// Established, or closed only by the peer, which can still read.
 const CONNECTED_STATE_MASK: u32 = 1 << 1 | 1 << 8;
@@ -16,6 +18,8 @@ pub struct TcpSocket {
     pub peer: SocketAddr,
     pub user_id: u32,
     pub inode: u32,
+    /// In the unified hierarchy. `None` before Linux 5.8.
+    pub cgroup_id: Option<u64>,
 }
 
 pub fn find_socket(local: SocketAddr, peer: SocketAddr) -> Option<TcpSocket> {
@@ -70,14 +74,15 @@ fn query_sockets(family: i32, state_mask: u32, addresses: Option<(SocketAddr, So
     while let Ok((byte_count, _)) = net::recv(&socket, &mut buffer, RecvFlags::DONTWAIT) {
         let mut messages = &buffer[..byte_count];
         while messages.len() > HEADER_BYTES && messages[4..6] == SOCK_DIAG_BY_FAMILY.to_ne_bytes() {
-            sockets.push(decode_socket(&messages[HEADER_BYTES..])?);
-            messages = messages.get(read_u32(messages, 0)?.next_multiple_of(4) as usize..)?;
+            let message_bytes = read_u32(messages, 0)? as usize;
+            sockets.push(decode_socket(messages.get(HEADER_BYTES..message_bytes)?)?);
+            messages = messages.get(message_bytes.next_multiple_of(4)..)?;
         }
     }
     Some(sockets)
 }
 
-/// `bytes` begin with an `inet_diag_msg`.
+/// `bytes` are an `inet_diag_msg` and its attributes.
 fn decode_socket(bytes: &[u8]) -> Option<TcpSocket> {
     let decode_address = |port_offset: usize, address_offset: usize| {
         let address = match i32::from(bytes[0]) {
@@ -87,7 +92,19 @@ fn decode_socket(bytes: &[u8]) -> Option<TcpSocket> {
         Some(SocketAddr::new(address.to_canonical(), u16::from_be_bytes(*bytes.get(port_offset..)?.first_chunk()?)))
     };
     let (local, peer) = (decode_address(4, 8)?, decode_address(6, 24)?);
-    Some(TcpSocket { local, peer, user_id: read_u32(bytes, 64)?, inode: read_u32(bytes, 68)? })
+    let cgroup_id = find_cgroup_id(bytes.get(SOCKET_MESSAGE_BYTES..)?);
+    Some(TcpSocket { local, peer, user_id: read_u32(bytes, 64)?, inode: read_u32(bytes, 68)?, cgroup_id })
+}
+
+fn find_cgroup_id(mut attributes: &[u8]) -> Option<u64> {
+    loop {
+        let (&[length_0, length_1, type_0, type_1], value) = attributes.split_first_chunk()?;
+        if u16::from_ne_bytes([type_0, type_1]) == INET_DIAG_CGROUP_ID {
+            return Some(u64::from_ne_bytes(*value.first_chunk()?));
+        }
+        attributes =
+            attributes.get(usize::from(u16::from_ne_bytes([length_0, length_1])).max(4).next_multiple_of(4)..)?;
+    }
 }
 
 fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {

@@ -13,7 +13,7 @@ const TIMEOUT: Duration = Duration::from_secs(120);
 const LONG_ANSWER_TOKENS: usize = 32_768;
 const PROGRAM: &str = env!("CARGO_BIN_EXE_layerpool");
 
-fn install_script(path: &Path, body: &str) -> Result<()> {
+pub fn install_script(path: &Path, body: &str) -> Result<()> {
     let partial_path = path.with_extension("partial");
     fs::write(&partial_path, format!("#!/bin/sh\n{body}\n"))?;
     fs::set_permissions(&partial_path, fs::Permissions::from_mode(0o755))?;

@@ -92,3 +92,29 @@ async fn client_of_a_tunnel_that_runs_as_the_owner_needs_a_key() {
     let status_code = proxy.fetch_path("/v1/models").await.unwrap().0;
     assert_eq!(status_code, 401, "known bug plain-http");
 }
+
+/// Another program of the client's account serves a remote client, and the node can inspect neither.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug local-client-taken-for-proxy")]
+async fn local_client_of_another_account_needs_no_key_beside_an_unrelated_server() {
+    assert!(!skip_unless_root("local_client_of_another_account"), "known bug local-client-taken-for-proxy");
+    let testbed = Testbed::create_uniform(2, "1 GB", Isolation::Namespaces).unwrap();
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 512);
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..1).unwrap();
+    // Without this capability, root's node cannot inspect root's other processes either.
+    let node = &mut cluster.nodes[0];
+    let script = format!("exec setpriv --bounding-set=-sys_ptrace {} \"$@\"", node.binary.display());
+    node.binary = node.host_directory.join("launcher");
+    crate::upgrade::install_script(&node.binary, &script).unwrap();
+    let cluster = start_nodes(cluster).await.unwrap();
+    let endpoint = &cluster.nodes[0].endpoint;
+    let socket = endpoint.create_socket().unwrap();
+    socket.bind((Network::get_address(0, 0), 0).into()).unwrap();
+    let listener = socket.listen(8).unwrap();
+    let remote_endpoint = testbed.create_endpoint(1, listener.local_addr().unwrap());
+    let _sockets = (remote_endpoint.open_connection().await.unwrap(), listener.accept().await.unwrap());
+    let mut command = testbed.create_command(0, "curl");
+    let url = format!("http://{}/v1/models", endpoint.address);
+    let status_code = run_to_completion(command.args(CURL_ARGUMENTS).arg(url)).unwrap();
+    assert_eq!(status_code.trim(), "200", "known bug local-client-taken-for-proxy");
+}
