@@ -130,8 +130,8 @@ pub fn convolve_channels(
         let (a, b, c, d, weights) = (&a[..length], &b[..length], &c[..length], &d[..length], &weights[..length]);
         for index in 0..length {
             let taps = weights[index];
-            let sum = b[index].mul_add(taps[1], a[index] * taps[0]);
-            output[index] = d[index].mul_add(taps[3], c[index].mul_add(taps[2], sum));
+            let sum = simd.multiply_add_lane(b[index], taps[1], a[index] * taps[0]);
+            output[index] = simd.multiply_add_lane(d[index], taps[3], simd.multiply_add_lane(c[index], taps[2], sum));
         }
         apply_silu(simd, output);
     })

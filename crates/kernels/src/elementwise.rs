@@ -157,7 +157,7 @@ pub fn compute_dot_product(isa: Isa, left: &[f32], right: &[f32]) -> f32 {
         sums.iter_mut().zip(right_tail).for_each(|(sum, factor)| *sum *= factor);
         for (left, right) in left.iter().zip(right) {
             for lane in 0..MAX_LANES {
-                sums[lane] = left[lane].mul_add(right[lane], sums[lane]);
+                sums[lane] = simd.multiply_add_lane(left[lane], right[lane], sums[lane]);
             }
         }
         Sum::reduce_slice(simd, &sums, identity)
@@ -278,9 +278,9 @@ impl PoolInput<'_> {
 /// `sums = fma(values, scale, sums)`.
 pub fn add_scaled(isa: Isa, sums: &mut [f32], values: &[f32], scale: f32) {
     assert_eq!(sums.len(), values.len(), "sums and values differ in length");
-    dispatch!(isa, |_simd| {
+    dispatch!(isa, |simd| {
         for (sum, value) in sums.iter_mut().zip(values) {
-            *sum = value.mul_add(scale, *sum);
+            *sum = simd.multiply_add_lane(*value, scale, *sum);
         }
     })
 }
@@ -290,13 +290,13 @@ pub fn sum_scaled(isa: Isa, sums: &mut [f32], values: &[f32], scales: &[f32]) {
     const TILE_LENGTH: usize = 4 * MAX_LANES;
     let width = sums.len();
     let (tiles, tail) = sums.as_chunks_mut::<TILE_LENGTH>();
-    dispatch!(isa, |_simd| {
+    dispatch!(isa, |simd| {
         for (index, tile) in tiles.iter_mut().enumerate() {
             let mut sums = [0.0; TILE_LENGTH];
             for (row, &scale) in scales.iter().enumerate() {
                 let values = &values[row * width + index * TILE_LENGTH..][..TILE_LENGTH];
                 for lane in 0..TILE_LENGTH {
-                    sums[lane] = values[lane].mul_add(scale, sums[lane]);
+                    sums[lane] = simd.multiply_add_lane(values[lane], scale, sums[lane]);
                 }
             }
             *tile = sums;

@@ -148,7 +148,7 @@ pub fn quantize_input(isa: Isa, values: &[f32], blocks: &mut [InputBlock]) {
         for (block, values) in blocks.iter_mut().zip(values) {
             let factor = 127.0 / block.scale;
             block.scale /= 127.0;
-            block.codes = round_codes(values, factor);
+            block.codes = round_codes(simd, values, factor);
         }
         for block in blocks.iter_mut() {
             block.store_sums(simd);
@@ -204,10 +204,10 @@ fn add_partners<S: Simd>(simd: S, values: &[f32; INPUT_BLOCK_COLUMNS], distance:
 }
 
 #[inline(always)]
-fn round_codes(values: &[f32; INPUT_BLOCK_COLUMNS], factor: f32) -> [i8; INPUT_BLOCK_COLUMNS] {
+fn round_codes<S: Simd>(simd: S, values: &[f32; INPUT_BLOCK_COLUMNS], factor: f32) -> [i8; INPUT_BLOCK_COLUMNS] {
     let mut codes = [0; INPUT_BLOCK_COLUMNS];
     for index in 0..INPUT_BLOCK_COLUMNS {
-        codes[index] = round_product(values[index], factor) as i8;
+        codes[index] = round_product(simd, values[index], factor) as i8;
     }
     codes
 }

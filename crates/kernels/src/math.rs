@@ -197,8 +197,8 @@ pub fn find_largest_magnitude(values: &[f32]) -> f32 {
 
 /// `value * factor` rounded to the nearest integer, in the low 16 bits.
 #[inline(always)]
-pub fn round_product(value: f32, factor: f32) -> u32 {
-    value.mul_add(factor, ROUNDING_BIAS).to_bits()
+pub fn round_product<S: Simd>(simd: S, value: f32, factor: f32) -> u32 {
+    simd.multiply_add_lane(value, factor, ROUNDING_BIAS).to_bits()
 }
 
 /// `values * factor` rounded to the nearest integers, in the low 16 bits of each lane.

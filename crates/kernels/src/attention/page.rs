@@ -72,8 +72,8 @@ pub fn store_position(isa: Isa, shape: KvShape, memory: &mut [u8], index: usize,
     dispatch!(isa, |simd| {
         let mut buffer = [MaybeUninit::uninit(); 2 * MAX_HEAD_WIDTH];
         let (key_codes, value_codes) = zero_prefix::<u16>(&mut buffer, key.len() + value.len()).split_at_mut(key.len());
-        let key_scale = quantize_values(key, choose_key_scale(simd, key), key_codes);
-        let value_scale = quantize_values(value, choose_value_scale(value), value_codes);
+        let key_scale = quantize_values(simd, key, choose_key_scale(simd, key), key_codes);
+        let value_scale = quantize_values(simd, value, choose_value_scale(value), value_codes);
         for (section, scale) in [key_scale, value_scale].into_iter().enumerate() {
             write_prefix(scale, &mut page[CODE_BYTES * (section * PAGE_POSITIONS + slot)..]);
         }
@@ -89,8 +89,9 @@ pub fn store_record(isa: Isa, shape: KvShape, key: &[f32], record: &mut [u8]) {
         let mut buffer = [MaybeUninit::uninit(); MAX_HEAD_WIDTH + SCALE_SECTION_COUNT];
         let words = zero_prefix::<u16>(&mut buffer, key.len() + SCALE_SECTION_COUNT);
         let ((codes, scales), (latent, rotary)) = (words.split_at_mut(key.len()), key.split_at(shape.value_width));
-        scales[0] = quantize_values(latent, choose_key_scale(simd, latent).max(choose_value_scale(latent)), codes);
-        scales[1] = quantize_values(rotary, choose_key_scale(simd, rotary), &mut codes[latent.len()..]);
+        scales[0] =
+            quantize_values(simd, latent, choose_key_scale(simd, latent).max(choose_value_scale(latent)), codes);
+        scales[1] = quantize_values(simd, rotary, choose_key_scale(simd, rotary), &mut codes[latent.len()..]);
         record.copy_from_slice(cast_slice(words));
     })
 }

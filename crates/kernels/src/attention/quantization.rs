@@ -41,10 +41,10 @@ fn round_scale_up(scale: f32) -> f32 {
 
 /// Writes the codes of `values`, and returns the BF16 bits of `scale`.
 #[inline(always)]
-pub fn quantize_values(values: &[f32], scale: f32, codes: &mut [u16]) -> u16 {
+pub fn quantize_values<S: Simd>(simd: S, values: &[f32], scale: f32, codes: &mut [u16]) -> u16 {
     let factor = 1.0 / scale;
     for (code, &value) in codes.iter_mut().zip(values) {
-        *code = round_product(value, factor) as u16;
+        *code = round_product(simd, value, factor) as u16;
     }
     (scale.to_bits() >> 16) as u16
 }

@@ -112,7 +112,7 @@ impl<S: Simd> TileScores<'_, S> {
             for (weights, codes) in weights[..self.page_count].iter().zip(codes.as_chunks_mut::<PAGE_POSITIONS>().0) {
                 let weights = *weights;
                 for position in 0..PAGE_POSITIONS {
-                    codes[position] = round_product(weights[position], *factor) as i16;
+                    codes[position] = round_product(simd, weights[position], *factor) as i16;
                 }
             }
         }

@@ -139,6 +139,12 @@ pub trait Simd: Compile {
     fn divide_floats(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
     /// `a * b + c` with one rounding.
     fn multiply_add(self, a: Self::Floats, b: Self::Floats, c: Self::Floats) -> Self::Floats;
+    /// The same for one lane, in loops that the compiler vectorizes.
+    #[inline(always)]
+    #[expect(clippy::disallowed_methods, reason = "with the features of a vector instruction set it is an instruction")]
+    fn multiply_add_lane(self, a: f32, b: f32, c: f32) -> f32 {
+        a.mul_add(b, c)
+    }
     /// `if a > b { a } else { b }`.
     fn select_maximum(self, a: Self::Floats, b: Self::Floats) -> Self::Floats;
     /// `if a < b { a } else { b }`.

@@ -41,7 +41,13 @@ impl Simd for Scalar {
     }
 
     fn multiply_add(self, a: f32, b: f32, c: f32) -> f32 {
-        a.mul_add(b, c)
+        self.multiply_add_lane(a, b, c)
+    }
+
+    /// Without the instruction, `mul_add` calls the C library's `fmaf`, which in MinGW rounds twice.
+    #[cfg(not(target_arch = "aarch64"))]
+    fn multiply_add_lane(self, a: f32, b: f32, c: f32) -> f32 {
+        libm::fmaf(a, b, c)
     }
 
     fn select_maximum(self, a: f32, b: f32) -> f32 {
