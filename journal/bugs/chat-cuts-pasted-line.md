@@ -43,6 +43,7 @@ Ctrl-C stayed delayed, and Escape consumed the next key, as long as input waited
 
 rustyline has a private buffer of 1 kB. A paste of several lines in a terminal without paste markers left its next lines there, and a line that was typed during the answer overtook them (J22, H29).
 The buffer has no accessor, so after each line the editor now runs with a read timeout until it is empty, and its lines join the one queue. They are shown twice.
+That could cut a paste, and [a pseudo-terminal has replaced it](chat-prompt-keeps-color-codes.md).
 The test is `line_that_is_typed_during_an_answer_follows_a_paste_without_markers`.
 
 A later model-run tester found that CRLF in a paste during an answer became two line ends, and that a terminal with `TERM=dumb` silently cut a line at 4,095 bytes.

@@ -1,13 +1,17 @@
-# `layerpool chat` sends parts of the color codes of a paste
+# `layerpool chat` sent parts of the color codes of a paste, and lost the start of a paste
 
-Status: open.
+Status: fixed.
 
-**Found by** a model-run tester, at aaf55d4e.
+**Found by** model-run testers: the codes at aaf55d4e, and the lost start at 9a8a042d, as a regression of [an earlier fix](chat-cuts-pasted-line.md).
 
-**How it shows.** `disk ESC[31m5ESC[0m GB`, pasted at the prompt, is sent as `disk 5m GB`. A paste during an answer loses its whole codes.
+**How it showed.** `disk ESC[31m5ESC[0m GB`, pasted at the prompt, was sent as `disk 5m GB`. If Enter and the start of a paste arrived together, that start was lost, and the rest was sent line by line.
 
-**Cause.** rustyline 17 reads a marked paste itself, and decodes each escape sequence as a key. It stops within one that no key sends, and keeps the rest as text.
+**Cause.** rustyline reads the terminal through a private buffer. It decodes each escape sequence of a paste as a key, and stops within one that no key sends. The chat emptied that buffer by running the editor with a read timeout, which ended within a paste and dropped it.
 
-**Options.** None was built. A key binding cannot read the paste, which is in the editor's private buffer. A fix needs another editor, or a pseudo-terminal in front of this one.
+**Rejected.** rustyline 19 decodes alike. A key binding cannot tell how much of a sequence was consumed, and no hook runs between the display and the next read.
 
-**Test.** `paste_at_the_prompt_loses_its_whole_color_codes` in crates/layerpool/tests/cli/commands/chat.rs is expected to fail.
+**Fix.** During the prompt, the editor reads a pseudo-terminal. A thread passes it the keys up to Enter, and each paste after `TypeAhead` has decoded it. Later input goes to `TypeAhead` unchanged, so the editor's buffer is always empty. With redirected output, standard output is the terminal meanwhile.
+
+**Cost.** A thread that wakes ten times a second at the prompt, and a system that has pseudo-terminals. Lines that follow Enter are no longer shown twice.
+
+**Test.** `paste_at_the_prompt_loses_its_whole_color_codes`, `paste_that_follows_enter_in_two_parts_is_sent_whole` and `long_paste_is_inserted_at_the_cursor_and_the_history_recalls_it` in crates/layerpool/tests/cli/commands/chat.rs.

@@ -13,6 +13,8 @@ mod memory_pressure;
 mod power;
 mod private_file;
 mod processor;
+#[cfg(unix)]
+mod pseudo_terminal;
 mod reserved_file;
 mod restart;
 mod service;
@@ -42,6 +44,8 @@ pub use private_file::{
     write_private_file,
 };
 pub use processor::read_processor_model;
+#[cfg(unix)]
+pub use pseudo_terminal::{PseudoTerminal, StreamRedirection};
 pub use reserved_file::{create_overwritable_file, open_reserved_file, write_padded_text, write_reserved_file};
 pub use restart::{find_program_path, has_had_other_threads, read_process_start_time, restart_process};
 pub use service::{install_service, uninstall_service};

@@ -11,9 +11,14 @@ pub struct TypeAheadMode {
 }
 
 #[cfg(unix)]
+pub(crate) fn is_background_job(terminal: impl std::os::fd::AsFd) -> bool {
+    rustix::termios::tcgetpgrp(terminal).is_ok_and(|group| group != rustix::process::getpgrp())
+}
+
+#[cfg(unix)]
 mod unix {
-    use super::TypeAheadMode;
-    use rustix::termios::{InputModes, LocalModes, OptionalActions, SpecialCodeIndex, tcgetattr, tcgetpgrp, tcsetattr};
+    use super::{TypeAheadMode, is_background_job};
+    use rustix::termios::{InputModes, LocalModes, OptionalActions, tcgetattr, tcsetattr};
     use std::io::{self, stdin};
     use std::sync::atomic::Ordering::SeqCst;
 
@@ -27,7 +32,7 @@ mod unix {
         /// A shell undoes the mode when it suspends the process. Returns whether the mode was undone.
         pub fn apply_mode(&self) -> io::Result<bool> {
             // A background job would be stopped for changing the mode.
-            if is_background_job() {
+            if is_background_job(stdin()) {
                 return Ok(false);
             }
             let was_canonical = tcgetattr(stdin())?.local_modes.contains(LocalModes::ICANON);
@@ -37,14 +42,6 @@ mod unix {
             settings.input_modes |= InputModes::ICRNL | InputModes::INLCR;
             tcsetattr(stdin(), OptionalActions::Now, &settings)?;
             Ok(was_canonical)
-        }
-
-        /// Until the mode is next set, a read of a terminal without input returns 0 bytes after `deciseconds`.
-        pub fn set_read_timeout(deciseconds: u8) -> io::Result<()> {
-            let mut settings = tcgetattr(stdin())?;
-            settings.special_codes[SpecialCodeIndex::VMIN] = 0;
-            settings.special_codes[SpecialCodeIndex::VTIME] = deciseconds;
-            Ok(tcsetattr(stdin(), OptionalActions::Now, &settings)?)
         }
 
         pub fn has_input(&self) -> bool {
@@ -58,17 +55,13 @@ mod unix {
         /// The input that the terminal has, without blocking. That of a background job is the shell's, and that after
         /// Ctrl-C stays in the terminal until `clear_interrupt`.
         pub fn read_input(&self) -> io::Result<Vec<u8>> {
-            if is_background_job() || !self.has_input() || self.is_interrupted.load(SeqCst) {
+            if is_background_job(stdin()) || !self.has_input() || self.is_interrupted.load(SeqCst) {
                 return Ok(Vec::new());
             }
             let mut buffer = [0; 4096];
             let byte_count = rustix::io::retry_on_intr(|| rustix::io::read(stdin(), &mut buffer))?;
             Ok(buffer[..byte_count].to_vec())
         }
-    }
-
-    fn is_background_job() -> bool {
-        tcgetpgrp(stdin()).is_ok_and(|group| group != rustix::process::getpgrp())
     }
 
     impl Drop for TypeAheadMode {
@@ -86,10 +79,6 @@ impl TypeAheadMode {
 
     pub fn apply_mode(&self) -> std::io::Result<bool> {
         Ok(false)
-    }
-
-    pub fn set_read_timeout(_deciseconds: u8) -> std::io::Result<()> {
-        Ok(())
     }
 
     pub fn has_input(&self) -> bool {

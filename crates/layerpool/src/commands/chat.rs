@@ -1,22 +1,24 @@
 //! `layerpool chat`: a conversation in the terminal.
 
-mod editor_buffer;
+#[cfg(unix)]
+mod editor_input;
 mod type_ahead;
 
 use super::client::{ApiClient, ChatEvent, ClientOptions, ReplyError};
 use super::terminal::{check_output, sanitize_line, sanitize_text, write_notice, write_output};
 use anyhow::anyhow;
 use console::style;
-use editor_buffer::{LineEditor, drain_editor_buffer};
+#[cfg(unix)]
+use editor_input::relay_line;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use layerpool_platform::{ResizeSignalGuard, TypeAheadMode, reset_interrupt_handler};
 use rustyline::error::ReadlineError;
-use rustyline::{Behavior, Cmd, Config, KeyEvent};
+use rustyline::{Behavior, Cmd, Config, DefaultEditor, KeyEvent};
 use serde_json::{Value, json};
 use std::io::{ErrorKind, IsTerminal, Write};
 use std::time::{Duration, Instant};
-use type_ahead::{ESCAPE_TIMEOUT, TypeAhead, TypedLine};
+use type_ahead::{ESCAPE_TIMEOUT, TypeAhead};
 
 const HELP_TEXT: &str = "/retry asks again, /trim drops the older half of the conversation, /new starts another, \
                          /quit exits. Ctrl-C stops an answer.";
@@ -77,10 +79,16 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
     }
     let is_plain_terminal = std::env::var("TERM").is_ok_and(|name| PLAIN_TERMINALS.contains(&name.as_str()));
     let (has_editor, is_redirected) = (is_interactive && !is_plain_terminal, !std::io::stdout().is_terminal());
-    let behavior = if has_editor && is_redirected { Behavior::PreferTerm } else { Behavior::Stdio };
+    // Elsewhere `relay_line` connects the editor to the terminal.
+    let behavior = if cfg!(windows) && has_editor && is_redirected { Behavior::PreferTerm } else { Behavior::Stdio };
     // By default rustyline has no timeout for Escape.
     let config = Config::builder().behavior(behavior).keyseq_timeout(Some(ESCAPE_TIMEOUT.as_millis() as u16)).build();
-    let mut editor = LineEditor::with_config(config)?;
+    let mut editor = {
+        #[cfg(unix)]
+        let _output =
+            has_editor.then(layerpool_platform::StreamRedirection::redirect_output_to_terminal).transpose()?;
+        DefaultEditor::with_config(config)?
+    };
     // The editor would drop the tabs of a paste without markers.
     editor.bind_sequence(KeyEvent::from('\t'), Cmd::Insert(1, "\t".into()));
     if has_editor {
@@ -94,12 +102,7 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
     loop {
         let result;
         let has_typed_ahead = mode.as_ref().is_some_and(TypeAheadMode::has_input);
-        let typed_line = type_ahead.take_line();
-        let uses_editor_buffer = cfg!(unix) && has_editor && typed_line.needs_editor;
-        (editor, result) = read_line(editor, has_editor, typed_line, &mut interrupts).await?;
-        if uses_editor_buffer && result.is_ok() {
-            drain_editor_buffer(&mut editor, &mut type_ahead)?;
-        }
+        (editor, result) = read_line(editor, has_editor, &mut type_ahead, &mut interrupts).await?;
         let line = match result {
             // A terminal whose buffer is full delays a Ctrl-C that was meant for the answer.
             Err(ReadlineError::Interrupted) if has_typed_ahead => continue,
@@ -177,11 +180,12 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
 /// Meanwhile the runtime's worker runs the connections: it closes that of an interrupted answer, and notices when the
 /// node closes an idle one.
 async fn read_line(
-    mut editor: LineEditor,
+    mut editor: DefaultEditor,
     has_editor: bool,
-    typed_line: TypedLine,
+    type_ahead: &mut TypeAhead,
     interrupts: &mut Interrupts,
-) -> anyhow::Result<(LineEditor, rustyline::Result<String>)> {
+) -> anyhow::Result<(DefaultEditor, rustyline::Result<String>)> {
+    let typed_line = type_ahead.take_line();
     let Ok(typed_text) = String::from_utf8(typed_line.bytes) else {
         return Ok((editor, Err(ErrorKind::InvalidData.into())));
     };
@@ -196,7 +200,8 @@ async fn read_line(
     if has_editor {
         // The editor receives Ctrl-C as a key. At Ctrl-Z it signals the process and then restores its mode, and only
         // the main thread stops in between.
-        let result = tokio::task::block_in_place(read_input);
+        let (result, later_input) = tokio::task::block_in_place(|| relay_line(read_input))?;
+        type_ahead.handle_input(&later_input, Instant::now());
         // A Ctrl-C that came just after the previous answer must not stop the next one.
         interrupts.next().now_or_never();
         return Ok(result);
@@ -206,6 +211,12 @@ async fn read_line(
         _ = interrupts.next() => Err(anyhow!("the conversation was interrupted")),
         result = tokio::task::spawn_blocking(read_input) => Ok(result?),
     }
+}
+
+/// A Windows console has no pseudo-terminal, and its editor reads one key at a time.
+#[cfg(windows)]
+fn relay_line<T>(read_line: impl FnOnce() -> T) -> std::io::Result<(T, Vec<u8>)> {
+    Ok((read_line(), Vec::new()))
 }
 
 /// While `should_continue`, passes the input to `type_ahead`, and applies `mode` again after a suspension.

@@ -10,9 +10,9 @@ use std::time::{Duration, Instant};
 pub const ESCAPE_TIMEOUT: Duration = Duration::from_millis(100);
 /// After this time without input, a paste is assumed to have lost its end marker.
 const PASTE_TIMEOUT: Duration = Duration::from_secs(2);
-const ESCAPE: u8 = 0x1b;
-const PASTE_START: &[u8] = b"\x1b[200~";
-const PASTE_END: &[u8] = b"\x1b[201~";
+pub const ESCAPE: u8 = 0x1b;
+pub const PASTE_START: &[u8] = b"\x1b[200~";
+pub const PASTE_END: &[u8] = b"\x1b[201~";
 const CONTROL_D: u8 = 0x04;
 const CONTROL_H: u8 = 0x08;
 const CONTROL_U: u8 = 0x15;
@@ -53,13 +53,8 @@ impl TypeAhead {
         self.is_pasting || !self.sequence.is_empty()
     }
 
-    /// `text` is already decoded.
-    pub fn append_text(&mut self, text: &[u8]) {
+    fn append_line(&mut self, text: &[u8]) {
         self.line.bytes.extend(text);
-    }
-
-    pub fn append_line(&mut self, text: &[u8]) {
-        self.append_text(text);
         self.complete_lines.push_back(std::mem::take(&mut self.line));
     }
 
@@ -97,5 +92,15 @@ impl TypeAhead {
             _ => self.line.needs_editor |= !self.is_pasting,
         }
         self.sequence.clear();
+    }
+}
+
+/// As `TypeAheadMode` does, whose input `TypeAhead` expects.
+#[cfg(unix)]
+pub fn swap_line_ends(byte: u8) -> u8 {
+    match byte {
+        b'\r' => b'\n',
+        b'\n' => b'\r',
+        _ => byte,
     }
 }

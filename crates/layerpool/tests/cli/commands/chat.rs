@@ -259,12 +259,32 @@ fn line_that_a_plain_terminal_has_cut_is_not_sent() {
 }
 
 #[test]
-#[should_panic(expected = "known bug chat-prompt-keeps-color-codes")]
 fn paste_at_the_prompt_loses_its_whole_color_codes() {
     let mut chat = Chat::start_process(true);
     chat.enter_line("\x1b[200~disk \x1b[31m5\x1b[0m GB\x1b[201~");
     let (messages, _) = chat.requests.recv_timeout(TIMEOUT).expect("a chat request");
-    assert_eq!(messages, ["disk 5 GB"], "known bug chat-prompt-keeps-color-codes");
+    assert_eq!(messages, ["disk 5 GB"]);
+}
+
+#[test]
+fn paste_that_follows_enter_in_two_parts_is_sent_whole() {
+    let mut chat = Chat::start_process(true);
+    chat.wait_for_output(PROMPT_START);
+    chat.input.write_all(b"Q1\r\x1b[200~Do not ").unwrap();
+    let connection = chat.start_answer(&["Q1"], "A1");
+    chat.input.write_all(b"send it.\rAsk.\x1b[201~\r").unwrap();
+    finish_answer(connection);
+    chat.start_answer(&["Q1", "A1", "Do not send it.\nAsk."], "A2");
+}
+
+#[test]
+fn long_paste_is_inserted_at_the_cursor_and_the_history_recalls_it() {
+    let (mut chat, text) = (Chat::start_process(true), "東 a".repeat(30_000));
+    chat.enter_line(&format!("<>\x1b[D\x1b[200~\x1b[01;34m{text}\x1b[38;5;208m\x1b[201~"));
+    let line = format!("<{text}>");
+    finish_answer(chat.start_answer(&[&line], "A1"));
+    chat.enter_line("\x1b[A");
+    chat.start_answer(&[&line, "A1", &line], "A2");
 }
 
 #[test]

@@ -1,0 +1,64 @@
+//! Gives the line editor the keys of one line, and the decoded text of each paste.
+//!
+//! Reading the terminal itself, it would keep the input after that line in a private buffer, and take the escape
+//! sequences of a paste for keys.
+
+use super::type_ahead::{ESCAPE, PASTE_END, PASTE_START, TypeAhead, swap_line_ends};
+use layerpool_platform::{PseudoTerminal, StreamRedirection};
+use std::collections::VecDeque;
+use std::io;
+use std::time::{Duration, Instant};
+
+const MODE_INTERVAL: Duration = Duration::from_millis(100);
+/// After this time, an editor that has not ended its line gets the next keys.
+const LINE_END_TIMEOUT: Duration = Duration::from_secs(10);
+/// Enter and Ctrl-C.
+const LINE_END_KEYS: [u8; 3] = [b'\r', b'\n', 0x03];
+/// Escape, Ctrl-Q, Ctrl-V, Ctrl-X and Ctrl-], which take the next key as their argument.
+const PREFIX_KEYS: [u8; 5] = [ESCAPE, 0x11, 0x16, 0x18, 0x1d];
+const CONTROL_Z: u8 = 0x1a;
+
+/// Runs `read_line` on this thread. Also returns the input that followed its line, as `TypeAheadMode` would have read it.
+pub fn relay_line<T>(read_line: impl FnOnce() -> T) -> io::Result<(T, Vec<u8>)> {
+    let _output = StreamRedirection::redirect_output_to_terminal()?;
+    let (terminal, input) = PseudoTerminal::replace_input()?;
+    std::thread::scope(|scope| {
+        // It drops `terminal` when the real one is gone, which ends the editor's read.
+        let relay = scope.spawn(move || relay_keys(&terminal));
+        let result = (read_line(), input).0;
+        Ok((result, relay.join().expect("the relay does not panic")?))
+    })
+}
+
+fn relay_keys(terminal: &PseudoTerminal) -> io::Result<Vec<u8>> {
+    let (mut unsent, mut sent_suffix, mut paste) = (VecDeque::new(), Vec::new(), None::<TypeAhead>);
+    while let Some(keys) = terminal.read_keys(MODE_INTERVAL)? {
+        unsent.extend(keys);
+        let mut batch = Vec::new();
+        while let Some(byte) = unsent.pop_front() {
+            if let Some(decoder) = &mut paste {
+                decoder.handle_input(&[swap_line_ends(byte)], Instant::now());
+                if let Some(mut decoder) = paste.take_if(|decoder| !decoder.is_incomplete()) {
+                    batch.extend(decoder.take_line().bytes.iter().chain(PASTE_END));
+                }
+                continue;
+            }
+            let is_argument = sent_suffix.last().is_some_and(|previous| PREFIX_KEYS.contains(previous));
+            batch.push(byte);
+            sent_suffix.push(byte);
+            sent_suffix.drain(..sent_suffix.len().saturating_sub(PASTE_START.len()));
+            if sent_suffix == PASTE_START {
+                paste.insert(TypeAhead::default()).handle_input(PASTE_START, Instant::now());
+            } else if byte == CONTROL_Z && !is_argument {
+                terminal.restore_mode();
+            } else if LINE_END_KEYS.contains(&byte) && !is_argument {
+                terminal.write_keys(&std::mem::take(&mut batch))?;
+                if terminal.wait_until_closed(LINE_END_TIMEOUT)? {
+                    return Ok(unsent.into_iter().map(swap_line_ends).collect());
+                }
+            }
+        }
+        terminal.write_keys(&batch)?;
+    }
+    Ok(Vec::new())
+}
