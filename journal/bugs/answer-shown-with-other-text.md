@@ -1,6 +1,6 @@
 # The chat page showed other text than the answer
 
-Id: F45. Status: partly fixed. Text that is valid Markdown is formatted, whatever the model meant. `wildcards_after_an_unknown_command_are_unchanged` is an expected failure.
+Id: F45, J23 and H28. Status: fixed.
 
 Found by a model-run test of the chat page. `299792458.` read `92458.` on a phone. `COUNT(*)`, `C:\temp\*.*`, `>= 18`
 and `* * * * *` lost characters. After a failed parse, prose stayed in a code block.
@@ -17,18 +17,16 @@ longest marker. After a failed parse the whole answer is plain text, and the req
 `*` in its first line, and a quotation with a line that starts with a digit. A schedule now needs five valid fields. A
 quotation is formatted, and keeps only the `>` before a number that is not a list marker.
 
-**Wildcards.** `*foo*` keeps its delimiters after a command that takes patterns, after an option, and in a path. Elsewhere
-it is the same text as the emphasis of one word, which models write far more often and users expect to be formatted.
-Showing the delimiters of all emphasis was rejected for that reason.
+**Wildcards and comments.** `*foo*` is plain text after a command that takes patterns, after an option, and in a path. Elsewhere it is the
+same text as emphasis, and `# comment` the same as a title, so no rule can choose. Showing them as plain text was rejected, since models write
+emphasis far more often. The page now does both: it formats the text, and shows the single delimiters and the `#` in gray, as text that a selection copies.
 
-**Cost.** An escape that the model meant as one, such as `\*`, shows its backslash, and a quote that starts with a digit
-shows its `>`. Text that is ordinary markup too, such as a line `# comment` outside a code block or `*foo*` after an unknown
-command, is still formatted; Copy gives the source. Emphasis after a word that is also a command, as in `My cat *loves* fish`, shows
-its asterisks. A model-run test reported that, and it stays: the text has the form of `cat *log* x`, and hiding a wildcard changes a command.
+**Cost.** Emphasis and first-level titles show faint delimiters. Bold text and lower titles do not. An escape that the model meant as one, such as `\*`,
+shows its backslash, and a quote that starts with a digit shows its `>`. Emphasis after a word that is also a command, as in `My cat *loves* fish`, is not italic.
 
 **Tests.** `operators_wildcards_and_markers_without_content_are_unchanged`,
 `wildcards_in_commands_and_paths_are_unchanged`,
 `items_with_an_operator_and_quotations_with_a_number_are_formatted` and the property tests in
 `crates/api/src/markdown/tests.rs`; the tests of a long list number and of a failed parse in
 `tests/clients/pages/chat.test.js`. The first two fail if the rules of `literal.rs` are disabled.
-`wildcards_after_an_unknown_command_are_unchanged` is expected to fail.
+`delimiters_that_may_be_text_are_kept` and a page test of the shown text replace the expected failure.

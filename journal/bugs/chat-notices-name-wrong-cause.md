@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** None.
 
 **Test.** The last test of tests/clients/pages/model_choice.test.js, and the tests of a PDF's limit and of images in editor.test.js.
+
+**A further case,** found by a model-run tester at 9a8a042d and fixed. A proxy's 413 for one photograph was explained as a full context. A request that is too large to count now names its size. The test of a reverse proxy's status in tests/clients/pages/chat.test.js checks that.

@@ -26,6 +26,13 @@ for (const [deviceName, options] of DEVICES) {
   }, options);
 }
 
+testPage("delimiters that may be wildcards or start a comment are shown", async (page) => {
+  await page.goto(SCRIPTED_CHAT_URL);
+  await completeTurn(page, "[[# comment\n\nmytool *foo* **now**]]");
+  await readMessages(page);
+  assert.deepEqual((await page.locator(".assistant").innerText()).split(/\n+/), ["# comment", "mytool *foo* now"]);
+});
+
 testPage("an answer is shown as plain text while its Markdown cannot be parsed", async (page) => {
   await page.route("**/chat/markdown", (route) => route.abort());
   await page.goto(SCRIPTED_CHAT_URL);
@@ -182,6 +189,7 @@ for (const [status, expectedState] of [[413, "refused"], [403, "failed"]]) {
     await page.route(/chat\/completions|count_tokens/, (route) => route.fulfill({ status, body: "<html></html>" }));
     await page.goto(SCRIPTED_CHAT_URL);
     await completeTurn(page, "[[One]]", expectedState);
+    if (status === 413) assert.match(await page.locator(".notice.refused").textContent(), /has \d+ B, which is more than the machine/);
   });
 }
 

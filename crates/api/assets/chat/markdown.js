@@ -3,7 +3,7 @@
 import { ApiError, fetchJson, waitMilliseconds } from "../api.js";
 import { createCopyButton, createElement, updateChildren } from "../dom.js";
 
-/** @typedef {string | {tag: keyof HTMLElementTagNameMap, attribute?: string, children: MarkdownNode[]}} MarkdownNode */
+/** @typedef {string | {tag: keyof HTMLElementTagNameMap, attribute?: string, delimiter?: string, children: MarkdownNode[]}} MarkdownNode */
 
 /** The time between two requests for a growing text. It grows with the text, which bounds the traffic to 50 kB/s. */
 const MIN_INTERVAL_MILLISECONDS = 100;
@@ -58,7 +58,7 @@ export class MarkdownView {
     const { text, nodes } = this.#text.startsWith(this.#parsed.text) ? this.#parsed : { text: "", nodes: [] };
     // The parser drops trailing white space.
     const remainder = this.#text.slice(text.trimEnd().length);
-    updateChildren(this.element, (remainder.trim() ? appendText(nodes, remainder) : nodes).map(createNode));
+    updateChildren(this.element, (remainder.trim() ? appendText(nodes, remainder) : nodes).flatMap(createDelimitedNode));
   }
 }
 
@@ -76,12 +76,23 @@ function appendText(nodes, text) {
 
 /**
  * @param {MarkdownNode} node
+ * @returns {(HTMLElement | string)[]}
+ */
+function createDelimitedNode(node) {
+  if (typeof node === "string" || !node.delimiter) return [createNode(node)];
+  const createDelimiter = (suffix = "") => createElement("span", "delimiter", node.delimiter + suffix);
+  if (node.tag === "em") return [createDelimiter(), createNode(node), createDelimiter()];
+  return [createElement("div", "title", createDelimiter(" "), createNode(node))];
+}
+
+/**
+ * @param {MarkdownNode} node
  * @returns {HTMLElement | string}
  */
 function createNode(node) {
   if (typeof node === "string") return node;
   const { tag, attribute, children } = node;
-  const element = createElement(tag, "", children.map(createNode));
+  const element = createElement(tag, "", children.flatMap(createDelimitedNode));
   if (tag === "a") {
     if (!children.length) element.append(attribute ?? "");
     return Object.assign(element, { href: attribute, title: attribute, target: "_blank", rel: "noopener noreferrer" });

@@ -1,7 +1,7 @@
 // Explains a request that does not fit the context. It counts tokens first, so that it offers only remedies that work.
 
 import { ApiError, fetchJson } from "../api.js";
-import { formatCount } from "../format.js";
+import { formatCount, formatQuantity } from "../format.js";
 import { buildRequestMessages, formatQuestion } from "./conversation.js";
 import { createMissingModelError, fetchModels, findModel } from "./model.js";
 
@@ -28,11 +28,16 @@ export async function explainOverflow(path, { firstSentIndex, options }) {
   const promptCount = await countFromIndex(firstSentIndex);
   const questionCount = firstSentIndex === questionIndex ? promptCount : await countFromIndex(questionIndex);
   const limit = `the model holds ${formatCount(contextCount, "token")}, including its answer`;
+  const describeSize = (/** @type {number} */ index) => {
+    const byteCount = new Blob([JSON.stringify(buildRequestMessages(path.slice(index)))]).size;
+    return `has ${formatQuantity(byteCount, "B")}, which is more than the machine that serves this page accepts`;
+  };
+  if (questionCount === Infinity) return { notice: `Your message ${describeSize(questionIndex)}. Send smaller or fewer files, or less text.`, remedies: null };
   if (questionCount === promptCount || questionCount > MAX_QUESTION_FRACTION * contextCount) {
     const question = /** @type {Question} */ (path[questionIndex]);
     const imageCount = question.attachments.filter(({ imageUrl }) => imageUrl).length;
     const parts = formatCount(formatQuestion(question).length, "character") + (imageCount ? ` and ${formatCount(imageCount, "image")}` : "");
-    const size = Number.isFinite(questionCount) ? `${formatCount(questionCount, "token")} (${parts})` : parts;
+    const size = `${formatCount(questionCount, "token")} (${parts})`;
     return { notice: `Your message has ${size}, and ${limit}. ${suggestReduction(questionCount, contextCount, imageCount)}`, remedies: null };
   }
 
@@ -44,8 +49,8 @@ export async function explainOverflow(path, { firstSentIndex, options }) {
     if ((await countFromIndex(2 * turn)) <= targetCount) highTurn = turn;
     else lowTurn = turn + 1;
   }
-  const size = Number.isFinite(promptCount) ? ` has ${formatCount(promptCount, "token")}` : " is too long";
-  return { notice: `This conversation${size}, and ${limit}.`, remedies: { firstSentIndex: 2 * lowTurn } };
+  const size = promptCount === Infinity ? describeSize(firstSentIndex) : `has ${formatCount(promptCount, "token")}, and ${limit}`;
+  return { notice: `This conversation ${size}.`, remedies: { firstSentIndex: 2 * lowTurn } };
 }
 
 /**

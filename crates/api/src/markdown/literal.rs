@@ -71,6 +71,16 @@ fn is_wildcard_pattern(before: &str, content: &str, after: &str) -> bool {
             || clause_words.any(|word| is_option(word) || is_listed(PATTERN_COMMANDS, word)))
 }
 
+/// `text` is the source of the element that `tag` starts. No rule tells emphasis from the argument of `mytool *foo*` or the
+/// name `_private_`, nor a title from a comment.
+pub fn find_ambiguous_delimiter(tag: &Tag, text: &str) -> Option<char> {
+    match tag {
+        Tag::Emphasis if !text[1..].starts_with(['*', '`']) => text.chars().next(),
+        Tag::Heading { .. } if text.starts_with("# ") || text.starts_with("#\t") => Some('#'),
+        _ => None,
+    }
+}
+
 /// `text` is the source of the block that `tag` starts.
 pub fn is_literal_block(tag: &Tag, text: &str) -> bool {
     match tag {

@@ -104,9 +104,17 @@ fn operators_wildcards_and_markers_without_content_are_unchanged() {
 }
 
 #[test]
-#[should_panic(expected = "known bug answer-shown-with-other-text")]
-fn wildcards_after_an_unknown_command_are_unchanged() {
-    assert_eq!(format_nodes(&parse_markdown("mytool *foo*")), "mytool *foo*", "known bug answer-shown-with-other-text");
+fn delimiters_that_may_be_text_are_kept() {
+    let find_delimiter = |source| {
+        let tree = serde_json::json!(parse_markdown(source));
+        tree[0].get("delimiter").unwrap_or(&tree[0]["children"][1]["delimiter"]).as_str().map(str::to_owned)
+    };
+    for (source, expected) in [("mytool *foo*", "*"), ("mytool *a b*", "*"), ("a _name_", "_"), ("# comment", "#")] {
+        assert_eq!(find_delimiter(source).as_deref(), Some(expected), "{source}");
+    }
+    for source in ["a **bold**", "a ***both***", "## Title", "Title\n==="] {
+        assert_eq!(find_delimiter(source), None, "{source}");
+    }
 }
 
 #[test]

@@ -4,7 +4,10 @@
 //! list numbers, surplus table cells and link definitions. The conversion restores them from the source, and shows as
 //! text whatever only resembles markup.
 
-use super::literal::{get_list_marker, is_comparison_block, is_literal_block, is_literal_span, starts_with_number};
+use super::literal::{
+    find_ambiguous_delimiter, get_list_marker, is_comparison_block, is_literal_block, is_literal_span,
+    starts_with_number,
+};
 use pulldown_cmark::{CodeBlockKind, Event, LinkType, Options, Parser, Tag, TagEnd};
 use serde::Serialize;
 use std::ops::Range;
@@ -28,6 +31,9 @@ pub struct Element {
     /// The URL of an `a`, the marker of an `li` other than a bullet, or the language of a `pre`.
     #[serde(skip_serializing_if = "String::is_empty")]
     pub attribute: String,
+    /// Syntax that the page shows beside the formatted text, since the model may have meant it as text.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub delimiter: Option<char>,
     pub children: Vec<Node>,
 }
 
@@ -67,7 +73,11 @@ pub fn parse_markdown(source: &str) -> Vec<Node> {
         builder.restore_omitted_text(range.start);
         match event {
             Event::Start(tag) => match builder.select_conversion(&tag, &range) {
-                Conversion::Element { tag, attribute } => builder.open_element(tag, attribute, range),
+                Conversion::Element { tag: name, attribute } => {
+                    builder.open_element(name, attribute, range.clone());
+                    builder.stack.last_mut().expect("it is open").0.delimiter =
+                        find_ambiguous_delimiter(&tag, &source[range]);
+                }
                 Conversion::LiteralDelimiters { delimiter_length } => {
                     builder.stack.push((Element { tag: "span", ..Element::default() }, delimiter_length));
                     builder.append_source(range.start..range.start + delimiter_length);
@@ -146,7 +156,7 @@ impl TreeBuilder<'_> {
             _ => 0,
         };
         self.offset = self.offset.max(range.start + syntax_length);
-        self.stack.push((Element { tag, attribute, children: Vec::new() }, 0));
+        self.stack.push((Element { tag, attribute, ..Element::default() }, 0));
     }
 
     fn close_element(&mut self, tag: TagEnd, end_offset: usize) {
