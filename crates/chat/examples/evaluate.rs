@@ -37,6 +37,10 @@ enum Request {
         tokens: Vec<u32>,
         draft_count: usize,
     },
+    LayerOutputs {
+        tokens: Vec<u32>,
+        dequantizes_weights: bool,
+    },
     Logits {
         tokens: Vec<u32>,
     },
@@ -88,6 +92,14 @@ fn answer_request(model: &ModelFile, tokenizer: &Arc<Tokenizer>, request: Reques
         }
         Request::DraftLogits { tokens, draft_count } => {
             json!({"logits": list_draft_logits(model, &tokens, draft_count)?})
+        }
+        Request::LayerOutputs { tokens, dequantizes_weights } => {
+            let float_model = dequantizes_weights.then(|| dequantize_model(model)).transpose()?.flatten();
+            let mut outputs = vec![Vec::new(); model.get_header().config.layer_count];
+            visit_layer_outputs(float_model.as_ref().unwrap_or(model), &tokens, |layer, _, row| {
+                outputs[layer].push(row.to_vec());
+            })?;
+            json!({"outputs": outputs})
         }
         Request::Logits { tokens } => {
             let float_model = dequantize_model(model)?;
@@ -145,14 +157,33 @@ fn list_draft_logits(model: &ModelFile, tokens: &[u32], draft_count: usize) -> a
 
 /// For each layer with an indexer and each token that cannot attend to all earlier ones, the selected positions or pools.
 fn list_selections(model: &ModelFile, tokens: &[u32]) -> anyhow::Result<Vec<Vec<Vec<u32>>>> {
+    let config = &model.get_header().config;
+    let Some(indexer) = &config.indexer else { return Ok(Vec::new()) };
+    let mut selections = vec![Vec::new(); indexer.layers.len()];
+    visit_layer_outputs(model, tokens, |layer, position, row| {
+        if let Ok(index) = indexer.layers.binary_search(&layer)
+            && position >= indexer.selected_count
+        {
+            let pool_size = indexer.pool_size.unwrap_or(1);
+            let pools = row[config.get_selection_column()..][..indexer.selected_count].chunks_exact(pool_size);
+            selections[index].push(pools.map(|positions| positions[0].to_bits() / pool_size as u32).collect());
+        }
+    })?;
+    Ok(selections)
+}
+
+/// Calls `visit` with each layer, each position, and the row that the layer passes on.
+fn visit_layer_outputs(
+    model: &ModelFile,
+    tokens: &[u32],
+    mut visit: impl FnMut(usize, usize, &[f32]),
+) -> anyhow::Result<()> {
     let (header, pool) = (model.get_header(), &mut ComputePool::new(1, Isa::detect_best())?);
-    let Some(indexer) = &header.config.indexer else { return Ok(Vec::new()) };
     let page_count = (tokens.len() as u32).div_ceil(layerpool_types::PAGE_TOKENS);
     let mut stage =
         StageModel::new(header, 0..header.config.layer_count as u32, load_all_shards(model, pool)?, page_count)?
             .with_slots(1)?;
-    let (page_table, mut selections) = (&Vec::from_iter(0..page_count), vec![Vec::new(); indexer.layers.len()]);
-    let activations = &mut vec![0.0; stage.get_row_width()];
+    let (page_table, activations) = (&Vec::from_iter(0..page_count), &mut vec![0.0; stage.get_row_width()]);
     for (start_position, &token) in (0..).zip(tokens) {
         stage.embed_tokens(&[token], activations)?;
         for layer in stage.get_layer_range() {
@@ -161,17 +192,10 @@ fn list_selections(model: &ModelFile, tokens: &[u32]) -> anyhow::Result<Vec<Vec<
                 layer..layer + 1,
                 &mut [Segment { activations, start_position, page_table, state: Default::default() }],
             )?;
-            if let Ok(index) = indexer.layers.binary_search(&(layer as usize))
-                && start_position as usize >= indexer.selected_count
-            {
-                let pool_size = indexer.pool_size.unwrap_or(1);
-                let pools = activations[header.config.get_selection_column()..][..indexer.selected_count]
-                    .chunks_exact(pool_size);
-                selections[index].push(pools.map(|positions| positions[0].to_bits() / pool_size as u32).collect());
-            }
+            visit(layer as usize, start_position as usize, activations);
         }
     }
-    Ok(selections)
+    Ok(())
 }
 
 fn main() -> anyhow::Result<()> {

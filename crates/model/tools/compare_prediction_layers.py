@@ -15,6 +15,7 @@ from typing import Any
 import safetensors.torch
 import torch
 import transformers
+from compare_layers import replace_rows
 from compare_with_peers import (
     GLM5_NEXT,
     GLM_DSA,
@@ -27,7 +28,6 @@ from compare_with_peers import (
     convert_to_gguf,
     create_model,
     evaluate_requests,
-    follow_selections,
     report_outcomes,
 )
 from transformers.modeling_layers import MtpModel
@@ -37,8 +37,6 @@ TOKEN_COUNT = 160
 DRAFT_COUNT = 3
 # The first positions show a key for position 0. The others cross the end of a page, and then exceed `index_topk`.
 POSITION_RANGES = [range(5), range(60, 65), range(150, 155)]
-# Rounding then selects no other expert.
-ALL_EXPERTS = {"num_experts": 16, "num_experts_per_tok": 16, "n_group": 1, "topk_group": 1}
 # A list has an entry for the prediction layer too.
 CASES: dict[str, Json] = {
     "deepseek_v3": MODELS["deepseek_v3"],
@@ -185,7 +183,7 @@ def compute_draft_logits(predictor: Any, states: Any, tokens: Any, draft_count: 
 
 def compare_case(model_type: str, directory: Path, converter_path: Path | None) -> Outcomes:
     torch.manual_seed(0)
-    settings: Json = SIZES | CASES[model_type] | ALL_EXPERTS
+    settings: Json = SIZES | CASES[model_type]
     if "rope_parameters" in settings:
         settings["rope_parameters"] |= {"rope_theta": 10000.0, "original_max_position_embeddings": 128}
     model = build_model(model_type, settings)
@@ -209,11 +207,17 @@ def compare_case(model_type: str, directory: Path, converter_path: Path | None) 
         rename_like_qwen(directory)
     model_path = convert_to_gguf(converter_path, directory) if converter_path else directory
     request = {"tokens": tokens[0].tolist()}
-    answer, model_answer = evaluate_requests(model_path, [request | {"draft_count": DRAFT_COUNT}, request])
+    answer, model_answer = evaluate_requests(
+        model_path, [request | {"draft_count": DRAFT_COUNT}, request | {"dequantizes_weights": False}]
+    )
     if "error" in answer:
         yield model_type, answer["error"]
         return
-    with follow_selections(model.config.model_type, model_answer["selections"], []):
+    # One tie between two experts of the model would change the inputs of all later drafts. compare_layers.py checks those.
+    last_layer = model.get_decoder().layers[LAYER_COUNT - 1]
+    with last_layer.register_forward_hook(
+        lambda _module, _inputs, output: replace_rows(output, model_answer["outputs"][-1])
+    ):
         states, actual = model.model(tokens).last_hidden_state, torch.tensor(answer["logits"])
     for positions in POSITION_RANGES:
         rows = [compute_draft_logits(predictor, states[:, : index + 1], tokens, DRAFT_COUNT) for index in positions]

@@ -56,7 +56,7 @@ DEEPSEEK = {
     "v_head_dim": 64,
     **EXPERTS,
 }
-# All experts are active, so that rounding selects no other.
+# All experts are active, so that rounding selects no other. compare_layers.py routes such cases sparsely.
 KIMI_K25 = {**DEEPSEEK, "n_group": 1, "topk_group": 1, "routed_scaling_factor": 2.827, "n_routed_experts": 4}
 GLM_DSA = {
     **DEEPSEEK,
@@ -321,52 +321,61 @@ def build_byte_tokenizer() -> Any:
     return tokenizer
 
 
-def compare_logits(options: argparse.Namespace) -> Outcomes:
-    """Saves a seeded random model of each type as sharded safetensors, and runs it in both implementations."""
+def save_case(case_name: str, settings: Json, directory: str, *, is_for_converter: bool = False) -> tuple[Any, Any]:
+    """Saves a seeded random model as sharded safetensors. Returns that model with float weights, and a prompt."""
     import torch
 
-    tokenizer = build_byte_tokenizer()
+    model_type = case_name.split()[0]
+    torch.manual_seed(0)
+    if "rope_parameters" in settings:
+        rope = {"rope_theta": 10000.0, "original_max_position_embeddings": 128, **settings["rope_parameters"]}
+        settings = {**settings, "rope_parameters": rope}
+    is_multimodal = case_name.endswith("multimodal") or model_type in ("glm5_next", "kimi_k25")
+    model = create_model(model_type, SIZES | settings, is_multimodal=is_multimodal)
+    config = model.config
+    tokens = torch.randint(256, (1, SHORT_POSITIONS.stop))
+    with torch.no_grad():
+        for name, tensor in model.state_dict().items():
+            if name.endswith(".tid2eid"):
+                tensor.random_(config.n_routed_experts)
+                continue
+            tensor.normal_(float("norm" in name), 1.28 / tensor.shape[-1] ** 0.5 if tensor.dim() > 1 else 0.08)
+            if name.endswith(".sinks"):
+                tensor.normal_(4.0, 1.0)
+            if name.endswith(("_hc.scale", ".hc_scale", "_hc.base", ".hc_base", ".position_bias")):
+                tensor.normal_(float(name.endswith("scale")), 0.5)
+            if name.endswith(".dt_bias"):
+                # Some heads then remember hundreds of positions.
+                tensor.normal_(-4.0, 2.0)
+            if name.endswith(".A_log"):
+                tensor.normal_(0.0, 0.5)
+            if "q_proj" in name:
+                # Granite's default multiplier of 1 would give scores 8 times as large as the other cases'.
+                tensor /= max(1.0, 8 * getattr(config, "attention_multiplier", 0.0))
+        tokens = torch.cat([tokens, torch.randint(256, (1, LONG_POSITIONS.stop - SHORT_POSITIONS.stop))], dim=1)
+        state = pack_experts(model) if case_name.endswith("MXFP4") else None
+        model.save_pretrained(directory, max_shard_size="1MB", state_dict=state)
+        build_byte_tokenizer().save(f"{directory}/tokenizer.json")
+        if case_name.endswith("defaults"):
+            names = {"model_type": model_type, "architectures": [type(model).__name__]}
+            Path(directory, "config.json").write_text(json.dumps(names | SIZES | settings))
+        if case_name.endswith("FP8"):
+            model = convert_to_fp8(model, Path(directory), is_for_converter=is_for_converter)
+        if case_name.endswith("INT4"):
+            model = convert_to_int4(model, Path(directory))
+    return model, tokens
+
+
+def compare_logits(options: argparse.Namespace) -> Outcomes:
+    """Runs a random model of each type in both implementations."""
+    import torch
+
     minimal_models = {f"{model_type} defaults": settings for model_type, settings in MINIMAL_MODELS.items()}
     cases = MODELS | minimal_models
     for case_name in options.cases or cases:
-        model_type, settings = case_name.split()[0], cases[case_name]
-        torch.manual_seed(0)
-        if "rope_parameters" in settings:
-            rope = {"rope_theta": 10000.0, "original_max_position_embeddings": 128, **settings["rope_parameters"]}
-            settings = {**settings, "rope_parameters": rope}
-        is_multimodal = case_name.endswith("multimodal") or model_type in ("glm5_next", "kimi_k25")
-        model = create_model(model_type, SIZES | settings, is_multimodal=is_multimodal)
-        config = model.config
-        tokens = torch.randint(256, (1, SHORT_POSITIONS.stop))
+        model_type = case_name.split()[0]
         with torch.no_grad(), tempfile.TemporaryDirectory() as directory:
-            for name, tensor in model.state_dict().items():
-                if name.endswith(".tid2eid"):
-                    tensor.random_(config.n_routed_experts)
-                    continue
-                tensor.normal_(float("norm" in name), 1.28 / tensor.shape[-1] ** 0.5 if tensor.dim() > 1 else 0.08)
-                if name.endswith(".sinks"):
-                    tensor.normal_(4.0, 1.0)
-                if name.endswith(("_hc.scale", ".hc_scale", "_hc.base", ".hc_base", ".position_bias")):
-                    tensor.normal_(float(name.endswith("scale")), 0.5)
-                if name.endswith(".dt_bias"):
-                    # Some heads then remember hundreds of positions.
-                    tensor.normal_(-4.0, 2.0)
-                if name.endswith(".A_log"):
-                    tensor.normal_(0.0, 0.5)
-                if "q_proj" in name:
-                    # Granite's default multiplier of 1 would give scores 8 times as large as the other cases'.
-                    tensor /= max(1.0, 8 * getattr(config, "attention_multiplier", 0.0))
-            tokens = torch.cat([tokens, torch.randint(256, (1, LONG_POSITIONS.stop - SHORT_POSITIONS.stop))], dim=1)
-            state = pack_experts(model) if case_name.endswith("MXFP4") else None
-            model.save_pretrained(directory, max_shard_size="1MB", state_dict=state)
-            tokenizer.save(f"{directory}/tokenizer.json")
-            if case_name in minimal_models:
-                names = {"model_type": model_type, "architectures": [type(model).__name__]}
-                Path(directory, "config.json").write_text(json.dumps(names | SIZES | settings))
-            if case_name.endswith("FP8"):
-                model = convert_to_fp8(model, Path(directory), is_for_converter=bool(options.converter))
-            if case_name.endswith("INT4"):
-                model = convert_to_int4(model, Path(directory))
+            model, tokens = save_case(case_name, cases[case_name], directory, is_for_converter=bool(options.converter))
             model_path = convert_to_gguf(options.converter, Path(directory)) if options.converter else Path(directory)
             [answer] = evaluate_requests(model_path, [{"tokens": tokens[0].tolist()}])
             shortfalls: list[list[float]] = []

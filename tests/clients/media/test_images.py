@@ -196,20 +196,28 @@ def is_every_loss_covered(coverage):
     return bool(coverage) and all(loss["slot_count"] and not loss["missing_bytes"] for loss in coverage)
 
 
-def test_stream_continues_on_a_standby(small_model, reference, tmp_path):
+def has_standby(coverage):
+    return any(loss["slot_count"] for loss in coverage)
+
+
+@pytest.mark.parametrize("is_ready", [is_every_loss_covered, has_standby])
+def test_stream_continues_on_a_standby(small_model, reference, tmp_path, is_ready):
+    """A stage that may have the only shards is started again."""
     question, options = (
         build_question(save_image(draw_noise(3))),
         {"max_tokens": 900, "extra_body": {"ignore_eos": True}},
     )
     with LocalCluster(tmp_path) as cluster:
         nodes = cluster.start_nodes(["400MB"] * 3, "--model", small_model, "--context", 2048, "--sessions", 1)
-        wait_until(lambda: is_every_loss_covered(nodes[0].fetch_json("/cluster/status")["coverage"]))
+        wait_until(lambda: is_ready(nodes[0].fetch_json("/cluster/status")["coverage"]))
         wait_until(lambda: len(nodes[0].fetch_json("/cluster/status")["voters"]) == 3)
         first_stage = cluster.nodes.pop(nodes[0].fetch_json("/cluster/status")["chains"][0]["stages"][0]["node"])
         logprobs = []
         for chunk in create_chat(cluster.nodes.popitem()[1], question, stream=True, **options):
             if chunk.choices[0].logprobs:
-                first_stage.process.kill()
+                first_stage.kill_process()
+                if is_ready is has_standby and not logprobs:
+                    cluster.start_node(first_stage.directory.name)
                 logprobs += chunk.choices[0].logprobs.content
     assert logprobs == generate_logprobs(reference, question, **options)
 
