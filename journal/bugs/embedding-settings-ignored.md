@@ -8,8 +8,10 @@ Status: fixed.
 
 **Cause.** The reader opened neither `config_sentence_transformers.json` nor `tokenizer_config.json`.
 
-**Fix.** The length and the normalizer follow `tokenizer_config.json`, as in Transformers. A default prompt that is not empty, a smaller `truncate_dim`, another task, overriding arguments and `is_decoder` are refused by name. Applying a prompt would be a feature: it also needs pooling without the prompt's tokens.
+**Fix.** The length and the normalizer follow `tokenizer_config.json`, as in Transformers. Another task, overriding arguments and `is_decoder` are refused by name.
 
-**Cost.** Such a model is now refused. If it was added earlier, its files no longer supply it: status says so, and its requests wait and then get 503. A model-run tester showed that it keeps its former vectors if the shards exist elsewhere; status then warns about its source. A model with an ignored length or letter case keeps those until `model add` is repeated.
+**Regression, fixed.** That fix also refused a default prompt and `truncate_dim`. A model that aaf55d4e had added lost its source, so its requests waited and got 503. Both are now in the metadata and applied, as is `include_prompt: false`, which leaves the prompt's tokens out of the pooling. With all-MiniLM-L6-v2, three combinations of them have a cosine similarity of 1.000000 to sentence-transformers 6.4.
 
-**Test.** crates/model/src/tests/text_encoder.rs.
+**Cost.** A model that aaf55d4e added keeps its former vectors, which match an index that was built with them. Status names the `model add` that applies the settings; rebuild the index then. That was run with a data directory of aaf55d4e.
+
+**Test.** crates/model/src/tests/text_encoder.rs, and `test_default_prompt_and_length_are_applied` in tests/clients/media/test_embeddings.py.

@@ -1,6 +1,6 @@
-# Very small FP8 weights lose their scale
+# Very small FP8 weights lost their scale
 
-Status: open.
+Status: fixed.
 
 **Found by** a model-run tester, at aaf55d4e. Known as a part of G42.
 
@@ -8,6 +8,10 @@ Status: open.
 
 **Cause.** `quantize_block` rounds the Q8_0 scale to F16, where it is subnormal or zero, and computes the codes from the unrounded scale. INT4's scales are rounded likewise.
 
-**Not attempted yet.** Rounding the scale up before the codes are computed would hold down to weights of about 1e-6. It changes the bytes of every block below 0.008, so the files of a selected FP8 model would no longer supply its shards. It has to be limited to tiles whose largest weight is tiny. A refusal would also reject checkpoints with dead experts.
+**Fix.** If the scales of a whole FP8 matrix allow no weight of 2e-3, each block's scale is rounded up before its codes are computed. That holds down to 3e-6. A matrix below that, or an INT4 matrix below 3e-5, is refused by name when it is first read.
 
-**Test.** `small_fp8_weights_keep_their_values` in crates/model/src/tests/safetensors.rs is an expected failure.
+**Rejected.** Rounding every block so would change the bytes of real checkpoints, whose files would then no longer supply a selected model. For the same reason, and so that no checkpoint with a decayed expert is refused, an expert's matrix counts only if another of that expert has weights above 8 to compensate.
+
+**Cost.** None for other matrices: the row of scales that is read anyway rules them out. An affected model gets other bytes. Its hashes may be cached, so touch its files and repeat `model set`.
+
+**Test.** `small_fp8_weights_keep_their_values` and `weights_below_every_scale_are_refused_except_in_an_unused_expert` in crates/model/src/tests/safetensors.rs.

@@ -101,8 +101,8 @@ pub struct ServedModel {
     pub(crate) tokenizer: Arc<Tokenizer>,
     pub(crate) grammar_compiler: GrammarCompiler,
     pub(crate) sampling_defaults: SamplingDefaults,
-    /// For an embedding model: its tokenizer, and the length of its vectors.
-    pub(crate) embedding: Option<(WordPieceTokenizer, usize)>,
+    /// For an embedding model: its tokenizer, the prompt that precedes each text, and the length of its vectors.
+    pub(crate) embedding: Option<(WordPieceTokenizer, String, usize)>,
     pub(crate) vision: Option<VisionConfig>,
     /// The error explains why chat requests are refused; raw completions still work.
     pub(crate) template: Result<ChatTemplate, String>,
@@ -120,8 +120,10 @@ impl ServedModel {
         let config = &metadata.header.config;
         let word_piece =
             config.text_encoder.map(|encoder| WordPieceTokenizer::new(&metadata.vocabulary, encoder.word_piece));
+        let settings = &metadata.embedding_settings;
+        let vector_length = settings.truncated_length.unwrap_or(config.hidden_size);
         Ok(Self {
-            embedding: word_piece.transpose()?.map(|tokenizer| (tokenizer, config.hidden_size)),
+            embedding: word_piece.transpose()?.map(|tokenizer| (tokenizer, settings.prompt.clone(), vector_length)),
             hash,
             name: metadata.header.name.clone(),
             context_tokens,

@@ -99,8 +99,9 @@ pub fn assemble_model(model: StoredModel) -> Result<ModelFile> {
 
     let header = ModelHeader { name, config, shards, metadata_bytes: 0 };
     let chat_template = chat_templates.remove(DEFAULT_TEMPLATE_NAME);
+    let (named_chat_templates, embedding_settings) = (chat_templates, Default::default());
     let mut metadata =
-        ModelMetadata { header, vocabulary, chat_template, named_chat_templates: chat_templates, sampling };
+        ModelMetadata { header, vocabulary, chat_template, named_chat_templates, sampling, embedding_settings };
     metadata.update_size();
     extents.insert(ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes()));
     Ok(ModelFile::new(metadata, extents))

@@ -34,6 +34,25 @@ pub struct TextEncoderConfig {
     pub pools_first_token: bool,
     /// The length for which the model was tuned, which is at most `ModelConfig::context_limit`.
     pub default_context: u32,
+    /// The leading tokens that pooling skips, which are the first boundary token and those of the prompt.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unpooled_token_count: Option<usize>,
+}
+
+/// What sentence-transformers does around an embedding model.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EmbeddingSettings {
+    /// Precedes each text.
+    pub prompt: String,
+    /// A vector is cut to this number of values, which is below the hidden size.
+    pub truncated_length: Option<usize>,
+}
+
+impl EmbeddingSettings {
+    pub(crate) fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 impl EncoderConfig {

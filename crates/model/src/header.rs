@@ -29,6 +29,11 @@ impl ModelHeader {
         self.get_tensors(key).iter().map(|tensor| tensor.byte_count).sum()
     }
 
+    /// The size of the embedding shard without the vision tower.
+    pub fn count_table_bytes(&self) -> u64 {
+        self.get_tensors(ShardKey::Embedding).first().map_or(0, |table| table.byte_count)
+    }
+
     /// The size of all weight shards.
     pub fn count_weight_bytes(&self) -> u64 {
         self.shards.keys().map(|&key| self.count_shard_bytes(key)).sum()

@@ -37,7 +37,7 @@ mod vision;
 
 pub use assembly::StoredTensor;
 pub use config::*;
-pub use encoder::{EncoderConfig, TextEncoderConfig};
+pub use encoder::{EmbeddingSettings, EncoderConfig, TextEncoderConfig};
 pub use error::{ModelError, Result};
 pub use header::*;
 pub use metadata::{MetadataEncoding, ModelMetadata};
@@ -45,4 +45,4 @@ pub use model_file::ModelFile;
 pub use progress::{Activity, Progress, ProgressCallback};
 pub use sampling::SamplingDefaults;
 pub use synthetic::{LatentShape, Preset, PresetVariant, SyntheticSpec, write_generated_file};
-pub use vision::{TOWER_ROPE_BASE, VisionConfig};
+pub use vision::{IDEFICS_BOUNDARY, TOWER_ROPE_BASE, VisionConfig};

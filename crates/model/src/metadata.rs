@@ -9,7 +9,7 @@ mod format_1;
 
 use crate::error::invalid;
 use crate::safetensors::{deepseek_v4, deepseek_v4_wording::WORDING_COMMENT};
-use crate::{ModelError, ModelHeader, Result, SamplingDefaults};
+use crate::{EmbeddingSettings, ModelError, ModelHeader, Result, SamplingDefaults};
 use layerpool_tokenizer::{QWEN2_PATTERN, QWEN35_PATTERN, Vocabulary};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -29,6 +29,8 @@ pub struct ModelMetadata {
     /// The model's other templates by name, such as `tool_use`.
     pub named_chat_templates: BTreeMap<String, String>,
     pub sampling: SamplingDefaults,
+    #[serde(default, skip_serializing_if = "EmbeddingSettings::is_default")]
+    pub embedding_settings: EmbeddingSettings,
 }
 
 /// A metadata shard that a manifest may name for a model's files.
@@ -55,7 +57,20 @@ impl ModelMetadata {
     pub fn list_encodings(&self) -> impl Iterator<Item = MetadataEncoding> {
         let encode_newest = || MetadataEncoding { bytes: self.encode_bytes(), is_incomplete: false };
         let former_encodings = [false, true].into_iter().filter_map(|is_version_9| self.encode_former(is_version_9));
-        std::iter::once_with(encode_newest).chain(format_1::list_encodings(self)).chain(former_encodings)
+        std::iter::once_with(encode_newest)
+            .chain(format_1::list_encodings(self))
+            .chain(former_encodings)
+            .chain(std::iter::once_with(|| self.encode_without_embedding_settings()).flatten())
+    }
+
+    /// Wire version 9 ignored them.
+    fn encode_without_embedding_settings(&self) -> Option<MetadataEncoding> {
+        (!self.embedding_settings.is_default()).then(|| {
+            let mut metadata = Self { embedding_settings: EmbeddingSettings::default(), ..self.clone() };
+            metadata.header.config.text_encoder.iter_mut().for_each(|encoder| encoder.unpooled_token_count = None);
+            metadata.update_size();
+            MetadataEncoding { bytes: metadata.encode_bytes(), is_incomplete: true }
+        })
     }
 
     /// The shard of wire version 10 for a checkpoint, or that of version 9, which also had Qwen2's pattern for Qwen3.5.

@@ -85,6 +85,25 @@ impl ModelFile {
         Ok(Self { header: metadata.header, metadata: OnceLock::new(), ..self })
     }
 
+    /// The model that the same files would give if they lacked the vision tower.
+    pub fn remove_vision_tower(mut self) -> Result<Self> {
+        let mut metadata = self.decode_metadata()?;
+        metadata.header.config.vision = None;
+        metadata.header.shards.entry(ShardKey::Embedding).and_modify(|tensors| tensors.truncate(1));
+        metadata.update_size();
+        let table = self.shards[&ShardKey::Embedding].slice_range(0, metadata.header.count_table_bytes());
+        let changed_shards = BTreeMap::from([
+            (ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes())),
+            (ShardKey::Embedding, table.expect("the table starts the shard")),
+        ]);
+        if let Some(manifest) = &mut self.remote_manifest {
+            manifest.shards.retain(|shard| !changed_shards.contains_key(&shard.key));
+            manifest.shards.splice(..0, compute_manifest(&changed_shards, &KnownHashes::new(), &|_| {})?.shards);
+        }
+        self.shards.extend(changed_shards);
+        Ok(Self { header: metadata.header, metadata: OnceLock::new(), ..self })
+    }
+
     pub fn locate_chunks(&self) -> BTreeSet<FileRange> {
         locate_chunks(&self.shards)
     }

@@ -10,6 +10,8 @@ use layerpool_types::{ImageLayout, MAX_TAGGED_VOCABULARY_SIZE, PIXEL_BYTES, Resa
 use serde::{Deserialize, Serialize};
 
 pub(crate) const IDEFICS_PROJECTOR: &str = "idefics3";
+/// The token around the tiles of an image.
+pub const IDEFICS_BOUNDARY: &str = "<fake_token_around_image>";
 pub(crate) const QWEN_PROJECTOR: &str = "qwen3vl_merger";
 /// Of the towers that rotate their patches by position.
 pub const TOWER_ROPE_BASE: f32 = 10_000.0;

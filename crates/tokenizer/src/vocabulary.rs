@@ -272,6 +272,10 @@ impl Vocabulary {
         tokens.list_ids(TokenKind::Control).any(|id| tokens.is_separator(id) && !self.options.stop_tokens.contains(&id))
     }
 
+    pub fn contains_token(&self, text: &str) -> bool {
+        (0..self.tables.tokens.get_count() as u32).any(|id| self.tables.tokens.get_bytes(id) == text.as_bytes())
+    }
+
     pub fn get_split_patterns(&self) -> &[String] {
         &self.options.split_patterns
     }

@@ -49,6 +49,19 @@ def test_vector_is_that_of_sentence_transformers(node):
     assert math.hypot(*response.data[0].embedding) == pytest.approx(1)
 
 
+def test_default_prompt_and_length_are_applied(tmp_path):
+    directory = shutil.copytree(download_model(NAME), tmp_path / "model")
+    settings = {"prompts": {"query": "query: "}, "default_prompt_name": "query", "truncate_dim": 64}
+    (directory / "config_sentence_transformers.json").write_text(json.dumps(settings))
+    (directory / "1_Pooling/config.json").write_text(json.dumps({"pooling_mode": "mean", "include_prompt": False}))
+    with LocalCluster(tmp_path) as cluster:
+        [node] = cluster.start_nodes(["400MB"], "--model", "synthetic:micro", "--context", 256, "--sessions", 1)
+        node.run_command("model", "add", directory)
+        [vector] = embed_texts(node, [SENTENCE])
+    # From sentence-transformers.
+    assert (len(vector), list(vector[:3])) == (64, pytest.approx([0.09779468, 0.18940744, 0.03606508], abs=1e-6))
+
+
 def test_key_usage_includes_embeddings(node):
     [key] = {word for word in node.run_command("keys", "create", "indexer").split() if word.startswith("lp-")}
     node.openai.with_options(api_key=key).embeddings.create(model=NAME, input=[SENTENCE] * 2)

@@ -3,7 +3,7 @@
 use super::reader::{EncodedFile, FileReader};
 use layerpool_chat::{ChatError, ImageTexts};
 use layerpool_media::{PIXEL_VERSION, TilePlan};
-use layerpool_model::VisionConfig;
+use layerpool_model::{IDEFICS_BOUNDARY, VisionConfig};
 use layerpool_tokenizer::Tokenizer;
 use layerpool_types::{
     ContentHash, GenerationError, GridSize, ImageLayout, ImageTile, PixelSource, PromptImages, tag_image_tokens,
@@ -12,7 +12,6 @@ use std::sync::Arc;
 
 /// As in OpenAI's API.
 const LOW_DETAIL_AREA: usize = 512 * 512;
-const IDEFICS_BOUNDARY: &str = "<fake_token_around_image>";
 
 pub struct RequestImages {
     reader: Arc<FileReader>,

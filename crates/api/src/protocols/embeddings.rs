@@ -27,6 +27,7 @@ struct EmbeddingRequest {
     model: Arc<ServedModel>,
     sequences: Vec<Vec<u32>>,
     token_count: usize,
+    vector_length: usize,
     uses_base64: bool,
 }
 
@@ -78,7 +79,8 @@ pub async fn create_embeddings(
 }
 
 fn parse_request(mut fields: Fields, model: Arc<ServedModel>) -> Result<(EmbeddingRequest, RequestSize), ApiError> {
-    let (tokenizer, vector_length) = model.embedding.as_ref().expect("the request has selected an embedding model");
+    let (tokenizer, prompt, vector_length) =
+        model.embedding.as_ref().expect("the request has selected an embedding model");
     let inputs = match fields.take_required("input")? {
         Value::Array(inputs) => inputs,
         input => vec![input],
@@ -99,7 +101,7 @@ fn parse_request(mut fields: Fields, model: Arc<ServedModel>) -> Result<(Embeddi
     fields.refuse_remaining(&["model", "user"])?;
     let (mut sequences, mut token_count) = (Vec::new(), 0);
     for (index, text) in texts.into_iter().enumerate() {
-        let tokens = tokenizer.encode_text(text);
+        let tokens = tokenizer.encode_text(&[prompt, text].concat());
         if tokens.len() > model.context_tokens as usize {
             let reason = format!(
                 "it has {} tokens, and the maximum context length of {} is {} tokens; use smaller chunks",
@@ -121,7 +123,17 @@ fn parse_request(mut fields: Fields, model: Arc<ServedModel>) -> Result<(Embeddi
     let value_bytes = size_of::<f32>() + if uses_base64 { BASE64_VALUE_BYTES } else { JSON_VALUE_BYTES };
     let byte_count = token_count * size_of::<u32>() + sequences.len() * vector_length * value_bytes;
     let size = RequestSize { prompt_tokens: token_count as u32, byte_count: byte_count as u64 };
-    Ok((EmbeddingRequest { model, sequences, token_count, uses_base64 }, size))
+    Ok((EmbeddingRequest { vector_length: *vector_length, model, sequences, token_count, uses_base64 }, size))
+}
+
+/// A shortened vector is normalized again.
+fn truncate_vector(mut values: Vec<f32>, length: usize) -> Vec<f32> {
+    if length < values.len() {
+        values.truncate(length);
+        let norm = values.iter().map(|value| value * value).sum::<f32>().sqrt().max(f32::MIN_POSITIVE);
+        values.iter_mut().for_each(|value| *value /= norm);
+    }
+    values
 }
 
 impl EmbeddingRequest {
@@ -132,8 +144,8 @@ impl EmbeddingRequest {
             ),
             false => Vector::Values(values),
         };
-        let data =
-            vectors.into_iter().map(encode_vector).enumerate().map(|(index, embedding)| Embedding { index, embedding });
+        let vectors = vectors.into_iter().map(|values| truncate_vector(values, self.vector_length));
+        let data = vectors.map(encode_vector).enumerate().map(|(index, embedding)| Embedding { index, embedding });
         let usage = json!({"prompt_tokens": self.token_count, "total_tokens": self.token_count});
         Json(EmbeddingList { data: data.collect(), model: self.model.name.clone(), usage }).into_response()
     }

@@ -24,6 +24,7 @@ pub(crate) struct TextLayers {
     type_table: Vector,
     input_norm: LayerNorm,
     pools_first_token: bool,
+    unpooled_token_count: usize,
 }
 
 impl TextLayers {
@@ -36,6 +37,7 @@ impl TextLayers {
             type_table: layout.require_vector("token_types.weight")?,
             input_norm: LayerNorm::new(layout, "token_embd_norm")?,
             pools_first_token: text_config.pools_first_token,
+            unpooled_token_count: text_config.unpooled_token_count.unwrap_or(0),
         }))
     }
 
@@ -137,8 +139,10 @@ impl EncoderInput for TextInput {
     fn finish_rows(&self, step: &mut Step, output: &mut [f32]) {
         let isa = step.pool.get_isa();
         for (sequence, sum) in step.sequences.iter().zip(output.chunks_mut(step.residuals.get_width())) {
-            let end_row = if self.model.layers.pools_first_token { sequence.rows.start + 1 } else { sequence.rows.end };
-            for row in sequence.rows.start.max(step.rows.start)..end_row.min(step.rows.end) {
+            // A prompt that ends within a word can have more tokens than it has together with the text.
+            let first_row = (sequence.rows.start + self.model.layers.unpooled_token_count).min(sequence.rows.end - 1);
+            let end_row = if self.model.layers.pools_first_token { first_row + 1 } else { sequence.rows.end };
+            for row in first_row.max(step.rows.start)..end_row.min(step.rows.end) {
                 add_scaled(isa, sum, step.residuals.get_row(row - step.rows.start), 1.0);
             }
             if step.rows.contains(&(end_row - 1)) {

@@ -1,6 +1,7 @@
 //! Converts the tensors of types that GGUF lacks while they are read. Quantized matrices have a second tensor of scales.
 
 use super::reader::{DataType, RawTensor, RawTensors};
+use super::small_weights::{MatrixScales, Scales};
 use crate::assembly::{StoredTensor, StoredTensors};
 use crate::error::{invalid, require};
 use crate::expert_table::{is_expert_table, narrow_entries};
@@ -23,7 +24,8 @@ const SCALE_SUFFIXES: [(&str, &str); 3] =
 pub fn convert_tensors(mut tensors: RawTensors) -> Result<StoredTensors> {
     let is_quantized = |tensor: &RawTensor| matches!(tensor.data_type, DataType::Byte | DataType::Fp8);
     let names = Vec::from_iter(tensors.iter().filter(|(_, tensor)| is_quantized(tensor)).map(|(name, _)| name.clone()));
-    let mut converted = take_int4_matrices(&mut tensors)?;
+    let all_scales = MatrixScales::new(&tensors);
+    let mut converted = take_int4_matrices(&mut tensors, &all_scales)?;
     for name in names {
         let take_scales = |(suffix, scale_suffix)| tensors.remove(&[name.strip_suffix(suffix)?, scale_suffix].concat());
         if let Some(scales) = SCALE_SUFFIXES.into_iter().find_map(take_scales)
@@ -33,8 +35,11 @@ pub fn convert_tensors(mut tensors: RawTensors) -> Result<StoredTensors> {
                 "tensor {name:?} of the shape {:?} has scales of the shape {:?} and type {}",
                 codes.shape, scales.shape, scales.type_name
             );
-            let tensor =
-                if codes.data_type == DataType::Fp8 { convert_fp8(codes, scales) } else { convert_fp4(codes, scales) };
+            let tensor = if codes.data_type == DataType::Fp8 {
+                convert_fp8(codes, scales, all_scales.select_matrix(&name))
+            } else {
+                convert_fp4(codes, scales)
+            };
             converted.insert(name, tensor.ok_or_else(|| invalid!("{description}, which do not fit it"))?);
         }
     }
@@ -53,13 +58,15 @@ pub fn convert_tensors(mut tensors: RawTensors) -> Result<StoredTensors> {
 }
 
 /// Removes the matrices that `compressed-tensors` has packed, and returns them as Q4_0.
-fn take_int4_matrices(tensors: &mut RawTensors) -> Result<StoredTensors> {
+fn take_int4_matrices(tensors: &mut RawTensors, all_scales: &MatrixScales) -> Result<StoredTensors> {
     let packed = Vec::from_iter(tensors.extract_if(.., |name, _| name.ends_with(".weight_packed")));
     let convert_matrix = |(packed_name, codes): (String, RawTensor)| {
         let name = packed_name.trim_end_matches("_packed");
         // Only rows that end in padding need this shape, and those fit no scales.
         tensors.remove(&format!("{name}_shape"));
-        let matrix = tensors.remove(&format!("{name}_scale")).and_then(|scales| convert_int4(codes, scales));
+        let matrix = tensors
+            .remove(&format!("{name}_scale"))
+            .and_then(|scales| convert_int4(codes, scales, all_scales.select_matrix(name)));
         let describe_error = || invalid!("tensor {packed_name:?} is not I32 with a float scale for each 32 columns");
         Ok((name.to_owned(), matrix.ok_or_else(describe_error)?))
     };
@@ -67,14 +74,16 @@ fn take_int4_matrices(tensors: &mut RawTensors) -> Result<StoredTensors> {
 }
 
 /// Both formats add 8 to a code. A BF16 scale from 2^-17 is exact as F16.
-fn convert_int4(codes: RawTensor, scales: RawTensor) -> Option<StoredTensor> {
+fn convert_int4(codes: RawTensor, scales: RawTensor, matrix: Scales) -> Option<StoredTensor> {
     let (DataType::Float(_), &[block_count, row_count]) = (scales.data_type, &scales.shape[..]) else { return None };
     let code_bytes = block_count * CODE_BLOCK_BYTES;
     (codes.data_type == DataType::I32 && codes.shape == [code_bytes / size_of::<i32>(), row_count]).then_some(())?;
     let row_bytes = TensorType::Q4_0.get_row_bytes(block_count * BLOCK_COLUMNS)?;
     let data = codes.data.convert_elements(code_bytes, row_bytes, move |first_row, codes, output| {
         for (row, (codes, output)) in (first_row..).zip(codes.chunks(code_bytes).zip(output.chunks_mut(row_bytes))) {
-            let sources = codes.as_chunks().0.iter().zip(read_scale_row(&scales, row as usize)?);
+            let block_scales = read_scale_row(&scales, row as usize)?;
+            matrix.require_int4_precision(&block_scales)?;
+            let sources = codes.as_chunks().0.iter().zip(block_scales);
             for (block, (codes, scale)) in output.chunks_mut(2 + CODE_BLOCK_BYTES).zip(sources) {
                 block[..2].copy_from_slice(&f16::from_f32(scale).to_le_bytes());
                 block[2..].copy_from_slice(&reorder_codes(codes));
@@ -115,7 +124,7 @@ fn convert_fp4(codes: RawTensor, scales: RawTensor) -> Option<StoredTensor> {
 }
 
 /// Rounds the weights to Q8_0, which has about their size and finer steps at all but the smallest magnitudes.
-fn convert_fp8(codes: RawTensor, scales: RawTensor) -> Option<StoredTensor> {
+fn convert_fp8(codes: RawTensor, scales: RawTensor, matrix: Scales) -> Option<StoredTensor> {
     let [column_count, _] = codes.shape[..] else { return None };
     let has_tile_scales = codes.shape.iter().map(|size| size.div_ceil(FP8_TILE_SIZE)).eq(scales.shape.iter().copied());
     let has_scale_type = matches!(scales.data_type, DataType::Float(_) | DataType::Byte | DataType::Exponent);
@@ -123,16 +132,18 @@ fn convert_fp8(codes: RawTensor, scales: RawTensor) -> Option<StoredTensor> {
     let (row_bytes, values) =
         (TensorType::Q8_0.get_row_bytes(column_count)?, std::array::from_fn::<_, 256, _>(decode_fp8));
     let data = codes.data.convert_elements(column_count, row_bytes, move |first_row, codes, output| {
-        let mut tile_scales = Vec::new();
+        let (mut tile_scales, mut is_small) = (Vec::new(), false);
         for (row, (codes, output)) in
             (first_row as usize..).zip(codes.chunks(column_count).zip(output.chunks_mut(row_bytes)))
         {
             if tile_scales.is_empty() || row.is_multiple_of(FP8_TILE_SIZE) {
                 tile_scales = read_scale_row(&scales, row / FP8_TILE_SIZE)?;
+                is_small = matrix.has_small_fp8_weights(&tile_scales)?;
             }
             for (index, (codes, block)) in codes.as_chunks().0.iter().zip(output.as_chunks_mut().0).enumerate() {
                 let scale = tile_scales[index * BLOCK_COLUMNS / FP8_TILE_SIZE];
-                *block = quantize_block(codes.map(|code| values[usize::from(code)] * scale));
+                let weights = codes.map(|code| values[usize::from(code)] * scale);
+                *block = if is_small { quantize_small_block(weights) } else { quantize_block(weights) };
             }
         }
         Ok(())
@@ -145,7 +156,7 @@ fn decode_fp8(code: usize) -> f32 {
     f16::from_bits(((code & 0x80) << 8 | (code & 0x7f) << 7) as u16).to_f32() * 256.0
 }
 
-fn read_scale_row(scales: &RawTensor, row: usize) -> std::io::Result<Vec<f32>> {
+pub fn read_scale_row(scales: &RawTensor, row: usize) -> std::io::Result<Vec<f32>> {
     let (mut bytes, mut values) = (vec![0; scales.shape[0] * scales.data_type.get_bytes()], vec![0.0; scales.shape[0]]);
     scales.data.read_at((row * bytes.len()) as u64, &mut bytes)?;
     match scales.data_type {
@@ -160,7 +171,21 @@ fn read_scale_row(scales: &RawTensor, row: usize) -> std::io::Result<Vec<f32>> {
 
 /// Returns a Q8_0 block.
 pub fn quantize_block(values: [f32; BLOCK_COLUMNS]) -> [u8; 2 + BLOCK_COLUMNS] {
-    let scale = values.iter().fold(0.0, |largest, value| value.abs().max(largest)) / 127.0;
+    encode_block(values, measure_block_scale(values))
+}
+
+/// For a scale that is subnormal as F16. It is rounded up before the codes are computed.
+fn quantize_small_block(values: [f32; BLOCK_COLUMNS]) -> [u8; 2 + BLOCK_COLUMNS] {
+    let scale = measure_block_scale(values);
+    let nearest = f16::from_f32(scale);
+    encode_block(values, f16::from_bits(nearest.to_bits() + u16::from(nearest.to_f32() < scale)).to_f32())
+}
+
+fn measure_block_scale(values: [f32; BLOCK_COLUMNS]) -> f32 {
+    values.iter().fold(0.0, |largest, value| value.abs().max(largest)) / 127.0
+}
+
+fn encode_block(values: [f32; BLOCK_COLUMNS], scale: f32) -> [u8; 2 + BLOCK_COLUMNS] {
     let mut block = [0; _];
     block[..2].copy_from_slice(&f16::from_f32(scale).to_le_bytes());
     block[2..].copy_from_slice(&values.map(|value| (value / scale).round() as i8 as u8));

@@ -9,6 +9,7 @@ pub(crate) mod kimi;
 mod multimodal;
 mod packed_experts;
 mod reader;
+mod small_weights;
 mod special_tokens;
 mod tensor_names;
 mod text_encoder;
@@ -130,7 +131,7 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
 }
 
 /// If several files have a tensor, the index selects one.
-fn read_weights(file_names: &BTreeSet<String>, opener: FileOpener) -> Result<RawTensors> {
+pub(crate) fn read_weights(file_names: &BTreeSet<String>, opener: FileOpener) -> Result<RawTensors> {
     if file_names.contains(WEIGHTS_NAME) {
         return reader::read_tensors(WEIGHTS_NAME, opener(WEIGHTS_NAME)?);
     }

@@ -45,6 +45,7 @@ impl DataType {
     }
 }
 
+#[derive(Clone)]
 pub struct RawTensor {
     pub data_type: DataType,
     pub type_name: &'static str,

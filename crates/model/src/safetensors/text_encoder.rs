@@ -8,9 +8,13 @@ use crate::bytes::Extent;
 use crate::encoder::ShardBuilder;
 use crate::error::{invalid, require};
 use crate::file_set::FileOpener;
-use crate::{EncoderConfig, ModelConfig, ModelError, ModelFile, ModelHeader, ModelMetadata, Result, TextEncoderConfig};
+use crate::{
+    EmbeddingSettings, EncoderConfig, ModelConfig, ModelError, ModelFile, ModelHeader, ModelMetadata, Result,
+    TextEncoderConfig,
+};
 use layerpool_tokenizer::{
     Alphabet, CONTINUATION_PREFIX, MergeSource, SpacePrefix, TokenKind, TokenizerOptions, Vocabulary, WordPieceOptions,
+    WordPieceTokenizer,
 };
 use layerpool_types::ShardKey;
 use serde_json::{Value, json};
@@ -77,17 +81,24 @@ pub fn read_text_encoder(name: &str, file_names: &BTreeSet<String>, opener: File
         (properties.get_size("context_length")?, properties.get_size("vocab_size")?);
     let sentence_settings: Value = read_json("sentence_bert_config.json", opener)?;
     let model_settings = read_optional_json("config_sentence_transformers.json", file_names, opener)?;
-    refuse_unsupported_settings(&sentence_settings, &model_settings, encoder.hidden_size)?;
+    refuse_unsupported_settings(&sentence_settings)?;
+    let embedding_settings = read_embedding_settings(&model_settings, encoder.hidden_size)?;
     let tokenizer_config = read_optional_json("tokenizer_config.json", file_names, opener)?;
     let mut tokenizer: Value = read_json("tokenizer.json", opener)?;
     apply_tokenizer_class(&mut tokenizer, &tokenizer_config);
     let (vocabulary, mut word_piece) = read_vocabulary(&tokenizer, vocabulary_size)?;
     word_piece.is_lowercase |= sentence_settings["do_lower_case"] == true;
     let max_length = sentence_settings["max_seq_length"].as_u64().or(tokenizer_config["model_max_length"].as_u64());
+    let (pools_first_token, pools_prompt) = read_pooling(opener)?;
+    let prompt = Some(&embedding_settings.prompt).filter(|prompt| !prompt.is_empty() && !pools_prompt);
+    let count_tokens = |text: &String| {
+        WordPieceTokenizer::new(&vocabulary, word_piece).map(|tokenizer| tokenizer.encode_text(text).len() - 1)
+    };
     let text_encoder = TextEncoderConfig {
         encoder: EncoderConfig { normalizes_sums: true, ..encoder },
         word_piece,
-        pools_first_token: read_pooling(opener)?,
+        pools_first_token,
+        unpooled_token_count: prompt.map(count_tokens).transpose()?,
         default_context: max_length.unwrap_or(u64::MAX).min(position_count as u64) as u32,
     };
 
@@ -120,26 +131,34 @@ pub fn read_text_encoder(name: &str, file_names: &BTreeSet<String>, opener: File
     };
     let header = ModelHeader { name: name.into(), config, shards, metadata_bytes: 0 };
     let (chat_template, named_chat_templates, sampling) = Default::default();
-    let mut metadata = ModelMetadata { header, vocabulary, chat_template, named_chat_templates, sampling };
+    let mut metadata =
+        ModelMetadata { header, vocabulary, chat_template, named_chat_templates, sampling, embedding_settings };
     metadata.update_size();
     extents.insert(ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes()));
     Ok(Some(ModelFile::new(metadata, extents)))
 }
 
-/// Refuses the settings of sentence-transformers that would change a vector.
-fn refuse_unsupported_settings(sentence_settings: &Value, model_settings: &Value, hidden_size: usize) -> Result<()> {
-    let default_prompt = model_settings["default_prompt_name"].as_str().map(|name| &model_settings["prompts"][name]);
-    let truncated_size = model_settings["truncate_dim"].as_u64();
-    let task = sentence_settings["transformer_task"].as_str();
-    let has_entries = |key: &str| sentence_settings[key].as_object().is_some_and(|entries| !entries.is_empty());
-    let conditions = [
-        (model_settings, "default_prompt_name", default_prompt.is_some_and(|prompt| prompt != "")),
-        (model_settings, "truncate_dim", truncated_size.is_some_and(|size| size < hidden_size as u64)),
-        (sentence_settings, "transformer_task", task.is_some_and(|task| task != "feature-extraction")),
-    ];
-    let overrides = OVERRIDE_KEYS.map(|key| (sentence_settings, key, has_entries(key)));
-    match conditions.into_iter().chain(overrides).find(|&(.., is_unsupported)| is_unsupported) {
-        Some((settings, key, _)) => Err(ModelError::refuse_feature(
+fn read_embedding_settings(settings: &Value, hidden_size: usize) -> Result<EmbeddingSettings> {
+    let read_prompt = |name: &str| {
+        let prompt = settings["prompts"].get(name).map(|prompt| prompt.as_str().unwrap_or_default().to_owned());
+        // sentence-transformers adds these two as empty prompts.
+        let prompt = prompt.or(["query", "document"].contains(&name).then(String::new));
+        prompt.ok_or_else(|| invalid!("default_prompt_name is {name:?}, which is no key of prompts"))
+    };
+    let length = &settings["truncate_dim"];
+    require!(length.is_null() || length.as_u64() > Some(0), "truncate_dim is {length}; expected a positive integer");
+    Ok(EmbeddingSettings {
+        prompt: settings["default_prompt_name"].as_str().map(read_prompt).transpose()?.unwrap_or_default(),
+        truncated_length: length.as_u64().map(|length| length as usize).filter(|&length| length < hidden_size),
+    })
+}
+
+/// Refuses the entries of `sentence_bert_config.json` that would change a vector.
+fn refuse_unsupported_settings(settings: &Value) -> Result<()> {
+    let has_other_task = settings["transformer_task"].as_str().is_some_and(|task| task != "feature-extraction");
+    let has_entries = |key: &&str| settings[*key].as_object().is_some_and(|entries| !entries.is_empty());
+    match has_other_task.then_some("transformer_task").or(OVERRIDE_KEYS.into_iter().find(has_entries)) {
+        Some(key) => Err(ModelError::refuse_feature(
             "sentence-transformers setting",
             format!("{key} = {:.80}", settings[key].to_string()),
         )),
@@ -157,8 +176,8 @@ fn apply_tokenizer_class(tokenizer: &mut Value, config: &Value) {
     }
 }
 
-/// Returns whether the first token's row is the result.
-fn read_pooling(opener: FileOpener) -> Result<bool> {
+/// Returns whether the first token's row is the result, and whether a prompt's tokens are pooled.
+fn read_pooling(opener: FileOpener) -> Result<(bool, bool)> {
     for module in read_json::<Vec<Value>>("modules.json", opener)? {
         let class_name = module["type"].as_str().unwrap_or_default();
         if ![".Transformer", ".Pooling", ".Normalize"].iter().any(|suffix| class_name.ends_with(suffix)) {
@@ -168,9 +187,10 @@ fn read_pooling(opener: FileOpener) -> Result<bool> {
     let settings: BTreeMap<String, Value> = read_json(POOLING_NAME, opener)?;
     let flags =
         settings.iter().filter(|(_, value)| **value == true).filter_map(|(key, _)| key.strip_prefix("pooling_mode_"));
+    let pools_prompt = settings.get("include_prompt").is_none_or(|value| *value != false);
     match &Vec::from_iter(flags.chain(settings.get("pooling_mode").and_then(Value::as_str)))[..] {
-        ["cls" | "cls_token"] => Ok(true),
-        ["mean" | "mean_tokens"] => Ok(false),
+        ["cls" | "cls_token"] => Ok((true, pools_prompt)),
+        ["mean" | "mean_tokens"] => Ok((false, pools_prompt)),
         modes => Err(ModelError::refuse_feature("pooling mode", modes.join(" and "))),
     }
 }

@@ -34,18 +34,50 @@ fn unsupported_projector_file_leaves_the_text_model_unchanged() {
     assert_eq!(compute_manifest(&open_files(&files).unwrap()), expected);
 }
 
+/// An `idefics3` projector as llama.cpp's converter writes it. `network_names` are those of the two feed-forward matrices.
+fn write_idefics_projector(output_size: usize, network_names: [&str; 2]) -> Vec<u8> {
+    let mut properties = Properties::default();
+    properties.set_value("clip.projector_type", "idefics3".to_owned());
+    let sizes = [("image_size", 8), ("patch_size", 2), ("embedding_length", 16), ("feed_forward_length", 32)];
+    let counts = [("block_count", 1), ("attention.head_count", 1), ("projector.scale_factor", 2_usize)];
+    sizes.into_iter().chain(counts).for_each(|(key, size)| properties.set_value(&format!("clip.vision.{key}"), size));
+    properties.set_value("clip.vision.attention.layer_norm_epsilon", 1e-6);
+    ["mean", "std"].iter().for_each(|key| properties.set_value(&format!("clip.vision.image_{key}"), vec![0.5; 3]));
+    let mut layers = vec![("v.patch_embd".to_owned(), vec![2, 2, 3, 16])];
+    layers.extend(["v.post_ln", "v.blk.0.ln1", "v.blk.0.ln2"].map(|name| (name.to_owned(), vec![16])));
+    layers.extend(["q", "k", "v", "out"].map(|role| (format!("v.blk.0.attn_{role}"), vec![16, 16])));
+    layers.extend(network_names.map(|name| format!("v.blk.0.{name}")).into_iter().zip([vec![16, 32], vec![32, 16]]));
+    let biases = layers.iter().map(|(stem, shape)| (format!("{stem}.bias"), shape[shape.len() - 1..].to_vec()));
+    let unbiased = [("v.position_embd".to_owned(), vec![16, 16]), ("mm.model.fc".to_owned(), vec![64, output_size])];
+    let weights = layers.iter().cloned().chain(unbiased).map(|(stem, shape)| (format!("{stem}.weight"), shape));
+    let build_tensor = |((name, shape), value): ((String, Vec<usize>), u8)| {
+        let data = crate::bytes::Extent::from_bytes(vec![value; 4 * shape.iter().product::<usize>()]);
+        (name, StoredTensor { tensor_type: layerpool_kernels::TensorType::F32, shape, data })
+    };
+    write_gguf(&properties, &Vec::from_iter(weights.chain(biases).zip(0..).map(build_tensor)))
+}
+
 #[test]
-#[should_panic(expected = "known bug smolvlm-gguf-reads-no-images")]
-fn projector_of_smolvlm_is_applied_or_refused() {
-    let (properties, tensors) = SyntheticSpec::build_small("llama").build_content().unwrap();
-    let mut projector = Properties::default();
-    projector.set_value("clip.projector_type", "idefics3".to_owned());
-    let files = Files::from([
-        ("m.gguf".to_owned(), write_gguf(&properties, &tensors)),
-        ("mmproj-F16.gguf".to_owned(), write_gguf(&projector, &NamedTensors::default())),
-    ]);
-    let is_ignored = open_files(&files).is_ok_and(|model| model.get_header().config.vision.is_none());
-    assert!(!is_ignored, "known bug smolvlm-gguf-reads-no-images");
+fn projector_of_smolvlm_is_applied_to_its_own_text_model() {
+    let (mut properties, tensors) = SyntheticSpec::build_small("llama").build_content().unwrap();
+    let other_file = write_gguf(&properties, &tensors);
+    let texts = properties.get_texts("tokenizer.ggml.tokens").unwrap().iter_texts();
+    let texts = texts.map(|text| if text == "<|im_start|>" { crate::IDEFICS_BOUNDARY } else { text }).collect();
+    properties.0.insert("tokenizer.ggml.tokens".into(), crate::properties::Property::Texts(texts));
+    let mut files = Files::from([("m.gguf".to_owned(), write_gguf(&properties, &tensors))]);
+    let text_model = open_files(&files).unwrap();
+    let [model, swapped_model] = [["ffn_up", "ffn_down"], ["ffn_down", "ffn_up"]].map(|names| {
+        let projector = write_idefics_projector(text_model.get_header().config.hidden_size, names);
+        files.insert("mmproj-F16.gguf".to_owned(), projector);
+        open_files(&files).unwrap()
+    });
+    let vision = model.get_header().config.vision.unwrap();
+    assert_eq!(vision.layout, layerpool_types::ImageLayout::Tiled { tile_edge: 8, longest_edge: 32 });
+    assert_eq!((vision.merge_edge, vision.filter), (2, layerpool_types::ResampleFilter::Lanczos));
+    assert_eq!(compute_manifest(&model), compute_manifest(&swapped_model));
+    assert_eq!(compute_manifest(&model.remove_vision_tower().unwrap()), compute_manifest(&text_model));
+    files.insert("m.gguf".to_owned(), other_file);
+    assert_eq!(open_files(&files).unwrap().get_header().config.vision, None);
 }
 
 #[test]

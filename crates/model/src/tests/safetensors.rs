@@ -313,15 +313,56 @@ fn other_rope_base_of_a_vision_tower_is_refused() {
     assert_error(open_files(&files), "rope_theta = 100");
 }
 
+/// Converts one row of 32 codes for each of `matrices`, which are names and scales, and returns the first one's weights.
+fn convert_scaled_codes(is_fp8: bool, matrices: &[(&str, f32)]) -> std::io::Result<[f32; 32]> {
+    let (suffixes, type_name, codes) = match is_fp8 {
+        true => (["weight", "weight_scale_inv"], "F8_E4M3", Vec::from_iter(0x5f..0x7f_u8)),
+        false => (["weight_packed", "weight_scale"], "I32", vec![0xff; 16]),
+    };
+    let (mut header, mut data) = (json!({}), Vec::new());
+    for (name, scale) in matrices {
+        let tensors = [(type_name, if is_fp8 { 32 } else { 4 }, &codes[..]), ("F32", 1, &scale.to_le_bytes())];
+        for (suffix, (type_name, column_count, bytes)) in suffixes.into_iter().zip(tensors) {
+            let offsets = [data.len(), data.len() + bytes.len()];
+            header[format!("{name}.{suffix}")] =
+                json!({"dtype": type_name, "shape": [1, column_count], "data_offsets": offsets});
+            data.extend(bytes);
+        }
+    }
+    let header = header.to_string().into_bytes();
+    let file = [&(header.len() as u64).to_le_bytes()[..], &header, &data].concat();
+    let mut opener = |_: &str| Ok(crate::bytes::Extent::from_bytes(file.clone()));
+    let tensors = crate::safetensors::read_weights(&["model.safetensors".to_owned()].into(), &mut opener).unwrap();
+    let mut tensors = crate::safetensors::encodings::convert_tensors(tensors).unwrap();
+    let (mut matrix, mut bytes) = (tensors.remove(&format!("{}.weight", matrices[0].0)).unwrap(), Vec::new());
+    matrix.data.read_to_end(&mut bytes)?;
+    let mut weights = [0.0; 32];
+    matrix.tensor_type.dequantize_row(&bytes, &mut weights);
+    Ok(weights)
+}
+
 #[test]
-#[should_panic(expected = "known bug small-fp8-weights-lose-scale")]
 fn small_fp8_weights_keep_their_values() {
-    let values = std::array::from_fn(|index| index as f32 * 1e-7);
-    let mut decoded = [0.0; 32];
-    let block = crate::safetensors::encodings::quantize_block(values);
-    layerpool_kernels::TensorType::Q8_0.dequantize_row(&block, &mut decoded);
-    let is_close = values.iter().zip(decoded).all(|(value, decoded)| (value - decoded).abs() < 0.02 * values[31]);
-    assert!(is_close, "known bug small-fp8-weights-lose-scale: {decoded:?}");
+    let expected = convert_scaled_codes(true, &[("mlp.up_proj", 1.0)]).unwrap();
+    for largest in [3.1e-6, 1e-5, 1e-4, 1e-3] {
+        let scale = largest / 448.0;
+        let expert = [("mlp.experts.1.up_proj", scale), ("mlp.experts.1.down_proj", 1.0)];
+        for matrices in [&[("mlp.up_proj", scale)][..], &expert] {
+            let weights = convert_scaled_codes(true, matrices).unwrap();
+            let is_close = |(weight, expected): (f32, f32)| (weight - expected * scale).abs() < 0.02 * largest;
+            assert!(weights.into_iter().zip(expected).all(is_close), "{matrices:?}: {weights:?}");
+        }
+    }
+}
+
+#[test]
+fn weights_below_every_scale_are_refused_except_in_an_unused_expert() {
+    for is_fp8 in [true, false] {
+        let message = convert_scaled_codes(is_fp8, &[("mlp.up_proj", 1e-9)]).unwrap_err().to_string();
+        assert!(message.contains("\"mlp.up_proj\" are unsupported"), "{message}");
+        let experts = [("a.experts.1.up_proj", 1e-9), ("a.experts.1.down_proj", 1e-3), ("a.experts.10.up_proj", 9.0)];
+        assert_eq!(convert_scaled_codes(is_fp8, &experts).unwrap(), [0.0; 32]);
+    }
 }
 
 proptest! {

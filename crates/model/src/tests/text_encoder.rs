@@ -81,8 +81,8 @@ fn tokenizer_config_decides_on_letter_case_and_accents() {
 fn settings_that_would_change_a_vector_are_refused_by_name() {
     let file_name = "config_sentence_transformers.json";
     for (files, expected_text) in [
-        (json!({file_name: {"prompts": {"query": "query: "}, "default_prompt_name": "query"}}), "default_prompt_name"),
-        (json!({file_name: {"truncate_dim": 16}}), "truncate_dim = 16"),
+        (json!({file_name: {"prompts": {"query": "query: "}, "default_prompt_name": "other"}}), "default_prompt_name"),
+        (json!({file_name: {"truncate_dim": 0}}), "truncate_dim is 0"),
         (json!({"sentence_bert_config.json": {"tokenizer_args": {"do_lower_case": true}}}), "tokenizer_args"),
         (json!({"tokenizer_config.json": {"tokenize_chinese_chars": false}}), "tokenizer of an embedding model"),
         (json!({"config.json": {"model_type": "bert", "is_decoder": true}}), "is_decoder"),
@@ -114,4 +114,19 @@ fn characters_have_the_categories_that_transformers_knows() {
             assert_eq!(tokenizer.encode_text(&format!("a{character}a")), expected, "{character:?}");
         }
     }
+}
+
+#[test]
+fn shard_without_the_prompt_and_the_length_is_an_incomplete_encoding() {
+    let files = json!({
+        "config_sentence_transformers.json": {"prompts": {"q": "a: "}, "default_prompt_name": "q", "truncate_dim": 16},
+        "1_Pooling/config.json": {"pooling_mode": "mean", "include_prompt": false},
+    });
+    let [former_model, model] = [json!({}), files].map(|files| open_encoder(files, ["weight", "bias"]).unwrap());
+    let settings = &model.get_metadata().embedding_settings;
+    assert_eq!((settings.prompt.as_str(), settings.truncated_length), ("a: ", Some(16)));
+    assert_eq!(model.get_header().config.text_encoder.unwrap().unpooled_token_count, Some(3));
+    let former_manifest = compute_manifest(&former_model);
+    let shard = former_manifest.get_shard(layerpool_types::ShardKey::Metadata).unwrap();
+    assert!(model.find_metadata_encoding(shard).unwrap().is_incomplete);
 }

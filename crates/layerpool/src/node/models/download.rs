@@ -137,6 +137,8 @@ impl ShardSupply {
             let data_directory = self.context.data_directory.clone();
             let attach_file = move |file: ModelFile, report_progress: ProgressCallback| {
                 let file = if has_prediction_layer(&manifest) { file } else { file.remove_prediction_layer()? };
+                let file =
+                    if lacks_vision_tower(file.get_header(), &manifest) { file.remove_vision_tower()? } else { file };
                 let mut keys = list_matching_weights(&file, &manifest, comparison, report_progress)?;
                 let encoding =
                     manifest.get_shard(ShardKey::Metadata).and_then(|shard| file.find_metadata_encoding(shard));
@@ -208,10 +210,19 @@ fn has_prediction_layer(manifest: &Manifest) -> bool {
     manifest.get_shard(ShardKey::Prediction).is_some()
 }
 
+/// A source with a vision tower also supplies the model that lacks it.
+fn lacks_vision_tower(header: &ModelHeader, manifest: &Manifest) -> bool {
+    let shard_bytes = manifest.get_shard(ShardKey::Embedding).map(|shard| shard.byte_count);
+    header.config.vision.is_some() && shard_bytes == Some(header.count_table_bytes())
+}
+
 fn has_shard_sizes(header: &ModelHeader, manifest: &Manifest) -> bool {
     let weights = manifest.shards.iter().filter(|shard| shard.key != ShardKey::Metadata);
     let keys = header.shards.keys().filter(|&&key| key != ShardKey::Prediction || has_prediction_layer(manifest));
-    let sizes = keys.map(|&key| (key, header.count_shard_bytes(key)));
+    let sizes = keys.map(|&key| match key {
+        ShardKey::Embedding if lacks_vision_tower(header, manifest) => (key, header.count_table_bytes()),
+        _ => (key, header.count_shard_bytes(key)),
+    });
     weights.map(|shard| (shard.key, shard.byte_count)).eq(sizes)
 }
 
