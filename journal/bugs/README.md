@@ -11,6 +11,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [The case `corrupt-last-copy` failed in its set-up](last-copy-case-set-up.md)
 - [The accuracy bounds of attention were raised up to 40 times](loosened-attention-bounds.md)
 - [The limits of the comparison with llama.cpp were raised](loosened-llama-cpp-limits.md)
+- [Comparisons with Transformers were made easier, and a test of a standby waited longer](loosened-transformers-comparisons.md)
 - [The accuracy bounds of matrix products were raised](loosened-matrix-bounds.md)
 - [The bound of a prompt's time share was raised](loosened-prompt-share-test.md)
 - [An outage run got longer answers after it had failed](outage-workload-changed.md)
