@@ -159,6 +159,29 @@ async fn cancelled_stream_resumes_only_on_chains_of_its_plan() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn request_that_reaches_a_chain_late_precedes_later_requests_in_its_queue() {
+    let mut random = ChaCha8Rng::seed_from_u64(6);
+    let cluster = Cluster::start_nodes("llama", &mut random).await;
+    let read_position = async |events: &mut mpsc::Receiver<GenerationEvent>| loop {
+        if let GenerationEvent::Queued { position } = events.recv().await.unwrap() {
+            return position;
+        }
+    };
+    let _stages = cluster.start_chain(&cluster.build_chain(1, &[(0, 0)]));
+    let mut create_request = || make_request(&mut random, &[], 1100, 900);
+    // The first request's router learns of the chain only once others queue for it.
+    let (table, router_table) = watch::channel(RoutingTable { loading_models: vec![MODEL_KEY], ..Default::default() });
+    let mut first_events = cluster.routers[1].with_table(router_table).start_request(MODEL_KEY, create_request());
+    assert_eq!(read_position(&mut first_events).await, 0);
+    let mut later_streams = vec![cluster.submit_request(1, &create_request())];
+    while read_position(later_streams.last_mut().unwrap()).await < 5 {
+        later_streams.push(cluster.submit_request(1, &create_request()));
+    }
+    table.send_replace(cluster.table.borrow().clone());
+    assert_eq!(read_position(&mut first_events).await, 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stream_fails_beside_a_chain_of_a_later_plan_or_of_another_history() {
     for (other_epoch, plan_epochs) in [(3, vec![2, 3]), (1, vec![1, 3])] {
         let mut random = ChaCha8Rng::seed_from_u64(3);

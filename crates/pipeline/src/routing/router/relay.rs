@@ -37,6 +37,7 @@ pub struct Relay<'a> {
     pub client: mpsc::Sender<GenerationEvent>,
     pub output: OutputRecorder<'a>,
     pub stream: OpenStream,
+    arrival_time: Instant,
     /// The time of the latest submission that had no output, or went to another chain.
     submission_time: Instant,
     /// The chain that has accepted the request most recently.
@@ -67,6 +68,7 @@ impl<'a> Relay<'a> {
             client,
             output,
             stream,
+            arrival_time: Instant::now(),
             submission_time: Instant::now(),
             chain: None,
             plan_epoch: None,
@@ -98,7 +100,7 @@ impl<'a> Relay<'a> {
         let earlier = EarlierOutput {
             delivered_tokens: self.output.tokens.clone(),
             draft_tokens: self.output.find_draft(),
-            age: self.submission_time.elapsed(),
+            age: if self.output.tokens.is_empty() { self.arrival_time } else { self.submission_time }.elapsed(),
         };
         let message = RouterMessage::Submit {
             chain,
