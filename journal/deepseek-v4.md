@@ -72,7 +72,7 @@ Eight nodes on two cores, which overloads them. A campaign has eight faults.
 
 In the two runs after the timeouts the chain answered throughout, but a request waited 100 to 110 s while eight or nine later ones to the same node started.
 A request that had not started lost its position in the queue whenever the chain changed. It now keeps its first arrival time, which a test of the scheduler checks.
-A later campaign had no timeout in 279 requests. The timeouts had shown in one run of four, so that alone is weak evidence.
+A later campaign had no timeout in 279 requests. The timeouts had shown in one run of four, so that alone is weak evidence. [The fix had no effect](bugs/queue-position-lost.md) until the router sent that time.
 Campaigns with `recurrent` at eeb1596, and with `hybrid`, `indexed` and `windowed` at d8a1753, also passed, with 261 to 281 requests each.
 
 ## Follow-ups

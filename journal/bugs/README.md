@@ -423,6 +423,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A client that paused for over 75 s got a reset in place of `client_stalled`](paused-reader-reset.md)
 - [After a first stage's restart, queued requests took the slots of running streams](queued-request-takes-stream-slot.md)
 - [A slow reader was cancelled as stalled](slow-reader-cancelled.md)
+- [A request lost its position in the queue whenever its chain changed](queue-position-lost.md)
 - [The dashboard showed a speed while no token was produced](speed-of-waiting-requests.md)
 - [A disconnect did not cancel a request that was followed by other bytes](trailing-bytes-prevent-cancellation.md)
 - [A queued request could get no token for over 120 s](unbounded-queue-time.md)
@@ -539,6 +540,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Fixes of the PDF reader moved and dropped text, and formulas changed their value](pdf-fixes-move-text.md)
 - [Very small FP8 weights lose their scale](small-fp8-weights-lose-scale.md)
 - [A real-size takeover did not continue two long answers](real-size-standby-lacks-pages.md)
+- [Six streams of `windowed` once ended with an error](streams-fail-after-resets.md)
 - [One tokenizer can exceed the budget of a node that has no stage of its model](tokenizer-of-node-without-layers.md)
 - [The shares of the fixed overhead exceed it together](overhead-shares-exceed-total.md)
 - [A chain of wire version 8 can serve above its budget](earlier-chain-lacks-tokenizer-memory.md)

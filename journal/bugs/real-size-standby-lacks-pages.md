@@ -23,11 +23,13 @@ In the second run, the scenario synced 2.5 GB of pages just after the loss, whic
 that the stage itself could not store. And a backup with a smaller disk than its source stayed incomplete for good, for conversations that had ended.
 
 **Fix.** A store records the latest time of use of what it has refused, skipped or evicted. A session's pages all count as used at its start, so the pages that arrive show the oldest running session,
-and a loss counts only if it is no older (`page-store/src/losses.rs`). A first listing counts until it is copied, and a later one after 2 s. Coverage adds the figures of the chain's machines to those of the standby's.
+and a loss counts only if it is no older (`page-store/src/losses.rs`). A first listing counts until it is copied, and a later one after 2 s. Coverage counts evicted and refused pages on all machines of the chain and of the standby, and late copies where a stage changes.
+
+A model-run tester then found that an idle cluster stayed incomplete after a stage's disk had been full, and that an answer which outlasted `cache clear` did not count. Losses now expire after 30 s without a new page, and such an answer's pages count as refused.
 
 **A failed attempt** counted every eviction while the disk was smaller than all slots' contexts. In `repeated-lids` the spare was then never ready again, although it had evicted only ended conversations.
 
-**Cost.** One machine's missing pages mark every loss of its chain as not fully copied. A session that computes no page for 5 s, while others do, counts as ended.
+**Cost.** One machine's evicted pages mark every loss of its chain as not fully copied. A session that computes no page for 5 s, while others do, counts as ended.
 
 **Tests.** The two scenarios. `evicted_page_of_a_running_session_counts_as_missing` and `pages_that_a_backup_is_late_to_copy_count_as_missing` in crates/page-store/tests/store.rs,
-`lost_pages_count_until_their_session_has_ended`, and `standby_is_not_ready_while_the_stage_cannot_store_pages` in crates/layerpool/tests/cluster/disks/copies.rs.
+`page_of_a_session_that_outlasts_a_clearing_counts_as_missing` there, `lost_pages_count_until_their_session_has_ended`, and `standby_is_not_ready_while_the_stage_cannot_store_pages` in crates/layerpool/tests/cluster/disks/copies.rs.

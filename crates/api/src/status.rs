@@ -185,6 +185,9 @@ pub struct LossCoverage {
     pub slot_count: u32,
     /// The shards that this chain's machines have not copied yet, and the pages that they lack.
     pub missing_bytes: u64,
+    /// The pages among `missing_bytes`.
+    #[serde(default)]
+    pub missing_page_bytes: u64,
 }
 
 impl LossCoverage {

@@ -17,6 +17,7 @@ mod service;
 mod store;
 
 pub use key::{PageFormat, PageKey};
+pub use losses::MissingBytes;
 pub use reader::{PageBatch, PageReader};
 pub use replication::{CopyPurpose, PageSources};
 pub use segments::SegmentLocations;

@@ -12,6 +12,26 @@ use std::{
 const ACTIVITY_PERIOD: Duration = Duration::from_secs(5);
 /// The times of one session's pages vary with their delay in the chain and on the link.
 const TIME_TOLERANCE: Duration = Duration::from_secs(1);
+/// No session runs once none has computed a page for this long.
+const IDLE_PERIOD: Duration = Duration::from_secs(30);
+
+/// What a takeover of the running sessions may lack in a store.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MissingBytes {
+    /// Evicted, or refused to this node's stages.
+    pub lost_bytes: u64,
+    /// Not copied from a source.
+    pub skipped_bytes: u64,
+}
+
+impl MissingBytes {
+    /// To powers of two, so that the values rarely change.
+    pub(crate) fn round_up(self) -> Self {
+        let [lost_bytes, skipped_bytes] =
+            [self.lost_bytes, self.skipped_bytes].map(|count| if count == 0 { 0 } else { count.next_power_of_two() });
+        Self { lost_bytes, skipped_bytes }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct Losses {
@@ -48,16 +68,22 @@ impl Losses {
         self.skipped_time = self.skipped_time.max(Some(used_at));
     }
 
-    /// The bytes that running sessions may lack. The `skipped_bytes` of copies also count before any session has run.
-    pub fn count_missing_bytes(&mut self, skipped_bytes: u64) -> u64 {
-        let Some(&(_, oldest_time)) = self.computed_pages.front() else { return skipped_bytes };
+    /// The `skipped_bytes` of copies are tried again, so they also count while no session runs.
+    pub fn count_missing_bytes(&mut self, skipped_bytes: u64, now: Instant) -> MissingBytes {
+        let Some(&(_, oldest_time)) = self.computed_pages.front() else {
+            return MissingBytes { lost_bytes: 0, skipped_bytes };
+        };
+        let is_idle = self.computed_pages.back().is_some_and(|&(time, _)| now - time > IDLE_PERIOD);
         let is_needed = |time: Option<SystemTime>| time.is_some_and(|time| time + TIME_TOLERANCE >= oldest_time);
         for loss in [&mut self.refused, &mut self.evicted] {
             if !is_needed(loss.latest_time) {
                 *loss = Loss::default();
             }
         }
-        self.refused.byte_count + self.evicted.byte_count + if is_needed(self.skipped_time) { skipped_bytes } else { 0 }
+        MissingBytes {
+            lost_bytes: if is_idle { 0 } else { self.refused.byte_count + self.evicted.byte_count },
+            skipped_bytes: if is_needed(self.skipped_time) { skipped_bytes } else { 0 },
+        }
     }
 }
 
@@ -70,13 +96,15 @@ mod tests {
         let (mut losses, start_time) = (Losses::default(), Instant::now());
         let get_time = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
         losses.record_skipped_page(get_time(50));
-        assert_eq!(losses.count_missing_bytes(1), 1);
+        assert_eq!(losses.count_missing_bytes(1, start_time).skipped_bytes, 1);
         losses.evicted.record_page(10, get_time(100));
         losses.refused.record_page(100, get_time(200));
         // The sessions that began at 100 s and at 200 s end in turn.
         for (seconds, session_seconds, expected) in [(0, 100, 110), (4, 200, 110), (8, 200, 100), (60, 300, 0)] {
-            losses.record_computed_page(get_time(session_seconds), start_time + Duration::from_secs(seconds));
-            assert_eq!(losses.count_missing_bytes(1), expected, "after {seconds} s");
+            let now = start_time + Duration::from_secs(seconds);
+            losses.record_computed_page(get_time(session_seconds), now);
+            assert_eq!(losses.count_missing_bytes(1, now), MissingBytes { lost_bytes: expected, skipped_bytes: 0 });
+            assert_eq!(losses.count_missing_bytes(1, now + 2 * IDLE_PERIOD), MissingBytes::default());
         }
     }
 }

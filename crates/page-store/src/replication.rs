@@ -1,7 +1,7 @@
 //! Copies the pages of this node's layers from other nodes in the background, most recently used first.
 
 use crate::{
-    PageFormat, PageService, PageStore, WriteStamp,
+    MissingBytes, PageFormat, PageService, PageStore, WriteStamp,
     file::{FileId, compute_file_bytes},
     key::Authenticator,
     protocol::{
@@ -128,15 +128,15 @@ impl PageService {
         backups.map(|(follower, _)| follower.skipped_bytes.load(Relaxed)).sum()
     }
 
-    /// The bytes that a takeover of the running sessions may lack on this disk.
-    pub(crate) fn count_missing_bytes(&self) -> u64 {
+    pub(crate) fn count_missing_bytes(&self) -> MissingBytes {
         let (skipped_bytes, followers) = (self.sum_skipped_bytes(), self.followers.lock());
         let backups = followers.iter().filter(|(follower, _)| follower.purpose == CopyPurpose::Backup);
         let backlogs = backups.filter_map(|(follower, _)| *follower.backlog.lock());
         let late_bytes =
             backlogs.filter(|(deadline, _)| *deadline <= Instant::now()).map(|(_, byte_count)| byte_count).sum();
         // A repeated listing includes the skipped pages.
-        self.store.losses.lock().count_missing_bytes(skipped_bytes).max(late_bytes)
+        let missing = self.store.losses.lock().count_missing_bytes(skipped_bytes, Instant::now().into_std());
+        MissingBytes { skipped_bytes: missing.skipped_bytes.max(late_bytes), ..missing }
     }
 
     /// `listing` has the files that a source has just stored or used.

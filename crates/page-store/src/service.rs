@@ -1,7 +1,7 @@
 //! The threads on which pages are encrypted, stored and transferred, at the priority of compute threads.
 
 use crate::{
-    PageStore,
+    MissingBytes, PageStore,
     protocol::{PeerClient, Request},
     replication::Follower,
 };
@@ -38,7 +38,7 @@ pub struct PageService {
     pub(crate) store: Arc<PageStore>,
     transport: Transport,
     hits: Mutex<CacheHits>,
-    missing_bytes: watch::Sender<u64>,
+    missing_bytes: watch::Sender<MissingBytes>,
     /// The runtime that owns the sockets.
     network_runtime: Handle,
     page_runtime: Handle,
@@ -101,8 +101,8 @@ impl PageService {
         &self.store
     }
 
-    /// The bytes that a takeover may lack on this disk, rounded up to a power of two. Updated every `SYNC_INTERVAL`.
-    pub fn watch_missing_bytes(&self) -> watch::Receiver<u64> {
+    /// Rounded up to powers of two, and updated every `SYNC_INTERVAL`.
+    pub fn watch_missing_bytes(&self) -> watch::Receiver<MissingBytes> {
         self.missing_bytes.subscribe()
     }
 
@@ -160,9 +160,8 @@ impl PageService {
     async fn maintain_store(self: Arc<Self>) {
         loop {
             // This precedes a raised limit, whose listing takes a moment to show the evicted pages again.
-            let byte_count = self.count_missing_bytes();
-            let byte_count = if byte_count == 0 { 0 } else { byte_count.next_power_of_two() };
-            self.missing_bytes.send_if_modified(|current| std::mem::replace(current, byte_count) != byte_count);
+            let missing = self.count_missing_bytes().round_up();
+            self.missing_bytes.send_if_modified(|current| std::mem::replace(current, missing) != missing);
             self.run_blocking(|store| {
                 store.sync_files(SYNC_TIMEOUT);
                 store.delete_expired(SystemTime::now());

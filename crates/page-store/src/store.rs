@@ -174,12 +174,10 @@ impl PageStore {
     }
 
     fn record_computed_page(&self, byte_count: u64, stamp: WriteStamp, is_stored: bool) {
-        if stamp.generation == self.get_generation() {
-            let mut losses = self.losses.lock();
-            losses.record_computed_page(stamp.used_at, Instant::now());
-            if !is_stored {
-                losses.refused.record_page(byte_count, stamp.used_at);
-            }
+        let mut losses = self.losses.lock();
+        losses.record_computed_page(stamp.used_at, Instant::now());
+        if !is_stored {
+            losses.refused.record_page(byte_count, stamp.used_at);
         }
     }
 

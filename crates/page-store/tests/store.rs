@@ -230,15 +230,25 @@ async fn evicted_page_of_a_running_session_counts_as_missing() {
     disks[0].write_page(&derive_key(0), 0..4, 300);
     disks[1].store.set_budget(2 * FILE_BYTES);
     services[1].set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Backup), (0..4).collect())].into());
-    wait_until(|| disks[1].has_page(0) && *missing_bytes.borrow() == 0).await;
+    wait_until(|| disks[1].has_page(0) && *missing_bytes.borrow() == MissingBytes::default()).await;
     // The page 1 of a running session makes room for those of a later one.
     disks[0].write_page(&derive_key(1), 0..4, 200);
     wait_until(|| disks[1].has_page(1)).await;
     (2..4).for_each(|token| disks[0].write_page(&derive_key(token), 0..4, 100));
     disks[0].store.touch_page(&derive_key(1), 0..4, SystemTime::now() - Duration::from_millis(199_900));
-    wait_until(|| *missing_bytes.borrow() >= FILE_BYTES).await;
+    wait_until(|| missing_bytes.borrow().lost_bytes >= FILE_BYTES).await;
     disks[1].store.set_budget(4 * FILE_BYTES);
-    wait_until(|| disks[1].has_page(1) && *missing_bytes.borrow() == 0).await;
+    wait_until(|| disks[1].has_page(1) && *missing_bytes.borrow() == MissingBytes::default()).await;
+}
+
+#[tokio::test]
+async fn page_of_a_session_that_outlasts_a_clearing_counts_as_missing() {
+    let (transports, disk) = (create_loopback_cluster(1).await, Disk::create_empty());
+    let service = disk.start_service(&transports[0]);
+    disk.store.set_generation(1);
+    let stamp = WriteStamp { generation: 0, used_at: SystemTime::now() };
+    disk.store.write_page(&derive_key(0), 0..4, &mut build_plaintext(0..4), stamp);
+    wait_until(|| service.watch_missing_bytes().borrow().lost_bytes > 0).await;
 }
 
 #[tokio::test]
@@ -249,7 +259,7 @@ async fn pages_that_a_backup_is_late_to_copy_count_as_missing() {
     let backup = disks[1].start_service_at_rate(&transports[1], 1_000_000);
     (0..500).for_each(|token| disks[0].write_page(&derive_key(token), 0..4, 0));
     backup.set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Backup), (0..4).collect())].into());
-    wait_until(|| *backup.watch_missing_bytes().borrow() > 100 * FILE_BYTES).await;
+    wait_until(|| backup.watch_missing_bytes().borrow().skipped_bytes > 100 * FILE_BYTES).await;
 }
 
 #[tokio::test]

@@ -63,6 +63,6 @@ pub use policy::{Planner, estimate_transfer_seconds};
 pub use reclamation::plan_reclamation;
 pub use repair::{FailureOutcome, assess_failure};
 pub use slowdown::SlowdownSearch;
-pub use standby::{assess_wireless_loss, plan_standbys, plan_takeover};
+pub use standby::{MAX_EXTRA_TRANSFER_SECONDS, assess_wireless_loss, plan_standbys, plan_takeover};
 pub use traffic::Traffic;
 pub use validation::{ChainError, MemoryCheck, check_chain};

@@ -24,7 +24,7 @@ const SHORTLIST_SPARE_COUNT: usize = 6;
 /// So several chains list it in at most this many.
 const MAX_STANDBYS_PER_SPARE: usize = 24;
 /// A standby that saves streams may transfer for this much longer than the best repair.
-const MAX_EXTRA_TRANSFER_SECONDS: f64 = 60.0;
+pub const MAX_EXTRA_TRANSFER_SECONDS: f64 = 60.0;
 /// One that saves none must have this fraction of the best repair's expected tokens.
 const MIN_TOKEN_FRACTION: f64 = 0.95;
 

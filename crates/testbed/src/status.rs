@@ -34,6 +34,8 @@ pub struct LossCoverage {
     pub node: String,
     pub slot_count: u32,
     pub missing_bytes: u64,
+    #[serde(default)]
+    pub missing_page_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

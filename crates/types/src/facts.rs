@@ -43,8 +43,11 @@ pub struct NodeFacts {
     /// The uncommitted revocations that this node spreads. One live member spreads each.
     pub revoked_keys: Vec<KeyId>,
     pub storage: StorageFacts,
-    /// The KV pages that this node could not store, or as a backup is late to copy. Rounded up to a power of two.
+    /// The KV pages of running answers that this node, as a backup, could not store or is late to copy. Rounded up to a
+    /// power of two.
     pub skipped_page_bytes: u64,
+    /// Likewise those that it has evicted, or that its own stages could not store.
+    pub lost_page_bytes: u64,
     /// With the hash of the draft model. A failure outlasts its assignment by some minutes.
     pub drafter_outcome: Option<(ContentHash, DrafterOutcome)>,
     /// The recent requests of the chains that begin on this node.

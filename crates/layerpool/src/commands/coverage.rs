@@ -37,8 +37,12 @@ mod tests {
 
     #[test]
     fn coverage_names_fewer_slots_remaining_copies_and_the_wireless_machines() {
-        let build_loss =
-            |(node, slot_count, missing_bytes)| LossCoverage { node: String::from(node), slot_count, missing_bytes };
+        let build_loss = |(node, slot_count, missing_bytes)| LossCoverage {
+            node: String::from(node),
+            slot_count,
+            missing_bytes,
+            missing_page_bytes: 0,
+        };
         let status = ClusterStatus {
             chains: vec![ChainStatus { slot_count: 6, ..ChainStatus::default() }],
             coverage: [("a", 6, 0), ("b", 6, 44_000_000), ("c", 0, 0)].map(build_loss).into(),

@@ -5,7 +5,7 @@ use futures::StreamExt;
 use layerpool_api::MemberCache;
 use layerpool_control::ControlView;
 use layerpool_membership::{MemberMap, MemberState};
-use layerpool_page_store::{CopyPurpose, PageService, PageSources, PageStore};
+use layerpool_page_store::{CopyPurpose, MissingBytes, PageService, PageSources, PageStore};
 use layerpool_pipeline::{Router, StageHost, get_page_format};
 use layerpool_store::DiskCache;
 use layerpool_types::{Chain, ChainPhase, ContentHash, NodeId, ShardKey};
@@ -90,8 +90,10 @@ impl PageCache {
         let mut missing_bytes = self.pages.watch_missing_bytes();
         missing_bytes.mark_changed();
         while missing_bytes.changed().await.is_ok() {
-            let byte_count = *missing_bytes.borrow_and_update();
-            self.context.membership.update_facts(|facts| facts.skipped_page_bytes = byte_count);
+            let MissingBytes { lost_bytes, skipped_bytes } = *missing_bytes.borrow_and_update();
+            self.context
+                .membership
+                .update_facts(|facts| (facts.lost_page_bytes, facts.skipped_page_bytes) = (lost_bytes, skipped_bytes));
         }
     }
 

@@ -270,6 +270,8 @@ fn slots_that_requests_await_return_with_a_machine_that_has_failed_repeatedly() 
             simulation.run_seconds(240);
         }
         assert_eq!(simulation.count_slots(), session_count, "after {failure_count} failures");
+        // Each failure needs a repair, and each return a restoration.
+        assert_eq!(simulation.history.len() - 1, 2 * failure_count, "{:#?}", simulation.history);
     }
 }
 

@@ -4,12 +4,35 @@ use crate::node::{names::DisplayNames, peers::is_wireless};
 use layerpool_api as api;
 use layerpool_control::{ChainView, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
-use layerpool_planner::{is_over_budget, sum_shard_disk_bytes};
+use layerpool_planner::{MAX_EXTRA_TRANSFER_SECONDS, is_over_budget, sum_shard_disk_bytes};
 use layerpool_types::{Availability, Chain, ChainPhase, NodeId, Stage};
 use std::{cmp::Reverse, collections::BTreeSet};
 
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Readiness {
+    slot_count: u32,
+    /// The missing bytes.
+    shard_bytes: u64,
+    page_bytes: u64,
+    /// Of the shards, at the links' full rate.
+    transfer_seconds: f64,
+}
+
+/// The standby that a takeover would use. The leader waits for a short transfer to get more slots, so a smaller one
+/// that is ready counts only before a long transfer.
+fn select_standby(standbys: impl Iterator<Item = Readiness>) -> Readiness {
+    let get_rank = |standby: &Readiness| {
+        let is_awaited = standby.transfer_seconds <= MAX_EXTRA_TRANSFER_SECONDS;
+        (
+            is_awaited.then_some(standby.slot_count),
+            Reverse((standby.shard_bytes, standby.page_bytes)),
+            standby.slot_count,
+        )
+    };
+    standbys.max_by_key(get_rank).unwrap_or_default()
+}
+
 /// For each machine with layers, and for all wireless machines together.
-/// A ready standby counts before one with more slots that is still being copied.
 pub(super) fn describe_coverage(
     view: &ControlView,
     members: &MemberMap,
@@ -31,13 +54,23 @@ pub(super) fn describe_coverage(
             .then(|| if chain.chain.stages.contains(stage) { 0 } else { sum_shard_disk_bytes(&workload.profile, keys) })
         };
         let usable = Vec::from_iter(view.list_standbys(chain.id).filter_map(|standby| {
-            let shard_bytes =
-                standby.stages.iter().map(|stage| sum_missing_bytes(&standby, stage)).sum::<Option<u64>>()?;
+            let (mut shard_bytes, mut transfer_seconds) = (0, 0.0f64);
+            for stage in &standby.stages {
+                let (byte_count, link) = (sum_missing_bytes(&standby, stage)?, members.get(&stage.node)?.link);
+                let rate = link.downlink.or(link.uplink).map_or(u64::MAX, |link| link.bits_per_second.max(1));
+                shard_bytes += byte_count;
+                transfer_seconds = transfer_seconds.max(8.0 * byte_count as f64 / rate as f64);
+            }
             // A page that a stage has not stored is not copied either.
             let nodes = BTreeSet::from_iter(standby.stages.iter().map(|stage| &stage.node).chain(&own_nodes));
-            let page_bytes: u64 =
-                nodes.into_iter().filter_map(|node| Some(members.get(node)?.facts.skipped_page_bytes)).sum();
-            Some((shard_bytes + page_bytes, standby))
+            let count_page_bytes = |node: &NodeId| {
+                let facts = &members.get(node)?.facts;
+                let needs_copies =
+                    standby.stages.iter().any(|stage| stage.node == *node && !chain.chain.stages.contains(stage));
+                Some(facts.lost_page_bytes + if needs_copies { facts.skipped_page_bytes } else { 0 })
+            };
+            let page_bytes = nodes.into_iter().filter_map(count_page_bytes).sum();
+            Some((Readiness { slot_count: standby.slot_count, shard_bytes, page_bytes, transfer_seconds }, standby))
         }));
         let describe_loss = |node: String, is_lost: &dyn Fn(&NodeId) -> bool| {
             // A takeover is a commit.
@@ -45,10 +78,14 @@ pub(super) fn describe_coverage(
             let covering = usable
                 .iter()
                 .filter(|(_, standby)| has_quorum && !standby.stages.iter().any(|stage| is_lost(&stage.node)));
-            let counts = covering.map(|(missing_bytes, standby)| (standby.slot_count, *missing_bytes));
-            let best = counts.max_by_key(|&(slot_count, missing_bytes)| (Reverse(missing_bytes), slot_count));
-            let (slot_count, missing_bytes) = best.unwrap_or_default();
-            api::LossCoverage { node, slot_count, missing_bytes }
+            let Readiness { slot_count, shard_bytes, page_bytes, .. } =
+                select_standby(covering.map(|(readiness, _)| *readiness));
+            api::LossCoverage {
+                node,
+                slot_count,
+                missing_bytes: shard_bytes + page_bytes,
+                missing_page_bytes: page_bytes,
+            }
         };
         losses.extend(own_nodes.iter().map(|node| describe_loss(names.get_name(node), &|other| other == node)));
         if own_nodes.iter().any(|node| is_wireless(members, node)) {
@@ -56,6 +93,7 @@ pub(super) fn describe_coverage(
             let other_chains = wireless_loss.unwrap_or_default();
             loss.slot_count += other_chains.slot_count;
             loss.missing_bytes += other_chains.missing_bytes;
+            loss.missing_page_bytes += other_chains.missing_page_bytes;
             wireless_loss = Some(loss);
         }
     }
@@ -66,4 +104,23 @@ pub(super) fn describe_coverage(
 fn keeps_quorum(view: &ControlView, members: &MemberMap, is_lost: &dyn Fn(&NodeId) -> bool) -> bool {
     let is_running = |node: &NodeId| members.get(node).is_some_and(|member| member.state != MemberState::Dead);
     2 * view.voters.iter().filter(|node| is_running(node) && !is_lost(node)).count() > view.voters.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn smaller_standby_is_ready_only_if_a_takeover_would_not_await_a_larger_one() {
+        let ready = Readiness { slot_count: 3, ..Readiness::default() };
+        let [short, long] = [4.0, 600.0].map(|transfer_seconds| Readiness {
+            slot_count: 6,
+            shard_bytes: 1,
+            page_bytes: 0,
+            transfer_seconds,
+        });
+        for (standbys, expected) in [(&[ready, short][..], short), (&[ready, long], ready), (&[long], long)] {
+            assert_eq!(select_standby(standbys.iter().copied()), expected);
+        }
+    }
 }

@@ -210,10 +210,5 @@ async fn check_coverage_without_pages(is_stage_blocked: bool) -> Result<()> {
     let lacks_pages = |status: &ClusterStatus| status.coverage.iter().any(|loss| loss.missing_bytes > 0);
     cluster.wait_for_status("the standby lacks pages", TIMEOUT, lacks_pages).await?;
     blocked_paths.iter().try_for_each(fs::remove_file)?;
-    if is_stage_blocked {
-        // The pages of a session count for some seconds after its last write.
-        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
-        client.complete_request(create_single_turn_request(300, 2, 1)).await?;
-    }
-    cluster.wait_for_status("the standby has copied the pages", 2 * TIMEOUT, is_ready).await.map(drop)
+    cluster.wait_for_status("no running answer lacks pages", 2 * TIMEOUT, is_ready).await.map(drop)
 }

@@ -6,7 +6,7 @@ use super::{
 use crate::faults::harness::{HANG_TIMEOUT, RECOVERY_TIMEOUT};
 use crate::faults::{FaultKind, Harness};
 use crate::load::{ChatClient, RequestRecord, get_unix_time};
-use crate::status::ClusterStatus;
+use crate::status::{ClusterStatus, LossCoverage};
 use crate::{Endpoint, wait_until};
 use anyhow::{Context, Result, ensure};
 use layerpool_fleet::Link;
@@ -101,13 +101,15 @@ impl Harness {
         wait_until("another chain serves", RECOVERY_TIMEOUT, check_stages).await
     }
 
+    /// Waits only for shards. A takeover must also be in time while the copies of pages lag.
     async fn wait_until_covered(&mut self) -> Result<ClusterStatus> {
+        let has_shards = |loss: &LossCoverage| loss.missing_bytes == loss.missing_page_bytes;
         let is_covered = |status: &ClusterStatus| {
             !status.coverage.is_empty()
-                && status.coverage.iter().all(|loss| loss.slot_count > 0 && loss.missing_bytes == 0)
-                && status.wireless_coverage.iter().all(|loss| loss.missing_bytes == 0)
+                && status.coverage.iter().all(|loss| loss.slot_count > 0 && has_shards(loss))
+                && status.wireless_coverage.iter().all(has_shards)
         };
-        self.cluster.wait_for_status("every loss has a ready standby", 2 * RECOVERY_TIMEOUT, is_covered).await
+        self.cluster.wait_for_status("every loss has a standby with its shards", 2 * RECOVERY_TIMEOUT, is_covered).await
     }
 }
 
