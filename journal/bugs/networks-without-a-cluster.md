@@ -1,6 +1,6 @@
 # No cluster formed on four kinds of network, and ZFS counted as memory pressure
 
-Id: none. Status: fixed on Linux. Several link-local cables were not tried on macOS or Windows, and pairing over them still follows the routing table.
+Id: none. Status: fixed on Linux. Several link-local cables were not tried on macOS or Windows.
 
 **Found by** model-run equivalents of failures that users of other tools have reported.
 
@@ -18,4 +18,6 @@ datagram on every link was rejected, since packets that wait for a failing ARP r
 `doctor` found no problem in the first and third case, because no attempt had failed: the join code held no address, or only ones that the joining machine
 has too. It now reports any machine that expects members and has met none, with each attempt's error and the state of discovery, and any that has no leader.
 
-**Tests.** Four in `crates/layerpool/tests/network/topologies.rs`, `records_of_two_nodes_in_the_answer_section_are_not_mixed` and `zfs_cache_is_reclaimable_down_to_its_minimum`.
+Pairing has its own listener and connection, which kept following the routing table (H57). They now use each such link too.
+
+**Tests.** Five in `crates/layerpool/tests/network/topologies.rs`, `records_of_two_nodes_in_the_answer_section_are_not_mixed` and `zfs_cache_is_reclaimable_down_to_its_minimum`.

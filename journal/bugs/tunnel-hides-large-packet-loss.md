@@ -11,3 +11,5 @@ so a link or a path check could pass where TCP was stuck.
 Keeping only the check on TCP was rejected: a link in the tunnel would never have asked for one.
 
 **Test.** `large-packet-loss`, and `round_trip_excludes_the_delay_of_the_process`.
+
+With wire version 11, one run each on four cores of their own passed: the repair started after 9.2 s, and the longest wait during copies was 14.6 s (J63).

@@ -148,7 +148,8 @@ impl Membership {
     /// Admits the waiting machine that shows `code`, and returns its name.
     pub async fn approve_pairing(&self, code: PairingCode) -> Result<String, PairingError> {
         let join_code = self.driver.transport.create_join_code();
-        pairing::approve_candidate(self.discovery.observations.subscribe(), code, &join_code).await
+        let interfaces = self.driver.transport.list_interfaces();
+        pairing::approve_candidate(self.discovery.observations.subscribe(), code, &join_code, &interfaces).await
     }
 
     /// Answers mDNS queries for `name` with this machine's address while `rank` is `Some`, unless a node of a lower

@@ -1,10 +1,9 @@
 //! Pairing over the LAN: a new machine announces that it waits, and a member that was given its code dials it.
 
 use crate::discovery::{Announcement, DiscoveryPacket, DiscoverySocket, Observations};
-use layerpool_transport::{JoinCode, PairingCode, list_interfaces};
+use layerpool_transport::{Interface, JoinCode, MultiLinkListener, PairingCode, connect_on_any_link, list_interfaces};
 use layerpool_types::ClusterId;
 use std::{collections::BTreeSet, io, net::SocketAddr, time::Duration};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -38,9 +37,9 @@ pub async fn wait_for_approval(
     code: PairingCode,
     mut report_cluster: impl FnMut(ClusterId, usize),
 ) -> Result<JoinCode, PairingError> {
-    let listener = TcpListener::bind(listen_address).await?;
+    let mut listener = MultiLinkListener::bind_address(listen_address).await?;
     let announcement = Announcement::Candidate { slot: code.slot, name: name.to_owned() };
-    let response = DiscoveryPacket::Response { announcement, port: listener.local_addr()?.port() };
+    let response = DiscoveryPacket::Response { announcement, port: listener.get_port()? };
     let mut socket = DiscoverySocket::bind_multicast_port()?;
     let mut ticks = tokio::time::interval(ANNOUNCE_INTERVAL);
     ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
@@ -48,7 +47,9 @@ pub async fn wait_for_approval(
     while attempt_count < MAX_ATTEMPT_COUNT {
         tokio::select! {
             _ = ticks.tick() => {
-                socket.set_interfaces(&list_interfaces(listen_address.ip())?);
+                let interfaces = list_interfaces(listen_address.ip())?;
+                listener.set_interfaces(&interfaces)?;
+                socket.set_interfaces(&interfaces);
                 socket.send_packet(&DiscoveryPacket::Query).await;
                 socket.send_packet(&response).await;
             }
@@ -60,7 +61,7 @@ pub async fn wait_for_approval(
                     report_cluster(cluster_id, member_count);
                 }
             }
-            Ok((mut stream, address)) = listener.accept() => {
+            Ok((mut stream, address)) = listener.accept_connection() => {
                 let exchange = code.receive_join_code(&mut stream, || attempt_count += 1);
                 match timeout(EXCHANGE_TIMEOUT, exchange).await {
                     Ok(Ok(join_code)) => return Ok(join_code),
@@ -77,6 +78,7 @@ pub(crate) async fn approve_candidate(
     mut observations: watch::Receiver<Observations>,
     code: PairingCode,
     join_code: &JoinCode,
+    interfaces: &[Interface],
 ) -> Result<String, PairingError> {
     let list_matches = |observations: &Observations| -> Vec<_> {
         observations
@@ -90,8 +92,9 @@ pub(crate) async fn approve_candidate(
     let candidates = list_matches(&observations.borrow());
     let mut error = PairingError::NotHeard(code.slot);
     for candidate in candidates {
-        let exchange =
-            async { code.send_join_code(&mut TcpStream::connect(candidate.address).await?, join_code).await };
+        let exchange = async {
+            code.send_join_code(&mut connect_on_any_link(interfaces, candidate.address).await?, join_code).await
+        };
         error = match timeout(EXCHANGE_TIMEOUT, exchange).await.unwrap_or_else(|elapsed| Err(elapsed.into())) {
             Ok(()) => return Ok(candidate.name),
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => PairingError::WrongCode(candidate.name),

@@ -40,6 +40,7 @@ pub use error::{ConnectError, Incompatibility};
 pub use identity::Identity;
 pub use interfaces::{Interface, list_interfaces};
 pub use join_code::{JoinCode, JoinCodeError};
+pub use link_local::{MultiLinkListener, connect_on_any_link};
 pub use message::{read_message, write_message};
 pub use pairing::{PairingCode, PairingCodeError};
 pub use service::{Service, TrafficCounts};

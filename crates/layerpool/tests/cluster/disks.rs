@@ -112,3 +112,28 @@ fn synthesized_model_survives_a_power_cut() -> Result<()> {
     assert!(fs::read(&path)? == expected, "the content of {path} has changed");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug stage-exceeds-lowered-disk-budget")]
+async fn only_possible_stage_keeps_a_lowered_disk_budget() {
+    let testbed = Testbed::create_uniform(2, "200 MB", Isolation::Loopback).unwrap();
+    let options = ClusterOptions::new(BINARY, "synthetic:micro", 1, 512);
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..2).unwrap();
+    cluster.nodes[0].budget_bytes = 1_000_000;
+    cluster.start_creator().await.unwrap();
+    cluster.start_remaining_nodes().unwrap();
+    cluster.wait_until_serving(TIMEOUT).await.unwrap();
+    let stage = &mut cluster.nodes[1];
+    stage.kill_process();
+    stage.extra_arguments.push("--disk=1MB".to_owned());
+    stage.start_process().unwrap();
+    cluster.wait_until_serving(TIMEOUT).await.unwrap();
+    let has_room = async || {
+        let entries = fs::read_dir(cluster.nodes[1].data_directory.join("shards/shards"))?.flatten();
+        let byte_count: u64 = entries.filter_map(|entry| Some(entry.metadata().ok()?.len())).sum();
+        ensure!(byte_count <= 1_000_000, "{byte_count} bytes");
+        Ok(())
+    };
+    let result = wait_until("the shards fit", Duration::from_secs(5), has_room).await;
+    assert!(result.is_ok(), "known bug stage-exceeds-lowered-disk-budget");
+}

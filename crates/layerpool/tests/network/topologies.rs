@@ -155,6 +155,33 @@ async fn three_machines_with_a_link_local_cable_for_each_pair_reach_each_other()
 }
 
 #[tokio::test]
+async fn machine_is_approved_over_a_link_local_cable_that_has_no_route() -> Result<()> {
+    if skip_unless_root("machine_is_approved_over_a_link_local_cable_that_has_no_route") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 3])?;
+    // Both machines route the range to the third, which runs no node.
+    let cables = [
+        [(0, "169.254.1.3/16"), (2, "169.254.3.1/16")],
+        [(1, "169.254.2.3/16"), (2, "169.254.3.2/16")],
+        [(0, "169.254.1.2/16"), (1, "169.254.2.1/16")],
+    ];
+    replace_links(&testbed, &cables)?;
+    let mut cluster = prepare_cluster(&testbed, 0..2)?;
+    cluster.start_creator().await?;
+    cluster.nodes[1].role_arguments.clear();
+    cluster.nodes[1].start_process()?;
+    let code = wait_until("the new machine lists the cluster", TIMEOUT, async || {
+        let log = cluster.nodes[1].read_log()?;
+        ensure!(log.contains("Heard cluster"), "its output is {log:?}");
+        Ok(log.split_once("layerpool approve ").context("it shows no code")?.1[..10].to_owned())
+    })
+    .await?;
+    assert_contains(&cluster.nodes[0].run_cli(&["approve", &code])?, "Admitted host-1");
+    wait_for_answer(&mut cluster).await.map(drop)
+}
+
+#[tokio::test]
 async fn ipv6_network_is_named_by_doctor_and_works_with_a_wildcard_address() -> Result<()> {
     if skip_unless_root("ipv6_network_is_named_by_doctor_and_works_with_a_wildcard_address") {
         return Ok(());
