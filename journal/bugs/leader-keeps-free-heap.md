@@ -9,6 +9,7 @@ Status: fixed at 200 nodes, and not yet run with 1,000.
 **Cause.** Little of it is live. In the leader of 250 nodes, which was also the source, a heap profile had 6 MB in use, and 11 MB while all stages connected to it. With 200 nodes glibc held 17 MB of free memory beside 6 MB in use: each thread has its own arena, which keeps that thread's peak. Trimming released 3 to 6 MB of that. With one arena, another run held 5 MB free.
 
 **Fix.** All threads share two arenas, and a node returns free pages every 5 s. `testbed scale` samples the leader at each poll of every fault phase and all nodes every 5 s, and fails beyond 30 MB.
+The leader of 200 nodes then exceeded its budget by 13 MB under load, in a debug build. It had been 21 MB in a release build, under the load of another phase.
 
 **Cost.** Threads can wait for each other's allocations, which was not timed.
 

@@ -1,6 +1,6 @@
 # Keys and prompts cross the LAN in the clear, and a proxy looks like a local client
 
-Id: KB17. Status: fixed for links, and for a proxy on Linux that accepts TCP connections. Open for tunnels and other systems. Known as J32.
+Id: KB17. Status: fixed for links, and for a proxy on Linux that listens and connects in one process. Open for other relays and other systems. Known as J32.
 
 **Found by** a model's review of the manual.
 
@@ -22,7 +22,8 @@ that sent it has accepted a connection from another machine. Each request is che
 `ssh -L` has authenticated its user. Refusing every process that listens on the network was rejected: a web application that only its owner uses would need a key.
 
 **What remains.** The node sees no such connection for a tunnel that dials out (`ssh -R`), a proxy in another network namespace or on UDP, or on macOS and Windows. Nor does it for a client that resets its
-connection at once, which gets no answer. Those need `--require-key`, unless they add a forwarding header.
+connection at once, which gets no answer. A tester added a relay that closes its listener after one connection, and one whose child process connects. Counting a parent's connections
+was rejected, since every terminal of a remote editor has such a parent. Those need `--require-key`, unless they add a forwarding header.
 
 **Cost.** Scripts that create a plain link need the option, and a local service with its own account needs a key. So does an application while it serves another machine. Three netlink queries for each keyless request, and a walk of all sockets if another program listens on the network.
 Five reproduction scripts run `share` without the option, and now end in their set-up: `j77_link_clients_share_cache_scope`, `linked_key_file_overwritten`,
