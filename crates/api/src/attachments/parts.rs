@@ -231,8 +231,11 @@ fn format_record_fields(part: &RawObject, type_name: &str, has_header: bool) -> 
             || PART_FIELDS.contains(&name)
             || (has_header && HEADER_FIELDS.contains(&name))
     };
-    let fields =
-        BTreeMap::from_iter(part.0.iter().filter(|(name, value)| !is_part_field(name) && value.get() != "null"));
+    let is_link = |name: &str| {
+        name.ends_with("url") && part.get_json(name).strip_prefix('"').is_some_and(|url| url.starts_with("http"))
+    };
+    let fields = part.0.iter().filter(|(name, value)| (!is_part_field(name) || is_link(name)) && value.get() != "null");
+    let fields = BTreeMap::from_iter(fields);
     serde_json::to_string(&fields).ok().filter(|_| !fields.is_empty())
 }
 

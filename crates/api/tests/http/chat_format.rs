@@ -70,7 +70,7 @@ async fn answer_that_violates_its_schema_is_an_error() {
 #[tokio::test]
 async fn whole_response_with_a_cut_second_call_is_continued() {
     let fragment = "<tool_call>\n{\"name\": \"f\", \"argu";
-    let answer = format!("Ok.\n{fragment}ments\": {{}}}}\n</tool_call>\n{fragment}");
+    let answer = format!("Ok.{fragment}ments\": {{}}}}\n</tool_call>{fragment}");
     let (mut fixture, question) = (Fixture::start_server(None).await, json!({"role": "user", "content": "Q"}));
     let tools = json!([{"type": "function", "name": "f", "input_schema": {}}]);
     for (path, input_name, limit_name) in

@@ -52,7 +52,7 @@ async fn message_with_a_call_and_the_start_of_another_is_continued() {
         (RESPONSES_PATH, json!({"input": [question, call, item]})),
     ] {
         let prompt = render_prompt(path, body).await;
-        assert!(prompt.ends_with(&format!("\"f\", \"arguments\": {{}}}}\n</tool_call>\n{fragment}")), "{prompt}");
+        assert!(prompt.ends_with(&format!("\"f\", \"arguments\": {{}}}}\n</tool_call>{fragment}")), "{prompt}");
     }
 }
 
@@ -68,6 +68,34 @@ async fn record_in_a_result_keeps_its_fields() {
     ] {
         let prompt = render_prompt(CHAT_PATH, json!({"messages": [build_message("tool", json!([record]))]})).await;
         assert!(prompt.contains("KEPT") && !prompt.contains("BINARY"), "{prompt}");
+    }
+}
+
+#[tokio::test]
+async fn result_keeps_its_digits_and_the_url_of_a_file_that_is_read() {
+    const NUMBER: &str = "123456789012345678901234567890";
+    let (record, text) = (json!({"id": "NUMBER"}), json!({"type": "text", "text": "A"}));
+    let file =
+        json!({"type": "file", "filename": "a.txt", "file_data": "SGVsbG8=", "url": format!("https://a/{NUMBER}")});
+    for result in [json!(["NUMBER"]), json!([text, record]), record, json!([file])] {
+        let block = json!({"type": "tool_result", "tool_use_id": "a", "content": result});
+        for (path, body) in [
+            (CHAT_PATH, json!({"messages": [build_message("tool", result.clone())]})),
+            (MESSAGES_PATH, json!({"messages": [build_message("user", json!([block]))]})),
+            (RESPONSES_PATH, json!({"input": [{"type": "function_call_output", "output": result}]})),
+        ] {
+            let (mut fixture, body) =
+                (Fixture::start_server(None).await, body.to_string().replace("\"NUMBER\"", NUMBER));
+            let request = fixture.build_request(Method::POST, path).header("content-type", "application/json");
+            let prompt = tokio::select! {
+                job = fixture.jobs.recv() => job.unwrap().get_prompt_text(),
+                response = request.body(body).send() => panic!("{path}: {:?}", response.unwrap().text().await),
+            };
+            assert!(
+                prompt.contains(NUMBER) && !prompt.contains("SGVsbG8=") && !prompt.contains("\"text\""),
+                "{prompt}"
+            );
+        }
     }
 }
 
