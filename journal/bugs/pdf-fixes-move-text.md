@@ -18,6 +18,19 @@ Status: fixed.
 
 **Failed attempts.** Marking every raised letter turned the logo of LaTeX into `L^ATEX`; a letter that overlaps its base is now exempt. The edge of a covered frame struck out a sentence; only a line that is a path of its own now does.
 
-**Cost.** Tables of Chromium and LibreOffice with narrow gaps get tabs where they had spaces, so a seed gives other text for them.
+**A second round.** Another model-run tester found these in the first version of those fixes and of [the drawings](pdf-drawings-not-read.md). All but the last were regressions, and none was released.
 
-**Test.** `test_late_text_formulas_and_struck_text_keep_their_meaning`, `test_upright_glyphs_below_each_other_are_vertical_text` and `test_root_and_displayed_fraction_keep_their_operands` in tests/clients/media/test_documents.py.
+| How it showed | Fix |
+| --- | --- |
+| Boxes in a cell of two lines, or at a column's right edge, got another label | A mark joins the glyphs before lines are formed: before text that follows within an em, or else after the nearest text to its left. A cell with a form field keeps its lines |
+| A thick ring read as an empty radio button, and a rating had only its empty dots | A thick frame is selected. Any shape that is aligned with an empty box of its size is written too |
+| A name above a rule and a title became a fraction | A fraction that is alone in its line must have TeX's heights |
+| Lines of a cell formed new values, as "12 250" | `<br>` stays between digits, in a URL, where the next word would have fitted, and beside a cell with as many lines |
+| Merging removed Ghostscript's name, and its digits joined again | `Tc` counts only for listed producers, or without a producer and without Ghostscript's prologue |
+| A highlight or a dimension line struck out its label | A line that is drawn before its text must be dark and exactly as long |
+| The text beside a drop cap became an exponent | A script has at least half the size of its base |
+| LibreOffice Calc draws wrapped cells after the sheet, and they left their rows | `late_cells.rs` assigns their lines to the rows whose gaps they fill |
+
+**Cost.** Tables of Chromium and LibreOffice with narrow gaps get tabs where they had spaces, so a seed gives other text for them. Lines of one CJK character with no space between them read as vertical text.
+
+**Test.** `test_late_text_formulas_and_struck_text_keep_their_meaning`, `test_upright_glyphs_below_each_other_are_vertical_text` and `test_root_and_displayed_fraction_keep_their_operands` in tests/clients/media/test_documents.py, and there the tests of labels, of cells that are drawn last and of a merged file.

@@ -375,6 +375,51 @@ def test_late_text_formulas_and_struck_text_keep_their_meaning(node, tmp_path):
     assert [page.split("\n", 1)[1].strip() for page in pages] == [expected for _, expected in cases]
 
 
+def test_marks_stay_with_their_labels_and_rules_make_no_formula(node, tmp_path):
+    on, off = "<input type=checkbox checked>", "<input type=checkbox>"
+    table = "<table border=1 cellpadding=6><tr><td>A<td>B<td>C<tr><td>{}<td>{}<td>end</table>"
+    field = "<div style='display: flex; justify-content: space-between; width: 300px'>{} {}</div>"
+    dot = "<span style='display: inline-block; padding: 4px; border-radius: 50%; border: {}'></span>"
+    stripe = "text-decoration: underline 3px gold; text-underline-offset: -6px; text-decoration-skip-ink: none"
+    total = "<div style='width: max-content'><div style='border-bottom: 1px solid; padding: 4px 0'>1200</div>3400</div>"
+    cases = [
+        (table.format("Consent", f"{off} Yes<br>{on} No"), "A B C Consent ☐ Yes ☑ No end"),
+        (table.format("Model 12<br>250 left", "Oak"), "A B C Model 12<br>250 left Oak end"),
+        (table.format("Mon<br>Tue", "open<br>shut"), "A B C Mon<br>Tue open<br>shut end"),
+        (
+            f"<div style='display: flex; gap: 20px'>{field.format('Smoker', on)}{field.format('Allergic', off)}</div>",
+            "Smoker ☑ Allergic ☐",
+        ),
+        (f"{dot.format('4px solid blue')} Accept<p>{dot.format('1px solid gray')} Decline", "◉ Accept ○ Decline"),
+        (total, "1200 3400"),
+        (f"Pay <u style='{stripe}'>today</u>", "Pay today"),
+        ("<span style='font-size: 48px; vertical-align: -16px'>W</span>hen", "When"),
+    ]
+    html = "".join(f"<div style='break-after: page; font-family: Liberation Sans'>{case}</div>" for case, _ in cases)
+    pages = extract_text(node, print_pdf(tmp_path, html)).split("[Page ")[1:]
+    assert [" ".join(page.split()[1:]) for page in pages] == [expected for _, expected in cases]
+
+
+def test_wrapped_cells_that_are_drawn_last_join_their_rows(node):
+    cells = [(72, 700, b"Item"), (200, 700, b"Count"), (300, 700, b"Price"), (200, 672, b"1"), (300, 672, b"900")]
+    cells += [
+        (72, 658, b"Rug"),
+        (200, 658, b"2"),
+        (300, 658, b"70"),
+        (72, 686, b"Oak table with"),
+        (72, 672, b"steel legs"),
+    ]
+    lines = extract_lines(node, build_pdf(b"".join(draw_text(*cell) for cell in cells)))
+    assert lines == ["Item\tCount\tPrice", "Oak table with steel legs\t1\t900", "Rug\t2\t70"]
+
+
+def test_merged_file_of_ghostscript_keeps_its_word_gaps(node):
+    content = b"3 Tc " + draw_text(72, 700, b"2468")
+    without_producer = build_pdf(b"q 0.1 0 0 0.1 0 0 cm 10 0 0 10 0 0 cm " + content + b"Q")
+    for file in [without_producer, set_producer(build_pdf(content), b"PDFium")]:
+        assert extract_lines(node, file) == ["2 4 6 8"]
+
+
 def test_upright_glyphs_below_each_other_are_vertical_text(node):
     pairs = b"".join(b"<%02x><%04x>" % (code, ord(character)) for code, character in enumerate("木の机と椅子", 65))
     unicode_map = b"begincmap 1 begincodespacerange<00><ff>endcodespacerange 6 beginbfchar%sendbfchar endcmap" % pairs
@@ -387,7 +432,7 @@ def test_upright_glyphs_below_each_other_are_vertical_text(node):
 
 def test_root_and_displayed_fraction_keep_their_operands(node):
     root = b"BT /G 12 Tf 100 710 Td (\\326) Tj ET 106.6 710 25 0.4 re f " + draw_text(107, 700, b"x+12")
-    fraction = draw_text(200, 608, b"12") + b"200 603 13.4 0.4 re f " + draw_text(200, 592, b"2a")
+    fraction = draw_text(200, 608.3, b"12") + b"200 603 13.4 0.4 re f " + draw_text(200, 592, b"2a")
     file = build_pdf(draw_text(72, 700, b"Let") + root + fraction).replace(b"/Font<<", b"/Font<</G 6 0 R")
     file = add_objects(file, b"<</Type/Font/Subtype/Type1/BaseFont/Symbol>>")
     assert extract_lines(node, file) == ["Let √(x+12)", "12/(2a)"]

@@ -1,7 +1,7 @@
 //! Writes the parts of a formula that are not on its line as text: fractions, roots, and an index below an exponent.
 
 use super::glyphs::Glyph;
-use super::lines::{MAX_SCRIPT_SIZE, measure_gap, write_words};
+use super::lines::{MAX_SCRIPT_SIZE, MIN_SCRIPT_SIZE, measure_gap, write_words};
 use hayro_interpret::kurbo::Rect;
 use std::ops::{Range, RangeInclusive};
 
@@ -12,8 +12,10 @@ const MAX_NEIGHBOR_GAP: f64 = 1.0;
 /// From the line of a fraction up to its bar.
 const AXIS_HEIGHTS: RangeInclusive<f64> = 0.0..=0.4;
 const USUAL_AXIS_HEIGHT: f64 = 0.25;
-/// Of a fraction that is alone in its line: from its bar up to its numerator, and from its parts to other text.
-const MIN_DISPLAY_CLEARANCE: f64 = 0.3;
+/// A fraction that is alone in its line differs from a name above a rule only by TeX's heights of its parts above the bar.
+const DISPLAY_HEIGHTS: [f64; 2] = [0.427, -0.936];
+const MAX_DISPLAY_ERROR: f64 = 0.02;
+/// From such a fraction to other text.
 const MIN_DISPLAY_DISTANCE: f64 = 1.5;
 /// From a base to its scripts. An integral has the largest.
 const SCRIPT_GAPS: RangeInclusive<f64> = -0.3..=0.5;
@@ -65,8 +67,10 @@ fn find_fraction(glyphs: &[Glyph], index: usize, bar: Rect) -> Option<(Range<usi
     let is_distant = |glyph: &Glyph| {
         (glyph.baseline - top.baseline).max(bottom.baseline - glyph.baseline) > MIN_DISPLAY_DISTANCE * top.font_size
     };
-    let is_displayed =
-        top.baseline - bar.y1 > MIN_DISPLAY_CLEARANCE * top.font_size && neighbors.clone().all(is_distant);
+    let is_displayed = [top, bottom].iter().zip(DISPLAY_HEIGHTS).all(|(glyph, height)| {
+        ((glyph.baseline - bar.center().y) / glyph.font_size - height).abs() < MAX_DISPLAY_ERROR
+    }) && margin.abs() < MAX_DISPLAY_ERROR * top.font_size
+        && neighbors.clone().all(is_distant);
     let line_glyph = neighbors.find(|glyph| {
         glyph.baseline > bottom.baseline
             && AXIS_HEIGHTS.contains(&((bar.y0 - glyph.baseline) / glyph.font_size))
@@ -164,7 +168,10 @@ fn find_script<'a>(base: &Glyph, glyphs: &'a [Glyph]) -> Option<&'a [Glyph]> {
     let is_small = |glyph: &Glyph| {
         glyph.font_size < MAX_SCRIPT_SIZE * base.font_size && glyph.direction == base.direction && !glyph.is_blank()
     };
-    let offset = measure_gap(base, glyphs.first().filter(|first| is_small(first))?);
+    let offset = measure_gap(
+        base,
+        glyphs.first().filter(|first| is_small(first) && first.font_size > MIN_SCRIPT_SIZE * base.font_size)?,
+    );
     (SCRIPT_GAPS.contains(&offset.x) && offset.y.abs() < MAX_SCRIPT_SHIFT).then_some(())?;
     let continues_script = |previous: &Glyph, next: &Glyph| {
         let shift = (next.baseline - glyphs[0].baseline).abs() / base.font_size;

@@ -128,7 +128,7 @@ struct DrawnGlyph {
 pub struct VisibleContent {
     /// In the order in which they were drawn.
     pub glyphs: Vec<Glyph>,
-    pub shapes: SmallShapes,
+
     /// Some of `glyphs` are below an image that may be a scan of them.
     pub has_text_below_image: bool,
 }
@@ -171,7 +171,8 @@ impl GlyphCollector {
         Self { glyphs, indices_by_text, open_sequences, areas, bars, rules, shapes, has_page_sized_image: false }
     }
 
-    pub fn into_visible_content(mut self) -> VisibleContent {
+    /// `annotations` are those above the content, with their bounds.
+    pub fn into_visible_content(mut self, annotations: &[(Rect, Dict)]) -> VisibleContent {
         let is_visible = |drawn: &DrawnGlyph| {
             !drawn.is_hidden && (!drawn.is_colorless || drawn.glyph.is_blank() || self.areas.has_backdrop(drawn.bounds))
         };
@@ -187,8 +188,10 @@ impl GlyphCollector {
         join_roots(&mut glyphs, &self.bars);
         join_fractions(&mut glyphs, &self.bars);
         join_scripts(&mut glyphs, &self.bars);
+        annotations.iter().for_each(|(bounds, annotation)| self.shapes.add_annotation(*bounds, annotation));
+        self.shapes.insert_marks(&mut glyphs);
         self.rules.mark_separated_glyphs(&mut glyphs);
-        VisibleContent { glyphs, shapes: self.shapes, has_text_below_image }
+        VisibleContent { glyphs, has_text_below_image }
     }
 
     /// It replaces an earlier glyph that it repeats.
@@ -316,7 +319,13 @@ impl Device<'_> for GlyphCollector {
         if !is_colorless(&properties) {
             self.add_drawing(bounds, half_width);
             if !is_clipped {
-                self.rules.add_path(&path, mode);
+                // A line also touches the glyph before its text.
+                let has_text = |area| {
+                    self.glyphs
+                        .iter()
+                        .any(|drawn| drawn.bounds.inflate(-drawn.bounds.width() / 4.0, 0.0).overlaps(area))
+                };
+                self.rules.add_path(&path, &properties.paint, mode, has_text);
             }
         }
     }

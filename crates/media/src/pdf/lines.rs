@@ -2,6 +2,7 @@
 
 use super::bidi::{has_right_to_left_text, restore_logical_order};
 use super::glyphs::Glyph;
+use super::late_cells::join_late_cells;
 use super::late_text::merge_lines;
 use super::layout::has_space_glyphs;
 use super::spacing::SpacingStyle;
@@ -19,6 +20,8 @@ const MAX_EXPONENT_SPACING: f64 = 0.5;
 pub const MAX_BASELINE_SHIFT: f64 = 0.7;
 /// The font size of an exponent or an index, as a part of its base's.
 pub const MAX_SCRIPT_SIZE: f64 = 0.9;
+/// Text beside a drop cap is smaller.
+pub const MIN_SCRIPT_SIZE: f64 = 0.49;
 /// How far the origin of a combining mark can be to the left of its letter's.
 const MAX_MARK_OVERHANG: f64 = 0.1;
 
@@ -38,7 +41,7 @@ pub fn measure_line_spacing(previous: &Glyph, next: &Glyph) -> f64 {
 }
 
 /// Also returns `has_space_glyphs`, which joined cells would hide.
-pub fn group_lines(glyphs: Vec<Glyph>, spacing_style: SpacingStyle) -> (Vec<Line>, bool) {
+pub fn group_lines(glyphs: Vec<Glyph>, spacing_style: SpacingStyle, annotation_bounds: &[Rect]) -> (Vec<Line>, bool) {
     let (mut lines, mut previous) = (Vec::<Line>::new(), None::<Glyph>);
     for glyph in glyphs {
         let continuation = previous.replace(glyph.clone()).zip(lines.last_mut()).and_then(|(previous, line)| {
@@ -59,7 +62,8 @@ pub fn group_lines(glyphs: Vec<Glyph>, spacing_style: SpacingStyle) -> (Vec<Line
     }
     lines.retain(|line| !line.iter().all(Glyph::is_blank));
     let has_space_glyphs = spacing_style == SpacingStyle::TextObjects || has_space_glyphs(&lines);
-    let mut lines = merge_lines(join_wrapped_rows(lines, has_space_glyphs));
+    let mut lines =
+        merge_lines(join_wrapped_rows(join_late_cells(lines, has_space_glyphs), has_space_glyphs, annotation_bounds));
     // Programs draw such a line from either end, or word by word.
     for line in lines.iter_mut().filter(|line| line.iter().any(|glyph| has_right_to_left_text(&glyph.text))) {
         sort_glyphs(line);
@@ -122,7 +126,12 @@ pub fn write_words(glyphs: &[Glyph], is_page_right_to_left: bool) -> String {
             let (exponent, rest) = split_exponent(&glyphs[index - 1], &glyphs[index..]);
             if is_numerator(exponent, rest) {
                 separator = Some(" ");
-            } else if needs_brackets(exponent) {
+            } else if needs_brackets(exponent)
+                || is_letter(&exponent[exponent.len() - 1])
+                    && rest.first().is_some_and(|next| {
+                        is_letter(next) && select_separator(&exponent[exponent.len() - 1], next).is_none()
+                    })
+            {
                 (separator, exponent_end) = (Some("^("), Some(index + exponent.len() - 1));
             }
         }
@@ -153,6 +162,10 @@ fn is_numerator(raised: &[Glyph], rest: &[Glyph]) -> bool {
         && denominator.font_size * MAX_SCRIPT_SIZE < raised[0].font_size
 }
 
+fn is_letter(glyph: &Glyph) -> bool {
+    glyph.text.starts_with(char::is_alphabetic)
+}
+
 fn needs_brackets(exponent: &[Glyph]) -> bool {
     let has_own_brackets =
         exponent[0].text == "(" && exponent.iter().position(|glyph| glyph.text == ")") == Some(exponent.len() - 1);
@@ -176,11 +189,14 @@ fn select_separator(previous: &Glyph, next: &Glyph) -> Option<&'static str> {
     let (is_smaller, is_larger) =
         (next.font_size < MAX_SCRIPT_SIZE * previous.font_size, previous.font_size < MAX_SCRIPT_SIZE * next.font_size);
     let starts_exponent = is_digit
-        || next.text.starts_with(char::is_alphabetic) && (is_after_digit || gap.x > MIN_EXPONENT_GAP)
+        || next.text.starts_with(char::is_alphabetic)
+            && (is_after_digit || gap.x > MIN_EXPONENT_GAP)
+            && next.font_size > MIN_SCRIPT_SIZE * previous.font_size
         || next.text.starts_with(['-', '−', '–', '+', '(']);
     if gap.y > 0.0 && (is_smaller && starts_exponent && !previous.is_blank() || are_digits && !is_larger) {
         return Some("^");
     }
     let ends_exponent = gap.y < 0.0 && is_larger && is_after_digit && next.text.starts_with(char::is_alphanumeric);
-    (are_digits || ends_exponent).then_some(" ")
+    let starts_caption = gap.y > 0.0 && is_smaller && is_after_digit && is_letter(next);
+    (are_digits || ends_exponent || starts_caption).then_some(" ")
 }

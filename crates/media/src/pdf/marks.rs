@@ -15,6 +15,10 @@ const SEGMENT_SAMPLES: [f64; 5] = [0.0, 0.25, 0.5, 0.75, 1.0];
 /// In the font size of the text beside a mark.
 const MARK_SIZES: RangeInclusive<f64> = 0.45..=2.2;
 const MAX_VERTICAL_OFFSET: f64 = 0.9;
+const MAX_LABEL_GAP: f64 = 1.0;
+/// From the baseline to the center of a mark.
+const USUAL_MARK_HEIGHT: f64 = 0.33;
+const EMPTY_SYMBOLS: [&str; 2] = ["☐", "○"];
 /// Ratios of the shorter side to the longer one.
 const MIN_BOX_ASPECT: f64 = 0.8;
 const MIN_STROKE_ASPECT: f64 = 0.45;
@@ -25,10 +29,13 @@ const MAX_STROKE_FILL: f64 = 0.6;
 /// As parts of the size of a box. A shape from this size on is its border or its background.
 const MIN_CONCENTRIC_SIZE: f64 = 0.7;
 const MAX_CONTENT_SIZE: f64 = 3.0;
+const MAX_PEER_DIFFERENCE: f64 = 0.25;
+const MAX_FRAME_WIDTH: f64 = 0.22;
 const MIN_BOX_DISTANCE: f64 = 0.1;
 /// Lightness runs from 0 to 1.
 const MIN_CONTRAST: f64 = 0.05;
 const MAX_DARK_LIGHTNESS: f64 = 0.3;
+const MIN_EMPTY_LIGHTNESS: f64 = 0.9;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
@@ -95,8 +102,16 @@ impl SmallShapes {
         }
     }
 
+    /// Puts each mark beside its label, which is the text that directly follows it, or else the nearest before it.
+    pub fn insert_marks(&self, glyphs: &mut Vec<Glyph>) {
+        let marks = self.list_marks(glyphs).into_iter();
+        let mut insertions = Vec::from_iter(marks.filter_map(|(bounds, symbol)| locate_mark(bounds, symbol, glyphs)));
+        insertions.sort_by(|left, right| right.0.cmp(&left.0).then(right.1.left.total_cmp(&left.1.left)));
+        insertions.into_iter().for_each(|(index, glyph)| glyphs.insert(index, glyph));
+    }
+
     /// The bounds and the symbol of each mark that is level with some of `glyphs`, and covers none.
-    pub fn list_marks(&self, glyphs: &[Glyph]) -> Vec<(Rect, &'static str)> {
+    fn list_marks(&self, glyphs: &[Glyph]) -> Vec<(Rect, &'static str)> {
         let Some(middle_glyph) = glyphs.get(glyphs.len() / 2).filter(|_| self.shapes.len() <= MAX_SHAPE_COUNT) else {
             return Vec::new();
         };
@@ -105,7 +120,7 @@ impl SmallShapes {
         let mut shapes = Vec::from_iter(self.shapes.iter().map(|shape| (shape, classify_shape(shape, rotation))));
         join_diagonals(&mut shapes);
         let all_bounds = Vec::from_iter(shapes.iter().map(|(shape, _)| shape.bounds));
-        let mut marks = Vec::new();
+        let (mut marks, mut other_shapes) = (Vec::new(), Vec::new());
         // The largest shape of a group is its box.
         while let Some((first, kind)) = select_next_shape(&shapes) {
             let (bounds, size) = (first.bounds, first.bounds.size().max_side());
@@ -121,11 +136,73 @@ impl SmallShapes {
             let touches_other_shape =
                 all_bounds.iter().filter(|other| other.overlaps(bounds.inflate(margin, margin))).count() > parts.len();
             let is_field = self.field_bounds.iter().any(|field| field.contains(bounds.center()));
-            let symbol = select_symbol(&parts, size).filter(|_| !touches_other_shape && !is_field);
-            marks.extend(symbol.filter(|_| is_beside_text(bounds, rotation, glyphs)).map(|symbol| (bounds, symbol)));
+            match select_symbol(&parts, size).filter(|_| !touches_other_shape) {
+                _ if is_field => {}
+                Some(symbol) => marks.extend(is_beside_text(bounds, rotation, glyphs).then_some((bounds, symbol))),
+                None => other_shapes.push((bounds, kind)),
+            }
+        }
+        // Among empty boxes, whatever takes the position of one is its other state.
+        let empty_boxes =
+            Vec::from_iter(marks.iter().filter(|mark| EMPTY_SYMBOLS.contains(&mark.1)).map(|mark| mark.0));
+        for (bounds, kind) in other_shapes {
+            if empty_boxes.iter().any(|&empty_box| are_aligned_peers(empty_box, bounds))
+                && !marks.iter().any(|mark| mark.0.contains(bounds.center()))
+                && is_beside_text(bounds, rotation, glyphs)
+            {
+                marks.push((bounds, if kind == (Kind::Solid { is_round: true }) { "●" } else { "▣" }));
+            }
         }
         marks
     }
+}
+
+fn are_aligned_peers(first: Rect, second: Rect) -> bool {
+    let (offset, tolerance) = (first.center() - second.center(), MAX_PEER_DIFFERENCE * first.width());
+    offset.x.abs().min(offset.y.abs()) < tolerance
+        && (first.width() - second.width()).abs().max((first.height() - second.height()).abs()) < tolerance
+}
+
+/// The index in `glyphs` for the mark in `bounds`, and its glyph.
+fn locate_mark(bounds: Rect, symbol: &str, glyphs: &[Glyph]) -> Option<(usize, Glyph)> {
+    let measure_rise = |glyph: &Glyph| {
+        (glyph.convert_from_page_axes(bounds).center().y - glyph.baseline) / glyph.font_size - USUAL_MARK_HEIGHT
+    };
+    let is_level = |glyph: &Glyph| measure_rise(glyph).abs() < MAX_VERTICAL_OFFSET;
+    // Negative for a glyph before the mark.
+    let measure_offset = |glyph: &Glyph| {
+        let Rect { x0, x1, .. } = glyph.convert_from_page_axes(bounds);
+        (if glyph.left < x0 { (glyph.right - x0).min(-f64::EPSILON) } else { (glyph.left - x1).max(0.0) })
+            / glyph.font_size
+    };
+    let candidates = glyphs.iter().enumerate().filter(|(_, glyph)| !glyph.is_blank() && is_level(glyph));
+    let rank_label = |glyph: &Glyph| match measure_offset(glyph) {
+        offset if (0.0..MAX_LABEL_GAP).contains(&offset) => {
+            (0, offset + f64::from(measure_rise(glyph).abs() > USUAL_MARK_HEIGHT))
+        }
+        offset => (if offset < 0.0 { 1 } else { 2 }, offset.abs()),
+    };
+    let (index, label) = candidates.min_by(|(_, left), (_, right)| {
+        let (left, right) = (rank_label(left), rank_label(right));
+        left.0.cmp(&right.0).then(left.1.total_cmp(&right.1))
+    })?;
+    let (offset, Rect { x0, x1, .. }) = (measure_offset(label), label.convert_from_page_axes(bounds));
+    // A label before the mark may have a second line.
+    let label_length =
+        glyphs[index..].iter().take_while(|glyph| is_level(glyph) && measure_offset(glyph) < 0.0).count();
+    let is_adjacent = (0.0..MAX_LABEL_GAP).contains(&offset);
+    let rise = Some(measure_rise(label)).filter(|rise| !is_adjacent && rise.abs() > USUAL_MARK_HEIGHT).unwrap_or(0.0);
+    let mark = Glyph {
+        text: format!(" {symbol} "),
+        is_actual_text: true,
+        left: x0,
+        right: if is_adjacent { label.left } else { x1 },
+        baseline: label.baseline + rise * label.font_size,
+        ..label.clone()
+    };
+    let is_leading_space = |glyph: &&Glyph| glyph.is_blank() && is_level(glyph) && measure_offset(glyph) >= 0.0;
+    let space_count = glyphs[..index].iter().rev().take_while(is_leading_space).count();
+    Some((index + label_length - space_count, mark))
 }
 
 fn is_box(kind: Kind) -> bool {
@@ -156,6 +233,10 @@ fn select_symbol(parts: &[(&Shape, Kind)], size: f64) -> Option<&'static str> {
         match kind {
             Kind::Frame { is_round } if shape.bounds.size().max_side() >= MIN_CONCENTRIC_SIZE * size => {
                 frame = frame.or((shape.lightness < 1.0 - MIN_CONTRAST).then_some(is_round));
+                // A selected radio button is often a thick ring.
+                if shape.bounds.width() - shape.path.bounding_box().width() > MAX_FRAME_WIDTH * size && is_visible {
+                    content = Some(Kind::Solid { is_round });
+                }
             }
             Kind::Solid { is_round } if shape.bounds.size().max_side() >= MIN_CONCENTRIC_SIZE * size => {
                 // A light fill inside a darker one leaves a frame.
@@ -175,7 +256,7 @@ fn select_symbol(parts: &[(&Shape, Kind)], size: f64) -> Option<&'static str> {
         (Some(true), Some(Kind::Solid { is_round: true })) => Some("◉"),
         (Some(false), Some(_)) => Some("▣"),
         (Some(is_round), None) if background < MAX_DARK_LIGHTNESS => Some(if is_round { "●" } else { "■" }),
-        (Some(is_round), None) if background > 1.0 - MAX_DARK_LIGHTNESS => Some(if is_round { "○" } else { "☐" }),
+        (Some(is_round), None) if background > MIN_EMPTY_LIGHTNESS => Some(if is_round { "○" } else { "☐" }),
         _ => None,
     }
 }

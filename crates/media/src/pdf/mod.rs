@@ -6,6 +6,7 @@ mod clusters;
 mod formulas;
 mod glyphs;
 mod integrity;
+mod late_cells;
 mod late_text;
 mod layout;
 mod lines;
@@ -17,7 +18,7 @@ mod wrapped_rows;
 
 use glyphs::{Glyph, GlyphCollector, VisibleContent};
 use hayro_interpret::hayro_syntax::content::TypedIter;
-use hayro_interpret::hayro_syntax::object::Dict;
+use hayro_interpret::hayro_syntax::object::{Dict, Name};
 use hayro_interpret::hayro_syntax::page::{Page, Resources};
 use hayro_interpret::hayro_syntax::{LoadPdfError, Pdf};
 use hayro_interpret::kurbo::{Affine, Rect};
@@ -122,18 +123,18 @@ impl<'a> PageReader<'a> {
         integrity::check_page_streams(page.raw())?;
         let crop_box = page.intersected_crop_box().to_kurbo();
         let page_bounds = if crop_box.is_zero_area() { page.media_box().to_kurbo() } else { crop_box };
-        let VisibleContent { glyphs, mut shapes, has_text_below_image } =
-            self.read_content(page, page.page_stream().unwrap_or_default(), page.resources(), Some(page_bounds))?;
-        let (mut lines, has_space_glyphs) = lines::group_lines(glyphs.clone(), self.spacing_style);
+        let annotations = annotations::list_annotations(page.raw())?;
+        let VisibleContent { glyphs, has_text_below_image } = self
+            .read_content(page, page.page_stream().unwrap_or_default(), page.resources(), Some(page_bounds))?
+            .into_visible_content(&annotations);
+        let is_link = |annotation: &Dict| annotation.get::<Name>("Subtype").is_some_and(|name| name.as_str() == "Link");
+        let annotation_bounds =
+            Vec::from_iter(annotations.iter().filter(|(_, each)| !is_link(each)).map(|&(bounds, _)| bounds));
+        let (mut lines, has_space_glyphs) = lines::group_lines(glyphs.clone(), self.spacing_style, &annotation_bounds);
         let read_area = |area: Rect| {
             let is_inside = |glyph: &&Glyph| area.contains(glyph.get_bounds().center());
             lines::write_words(&Vec::from_iter(glyphs.iter().filter(is_inside).cloned()), false)
         };
-        let annotations = annotations::list_annotations(page.raw())?;
-        annotations.iter().for_each(|(bounds, annotation)| shapes.add_annotation(*bounds, annotation));
-        for (bounds, symbol) in shapes.list_marks(&glyphs) {
-            lines::insert_annotation(&mut lines, bounds, symbol.into());
-        }
         for (bounds, annotation) in annotations {
             if !bounds.overlaps(page_bounds) {
                 continue;
@@ -155,11 +156,12 @@ impl<'a> PageReader<'a> {
         let (content, form_resources) = (integrity::decode_stream(&stream)?, self.form_resources.clone());
         let mut read_glyphs = |default_resources: &Resources<'a>| {
             let resources = integrity::select_resources(&stream, default_resources);
-            self.read_content(page, &content, &resources, None).map(|content| content.glyphs)
+            self.read_content(page, &content, &resources, None)
+                .map(|collector| collector.into_visible_content(&[]).glyphs)
         };
         let glyphs =
             read_glyphs(page.resources()).or_else(|damage| read_glyphs(form_resources.as_ref().ok_or(damage)?))?;
-        let (lines, has_space_glyphs) = lines::group_lines(glyphs, self.spacing_style);
+        let (lines, has_space_glyphs) = lines::group_lines(glyphs, self.spacing_style, &[]);
         Ok(layout::write_lines(lines, has_space_glyphs, self.names_typed_characters))
     }
 
@@ -169,7 +171,7 @@ impl<'a> PageReader<'a> {
         content: &[u8],
         resources: &Resources<'a>,
         bounds: Option<Rect>,
-    ) -> Result<VisibleContent, Damage> {
+    ) -> Result<GlyphCollector, Damage> {
         self.checker.check_content(content, resources)?;
         let has_unreadable_font = Arc::new(AtomicBool::new(false));
         let flag = has_unreadable_font.clone();
@@ -183,7 +185,7 @@ impl<'a> PageReader<'a> {
         interpret(TypedIter::new(&content), resources, &mut context, &mut collector);
         match has_unreadable_font.load(Relaxed) {
             true => Err(Damage::Font),
-            false => Ok(collector.into_visible_content()),
+            false => Ok(collector),
         }
     }
 }

@@ -3,12 +3,13 @@
 use super::bidi::has_right_to_left_text;
 use super::glyphs::Glyph;
 use super::lines::{KERNING_RANGE, MAX_BASELINE_SHIFT, measure_gap};
-use hayro_interpret::DrawMode;
 use hayro_interpret::kurbo::{BezPath, PathSeg, Point, Rect, Shape};
+use hayro_interpret::{DrawMode, Paint};
 use std::ops::RangeInclusive;
 
 /// In the page's units.
 const MAX_RULE_THICKNESS: f64 = 2.5;
+const MAX_STRIKE_THICKNESS: f64 = 8.0;
 const MIN_RULE_LENGTH: f64 = 6.0;
 const MAX_RULE_SLANT: f64 = 0.1;
 /// A page with more is a drawing, and has none.
@@ -18,28 +19,36 @@ const MAX_UNDERLINE_DEPTH: f64 = 0.25;
 const LETTER_MIDDLE: f64 = 0.25;
 const STRIKE_HEIGHTS: RangeInclusive<f64> = 0.15..=0.45;
 const MAX_STRIKE_OVERHANG: f64 = 0.6;
+const MAX_EARLY_STRIKE_OVERHANG: f64 = 0.05;
+/// Of each channel of a color.
+const MAX_DARK_VALUE: u8 = 64;
 
 #[derive(Default)]
 pub struct Rules {
     bounds: Vec<Rect>,
-    /// Those of `bounds` that are no edge of a larger shape.
-    separate_bounds: Vec<Rect>,
+    /// The lines that are no edge of a larger shape, each with the length by which it may exceed a text that it strikes out.
+    separate_lines: Vec<(Rect, f64)>,
 }
 
 impl Rules {
-    /// `path` is in the page's units.
-    pub fn add_path(&mut self, path: &BezPath, mode: &DrawMode) {
+    /// `path` is in the page's units. `has_text` tells whether an area has an earlier glyph.
+    pub fn add_path(&mut self, path: &BezPath, paint: &Paint, mode: &DrawMode, has_text: impl Fn(Rect) -> bool) {
         let is_rule = |bounds: &Rect, max_thickness| {
             bounds.size().min_side() <= max_thickness && bounds.size().max_side() >= MIN_RULE_LENGTH
         };
-        if self.bounds.len().max(self.separate_bounds.len()) > MAX_RULE_COUNT {
+        if self.bounds.len().max(self.separate_lines.len()) > MAX_RULE_COUNT {
             return;
         }
         let parts = path.subpaths().map(|elements| elements.bounding_box());
-        let thin_parts = Vec::from_iter(parts.filter(|bounds| is_rule(bounds, MAX_RULE_THICKNESS)));
-        self.separate_bounds.extend(&thin_parts);
+        let thin_parts = Vec::from_iter(parts.filter(|bounds| is_rule(bounds, MAX_STRIKE_THICKNESS)));
+        // A line below its text may be a highlight, or belong to a diagram in which the text's background hides it.
+        let is_dark = matches!(paint, Paint::Color(color) if color.to_rgba().to_rgba8()[..3].iter().all(|&value| value < MAX_DARK_VALUE));
+        self.separate_lines.extend(thin_parts.iter().filter_map(|&bounds| match has_text(bounds) {
+            true => Some((bounds, MAX_STRIKE_OVERHANG)),
+            false => is_dark.then_some((bounds, MAX_EARLY_STRIKE_OVERHANG)),
+        }));
         if matches!(mode, DrawMode::Fill(_)) {
-            self.bounds.extend(thin_parts);
+            self.bounds.extend(thin_parts.into_iter().filter(|bounds| is_rule(bounds, MAX_RULE_THICKNESS)));
         } else {
             let lines = path.segments().filter(|segment| matches!(segment, PathSeg::Line(_)));
             self.bounds.extend(lines.map(|line| line.bounding_box()).filter(|bounds| is_rule(bounds, MAX_RULE_SLANT)));
@@ -49,7 +58,7 @@ impl Rules {
     pub fn remove_rules(&mut self, is_removed: impl Fn(Rect) -> bool) {
         if self.bounds.len() <= MAX_RULE_COUNT {
             self.bounds.retain(|&rule| !is_removed(rule));
-            self.separate_bounds.retain(|&rule| !is_removed(rule));
+            self.separate_lines.retain(|&(rule, _)| !is_removed(rule));
         }
     }
 
@@ -62,20 +71,21 @@ impl Rules {
             let rule = glyph.convert_from_page_axes(*rule);
             STRIKE_HEIGHTS.contains(&((rule.center().y - glyph.baseline) / glyph.font_size))
                 && (rule.x0..rule.x1).contains(&glyph.left.midpoint(glyph.right))
-                && rule.width() > rule.height()
+                && rule.height() < rule.width().min(LETTER_MIDDLE * glyph.font_size)
         };
         let mut rest = glyphs;
         while let Some(first) = rest.first() {
             let center = first.get_bounds().center();
             let mut near_rules = self
-                .separate_bounds
+                .separate_lines
                 .iter()
-                .filter(|rule| rule.inflate(first.font_size, first.font_size).contains(center));
-            let rule = near_rules.find(|rule| is_struck_by(first, rule));
-            let count = rule.map_or(1, |rule| rest.iter().take_while(|glyph| is_struck_by(glyph, rule)).count());
+                .filter(|(rule, _)| rule.inflate(first.font_size, first.font_size).contains(center));
+            let rule = near_rules.find(|(rule, _)| is_struck_by(first, rule));
+            let count = rule.map_or(1, |(rule, _)| rest.iter().take_while(|glyph| is_struck_by(glyph, rule)).count());
             let run;
             (run, rest) = rest.split_at_mut(count);
-            let Some(rule) = rule.map(|rule| run[0].convert_from_page_axes(*rule)) else { continue };
+            let Some(&(rule, max_overhang)) = rule else { continue };
+            let rule = run[0].convert_from_page_axes(rule);
             let overhang = (run[0].left - rule.x0).max(rule.x1 - run[count - 1].right) / run[0].font_size;
             let is_right_to_left = run.iter().any(|glyph| has_right_to_left_text(&glyph.text));
             let has_word = run.iter().any(|glyph| glyph.text.starts_with(char::is_alphanumeric));
@@ -83,7 +93,7 @@ impl Rules {
             if is_right_to_left {
                 shown.reverse();
             }
-            if overhang < MAX_STRIKE_OVERHANG && has_word {
+            if overhang < max_overhang && has_word {
                 shown[0].text.insert_str(0, "[Struck out: ");
                 shown.last_mut().expect("a word has a glyph").text.push(']');
                 shown.iter_mut().for_each(|glyph| glyph.is_actual_text = true);

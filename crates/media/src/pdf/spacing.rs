@@ -17,8 +17,10 @@ const CHARACTER_SPACINGS: RangeInclusive<f64> = 0.15..=0.6;
 const MIN_STRING_BYTES: usize = 3;
 /// They write a text object for each run of text, with a glyph for each of its spaces.
 const RUN_PRODUCERS: [&str; 3] = ["Skia/PDF", "LibreOffice", "OpenOffice"];
-/// They convert the output of other programs, which sets equal gaps between words as `Tc`.
-const CONVERTING_PRODUCERS: [&str; 3] = ["Ghostscript", "Distiller", "Quartz"];
+/// They lay out text themselves. Other programs convert or merge output that may set equal gaps between words as `Tc`.
+const LAYOUT_PRODUCERS: [&str; 7] = ["Microsoft", "ReportLab", "FPDF", "TCPDF", "jsPDF", "PDFKit", "pdfTeX"];
+/// A page of Ghostscript starts so, also after a merge that has removed the producer's name.
+const GHOSTSCRIPT_PROLOGUE: &[u8] = b"q 0.1 0 0 0.1 0 0 cm";
 
 /// How a file's producer expresses letter spacing.
 #[derive(Clone, Copy, PartialEq)]
@@ -30,19 +32,22 @@ pub enum SpacingStyle {
 
 impl SpacingStyle {
     pub fn from_producer(producer: &str) -> Self {
-        let is_listed = |names: [&str; 3]| names.iter().any(|name| producer.contains(name));
-        if is_listed(CONVERTING_PRODUCERS) {
-            Self::Ambiguous
-        } else if is_listed(RUN_PRODUCERS) {
+        let is_listed = |names: &[&str]| names.iter().any(|name| producer.contains(name));
+        if is_listed(&RUN_PRODUCERS) {
             Self::TextObjects
-        } else {
+        } else if is_listed(&LAYOUT_PRODUCERS) || producer.is_empty() {
             Self::CharacterSpacing
+        } else {
+            Self::Ambiguous
         }
     }
 }
 
 /// Returns `content` with a sequence around each text object or string whose gaps separate no words.
 pub fn mark_spaced_text(content: &[u8], style: SpacingStyle) -> Vec<u8> {
+    if style == SpacingStyle::Ambiguous || content.trim_ascii_start().starts_with(GHOSTSCRIPT_PROLOGUE) {
+        return content.to_vec();
+    }
     let (start_marker, end_marker) = (format!(" /{SPACED_TEXT_TAG} BMC "), " EMC ");
     let (mut instructions, mut output) = (UntypedIter::new(content), Vec::with_capacity(content.len()));
     let (mut character_spacing, mut font_size, mut saved_states) = (0.0, 1.0, Vec::new());

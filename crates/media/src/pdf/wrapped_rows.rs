@@ -7,44 +7,48 @@ use super::bidi::has_right_to_left_text;
 use super::glyphs::Glyph;
 use super::late_text::{LABEL_ENDINGS, ends_with};
 use super::layout::{Cell, MAX_ROW_SPACING, PageStyle, has_overlap};
-use super::lines::{Line, sort_glyphs, write_words};
+use super::lines::{KERNING_RANGE, Line, measure_gap, sort_glyphs, write_words};
+use hayro_interpret::kurbo::Rect;
 use std::ops::{Range, RangeInclusive};
 
 /// Distances in font sizes.
 const LINE_SPACINGS: RangeInclusive<f64> = 0.8..=1.9;
-const MAX_ALIGNMENT_ERROR: f64 = 0.3;
+pub const MAX_ALIGNMENT_ERROR: f64 = 0.3;
+const MIN_FREE_WIDTH: f64 = 0.5;
+/// As in a table of Markdown.
+const LINE_BREAK: &str = "<br>";
 const MAX_CELL_LINE_COUNT: usize = 32;
 const MAX_CELL_COUNT: usize = 32;
 /// Blocks of text that all have more lines are the columns of a page, or of a table that is drawn column by column.
 const MAX_SHORTEST_CELL_LINE_COUNT: usize = 2;
 
 /// The part of a line that lies in one cell.
-struct Fragment<'a> {
-    cell: Cell<'a>,
-    line_index: usize,
+pub struct Fragment<'a> {
+    pub cell: Cell<'a>,
+    pub line_index: usize,
     /// Its first glyph of the largest size.
-    main_glyph: &'a Glyph,
+    pub main_glyph: &'a Glyph,
 }
 
 /// Consecutive fragments, one below the other.
 #[derive(Clone)]
-struct Block<'a> {
-    fragments: &'a [Fragment<'a>],
-    extent: Range<f64>,
+pub struct Block<'a> {
+    pub fragments: &'a [Fragment<'a>],
+    pub extent: Range<f64>,
     /// The baselines of its first and last lines.
-    top: f64,
-    bottom: f64,
+    pub top: f64,
+    pub bottom: f64,
 }
 
 impl<'a> Block<'a> {
-    fn new(fragments: &'a [Fragment<'a>]) -> Self {
+    pub fn new(fragments: &'a [Fragment<'a>]) -> Self {
         let extents = fragments.iter().map(|fragment| fragment.cell.extent.clone());
         let extent = extents.reduce(|all, next| all.start.min(next.start)..all.end.max(next.end));
         let [top, bottom] = [0, fragments.len() - 1].map(|index| fragments[index].main_glyph.baseline);
         Self { fragments, extent: extent.expect("a block has a fragment"), top, bottom }
     }
 
-    fn get_font_size(&self) -> f64 {
+    pub fn get_font_size(&self) -> f64 {
         self.fragments[0].main_glyph.font_size
     }
 
@@ -53,32 +57,59 @@ impl<'a> Block<'a> {
         (self.bottom - fragment.main_glyph.baseline) / fragment.main_glyph.font_size.max(self.get_font_size())
     }
 
-    fn is_continued_by(&self, fragment: &Fragment) -> bool {
+    pub fn is_continued_by(&self, fragment: &Fragment) -> bool {
         has_overlap(&self.extent, &fragment.cell.extent)
             && LINE_SPACINGS.contains(&self.measure_spacing(fragment))
             && !fragment.cell.glyphs[0].starts_cell
     }
 
+    /// Whether it has several lines, and `bounds`, which are on the page's axes, are among or directly beside them.
+    fn touches_lines(&self, bounds: Rect) -> bool {
+        let area = Rect::new(self.extent.start, self.bottom, self.extent.end, self.top + self.get_font_size() / 2.0);
+        let bounds = self.fragments[0].main_glyph.convert_from_page_axes(bounds);
+        self.fragments.len() > 1 && area.inflate(self.get_font_size(), 0.0).overlaps(bounds)
+    }
+
     /// Several numbers or labels belong to several rows.
-    fn is_column(&self) -> bool {
+    pub fn is_column(&self) -> bool {
         let is_number = |fragment: &&Fragment| fragment.cell.is_number() && !ends_with(fragment.cell.glyphs, &['-']);
         self.fragments.iter().filter(is_number).count() > 1
             || self.fragments.iter().filter(|fragment| ends_with(fragment.cell.glyphs, &LABEL_ENDINGS)).count() > 1
     }
 
-    fn join_glyphs(&self, page: &PageStyle) -> Vec<Glyph> {
+    /// Whether the first word of `next` would have fitted after `previous`.
+    fn has_forced_break(&self, previous: &Fragment, next: &Fragment) -> bool {
+        let glyphs = next.cell.glyphs;
+        let is_same_word =
+            |left: &Glyph, right: &Glyph| !right.is_blank() && measure_gap(left, right).x < *KERNING_RANGE.end();
+        let word_end = glyphs.chunk_by(is_same_word).next().and_then(<[Glyph]>::last).map_or(0.0, |last| last.right);
+        let used_width = previous.cell.extent.end - previous.cell.extent.start + (word_end - next.cell.extent.start);
+        used_width + MIN_FREE_WIDTH * self.get_font_size() < self.extent.end - self.extent.start
+    }
+
+    /// With `keeps_breaks`, its lines may be items that correspond to those of another cell.
+    fn join_glyphs(&self, page: &PageStyle, keeps_breaks: bool) -> Vec<Glyph> {
         if let [fragment] = self.fragments {
             return fragment.cell.glyphs.to_vec();
         }
         let mut text = String::new();
-        for fragment in self.fragments {
+        for (index, fragment) in self.fragments.iter().enumerate() {
             let mut glyphs = fragment.cell.glyphs.to_vec();
             if glyphs.iter().any(|glyph| has_right_to_left_text(&glyph.text)) {
                 sort_glyphs(&mut glyphs);
             }
-            let ends_within_word = text.strip_suffix('-').is_some_and(|stem| stem.ends_with(char::is_alphanumeric));
-            text += if text.is_empty() || ends_within_word { "" } else { " " };
-            text += &write_words(&glyphs, page.is_right_to_left);
+            let line = write_words(&glyphs, page.is_right_to_left);
+            let changes_value = text.ends_with(char::is_numeric) && line.starts_with(char::is_numeric)
+                || text.rsplit(' ').next().is_some_and(|word| word.contains("://"));
+            text += match self.fragments[..index].last() {
+                None => "",
+                Some(_) if text.strip_suffix('-').is_some_and(|stem| stem.ends_with(char::is_alphanumeric)) => "",
+                Some(previous) if keeps_breaks || changes_value || self.has_forced_break(previous, fragment) => {
+                    LINE_BREAK
+                }
+                Some(_) => " ",
+            };
+            text += &line;
         }
         let Range { start: left, end: right } = self.extent;
         let ruled_extent = self.fragments[0].cell.glyphs[0].ruled_extent.clone();
@@ -86,18 +117,15 @@ impl<'a> Block<'a> {
     }
 }
 
-/// `lines` are in the order in which they were drawn.
-pub fn join_wrapped_rows(lines: Vec<Line>, has_space_glyphs: bool) -> Vec<Line> {
+/// `lines` are in the order in which they were drawn. A cell with one of `annotation_bounds` keeps its lines, into which
+/// the text of that annotation is inserted later.
+pub fn join_wrapped_rows(lines: Vec<Line>, has_space_glyphs: bool, annotation_bounds: &[Rect]) -> Vec<Line> {
     let page = PageStyle::new(&lines, has_space_glyphs);
-    let fragments = Vec::from_iter(lines.iter().enumerate().flat_map(|(line_index, line)| {
-        page.split_cells(line).into_iter().map(move |cell| {
-            let main_glyph = cell.glyphs.iter().rev().max_by(|left, right| left.font_size.total_cmp(&right.font_size));
-            Fragment { main_glyph: main_glyph.expect("a cell has a glyph"), cell, line_index }
-        })
-    }));
+    let fragments = list_fragments(&lines, &page);
     let (mut joined_lines, mut previous_row, mut rest) = (Vec::new(), Vec::new(), &fragments[..]);
     while let Some(&Fragment { line_index, .. }) = rest.first() {
-        if let Some(row) = find_wrapped_row(rest, &previous_row) {
+        let has_annotation = |block: &Block| annotation_bounds.iter().any(|&bounds| block.touches_lines(bounds));
+        if let Some(row) = find_wrapped_row(rest, &previous_row).filter(|row| !row.iter().any(has_annotation)) {
             joined_lines.push(join_row(&row, &page));
             previous_row = row;
         } else {
@@ -108,6 +136,15 @@ pub fn join_wrapped_rows(lines: Vec<Line>, has_space_glyphs: bool) -> Vec<Line> 
         rest = &rest[count_fragments(&previous_row)..];
     }
     joined_lines
+}
+
+pub fn list_fragments<'a>(lines: &'a [Line], page: &PageStyle) -> Vec<Fragment<'a>> {
+    Vec::from_iter(lines.iter().enumerate().flat_map(|(line_index, line)| {
+        page.split_cells(line).into_iter().map(move |cell| {
+            let main_glyph = cell.glyphs.iter().rev().max_by(|left, right| left.font_size.total_cmp(&right.font_size));
+            Fragment { main_glyph: main_glyph.expect("a cell has a glyph"), cell, line_index }
+        })
+    }))
 }
 
 fn count_fragments(row: &[Block]) -> usize {
@@ -204,11 +241,12 @@ fn are_neighbors(upper: &[Block], lower: &[Block]) -> bool {
         && [count_most_overlaps(upper, lower), count_most_overlaps(lower, upper)] == [Some(1); 2]
 }
 
-fn join_row(row: &[Block], page: &PageStyle) -> Line {
+pub fn join_row(row: &[Block], page: &PageStyle) -> Line {
     let ((top, bottom), mut blocks) = (measure_span(row), row.to_vec());
     blocks.sort_by(|left, right| left.extent.start.total_cmp(&right.extent.start));
     let list_glyphs = |block: &Block| {
-        let mut glyphs = block.join_glyphs(page);
+        let has_parallel_cell = row.iter().filter(|other| other.fragments.len() == block.fragments.len()).count() > 1;
+        let mut glyphs = block.join_glyphs(page, has_parallel_cell);
         for glyph in &mut glyphs {
             (glyph.baseline, glyph.row_depth) = (glyph.baseline + (top - block.top), top - bottom);
         }
