@@ -70,8 +70,8 @@ impl<'a> Validator<'a> {
     pub fn matches_pattern(&self, text: &str, pattern: &'a str) -> Option<bool> {
         let mut regexes = self.regexes.borrow_mut();
         let build_regex =
-            || RegexBuilder::new(&translate_pattern(pattern)).backtrack_limit(MAX_BACKTRACK_COUNT).build();
-        regexes.entry(pattern).or_insert_with(|| build_regex().ok()).as_ref()?.is_match(text).ok()
+            || RegexBuilder::new(&translate_pattern(pattern)).backtrack_limit(MAX_BACKTRACK_COUNT).build().ok();
+        regexes.entry(pattern).or_insert_with(build_regex).as_ref()?.is_match(text).ok()
     }
 
     pub fn matches_alternatives(&self, value: &Value, alternatives: &[Alternative<'a>]) -> bool {
