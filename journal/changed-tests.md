@@ -2,6 +2,8 @@
 
 Each reader is a model that wrote none of the changes in its table. None ran a test.
 After the first reading, 68744dd7 restored the deleted inputs of constraints and histories, three as expected failures. Nobody has read that commit.
+1bd8b4de has since restored `constrained_call_can_end_the_reasoning`, `every_constrained_output_with_calls_in_its_reasoning_parses_to_valid_calls`, `grammar_constrains_the_rest_of_a_continued_call` and
+the case of a template that moves system messages. 753ce133 has restored both tests of snapshots, e02cafbd the promise about decoding after a restart, and 93a2cee7 has replaced `test_model_set_after_a_loss_takes_effect_and_names_the_machine`.
 The other verdicts of "weaker" still stand.
 
 ## Constraints and histories
@@ -88,3 +90,32 @@ A model read the removed and changed lines of these tests and of docs/guarantees
 | The script of G19 | Its set-up needs `model add` to succeed while the stage is cut off | Confirmed: the log's only error is "nothing was changed, because stage cannot be reached". The name is then never confirmed, so no wrong answer can follow. The script does not reach its check, so it is no evidence of the fix |
 | G62's `replaced_encoder_holds_request.py` | Its set-up needs the request to outlast the command | Partly confirmed: the log's only error is "the request ended before the command", so the request did not wait 45 s. The log lacks the response, so `model_changed` is the author's observation, and a request that simply finished would give the same error |
 | The errors of F16, of one run of G58, and of the script that pastes into a terminal | | Not checked |
+
+## The fixes after 9a8a042d
+
+A model that wrote none of these changes read the removed and changed test lines up to 40fdddc5, and ran nothing. Of a long hunk, it read only the first added lines, and it did not read compare_layers.py. The authors were told of each "weaker".
+
+| Test | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| `stored-pages` with a state | It accepted either of two counts | Stricter in its count. **Weaker in its input:** answers have 65 tokens instead of 8, so a follow-up from the prompt's snapshot is no longer run |
+| `standby_is_not_ready_while_it_cannot_store_pages` | No | **Weaker** since 58d4c338: readiness also returns on an idle cluster, so its last wait no longer shows a copy. crates/page-store/tests/store.rs still does |
+| `restart-with-many-sessions` (new) | - | **Its set-up went from two nodes to four after it had failed,** by the wait of a restarted only voter. Nothing keeps the first form |
+| `wait_until_covered` of the takeover cases | It would have waited for page copies, which it never had | As strict on pages. Status now names the standby that the leader takes, so the faults come later; with the earlier status, `repeated-lids` had failed |
+| `client-stalls`; `client_that_reads_too_little_to_open_its_window_...` | Yes, they required the stream to fail | Stricter: the same rate and limit for the slot, and the whole answer |
+| `loss-during-drain`; the two tests of snapshots; drafts' cached count; the checker's cache sizes; the benchmark's rates; `cache clear` | No | Restored or stricter |
+| `check_sampled_texts` | Not shown | **Weaker:** a tool that is not strict may fail with "repeats an argument", without a cap, and that counts as a call |
+| `every_allowed_unquoted_string_has_a_valid_length` | It discarded all errors | Stricter on which errors may occur. **Weaker in number:** it required 50 returned calls, and now none |
+| `whole_response_with_a_cut_second_call_is_continued` (new in 1bd8b4de) | Not shown | **Its input was changed:** 326b7a82 removed the line feeds between the calls |
+| `keyword_that_cannot_be_enforced_is_refused_only_if_strict` | Yes, it required an answer that can violate its schema to complete | As strict, though it does not check that the refused text is invalid |
+| The expected failures for `uniqueItems` and `minLength` | - | Replaced by wider tests. `uniqueItems` gets an error instead of the mask that the old one asserted |
+| Calls in reasoning; `every_text_that_the_grammar_admits_parses_to_exactly_its_calls`; histories for Mistral and DeepSeek; Kimi's tools; separators that stop | The first of Mistral's and the separators asserted bugs | Restored or stricter: exact prompts, and an error only where the mask confirms it |
+| `test_root_and_displayed_fraction_keep_their_operands` (new) | Not shown | **Its input was changed to suit a fix,** by 0.3 pt. The former input has no expectation |
+| The table in `PDF_TEXT`; embedding settings; FP8 scales; SmolVLM's projector; Markdown delimiters | They asserted the former behaviour, or were expected failures | As strict or stricter |
+| [Comparisons with Transformers](bugs/loosened-transformers-comparisons.md) | By that file's figures, yes: near ties spread | As strict by its account, with planted errors. The reader did not check the script |
+| `test_stream_continues_on_a_standby` | Its first form could kill the only copy | The existing case is as strict. The added one restarts that machine, and still requires the reference |
+| `test_model_set_after_the_loss_of_a_whole_chain_...`; the simulator's streams | Yes, the first asserted a failed command's effect | Stricter |
+| tests/clients/run | No | The same files, in three processes |
+
+### Operation and security
+
+The changed tests of b6bae0b5 and 2daef3dc were written by the reader above, and need another.
