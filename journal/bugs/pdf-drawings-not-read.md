@@ -1,6 +1,6 @@
 # The PDF reader did not interpret drawings
 
-Status: partly fixed. A check box that is a raster image is not read.
+Status: partly fixed. A check box that is a raster image is not read, and some images with transparency hide nothing.
 
 **Found by** the author of earlier fixes, and a model-run tester. Known as the remainder of G32 and G33.
 
@@ -26,4 +26,4 @@ Status: partly fixed. A check box that is a raster image is not read.
 
 **Cost.** Squares and circles of diagrams can become symbols. A small scan whose transcript is ordinary text below it loses that text if the page has other text.
 
-**Test.** The tests of marks, covers, cells and indices in tests/clients/media/test_documents.py. `test_check_box_that_is_an_image_is_read` is an expected failure.
+**Test.** The tests of marks, covers, cells and indices in tests/clients/media/test_documents.py. The tests of a check box that is an image and of a color key are expected failures.

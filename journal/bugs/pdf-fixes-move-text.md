@@ -1,6 +1,6 @@
 # Fixes of the PDF reader moved and dropped text, and formulas changed their value
 
-Status: fixed.
+Status: partly fixed. A fraction that is alone in its line, with other heights than TeX's, reads as two lines: accepting it also took totals and signatures for fractions. Nested fractions and the index of a root lose their structure too, which was not attempted. `test_displayed_fraction_with_other_heights_than_those_of_tex_is_read` is an expected failure.
 
 **Found by** a model-run tester, at 9a8a042d. The first six rows are regressions from the fixes of G30, G32 and G33.
 

@@ -438,6 +438,12 @@ def test_root_and_displayed_fraction_keep_their_operands(node):
     assert extract_lines(node, file) == ["Let √(x+12)", "12/(2a)"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-fixes-move-text")
+def test_displayed_fraction_with_other_heights_than_those_of_tex_is_read(node):
+    fraction = draw_text(200, 608, b"12") + b"200 603 13.4 0.4 re f " + draw_text(200, 592, b"2a")
+    assert extract_lines(node, build_pdf(fraction)) == ["12/(2a)"]
+
+
 def test_drawn_box_below_a_field_leaves_its_state_to_the_field(node):
     field = b"<</Subtype/Widget/FT/Btn/T(rush)/AS/Yes/Rect[72 698 84 710]>>"
     file = build_pdf(draw_text(90, 700, b"Rush") + b"72 698 12 12 re S ", field)
@@ -473,6 +479,12 @@ def test_only_an_opaque_cover_hides_text_and_a_scan_keeps_its_transcript(node):
     assert extract_covered_lines(image, b"/SMask 7 0 R", b"\x40") == ["Old", "New"]
     note, *lines = extract_covered_lines(b"q 600 0 0 800 0 0 cm /I Do Q ")
     assert (note.startswith("[An image covers text"), lines) == (True, ["Old", "New"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
+def test_text_below_an_image_with_a_color_key_is_not_read(node):
+    image = b"q 200 0 0 50 60 680 cm BI /W 2 /H 2 /BPC 8 /CS /G /Mask[0 0] ID aaaa EI Q "
+    assert extract_lines(node, build_pdf(draw_text(72, 700, b"Old") + image + draw_text(72, 500, b"New"))) == ["New"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
