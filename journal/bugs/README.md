@@ -161,6 +161,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A history forked, or a voter was lost
 
+- [A failed voter is not replaced while another runs another release](voter-not-replaced-beside-other-release.md)
 - [An epoch can name two plans after the clock is set back with the disks](clock-restore-repeats-epoch.md)
 - [Voters with slow disks split one election after another](slow-disk-command-seeds.md)
 - [A creator without `control.redb` started a second history](creator-restarts-history.md)
@@ -352,6 +353,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Failures and running streams were inferred from timers
 
+- [An old answer without a standby was given up after 35 s](old-answer-awaited-briefly.md)
+- [A short freeze added standby chains](freeze-adds-standbys.md)
 - [Streams failed during two concurrent commands](streams-fail-beside-two-commands.md)
 - [The replacement of a slow stage waited for the running answers](slow-stage-awaits-answers.md)
 - [Short connection resets replaced a working chain by an equal one](equal-chain-replaces-working-one.md)
@@ -455,6 +458,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A command raced with another, or reported the wrong state
 
+- [A removal took the only copy of a model that was added meanwhile](removal-beside-model-add.md)
 - [A refused `remove` blocked evictions for an hour](refused-remove-blocks-eviction.md)
 - [One machine cancelled every `upgrade`, and nothing said so](upgrade-cancelled-silently.md)
 - [`resume` reported a cancellation, and some machines restarted](resume-cancels-part-of-upgrade.md)

@@ -1,6 +1,6 @@
 # One long answer blocked new requests during a change
 
-Id: KB12. Status: fixed, except for a change of the model or the context, where the remainder is necessary.
+Id: KB12. Status: partly fixed. It remains for a change of the model or the context (J81, H38).
 
 **Found by** a model's review of the journal, after a stream of 32,000 tokens had failed in a drain.
 
@@ -26,3 +26,6 @@ it is admitted. Repeating the reactivation would keep a busy cluster from ever c
 `answer_that_starts_during_a_reactivation_blocks_no_request_for_two_minutes` is expected to fail.
 
 **With [standby chains](../standby-chains.md).** The claim above that the remainder is necessary was wrong for other changes. Answers that start while the old chain awaits its earlier ones belong to the new plan, which lists both chains, so they move. `planned_change_blocks_requests_only_for_a_reload_while_long_answers_keep_starting` covers that. The limit for another model or context is documented, and `answer_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_at_most` asserts it.
+
+**A longer context** could take the old chain's answers, since stored pages depend only on the model and the tokens. That was not built. A plan would have to list chains of two contexts, and a selection that is withdrawn or replaced while the answers wait for its chain
+would fail them, where today they finish. For another model or a shorter context, the argument above holds.

@@ -1,6 +1,6 @@
 # A machine that fails repeatedly costs both slots and replans
 
-Id: KB29, KB32. Status: fixed, apart from the three replans that docs/placement.md lists as a limit.
+Id: KB29, KB32. Status: partly fixed. While no request queues, the slots of a machine that has failed twice stay missing for up to 15 minutes (H45).
 
 **Found by** model-run fault campaigns and the planner's scenarios.
 
@@ -17,6 +17,9 @@ A higher threshold was rejected on paper: it lets two failures pass, and then re
 
 **Why one replan is impossible.** Until its second failure, a machine that is down one minute in five has the history of one that rebooted once, whose slots must be back
 within 90 s. So its first failure needs a repair, its return a restoration, and its second failure another repair.
+
+For the same reason, slots that return after a second failure would cost five replans instead of three. `slots_return_with_a_machine_that_has_failed_twice` is an expected failure.
+While requests queue, each failure costs one repair and one restoration, and only the first pair transfers shards.
 
 Slots also stay missing if they need slower machines while a larger one is absent, which is deliberate: [they halved the tokens](../lost-slots.md#the-exception-for-wi-fi).
 

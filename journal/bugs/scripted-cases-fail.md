@@ -1,11 +1,18 @@
 # Scripted fault cases fail outside CI
 
-Status: open. Only `quick-restart` has been run since the fixes that follow aaf55d4e, and it passes.
+Status: partly fixed. The slow machine among 1,000 nodes, which [cannot be told from the others on shared cores](../thousand-nodes.md#the-slow-machine), was not run again.
 
 **Found by** model-run checks of aaf55d4e.
 
 **How it showed.** On cores of their own, `busy-stage-owner` found no other chain within 60 s, and `faults-during-model-set` once kept 3 of 5 slots for over 240 s. On shared cores, `throttled-stage`, `repeated-lids`, `short-restart` and `faults-during-memory` missed their limits. Two clusters of `faults --during-changes` (seeds 42005 and 42007) did not finish in 45 minutes. With 1,000 nodes the leader exceeded its budget by 35 MB, and a slow machine was not replaced; on overloaded cores a live node of 260 was reported dead. No answer differed from the reference.
 
-**Cause.** Mostly untraced. In `faults-during-memory`, an answer of 111 s held the memory that the next chain needed.
+**At 9a8a042d,** on four cores of a busy machine, `busy-stage-owner`, `faults-during-model-set` and `faults-during-memory` passed their one run each. `throttled-stage` passed one of three.
 
-**Test.** The cases themselves, which CI does not run.
+| Failure | Cause |
+| --- | --- |
+| A slow stage is not replaced within 60 s | The throttled stage measures 24 to 36% of the other's speed, near the limit of 40%, and each sample above it removed three times its duration from the evidence. That is inferred from the warnings and reproduced in the simulator. The limit is now 55% once status names the stage. [A second cause](slow-stage-awaits-answers.md) was found by a tester |
+| 212 chunks/s after the replacement, against 393 | Untraced. The rate also halved and doubled within the unchanged plan, which suggests the machine's other load |
+| 3 of 5 slots after two faults of one machine | Not reproduced. By the code, it is [the penalty for repeated failures](failure-penalty.md) |
+| An answer of 111 s held the memory of the next chain | After 60 s, [a suitable standby now takes it](simulator-seeds-outlast-limits.md) |
+
+**Tests.** `named_stage_whose_speed_varies_around_the_threshold_is_replaced_within_a_minute` in the simulator, and the cases themselves, which CI does not run.

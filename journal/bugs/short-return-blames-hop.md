@@ -1,6 +1,6 @@
 # A short return between two outages was taken for a failed hop
 
-Id: s3-history 2. Status: fixed. A node that keeps returning briefly can still earn its hop a penalty, but ends no answer sooner.
+Id: s3-history 2. Status: partly fixed. A node that keeps returning briefly can still earn its hop a penalty, but ends no answer sooner.
 
 **Found by** a model-run test of recorded histories.
 
@@ -27,4 +27,4 @@ for a failed hop count from the latest return of a silent node, or from the star
 35 s. With a [standby](../standby-chains.md), the wait is short in either case.
 
 **Tests.** `answers_outlast_two_freezes_with_a_short_return_between_them` and `answers_outlast_three_freezes_with_short_returns_between_them` in the simulator.
-The simulator has no hop that its own stage reports as degraded after three breaks in 20 s.
+`three_freezes_with_short_returns_between_them_give_no_hop_a_penalty` is an expected failure. The simulator has no hop that its own stage reports as degraded after three breaks in 20 s.

@@ -1,6 +1,6 @@
 # A sole voter with a stalled disk silently blocked every repair
 
-Id: history-3 (a gap in F66). Status: fixed. Status now names the disk and `recover`, and the automatic recovery below [was removed](../epochs.md).
+Id: history-3 (a gap in F66). Status: partly fixed, like [the full disk](sole-voter-full-disk.md). Status now names the disk and `recover`, and the automatic recovery below [was removed](../epochs.md).
 
 Found by a model-run test of recorded histories.
 

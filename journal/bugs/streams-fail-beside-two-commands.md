@@ -16,6 +16,12 @@ With both corrected, a `pause` beside `model set` failed 20 of the first 41 seed
 | A paused stage gets no grace, so a draining chain was removed in the step that saw the pause, before its standby could be planned | The chain stays for up to 10 s if its streams' plan lists a standby |
 | A draining machine was no host for the standby that another stage's loss needed, unless its chain already drained | It counts as available while its chain is broken and has streams |
 | A machine that lowered its budget while it loaded the streams' next chain counted as having refused it | It keeps that chain, like one that has loaded |
+| A standby for which streams waited was aborted in favor of a chain that their plan does not list, when that one recovered or the standby had a fault | It stays unless one of its predecessors is listed |
+| A waiting change of model replaced such a standby when it had a fault, since it was no repair | A pending chain with streams is repaired first |
+| The standby of a draining chain was planned for the requested workload, even while another served | It is planned for the served one |
+| A lowered budget made a chain faulty while streams were still moving to it, so its replacement did not wait | It keeps that chain until they have arrived |
+
+**Regression,** found by a tester of the fix. The wait of 60 s for a router outlasted the 40 s after which a command gives up, and nothing named the router. It now counts as an awaited machine, for status and for commands.
 
 **Failed attempt.** Counting the moving streams as streams of the new chain for those 5 s. When takeovers follow each other faster, streams that have long ended are passed on for ever, and their plan never leaves the history.
 
@@ -24,4 +30,4 @@ With both corrected, a `pause` beside `model set` failed 20 of the first 41 seed
 **Not covered.** The leader learns of a router up to 3 s after its first stream, and a new leader does not know the routers of a chain that is already removed. Either matters only if that router is also absent during two changes.
 A machine that has already given up its layers takes none back for a standby, since its owner may be using its memory. Nor does one load a chain that exceeds a budget which was lowered before the load began.
 
-**Tests.** crates/control/src/simulation/scenarios/concurrent_commands.rs. Its first three scenarios passed seeds 0 to 1059.
+**Tests.** crates/control/src/simulation/scenarios/concurrent_commands.rs. Its first three scenarios passed seeds 0 to 1059. The one with three commands and a fault found the last rows in 12 of 3,000 seeds, and then passed them all.

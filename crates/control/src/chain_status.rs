@@ -67,6 +67,14 @@ impl ChainStatus {
         matches!(self.state, ChainState::Pending { is_repair: true, .. })
     }
 
+    /// The oldest plan among the streams that wait for a pending chain.
+    pub fn find_waiting_epoch(&self) -> Option<u64> {
+        match self.state {
+            ChainState::Pending { stream_epoch, .. } => stream_epoch,
+            _ => None,
+        }
+    }
+
     pub fn is_serving(&self) -> bool {
         self.get_phase() == ChainPhase::Active && self.outage_start_ms.is_none()
     }

@@ -10,7 +10,7 @@ use crate::{
     message::{BarrierId, Command, Message},
     state::{State, Version},
 };
-use layerpool_types::{KeyId, NodeId};
+use layerpool_types::{ContentHash, KeyId, NodeId};
 use std::time::Duration;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(300);
@@ -22,8 +22,8 @@ const RECOVERY_DELAY: Duration = Duration::from_secs(2);
 pub enum Request {
     ChangeSelection(SelectionChange),
     RemoveNode(NodeId),
-    /// Is refused unless exactly this many nodes have been removed.
-    RemoveCheckedNode(NodeId, usize),
+    /// Is refused unless the state has this `compute_removal_key`.
+    RemoveCheckedNode(NodeId, u64),
     Recover,
     ChangeAccess(AccessChange),
     /// Concerns only this node, like `CheckStorage`.
@@ -68,6 +68,14 @@ pub struct Commands {
 
 pub fn count_removed_nodes(state: &State) -> usize {
     state.nodes.iter_rows().filter(|(_, record)| record.is_removed).count()
+}
+
+/// Changes with each removal and each command about a model, which invalidate a check of a node's last copies.
+pub fn compute_removal_key(state: &State) -> u64 {
+    let revision = state.get_model().map(|model| model.latest_revision);
+    let added_revisions = Vec::from_iter(state.added_models.iter_rows().map(|(_, model)| model.revision));
+    let hash = ContentHash::hash_value(&(count_removed_nodes(state), revision, added_revisions));
+    u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
 }
 
 impl Commands {
@@ -195,10 +203,12 @@ impl Commands {
                 return refuse(format!("{} is the cluster's only member", state.get_node_name(node)));
             }
             Request::RemoveNode(node) => Command::RemoveNode(*node, None),
-            Request::RemoveCheckedNode(_, removed_count) if *removed_count != count_removed_nodes(&state) => {
-                return refuse("another machine has been removed since this command started".into());
+            Request::RemoveCheckedNode(_, key) if *key != compute_removal_key(&state) => {
+                return refuse(
+                    "a model has changed or another machine has been removed since this command started".into(),
+                );
             }
-            Request::RemoveCheckedNode(node, removed_count) => Command::RemoveNode(*node, Some(*removed_count)),
+            Request::RemoveCheckedNode(node, key) => Command::RemoveNode(*node, Some(*key)),
             Request::ChangeAccess(change) => match change.find_conflict(&state) {
                 Some(reason) => return refuse(reason),
                 None if change.is_applied(&state) => return Some(Ok(())),

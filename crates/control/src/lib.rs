@@ -169,10 +169,10 @@ impl Control {
         self.submit_request(Request::RemoveNode(node)).await
     }
 
-    /// Like `remove_node`, for a caller that relies on the other members. Refused unless the committed state has exactly
-    /// `removed_count` removed nodes.
-    pub async fn remove_checked_node(&self, node: NodeId, removed_count: usize) -> Result<(), ControlError> {
-        self.submit_request(Request::RemoveCheckedNode(node, removed_count)).await
+    /// Like `remove_node`, for a caller that relies on the other members. Refused unless the committed state has this
+    /// `ControlView::removal_key`.
+    pub async fn remove_checked_node(&self, node: NodeId, key: u64) -> Result<(), ControlError> {
+        self.submit_request(Request::RemoveCheckedNode(node, key)).await
     }
 
     /// Makes this node the only voter of a new generation. Refused while a leader is alive.

@@ -85,8 +85,8 @@ pub struct BarrierId {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     ChangeSelection(SelectionChange),
-    /// With a count, applies only while exactly that many nodes have been removed.
-    RemoveNode(NodeId, Option<usize>),
+    /// With a key, applies only while the state has that `compute_removal_key`.
+    RemoveNode(NodeId, Option<u64>),
     /// Removes the sender, which has received a `RemovalNotice` from a history that a recovery has discarded since.
     RepeatRemoval {
         has_left: bool,

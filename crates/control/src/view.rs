@@ -87,6 +87,8 @@ pub struct ControlView {
     pub discarded_histories: Vec<Arc<DiscardedHistory>>,
     /// The workloads of the commands that merges have replaced by a later command of the other history.
     pub discarded_selections: Vec<Arc<DiscardedHistory>>,
+    /// Changes with each removal and each command about a model.
+    pub removal_key: u64,
     /// This node has left the cluster or was removed from it. It has no `chains` then.
     pub is_removed: bool,
 }
@@ -363,6 +365,7 @@ pub(crate) fn build_view(
         access: state.into(),
         discarded_histories: state.discarded_histories.iter_rows().map(|(_, history)| history.clone()).collect(),
         discarded_selections: state.discarded_selections.iter_rows().map(|(_, record)| record.clone()).collect(),
+        removal_key: crate::commands::compute_removal_key(state),
         is_removed,
         ..ControlView::default()
     };

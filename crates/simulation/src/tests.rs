@@ -70,7 +70,7 @@ fn compare_drafts(arguments: &str, draft: &str, acceptance: u8) -> (f64, f64) {
 fn draft_model_speeds_up_a_long_chain_as_predicted_and_a_useless_one_costs_nothing() {
     let arguments = "--model=synthetic:studio --sessions=1 --requests=4 --context=8192";
     let (gain, predicted_ratio) = compare_drafts(arguments, "synthetic:dense,layers=2", 75);
-    assert!(gain > 2.0 && (predicted_ratio - 1.0).abs() <= 0.2, "{gain}, {predicted_ratio}");
+    assert!(gain > 2.3 && (predicted_ratio - 1.0).abs() <= 0.2, "{gain}, {predicted_ratio}");
     assert!(compare_drafts(arguments, "synthetic:dense,layers=2", 1).0 > 0.99);
 }
 

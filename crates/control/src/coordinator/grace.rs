@@ -27,7 +27,9 @@ pub(super) fn compute_remaining_grace(
     let fault_age = step.now - fault_time;
     let outage_age = status.outage_start_ms.map_or(fault_age, |start_ms| step.get_age(start_ms));
     let grace = select_grace(cost, verdict.stream_epoch.is_some(), verdict.observation.has_exited_stage());
-    let mut remainder = grace.saturating_sub(outage_age);
+    // An old answer is worth a longer wait: half of its age when the outage began.
+    let answer_age = verdict.estimate_answer_age(step).saturating_sub(outage_age) * u32::from(cost.ends_streams);
+    let mut remainder = grace.max(Timer::MaxGrace.get_duration().min(answer_age / 2)).saturating_sub(outage_age);
     // A reload can outlast `grace`, and a node that misses a few pings meanwhile must not cost the plan.
     if outage_age >= fault_age + Timer::LateFaultGrace {
         remainder = remainder.max(Timer::LateFaultGrace.get_duration().saturating_sub(fault_age));

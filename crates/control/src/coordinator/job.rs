@@ -55,6 +55,8 @@ pub struct PlanJob {
     pub(super) unusable_nodes: BTreeSet<NodeId>,
     /// Nodes that have only just become absent, so that their standby chains still count.
     pub(super) awaited_nodes: BTreeSet<NodeId>,
+    /// See `Verdicts::list_overdue_chains`.
+    pub(super) overdue_chains: BTreeMap<ChainId, u64>,
     /// Why each of these running nodes is not among `present_nodes`.
     pub(super) exclusions: BTreeMap<NodeId, String>,
     pub(super) hops: BTreeMap<Hop, HopMeasurement>,
@@ -221,7 +223,9 @@ impl PlanJob {
             (workload, decision.changes) = fallback;
         }
         if decision.changes.iter().all(|change| change.kind != ChangeKind::Repair)
-            && let Some(change) = self.plan_fetch_takeover(policy, workload, chains)
+            && let Some(change) = self
+                .plan_fetch_takeover(policy, workload, chains)
+                .or_else(|| self.plan_overdue_takeover(policy, workload, chains))
         {
             decision.changes = vec![change];
         }

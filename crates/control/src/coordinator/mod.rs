@@ -40,7 +40,7 @@ use crate::{
     NodeRecord, SelectionChange,
     access::AccessChange,
     cluster_clock::ClusterClock,
-    commands::count_removed_nodes,
+    commands::compute_removal_key,
     consensus::Consensus,
     members::{Members, is_alive},
     message::{Command, Message, Outbox},
@@ -112,7 +112,7 @@ pub struct Coordinator {
     stream_epoch_due: Duration,
     selection_changes: Vec<SelectionChange>,
     /// Nodes to remove, with the time of the latest request, whether the node leaves by itself, and the condition.
-    removals: BTreeMap<NodeId, (Duration, bool, Option<usize>)>,
+    removals: BTreeMap<NodeId, (Duration, bool, Option<u64>)>,
     access_changes: Vec<AccessChange>,
     added_models: AddedModels,
     barriers: Barriers,
@@ -180,8 +180,8 @@ impl Coordinator {
             Message::Command(Command::ChangeSelection(change)) if !self.selection_changes.contains(&change) => {
                 self.selection_changes.push(change);
             }
-            Message::Command(Command::RemoveNode(node, count)) => {
-                _ = self.removals.insert(node, (now, from == node, count))
+            Message::Command(Command::RemoveNode(node, key)) => {
+                _ = self.removals.insert(node, (now, from == node, key))
             }
             Message::Command(Command::RepeatRemoval { has_left }) => {
                 _ = self.removals.insert(from, (now, has_left, None))
@@ -290,8 +290,8 @@ impl Coordinator {
             is_needed && step.now < *time + Timer::RemovalTimeout
         });
         // A voter is replaced first, since revoking it could cost the quorum.
-        for (&node, &(_, has_left, removed_count)) in &self.removals {
-            let is_current = removed_count.is_none_or(|count| count == count_removed_nodes(&step.draft));
+        for (&node, &(_, has_left, key)) in &self.removals {
+            let is_current = key.is_none_or(|key| key == compute_removal_key(&step.draft));
             if is_current && !step.draft.header.voters.contains_node(&node) {
                 let reason = if has_left { LEFT_REASON } else { "removed from the cluster" };
                 step.draft.nodes.update_row(node, |record| (record.is_removed, record.reason) = (true, reason.into()));

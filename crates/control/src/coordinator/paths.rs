@@ -104,6 +104,16 @@ impl Paths {
         self.paths.get(&sort_hop(hop)).is_some_and(|path| path.failure_count > 1)
     }
 
+    /// Whether `node` has a failed path that may only show a freeze: the failure or `return_time` is within
+    /// `Timer::StandbyAbsenceTimeout`.
+    pub fn has_recent_failure(&self, now: Duration, node: NodeId, return_time: Option<Duration>) -> bool {
+        let mut paths =
+            self.paths.values().filter(|path| path.failure_count > 0 && [path.hop.0, path.hop.1].contains(&node));
+        paths.any(|path| {
+            now < path.failure_time.unwrap_or(now).max(return_time.unwrap_or_default()) + Timer::StandbyAbsenceTimeout
+        })
+    }
+
     /// Whether a plan that names `node` should wait for checks of its paths.
     pub fn is_suspect(&self, now: Duration, node: NodeId) -> bool {
         self.suspicion_times.get(&node).is_some_and(|time| now < *time + Timer::SuspectCheckTimeout)

@@ -19,7 +19,6 @@ use super::{
     verdict::{Verdict, Verdicts},
 };
 use crate::{
-    chain_status::ChainState,
     members::{is_reachable, lacks_shard_source},
     node::Effects,
     state::State,
@@ -46,6 +45,7 @@ struct PlanningInputs {
     present_nodes: BTreeMap<NodeId, Declaration>,
     unusable_nodes: BTreeSet<NodeId>,
     awaited_nodes: BTreeSet<NodeId>,
+    overdue_chains: BTreeMap<ChainId, u64>,
 }
 
 #[derive(Default, PartialEq)]
@@ -77,6 +77,8 @@ pub(super) struct Planning {
     /// When the last pool report was recorded; `None` while one runs.
     pool_report_time: Option<Duration>,
     is_pool_report_outdated: bool,
+    /// The chains whose standbys a transient path failure may have invalidated when the last pool report started.
+    unsettled_chain_ids: BTreeSet<ChainId>,
     /// When a node last arrived or finished its measurements.
     arrival_time: Duration,
     /// Arrivals since then, which are too few to count.
@@ -106,6 +108,7 @@ impl Planning {
             decision_due: now,
             pool_report_time: Some(now),
             is_pool_report_outdated: true,
+            unsettled_chain_ids: BTreeSet::new(),
             arrival_time: now,
             arrival_count: 0,
             settle_time: None,
@@ -228,7 +231,7 @@ impl Planning {
         if !self.inputs.preconditions.workloads.is_empty()
             && self.candidates.iter().all(|candidate| candidate.is_independent)
         {
-            self.start_jobs(step, health, &mut effects.plan_jobs);
+            self.start_jobs(step, health, verdicts, &mut effects.plan_jobs);
         }
         self.hops.publish_links(&mut step.draft);
         self.hops.start_measurements(step.members.len(), &mut effects.hops);
@@ -275,6 +278,7 @@ impl Planning {
         self.departure_times
             .retain(|id, time| !is_ready(current, id) && step.now < *time + Timer::StandbyAbsenceTimeout);
         inputs.awaited_nodes.extend(self.departure_times.keys());
+        inputs.overdue_chains = verdicts.list_overdue_chains(step.now);
         if self.arrival_count > inputs.present_nodes.len() / NODES_PER_STRAGGLER {
             (self.arrival_time, self.arrival_count) = (step.now, 0);
         }
@@ -302,6 +306,7 @@ impl Planning {
         standbys.retain(|id, layouts| {
             retain_valid_standbys(step, &workload, layouts);
             !layouts.is_empty()
+                && !self.unsettled_chain_ids.contains(id)
                 && step.draft.chains.get_row(id).is_some_and(|chain| is_chain_for(chain, &workload))
                 && step.draft.statuses.get_row(id).is_some_and(|status| status.is_target() && status.is_serving())
         });
@@ -314,7 +319,7 @@ impl Planning {
         }
     }
 
-    fn start_jobs(&mut self, step: &Step, health: &Health, jobs: &mut Vec<PlanJob>) {
+    fn start_jobs(&mut self, step: &Step, health: &Health, verdicts: &Verdicts, jobs: &mut Vec<PlanJob>) {
         if let Some(planners) = self.planners.take_if(|_| step.now >= self.decision_due) {
             self.decision_due = compute_next_tick(step.now, Timer::DecisionInterval.get_duration());
             jobs.push(self.build_job(step, health, Task::Decision(planners)));
@@ -325,6 +330,12 @@ impl Planning {
         };
         if self.pool_report_time.take_if(|time| step.now >= *time + interval).is_some() {
             self.is_pool_report_outdated = false;
+            let is_unsettled = |id: &ChainId| {
+                verdicts.get_verdict(id).is_some_and(|Verdict { observation, return_time, .. }| {
+                    observation.nodes.iter().any(|node| self.paths.has_recent_failure(step.now, *node, *return_time))
+                })
+            };
+            self.unsettled_chain_ids = self.inputs.preconditions.chains.keys().copied().filter(is_unsettled).collect();
             jobs.push(self.build_job(step, health, Task::PoolReport));
         }
     }
@@ -339,6 +350,7 @@ impl Planning {
             present_nodes: self.inputs.present_nodes.keys().copied().collect(),
             unusable_nodes: self.inputs.unusable_nodes.clone(),
             awaited_nodes: self.inputs.awaited_nodes.clone(),
+            overdue_chains: self.inputs.overdue_chains.clone(),
             exclusions: health.list_exclusions(),
             hops: self.hops.collect_measurements(step, &self.paths),
             clock_ms: step.clock_ms,
@@ -381,6 +393,11 @@ impl Planning {
                 continue;
             }
             let replaced: Vec<ChainId> = change.replaced.iter().map(|index| chain_ids[*index]).collect();
+            if is_optional(&change) {
+                let routers =
+                    replaced.iter().filter_map(|id| verdicts.get_verdict(id)).flat_map(Verdict::iter_awaited_routers);
+                awaited_nodes.extend(routers.filter(|router| health.is_silent(step.now, router)));
+            }
             // More slots can wait until the repair has brought service back.
             let mut statuses = replaced.iter().filter_map(|id| step.draft.statuses.get_row(id));
             if change.kind == ChangeKind::Restoration && statuses.any(|status| status.is_pending())
@@ -496,8 +513,7 @@ fn is_resuming(step: &Step, verdicts: &Verdicts, id: &ChainId) -> bool {
             && (verdict.observation.is_fetched()
                 || !step.draft.chains.get_row(id).is_some_and(|chain| has_lost_source(chain)));
         // The verdict precedes a handover of this step.
-        let has_streams =
-            verdict.stream_epoch.is_some() || matches!(status.state, ChainState::Pending { stream_epoch: Some(_), .. });
+        let has_streams = verdict.stream_epoch.is_some() || status.find_waiting_epoch().is_some();
         !verdict.is_faulty()
             && ((status.is_pending() || is_reloading) && has_streams || verdict.awaits_streams(step.now))
     })

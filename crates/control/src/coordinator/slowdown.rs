@@ -10,6 +10,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 /// A slow node has on average at most this fraction of the other nodes' percentage of the planned speed.
 const MAX_SLOW_FRACTION: f64 = 0.4;
+/// The same once status names it. Otherwise the evidence of a node near that limit would shrink as fast as it grows.
+const MAX_NAMED_FRACTION: f64 = 0.55;
 /// Each of its samples has at most this fraction of theirs, and of its own planned or usual speed, whichever is higher.
 const MAX_SAMPLE_FRACTION: f64 = 0.65;
 /// How fast evidence shrinks at normal speed, and while no node has work, relative to its growth while the node is slow.
@@ -125,7 +127,8 @@ impl NodeSpeed {
         let fraction = percent / f64::from(reference.max(1));
         let mean_fraction = self.fraction + (fraction - self.fraction) * compute_weight(self.evidence.min(period));
         let own_fraction = percent / self.usual_percent.max(100.0);
-        if fraction.max(own_fraction) <= MAX_SAMPLE_FRACTION && mean_fraction <= MAX_SLOW_FRACTION {
+        let max_mean_fraction = if self.evidence >= period { MAX_NAMED_FRACTION } else { MAX_SLOW_FRACTION };
+        if fraction.max(own_fraction) <= MAX_SAMPLE_FRACTION && mean_fraction <= max_mean_fraction {
             self.fraction = mean_fraction;
             self.evidence = Timer::SlowdownConfirmation.get_duration().min(self.evidence + elapsed);
         } else {

@@ -33,11 +33,13 @@ pub(super) fn list_target_chains(state: &State) -> impl Iterator<Item = (ChainId
     state.list_chains().filter(|(_, _, status)| status.is_target())
 }
 
-/// Returns `state` without the pending chains that are no repair of the served workload, and the ids of those chains.
+/// Returns `state` without the pending chains that neither repair the served workload nor have its streams, and the
+/// ids of those chains.
 pub(super) fn abort_planned_changes(state: &State) -> (State, Vec<ChainId>) {
     let served = state.get_served_workload();
     let changes = state.list_chains().filter(|(_, chain, status)| {
-        let is_served_repair = status.is_pending_repair() && served.is_some_and(|served| is_chain_for(chain, served));
+        let is_needed = status.is_pending_repair() || status.find_waiting_epoch().is_some();
+        let is_served_repair = is_needed && served.is_some_and(|served| is_chain_for(chain, served));
         status.is_pending() && !is_served_repair
     });
     let (mut remainder, ids) = (state.clone(), Vec::from_iter(changes.map(|(id, _, _)| id)));
@@ -90,7 +92,10 @@ pub(super) fn commit_plan(
             };
             let find_stream_epoch = |state: &State, chain: &Chain| {
                 let broken = state.list_chains().filter(|(id, old, status)| {
-                    let is_lost_drain = status.get_phase() == ChainPhase::Draining && status.outage_start_ms.is_some();
+                    // A draining chain has no stream whose plan lists a new chain.
+                    let is_lost_drain = status.get_phase() == ChainPhase::Draining
+                        && status.outage_start_ms.is_some()
+                        && chain.epoch < epoch;
                     (replaced.contains(id) && status.is_broken() || is_lost_drain) && old.can_exchange_streams(chain)
                 });
                 Some(broken.filter_map(|(id, _, _)| verdicts.get_verdict(&id)?.stream_epoch).min()?.max(chain.epoch))

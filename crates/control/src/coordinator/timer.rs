@@ -111,7 +111,7 @@ define_timers! {
     StreamGrace = 35_000,
     /// The streams of a lost chain have reached a linked chain of their plan within this time.
     StreamMoveTimeout = 5_000,
-    /// Cluster clock. Bounds the wait before a long transfer.
+    /// Cluster clock. Bounds the wait before a long transfer, or before old streams are given up.
     MaxGrace = 60_000,
     /// The least wait for a fault that begins at least this long after the outage.
     LateFaultGrace = 5_000,
@@ -136,6 +136,8 @@ define_timers! {
     ReactivationDelay = 60_000,
     /// It becomes active once no pending chain has had all its shards for this long, as when a fault has changed the plan.
     FetchReactivationDelay = 10_000,
+    /// An owner waits this long for answers that cannot move to the planned chain, before a standby of theirs replaces it.
+    OutgoingTimeout = 60_000,
 
     // Planning.
     /// The planner runs at this interval even if nothing but link estimates and holdings has changed.
@@ -152,7 +154,7 @@ define_timers! {
     SettleTimeout = 15_000,
     /// Bounds its delay by unmeasured hops.
     HopMeasurementTimeout = 6_000,
-    /// A standby chain gets a substitute once one of its nodes has been absent for this long.
+    /// A standby chain gets a substitute once one of its nodes has been absent, or a stage's path failed, for this long.
     StandbyAbsenceTimeout = 30_000,
     /// Between repetitions of a budget check.
     BudgetRetryInterval = 80,

@@ -144,10 +144,11 @@ fn activate_plan(state: &mut State, epoch: u64) {
 fn find_abort_reason(state: &State, subject: &Subject, recovered_ids: &[ChainId]) -> Option<&'static str> {
     let predecessors =
         Vec::from_iter(state.statuses.iter_rows().filter(|(_, status)| status.successors.contains(&subject.id)));
+    let stream_epoch = subject.status.find_waiting_epoch();
     if !state.iter_current_workloads().any(|workload| is_chain_for(&subject.chain, workload)) {
         Some("the model changed")
-    } else if predecessors.is_empty() {
-        // With nothing to fall back to, a faulty pending chain stays as the base of its own repair.
+    } else if !predecessors.iter().any(|(id, _)| stream_epoch.is_none_or(|epoch| id.is_listed_by(epoch))) {
+        // With nothing to fall back to, for its streams too, a faulty pending chain stays as the base of its own repair.
         None
     } else if subject.verdict.is_faulty() {
         Some("a node refused, stalled or failed")

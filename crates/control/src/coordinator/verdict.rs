@@ -35,6 +35,8 @@ pub(super) struct Verdict {
     pub stream_epoch: Option<u64>,
     /// When every stage last had its shards, or else when this leader first saw the chain.
     pub fetched_time: Duration,
+    /// Since when this leader has seen the chain as outgoing.
+    pub outgoing_time: Option<Duration>,
     /// The model and the context.
     model_key: Option<(ContentHash, u32)>,
     /// The chain of an added model. Its faults exclude no node from the default model's plans, and delay none of those.
@@ -77,6 +79,14 @@ impl Verdicts {
         self.verdicts.values().filter_map(|verdict| verdict.stream_epoch).min()
     }
 
+    /// The outgoing chains whose streams have delayed a change for `Timer::OutgoingTimeout`, each with their oldest plan.
+    pub fn list_overdue_chains(&self, now: Duration) -> BTreeMap<ChainId, u64> {
+        let is_overdue =
+            |verdict: &Verdict| verdict.outgoing_time.is_some_and(|time| now >= time + Timer::OutgoingTimeout);
+        let overdue = self.verdicts.iter().filter(|(_, verdict)| is_overdue(verdict) && verdict.observation.is_linked);
+        overdue.filter_map(|(id, verdict)| Some((*id, verdict.stream_epoch?))).collect()
+    }
+
     pub fn awaits_streams(&self, now: Duration) -> bool {
         self.verdicts.values().any(|verdict| verdict.awaits_streams(now))
     }
@@ -112,8 +122,7 @@ impl Verdicts {
             for (lost_id, lost) in lost_chains.iter().filter(|(_, lost)| lost.model_key == verdict.model_key) {
                 let Some(epoch) = lost.stream_epoch.filter(|epoch| id.is_listed_by(*epoch)) else { continue };
                 // A pending chain has the other streams in its committed state. An intact chain has handed its own over.
-                let is_successor = status.predecessor == Some(*lost_id)
-                    || matches!(status.state, ChainState::Pending { stream_epoch: Some(_), .. });
+                let is_successor = status.predecessor == Some(*lost_id) || status.find_waiting_epoch().is_some();
                 let routers = if is_successor { lost.list_routers(step, health) } else { Vec::new() };
                 if !status.is_pending() && lost.observation.is_interrupted || !routers.is_empty() {
                     verdict.history.arrivals.push(Arrival::new(step.now, epoch, routers));
@@ -163,10 +172,22 @@ impl Verdict {
         self.history.streams.is_some()
     }
 
+    /// The time since a later plan followed that of the oldest reported stream. Zero if none has.
+    pub fn estimate_answer_age(&self, step: &Step) -> Duration {
+        let epoch = self.stream_epoch.filter(|_| self.has_stream_report() && !self.is_added).unwrap_or(u64::MAX);
+        let next_plan = step.draft.plans.iter_rows().find(|(other, _)| *other > epoch);
+        let next_plan = next_plan.filter(|(other, _)| *other <= step.draft.header.active_epoch);
+        Duration::from_secs(next_plan.map_or(0, |(_, plan)| step.unix_seconds.saturating_sub(plan.unix_seconds)))
+    }
+
     /// Whether streams of another chain may be moving here, and have no lease yet.
     pub fn awaits_streams(&self, now: Duration) -> bool {
-        self.history.arrivals.iter().any(|arrival| !arrival.routers.is_empty())
+        self.iter_awaited_routers().next().is_some()
             || self.history.move_start_time.is_some_and(|time| now < time + Timer::StreamMoveTimeout)
+    }
+
+    pub fn iter_awaited_routers(&self) -> impl Iterator<Item = &NodeId> {
+        self.history.arrivals.iter().flat_map(|arrival| &arrival.routers)
     }
 
     /// The nodes that may have the clients of the chain's streams, and of those that it awaits. A process that has
@@ -214,6 +235,8 @@ impl Verdict {
         if observation.is_fetched() {
             self.fetched_time = step.now;
         }
+        let is_outgoing = matches!(status.state, ChainState::Outgoing { .. });
+        self.outgoing_time = is_outgoing.then(|| self.outgoing_time.unwrap_or(step.now));
         self.return_time = observation.nodes.iter().filter_map(|node| health.find_return_time(node)).max();
         history.streams = observation.streams.or(history.streams);
         self.stream_epoch = match (status.state, history.streams) {
@@ -247,8 +270,9 @@ impl Verdict {
     ) -> Option<String> {
         let (observation, facts) = (&self.observation, step.members.get(&node).map(|member| &member.facts));
         // A node that lowers its budget keeps its layers for the running streams, unless its own process exits.
-        let has_streams =
-            self.history.phase == Some(ChainPhase::Draining) || !observation.is_linked && self.stream_epoch.is_some();
+        let has_streams = self.history.phase == Some(ChainPhase::Draining)
+            || !observation.is_linked && self.stream_epoch.is_some()
+            || self.awaits_streams(step.now);
         let has_exited = observation.has_exited_stage() && observation.silent_nodes.contains(&node);
         let keeps_layers = has_streams
             && !has_exited

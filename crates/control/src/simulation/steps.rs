@@ -11,6 +11,9 @@ use std::{collections::BTreeSet, time::Duration};
 /// Five machines of which any three hold the model.
 pub const WIRED_FLEET: [(u32, LinkEstimate); 5] = [(4, WIRED_LINK); 5];
 
+/// The plan after `start_unprotected_answer`, which lists the standbys on its spares.
+pub const UNPROTECTED_EPOCH: u64 = 2;
+
 /// Machine 0 has no memory, and any three of the others hold the model.
 pub fn build_host_fleet(host_count: usize) -> Vec<(u32, LinkEstimate)> {
     [vec![(0, WIRED_LINK)], vec![(4, WIRED_LINK); host_count]].concat()

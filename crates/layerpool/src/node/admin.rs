@@ -12,7 +12,7 @@ use super::{
 };
 use anyhow::{Context, bail, ensure};
 use last_copies::DepartureCheck;
-use layerpool_control::{ControlError, ControlView};
+use layerpool_control::ControlError;
 use layerpool_store::ShardExchange;
 use layerpool_types::NodeId;
 
@@ -63,10 +63,6 @@ pub async fn remove_unless_needed(
     exchange: &ShardExchange,
     id: NodeId,
 ) -> Result<Option<String>, ControlError> {
-    let count_removals = |view: &ControlView| view.nodes.values().filter(|record| record.is_removed).count();
-    let list_models = |view: &ControlView| {
-        (view.get_latest_revision(), Vec::from_iter(view.added_models.iter().map(|model| model.workload.model)))
-    };
     context.control.synchronize_view().await?;
     let mut check = DepartureCheck::new(exchange, id);
     let result = loop {
@@ -77,13 +73,13 @@ pub async fn remove_unless_needed(
         if let Err(error) = context.control.synchronize_view().await {
             break Err(error);
         }
-        if list_models(&context.get_view()) != list_models(&view) {
+        if context.get_view().removal_key != view.removal_key {
             continue;
         }
-        match context.control.remove_checked_node(id, count_removals(&view)).await {
+        match context.control.remove_checked_node(id, view.removal_key).await {
             Err(error @ ControlError::Refused(_)) => {
                 let is_current = context.control.synchronize_view().await.is_ok();
-                if !is_current || count_removals(&context.get_view()) == count_removals(&view) {
+                if !is_current || context.get_view().removal_key == view.removal_key {
                     break Err(error);
                 }
             }

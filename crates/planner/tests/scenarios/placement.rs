@@ -52,9 +52,7 @@ fn a_laptop_gets_layers_only_if_they_repay_its_transfers_and_departures() {
         simulation.run_until_active();
         simulation.list_used_names().contains(&"laptop-0")
     };
-    let mut speeds = (150..=220).map(|hundredths| f64::from(hundredths) / 100.0);
-    let break_even_speed = speeds.find(|&speed| has_laptop(speed, true, 0)).unwrap();
-    assert!(break_even_speed > 1.5 && !has_laptop(break_even_speed, false, 0), "{break_even_speed}");
+    assert!(!has_laptop(1.9, true, 0) && has_laptop(2.1, true, 0) && !has_laptop(2.1, false, 0));
     assert!(has_laptop(2.4, false, 0) && !has_laptop(3.0, false, 2));
 }
 

@@ -270,8 +270,10 @@ fn slots_that_requests_await_return_with_a_machine_that_has_failed_repeatedly() 
             simulation.run_seconds(240);
         }
         assert_eq!(simulation.count_slots(), session_count, "after {failure_count} failures");
-        // Each failure needs a repair, and each return a restoration.
-        assert_eq!(simulation.history.len() - 1, 2 * failure_count, "{:#?}", simulation.history);
+        // Each failure costs one repair and one restoration, and only the first pair transfers shards.
+        let replans = &simulation.history[1..];
+        assert_eq!(replans.len(), 2 * failure_count, "{replans:#?}");
+        assert!(replans[2..].iter().all(|(_, change)| change.transfer_bytes == 0), "{replans:#?}");
     }
 }
 
@@ -298,4 +300,21 @@ fn slow_stage_is_replaced_although_probes_against_it_have_spoiled_the_access_lin
     }
     let decision = search.decide_changes(&simulation.state, 1000, simulation.get_inputs(), slow_nodes.into());
     assert!(decision.changes[0].added[0].stages.iter().all(|stage| stage.node != slow_nodes[0]));
+}
+
+#[test]
+#[should_panic(expected = "known bug failure-penalty")]
+fn slots_return_with_a_machine_that_has_failed_twice() {
+    for failure_count in [1, 2] {
+        let mut simulation = build_simulation(&["member 3 1.6 50 CABLE", "unreliable 1 3 200 CABLE"]);
+        simulation.run_seconds(100);
+        for _ in 0..failure_count {
+            simulation.fail_node("unreliable-0");
+            simulation.run_seconds(60);
+            simulation.set_presence("unreliable", true);
+            simulation.run_seconds(240);
+        }
+        let message = if failure_count == 1 { "after one failure" } else { "known bug failure-penalty" };
+        assert_eq!(simulation.count_slots(), simulation.workload.session_count, "{message}");
+    }
 }

@@ -3,10 +3,10 @@
 use super::{PlanJob, Proposal, is_chain_for};
 use crate::{chain_status::ChainState, coordinator::preconditions::Preconditions, state::State};
 use layerpool_planner::{
-    Change, CurrentChain, Decision, Inputs, PolicyState, Pool, Workload, estimate_transfer_seconds, plan_reclamation,
-    plan_takeover,
+    Change, CurrentChain, Decision, Inputs, PolicyState, Pool, Workload, estimate_transfer_seconds, is_over_budget,
+    plan_reclamation, plan_takeover,
 };
-use layerpool_types::{Availability, Chain, ChainId, ChainPhase};
+use layerpool_types::{Availability, Chain, ChainId, ChainPhase, Stage};
 use std::cell::LazyCell;
 
 impl PlanJob {
@@ -19,23 +19,16 @@ impl PlanJob {
         chains: &[CurrentChain],
     ) -> Option<Change> {
         let pool = LazyCell::new(|| self.build_pool(workload));
-        let has_shards = |chain: &Chain| {
-            chain.stages.iter().all(|stage| {
-                let facts = self.members.get(&stage.node).map(|member| &member.facts);
-                let mut keys = stage.list_shards(chain.get_layer_count());
-                facts.is_some_and(|facts| keys.all(|key| facts.has_shard(chain.model, key)))
-            })
-        };
         self.preconditions.chains.keys().zip(chains).enumerate().find_map(|(index, (id, current))| {
             let ChainState::Pending { stream_epoch: Some(stream_epoch), .. } = self.state.statuses.get_row(id)?.state
             else {
                 return None;
             };
-            if current.is_broken || !is_chain_for(&current.chain, workload) || has_shards(&current.chain) {
+            if current.is_broken || !is_chain_for(&current.chain, workload) || self.has_shards(&current.chain) {
                 return None;
             }
             let mut standbys = self.list_stream_standbys(&current.chain, stream_epoch);
-            standbys.retain(|standby| standby.slot_count >= current.chain.slot_count && has_shards(standby));
+            standbys.retain(|standby| standby.slot_count >= current.chain.slot_count && self.has_shards(standby));
             let mut chains = standbys.first().map(|_| chains.to_vec())?;
             chains[index].standbys = standbys;
             let inputs = Inputs { workload, pool: &pool, chains: &chains };
@@ -43,6 +36,45 @@ impl PlanJob {
             let transfer_seconds = estimate_transfer_seconds(policy, self.clock_ms, inputs, &[(&current.chain).into()]);
             plan_takeover(policy, self.clock_ms, inputs, index, reason)
                 .filter(|change| change.reload_seconds < transfer_seconds)
+        })
+    }
+
+    /// Replaces a pending chain that has long waited for streams that cannot move to it, while an owner waits for memory,
+    /// by a standby of their plan that has its shards and as many slots.
+    pub(super) fn plan_overdue_takeover(
+        &self,
+        policy: &PolicyState,
+        workload: &Workload,
+        chains: &[CurrentChain],
+    ) -> Option<Change> {
+        self.overdue_chains.iter().find_map(|(id, stream_epoch)| {
+            let (chain, status) = self.state.chains.get_row(id).zip(self.state.statuses.get_row(id))?;
+            let is_reclaimed = |stage: &Stage| {
+                let budget_bytes = self.members.get(&stage.node).map_or(u64::MAX, |member| member.facts.budget_bytes);
+                self.is_draining_stage(&stage.node) || is_over_budget(&chain.stages, stage.node, budget_bytes)
+            };
+            let index = self.preconditions.chains.keys().position(|other| status.successors == [*other])?;
+            if !is_chain_for(chain, workload)
+                || chains[index].chain.epoch <= *stream_epoch
+                || !chain.stages.iter().any(is_reclaimed)
+            {
+                return None;
+            }
+            let mut standbys = self.list_stream_standbys(chain, *stream_epoch);
+            standbys.retain(|standby| standby.slot_count == chains[index].chain.slot_count && self.has_shards(standby));
+            let mut chains = standbys.first().map(|_| chains.to_vec())?;
+            chains[index].standbys = standbys;
+            let inputs = Inputs { workload, pool: &self.build_pool(workload), chains: &chains };
+            let reason = format!("long answers keep the memory of the chain {id}, and a standby can continue them");
+            plan_takeover(policy, self.clock_ms, inputs, index, reason)
+        })
+    }
+
+    fn has_shards(&self, chain: &Chain) -> bool {
+        chain.stages.iter().all(|stage| {
+            let facts = self.members.get(&stage.node).map(|member| &member.facts);
+            let mut keys = stage.list_shards(chain.get_layer_count());
+            facts.is_some_and(|facts| keys.all(|key| facts.has_shard(chain.model, key)))
         })
     }
 
@@ -84,7 +116,7 @@ impl PlanJob {
         id: ChainId,
         stream_epoch: u64,
     ) -> Option<Proposal> {
-        let workload = &self.preconditions.workloads[0];
+        let workload = self.state.get_served_workload()?;
         let chain = self.state.chains.get_row(&id).filter(|chain| is_chain_for(chain, workload))?;
         let chain_ids = Vec::from_iter(self.preconditions.chains.keys().copied());
         let is_successor =

@@ -111,8 +111,15 @@ fn run_short_fault(seed: u64) -> Result<(), String> {
     let is_lost = |world: &World| world.streams.failure_count > 0;
     let loss_time = world.run_until(*duration, is_lost)?;
     world.end_fault(*target);
-    let loss_time = loss_time.or(world.run_until(Duration::from_secs(30), is_lost)?);
-    if loss_time.is_some() || !world.is_answer_running() {
+    let end_time = world.now + Duration::from_secs(30);
+    let resume_time = world.run_until(Duration::from_secs(30), World::is_answer_running)?;
+    let loss_time = loss_time.or(world.run_until(end_time - world.now, is_lost)?);
+    // The change itself may be moving the resumed answer by now, which takes one load.
+    let is_moving = |world: &World| world.checker.newest.statuses.iter_rows().all(|(_, status)| status.is_pending());
+    if is_moving(world) {
+        world.run_until(world.load_time + Duration::from_secs(1), World::is_answer_running)?;
+    }
+    if loss_time.is_some() || resume_time.is_none() || !world.is_answer_running() {
         return Err(format!("the answer failed after {duration:?} of {description}"));
     }
     scenario.require_condition("service", 60, |world| world.count_serving_slots() > 0)?;
@@ -132,6 +139,11 @@ fn answer_leaves_a_slowly_fetching_standby_once_the_lost_machine_returns() {
 #[test]
 fn answer_outlasts_the_loss_of_a_stage_that_its_draining_chain_shares_with_the_successor() {
     run_short_fault(900_197).unwrap();
+}
+
+#[test]
+fn answer_resumes_after_a_fault_and_again_after_the_handover_of_a_drain() {
+    run_short_fault(1422).unwrap();
 }
 
 #[test]

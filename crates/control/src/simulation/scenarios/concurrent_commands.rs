@@ -11,7 +11,10 @@ use crate::{
     },
 };
 use layerpool_types::Availability;
-use rand::{Rng, SeedableRng, seq::IndexedRandom};
+use rand::{
+    Rng, SeedableRng,
+    seq::{IndexedRandom, SliceRandom},
+};
 use rand_chacha::ChaCha8Rng;
 use std::time::Duration;
 
@@ -83,6 +86,50 @@ fn run_commands(seed: u64, owner_command: Command) -> Result<(), String> {
     (world.request_time, world.answer_start_time) = (Duration::from_secs(1), None);
     let time = world.run_until(Duration::from_secs(700), World::has_all_slots)?;
     time.map(drop).ok_or_else(|| describe_failure(&world, "the change is incomplete"))
+}
+
+/// A drain, two model commands and a fault of under 30 s, in a random order.
+fn run_commands_and_fault(seed: u64) -> Result<(), String> {
+    let random = &mut ChaCha8Rng::seed_from_u64(!seed);
+    let (host_count, layer_count) = *[(4, 4), (5, 4), (4, 8), (3, 12)].choose(random).unwrap();
+    let mut world = start_answer(seed, &[vec![(0, WIRED_LINK)], vec![(layer_count, WIRED_LINK); host_count]].concat());
+    world.load_time = Duration::from_millis(*[300, 8000].choose(random).unwrap());
+    world.streams.move_delay = Duration::from_millis(200);
+    let model_commands = [Command::SetModel, Command::SetContext, Command::SetSessions];
+    let mut events = vec![None, Some(Command::Drain)];
+    events.extend([(); 2].map(|()| model_commands.choose(random).copied()));
+    events.shuffle(random);
+    let (mut description, mut fault_end) = (String::new(), None);
+    let run_for = |world: &mut World, duration: Duration, fault_end: &mut Option<(Duration, usize)>| {
+        let end_time = world.now + duration;
+        if let Some((time, target)) = fault_end.take_if(|(time, _)| *time <= end_time) {
+            world.run_for(time.saturating_sub(world.now))?;
+            world.end_fault(target);
+        }
+        world.run_for(end_time.saturating_sub(world.now))
+    };
+    for event in events {
+        let index = *world.list_stage_machines().choose(random).unwrap();
+        description += &format!("{event:?} on machine {index} at {:?}; ", world.now);
+        if let Some(command) = event {
+            world.start_command(command, index);
+        } else {
+            let (fault, duration) = (*FAULTS.choose(random).unwrap(), Duration::from_secs(random.random_range(1..25)));
+            description += &format!("it is {fault:?} for {duration:?}; ");
+            world.start_fault(fault, index);
+            fault_end = Some((world.now + duration, index));
+        }
+        let max_delay_ms = *[500, 4000, 15_000].choose(random).unwrap();
+        run_for(&mut world, Duration::from_millis(random.random_range(0..max_delay_ms)), &mut fault_end)?;
+    }
+    run_for(&mut world, Duration::from_secs(60), &mut fault_end)?;
+    let time = world.run_until(Duration::from_secs(10), World::is_answer_running)?;
+    time.map(drop).ok_or_else(|| format!("the answer does not run after {description}\n{}", world.describe_plans()))
+}
+
+#[test]
+fn answer_outlasts_a_short_fault_among_three_commands() {
+    assert_seeds_pass(100, run_commands_and_fault);
 }
 
 #[test]
@@ -179,4 +226,43 @@ fn answer_outlasts_a_lower_budget_of_the_machine_that_loads_its_next_chain() {
     world.start_command(Command::Memory, world.find_target());
     world.wait_until(25, World::is_answer_running);
     world.assert_throughout(60, World::is_answer_running);
+}
+
+#[test]
+fn answer_leaves_a_standby_that_fails_to_load_while_a_model_command_waits() {
+    let mut world = start_answer(1, &build_host_fleet(4));
+    let drained = world.find_target();
+    world.load_time = Duration::from_secs(20);
+    world.start_command(Command::Drain, drained);
+    world.wait_until(10, |world| !world.is_answer_running());
+    world.start_command(Command::SetContext, 0);
+    world.set_availability(drained, Availability::Available);
+    world.run_seconds(3);
+    world.start_command(Command::Pause, world.find_target());
+    world.wait_until(30, World::is_answer_running);
+}
+
+#[test]
+fn standby_of_an_answer_is_not_given_up_for_a_chain_that_its_plan_does_not_list() {
+    [326, 1003, 1454].into_iter().for_each(|seed| run_commands_and_fault(seed).unwrap());
+}
+
+#[test]
+fn change_that_awaits_an_absent_router_names_it_and_keeps_its_answer() {
+    for command in [Command::SetContext, Command::Memory] {
+        let mut world =
+            start_answer(1, &[(0, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK), (6, WIRED_LINK), (0, WIRED_LINK)]);
+        world.streams.router = Some(world.machines[4].id);
+        world.run_seconds(4);
+        world.start_fault(Fault::Freeze, 4);
+        world.start_command(Command::Drain, world.find_target());
+        world.run_seconds(10);
+        world.start_command(command, world.find_target());
+        world.run_seconds(10);
+        let view = &world.get_process(0).view;
+        assert!(view.is_awaiting_stage && view.explanation.contains("node-4"), "{command:?}: {}", view.explanation);
+        world.end_fault(4);
+        world.wait_until(10, World::is_answer_running);
+        world.assert_throughout(30, World::is_answer_running);
+    }
 }

@@ -37,11 +37,13 @@ fn drafter_changes_no_plan_is_replaced_and_yields_to_a_standby() {
         assert_takeover(&mut world);
         assert_eq!(find_drafter(&world), Some(drafter), "three machines hold the model");
 
-        world.answer_start_time = None;
-        world.run_seconds(600);
+        world.assert_throughout(600, |world| world.is_fully_serving() && world.is_answer_running());
+        // The answer's plan must list a standby for this second loss.
+        world.answer_start_time = Some(world.now);
+        world.run_seconds(1);
         world.start_fault(fault, stages[2]);
-        world.wait_until(600, |world| world.list_stage_machines().contains(&drafter));
+        assert_takeover(&mut world);
+        assert!(world.list_stage_machines().contains(&drafter) && world.is_fully_serving());
         assert_eq!(find_drafter(&world), None, "{fault:?}: {}", world.describe_plans());
-        world.wait_until(600, |world| world.list_chain_ids().into_iter().all(|id| world.is_chain_linked(id)));
     }
 }

@@ -603,6 +603,20 @@ fn plan_that_a_recovery_behind_a_partition_discards_is_named_on_every_node() {
 }
 
 #[test]
+#[should_panic(expected = "known bug voter-not-replaced-beside-other-release")]
+fn failed_voter_is_replaced_while_another_runs_another_release() {
+    let mut world = start_cluster(1, 7);
+    let leader = world.get_leader_index();
+    let followers = Vec::from_iter(world.list_voter_machines().into_iter().filter(|index| *index != leader));
+    let id = world.machines[followers[0]].id;
+    world.get_process(leader).control.set_other_release_nodes([id].into());
+    world.kill_processes([followers[0], followers[1]]);
+    world.run_seconds(120);
+    let is_replaced = !world.list_voter_machines().contains(&followers[1]);
+    assert!(is_replaced, "known bug voter-not-replaced-beside-other-release");
+}
+
+#[test]
 fn voter_on_another_release_keeps_its_vote_until_it_stops_or_is_removed() {
     for is_removed in [false, true] {
         let mut world = start_cluster(1, 4);

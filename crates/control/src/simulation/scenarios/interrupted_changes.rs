@@ -8,7 +8,8 @@ use crate::simulation::{
     steps::{build_other_workload, build_shorter_workload},
 };
 use crate::{chain_status::ChainState, simulation::streams::Stream};
-use layerpool_types::{Availability, ChainPhase, ChainReport};
+use layerpool_planner::is_over_budget;
+use layerpool_types::{Availability, ChainPhase, ChainReport, Stage};
 use rand::{Rng, seq::IndexedRandom};
 use std::time::Duration;
 
@@ -142,47 +143,69 @@ fn draining_chain_takes_requests_while_the_voters_have_no_quorum() {
     }
 }
 
+/// Whether the first plan lists a chain with all slots on machines that run, are available and have room for it.
+fn has_usable_standby(world: &World) -> bool {
+    let mut listed = world.checker.newest.iter_open_listings().flat_map(|listing| listing.list_chains());
+    listed.any(|chain| {
+        let can_run = |stage: &Stage| {
+            let machine = &world.machines[get_machine_index(stage.node)];
+            machine.get_running_process().is_some()
+                && machine.availability == Availability::Available
+                && !is_over_budget(&chain.stages, stage.node, machine.budget_bytes)
+        };
+        chain.epoch == 1 && chain.slot_count == SESSION_COUNT && chain.stages.iter().all(can_run)
+    })
+}
+
 /// Each seed draws a change and one fault of a stage. The transfer of a new model makes no progress until service is back.
+fn interrupt_random_change(seed: u64) -> Result<(), String> {
+    let mut world = World::start_with_copies(seed, 5 + seed as usize % 3);
+    let stages = world.list_stage_machines();
+    let [changed, target] = [(); 2].map(|()| *stages.choose(&mut world.random).unwrap());
+    world.answer_start_time = world.random.random_bool(0.5).then_some(world.now);
+    world.run_seconds(12);
+    match world.random.random_range(0..4) {
+        0 => world.start_slow_change(build_other_workload()),
+        1 => world.start_slow_change(build_workload(1)),
+        2 => world.set_availability(changed, Availability::Draining),
+        _ => {
+            world.machines[changed].budget_bytes = compute_budget_bytes(2);
+            world.publish_facts(changed);
+        }
+    }
+    let delay = Duration::from_millis(world.random.random_range(0..4000));
+    world.run_for(delay)?;
+    match world.random.random_range(0..4) {
+        0 => world.kill_processes([target]),
+        1 => world.start_process(target),
+        2 => world.get_process(target).held_inputs = Some(Vec::new()),
+        _ => world.set_availability(target, Availability::Paused),
+    }
+    world.run_seconds(1);
+    world.run_until(Duration::from_secs(89), |world| world.count_serving_slots() > 0)?.ok_or("no service")?;
+    world.ticks_per_shard = 1;
+    if world.run_until(Duration::from_secs(90), World::has_all_slots)?.is_none() {
+        // If no chain of the endless answer's plan fits the change, only the answer's end can complete it.
+        let is_outgoing = |stream: &Stream| {
+            let status = world.checker.newest.statuses.get_row(&stream.chain_id);
+            status.is_some_and(|status| matches!(status.state, ChainState::Outgoing { .. }))
+        };
+        let awaits_answer =
+            world.is_answer_running() && world.streams.running.iter().all(is_outgoing) && !has_usable_standby(&world);
+        world.answer_start_time.take_if(|_| awaits_answer).ok_or("the change is incomplete")?;
+        world.run_until(Duration::from_secs(10), World::has_all_slots)?.ok_or("the change outlasts the answer")?;
+    }
+    Ok(())
+}
+
 #[test]
 fn service_returns_within_ninety_seconds_of_a_fault_during_any_change() {
-    assert_seeds_pass(48, |seed| {
-        let mut world = World::start_with_copies(seed, 5 + seed as usize % 3);
-        let stages = world.list_stage_machines();
-        let [changed, target] = [(); 2].map(|()| *stages.choose(&mut world.random).unwrap());
-        world.answer_start_time = world.random.random_bool(0.5).then_some(world.now);
-        world.run_seconds(12);
-        match world.random.random_range(0..4) {
-            0 => world.start_slow_change(build_other_workload()),
-            1 => world.start_slow_change(build_workload(1)),
-            2 => world.set_availability(changed, Availability::Draining),
-            _ => {
-                world.machines[changed].budget_bytes = compute_budget_bytes(2);
-                world.publish_facts(changed);
-            }
-        }
-        let delay = Duration::from_millis(world.random.random_range(0..4000));
-        world.run_for(delay)?;
-        match world.random.random_range(0..4) {
-            0 => world.kill_processes([target]),
-            1 => world.start_process(target),
-            2 => world.get_process(target).held_inputs = Some(Vec::new()),
-            _ => world.set_availability(target, Availability::Paused),
-        }
-        world.run_seconds(1);
-        world.run_until(Duration::from_secs(89), |world| world.count_serving_slots() > 0)?.ok_or("no service")?;
-        world.ticks_per_shard = 1;
-        if world.run_until(Duration::from_secs(90), World::has_all_slots)?.is_none() {
-            // An outgoing chain keeps its memory for an answer whose plan does not list the successor.
-            let is_outgoing = |stream: &Stream| {
-                let status = world.checker.newest.statuses.get_row(&stream.chain_id);
-                status.is_some_and(|status| matches!(status.state, ChainState::Outgoing { .. }))
-            };
-            let awaits_answer = world.is_answer_running() && world.streams.running.iter().all(is_outgoing);
-            world.answer_start_time.take_if(|_| awaits_answer).ok_or("the change is incomplete")?;
-            world.run_until(Duration::from_secs(10), World::has_all_slots)?.ok_or("the change outlasts the answer")?;
-        }
-        Ok(())
-    });
+    assert_seeds_pass(48, interrupt_random_change);
+}
+
+#[test]
+fn lower_budget_that_has_waited_a_minute_for_an_answer_moves_it_to_a_standby() {
+    [900_207, 900_378].into_iter().for_each(|seed| interrupt_random_change(seed).unwrap());
 }
 
 #[test]
@@ -411,7 +434,7 @@ fn answer_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_a
     world.run_seconds(5);
     world.answer_start_time = Some(world.now);
     world.wait_until(5, |world| world.has_phase(ChainPhase::Draining));
-    world.assert_throughout(120, |world| world.is_answer_running() && world.count_serving_slots() == 0);
+    world.assert_throughout(120, World::is_answer_running);
     world.wait_until(1685, World::has_all_slots);
 }
 
@@ -434,4 +457,17 @@ fn reactivated_chain_serves_again_right_after_a_restart_of_all_voters() {
         world.wait_until(5, |world| world.has_phase(ChainPhase::Draining));
         world.assert_throughout(90, |world| world.has_phase(ChainPhase::Draining));
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug drain-blocks-new-requests")]
+fn answer_that_starts_during_a_reactivation_blocks_no_request_for_two_minutes() {
+    let mut world = World::start_with_copies(1, 3);
+    world.start_blocking_drain();
+    world.wait_until(70, World::is_fully_serving);
+    world.run_seconds(5);
+    world.answer_start_time = Some(world.now);
+    world.wait_until(5, |world| world.has_phase(ChainPhase::Draining));
+    let delay = world.run_until(Duration::from_secs(120), |world| world.count_serving_slots() > 0).unwrap();
+    assert!(delay.is_some(), "known bug drain-blocks-new-requests");
 }

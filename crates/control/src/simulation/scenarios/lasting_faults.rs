@@ -134,7 +134,7 @@ fn every_path_of_a_stage_that_cannot_fetch_is_published() {
         let mut world = World::new(seed, &WIRED_FLEET, None);
         world.ticks_per_shard = u32::MAX;
         world.wait_until(10, |world| world.get_epoch() == 1);
-        world.run_seconds(1 + seed);
+        world.run_seconds(1 + seed % 10);
         let targets = Vec::from_iter(world.list_stage_machines().into_iter().filter(|index| *index != 0));
         let target = &mut world.machines[targets[seed as usize % targets.len()]];
         // The simulated worker refuses a fetch only for a full disk, and the real one also for a failed path.
@@ -179,8 +179,11 @@ fn cut_between_the_leader_and_an_adjacent_stage_is_a_failed_path() {
 #[test]
 fn chain_alternates_between_wired_machines_and_isolated_wireless_clients() {
     assert_seeds_pass(20, |seed| {
-        let mut world =
-            World::start_serving(seed, &[vec![(3, WIRED_LINK); 2], vec![(3, WIRELESS_LINK); 5]].concat(), true);
+        let mut world = World::new(seed, &[vec![(3, WIRED_LINK); 2], vec![(3, WIRELESS_LINK); 5]].concat(), None);
+        world.wait_until(10, World::is_fully_serving);
+        // A wireless node that loses an announcement hears of the commit with the reply to its next report.
+        world.wait_until(5, World::has_recovered);
+        world.run_seconds(15);
         world
             .blocked_pairs
             .extend((2..7).flat_map(|from| (2..7).map(move |to| (from, to))).filter(|(from, to)| from != to));
@@ -216,7 +219,7 @@ fn failed_path_is_checked_again_when_one_of_its_ends_restarts() {
         world.blocked_pairs.extend([(stages[0], stages[1]), (stages[1], stages[0])]);
         world.wait_until(30, has_failed_path);
         // The seed selects the time within the interval of the checks.
-        world.run_seconds(20 + seed);
+        world.run_seconds(20 + seed % 8);
         world.blocked_pairs.clear();
         world.start_process(stages[0]);
         // A check that is running takes up to 3 s to fail.

@@ -3,7 +3,7 @@
 use crate::simulation::{
     WIRED_LINK, World,
     seeds::assert_seeds_pass,
-    steps::{build_host_fleet, build_shorter_workload},
+    steps::{UNPROTECTED_EPOCH, build_host_fleet, build_shorter_workload},
 };
 use layerpool_types::ChainPhase;
 use std::time::Duration;
@@ -139,7 +139,7 @@ fn restarted_leader_on_the_first_stage_awaits_another_stage() {
         world.restart_leader();
         checked_count += usize::from(world.get_leader_index() == stages[0]);
         world.run_for(end_time - world.now).unwrap();
-        assert!(!world.has_new_chain());
+        assert_eq!(world.get_epoch(), UNPROTECTED_EPOCH);
     }
     assert!(checked_count > 0, "no restarted leader was elected again");
 }

@@ -1,6 +1,7 @@
 //! What a node may believe about its own membership and state.
 
 use crate::simulation::{
+    build_workload,
     machine::{WIRED_LINK, get_machine_index},
     world::World,
 };
@@ -96,7 +97,8 @@ fn only_one_of_two_removals_that_were_checked_together_applies() {
     let others = (0..8).filter(|index| !voters.contains(index));
     let ids = Vec::from_iter(others.take(2).map(|index| world.machines[index].id));
     for (&index, &id) in voters.iter().zip(&ids) {
-        world.submit_request(index, Request::RemoveCheckedNode(id, 0));
+        let key = world.get_process(index).view.removal_key;
+        world.submit_request(index, Request::RemoveCheckedNode(id, key));
     }
     let count_removals = |world: &World| ids.iter().filter(|id| world.checker.newest.is_removed(id)).count();
     world.wait_until(25, |world| count_removals(world) > 0);
@@ -173,4 +175,19 @@ fn restarted_voter_elects_no_leader_until_the_third_voter_returns() {
     world.start_process(1);
     world.run_seconds(30);
     assert!(world.list_views().all(|view| view.leader.is_some()));
+}
+
+#[test]
+fn checked_removal_and_an_addition_from_that_machine_do_not_both_apply() {
+    for tick_count in 0..8 {
+        let mut world = World::start_serving(5, &[(12, WIRED_LINK); 4], true);
+        let (id, key) = (world.machines[0].id, world.get_process(1).view.removal_key);
+        world.submit_request(1, Request::RemoveCheckedNode(id, key));
+        world.run_for(Duration::from_millis(20) * tick_count * tick_count).unwrap();
+        let request = world.build_addition("added", Some(build_workload(6)));
+        world.submit_request(0, request);
+        world.run_seconds(25);
+        let state = &world.checker.newest;
+        assert_ne!(state.is_removed(&id), state.added_models.iter_rows().len() == 1, "after {tick_count} ticks");
+    }
 }

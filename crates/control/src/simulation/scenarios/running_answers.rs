@@ -3,7 +3,7 @@
 use crate::simulation::{
     machine::get_machine_index,
     seeds::assert_seeds_pass,
-    steps::{WIRED_FLEET, build_host_fleet, build_shorter_workload},
+    steps::{UNPROTECTED_EPOCH, WIRED_FLEET, build_host_fleet, build_shorter_workload},
     world::World,
 };
 use layerpool_types::{Availability, ChainPhase};
@@ -35,7 +35,12 @@ fn stage_that_is_frozen_cut_off_or_down_for_up_to_thirty_seconds_keeps_its_plan(
             world.resume_process(target)
         }
         world.run_seconds(40);
-        assert_eq!((world.list_chain_ids(), world.has_new_chain()), (chain_ids, false), "seed {seed}");
+        assert_eq!(
+            (world.list_chain_ids(), world.get_epoch()),
+            (chain_ids, UNPROTECTED_EPOCH),
+            "seed {seed}: {}",
+            world.describe_plans()
+        );
         assert!(world.has_recovered(), "seed {seed}");
         Ok(())
     });
@@ -89,13 +94,20 @@ fn leader_on_battery_hands_over_only_after_the_wait_for_a_frozen_stage() {
 }
 
 #[test]
-fn exited_stage_is_awaited_for_35_seconds_whatever_the_age_of_its_answers() {
-    for answer_seconds in [0, 100] {
+fn wait_for_an_exited_stage_follows_the_age_of_its_answers() {
+    for (answer_seconds, expected_seconds) in [(0, 35..38), (100, 50..53), (130, 60..63)] {
         let mut world = World::start_unprotected_answer(1, &WIRED_FLEET);
-        world.run_seconds(answer_seconds);
+        let run_second = |world: &mut World| {
+            world.unix_seconds += 1;
+            world.run_seconds(1);
+        };
+        (0..answer_seconds).for_each(|_| run_second(&mut world));
         world.kill_processes([world.find_target()]);
-        let seconds = world.wait_until(90, World::has_new_chain).as_secs();
-        assert!((35..38).contains(&seconds), "waited {seconds} s");
+        let seconds = (1..90).find(|_| {
+            run_second(&mut world);
+            world.has_new_chain()
+        });
+        assert!(expected_seconds.contains(&seconds.unwrap()), "waited {seconds:?} s, expected {expected_seconds:?}");
     }
 }
 
@@ -108,7 +120,7 @@ fn young_answer_keeps_its_plan_through_a_restart_by_sigterm_beside_a_spare() {
         world.run_seconds([1, 5, 30][seed as usize / 3 % 3]);
         world.start_process(target);
         world.wait_until(30, World::has_recovered);
-        assert!(!world.has_new_chain(), "seed {seed}");
+        assert_eq!(world.get_epoch(), UNPROTECTED_EPOCH, "seed {seed}");
         Ok(())
     });
 }
@@ -130,7 +142,7 @@ fn young_answer_keeps_its_plan_through_a_quick_restart_beside_a_spare() {
     world.run_seconds(2);
     world.start_process(target);
     world.wait_until(30, World::has_recovered);
-    assert!(!world.has_new_chain());
+    assert_eq!(world.get_epoch(), UNPROTECTED_EPOCH);
 }
 
 #[test]
@@ -147,7 +159,7 @@ fn short_silence_during_a_long_reload_keeps_the_plan() {
     world.resume_process(stages[1]);
     world.ticks_per_shard = 1;
     world.wait_until(10, World::is_fully_serving);
-    assert!(!world.has_new_chain());
+    assert_eq!(world.get_epoch(), UNPROTECTED_EPOCH);
 }
 
 #[test]
@@ -206,8 +218,7 @@ fn draining_chain_outlasts_a_short_freeze_only() {
 }
 
 /// Freezes one stage for each of `freeze_seconds`, with a short return after all but the last.
-fn check_freezes(seed: u64, freeze_seconds: &[u64]) -> Result<bool, String> {
-    let mut world = World::start_unprotected_answer(seed, &build_host_fleet(7));
+fn freeze_stage(world: &mut World, seed: u64, freeze_seconds: &[u64]) -> Result<(), String> {
     let target = world.list_stage_machines()[seed as usize % 3];
     for (index, seconds) in freeze_seconds.iter().enumerate() {
         world.get_process(target).held_inputs = Some(Vec::new());
@@ -216,7 +227,20 @@ fn check_freezes(seed: u64, freeze_seconds: &[u64]) -> Result<bool, String> {
         let is_last = index + 1 == freeze_seconds.len();
         world.run_for(Duration::from_millis(if is_last { 10_000 } else { [50, 200, 400][seed as usize / 3 % 3] }))?;
     }
-    Ok(!world.has_new_chain() && world.is_fully_serving())
+    Ok(())
+}
+
+fn sum_hop_penalties(world: &World) -> f64 {
+    let state = &world.checker.newest;
+    let policy = state.policy.get_row(&()).cloned().unwrap_or_default();
+    let hops = state.chains.iter_rows().flat_map(|(_, chain)| crate::coordinator::list_hops(chain));
+    hops.map(|hop| policy.get_hop_penalty(hop, state.header.clock_milliseconds)).sum()
+}
+
+fn check_freezes(seed: u64, freeze_seconds: &[u64]) -> Result<bool, String> {
+    let mut world = World::start_unprotected_answer(seed, &build_host_fleet(7));
+    freeze_stage(&mut world, seed, freeze_seconds)?;
+    Ok(world.get_epoch() == UNPROTECTED_EPOCH && world.is_fully_serving())
 }
 
 #[test]
@@ -248,11 +272,35 @@ fn quick_restarts_of_a_stage_fail_no_hop() {
             world.start_process(target);
             world.run_seconds(2);
         }
-        let state = &world.checker.newest;
-        let policy = state.policy.get_row(&()).cloned().unwrap_or_default();
-        let hops = state.chains.iter_rows().flat_map(|(_, chain)| crate::coordinator::list_hops(chain));
-        let penalty: f64 = hops.map(|hop| policy.get_hop_penalty(hop, state.header.clock_milliseconds)).sum();
-        let is_replaced = world.has_new_chain();
-        (!is_replaced && penalty == 0.0).then_some(()).ok_or(format!("replaced: {is_replaced}, hop penalty {penalty}"))
+        let penalty = sum_hop_penalties(&world);
+        let epoch = world.get_epoch();
+        (epoch == UNPROTECTED_EPOCH && penalty == 0.0)
+            .then_some(())
+            .ok_or(format!("epoch {epoch}, hop penalty {penalty}"))
     });
+}
+
+#[test]
+fn drain_on_four_machines_lets_an_answer_of_three_hours_continue() {
+    // Four machines do not hold the old and the new chain together.
+    let mut world = World::start_serving(13, &WIRED_FLEET[..4], false);
+    (world.request_time, world.answer_start_time) = (Duration::from_secs(11_000), Some(world.now));
+    (0..4).for_each(|index| world.set_cpu_share(index, Some(1)));
+    world.run_seconds(5);
+    let target = world.find_target();
+    world.set_availability(target, Availability::Draining);
+    world.wait_until(90, |world| !world.list_stage_machines().contains(&target) && world.is_answer_running());
+    world.assert_throughout(10_700, |world| {
+        world.is_answer_running() && world.is_fully_serving() && world.get_epoch() == 2
+    });
+}
+
+#[test]
+#[should_panic(expected = "known bug short-return-blames-hop")]
+fn three_freezes_with_short_returns_between_them_give_no_hop_a_penalty() {
+    for seed in 0..9 {
+        let mut world = World::start_unprotected_answer(seed, &build_host_fleet(7));
+        freeze_stage(&mut world, seed, &[5, 5, 15]).unwrap();
+        assert_eq!(sum_hop_penalties(&world), 0.0, "known bug short-return-blames-hop");
+    }
 }

@@ -217,7 +217,7 @@ fn resume_returns_the_slots_of_a_machine_that_has_failed_repeatedly() {
 fn blocked_drain_names_a_remedy_other_than_the_draining_machine() {
     let fleet = [(0, WIRED_LINK), (0, WIRED_LINK), (0, WIRED_LINK), (12, WIRED_LINK), (12, WIRED_LINK)];
     for (machine_count, expected) in
-        [(5, "short: switch on or resume node-4"), (4, "short without the draining node-3: add a machine")]
+        [(5, "suffices): switch on or resume node-4"), (4, "suffices) without the draining node-3: add a machine")]
     {
         let mut world = World::start_serving(1, &fleet[..machine_count], false);
         (4..machine_count).for_each(|index| world.set_availability(index, Availability::Paused));

@@ -51,6 +51,17 @@ fn answer_moves_to_its_standby_although_a_chain_that_needs_its_memory_is_faster(
 }
 
 #[test]
+fn named_stage_whose_speed_varies_around_the_threshold_is_replaced_within_a_minute() {
+    let mut world = start_answer(1, &WIRED_FLEET);
+    let target = world.find_target();
+    for (speed_percent, seconds) in [(30, 10), (50, 10)].repeat(3) {
+        world.machines[target].speed_percent = speed_percent;
+        world.run_seconds(seconds);
+    }
+    assert!(world.has_replaced_machine(target), "{}", world.describe_plans());
+}
+
+#[test]
 fn varying_slowdown_is_found_among_stages_that_exceed_their_planned_speed() {
     let mut world = start_answer(1, &WIRED_FLEET);
     let target = world.find_target();
