@@ -4,7 +4,7 @@ Status: partly fixed. It is a thousand times less likely, and cannot be excluded
 
 **Found by** a model's review of the history (H15, J71).
 
-**How it showed.** After a restore, epochs continued from the Unix time in milliseconds, plus a random gap below 1,000. With the clock at the same second, about one restore in a thousand repeated an epoch. A hundred such restores in the simulator repeated several.
+**How it showed.** After a restore, epochs continued from the Unix time in milliseconds, plus a random gap below 1,000. With the clock at the same second, about one restore in a thousand repeated an epoch. The simulator's test of a hundred such restores fails with that gap.
 
 **Fix.** Epochs continue from the time in microseconds, and the gap is below 1,000,000. Two histories can now meet only if they start in the same second of the clock, and then with a chance of their plan count in a million.
 A wider gap does not fit: epochs are JSON numbers, which JavaScript reads exactly only below 2^53, and the time must remain their high part so that a later history has the higher epochs.

@@ -13,6 +13,6 @@ keeps its layers until the drain ends. The same held before the drain, while the
 **Fix.** A lowered budget is no refusal for a chain that drains or has interrupted answers, unless that node has exited or lost
 its layers: it could not load them again. The planner sees the budget in any case.
 
-**Cost.** The owner gets the memory back up to 60 s later if another stage stays away. A restarted process must obey the new budget, so after a restart of the reduced node itself (J47) the streams need their standby. They failed until [a refusal left time to plan it](streams-fail-beside-two-commands.md).
+**Cost.** The owner gets the memory back up to 60 s later if another stage stays away. A restarted process must obey the new budget, so after a restart of the reduced node itself (J47) the streams need their standby. In the simulator it takes them. That test was never seen to fail, so plans with standbys had probably fixed this already.
 
 **Test.** `answers_outlast_a_restart_of_another_stage_after_a_lowered_budget` and `answer_outlasts_a_restart_of_the_stage_that_has_lowered_its_budget` in the simulator, and the case `faults-during-memory`.
