@@ -31,6 +31,6 @@ Status: partly fixed. A fraction that is alone in its line, with other heights t
 | The text beside a drop cap became an exponent | A script has at least half the size of its base |
 | LibreOffice Calc draws wrapped cells after the sheet, and they left their rows | `late_cells.rs` assigns their lines to the rows whose gaps they fill |
 
-**Cost.** Tables of Chromium and LibreOffice with narrow gaps get tabs where they had spaces, so a seed gives other text for them. Lines of one CJK character with no space between them read as vertical text.
+**Cost.** Tables of Chromium and LibreOffice with narrow gaps get tabs where they had spaces, so a seed gives other text for them. Lines of one CJK character with no space between them read as vertical text, and a small chart that falls and then rises reads as a check mark. Each has the geometry of the other, and an expected failure.
 
 **Test.** `test_late_text_formulas_and_struck_text_keep_their_meaning`, `test_upright_glyphs_below_each_other_are_vertical_text` and `test_root_and_displayed_fraction_keep_their_operands` in tests/clients/media/test_documents.py, and there the tests of labels, of cells that are drawn last and of a merged file.

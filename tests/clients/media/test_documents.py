@@ -444,6 +444,21 @@ def test_displayed_fraction_with_other_heights_than_those_of_tex_is_read(node):
     assert extract_lines(node, build_pdf(fraction)) == ["12/(2a)"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-fixes-move-text")
+def test_lines_of_one_character_without_leading_stay_apart(node):
+    unicode_map = b"begincmap 1 begincodespacerange<00><ff>endcodespacerange "
+    unicode_map += b"2 beginbfchar<41><7537><42><5973>endbfchar endcmap"
+    file = build_pdf(draw_text(72, 700, b"A") + draw_text(72, 688, b"B"))
+    file = replace_font(file, b"<</Type/Font/Subtype/Type1/BaseFont/Helvetica/ToUnicode 6 0 R>>")
+    assert extract_lines(node, add_objects(file, build_stream(unicode_map))) == ["男", "女"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-fixes-move-text")
+def test_small_line_chart_is_no_check_mark(node):
+    chart = b"110 704 m 115 699 l 120 703 l 127 710 l S"
+    assert extract_lines(node, build_pdf(draw_text(72, 700, b"Sales") + chart)) == ["Sales"]
+
+
 def test_drawn_box_below_a_field_leaves_its_state_to_the_field(node):
     field = b"<</Subtype/Widget/FT/Btn/T(rush)/AS/Yes/Rect[72 698 84 710]>>"
     file = build_pdf(draw_text(90, 700, b"Rush") + b"72 698 12 12 re S ", field)
