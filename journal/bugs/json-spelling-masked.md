@@ -29,12 +29,14 @@ value has an allowed spelling. A model that insists on a masked one can end with
 
 ## Other numbers, and constants
 
-**Fix.** A masked token may follow if it has 75% of the model's probability, and starts an exponent, follows a leading zero, or gives a range a mantissa from 1 to 10 (crates/grammar/src/number_override.rs). The matcher is rolled back to the start of the number and gets a wildcard byte instead. [The whole reply is validated](lenient-schema-keyword-ignored.md), so `3e-4` and `25e3` arrive as written, and `09` is an error instead of `0`.
+**Fix.** A masked token may follow if it has 75% of the model's probability, and starts an exponent, follows a leading zero, or gives a range a mantissa from 1 to 10 (crates/grammar/src/number_override.rs). The matcher is rolled back to the start of the number and gets a wildcard byte instead. [The whole reply is validated](lenient-schema-keyword-ignored.md), so `3e-4` and `25e3` arrive as written. The parser removes the leading zero of `09`, which had ended as `0`.
 A constant or a declared name can have `\uXXXX` and `\/`, since the decoder now follows JSON's punctuation to recognize a string.
 
 **Rejected.** Without the condition on the probability, every model that is unsure could leave its range, and a strict schema would fail where it is now steered.
 
 **Failed attempt.** A margin of 2 over the second logit failed 4 of 100 answers of the synthetic model, which a mask had steered into an exponent.
+
+**Regression, fixed.** At first `09` was an error, on which SmolLM2 ran in seven of a tester's nine requests, and a strict JSON call with it was returned as text (`number_loses_only_its_leading_zeros`).
 
 **Cost.** A model that insists on an invalid value fails where it got another one. SmolLM2, copying `8.5` under `maximum: 5` and `85` under `maximum: 1`, had returned 1.5 and 0.
 

@@ -12,6 +12,8 @@ Status: partly fixed. `oneOf` counts as `anyOf`, and `unevaluatedItems`, `uneval
 
 **Rejected.** The members of a hand-written `oneOf` often overlap for every value, so checking it would fail every request with such a tool.
 
+**Regressions, fixed.** A model-run tester found valid replies that failed: `\b` and `\<` in a pattern, `oneOf` below `not`, unique integers beyond 64 bits, and a tagged argument whose type only `patternProperties` states. The first three now count as unknown, and the last has its type (`valid_reply_passes_the_validation`).
+
 **Cost.** Such a reply is lost, although its client might have accepted it. A stream has sent its text before the error.
 
 **Tests.** `violation_of_a_keyword_that_no_mask_enforces_fails_the_reply` in crates/chat/tests/chat/constraints.rs, and `answer_that_violates_its_schema_is_an_error` in crates/api/tests/http. `answer_that_matches_two_members_of_a_one_of_fails_the_reply` is the expected failure.

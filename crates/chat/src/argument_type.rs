@@ -6,13 +6,17 @@ use super::schema_limits::is_supported_pattern;
 use super::schema_validation::{
     Validator, find_unmasked_string_keyword, list_constant_sets, list_patterns, matches_type, translate_pattern,
 };
-use super::search_patterns::{TextEncoding, has_literal, write_search_terminal};
+use super::search_patterns::{TextEncoding, count_characters, has_literal, write_search_terminal};
 use super::syntax::quote_alternatives;
 use regex_syntax::hir::{Class, Hir, HirKind, Look};
 use serde_json::{Value, json};
 
 /// The lexer has a state for each character of a text whose length is limited.
 const MAX_MASKED_LENGTH: u64 = 4096;
+/// A retry needs the complement of the valid texts, whose automaton is exponential in the characters of a pattern, and
+/// grows with the product of its lengths. Beyond these limits a string is only validated.
+pub const MAX_RETRY_LENGTH: u64 = 64;
+const MAX_RETRY_PATTERN_CHARACTERS: u64 = 12;
 /// Some templates render earlier calls as Python does, and models copy them.
 const PYTHON_CONSTANTS: [(&str, Value); 3] =
     [("True", Value::Bool(true)), ("False", Value::Bool(false)), ("None", Value::Null)];
@@ -130,12 +134,15 @@ fn build_search_expression(alternative: &Alternative) -> Option<String> {
         |keyword: &'static str| alternative.iter().filter_map(move |member| parse_count(&member[keyword]));
     let minimum = list_lengths("minLength").max().unwrap_or(0);
     let maximum = list_lengths("maxLength").min().filter(|&length| length <= MAX_MASKED_LENGTH);
+    let short_maximum = maximum.filter(|&length| length <= MAX_RETRY_LENGTH);
     // The limit of a text that can be `null` is at least that word's length.
-    let is_short = maximum.is_some_and(|length| length < "null".len() as u64);
     let is_restricted =
-        (minimum > 0 || is_short || !factors.is_empty()) && minimum <= maximum.unwrap_or(MAX_MASKED_LENGTH);
-    factors.push(format!("/(?s:.{{{minimum},{}}})/", maximum.map_or(String::new(), |length| length.to_string())));
-    (is_restricted && !patterns.iter().any(|pattern| has_literal(pattern, b'<')))
+        minimum > 0 || !factors.is_empty() || maximum.is_some_and(|length| length < "null".len() as u64);
+    let character_count = patterns.iter().copied().map(count_characters).fold(0, u64::saturating_add);
+    let is_small = minimum <= short_maximum.unwrap_or(MAX_RETRY_LENGTH)
+        && (factors.is_empty() || maximum == short_maximum && character_count <= MAX_RETRY_PATTERN_CHARACTERS);
+    factors.push(format!("/(?s:.{{{minimum},{}}})/", short_maximum.map_or(String::new(), |length| length.to_string())));
+    (is_restricted && is_small && !patterns.iter().any(|pattern| has_literal(pattern, b'<')))
         .then(|| format!("({})", factors.join(" & ")))
 }
 

@@ -1,6 +1,8 @@
 //! The syntax of the tagged calls that match their functions' schemas.
 
-use super::argument_type::{ValueForm, allows_only_strings, list_python_constants, select_value_form};
+use super::argument_type::{
+    MAX_RETRY_LENGTH, ValueForm, allows_only_strings, list_python_constants, select_value_form,
+};
 use super::json_rules::{JsonRules, JsonStyle};
 use super::schema::{self, FunctionSchema, Parameter};
 use super::syntax::{ArgumentList, Field, Lexeme, MemberOrder, Node, NodeId, Occurrence, TreeBuilder, quote_text};
@@ -192,10 +194,13 @@ impl SyntaxBuilder<'_> {
     /// `name` again. The mask then applies to each character, and excludes `<`.
     fn add_retry(&mut self, name: &str, max_length: Option<u64>, valid_texts: &str) -> NodeId {
         let (filter, tags) = (Some(format!("~{}", self.write_valid_segment(valid_texts))), self.tags);
-        let (tree, limit) = (&mut self.tree, max_length.zip(Some(tags.value_padding[1])));
+        // With a longer limit, only short texts are invalid.
+        let (tree, limit) =
+            (&mut self.tree, max_length.filter(|&length| length <= MAX_RETRY_LENGTH).zip(Some(tags.value_padding[1])));
         let (parts, excluded_part) = (vec![tags.closing_tag.to_owned()], Some(tags.build_element_start()));
         let (padding, separator) = (tree.add_exact_text(tags.value_padding[0]), tags.get_value_separator());
-        let expression = format!("({valid_texts}) & /[^<]*/");
+        let expression =
+            format!("({valid_texts}) & /[^<]{{0,{}}}/", max_length.map_or(String::new(), |length| length.to_string()));
         let text = tree.add_lexeme(Lexeme::RestrictedText { expression, end: tags.value_end });
         let value = tree.add_sequence([padding, text]);
         let invalid_text = tree.add_lexeme(Lexeme::Text { parts, excluded_start: None, limit, excluded_part, filter });

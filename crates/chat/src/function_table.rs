@@ -2,6 +2,8 @@
 //! unusual spelling of a call's head, so every call of a constrained function is validated.
 
 use super::ChatInput;
+use super::json_text::compact_json;
+use super::leading_zeros::replace_leading_zeros;
 use super::schema::FunctionSchema;
 use super::schema_validation::Validator;
 use serde_json::Value;
@@ -59,6 +61,15 @@ impl FunctionTable {
     pub fn parse_schema(&self, name: &str) -> (Value, usize) {
         let text = self.functions.get(name).map_or("", |function| &function.schema);
         (text.parse().unwrap_or_default(), text.len())
+    }
+
+    /// The compact form of `json`, if it is an object. Only the numbers of a constrained function can have leading zeros,
+    /// since another one may expect a string there.
+    pub fn compact_arguments(&self, name: &str, json: &str) -> Option<String> {
+        let is_constrained = self.functions.get(name).is_some_and(|function| function.is_constrained);
+        let arguments =
+            if is_constrained { compact_json(&replace_leading_zeros(json, "")) } else { compact_json(json) };
+        arguments.filter(|json| json.starts_with('{'))
     }
 
     /// Why a call does not satisfy the request. `arguments` is a JSON object.

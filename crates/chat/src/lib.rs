@@ -20,6 +20,7 @@ mod jinja_modulo;
 mod json;
 mod json_rules;
 mod json_text;
+mod leading_zeros;
 mod marker_parser;
 mod output_grammar;
 mod output_parser;

@@ -65,11 +65,11 @@ impl OutputParser {
     }
 
     pub fn push_text(&mut self, text: &str) -> Vec<OutputEvent> {
-        let events = match &mut self.format {
+        let mut events = match &mut self.format {
             FormatParser::Markers(parser) => parser.push_text(text),
             FormatParser::Harmony(parser) => parser.push_text(text),
         };
-        self.validator.iter_mut().for_each(|validator| validator.record_events(&events));
+        self.validator.iter_mut().for_each(|validator| validator.filter_events(&mut events, false));
         events
     }
 
@@ -95,11 +95,11 @@ impl OutputParser {
     }
 
     fn parse_buffer(&mut self, progress: Progress) -> Vec<OutputEvent> {
-        let events = match &mut self.format {
+        let mut events = match &mut self.format {
             FormatParser::Markers(parser) => parser.parse_buffer(progress),
             FormatParser::Harmony(parser) => parser.parse_buffer(progress),
         };
-        self.validator.iter_mut().for_each(|validator| validator.record_events(&events));
+        self.validator.iter_mut().for_each(|validator| validator.filter_events(&mut events, true));
         events
     }
 }

@@ -2,6 +2,7 @@
 
 use super::ChatInput;
 use super::ToolChoice;
+use super::leading_zeros::LeadingZeroFilter;
 use super::output_parser::OutputEvent;
 use super::schema::FunctionSchema;
 use super::schema_validation::Validator;
@@ -13,6 +14,7 @@ pub struct ReplyValidator {
     /// As JSON text. `None` if the reply must be a call.
     response_schema: Option<String>,
     answer: String,
+    zero_filter: LeadingZeroFilter,
     /// Whether the reply has a call or an error, which the parser has checked.
     has_call: bool,
 }
@@ -25,6 +27,7 @@ impl ReplyValidator {
         (input.has_forced_format() && !input.continues_final_message).then(|| Self {
             response_schema,
             answer: String::new(),
+            zero_filter: LeadingZeroFilter::default(),
             has_call: false,
         })
     }
@@ -33,14 +36,22 @@ impl ReplyValidator {
         self.response_schema.as_ref().map_or(0, String::len)
     }
 
-    pub fn record_events(&mut self, events: &[OutputEvent]) {
-        for event in events {
+    /// Records `events`, and removes the leading zeros of the answer's numbers from them.
+    pub fn filter_events(&mut self, events: &mut Vec<OutputEvent>, is_final: bool) {
+        for event in events.iter_mut() {
             match event {
-                OutputEvent::Text(text) => self.answer += text,
-                OutputEvent::Reasoning(_) => {}
+                OutputEvent::Text(text) if self.response_schema.is_some() => {
+                    *text = self.zero_filter.push_text(text, "");
+                    self.answer += text;
+                }
+                OutputEvent::Text(_) | OutputEvent::Reasoning(_) => {}
                 _ => self.has_call = true,
             }
         }
+        let last_text = if is_final { self.zero_filter.finish_text() } else { "" };
+        self.answer += last_text;
+        events.push(OutputEvent::Text(last_text.to_owned()));
+        events.retain(|event| !matches!(event, OutputEvent::Text(text) if text.is_empty()));
     }
 
     /// The error of a reply that the model has ended.

@@ -1,5 +1,6 @@
 //! Reads the elements of a call from the start of a text that may still grow.
 
+use super::leading_zeros::replace_leading_zeros;
 use serde::de::IgnoredAny;
 
 /// Unfinished JSON is checked again when it has grown by this part of its length, which keeps the total time linear.
@@ -97,7 +98,9 @@ impl JsonScanner {
 }
 
 fn strip_checked_json(text: &str) -> ScanResult<&str> {
-    let mut values = serde_json::Deserializer::from_str(text).into_iter::<IgnoredAny>();
+    // The parser decides on leading zeros. Another digit keeps the offsets.
+    let checked_text = replace_leading_zeros(text, "1");
+    let mut values = serde_json::Deserializer::from_str(&checked_text).into_iter::<IgnoredAny>();
     let Some(Err(error)) = values.next() else { return Ok(&text[values.byte_offset()..]) };
     let line_offset: usize = text.split_inclusive('\n').take(error.line() - 1).map(str::len).sum();
     // serde_json reports a number that is cut after its sign or its point as invalid.

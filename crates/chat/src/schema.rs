@@ -102,8 +102,14 @@ impl<'a> FunctionSchema<'a> {
         }
     }
 
-    /// The alternatives for the value of an argument, which need not be declared.
-    pub fn list_argument_alternatives(&self, name: &str) -> Vec<Alternative<'a>> {
+    /// The alternatives for the value of an argument, which need not be declared. `is_match` tests `name` for a pattern.
+    pub fn list_argument_alternatives(&self, name: &str, is_match: impl Fn(&'a str) -> bool) -> Vec<Alternative<'a>> {
+        let members = self.objects.iter().flatten().flatten().filter(|_| !self.parameters.contains_key(name));
+        let patterns = members.filter_map(|member| member["patternProperties"].as_object()).flatten();
+        let schemas = Vec::from_iter(patterns.filter(|(pattern, _)| is_match(pattern)).map(|(_, schema)| schema));
+        if let Some(alternatives) = self.list_alternatives(&schemas).filter(|_| !schemas.is_empty()) {
+            return alternatives;
+        }
         let parameter = self.parameters.get(name).or(self.additional_parameter.as_ref());
         parameter.and_then(|parameter| parameter.alternatives.clone()).unwrap_or_else(|| vec![Vec::new()])
     }

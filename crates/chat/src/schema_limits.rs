@@ -245,7 +245,7 @@ fn get_inexact_number(value: &Value) -> Option<f64> {
     value.as_f64().filter(|number| number.abs() >= MAX_EXACT_INTEGER)
 }
 
-fn has_inexact_number(value: &Value) -> bool {
+pub fn has_inexact_number(value: &Value) -> bool {
     match value {
         Value::Array(members) => members.iter().any(has_inexact_number),
         Value::Object(fields) => fields.values().any(has_inexact_number),

@@ -1,6 +1,7 @@
 //! Checks a value against a normalized schema, for the values that no mask has checked.
 
 use super::schema::{Alternative, FunctionSchema, MAX_SCHEMA_DEPTH};
+use super::schema_limits::has_inexact_number;
 use super::string_formats::find_format_pattern;
 use fancy_regex::{Regex, RegexBuilder};
 use serde_json::Value;
@@ -37,18 +38,27 @@ pub struct Validator<'a> {
     is_exact: bool,
     /// The result for a keyword that is not checked, or for a schema beyond the limits.
     matches_if_unknown: Cell<bool>,
+    /// Whether a `oneOf`, which the normal form treats as `anyOf`, makes a match uncertain.
+    is_one_of_unknown: bool,
     /// By pattern. `None` if it does not compile.
     regexes: RefCell<HashMap<&'a str, Option<Regex>>>,
 }
 
 impl<'a> Validator<'a> {
     pub fn new(function: &'a FunctionSchema<'a>, is_exact: bool) -> Self {
-        Self { function, is_exact, matches_if_unknown: false.into(), regexes: RefCell::default() }
+        Self {
+            function,
+            is_exact,
+            matches_if_unknown: false.into(),
+            is_one_of_unknown: false,
+            regexes: RefCell::default(),
+        }
     }
 
     /// Whether `value` violates a checked keyword of `schema`, which is a part of `function`.
     pub fn is_certainly_invalid(function: &'a FunctionSchema<'a>, value: &Value, schema: &'a Value) -> bool {
-        !Self { matches_if_unknown: true.into(), ..Self::new(function, true) }.matches_schema(value, schema, 0)
+        !Self { matches_if_unknown: true.into(), is_one_of_unknown: true, ..Self::new(function, true) }
+            .matches_schema(value, schema, 0)
     }
 
     fn matches_schema(&self, value: &Value, schema: &'a Value, depth: usize) -> bool {
@@ -66,8 +76,10 @@ impl<'a> Validator<'a> {
         !is_match
     }
 
-    /// `None` if `pattern` does not compile, or if it needs too many steps.
+    /// `None` if `pattern` does not compile, needs too many steps, or has another meaning in JavaScript.
     pub fn matches_pattern(&self, text: &str, pattern: &'a str) -> Option<bool> {
+        let has_escape = |escapes: [&str; 2]| escapes.iter().any(|escape| pattern.contains(escape));
+        (!has_escape([r"\<", r"\>"]) && (text.is_ascii() || !has_escape([r"\b", r"\B"]))).then_some(())?;
         let mut regexes = self.regexes.borrow_mut();
         let build_regex =
             || RegexBuilder::new(&translate_pattern(pattern)).backtrack_limit(MAX_BACKTRACK_COUNT).build().ok();
@@ -119,6 +131,7 @@ impl<'a> Validator<'a> {
         let quotient = value.as_f64().zip(schema["multipleOf"].as_f64()).map(|(number, divisor)| number / divisor);
         let matches_if_unknown = self.matches_if_unknown.get();
         (matches_if_unknown || UNCHECKED_KEYWORDS.iter().all(|keyword| schema.get(keyword).is_none()))
+            && (matches_if_unknown || !self.is_one_of_unknown || schema.get("oneOf").is_none())
             && matches_bounds(value, schema, matches_if_unknown)
             && quotient
                 .is_none_or(|quotient| (quotient - quotient.round()).abs() <= quotient.abs() * QUOTIENT_TOLERANCE)
@@ -130,7 +143,10 @@ impl<'a> Validator<'a> {
     fn matches_unmasked_keywords(&self, value: &Value, schema: &'a Value, depth: usize) -> bool {
         let matches_keyword = |value: &Value, keyword: &str| self.matches_schema(value, &schema[keyword], depth);
         let matches_items = |items: &Vec<Value>| {
-            let is_first = |(index, item)| !items[..index].iter().any(|earlier| is_equal(earlier, item));
+            let is_first = |(index, item)| {
+                !items[..index].iter().any(|earlier| is_equal(earlier, item))
+                    || self.matches_if_unknown.get() && has_inexact_number(item)
+            };
             let matches_counts = |contains| {
                 let matching_items = items.iter().filter(|item| self.matches_schema(item, contains, depth));
                 let certain_items = items.iter().filter(|item| !self.differs_from_schema(item, contains, depth));

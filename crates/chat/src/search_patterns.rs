@@ -28,6 +28,21 @@ pub fn has_literal(pattern: &str, character: u8) -> bool {
     regex_syntax::parse(&translate_pattern(pattern)).is_ok_and(|expression| visit_expression(&expression, character))
 }
 
+/// The characters and classes of `pattern`, with its counted repetitions expanded.
+pub fn count_characters(pattern: &str) -> u64 {
+    fn visit_expression(expression: &Hir) -> u64 {
+        match expression.kind() {
+            HirKind::Literal(literal) => literal.0.len() as u64,
+            HirKind::Class(_) => 1,
+            HirKind::Repetition(repetition) => {
+                visit_expression(&repetition.sub).saturating_mul(repetition.max.unwrap_or(repetition.min).max(1).into())
+            }
+            kind => kind.subs().iter().map(visit_expression).fold(0, u64::saturating_add),
+        }
+    }
+    regex_syntax::parse(&translate_pattern(pattern)).map_or(0, |expression| visit_expression(&expression))
+}
+
 /// Any text can precede `expression` if `is_first`, and follow it if `is_last`.
 fn write_expression(expression: &Hir, [is_first, is_last]: [bool; 2], encoding: TextEncoding) -> Option<String> {
     let write_padding = |is_open: bool| {

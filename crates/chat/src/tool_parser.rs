@@ -3,6 +3,7 @@
 use super::argument_type::convert_text;
 use super::function_table::FunctionTable;
 use super::json_text::compact_json;
+use super::leading_zeros::replace_leading_zeros;
 use super::output_parser::{OutputEvent, Progress};
 use super::scanner::{Mismatch, ScanResult};
 use super::schema::FunctionSchema;
@@ -190,7 +191,7 @@ impl ToolParser {
         };
         match ArgumentTags::from_format(format) {
             Some(tags) => self.convert_tagged_call(tags, name, fields),
-            None => build_json_call(name.to_owned(), fields[0].1).ok_or(Refusal::Malformed),
+            None => self.build_json_call(name.to_owned(), fields[0].1).ok_or(Refusal::Malformed),
         }
     }
 
@@ -215,15 +216,16 @@ impl ToolParser {
                 Ok(OutputEvent::InvalidCall(format!("the argument {argument_name:?} of a call of {name:?} {reason}")))
             };
             let json = if field == Field::JsonValue {
-                compact_json(text).ok_or(Refusal::Malformed)?
+                compact_json(&replace_leading_zeros(text, "")).ok_or(Refusal::Malformed)?
             } else if !tags.is_whole_value(text, &names, &function) {
                 return match is_masked {
                     true => build_error("has an unclosed tag of the model's call format, so its end is ambiguous"),
                     false => Err(Refusal::Unfinished),
                 };
             } else {
+                let is_match = |pattern| validator.matches_pattern(argument_name, pattern) == Some(true);
                 let (text, alternatives) =
-                    (tags.strip_delimiters(text), function.list_argument_alternatives(argument_name));
+                    (tags.strip_delimiters(text), function.list_argument_alternatives(argument_name, is_match));
                 // The type that the head states applies if the schema allows it.
                 let stated_json = match field {
                     Field::RawJson => compact_json(text),
@@ -249,7 +251,8 @@ impl ToolParser {
     }
 
     /// `json` is one call or an array of calls.
-    fn parse_json_calls(&self, json: &str) -> Option<Vec<OutputEvent>> {
+    fn parse_json_calls(&self, original_json: &str) -> Option<Vec<OutputEvent>> {
+        let json = &replace_leading_zeros(original_json, "");
         type Members<'a> = BTreeMap<String, &'a RawValue>;
         let calls = serde_json::from_str(json).or_else(|_| serde_json::from_str(json).map(|call: Members| vec![call]));
         let parse_call = |mut call: Members| {
@@ -271,12 +274,13 @@ impl ToolParser {
                     return None;
                 }
             }
-            build_json_call(name, arguments)
+            let is_constrained = self.functions.get_function(&name).is_some_and(|function| function.is_constrained);
+            self.build_json_call(name, arguments).filter(|_| is_constrained || json.len() == original_json.len())
         };
         calls.ok()?.into_iter().map(parse_call).collect()
     }
-}
 
-fn build_json_call(name: String, arguments: &str) -> Option<OutputEvent> {
-    Some(OutputEvent::ToolCall { name, arguments: compact_json(arguments).filter(|json| json.starts_with('{'))? })
+    fn build_json_call(&self, name: String, arguments: &str) -> Option<OutputEvent> {
+        Some(OutputEvent::ToolCall { arguments: self.functions.compact_arguments(&name, arguments)?, name })
+    }
 }

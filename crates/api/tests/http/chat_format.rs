@@ -70,7 +70,7 @@ async fn answer_that_violates_its_schema_is_an_error() {
 #[tokio::test]
 async fn whole_response_with_a_cut_second_call_is_continued() {
     let fragment = "<tool_call>\n{\"name\": \"f\", \"argu";
-    let answer = format!("Ok.{fragment}ments\": {{}}}}\n</tool_call>{fragment}");
+    let answer = format!("Ok.\n{fragment}ments\": {{}}}}\n</tool_call>\n{fragment}");
     let (mut fixture, question) = (Fixture::start_server(None).await, json!({"role": "user", "content": "Q"}));
     let tools = json!([{"type": "function", "name": "f", "input_schema": {}}]);
     for (path, input_name, limit_name) in
@@ -82,7 +82,8 @@ async fn whole_response_with_a_cut_second_call_is_continued() {
         let message = || vec![json!({"role": "assistant", "content": response["content"]})];
         body[input_name].as_array_mut().unwrap().extend(response["output"].as_array().cloned().unwrap_or_else(message));
         let prompt = fixture.start_job(path, body).await.0.get_prompt_text();
-        assert!(prompt.ends_with(&answer), "{response} gave {prompt}");
+        // The template writes nothing before a call.
+        assert!(prompt.ends_with(&answer.replace("\n<tool_call>", "<tool_call>")), "{response} gave {prompt}");
     }
 }
 

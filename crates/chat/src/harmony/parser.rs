@@ -6,7 +6,6 @@ use super::{
 };
 use crate::ChatInput;
 use crate::function_table::FunctionTable;
-use crate::json_text::compact_json;
 use crate::output_parser::{OutputEvent, Progress};
 use crate::scanner::JsonScanner;
 use layerpool_grammar::tool_format::is_name_character;
@@ -139,7 +138,7 @@ impl HarmonyParser {
         let bare_name = self.functions.get_function(recipient).map(|_| recipient);
         let name = recipient.strip_prefix(FUNCTION_PREFIX).or(bare_name).filter(|name| !name.is_empty())?.to_owned();
         let rest = JsonScanner::default().strip_value(body.trim_start(), true).ok()?.trim_start();
-        let arguments = compact_json(body[..body.len() - rest.len()].trim()).filter(|json| json.starts_with('{'))?;
+        let arguments = self.functions.compact_arguments(&name, body[..body.len() - rest.len()].trim())?;
         let byte_count = (rest.is_empty() || rest.starts_with(END_MARKER)).then_some(self.buffer.len() - rest.len())?;
         self.buffer.drain(..byte_count);
         Some(match self.functions.find_violation(&name, &arguments) {

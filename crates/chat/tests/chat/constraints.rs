@@ -336,6 +336,24 @@ fn violation_of_a_keyword_that_no_mask_enforces_fails_the_reply() {
 }
 
 #[test]
+fn valid_reply_passes_the_validation() {
+    for (schema, text) in [
+        (json!({"pattern": r"\bcaf\b"}), r#""café""#),
+        (json!({"pattern": r"^(?!x)\<a\>$"}), r#""<a>""#),
+        (json!({"not": {"oneOf": [{"type": "integer"}, {"type": "number"}]}}), "1"),
+        (json!({"uniqueItems": true}), "[100000000000000000001,100000000000000000002]"),
+    ] {
+        let input =
+            ChatInput { response_schema: Some(ResponseSchema { schema, is_strict: false }), ..Default::default() };
+        assert_eq!(parse_allowed_output("", &input, text), [Text(text.into())]);
+    }
+    let mut input = ChatInput { tool_choice: ToolChoice::Required, ..build_find_input(json!({}), false) };
+    input.tools[0]["function"]["parameters"]["patternProperties"] = json!({"^a": {"type": "string"}});
+    let events = parse_allowed_output(GLM, &input, &write_tagged_call(GLM, &[("a", "12"), ("b", "12")]));
+    assert_eq!(events, [build_call(json!({"a": "12", "b": 12}))]);
+}
+
+#[test]
 #[should_panic(expected = "known bug lenient-schema-keyword-ignored")]
 fn answer_that_matches_two_members_of_a_one_of_fails_the_reply() {
     let schema = json!({"oneOf": [{"type": "integer"}, {"type": "number"}]});

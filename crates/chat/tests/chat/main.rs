@@ -496,7 +496,7 @@ fn check_sampled_texts(is_second_tool_strict: bool) {
         let tag = if middle.is_empty() { "<arg_key>" } else { middle };
         let head = ["</think>", format.start_marker, format.list_delimiters[0], start, name, tag].concat();
         let fragments = Vec::from_iter((!input.has_forced_format()).then_some(head.as_str()));
-        let mut text_block_count = 0;
+        let (mut text_block_count, mut repeated_name_count) = (0, 0);
         for _ in 0..30 {
             let output = generate_text(&grammar, &fragments, &mut random);
             let (mut answer, mut call_count) = (String::new(), 0);
@@ -516,7 +516,7 @@ fn check_sampled_texts(is_second_tool_strict: bool) {
                     // No grammar can record the names of undeclared arguments.
                     InvalidCall(reason) if reason == r#"a call of "find_all" repeats an argument"# => {
                         assert!(!is_second_tool_strict && input.tool_choice == ToolChoice::Auto, "{output:?}");
-                        call_count += 1;
+                        repeated_name_count += 1;
                     }
                     // Only free text can repeat the end of a call.
                     InvalidCall(reason) => {
@@ -539,6 +539,7 @@ fn check_sampled_texts(is_second_tool_strict: bool) {
             total_call_count += call_count;
             text_block_count += usize::from(answer.contains("find"));
         }
+        assert!(repeated_name_count <= 2, "{source}: {repeated_name_count} calls repeat an argument");
         assert!(text_block_count < 15, "{source}: {text_block_count} of 30 outputs have a block as text");
         assert_eq!(total_call_count > 0, !input.tools.is_empty(), "{grammar}");
     }

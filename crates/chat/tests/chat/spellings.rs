@@ -145,10 +145,32 @@ fn valid_value_can_have_a_spelling_that_the_prompt_lacks() {
 }
 
 #[test]
+fn number_loses_only_its_leading_zeros() {
+    let (text, expected) = (r#"[09, -005, 0, 100, 00.50, 1e-05, "\"09"]"#, r#"[9, -5, 0, 100, 0.50, 1e-05, "\"09"]"#);
+    let response_schema = Some(ResponseSchema { schema: json!({}), is_strict: true });
+    let input = ChatInput { response_schema, ..Default::default() };
+    for (text, expected) in [(text, expected), ("0", "0")] {
+        assert_eq!(parse_allowed_output("", &input, text), [Text(expected.into())]);
+    }
+    let call = ToolCall { name: "find".into(), arguments: format!(r#"{{"a":{}}}"#, expected.replace(' ', "")) };
+    let [input, free_input] =
+        [true, false].map(|is_strict| build_find_input(json!({"a": {"type": "array"}}), is_strict));
+    for (family, output) in [
+        (HERMES, format!(r#"<tool_call>{{"name": "find", "arguments": {{"a": {text}}}}}</tool_call>"#)),
+        (MISTRAL_3, format!(r#"[TOOL_CALLS]find[ARGS]{{"a": {text}}}"#)),
+        (harmony::HARMONY, format!(r#"{}{{"a": {text}}}"#, harmony::CALL)),
+        (GLM, write_tagged_call(GLM, &[("a", text)])),
+    ] {
+        assert_eq!(parse_allowed_output(family, &input, &output), std::slice::from_ref(&call));
+        assert!(!parse_output(family, &free_input, &output).contains(&call), "{output}");
+    }
+}
+
+#[test]
 fn invalid_number_is_masked_or_fails_the_reply() {
     let (integer, fraction) = (json!({"type": "integer", "maximum": 12}), json!({"type": "number", "maximum": 1}));
     for (schema, text, can_override) in [
-        (&integer, "09", true),
+        (&integer, "013", true),
         (&integer, "2e3", true),
         (&fraction, "8.5", true),
         (&fraction, "3e4", true),

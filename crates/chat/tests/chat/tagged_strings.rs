@@ -84,6 +84,7 @@ fn every_allowed_unquoted_string_has_a_valid_length() {
     for family in TAGGED_FAMILIES {
         let grammar =
             ChatTemplate::new(family, None).unwrap().encode_chat(&TOKENIZER, &input).unwrap().grammar.unwrap();
+        let mut call_count = 0;
         for output in std::iter::repeat_with(|| generate_text(&grammar, &[], &mut random)).take(100) {
             let events = parse_output(family, &input, &output);
             // The mask counts a value only up to the first closing tag within it, for which only `c` has room.
@@ -96,6 +97,7 @@ fn every_allowed_unquoted_string_has_a_valid_length() {
                 }
                 _ => panic!("{output:?} gave {events:?}"),
             };
+            call_count += 1;
             let arguments: Value = arguments.parse().unwrap();
             for (name, lengths) in [("a", 1..=3), ("b", 0..=2), ("c", 0..=40)] {
                 let value = arguments.get(name).filter(|value| name != "b" || !value.is_null());
@@ -103,6 +105,7 @@ fn every_allowed_unquoted_string_has_a_valid_length() {
                 assert!(length.is_none_or(|length| lengths.contains(&length)), "{output:?}");
             }
         }
+        assert!(call_count >= 50, "{family}: {call_count} calls");
     }
 }
 
@@ -271,7 +274,11 @@ fn value_can_contain_a_delimiter_and_the_next_argument() {
 
 #[test]
 fn model_writes_a_string_again_that_is_too_short_or_lacks_its_pattern() {
-    for schema in [json!({"type": "string", "minLength": 3}), json!({"type": ["string", "null"], "pattern": "c|^d$"})] {
+    for schema in [
+        json!({"type": "string", "minLength": 3}),
+        json!({"type": "string", "minLength": 3, "maxLength": 4000}),
+        json!({"type": ["string", "null"], "pattern": "c|^d$"}),
+    ] {
         let input = build_find_input(json!({"a": schema, "b": {"type": "string"}}), true);
         for family in TAGGED_FAMILIES {
             let write_call = |texts: &[&str]| {
