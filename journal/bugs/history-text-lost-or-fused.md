@@ -1,6 +1,6 @@
 # Texts of a history were replaced, dropped or fused
 
-Status: fixed.
+Status: partly fixed. A document in a result still loses unknown fields within its `source`. No fix was tried; `document_in_a_result_keeps_the_other_fields_of_its_source` is the expected failure.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G28.
 

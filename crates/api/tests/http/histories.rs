@@ -174,3 +174,11 @@ async fn half_of_an_emoji_in_a_text_document_becomes_a_replacement_character() {
     };
     assert!(prompt.contains("a\u{fffd}") && prompt.contains("b\u{fffd}"), "{prompt}");
 }
+
+#[tokio::test]
+#[should_panic(expected = "known bug history-text-lost-or-fused")]
+async fn document_in_a_result_keeps_the_other_fields_of_its_source() {
+    let record = json!({"type": "document", "source": {"type": "text", "data": "Oak", "author": "KEPT"}});
+    let prompt = render_prompt(CHAT_PATH, json!({"messages": [build_message("tool", json!([record]))]})).await;
+    assert!(prompt.contains("KEPT"), "known bug history-text-lost-or-fused: {prompt}");
+}

@@ -282,3 +282,11 @@ fn answer_keeps_its_text_before_an_end_of_reasoning() {
         assert_eq!(render_template(&source, &input).unwrap(), format!("[user]Q;[assistant]{expected}"));
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug cut-call-not-continued")]
+fn cut_commentary_is_continued_in_its_channel() {
+    let message = json!({"role": "assistant", "reasoning_content": "So", "content": "Now I"});
+    let prompt = render_template(HARMONY, &continue_message(&build_find_input(json!({}), false), message)).unwrap();
+    assert!(prompt.ends_with("<|channel|>commentary<|message|>Now I"), "known bug cut-call-not-continued: {prompt}");
+}
