@@ -1,7 +1,7 @@
 # Changed tests of the fixes after aaf55d4e, and their second readers
 
 Each reader is a model that wrote none of the changes in its table. None ran a test.
-After the first reading, 68744dd7 restored the deleted inputs of constraints and histories, three as expected failures. Nobody has read that commit.
+After the first reading, 68744dd7 restored the deleted inputs of constraints and histories, three as expected failures. The last table has the verdict on that commit.
 1bd8b4de has since restored `constrained_call_can_end_the_reasoning`, `every_constrained_output_with_calls_in_its_reasoning_parses_to_valid_calls`, `grammar_constrains_the_rest_of_a_continued_call` and
 the case of a template that moves system messages. 753ce133 has restored both tests of snapshots, e02cafbd the promise about decoding after a restart, and 93a2cee7 has replaced `test_model_set_after_a_loss_takes_effect_and_names_the_machine`.
 The other verdicts of "weaker" still stand.
@@ -98,8 +98,8 @@ A model that wrote none of these changes read the removed and changed test lines
 | Test | Was the old one wrong? | Verdict |
 | --- | --- | --- |
 | `stored-pages` with a state | It accepted either of two counts | Stricter in its count. **Weaker in its input:** answers have 65 tokens instead of 8, so a follow-up from the prompt's snapshot is no longer run |
-| `standby_is_not_ready_while_it_cannot_store_pages` | No | **Weaker** since 58d4c338: readiness also returns on an idle cluster, so its last wait no longer shows a copy. crates/page-store/tests/store.rs still does |
-| `restart-with-many-sessions` (new) | - | **Its set-up went from two nodes to four after it had failed,** by the wait of a restarted only voter. Nothing keeps the first form |
+| `standby_is_not_ready_while_it_cannot_store_pages` | No | **Weaker** since 58d4c338: readiness also returns on an idle cluster, so its last wait no longer shows a copy. crates/page-store/tests/store.rs still does. Its author then added a wait for a copied page |
+| `restart-with-many-sessions` (new) | - | **Its set-up went from two nodes to four after it had failed,** by the wait of a restarted only voter. Nothing keeps the first form. docs/guarantees.md now names that wait |
 | `wait_until_covered` of the takeover cases | It would have waited for page copies, which it never had | As strict on pages. Status now names the standby that the leader takes, so the faults come later; with the earlier status, `repeated-lids` had failed |
 | `client-stalls`; `client_that_reads_too_little_to_open_its_window_...` | Yes, they required the stream to fail | Stricter: the same rate and limit for the slot, and the whole answer |
 | `loss-during-drain`; the two tests of snapshots; drafts' cached count; the checker's cache sizes; the benchmark's rates; `cache clear` | No | Restored or stricter |
@@ -118,4 +118,15 @@ A model that wrote none of these changes read the removed and changed test lines
 
 ### Operation and security
 
-The changed tests of b6bae0b5 and 2daef3dc were written by the reader above, and need another.
+Another model, which wrote none of these changes, read the changed tests of b6bae0b5 and 2daef3dc, and two earlier changes that nobody had read. It ran nothing for this.
+
+| Test | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| Replays of datagrams, with their property test and fuzz target | One accepted a replay after a restart | Stricter: the expected failure passes, and covers the deleted test. The others keep their assertions |
+| `address_is_silent_...`; the proxy's expected failure; gossip's overhead | No | As strict or stricter |
+| `migration_on_a_full_disk_names_the_cause_and_loses_nothing` | Yes, it asserted the failure | Stricter on data. No test checks the error's text any more |
+| `node_that_could_not_start_again_is_not_restarted` | Not shown | Stricter for a voter. **Narrower:** it no longer covers another node, or an abort during an upgrade |
+| `model_option_is_no_command_...` | Not shown | **Its input was changed to suit the fix:** the stand-in has a second thread. The former one stays as a negative case |
+| The store's exchange tests; the memory limit of `testbed scale` | No | As strict or stricter. The latter was read only in part |
+| The campaigns' checker, from aaf55d4e to 9a8a042d | It assumed one model | Stricter: each chain's own model, and every plan. **A gap:** the reference is that of the request's plan, so an answer by another model than the named one would pass. A campaign checks that for only one answer after each fault |
+| 68744dd7 | No | Stricter: it only adds inputs. Its cap on calls returned as text is loose (half), two schemas are exempt without `strict`, and the truncated call lacks only its last line feed |

@@ -18,6 +18,7 @@ a spare with a full disk reproduces the missing pages.
 | `takeover-after-full-disk` | Almost none. It copied all once it had room | 39.7 s, of which 21 s were the load | 10 |
 
 In the second run, the scenario synced 2.5 GB of pages just after the loss, which probably delayed the commits. It now does that earlier.
+Repeated so with a development build that has the fixes below, the spare went from no pages to all 498 MB, the gap was 10.1 s, 15 tokens were computed again, and both answers equalled the reference.
 
 **Status was still wrong in three ways.** It counted only pages that a backup had refused. It missed those that a backup had evicted for newer ones, those that it had not yet copied, and those
 that the stage itself could not store. And a backup with a smaller disk than its source stayed incomplete for good, for conversations that had ended.

@@ -16,3 +16,7 @@ Status: partly fixed. The slow machine among 1,000 nodes, which [cannot be told 
 | An answer of 111 s held the memory of the next chain | After 60 s, [a suitable standby now takes it](simulator-seeds-outlast-limits.md) |
 
 **Tests.** `named_stage_whose_speed_varies_around_the_threshold_is_replaced_within_a_minute` in the simulator, and the cases themselves, which CI does not run.
+
+**The other cases after 9a8a042d,** with development builds. `short-restart` passed, and `repeated-lids` did after [a fix of status](wireless-takeover-too-slow.md). So did the rest, mostly in one run.
+Those runs left out `busy-stage-owner`, `throttled-stage`, `faults-during-model-set` and `faults-during-memory`, the soak, and six cases that CI runs.
+`faults --during-changes` with 25 faults passed on `wireless` with seed 42005 in 22 minutes, and on `pair` with 42007 in 19. The earlier command was not recorded, so those topologies are inferred from the default order.

@@ -210,5 +210,14 @@ async fn check_coverage_without_pages(is_stage_blocked: bool) -> Result<()> {
     let lacks_pages = |status: &ClusterStatus| status.coverage.iter().any(|loss| loss.missing_bytes > 0);
     cluster.wait_for_status("the standby lacks pages", TIMEOUT, lacks_pages).await?;
     blocked_paths.iter().try_for_each(fs::remove_file)?;
+    if !is_stage_blocked {
+        client.complete_request(create_single_turn_request(300, 2, 2)).await?;
+        let check_copies = async || {
+            let has_pages = |node: &Node| !layerpool_testbed::faults::list_page_files(&node.data_directory).is_empty();
+            ensure!(cluster.nodes.iter().filter(is_blocked).any(has_pages), "no spare has a page file");
+            Ok(())
+        };
+        wait_until("a spare copies pages again", TIMEOUT, check_copies).await?;
+    }
     cluster.wait_for_status("no running answer lacks pages", 2 * TIMEOUT, is_ready).await.map(drop)
 }
