@@ -3,7 +3,7 @@
 Each reader is a model that wrote none of the changes in its table. None ran a test.
 After the first reading, 68744dd7 restored the deleted inputs of constraints and histories, three as expected failures. The last table has the verdict on that commit.
 1bd8b4de has since restored `constrained_call_can_end_the_reasoning`, `every_constrained_output_with_calls_in_its_reasoning_parses_to_valid_calls`, `grammar_constrains_the_rest_of_a_continued_call` and
-the case of a template that moves system messages. 753ce133 has restored both tests of snapshots, e02cafbd the promise about decoding after a restart, and 93a2cee7 has replaced `test_model_set_after_a_loss_takes_effect_and_names_the_machine`.
+the case of a template that moves system messages. 753ce133 has restored both tests of snapshots, 59ac47d4 the promise about decoding after a restart, and 93a2cee7 has replaced `test_model_set_after_a_loss_takes_effect_and_names_the_machine`.
 The other verdicts of "weaker" still stand.
 
 ## Constraints and histories

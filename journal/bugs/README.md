@@ -465,6 +465,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [An abandoned `model add` blocked `upgrade` while the hub was down](stalled-command-blocks-upgrade.md)
 - [`upgrade` left an added model's machine on another wire version](upgrade-omits-added-model.md)
 - [Status named one source problem of each node, and a layer that no model had](status-shows-one-source-problem.md)
+- [Remainders of status and of `model set`](operator-remainders.md)
 - [`layerpool upgrade` ended nodes that could not start again](upgrade-ends-unstartable-node.md)
 - [`leave` beside `remove` lost the last copies of the model](leave-and-remove-lose-model.md)
 - [The dashboard's figures were wrong for added models, drafts and waiting answers](dashboard-figures-wrong.md)

@@ -1,6 +1,6 @@
 # One machine cancelled every `upgrade`, and nothing said so
 
-Status: fixed.
+Status: fixed, except for a frozen file system.
 
 **Found by** a model-run tester of the operator's tools.
 
@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A new fact in gossip. A frozen file system passes the check, and its node is back only once the disk is.
 
-**Test.** `node_that_could_not_start_again_is_not_restarted` in crates/layerpool/tests/cluster/upgrade.rs.
+**Test.** `node_that_could_not_start_again_is_not_restarted` in crates/layerpool/tests/cluster/upgrade.rs. `upgrade_omits_a_machine_whose_disk_is_frozen` is expected to fail.

@@ -290,3 +290,22 @@ async fn upgrade_needs_the_machine_of_an_added_model() -> Result<()> {
     install_script(&cluster.nodes[0].binary, "echo 'layerpool 9.0.0 (wire version 255)'")?;
     wait_for_warning(&mut cluster, "with the new executable on node-1").await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug upgrade-cancelled-silently")]
+async fn upgrade_omits_a_machine_whose_disk_is_frozen() {
+    let mut is_omitted = false;
+    if !layerpool_testbed::skip_unless_root("upgrade_omits_a_machine_whose_disk_is_frozen") {
+        let cluster = prepare_linked_cluster(1).unwrap();
+        let disk_path = cluster.nodes[0].data_directory.parent().unwrap();
+        let disk = layerpool_testbed::faults::Disk::mount_new_image(disk_path, 64 << 20).unwrap();
+        let mut cluster = start_cluster(cluster).await.unwrap();
+        let _stall = disk.stall_writes().unwrap();
+        install_script(&cluster.nodes[0].binary, &format!("exec {PROGRAM} \"$@\"")).unwrap();
+        let is_upgrade_warning = |warning: &&String| warning.contains("`layerpool upgrade`");
+        let is_inspected = |status: &ClusterStatus| status.warnings.iter().any(|warning| is_upgrade_warning(&warning));
+        let status = cluster.wait_for_status("the executable is known", TIMEOUT, is_inspected).await.unwrap();
+        is_omitted = status.warnings.iter().filter(is_upgrade_warning).any(|warning| warning.contains("omits node-0"));
+    }
+    assert!(is_omitted, "known bug upgrade-cancelled-silently");
+}

@@ -515,3 +515,18 @@ async fn upgrade_ends_a_command_whose_hub_is_down() -> Result<()> {
     assert!(error.contains("`layerpool upgrade` has ended the command"), "{error}");
     result
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug operator-remainders")]
+async fn options_of_a_first_model_can_be_lowered_on_any_member() {
+    let (mut cluster, path) = prepare_file_cluster(2).unwrap();
+    start_hub(&mut cluster, &path).await.unwrap();
+    cluster.nodes[0].role_arguments = vec!["--new".into(), format!("--model={SOURCE}"), "--sessions=2".into()];
+    (cluster.nodes[0].budget_bytes, cluster.nodes[1].budget_bytes) = (50_000_000, 1_000_000);
+    cluster.start_creator().await.unwrap();
+    cluster.start_remaining_nodes().unwrap();
+    let is_waiting =
+        |status: &ClusterStatus| status.explanation.contains("not downloaded") && status.members.len() == 2;
+    cluster.wait_for_status("the download waits", TIMEOUT, is_waiting).await.unwrap();
+    assert!(cluster.nodes[1].run_cli(&["model", "set", "--context=512"]).is_ok(), "known bug operator-remainders");
+}
