@@ -97,7 +97,7 @@ A model that wrote none of these changes read the removed and changed test lines
 
 | Test | Was the old one wrong? | Verdict |
 | --- | --- | --- |
-| `stored-pages` with a state | It accepted either of two counts | Stricter in its count. **Weaker in its input:** answers have 65 tokens instead of 8, so a follow-up from the prompt's snapshot is no longer run |
+| `stored-pages` with a state | It accepted either of two counts | Stricter in its count. **Weaker in its input:** answers have 65 tokens instead of 8, so a follow-up from the prompt's snapshot is no longer run. Its author then made the first answer short again |
 | `standby_is_not_ready_while_it_cannot_store_pages` | No | **Weaker** since 58d4c338: readiness also returns on an idle cluster, so its last wait no longer shows a copy. crates/page-store/tests/store.rs still does. Its author then added a wait for a copied page |
 | `restart-with-many-sessions` (new) | - | **Its set-up went from two nodes to four after it had failed,** by the wait of a restarted only voter. Nothing keeps the first form. docs/guarantees.md now names that wait |
 | `wait_until_covered` of the takeover cases | It would have waited for page copies, which it never had | As strict on pages. Status now names the standby that the leader takes, so the faults come later; with the earlier status, `repeated-lids` had failed |

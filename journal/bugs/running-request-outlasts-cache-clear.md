@@ -16,7 +16,10 @@ A flag in the session was rejected: a move or a restart of the first stage loses
 **Cost.** Four messages have a further field. A cluster that has ever cleared its cache computes each conversation once more after the upgrade.
 An answer that outlasts the command computes its whole conversation again after an outage. Its pages stay in memory, unreachable, until others replace them.
 
+**A regression.** A model-run tester found that a request to another node, sent just after the command, could get the former generation, and was then never cached (4 of 40).
+The command now waits up to 3 s until each running member has the generation. Its test is `request_to_a_slow_member_is_cached_once_cache_clear_has_returned`.
+
 **A related miss.** One repeated prompt once had no cached tokens after `cache clear`, a change of `--sessions` and a handover (J8). It was not reproduced. A node that learns of the command late
-still deletes what it has stored meanwhile, which would explain it.
+deletes what it has stored meanwhile, which would explain it.
 
 **Test.** `request_that_runs_during_cache_clear_leaves_nothing_in_the_cache` in crates/layerpool/tests/cluster/access/finality.rs, which was an expected failure.

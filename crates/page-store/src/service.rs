@@ -125,6 +125,12 @@ impl PageService {
         self.connect_peer(node).await?.send_request(&Request::GetStatus).await
     }
 
+    /// Whether `node` answers in this node's cache generation. It refuses a lookup from another one.
+    pub async fn has_same_generation(&self, node: NodeId) -> bool {
+        let Ok(mut client) = self.connect_peer(node).await else { return false };
+        client.send_request::<Vec<bool>>(&Request::Find(Vec::new())).await.is_ok()
+    }
+
     /// Runs `task` away from the network threads. Dropping the handle cancels it.
     pub fn spawn_task<T: Send + 'static>(
         &self,

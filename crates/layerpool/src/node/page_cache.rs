@@ -10,7 +10,7 @@ use layerpool_pipeline::{Router, StageHost, get_page_format};
 use layerpool_store::DiskCache;
 use layerpool_types::{Chain, ChainPhase, ContentHash, NodeId, ShardKey};
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// Gossip about who holds a layer is read at this interval.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
@@ -22,6 +22,9 @@ const MIN_CONTEXT_COUNT: u64 = 96;
 /// Those that a long prompt or a long conversation leaves on disk.
 const SNAPSHOTS_PER_CONTEXT: u64 = 32;
 const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
+/// `cache clear` waits this long for the running members. A later one still follows the commit.
+const GENERATION_TIMEOUT: Duration = Duration::from_secs(3);
+const GENERATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct PageDisk(pub Arc<PageStore>);
 
@@ -109,7 +112,27 @@ impl PageCache {
 
     pub async fn clear_cache(&self) -> anyhow::Result<String> {
         self.context.control.clear_cache().await?;
+        _ = timeout(GENERATION_TIMEOUT, self.wait_for_generation()).await;
         Ok("Cleared the cache. A machine that is off deletes its part when it returns.".into())
+    }
+
+    /// Waits until each running member has the committed generation. One with an earlier generation still finds
+    /// cleared pages, and the stages store nothing of its new requests.
+    async fn wait_for_generation(&self) {
+        _ = self.context.control.synchronize_view().await;
+        let (view, members) = (self.context.get_view(), self.context.get_members());
+        while self.pages.get_store().get_generation() < view.access.cache_generation {
+            sleep(GENERATION_POLL_INTERVAL).await;
+        }
+        let is_running = |id: &NodeId| members.get(id).is_some_and(|member| member.state != MemberState::Dead);
+        let peers = view.nodes.iter().filter(|(id, record)| !record.is_removed && **id != self.context.get_id());
+        let ids = Vec::from_iter(peers.map(|(&id, _)| id).filter(is_running));
+        let wait_for_peer = |id| async move {
+            while !self.pages.has_same_generation(id).await {
+                sleep(GENERATION_POLL_INTERVAL).await;
+            }
+        };
+        futures::stream::iter(ids).for_each_concurrent(MAX_CONCURRENT_QUERY_COUNT, wait_for_peer).await;
     }
 
     fn update_page_sources(&self, view: &ControlView) {

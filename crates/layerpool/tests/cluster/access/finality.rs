@@ -206,3 +206,27 @@ async fn request_that_runs_during_cache_clear_leaves_nothing_in_the_cache() -> R
     let check_stored = async || list_page_files(&node.data_directory).pop().context("the disk has no page");
     wait_until("a later request is stored", TIMEOUT, check_stored).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn request_to_a_slow_member_is_cached_once_cache_clear_has_returned() -> Result<()> {
+    let mut cluster = start_loopback_cluster(3).await?;
+    let status = cluster.wait_for_status("all vote", TIMEOUT, |status| status.voters.len() == 3).await?;
+    let index =
+        cluster.nodes.iter().position(|node| status.leader.as_ref() == Some(&node.name)).context("no leader")?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut([index, (index + 1) % 3])?;
+    member.pause_process()?;
+    let is_awaited = std::thread::scope(|scope| {
+        let command = scope.spawn(|| leader.run_cli(&["cache", "clear"]));
+        std::thread::sleep(Duration::from_secs(1));
+        let is_awaited = !command.is_finished();
+        member.resume_process()?;
+        command.join().expect("the command does not panic").map(|_| is_awaited)
+    })?;
+    assert!(is_awaited, "`cache clear` returned before the member had the new generation");
+    let client = ChatClient::new(&member.endpoint, TIMEOUT);
+    for is_cached in [false, true] {
+        let usage = client.complete_request(create_single_turn_request(300, 1, 1)).await?.usage.context("no usage")?;
+        assert_eq!(usage.cached_tokens, if is_cached { usage.prompt_tokens - 1 } else { 0 });
+    }
+    Ok(())
+}

@@ -72,7 +72,9 @@ fn has_state(harness: &Harness) -> bool {
 
 async fn send_turn(harness: &mut Harness, conversation: &mut Conversation, byte_count: usize) -> Result<()> {
     harness.wait_until_recovered().await?;
-    let answer_tokens = if has_state(harness) { STATE_ANSWER_TOKENS } else { ANSWER_TOKENS };
+    // The first answer is short, so that its follow-up needs the stored snapshot of the prompt.
+    let answer_tokens =
+        if has_state(harness) && !conversation.turns.is_empty() { STATE_ANSWER_TOKENS } else { ANSWER_TOKENS };
     conversation
         .send_message(&ChatClient::new(&harness.cluster.nodes[0].endpoint, HANG_TIMEOUT), byte_count, answer_tokens)
         .await?;
