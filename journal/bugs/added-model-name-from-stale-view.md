@@ -39,6 +39,7 @@ At first any refused connection counted. A second tester got a wrong answer with
 
 All three commands run this check before their commit, so a refusal changes nothing. It names the machines after 15 s. For `model set`, any one stage of a chain suffices, since that stage ends the chain once it is replaced.
 After the commit they repeat the check without a timeout, while status names the absent machines: exit status 1 would deny a change that is in force, and 0 would promise too much.
+A tester found that this wait, which outlives its client, blocked `upgrade`. An upgrade now interrupts it within 15 s, and the node logs the machines. Without a terminal, the command itself prints nothing meanwhile.
 
 At first `model set` checked the chains in the state only once the new model served, since it is the remedy for their loss. It then took effect and exited with 1.
 If every machine of a chain is unreachable, no outcome has all three of: the command takes effect unaided, chains serve without a quorum, and no request gets the former model. The cut-off side sees the same silence whether the others are off or have changed the model.

@@ -9,7 +9,7 @@ use layerpool_control::{ChainSummary, ControlError, ControlView, Workload};
 use layerpool_membership::{Member, MemberState};
 use layerpool_pipeline::fetch_bindings;
 use layerpool_transport::Service;
-use layerpool_types::{ModelNameHash, ModelUse, NodeId};
+use layerpool_types::{ModelNameHash, ModelUse, NodeId, UpgradePhase};
 use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -39,18 +39,33 @@ pub async fn confirm_name(
 }
 
 /// Like `confirm_name`, for a committed change, which can neither be refused nor be reported as in force. It therefore has
-/// no timeout, and ends early only once `is_replaced`. Status names the absent machines meanwhile.
+/// no timeout. It ends early once `is_replaced`, and fails only if an upgrade waits for it. Status names the absent
+/// machines meanwhile.
 pub async fn wait_for_confirmation(
     context: &NodeContext,
     name: ModelNameHash,
     is_affected: impl Fn(&ChainSummary) -> bool,
     is_replaced: impl Fn(&ControlView) -> bool,
-) {
+) -> Result<(), ControlError> {
+    let mut is_logged = false;
     while !is_replaced(&context.get_view())
         && let Err(node_names) = confirm_name(context, name, &is_affected).await
     {
-        tracing::debug!("a committed change of a model awaits {node_names}");
+        let problem = format!(
+            "the change is in force, but {node_names} cannot be reached and could keep answering with the former model: \
+             reconnect each, or run `layerpool remove` for it"
+        );
+        let own_phase = context.get_members().get(&context.get_id()).and_then(|member| member.facts.upgrade.phase);
+        if own_phase == Some(UpgradePhase::Requested) {
+            return Err(ControlError::Unavailable(format!(
+                "`layerpool upgrade` has interrupted the command; {problem}"
+            )));
+        }
+        if !std::mem::replace(&mut is_logged, true) {
+            tracing::warn!("a command about a model waits: {problem}");
+        }
     }
+    Ok(())
 }
 
 /// A chain in the state needs the confirmation of any of its first `stage_count` stages.
@@ -124,10 +139,10 @@ pub fn describe_retired_chains(context: &NodeContext, view: &ControlView) -> Opt
 }
 
 /// Waits until no chain of another default model admits requests, if `workload` has begun to serve.
-pub async fn confirm_default_model(context: &NodeContext, workload: &Workload) {
+pub async fn confirm_default_model(context: &NodeContext, workload: &Workload) -> Result<(), ControlError> {
     let name = ModelNameHash::new(&workload.profile.name);
     let serves_other_model = |view: &ControlView| view.workload.as_ref().is_none_or(|own| own.model != workload.model);
-    wait_for_confirmation(context, name, |chain| has_other_default_model(chain, workload), serves_other_model).await;
+    wait_for_confirmation(context, name, |chain| has_other_default_model(chain, workload), serves_other_model).await
 }
 
 fn list_chains(view: &ControlView) -> impl Iterator<Item = ChainSummary> {

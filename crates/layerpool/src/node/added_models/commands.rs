@@ -161,6 +161,6 @@ async fn commit_selection(
     drop(command);
     let is_replaced = |view: &ControlView| find_revision(view, name_hash) != Some(start.revision);
     ensure!(!is_replaced(&context.get_view()), "another command has removed or replaced {name}");
-    wait_for_confirmation(context, name_hash, is_affected, is_replaced).await;
+    wait_for_confirmation(context, name_hash, is_affected, is_replaced).await?;
     Ok(())
 }

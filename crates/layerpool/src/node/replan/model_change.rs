@@ -101,7 +101,7 @@ impl PlanCommands {
         }
         let outcome = self.wait_for_selection(&selection, is_provisional, &earlier_view).await?;
         if selects_model {
-            confirm_default_model(&self.context, &workload).await;
+            confirm_default_model(&self.context, &workload).await?;
         }
         let had_draft = earlier_view.model.as_ref().is_some_and(|model| model.get_current().draft.is_some());
         Ok(match wait_for_drafter(&self.context).await {
