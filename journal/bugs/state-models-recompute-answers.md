@@ -20,7 +20,7 @@ each session that may start has one reserved, and an unstored snapshot is evicte
 Among superseded snapshots, those that are being stored are now evicted last. A fast answer had overwritten the one at 1,024 tokens before the stages had copied it.
 
 **Still open.** A model-run tester saw 4 such follow-ups in 4,168 at 59ac47d4, instead of about 1%. The cause is not traced. A snapshot may be allocated again before the stages have copied it.
-Counting the request to store it as a use did not help (3 in 1,657), and was dropped. It has no expected failure: the mock chain does not show it, even if its stages write only every 100 steps.
+Counting the request to store it as a use did not help (3 in 1,657), and was dropped. The expected failure `follow_ups_continue_from_the_last_page_boundary_if_the_stages_write_late` has the same symptom, with mock stages that write every 20 steps. It passes if they write at once.
 
 **Tests.** `follow_up_of_a_short_answer_continues_from_the_last_page_boundary`, `follow_ups_continue_from_the_last_page_boundary_while_all_states_are_in_use`,
  `follow_up_and_edit_of_a_fast_answer_continue_from_stored_snapshots` and `concurrent_requests_compute_a_cached_prefix_without_a_snapshot_once` in crates/pipeline/src/scheduler/tests/snapshots.rs.
