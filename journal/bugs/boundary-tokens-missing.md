@@ -1,6 +1,6 @@
 # BOS and EOS were missing from prompts unless `tokenizer_config.json` named them
 
-Id: s3-clients-3 (of F44's kind). Status: fixed. [`add_bos_token`](tokenizer-settings-ignored.md) deliberately follows Transformers 4.
+Id: s3-clients-3 (of F44's kind). Status: fixed. [`add_bos_token`](tokenizer-settings-ignored.md) is a separate difference.
 
 Found by a model-run test of clients, which compared generated model directories with Transformers 5.27. No published model with a trigger was found.
 

@@ -1,6 +1,6 @@
 # Programs in the node's session stalled every stream
 
-Id: F68, KB9. Status: fixed on Linux, for up to five busy threads a core.
+Id: F68, KB9. Status: partly fixed: on Linux, for up to five busy threads a core.
 
 **Found by** a placement run (`busy-owner.md`), and again by a model-run test of recorded histories.
 

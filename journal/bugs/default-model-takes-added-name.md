@@ -1,6 +1,6 @@
 # The default model took an added model's name
 
-Status: fixed within one history. A [merge](recover-discards-commits.md) of two histories that gave one name to both still hides the added model.
+Status: partly fixed: within one history. A [merge](recover-discards-commits.md) of two histories that gave one name to both still hides the added model.
 
 **Found by** a model-run tester, at 9a8a042d.
 

@@ -1,6 +1,6 @@
 # `leave` succeeded although only one disk had it
 
-Status: fixed as far as a departed node can tell.
+Status: partly fixed: as far as a departed node can tell.
 
 **Found by** a model-run tester of the operator's tools.
 

@@ -33,4 +33,6 @@ Status: partly fixed. A fraction that is alone in its line, with other heights t
 
 **Cost.** Tables of Chromium and LibreOffice with narrow gaps get tabs where they had spaces, so a seed gives other text for them. Lines of one CJK character with no space between them read as vertical text, and a small chart that falls and then rises reads as a check mark. Each has the geometry of the other, and an expected failure.
 
+**Further remainders,** without a test: the centered headings of a table without borders get no tabs, and a small scan loses a transcript in the visible rendering mode if its page has other text.
+
 **Test.** `test_late_text_formulas_and_struck_text_keep_their_meaning`, `test_upright_glyphs_below_each_other_are_vertical_text` and `test_root_and_displayed_fraction_keep_their_operands` in tests/clients/media/test_documents.py, and there the tests of labels, of cells that are drawn last and of a merged file.

@@ -1,6 +1,6 @@
 # A damaged PDF gave other text
 
-Status: fixed for compressed objects and for fonts' widths. No complete fix is possible for uncompressed objects.
+Status: partly fixed: for compressed objects and for fonts' widths. No complete fix is possible for uncompressed objects.
 
 **Found by** its author, by corrupting files at random. Known as J14 and H12.
 

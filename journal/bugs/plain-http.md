@@ -1,6 +1,6 @@
 # Keys and prompts cross the LAN in the clear, and a proxy looks like a local client
 
-Id: KB17. Status: fixed for links, and for a proxy on Linux that listens and connects in one process. Open for other relays and other systems. Known as J32.
+Id: KB17. Status: partly fixed: for links, and for a proxy on Linux that listens and connects in one process. Open for other relays and other systems. Known as J32.
 
 **Found by** a model's review of the manual.
 

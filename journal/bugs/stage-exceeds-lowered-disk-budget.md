@@ -1,6 +1,6 @@
 # A stage kept its shards beyond a lowered `--disk`, without a warning
 
-Id: a lead of s3-operator. Status: fixed wherever a placement with all slots fits the disk budgets.
+Id: a lead of s3-operator. Status: partly fixed: wherever a placement with all slots fits the disk budgets.
 
 **Found by** a model-run test of the operator's commands.
 

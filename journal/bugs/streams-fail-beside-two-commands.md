@@ -1,6 +1,6 @@
 # Streams failed during two concurrent commands
 
-Status: fixed, apart from the cases under "Not covered". [A replaced model has no standby](replaced-model-has-no-standby.md) is a separate bug.
+Status: partly fixed. The cases under "Not covered" remain. [A replaced model has no standby](replaced-model-has-no-standby.md) is a separate bug.
 
 **Found by** a model-run tester of the fixes, at f79753b3. A second one found the absent router, the draining stage and the lowered budget at 9a8a042d.
 

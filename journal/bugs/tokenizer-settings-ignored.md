@@ -1,6 +1,6 @@
 # Further keys of `tokenizer_config.json` gave other token ids than in Transformers
 
-Id: upgrade-8 (special tokens) and its lead; the remainders of F44 and F89. Status: fixed, with one kept difference.
+Id: upgrade-8 (special tokens) and its lead; the remainders of F44 and F89. Status: partly fixed. The kept difference below remains, and no test shows it.
 
 Found by model-run tests of upgrades and of connectors, which compared with Transformers 5.27.
 

@@ -1,6 +1,6 @@
 # One machine cancelled every `upgrade`, and nothing said so
 
-Status: fixed, except for a frozen file system.
+Status: partly fixed. A frozen file system remains.
 
 **Found by** a model-run tester of the operator's tools.
 
