@@ -22,6 +22,8 @@ Mistral's templates allow one assistant text in a turn, so the text beside a cal
 
 Another tester suspected that an answer loses its text before `</think>`. It did: Qwen's, GLM's and DeepSeek's templates split every answer there. The markers after a leading block of reasoning are now escaped while the template runs. A history with both cases and a later system message has all its texts in order with each of the 118 templates.
 
+That escape also reached a prefill that closes the prompt's reasoning, which a tester found with two end markers. In a continued message without reasoning, a marker that starts it or ends a line is now left to the template (`continued_message_can_close_the_reasoning_of_the_prompt`).
+
 A later tester found that a record lost its `url` if its file was read, and that a result which is no string had its long numbers rounded. Both are kept (`result_keeps_its_digits_and_the_url_of_a_file_that_is_read`).
 
 **Cost.** In `/v1/messages`, the parts of a cut answer in the middle of a history are now separate turns, since nothing marks them. Every history is rendered twice. Reasoning that a client sends in an answer without its `<think>` stays in the prompt.

@@ -39,10 +39,10 @@ static MARKED_NUMBER_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
 });
 
 /// As `escape_value`, but a call's arguments in JSON text are escaped by what they decode to.
-pub fn escape_message(tokenizer: &Tokenizer, message: &Value) -> Value {
+pub fn escape_message(tokenizer: &Tokenizer, message: &Value, is_continued: bool) -> Value {
     let mut escaped = escape_value(tokenizer, message.clone());
     if let Some(Value::String(content)) = escaped.get_mut("content").filter(|_| message["role"] == "assistant") {
-        escape_reasoning_markers(content);
+        escape_reasoning_markers(content, is_continued && message["reasoning_content"].is_null());
     }
     for (index, call) in message["tool_calls"].as_array().into_iter().flatten().enumerate() {
         if let Some(json) = call["function"]["arguments"].as_str() {
@@ -61,9 +61,15 @@ pub fn escape_message(tokenizer: &Tokenizer, message: &Value) -> Value {
 }
 
 /// Templates take all text before an assistant's last `THINK_END` for reasoning, and omit it. Only a leading block is.
-fn escape_reasoning_markers(content: &mut String) {
+/// If `may_close_prompt`, so is the text up to a `THINK_END` that starts it or ends a line, since that closes the block
+/// which the prompt opens.
+fn escape_reasoning_markers(content: &mut String, may_close_prompt: bool) {
     let block_end = content.find(THINK_END).map_or(content.len(), |index| index + THINK_END.len());
-    let answer = content.split_off(if content.trim_start().starts_with(THINK_START) { block_end } else { 0 });
+    let (block, rest) = content.split_at(block_end);
+    let ends_line = rest.is_empty() || rest.starts_with(['\r', '\n']);
+    let closes_prompt = may_close_prompt && block.ends_with(THINK_END) && (ends_line || block.trim() == THINK_END);
+    let has_block = closes_prompt || content.trim_start().starts_with(THINK_START);
+    let answer = content.split_off(if has_block { block_end } else { 0 });
     let escape_marker = |text: String, marker: &str| text.replace(marker, &marker.replace('<', &format_escape('<')));
     *content += &[THINK_START, THINK_END].into_iter().fold(answer, escape_marker);
 }

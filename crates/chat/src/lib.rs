@@ -272,8 +272,10 @@ enum PromptState {
 fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) -> Result<RenderedPrompt, ChatError> {
     let escape = |value: &Value| escape::escape_value(tokenizer, value.clone());
     let original_messages = continuation::remove_continued_calls(input, renderer);
-    let mut messages: Vec<Value> =
-        original_messages.iter().map(|message| escape::escape_message(tokenizer, message)).collect();
+    let is_continued = |index: usize| input.continues_final_message && index + 1 == original_messages.len();
+    let escape_message =
+        |(index, message): (usize, &Value)| escape::escape_message(tokenizer, message, is_continued(index));
+    let mut messages: Vec<Value> = original_messages.iter().enumerate().map(escape_message).collect();
     if let Some(images) = &input.images {
         messages.iter_mut().for_each(|message| images.mark_images(message));
     }

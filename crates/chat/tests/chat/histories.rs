@@ -290,3 +290,12 @@ fn cut_commentary_is_continued_in_its_channel() {
     let prompt = render_template(HARMONY, &continue_message(&build_find_input(json!({}), false), message)).unwrap();
     assert!(prompt.ends_with("<|channel|>commentary<|message|>Now I"), "known bug cut-call-not-continued: {prompt}");
 }
+
+#[test]
+fn continued_message_can_close_the_reasoning_of_the_prompt() {
+    let source = PLAIN.replace("m.content", "m.content.split('</think>')[-1] if m.role == 'assistant' else m.content");
+    for (content, expected) in [("</think>", ""), ("</think>A", "A"), ("So\n</think>\nA", "\nA")] {
+        let input = continue_message(&ChatInput::default(), build_message("assistant", content));
+        assert_eq!(render_template(&source, &input).unwrap(), format!("[user]Q;[assistant]{expected}"));
+    }
+}
