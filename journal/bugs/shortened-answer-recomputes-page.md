@@ -23,7 +23,7 @@ prefix would multiply the writes by 64. Neither was built. The message at a stop
 
 **Tests.** `follow_up_that_omits_the_end_of_the_answer_reuses_the_stored_rows`, `repeated_prompt_computes_one_token_after_a_restart`,
 `prefix_is_stored_only_if_its_own_scope_has_all_of_it_in_memory` and `backend_stores_the_tokens_before_a_stop_string`.
-`edited_prompt_reuses_the_stored_rows_before_the_edit` is an expected failure.
+`edited_prompt_reuses_the_stored_pages_before_the_edit` asserts the limit.
 
 A model-run test measured the cost for conversations of three short turns: 21.3 MB of pages in place of 13.3 MB for 80 of them.
 Of 130, the oldest 20 were evicted at the limit on pages, where none had been.

@@ -17,8 +17,7 @@ when gossip has noticed a stop. A completed handshake ends the version warning f
 **Failed attempt.** Waiting for reports alone delayed the warning when the failed path was the one to the leader, which
 `cut_between_the_leader_and_an_adjacent_stage_is_a_failed_path` showed.
 
-**What remains.** A closed port is what `share --stop` is for, and it can name no reason. The expected failure is
-`sharing::new_client_of_a_stopped_link_learns_that_sharing_has_ended`.
+**What remains.** A closed port is what `share --stop` is for, and it can name no reason.
 
 **Cost.** A failed path between two machines that have no other peer is named up to 8 s later.
 

@@ -12,9 +12,9 @@ Status: partly fixed. No constrained call returns a violation, but some are stil
 
 A value that is too short could be prevented only by masking within its closing tag, whose start would then stay in the value. So the model may close an invalid value. The grammar then repeats the argument's head, masks the second value character by character, and the parser discards the first.
 
-**Regression, fixed.** A model-run tester found that `minLength: 1` with `maxLength: 1000`, or the pattern `[A-Z].{20}[0-9]`, exhausted the worker's memory, since the invalid texts are a complement. Only small restrictions now get a second attempt.
+**Regression, fixed.** A model-run tester found that `minLength: 1` with `maxLength: 1000`, or the pattern `[A-Z].{20}[0-9]`, exhausted the worker's memory, since the invalid texts are a complement. Only small restrictions now get a second attempt. A limit of 12 characters still let `[\p{L}]{2}.{8}` exhaust it.
 
-**Remainder.** These are checked only afterwards: a `maxLength` above 4,096, a `minLength` above 64, a pattern that spells `<`, has over 12 characters or stands beside a `maxLength` above 64, a string beside a type other than null, an undeclared argument, and a value that contains an element or a closing tag of the format.
+**Remainder.** These are checked only afterwards: a `maxLength` above 4,096, a `minLength` above 64, a pattern that spells `<`, has over 4 characters or stands beside a `maxLength` above 64, a string beside a type other than null, an undeclared argument, and a value that contains an element or a closing tag of the format.
 
 **Cost.** A string at its limit is ended there, as in JSON. A second value has no `<`. A valid value is written again if its text before a closing tag within it is invalid by itself.
 

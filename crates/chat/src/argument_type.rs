@@ -16,7 +16,7 @@ const MAX_MASKED_LENGTH: u64 = 4096;
 /// A retry needs the complement of the valid texts, whose automaton is exponential in the characters of a pattern, and
 /// grows with the product of its lengths. Beyond these limits a string is only validated.
 pub const MAX_RETRY_LENGTH: u64 = 64;
-const MAX_RETRY_PATTERN_CHARACTERS: u64 = 12;
+const MAX_RETRY_PATTERN_CHARACTERS: u64 = 4;
 /// Some templates render earlier calls as Python does, and models copy them.
 const PYTHON_CONSTANTS: [(&str, Value); 3] =
     [("True", Value::Bool(true)), ("False", Value::Bool(false)), ("None", Value::Null)];
