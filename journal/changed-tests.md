@@ -93,7 +93,7 @@ A model read the removed and changed lines of these tests and of docs/guarantees
 
 ## The fixes after 9a8a042d
 
-A model that wrote none of these changes read the removed and changed test lines up to 40fdddc5, and ran nothing. Of a long hunk, it read only the first added lines, and it did not read compare_layers.py. The authors were told of each "weaker".
+A model that wrote none of these changes read the removed and changed test lines up to 40fdddc5, and ran nothing. Of a long hunk, it read only the first added lines. The authors were told of each "weaker".
 
 | Test | Was the old one wrong? | Verdict |
 | --- | --- | --- |
@@ -103,18 +103,37 @@ A model that wrote none of these changes read the removed and changed test lines
 | `wait_until_covered` of the takeover cases | It would have waited for page copies, which it never had | As strict on pages. Status now names the standby that the leader takes, so the faults come later; with the earlier status, `repeated-lids` had failed |
 | `client-stalls`; `client_that_reads_too_little_to_open_its_window_...` | Yes, they required the stream to fail | Stricter: the same rate and limit for the slot, and the whole answer |
 | `loss-during-drain`; the two tests of snapshots; drafts' cached count; the checker's cache sizes; the benchmark's rates; `cache clear` | No | Restored or stricter |
-| `check_sampled_texts` | Not shown | **Weaker:** a tool that is not strict may fail with "repeats an argument", without a cap, and that counts as a call |
-| `every_allowed_unquoted_string_has_a_valid_length` | It discarded all errors | Stricter on which errors may occur. **Weaker in number:** it required 50 returned calls, and now none |
-| `whole_response_with_a_cut_second_call_is_continued` (new in 1bd8b4de) | Not shown | **Its input was changed:** 326b7a82 removed the line feeds between the calls |
+| `check_sampled_texts` | Not shown | **Weaker:** a tool that is not strict may fail with "repeats an argument", without a cap, and that counts as a call. 892efda7 caps it at 2 of 30 and no longer counts it; the exemption remains |
+| `every_allowed_unquoted_string_has_a_valid_length` | It discarded all errors | Stricter on which errors may occur. **Weaker in number:** it required 50 returned calls, and then none. 892efda7 restored the 50 |
+| `whole_response_with_a_cut_second_call_is_continued` (new in 1bd8b4de) | Not shown | **Its input was changed:** 326b7a82 removed the line feeds between the calls. 892efda7 restored them in the answer, and expects the continued prompt without them |
 | `keyword_that_cannot_be_enforced_is_refused_only_if_strict` | Yes, it required an answer that can violate its schema to complete | As strict, though it does not check that the refused text is invalid |
 | The expected failures for `uniqueItems` and `minLength` | - | Replaced by wider tests. `uniqueItems` gets an error instead of the mask that the old one asserted |
 | Calls in reasoning; `every_text_that_the_grammar_admits_parses_to_exactly_its_calls`; histories for Mistral and DeepSeek; Kimi's tools; separators that stop | The first of Mistral's and the separators asserted bugs | Restored or stricter: exact prompts, and an error only where the mask confirms it |
-| `test_root_and_displayed_fraction_keep_their_operands` (new) | Not shown | **Its input was changed to suit a fix,** by 0.3 pt. The former input has no expectation |
+| `test_root_and_displayed_fraction_keep_their_operands` (new) | Not shown | **Its input was changed to suit a fix,** by 0.3 pt. 1b5a2fb8 keeps the former input as an expected failure |
 | The table in `PDF_TEXT`; embedding settings; FP8 scales; SmolVLM's projector; Markdown delimiters | They asserted the former behaviour, or were expected failures | As strict or stricter |
-| [Comparisons with Transformers](bugs/loosened-transformers-comparisons.md) | By that file's figures, yes: near ties spread | As strict by its account, with planted errors. The reader did not check the script |
+| [Comparisons with Transformers](bugs/loosened-transformers-comparisons.md) | By that file's figures, yes: near ties spread | As strict by its account, with planted errors. The script is below |
 | `test_stream_continues_on_a_standby` | Its first form could kill the only copy | The existing case is as strict. The added one restarts that machine, and still requires the reference |
 | `test_model_set_after_the_loss_of_a_whole_chain_...`; the simulator's streams | Yes, the first asserted a failed command's effect | Stricter |
 | tests/clients/run | No | The same files, in three processes |
+
+### Later changes
+
+The same reader read the changed tests up to 8308ad18, the restorations named above and compare_layers.py. It ran nothing. It wrote 490128c0, whose test of a large tokenizer therefore has no second reader.
+
+| Test | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| `long_answer_and_service_outlast_a_short_fault_during_any_change` (seed 1422) | Yes, by its author's trace: it sampled one instant, within the drain's own handover | **Slightly weaker.** No failure is allowed in the 30 s, as before. If all chains are then pending, the answer gets one load and a second more. Nothing checks that the change, and not the fault, causes that load |
+| `chain_alternates_between_wired_machines_and_isolated_wireless_clients` (seeds 900085, 1061) | Plausibly: no limit holds for every sequence of losses | **Its set-up was eased after a failure:** every node's view gets 15 s instead of 10. Service still needs 10 s, and the scenario's own assertions are unchanged |
+| `service_returns_within_ninety_seconds_of_a_fault_during_any_change` (seed 900228) | For that seed, yes: completing would fail the endless answer | Stricter than in 9a8a042d, and two seeds pass by a fix. The exemption remains where no listed chain with all slots is usable, with no expected failure |
+| The drafter scenario (H60) | No | Restored: all slots, a running answer and a takeover onto the drafter's machine. **Not in full:** it keeps six machines, and starts a new answer before the second fault |
+| Epochs in running_answers.rs and leader_changes.rs (H70) | No | Restored: an exact epoch, which is 2 after the set-up. The drain on four machines is back for the answer of three hours. The scenario of 25 minutes and interrupted_changes.rs were not restored |
+| The draft model's gain; the laptop's speeds (H73) | No | The gain of 2.3 is restored. The speeds are fixed again, but **fitted to today's planner:** 1.9, 2.1 and 2.4 instead of 2.3 and 3.0 |
+| `wait_for_an_exited_stage_follows_the_age_of_its_answers`; the plan bound of an unreliable machine | The first never advanced the clock | Stricter |
+| `answer_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_at_most` | Yes, it asserted zero slots | As strict, with an expected failure for the promise |
+| Two scenarios of failed paths; the text of a shortfall; the key of a checked removal; absent_chains.rs | No | Unchanged for the default seeds, or adapted to a message or a signature |
+| `invalid_number_is_masked_or_fails_the_reply` | `09` now gives 9 | As strict: `013` is invalid, and a new test asserts the exact result for `09` |
+| `follow_ups_continue_from_the_last_page_boundary_while_all_states_are_in_use` | No | Stricter: one more case, and an expected failure |
+| compare_layers.py | - | Stricter than a median for unquantized weights: every row without a tie has the limit. **Two gaps:** nothing caps the share of rows that count as ties, and layers with 8-bit inputs compare medians, so an error in under half of the rows passes |
 
 ### Operation and security
 
