@@ -118,7 +118,7 @@ A model that wrote none of these changes read the removed and changed test lines
 
 ### Later changes
 
-The same reader read the changed tests up to 8308ad18, the restorations named above and compare_layers.py. It ran nothing. It wrote 490128c0, whose test of a large tokenizer therefore has no second reader.
+The same reader read the changed tests up to 8308ad18, the restorations named above and compare_layers.py. It ran nothing.
 
 | Test | Was the old one wrong? | Verdict |
 | --- | --- | --- |

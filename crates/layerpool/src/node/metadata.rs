@@ -4,7 +4,7 @@ use super::{context::NodeContext, models::ShardSupply};
 use layerpool_api::ServedModel;
 use layerpool_control::{ControlError, SelectionChange};
 use layerpool_engine::build_profile;
-use layerpool_types::{ContentHash, ModelProfile, format_size};
+use layerpool_types::{ContentHash, ModelProfile};
 use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::watch;
@@ -33,7 +33,6 @@ async fn load_served_models(
     let served_metadata = Mutex::new(None);
     context
         .follow_view(select_model, async |(hash, context_tokens)| {
-            wait_for_tokenizer_memory(&context, &sender).await;
             _ = sender.send(Err("this node is fetching the model's tokenizer".into()));
             let metadata = shards.fetch_metadata(hash).await?;
             *served_metadata.lock() = Some(metadata.clone());
@@ -45,23 +44,6 @@ async fn load_served_models(
             Ok(commit_profile(&context, hash, Arc::new(profile)).await?)
         })
         .await;
-}
-
-/// A plan reserves the tokenizer only on its stages, so any other node may lack the memory. Its API then answers 503.
-async fn wait_for_tokenizer_memory(context: &NodeContext, sender: &watch::Sender<Result<Arc<ServedModel>, String>>) {
-    loop {
-        let tokenizer_bytes =
-            context.get_view().workload.as_ref().map_or(0, |workload| workload.profile.tokenizer_bytes);
-        let needed_bytes = tokenizer_bytes.saturating_sub(layerpool_platform::FIXED_OVERHEAD_BYTES);
-        if context.get_members().get(&context.get_id()).is_none_or(|own| needed_bytes <= own.facts.budget_bytes) {
-            return;
-        }
-        let size = format_size(needed_bytes);
-        _ = sender.send(Err(format!(
-            "the tokenizer needs {size} of this node's budget; raise `layerpool memory`, or use another node"
-        )));
-        tokio::time::sleep(RETRY_DELAY).await;
-    }
 }
 
 /// The committed profile may be an earlier release's, whose engine allocated other amounts of memory.
