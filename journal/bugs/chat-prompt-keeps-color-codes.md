@@ -12,6 +12,8 @@ Status: fixed.
 
 **Fix.** During the prompt, the editor reads a pseudo-terminal. A thread passes it the keys up to Enter, and each paste after `TypeAhead` has decoded it. Later input goes to `TypeAhead` unchanged, so the editor's buffer is always empty. With redirected output, standard output is the terminal meanwhile.
 
+**Regressions,** found by a model-run tester and fixed. After Escape and a pause, or a quoted Ctrl-V, Enter was taken for an argument, and the input behind it was lost. After `bg` and `fg` the thread blocked in a read; setting the mode now stops a background job first.
+
 **Cost.** A thread that wakes ten times a second at the prompt, and a system that has pseudo-terminals. Lines that follow Enter are no longer shown twice.
 
 **Test.** `paste_at_the_prompt_loses_its_whole_color_codes`, `paste_that_follows_enter_in_two_parts_is_sent_whole` and `long_paste_is_inserted_at_the_cursor_and_the_history_recalls_it` in crates/layerpool/tests/cli/commands/chat.rs.

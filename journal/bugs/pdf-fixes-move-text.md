@@ -23,13 +23,15 @@ Status: partly fixed. A fraction that is alone in its line, with other heights t
 | How it showed | Fix |
 | --- | --- |
 | Boxes in a cell of two lines, or at a column's right edge, got another label | A mark joins the glyphs before lines are formed: before text that follows within an em, or else after the nearest text to its left. A cell with a form field keeps its lines |
-| A thick ring read as an empty radio button, and a rating had only its empty dots | A thick frame is selected. Any shape that is aligned with an empty box of its size is written too |
+| A thick ring read as an empty radio button, and a rating had only its empty dots | A thick frame is selected. A dark dot that is aligned with an empty box of its size is written too |
 | A name above a rule and a title became a fraction | A fraction that is alone in its line must have TeX's heights |
 | Lines of a cell formed new values, as "12 250" | `<br>` stays between digits, in a URL, where the next word would have fitted, and beside a cell with as many lines |
 | Merging removed Ghostscript's name, and its digits joined again | `Tc` counts only for listed producers, or without a producer and without Ghostscript's prologue |
 | A highlight or a dimension line struck out its label | A line that is drawn before its text must be dark and exactly as long |
 | The text beside a drop cap became an exponent | A script has at least half the size of its base |
 | LibreOffice Calc draws wrapped cells after the sheet, and they left their rows | `late_cells.rs` assigns their lines to the rows whose gaps they fill |
+
+**A third round** found regressions of the second. A box over an em before its label went to the previous column; where marks lead, the nearest text within four ems now counts. Touching empty boxes and icons were written as selected; a mark now keeps its own symbol, and an unknown shape gets none, so a checked icon of an icon set can be omitted. A page's header passed as the heading of a late cell; that must now be near.
 
 **Cost.** Tables of Chromium and LibreOffice with narrow gaps get tabs where they had spaces, so a seed gives other text for them. Lines of one CJK character with no space between them read as vertical text, and a small chart that falls and then rises reads as a check mark. Each has the geometry of the other, and an expected failure.
 

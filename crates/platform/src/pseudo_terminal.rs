@@ -1,6 +1,5 @@
 //! A pseudo-terminal between the terminal and a line editor, through which a program selects what the editor reads.
 
-use crate::type_ahead::is_background_job;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::{Errno, retry_on_intr};
 use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
@@ -70,14 +69,13 @@ impl PseudoTerminal {
     pub fn read_keys(&self, timeout: Duration) -> io::Result<Option<Vec<u8>>> {
         let mut files = [PollFd::new(&self.master, PollFlags::IN), PollFd::new(&self.terminal, PollFlags::IN)];
         wait_for_events(&mut files, Some(timeout))?;
-        let [is_closed, has_input] = files.map(|file| !file.revents().is_empty());
-        if is_closed {
+        let [master_events, terminal_events] = files.map(|file| file.revents());
+        if !master_events.is_empty() || terminal_events.contains(PollFlags::HUP) {
             return Ok(None);
         }
-        if !is_background_job(&self.terminal) {
-            tcsetattr(&self.terminal, OptionalActions::Now, &self.raw_mode)?;
-        }
-        if !has_input {
+        // This stops a background job until it is in the foreground, and by then the shell may have read the input.
+        retry_on_intr(|| tcsetattr(&self.terminal, OptionalActions::Now, &self.raw_mode))?;
+        if rustix::io::ioctl_fionread(&self.terminal)? == 0 {
             return Ok(Some(Vec::new()));
         }
         let mut buffer = [0; 4096];

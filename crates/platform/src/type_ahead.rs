@@ -11,7 +11,7 @@ pub struct TypeAheadMode {
 }
 
 #[cfg(unix)]
-pub(crate) fn is_background_job(terminal: impl std::os::fd::AsFd) -> bool {
+fn is_background_job(terminal: impl std::os::fd::AsFd) -> bool {
     rustix::termios::tcgetpgrp(terminal).is_ok_and(|group| group != rustix::process::getpgrp())
 }
 

@@ -400,6 +400,30 @@ def test_marks_stay_with_their_labels_and_rules_make_no_formula(node, tmp_path):
     assert [" ".join(page.split()[1:]) for page in pages] == [expected for _, expected in cases]
 
 
+def test_marks_keep_distant_labels_and_their_own_state(node):
+    def draw_box(x, y):
+        return b"%g %g 12 12 re S " % (x, y)
+
+    def extract_words(content):
+        return " ".join(extract_lines(node, build_pdf(content))).split()
+
+    first, second = draw_box(72, 698) + draw_text(100, 700, b"Oak"), draw_box(200, 698) + draw_text(228, 700, b"Ash")
+    below = draw_box(72, 678) + draw_text(100, 680, b"Elm") + draw_box(200, 678) + draw_text(228, 680, b"Fir")
+    text = " ".join(extract_words(first + second + below))
+    assert all(f"☐ {label}" in text for label in ["Oak", "Ash", "Elm", "Fir"]) and not text.endswith("☐")
+    lines = [(698, b"Yes"), (685, b"No"), (650, b"Maybe")]
+    boxes = b"".join(draw_box(72, y) + draw_text(90, y + 2, label) for y, label in lines)
+    icon = b"72 620 m 84 620 l 78 632 l f " + draw_text(90, 622, b"Stop")
+    assert extract_words(boxes + icon) == ["☐", "Yes", "☐", "No", "☐", "Maybe", "Stop"]
+
+
+def test_column_of_prose_is_no_late_cell(node):
+    cells = [(72, 780, b"Manual"), (350, 780, b"Page one"), (72, 600, b"Name"), (200, 600, b"Value"), (72, 560, b"End")]
+    cells += [(350, 614, b"The second column"), (350, 600, b"has its own text")]
+    assert "<br>" not in (text := extract_text(node, build_pdf(b"".join(draw_text(*cell) for cell in cells))))
+    assert text.index("End") < text.index("The second")
+
+
 def test_wrapped_cells_that_are_drawn_last_join_their_rows(node):
     cells = [(72, 700, b"Item"), (200, 700, b"Count"), (300, 700, b"Price"), (200, 672, b"1"), (300, 672, b"900")]
     cells += [

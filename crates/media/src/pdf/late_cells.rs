@@ -1,6 +1,6 @@
 //! Moves wrapped cells that are drawn after their table, as LibreOffice Calc does, into their rows.
 
-use super::layout::{PageStyle, has_overlap};
+use super::layout::{MAX_ROW_SPACING, PageStyle, has_overlap};
 use super::lines::{Line, MAX_BASELINE_SHIFT};
 use super::wrapped_rows::{Block, Fragment, MAX_ALIGNMENT_ERROR, join_row, list_fragments};
 use std::collections::BTreeMap;
@@ -51,10 +51,13 @@ fn assign_cells<'a>(
         |line: &[&Fragment]| line.iter().filter(|each| has_overlap(&each.cell.extent, &block.extent)).count();
     let rows = Vec::from_iter(lines.clone().filter(|row| (block.bottom - margin..block.top + margin).contains(&row.1)));
     let (&(first_index, ..), &(last_index, ..)) = (rows.first()?, rows.last()?);
-    let has_heading = lines
-        .clone()
-        .rfind(|row| row.0 < first_index && count_overlaps(row.2) > 0)
-        .is_some_and(|(_, baseline, line)| baseline > block.top && line.len() > 1 && count_overlaps(line) == 1);
+    let has_heading = lines.clone().rfind(|row| row.0 < first_index && count_overlaps(row.2) > 0).is_some_and(
+        |(_, baseline, line)| {
+            // A page's header is further from most of its columns.
+            let is_near = follows_late_cell || baseline - block.top < MAX_ROW_SPACING * block.get_font_size();
+            is_near && baseline > block.top && line.len() > 1 && count_overlaps(line) == 1
+        },
+    );
     let is_late = follows_late_cell
         || lines.clone().any(|(index, baseline, _)| index > last_index && baseline < block.bottom - margin)
         || rows.iter().any(|row| row.2.iter().any(|each| each.cell.extent.start > block.extent.end));

@@ -190,13 +190,11 @@ fn select_separator(previous: &Glyph, next: &Glyph) -> Option<&'static str> {
         (next.font_size < MAX_SCRIPT_SIZE * previous.font_size, previous.font_size < MAX_SCRIPT_SIZE * next.font_size);
     let starts_exponent = is_digit
         || next.text.starts_with(char::is_alphabetic)
-            && (is_after_digit || gap.x > MIN_EXPONENT_GAP)
-            && next.font_size > MIN_SCRIPT_SIZE * previous.font_size
+            && (is_after_digit || gap.x > MIN_EXPONENT_GAP && next.font_size > MIN_SCRIPT_SIZE * previous.font_size)
         || next.text.starts_with(['-', '−', '–', '+', '(']);
     if gap.y > 0.0 && (is_smaller && starts_exponent && !previous.is_blank() || are_digits && !is_larger) {
         return Some("^");
     }
     let ends_exponent = gap.y < 0.0 && is_larger && is_after_digit && next.text.starts_with(char::is_alphanumeric);
-    let starts_caption = gap.y > 0.0 && is_smaller && is_after_digit && is_letter(next);
-    (are_digits || ends_exponent || starts_caption).then_some(" ")
+    (are_digits || ends_exponent).then_some(" ")
 }

@@ -16,6 +16,8 @@ const SEGMENT_SAMPLES: [f64; 5] = [0.0, 0.25, 0.5, 0.75, 1.0];
 const MARK_SIZES: RangeInclusive<f64> = 0.45..=2.2;
 const MAX_VERTICAL_OFFSET: f64 = 0.9;
 const MAX_LABEL_GAP: f64 = 1.0;
+/// Where marks precede their labels.
+const MAX_LEADING_MARK_GAP: f64 = 4.0;
 /// From the baseline to the center of a mark.
 const USUAL_MARK_HEIGHT: f64 = 0.33;
 const EMPTY_SYMBOLS: [&str; 2] = ["☐", "○"];
@@ -35,6 +37,7 @@ const MIN_BOX_DISTANCE: f64 = 0.1;
 /// Lightness runs from 0 to 1.
 const MIN_CONTRAST: f64 = 0.05;
 const MAX_DARK_LIGHTNESS: f64 = 0.3;
+const MAX_DOT_LIGHTNESS: f64 = 0.65;
 const MIN_EMPTY_LIGHTNESS: f64 = 0.9;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -102,10 +105,17 @@ impl SmallShapes {
         }
     }
 
-    /// Puts each mark beside its label, which is the text that directly follows it, or else the nearest before it.
+    /// Puts each mark beside its label, which is the text that directly follows it, or else the nearest.
     pub fn insert_marks(&self, glyphs: &mut Vec<Glyph>) {
-        let marks = self.list_marks(glyphs).into_iter();
-        let mut insertions = Vec::from_iter(marks.filter_map(|(bounds, symbol)| locate_mark(bounds, symbol, glyphs)));
+        let marks = self.list_marks(glyphs);
+        let has_text_before = Vec::from_iter(marks.iter().map(|mark| has_level_text(mark.0, glyphs, true)));
+        let has_trailing_mark = marks.iter().any(|mark| !has_level_text(mark.0, glyphs, false));
+        let mut insertions = Vec::from_iter(marks.iter().filter_map(|&(bounds, symbol)| {
+            let mut leading_marks = marks.iter().zip(&has_text_before).filter(|(_, has_text)| !**has_text);
+            let is_leading = !has_trailing_mark
+                || leading_marks.any(|(mark, _)| (mark.0.y0..mark.0.y1).contains(&bounds.center().y));
+            locate_mark(bounds, symbol, glyphs, if is_leading { MAX_LEADING_MARK_GAP } else { MAX_LABEL_GAP })
+        }));
         insertions.sort_by(|left, right| right.0.cmp(&left.0).then(right.1.left.total_cmp(&left.1.left)));
         insertions.into_iter().for_each(|(index, glyph)| glyphs.insert(index, glyph));
     }
@@ -120,7 +130,7 @@ impl SmallShapes {
         let mut shapes = Vec::from_iter(self.shapes.iter().map(|shape| (shape, classify_shape(shape, rotation))));
         join_diagonals(&mut shapes);
         let all_bounds = Vec::from_iter(shapes.iter().map(|(shape, _)| shape.bounds));
-        let (mut marks, mut other_shapes) = (Vec::new(), Vec::new());
+        let (mut marks, mut uncertain_marks) = (Vec::new(), Vec::new());
         // The largest shape of a group is its box.
         while let Some((first, kind)) = select_next_shape(&shapes) {
             let (bounds, size) = (first.bounds, first.bounds.size().max_side());
@@ -136,21 +146,24 @@ impl SmallShapes {
             let touches_other_shape =
                 all_bounds.iter().filter(|other| other.overlaps(bounds.inflate(margin, margin))).count() > parts.len();
             let is_field = self.field_bounds.iter().any(|field| field.contains(bounds.center()));
-            match select_symbol(&parts, size).filter(|_| !touches_other_shape) {
+            let is_dot = kind == (Kind::Solid { is_round: true })
+                && parts.iter().all(|part| part.0.lightness < MAX_DOT_LIGHTNESS);
+            match select_symbol(&parts, size) {
                 _ if is_field => {}
+                Some(symbol) if touches_other_shape => uncertain_marks.push((bounds, symbol)),
                 Some(symbol) => marks.extend(is_beside_text(bounds, rotation, glyphs).then_some((bounds, symbol))),
-                None => other_shapes.push((bounds, kind)),
+                None => uncertain_marks.extend(is_dot.then_some((bounds, "●"))),
             }
         }
-        // Among empty boxes, whatever takes the position of one is its other state.
+        // Beside empty boxes, an omitted mark would change the meaning, as the filled dots of a rating do.
         let empty_boxes =
             Vec::from_iter(marks.iter().filter(|mark| EMPTY_SYMBOLS.contains(&mark.1)).map(|mark| mark.0));
-        for (bounds, kind) in other_shapes {
+        for (bounds, symbol) in uncertain_marks {
             if empty_boxes.iter().any(|&empty_box| are_aligned_peers(empty_box, bounds))
                 && !marks.iter().any(|mark| mark.0.contains(bounds.center()))
                 && is_beside_text(bounds, rotation, glyphs)
             {
-                marks.push((bounds, if kind == (Kind::Solid { is_round: true }) { "●" } else { "▣" }));
+                marks.push((bounds, symbol));
             }
         }
         marks
@@ -163,24 +176,36 @@ fn are_aligned_peers(first: Rect, second: Rect) -> bool {
         && (first.width() - second.width()).abs().max((first.height() - second.height()).abs()) < tolerance
 }
 
-/// The index in `glyphs` for the mark in `bounds`, and its glyph.
-fn locate_mark(bounds: Rect, symbol: &str, glyphs: &[Glyph]) -> Option<(usize, Glyph)> {
-    let measure_rise = |glyph: &Glyph| {
-        (glyph.convert_from_page_axes(bounds).center().y - glyph.baseline) / glyph.font_size - USUAL_MARK_HEIGHT
-    };
+/// How far the mark in `bounds` is above its usual height beside `glyph`, in font sizes.
+fn measure_mark_rise(bounds: Rect, glyph: &Glyph) -> f64 {
+    (glyph.convert_from_page_axes(bounds).center().y - glyph.baseline) / glyph.font_size - USUAL_MARK_HEIGHT
+}
+
+/// The gap between the mark in `bounds` and `glyph`, in font sizes. It is negative for a glyph before the mark.
+fn measure_mark_gap(bounds: Rect, glyph: &Glyph) -> f64 {
+    let Rect { x0, x1, .. } = glyph.convert_from_page_axes(bounds);
+    (if glyph.left < x0 { (glyph.right - x0).min(-f64::EPSILON) } else { (glyph.left - x1).max(0.0) }) / glyph.font_size
+}
+
+fn has_level_text(bounds: Rect, glyphs: &[Glyph], is_before: bool) -> bool {
+    glyphs.iter().any(|glyph| {
+        !glyph.is_blank()
+            && measure_mark_rise(bounds, glyph).abs() < MAX_VERTICAL_OFFSET
+            && (measure_mark_gap(bounds, glyph) < 0.0) == is_before
+    })
+}
+
+/// The index in `glyphs` for the mark in `bounds`, and its glyph. Text beyond `max_gap` after it is the last choice.
+fn locate_mark(bounds: Rect, symbol: &str, glyphs: &[Glyph], max_gap: f64) -> Option<(usize, Glyph)> {
+    let measure_rise = |glyph: &Glyph| measure_mark_rise(bounds, glyph);
     let is_level = |glyph: &Glyph| measure_rise(glyph).abs() < MAX_VERTICAL_OFFSET;
-    // Negative for a glyph before the mark.
-    let measure_offset = |glyph: &Glyph| {
-        let Rect { x0, x1, .. } = glyph.convert_from_page_axes(bounds);
-        (if glyph.left < x0 { (glyph.right - x0).min(-f64::EPSILON) } else { (glyph.left - x1).max(0.0) })
-            / glyph.font_size
-    };
+    let measure_offset = |glyph: &Glyph| measure_mark_gap(bounds, glyph);
     let candidates = glyphs.iter().enumerate().filter(|(_, glyph)| !glyph.is_blank() && is_level(glyph));
     let rank_label = |glyph: &Glyph| match measure_offset(glyph) {
         offset if (0.0..MAX_LABEL_GAP).contains(&offset) => {
             (0, offset + f64::from(measure_rise(glyph).abs() > USUAL_MARK_HEIGHT))
         }
-        offset => (if offset < 0.0 { 1 } else { 2 }, offset.abs()),
+        offset => (if offset < max_gap { 1 } else { 2 }, offset.abs()),
     };
     let (index, label) = candidates.min_by(|(_, left), (_, right)| {
         let (left, right) = (rank_label(left), rank_label(right));

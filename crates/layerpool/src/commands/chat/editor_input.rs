@@ -3,13 +3,12 @@
 //! Reading the terminal itself, it would keep the input after that line in a private buffer, and take the escape
 //! sequences of a paste for keys.
 
-use super::type_ahead::{ESCAPE, PASTE_END, PASTE_START, TypeAhead, swap_line_ends};
+use super::type_ahead::{ESCAPE, ESCAPE_TIMEOUT, PASTE_END, PASTE_START, TypeAhead, swap_line_ends};
 use layerpool_platform::{PseudoTerminal, StreamRedirection};
 use std::collections::VecDeque;
 use std::io;
 use std::time::{Duration, Instant};
 
-const MODE_INTERVAL: Duration = Duration::from_millis(100);
 /// After this time, an editor that has not ended its line gets the next keys.
 const LINE_END_TIMEOUT: Duration = Duration::from_secs(10);
 /// Enter and Ctrl-C.
@@ -32,7 +31,10 @@ pub fn relay_line<T>(read_line: impl FnOnce() -> T) -> io::Result<(T, Vec<u8>)> 
 
 fn relay_keys(terminal: &PseudoTerminal) -> io::Result<Vec<u8>> {
     let (mut unsent, mut sent_suffix, mut paste) = (VecDeque::new(), Vec::new(), None::<TypeAhead>);
-    while let Some(keys) = terminal.read_keys(MODE_INTERVAL)? {
+    let mut pending_prefix = None;
+    while let Some(keys) = terminal.read_keys(ESCAPE_TIMEOUT)? {
+        // The editor has then taken it for the key Escape.
+        pending_prefix.take_if(|prefix| keys.is_empty() && *prefix == ESCAPE);
         unsent.extend(keys);
         let mut batch = Vec::new();
         while let Some(byte) = unsent.pop_front() {
@@ -43,7 +45,8 @@ fn relay_keys(terminal: &PseudoTerminal) -> io::Result<Vec<u8>> {
                 }
                 continue;
             }
-            let is_argument = sent_suffix.last().is_some_and(|previous| PREFIX_KEYS.contains(previous));
+            let is_argument = pending_prefix.is_some();
+            pending_prefix = Some(byte).filter(|byte| !is_argument && PREFIX_KEYS.contains(byte));
             batch.push(byte);
             sent_suffix.push(byte);
             sent_suffix.drain(..sent_suffix.len().saturating_sub(PASTE_START.len()));

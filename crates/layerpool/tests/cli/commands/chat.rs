@@ -278,6 +278,14 @@ fn paste_that_follows_enter_in_two_parts_is_sent_whole() {
 }
 
 #[test]
+fn input_after_a_quoted_prefix_key_and_enter_is_kept() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1\x16\x16\rQ2");
+    finish_answer(chat.start_answer(&["Q1\x16"], "A1"));
+    chat.start_answer(&["Q1\x16", "A1", "Q2"], "A2");
+}
+
+#[test]
 fn long_paste_is_inserted_at_the_cursor_and_the_history_recalls_it() {
     let (mut chat, text) = (Chat::start_process(true), "東 a".repeat(30_000));
     chat.enter_line(&format!("<>\x1b[D\x1b[200~\x1b[01;34m{text}\x1b[38;5;208m\x1b[201~"));
