@@ -34,3 +34,21 @@ A fourth gave 1.02 again. Its wire time per decoded token was 1.6 to 1.7 ms inst
 | `1229260` | 20.5, 20.7, 20.5 | 3.9, 3.5, 3.4 | 22.5, 21.7, 23.4 |
 
 An exit by SIGTERM takes 0.3 s instead of 0.01 s, so stopping the nodes one after another can move an idle chain to a ready spare.
+
+## From aaf55d4e to 1961a1c4
+
+`testbed bench --model moe.gguf --cores 0-23 --servers layerpool --scenarios chat --rounds 1 --during-backups`, with shaped links, on an otherwise idle 32-core AMD EPYC VM, alternating three times.
+Each run has 18 requests, which all equalled the reference. The last two rows are whole requests of 400 tokens to `layerpool reference --model synthetic:micro --threads 1`, with their prompts of 31 and 444 tokens.
+
+| Measure | `aaf55d4e` | `1961a1c4` | Ratio of the medians |
+| --- | --- | --- | --- |
+| Tokens/s per session | 15.7, 17.1, 17.3 | 16.6, 16.7, 18.4 | 0.98 |
+| Median time to the first token, s | 0.88, 0.84, 0.84 | 0.82, 0.70, 0.71 | 0.85 |
+| The same for follow-ups | 1.02, 0.88, 0.94 | 1.03, 1.09, 0.90 | 1.09 |
+| p95 time to the first token, s | 4.9, 3.9, 3.9 | 5.0, 4.7, 4.4 | 1.20 |
+| p99 gap, ms | 92, 81, 76 | 81, 72, 73 | 0.90 |
+| Start until serving, s | 28.5, 30.2, 29.4 | 27.5, 33.8, 31.2 | 1.06 |
+| `micro`, ms per token | 0.58, 0.58, 0.58 | 0.64, 0.64, 0.60 | 1.09 |
+| `micro` with a strict schema | 1.53, 1.86, 1.49 | 1.83, 2.36, 1.78 | 1.20 |
+
+The main number is unchanged within the noise. The p95 and both `micro` rows were slower in every pair; a token costs about 0.05 ms more, and 0.3 ms under a schema. No difference was traced to a fix.
