@@ -1,6 +1,6 @@
 # The PDF reader did not interpret drawings
 
-Status: partly fixed. A check box that is a raster image is not read, and some images with transparency hide nothing.
+Status: partly fixed. A check box or rating that is a raster image or an icon of another shape is not read, also beside empty boxes that are, and some images with transparency hide nothing.
 
 **Found by** the author of earlier fixes, and a model-run tester. Known as the remainder of G32 and G33.
 

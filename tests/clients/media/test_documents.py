@@ -535,6 +535,12 @@ def test_check_box_that_is_an_image_is_read(node):
     assert extract_text(node, build_form(b"0" * 9)) != extract_text(node, build_form(b"0000\xff0000"))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
+def test_filled_squares_of_a_rating_are_read(node):
+    content = draw_text(72, 700, b"Skill") + b"110 699 10 10 re f 125 699 10 10 re f 140 699 10 10 re S"
+    assert extract_text(node, build_pdf(content)).count("■") == 2
+
+
 def test_damaged_widths_of_a_font_are_refused(node):
     font = b"<</Type/Font/Subtype/Type1/BaseFont/Helvetica/FirstChar 48/LastChar 50/Widths[556 %s 556]>>"
     file = build_pdf(draw_text(72, 700, b"120")) + b"\n%%EOF"

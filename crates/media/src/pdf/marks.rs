@@ -146,8 +146,11 @@ impl SmallShapes {
             let touches_other_shape =
                 all_bounds.iter().filter(|other| other.overlaps(bounds.inflate(margin, margin))).count() > parts.len();
             let is_field = self.field_bounds.iter().any(|field| field.contains(bounds.center()));
-            let is_dot = kind == (Kind::Solid { is_round: true })
-                && parts.iter().all(|part| part.0.lightness < MAX_DOT_LIGHTNESS);
+            let is_dot = parts.iter().any(|&(shape, kind)| {
+                kind == Kind::Solid { is_round: true }
+                    && shape.bounds.width() >= MIN_CONCENTRIC_SIZE * size
+                    && shape.lightness < MAX_DOT_LIGHTNESS
+            });
             match select_symbol(&parts, size) {
                 _ if is_field => {}
                 Some(symbol) if touches_other_shape => uncertain_marks.push((bounds, symbol)),
