@@ -187,6 +187,7 @@ impl Router {
                 return Err(error);
             }
             relay.stream.set_chain(None);
+            relay.has_failed_attempt = true;
             if relay.chain.is_some() && is_outage(&error) {
                 relay.begin_outage().await;
             }

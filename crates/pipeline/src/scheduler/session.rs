@@ -37,7 +37,7 @@ pub struct EarlierOutput {
     /// The output of an equal, interrupted request from its first token. It is delivered only once verified.
     pub draft_tokens: Vec<u32>,
     /// The time since the submission that produced the first of `delivered_tokens`. The stream may preempt newer ones.
-    /// Without such tokens, the time since the request reached its router, which orders it in a queue.
+    /// Without such tokens, the time that the request has waited for this or other chains, which orders it in a queue.
     pub age: Duration,
 }
 

@@ -38,6 +38,8 @@ pub struct Relay<'a> {
     pub output: OutputRecorder<'a>,
     pub stream: OpenStream,
     arrival_time: Instant,
+    /// An attempt to submit the request has failed, or found no chain.
+    pub has_failed_attempt: bool,
     /// The time of the latest submission that had no output, or went to another chain.
     submission_time: Instant,
     /// The chain that has accepted the request most recently.
@@ -69,6 +71,7 @@ impl<'a> Relay<'a> {
             output,
             stream,
             arrival_time: Instant::now(),
+            has_failed_attempt: false,
             submission_time: Instant::now(),
             chain: None,
             plan_epoch: None,
@@ -97,10 +100,12 @@ impl<'a> Relay<'a> {
         if self.output.tokens.is_empty() || self.chain != Some(chain) {
             self.submission_time = Instant::now();
         }
+        // A first attempt counts as new. Otherwise it could evict an accepted request that had connected faster.
+        let keeps_position = self.output.tokens.is_empty() && (self.has_failed_attempt || self.chain.is_some());
         let earlier = EarlierOutput {
             delivered_tokens: self.output.tokens.clone(),
             draft_tokens: self.output.find_draft(),
-            age: if self.output.tokens.is_empty() { self.arrival_time } else { self.submission_time }.elapsed(),
+            age: if keeps_position { self.arrival_time } else { self.submission_time }.elapsed(),
         };
         let message = RouterMessage::Submit {
             chain,
