@@ -14,3 +14,5 @@ and says why. Another model's disk space is left to the leader, which commits no
 **Cost.** A refusal takes 5 s, in which a machine that has just joined can be measured.
 
 **Test.** `model_changes::refused_session_count_commits_no_plan`.
+It failed in one of 16 runs under load, when the second machine joined just after the first plan. The plan that lists a standby on it follows about 4 s later, also without any command and at 9a8a042d.
+The test now counts the plans only once a second chain is listed.

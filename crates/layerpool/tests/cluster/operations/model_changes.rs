@@ -296,6 +296,14 @@ async fn refused_session_count_commits_no_plan() -> Result<()> {
     let (mut cluster, _) = prepare_file_cluster(2)?;
     start_serving(&mut cluster).await?;
     let node = &cluster.nodes[0];
+    // If the second machine joins after the first plan, a further plan lists the standby on it.
+    let check_standby = async || {
+        let path = format!("/cluster/plans/{}", node.endpoint.fetch_status().await?.epoch);
+        let plan = node.endpoint.fetch_json::<Value>(&path).await?;
+        ensure!(plan["chains"].as_array().is_some_and(|chains| chains.len() > 1), "the plan is {plan}");
+        Ok(())
+    };
+    wait_until("the plan lists a second chain", TIMEOUT, check_standby).await?;
     let (plans, expected) = (node.endpoint.fetch_json::<Value>("/cluster/plans").await?, fetch_workload(node).await?);
     std::thread::scope(|scope| {
         for option in ["--sessions=6000", "--sessions=5000"] {
