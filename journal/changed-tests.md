@@ -149,3 +149,6 @@ Another model, which wrote none of these changes, read the changed tests of b6ba
 | The store's exchange tests; the memory limit of `testbed scale` | No | As strict or stricter. The latter was read only in part |
 | The campaigns' checker, from aaf55d4e to 9a8a042d | It assumed one model | Stricter: each chain's own model, and every plan. **A gap:** the reference is that of the request's plan, so an answer by another model than the named one would pass. A campaign checks that for only one answer after each fault |
 | 68744dd7 | No | Stricter: it only adds inputs. Its cap on calls returned as text is loose (half), two schemas are exempt without `strict`, and the truncated call lacks only its last line feed |
+
+`refused_session_count_commits_no_plan` was changed after it failed in CI: it now waits for the spare's standby before it counts plans. A model that did not write that change read it, and found it as strict.
+It no longer covers a refusal while a machine is still joining, which it had met only by chance.

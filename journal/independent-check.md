@@ -329,3 +329,37 @@ No tester has tried to break the fixes of G8, G37, G39, G42, G45, G46, G48, G52,
 **Not begun:** most outages that only the journal records, most tests that were loosened before aaf55d4e, and the contradictions between documents.
 
 **Leads:** a new chat that waits for its PDF takes over the view; assistant text before `</think>` is lost; a background copy took two thirds of a link that had fallen to 600 kbit/s; requests stalled for 35 s while an added model's machine ran the earlier release; 51 of 1,561 embeddings with rare marks differed from Transformers'; the item cache evicts across callers; status shows one source warning for each node.
+
+## The fixes after 9a8a042d
+
+Six new testers, all models, wrote none of the code. The first three tested 9a8a042d for 40 to 50 minutes each, and the others the fixes as they arrived. None saw an answer that differed from the reference of its plan's model.
+The kernel had no `netem`, so links had rate limits but neither delay nor loss.
+
+| Tester | Build | Ran | Found |
+| --- | --- | --- | --- |
+| The core, with a record of requests | 9a8a042d | 164 rounds of up to five commands and faults, 2,734 comparisons, 595 follow-ups | Seven: five ways in which concurrent commands failed answers, a slow stage that ignored its standby, and recomputation with a state |
+| Clients | 9a8a042d | 3,000 constrained values, 201 histories, 261 streams with images and 1,907 embedding requests under faults | Eight: PDFs, continued calls, a paste, a `$ref`, a notice and a result's URL. Two were regressions |
+| Operation | 9a8a042d | 20 random runs, half of them from earlier releases; 3,549 comparisons | Fifteen, with a join code that outlasted `remove`, a lost added model, and a name that other weights took |
+| The fixes of PDFs, pages and formats | 59ac47d4 to 6a8b16be | 144 PDFs, 96 combinations of drafts, 600 tagged strings, 1,975 embeddings | Nine, of which eight were regressions |
+| The fixes of streams, access and upgrades | 59ac47d4, a55c1b3a | Seven live upgrades, 110 rounds of `cache clear`, seven one-way path failures | Five, of which three were regressions |
+| The fixes of plans and commands | a55c1b3a | 42 rounds, 1,159 comparisons | Three, of which two were regressions |
+
+The first full run of CI then found two more regressions: a refusal of small nodes, which was undone, and a new request that evicted an accepted one from a full queue.
+Two tests in access/capacity.rs also failed there, while compilers shared their cores. They passed 17 runs each afterwards, and the cause is not proven.
+
+**No tester has tried to break** anything after 6a8b16be, which includes the last repairs of PDFs, `layerpool chat` and `cache clear`; nor ce704ab1, datagram replay, eviction by caller, J48, J49, J55, the default disk budget, Markdown's delimiters,
+the tools of Kimi and DeepSeek V4, default embedding prompts, SmolVLM as GGUF, or the MinGW fix. The fixes of G8, G42, G48, G60 and G62 were only read.
+
+| Long run | Build | Result |
+| --- | --- | --- |
+| Real-size takeover with two conversations of 30,000 tokens, also after a full disk | 9a8a042d | Both pass, one run each |
+| `faults --during-changes`, seeds 42005 and 42007, 25 faults each | Development builds | Both pass |
+| `cases` | Development builds, and 9a8a042d for four | All pass, mostly in one run, except `throttled-stage` (one of three, and not repeated since its fix) and `soak` |
+| `soak`, with all 14 nodes on three cores of a busy machine | 59ac47d4 | **Fails:** one replan after nine minutes, and 13 MB of growth. All 4,417 requests completed and equalled the reference. Not traced; it predates the limit on heap arenas |
+| Control simulator, 2,000 further seeds | ce704ab1 | 14 of 46 scenarios ran, and pass. The others ran 200 seeds on an earlier build |
+
+**Not run:** 1,000 faults, the other `durability` scenarios, 20,000 seeds, and the scripts of the earlier bugs as a whole.
+
+**Leads:** two answers failed once when a draining chain's first stage froze beside `model set --context`; a stage that slept through `cache clear` once reported cached tokens; a node answers 503 just after `upgrade`;
+a restart on a full disk deletes a tenth of the second copies; `share` can fail for its port and leave the link committed; a refused `up` has already migrated an old data directory; a spare's restart made a machine without layers copy all pages;
+a cut-off node answered embeddings only after 47 s; white text in a PDF's border is read; an object with over 64 optional properties can repeat a key; `layerpool chat MESSAGE` ignores piped input; `remove` of an unknown name without a quorum blames the quorum.
