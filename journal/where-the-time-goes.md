@@ -1,0 +1,48 @@
+# Where the main job's time goes
+
+The main job starts the studio's 14 machines, reads six conversations of up to 24,000 tokens, and serves six chats at a context of 32,768.
+
+**This is not the full size.** Only one machine was available, with 32 AMD EPYC cores, 125 GB of memory and 56 GB of free disk. The model has real-size layers, but 12 of the 96: 54 GB instead of 420 GB.
+The hosts share one memory bus and one disk, and links had their rates without delay or loss. The six wired hosts hold 1, 1, 4, 4, 1 and 1 layers, and no layer fits a laptop's scaled budget. It is one run of 9a8a042d, with nothing else on the machine.
+Its answers were not compared with the reference.
+
+```sh
+sudo taskset -c 0-7 scripts/profile_main_job.py target/release DIR synthetic:studio,layers=12 32768 12 \
+    --fleet FLEET --model-size 54.3GB --cores 8-31
+```
+
+FLEET is fleets/studio.toml with a `disk` of 170, 54 and 8 GB for workstations, desktops and laptops. The script samples each node's threads and sockets about seven times a second, which takes three cores.
+A node counts as computing if a thread is runnable, else as on disk if one is blocked, else as sending if a TCP socket has unacknowledged bytes. So sending and disk time that overlap computation count as computing.
+
+| Phase | Took, s | Limit, s | Half; 90%; last machine, s | Computing | Sending | Disk | Waiting, and for what | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Join, 14 machines | 1.8 | Not counted | 1.7; 1.8; 1.8 | 38% | 20% | 20% | 22%, for gossip | No tail |
+| Fetch and load, 6 stages, with the join | 93 | 43 | 90.7; 92.6; 92.6 | 59% | 4% | 5% | 33%, mostly for the source's first 19 s | More work: its shards include the embedding, 5.4 GB instead of 4.4 |
+| Six histories, about 50,000 tokens | 171 | 117 | 165; 171; 171 | Workstations 96%, desktops 52% | 1%; 6% | 0%; 1% | 4%; 42%, for the workstations | Waiting for others: it is the last stage |
+| Twelve chat turns, six at a time | 175 | 62 | 231; 232; 232, of 236 | Workstations 84%, the last stage 91%, other desktops 45% | 2% | 0% | 14%; 8%; 52%, for the other stages | Waiting for others: it is the last stage |
+| **All** | **439** | **222** | | | | | | |
+
+The chats' 175 s are their request-seconds divided by six. The last one ended after 236 s, with untimed turns keeping six in flight. Among six stages, 90% is the last one.
+
+| Single requests | Median | Slowest 1% | Why |
+| --- | --- | --- | --- |
+| First token | 5.8 s | 68 s, the slowest of 12 | More work: a document of 7,835 uncached tokens, beside five chats |
+| Gap between tokens | 0.27 s | 0.58 s | Not traced |
+| Whole answer | 86 s | 120 s, the slowest of 12 | More work: 2,078 uncached tokens, and 339 of output |
+
+Each session got 2.95 tokens/s.
+
+## The limits
+
+- **Fetch:** a desktop's 5.35 GB at 1 Gbit/s. The source's 37 GB at 10 Gbit/s take less.
+- **Histories:** 473 TOP in matrices at the stages' summed 7.9 TOP/s, plus 237 TOP of attention at 4.2 TOP/s. The lengths are the first turns' cached tokens.
+- **Chats:** the [pooled roofline](../docs/testbed.md#real-size), which is reading each decode row's weights and KV at the summed 321 GB/s. The arithmetic takes 32 s. The nodes measured those rates themselves, and one shared bus may not reach their sum.
+
+## What it shows
+
+- **The chats are furthest from their limit, at 2.8 times.** Three machines are busy and three wait for half of the time. A workstation has a layer for each core, and a desktop one for two cores, because memory decides the placement. The last desktop also has the output head.
+- **The histories take 1.5 times their limit,** with the same imbalance.
+- **The start takes 2.2 times its limit, in three steps that do not overlap.** No shard moves for 19 s, while the source hashes the model. Fetching then takes 60 s, and loading up to 13 s more. The source generates these weights as it sends them, which a real file would not need.
+- No phase has a long tail among machines. Among requests, the tail is a long document's prefill.
+
+Nothing was optimized after this run.
