@@ -363,3 +363,4 @@ the tools of Kimi and DeepSeek V4, default embedding prompts, SmolVLM as GGUF, o
 **Leads:** two answers failed once when a draining chain's first stage froze beside `model set --context`; a stage that slept through `cache clear` once reported cached tokens; a node answers 503 just after `upgrade`;
 a restart on a full disk deletes a tenth of the second copies; `share` can fail for its port and leave the link committed; a refused `up` has already migrated an old data directory; a spare's restart made a machine without layers copy all pages;
 a cut-off node answered embeddings only after 47 s; white text in a PDF's border is read; an object with over 64 optional properties can repeat a key; `layerpool chat MESSAGE` ignores piped input; `remove` of an unknown name without a quorum blames the quorum.
+The terminal tests leak `layerpool chat` processes where SIGHUP is ignored, since each inherits its terminal's master.

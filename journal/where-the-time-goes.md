@@ -16,7 +16,7 @@ A node counts as computing if a thread is runnable, else as on disk if one is bl
 
 | Phase | Took, s | Limit, s | Half; 90%; last machine, s | Computing | Sending | Disk | Waiting, and for what | Why the last was last |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Join, 14 machines | 1.8 | Not counted | 1.7; 1.8; 1.8 | 38% | 20% | 20% | 22%, for gossip | No tail |
+| Join, 14 machines | 1.8 | Not counted | 1.7; 1.8; 1.8 | 40% | 20% | 18% | 22%, not traced | No tail |
 | Fetch and load, 6 stages, with the join | 93 | 43 | 90.7; 92.6; 92.6 | 59% | 4% | 5% | 33%, mostly for the source's first 19 s | More work: its shards include the embedding, 5.4 GB instead of 4.4 |
 | Six histories, about 50,000 tokens | 171 | 117 | 165; 171; 171 | Workstations 96%, desktops 52% | 1%; 6% | 0%; 1% | 4%; 42%, for the workstations | Waiting for others: it is the last stage |
 | Twelve chat turns, six at a time | 175 | 62 | 231; 232; 232, of 236 | Workstations 84%, the last stage 91%, other desktops 45% | 2% | 0% | 14%; 8%; 52%, for the other stages | Waiting for others: it is the last stage |

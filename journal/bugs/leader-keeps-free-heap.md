@@ -1,6 +1,6 @@
 # The leader of 1,000 nodes exceeded its budget by 35 MB
 
-Status: fixed at 200 nodes, and not yet run with 1,000.
+Status: open until a run with 1,000 nodes confirms the fix, which holds at 200.
 
 **Found by** `testbed scale`, which only printed the figure. Known as J24, H34 and J29.
 

@@ -1,6 +1,6 @@
 # A node's memory grew during the soak
 
-Status: fixed.
+Status: open. With the fix below, a soak of 59ac47d4 on three cores of a busy machine grew by 13 MB, and changed its plan once. That run predates the [limit on heap arenas](leader-keeps-free-heap.md), and was not repeated.
 
 **How it showed.** `testbed cases soak` on two cores had no replan, and none of 2,233 requests failed. One node's anonymous memory grew by 10.0 MB in the last 22 minutes; the limit is 4 MB.
 Before standby chains, a run with 812 requests on four cores grew by 0.35 MB.
