@@ -72,6 +72,10 @@ pub enum ExecutorCommand {
 /// An executor's clock and outputs, which a simulation replaces. Frames bypass the stage's protocol to save a wake-up.
 pub trait ExecutorContext: Send + Sync {
     fn get_time(&self) -> Instant;
+    /// `duration` is real time, which a simulation must not use.
+    fn run_background_tasks(&self, pool: &mut ComputePool, duration: Duration) {
+        pool.run_background_tasks(duration);
+    }
     /// To the next stage.
     fn send_frame(&self, frame: Frame);
     /// `work` has passed all layers of the stage.
@@ -317,7 +321,7 @@ impl Executor {
                 model.start_background_layer(pool, batch.layer, segments.collect())?;
             }
             Some(Step::ContinueBackground) => {
-                pool.run_background_tasks(BACKGROUND_POLL_INTERVAL.max(other_stage_time));
+                self.context.run_background_tasks(pool, BACKGROUND_POLL_INTERVAL.max(other_stage_time));
                 self.speed_meter.lock().record_time(self.measure_time_since(started_at));
                 self.queue.record_prompt_time(self.measure_time_since(started_at).as_secs_f32());
             }

@@ -117,6 +117,14 @@ fn shared_passes_change_no_output_with_experts_state_or_a_prediction_layer() {
     }
 }
 
+#[test]
+fn seed_with_background_passes_replays_exactly() {
+    let spec = SyntheticSpec { layer_count: 8, has_prediction_layer: true, ..SyntheticSpec::build_small("deepseek4") };
+    let mut fixture = Fixture::from_spec(spec);
+    let [first, second] = [(); 2].map(|()| run_with_drafter(&mut fixture, 1, true));
+    assert_eq!(first, second);
+}
+
 /// A mistake in the drafter's cache would only lower its acceptance.
 #[test]
 fn drafts_equal_the_reference_after_rewinds_evictions_and_reuse() {

@@ -29,6 +29,8 @@ use std::{
 
 /// Each reading advances the clock by this much, so that no step takes zero time.
 const CLOCK_INCREMENT: Duration = Duration::from_micros(200);
+/// About what fits the executor's interval. A count keeps the machine's speed out of a seed's run.
+const BACKGROUND_TASKS_PER_STEP: usize = 12;
 
 pub struct Machine {
     pub protocol: StageProtocol,
@@ -248,6 +250,15 @@ impl ExecutorContext for Mutex<Context> {
         let mut context = self.lock();
         context.now += CLOCK_INCREMENT;
         context.now
+    }
+
+    fn run_background_tasks(&self, pool: &mut ComputePool, _: Duration) {
+        let pass_count = pool.count_background_passes();
+        for _ in 0..BACKGROUND_TASKS_PER_STEP {
+            if pool.count_background_passes() == pass_count {
+                pool.run_background_tasks(Duration::ZERO);
+            }
+        }
     }
 
     fn send_frame(&self, frame: Frame) {
