@@ -345,7 +345,7 @@ The kernel had no `netem`, so links had rate limits but neither delay nor loss.
 | The fixes of plans and commands | a55c1b3a | 42 rounds, 1,159 comparisons | Three, of which two were regressions |
 
 The first full run of CI then found two more regressions: a refusal of small nodes, which was undone, and a new request that evicted an accepted one from a full queue.
-Two tests in access/capacity.rs also failed there, while compilers shared their cores. They passed 17 runs each afterwards, and the cause is not proven. The second run failed by [a simulation that read real time](bugs/stage-simulation-reads-real-time.md).
+Two tests in access/capacity.rs also failed there, while compilers shared their cores. They passed 17 runs each afterwards, and the cause is not proven. The second run failed by [a simulation that read real time](bugs/stage-simulation-reads-real-time.md), and the third by [a bug that is still open](bugs/leader-behind-late-firewall.md).
 
 **No tester has tried to break** anything after 6a8b16be, which includes the last repairs of PDFs, `layerpool chat` and `cache clear`; nor ce704ab1, datagram replay, eviction by caller, J48, J49, J55, the default disk budget, Markdown's delimiters,
 the tools of Kimi and DeepSeek V4, default embedding prompts, SmolVLM as GGUF, or the MinGW fix. The fixes of G8, G42, G48, G60 and G62 were only read.
