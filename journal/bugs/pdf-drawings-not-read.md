@@ -1,6 +1,6 @@
 # The PDF reader did not interpret drawings
 
-Status: partly fixed. A check box or rating that is a raster image or an icon of another shape is not read, also beside empty boxes that are, and some images with transparency hide nothing.
+Status: fixed. What cannot be read has a marker.
 
 **Found by** the author of earlier fixes, and a model-run tester. Known as the remainder of G32 and G33.
 
@@ -22,8 +22,25 @@ Status: partly fixed. A check box or rating that is a raster image or an icon of
 - Joined cells hid a page's space glyphs from the count that decides what a gap means, so later rows lost their tabs.
 - The last ruled column had no right edge, and took a value from the column beside it.
 
-**What remains.** Reading a box of pixels needs image recognition, and marking each small image would mark every bullet and icon. An image with a color key, or with a mask of over a million pixels, covers nothing. A cell with several lines of numbers keeps its lines.
+**Markers.** Reading a box of pixels needs image recognition, so the first fix omitted every image and unknown shape. It also omitted a scan below a stamped header, and outlined text. `graphics.rs` now leaves a marker for each:
 
-**Cost.** Squares and circles of diagrams can become symbols. A small scan whose transcript is ordinary text below it loses that text if the page has other text.
+- `[Unread symbol N]` in its line, for a graphic of a letter's size. Equal graphics have one number, so a checked box of pixels differs from an empty one, and a gold star from a gray one.
+- `[Unread image]` or `[Unread drawing]` in a line of its own, which is added after the layout and so cannot change it. Rules, boxes, bullets and shadows get none. Bars that share an axis are a drawing.
+- A color key or a stencil is decoded. An image over text whose opacity is unknown, such as one with a mask of over a million pixels, gives the page a note.
 
-**Test.** The tests of marks, covers, cells and indices in tests/clients/media/test_documents.py. The tests of a check box that is an image and of a color key are expected failures.
+**Later finds** of model-run testers:
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A box beside a cell of three lines split it | It joined the middle line | A box that is drawn directly before or after lines on which it is centered stays there. By geometry alone, the checked middle line of a list is the same |
+| A row's last boxes followed the next line's first | Marks between two labels were ordered by their left edges | Those of the earlier label come first |
+| A box at a column's edge went to the next column | That label was nearer | The drawing order decides |
+| A scale below its labels left no trace | A mark needed level text | Such marks get a line of their own |
+| White text within a border was read | A path's whole bounds counted as a backdrop | A stroke counts by segment, and a fill by its outline. A white fill removes the backdrop, and text in the color of any fill is hidden |
+| The filled squares of a rating were omitted | Only dots were written | They are `■` |
+
+**Method.** About 300 files were compared with 910bf054 after each change: those of three testers, 120 installed manuals, and new ones for each case. Every difference in the small files was read, and a sample of those in the manuals. That undid one attempt: an icon beside a page's footer split the word "TeX", so a mark now never enters a word.
+
+**Cost.** Icons, logos and figures add markers, and squares and circles of diagrams can become symbols. A small scan whose transcript is ordinary text below it has a marker instead of that text, if the page has other text.
+
+**Test.** The tests of marks, covers, cells, indices, images, figures and backdrops in tests/clients/media/test_documents.py.

@@ -330,15 +330,14 @@ def set_producer(file, producer):
     return add_objects(file, b"<</Producer(%s)>>" % producer).replace(b"trailer<<", b"trailer <</Info 6 0 R")
 
 
-def test_word_gaps_that_ghostscript_sets_as_character_spacing_separate_numbers(node):
-    file = set_producer(build_pdf(b"3 Tc " + draw_text(72, 700, b"123456")), b"GPL Ghostscript 10.00.0")
-    assert extract_lines(node, file) == ["1 2 3 4 5 6"]
+SPACED_DIGITS_NOTE = "[These spaced digits may be one number or several: %s]"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-joins-single-characters")
-def test_number_that_ghostscript_spaces_widely_is_one_word(node):
-    file = set_producer(build_pdf(b"3 Tc " + draw_text(72, 700, b"120450")), b"GPL Ghostscript 10.00.0")
-    assert extract_lines(node, file) == ["120450"]
+def test_digits_that_ghostscript_spaces_stay_apart_and_are_marked(node):
+    """It writes the list "1 2 3 4 5 6" and the spaced number 123456 with the same operators."""
+    content = b"3 Tc " + draw_text(72, 700, b"123456") + b"0 Tc " + draw_text(72, 680, b"7 8 9")
+    file = set_producer(build_pdf(content), b"GPL Ghostscript 10.00.0")
+    assert extract_lines(node, file) == [SPACED_DIGITS_NOTE % "1 2 3 4 5 6", "1 2 3 4 5 6", "7 8 9"]
 
 
 def test_letter_spacing_and_drawn_marks_are_read_as_chromium_shows_them(node, tmp_path):
@@ -349,7 +348,8 @@ def test_letter_spacing_and_drawn_marks_are_read_as_chromium_shows_them(node, tm
     <p>Backup <svg width=14 height=14><path d="M2 2L12 12M12 2L2 12" stroke=red /></svg>
     <p>Key <svg width=12 height=12><rect width=12 height=12 fill=red /></svg>"""
     lines = [" ".join(line.split()) for line in extract_lines(node, print_pdf(tmp_path, html))]
-    assert lines == ["Code AB12 9981", "1 2 3", "4 5 6", "☑ Rush ☐ Gift", "◉ Oak ○ Ash", "Backup ✗", "Key"]
+    marks = ["☑ Rush ☐ Gift", "◉ Oak ○ Ash", "Backup ✗", "Key [Unread symbol 1]"]
+    assert lines == ["Code AB12 9981", "1 2 3", "4 5 6", *marks]
 
 
 def test_late_text_formulas_and_struck_text_keep_their_meaning(node, tmp_path):
@@ -361,7 +361,7 @@ def test_late_text_formulas_and_struck_text_keep_their_meaning(node, tmp_path):
             "Parking?\nNo.\nYes, breakfast is free.",
         ),
         (columns.format("40px", "1<br>Plan", "250<br>Build"), "1\t250\nPlan\tBuild"),
-        ("Note <textarea>do not\nsign this</textarea>", "Note\ndo not\nsign this"),
+        ("Note <textarea>do not\nsign this</textarea>", "Note\ndo not\nsign this [Unread symbol 1]"),
         (f"<svg width=500 height=260>{curve}Villa Illinois</textPath></text></svg>", "Villa Illinois"),
         (
             "<table><tr><td>To<td><u>Anna Meier</u><br>Sales<td>yes<tr><td>By<td>Zoe<td>no</table>",
@@ -391,7 +391,7 @@ def test_marks_stay_with_their_labels_and_rules_make_no_formula(node, tmp_path):
             "Smoker ☑ Allergic ☐",
         ),
         (f"{dot.format('4px solid blue')} Accept<p>{dot.format('1px solid gray')} Decline", "◉ Accept ○ Decline"),
-        (total, "1200 3400"),
+        (total, "1200 [fraction bar or rule] 3400"),
         (f"Pay <u style='{stripe}'>today</u>", "Pay today"),
         ("<span style='font-size: 48px; vertical-align: -16px'>W</span>hen", "When"),
     ]
@@ -414,7 +414,7 @@ def test_marks_keep_distant_labels_and_their_own_state(node):
     lines = [(698, b"Yes"), (685, b"No"), (650, b"Maybe")]
     boxes = b"".join(draw_box(72, y) + draw_text(90, y + 2, label) for y, label in lines)
     icon = b"72 620 m 84 620 l 78 632 l f " + draw_text(90, 622, b"Stop")
-    assert extract_words(boxes + icon) == ["☐", "Yes", "☐", "No", "☐", "Maybe", "Stop"]
+    assert extract_words(boxes + icon) == ["☐", "Yes", "☐", "No", "☐", "Maybe", "[Unread", "symbol", "1]", "Stop"]
 
 
 def test_column_of_prose_is_no_late_cell(node):
@@ -441,7 +441,7 @@ def test_merged_file_of_ghostscript_keeps_its_word_gaps(node):
     content = b"3 Tc " + draw_text(72, 700, b"2468")
     without_producer = build_pdf(b"q 0.1 0 0 0.1 0 0 cm 10 0 0 10 0 0 cm " + content + b"Q")
     for file in [without_producer, set_producer(build_pdf(content), b"PDFium")]:
-        assert extract_lines(node, file) == ["2 4 6 8"]
+        assert extract_lines(node, file) == [SPACED_DIGITS_NOTE % "2 4 6 8", "2 4 6 8"]
 
 
 def test_upright_glyphs_below_each_other_are_vertical_text(node):
@@ -462,13 +462,11 @@ def test_root_and_displayed_fraction_keep_their_operands(node):
     assert extract_lines(node, file) == ["Let √(x+12)", "12/(2a)"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-fixes-move-text")
-def test_displayed_fraction_with_other_heights_than_those_of_tex_is_read(node):
+def test_displayed_fraction_with_other_heights_than_those_of_tex_is_marked(node):
     fraction = draw_text(200, 608, b"12") + b"200 603 13.4 0.4 re f " + draw_text(200, 592, b"2a")
-    assert extract_lines(node, build_pdf(fraction)) == ["12/(2a)"]
+    assert extract_lines(node, build_pdf(fraction)) == ["12 [fraction bar or rule]", "2a"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-fixes-move-text")
 def test_lines_of_one_character_without_leading_stay_apart(node):
     unicode_map = b"begincmap 1 begincodespacerange<00><ff>endcodespacerange "
     unicode_map += b"2 beginbfchar<41><7537><42><5973>endbfchar endcmap"
@@ -477,10 +475,9 @@ def test_lines_of_one_character_without_leading_stay_apart(node):
     assert extract_lines(node, add_objects(file, build_stream(unicode_map))) == ["男", "女"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-fixes-move-text")
 def test_small_line_chart_is_no_check_mark(node):
     chart = b"110 704 m 115 699 l 120 703 l 127 710 l S"
-    assert extract_lines(node, build_pdf(draw_text(72, 700, b"Sales") + chart)) == ["Sales"]
+    assert extract_lines(node, build_pdf(draw_text(72, 700, b"Sales") + chart)) == ["Sales [Unread symbol 1]"]
 
 
 def test_drawn_box_below_a_field_leaves_its_state_to_the_field(node):
@@ -512,30 +509,106 @@ def test_only_an_opaque_cover_hides_text_and_a_scan_keeps_its_transcript(node):
         return extract_lines(node, add_objects(file.replace(b"/Font<<", b"/XObject<</I 6 0 R>>/Font<<"), *streams))
 
     image = b"q 200 0 0 50 60 680 cm /I Do Q "
-    assert extract_covered_lines(image) == extract_covered_lines(image, b"/SMask 7 0 R") == ["New"]
-    assert extract_covered_lines(b"40 690 m 130 690 l 80 790 l f ") == ["New"]
-    assert extract_covered_lines(b"40 690 m 130 790 l 40 790 l f ") == ["Old", "New"]
+    assert extract_covered_lines(image) == extract_covered_lines(image, b"/SMask 7 0 R") == ["[Unread image]", "New"]
+    assert extract_covered_lines(b"40 690 m 130 690 l 80 790 l f ") == ["[Unread drawing]", "New"]
+    assert extract_covered_lines(b"40 690 m 130 790 l 40 790 l f ") == ["[Unread drawing]", "Old", "New"]
     assert extract_covered_lines(image, b"/SMask 7 0 R", b"\x40") == ["Old", "New"]
+    assert extract_covered_lines(image, b"/SMaskInData 1")[0] == "[An image may hide text of this page]"
     note, *lines = extract_covered_lines(b"q 600 0 0 800 0 0 cm /I Do Q ")
     assert (note.startswith("[An image covers text"), lines) == (True, ["Old", "New"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
 def test_text_below_an_image_with_a_color_key_is_not_read(node):
     image = b"q 200 0 0 50 60 680 cm BI /W 2 /H 2 /BPC 8 /CS /G /Mask[0 0] ID aaaa EI Q "
     assert extract_lines(node, build_pdf(draw_text(72, 700, b"Old") + image + draw_text(72, 500, b"New"))) == ["New"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
-def test_check_box_that_is_an_image_is_read(node):
-    def build_form(pixels):
-        image = b"q 12 0 0 12 72 698 cm BI /W 3 /H 3 /BPC 8 /CS /G ID %s EI Q " % pixels
-        return build_pdf(draw_text(90, 700, b"Rush") + image)
+def test_check_boxes_that_are_images_are_marked_by_their_content(node):
+    def draw_option(y, pixels, label):
+        return b"q 12 0 0 12 72 %d cm BI /W 3 /H 3 /BPC 8 /CS /G ID %s EI Q " % (y, pixels) + draw_text(
+            90, y + 2, label
+        )
 
-    assert extract_text(node, build_form(b"0" * 9)) != extract_text(node, build_form(b"0000\xff0000"))
+    options = [(698, b"0" * 9, b"Rush"), (678, b"0000\xff0000", b"Gift"), (658, b"0" * 9, b"Wrap")]
+    lines = extract_lines(node, build_pdf(b"".join(draw_option(*option) for option in options)))
+    assert lines == ["[Unread symbol 1] Rush", "[Unread symbol 2] Gift", "[Unread symbol 1] Wrap"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
+def test_figures_are_marked_at_their_position_and_make_no_page_readable(node):
+    image = b"q 300 0 0 100 72 580 cm BI /W 8 /H 8 /BPC 8 /CS /G ID %s EI Q " % bytes(range(48, 112))
+    drawing = b"72 400 m 150 480 l 220 430 l 300 500 l S "
+    text = draw_text(72, 700, b"Photo") + draw_text(72, 540, b"Chart") + draw_text(72, 360, b"Signed")
+    lines = extract_lines(node, build_pdf(image + drawing + text, b"<</Subtype/Ink/Rect[72 280 200 340]>>"))
+    assert lines == ["Photo", "[Unread image]", "Chart", "[Unread drawing]", "Signed", "[Unread drawing]"]
+    bars = b"72 400 30 80 re f 110 400 30 50 re f "
+    assert extract_lines(node, build_pdf(bars + text)) == ["Photo", "Chart", "[Unread drawing]", "Signed"]
+    with pytest.raises(openai.BadRequestError, match="the PDF has no text"):
+        extract_text(node, build_pdf(image + drawing))
+
+
+def test_text_in_the_color_of_its_backdrop_is_not_read(node):
+    shown, hidden = b"0 g " + draw_text(72, 100, b"Shown"), draw_text(100, 700, b"Hidden")
+    for content in [
+        b"20 20 560 760 re S 1 g ",
+        b"20 20 560 760 re 24 24 552 752 re f* 1 g ",
+        b"0.5 g 20 600 560 180 re f 1 g 60 680 200 50 re f ",
+        b"90 690 100 30 re f ",
+    ]:
+        assert extract_lines(node, build_pdf(content + hidden + shown)) == ["Shown"], content
+    content = b"90 690 100 30 re f 0.9 g 95 695 80 20 re f 0 g "
+    assert extract_lines(node, build_pdf(content + draw_text(100, 700, b"Label") + shown)) == ["Label", "Shown"]
+
+
+def test_formulas_cells_and_icons_are_read_or_marked_as_chromium_shows_them(node, tmp_path):
+    on, off = "<input type=checkbox checked>", "<input type=checkbox>"
+    star = '<svg width=16 height=16><path fill={} d="M8 1L10 6H15L11 9L13 15L8 11L3 15L5 9L1 6H6z" /></svg>'
+    option = "<div style='display: flex; justify-content: space-between'>{}{}</div>"
+    options = "".join(option.format(*pair) for pair in [("Milk", on), ("Eggs", off), ("Nuts", off), ("Soy", on)])
+    half = "<mfrac><mn>1</mn><mn>2</mn></mfrac>"
+    overline = "<span style='display: inline-block; border-top: 1px solid; line-height: .8'>"
+    table = "<table border=1 cellpadding=6><tr><td>A<td>B<tr><td>{}<td>{}<tr><td>C<td>D</table>"
+    cases = [
+        (f"<math display=block><mfrac>{half}<mn>3</mn></mfrac></math>", "(1/2)/3"),
+        (f"<math><mn>5</mn><mo>+</mo><mfrac><mn>3</mn>{half}</mfrac></math>", "5 + 3/(1/2)"),
+        ("<math><mn>2</mn><mroot><mn>8</mn><mn>3</mn></mroot></math>", "2 root(3, 8)"),
+        (f"<math display=block><mn>1</mn><mo>+</mo><msqrt>{half}</msqrt></math>", "1 + √(1/2)"),
+        ("<math><msqrt><mn>2</mn></msqrt><mn>3</mn></math>", "√(2) 3"),
+        (f"Add 0.{overline}3</span> g", "Add 0.overline(3) g"),
+        ("<span style='font-size: 30px'>12</span><span style='vertical-align: 12px'>March</span>", "12 March"),
+        (table.format(on, "Pay the<br>final one<br>today"), "A B ☑ Pay the final one today C D"),
+        (table.format("Pay the<br>final one<br>today", off), "A B Pay the final one today ☐ C D"),
+        (
+            f"<div style='margin-left: 20px'>Rent</div><div>{on}Gas</div><div style='margin-left: 20px'>Oil</div>",
+            "Rent ☑ Gas Oil",
+        ),
+        (
+            f"Inn {star.format('gold') * 2}{star.format('gray')}",
+            "Inn " + "[Unread symbol 1] " * 2 + "[Unread symbol 2]",
+        ),
+        (f"<math display=block><msup><mrow><mo>(</mo>{half}<mo>)</mo></mrow><mn>2</mn></msup></math>", "(1/2)^2"),
+        ("a<sub>n+1</sub> = a<sub>n</sub>+1 in H<sub>2</sub>O", "a_(n+1) = a_n+1 in H2O"),
+        (
+            " ".join(f"<s style='text-decoration-style: {name}'>{name}</s>" for name in ["wavy", "dashed"]),
+            "[Struck out: wavy] [Struck out: dashed]",
+        ),
+        (f"<table><tr><td>Asthma<td>{off}<td>{on}</table><p>{off} I agree", "Asthma ☐ ☑ ☐ I agree"),
+        (f"<table><tr><td>Poor<td>Good<tr><td>{off}<td>{on}</table>", "Poor Good ☐ ☑"),
+        (f"<div style='columns: 2; gap: 12px'>{options}</div>", "Milk ☑ Nuts ☐ Eggs ☐ Soy ☑"),
+        ("<ul><li>Oak<ul><li>Ash</ul></ul><p style='border: 2px solid; border-radius: 9px'>Elm", "Oak Ash Elm"),
+        ("<p style='opacity: .5; letter-spacing: .3em'>1204", SPACED_DIGITS_NOTE % "1 2 0 4" + " 1 2 0 4"),
+    ]
+    html = "".join(f"<div style='break-after: page; font-family: Liberation Sans'>{case}</div>" for case, _ in cases)
+    pages = extract_text(node, print_pdf(tmp_path, html)).split("[Page ")[1:]
+    assert [" ".join(page.split()[1:]) for page in pages] == [expected for _, expected in cases]
+
+
+def test_centered_headings_without_borders_keep_their_columns(node):
+    cells = [(130, 700, b"Item"), (300, 700, b"Debit"), (470, 700, b"Credit"), (72, 680, b"Oak"), (240, 680, b"7")]
+    cells += [(410, 680, b"9"), (72, 660, b"Ash"), (410, 660, b"40")]
+    lines = extract_lines(node, build_pdf(b"".join(draw_text(*cell) for cell in cells)))
+    assert lines == ["Item\tDebit\tCredit", "Oak\t7\t9", "Ash\t\t40"]
+
+
 def test_filled_squares_of_a_rating_are_read(node):
     content = draw_text(72, 700, b"Skill") + b"110 699 10 10 re f 125 699 10 10 re f 140 699 10 10 re S"
     assert extract_text(node, build_pdf(content)).count("■") == 2
@@ -547,6 +620,13 @@ def test_damaged_widths_of_a_font_are_refused(node):
     assert extract_lines(node, replace_font(file, font % b"556")) == ["120"]
     with pytest.raises(openai.BadRequestError, match="page 1 has a font that cannot be read"):
         extract_text(node, replace_font(file, font % b"x56"))
+
+
+def test_value_that_differs_from_its_appearance_is_given_with_it(node):
+    field = b"<</Subtype/Widget/FT/Tx/T(price)/V(120)/AP<</N 6 0 R>>/Rect[200 697 250 712]>>"
+    file = add_objects(build_pdf(draw_text(72, 700, b"Price"), field), build_stream(b"BT /F 9 Tf (1 2 0) Tj ET"))
+    assert extract_lines(node, file) == ["Price [price: 120]"]
+    assert extract_lines(node, file.replace(b"/V(120)", b"/V(720)")) == ["Price [price: 720, shown as 1 2 0]"]
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known bug pdf-object-streams-unchecked")

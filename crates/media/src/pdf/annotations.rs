@@ -99,8 +99,16 @@ fn describe_field(widget: &Dict, read_appearance: impl FnOnce() -> Option<String
             let text = Vec::from_iter(texts.map(|text| find_option_label(widget, &text).unwrap_or(text))).join(", ");
             // A format action shows 0.15 as 15%. An empty list box shows its options.
             let has_format = find_inherited::<Dict>(widget, "AA").is_some_and(|actions| actions.contains_key("F"));
-            let may_differ = has_format || text.is_empty() && find_inherited::<Array>(widget, "Opt").is_none();
-            match may_differ.then(read_appearance).flatten().filter(|shown| !shown.is_empty() && *shown != text) {
+            let is_list = find_inherited::<Array>(widget, "Opt").is_some();
+            // Otherwise the appearance differs if it is outdated, or if the value, which has no checksum, is damaged.
+            let is_other_text = |shown: &String| {
+                let [shown, text] = [shown, &text].map(|text| text.replace(char::is_whitespace, ""));
+                !text.contains(&shown) && !shown.contains(char::REPLACEMENT_CHARACTER)
+            };
+            let shown = (has_format || !is_list).then(read_appearance).flatten();
+            match shown.filter(|shown| {
+                !shown.is_empty() && *shown != text && (has_format || text.is_empty() || is_other_text(shown))
+            }) {
                 Some(shown) if text.is_empty() => shown,
                 Some(shown) => format!("{text}, shown as {shown}"),
                 None => text,

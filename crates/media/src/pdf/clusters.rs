@@ -32,6 +32,10 @@ const MAX_ACCENT_SHIFT: f64 = 0.5;
 const VERTICAL_ADVANCES: RangeInclusive<f64> = 0.9..=1.12;
 const MAX_VERTICAL_MISALIGNMENT: f64 = 0.1;
 const MAX_PUNCTUATION_SHIFT: f64 = 0.6;
+/// Columns follow each other from right to left.
+const COLUMN_SPACINGS: RangeInclusive<f64> = 0.9..=3.0;
+/// Of a column that nothing else identifies as vertical text.
+const MIN_COLUMN_GLYPH_COUNT: usize = 3;
 
 /// An accent is drawn directly before or after its letter.
 pub fn join_accents(glyphs: &mut Vec<Glyph>) {
@@ -70,5 +74,25 @@ pub fn join_vertical_text(glyphs: &mut [Glyph]) {
             && advances.contains(&-measure_gap(previous, next).y)
             && (next.left - previous.left).abs() < (MAX_VERTICAL_MISALIGNMENT + shift) * previous.font_size
     };
-    glyphs.chunk_by_mut(is_below).filter(|column| column.len() > 1).flatten().for_each(Glyph::turn_downward);
+    let mut columns = Vec::from_iter(glyphs.chunk_by_mut(is_below));
+    let is_next_column = |index: usize| {
+        let Some([previous, next]) = columns.get(index..).and_then(<[_]>::first_chunk) else { return false };
+        [previous, next].iter().all(|column| is_wide(&column[0]))
+            && COLUMN_SPACINGS.contains(&((previous[0].left - next[0].left) / previous[0].font_size))
+            && next[0].baseline >= previous[previous.len() - 1].baseline
+    };
+    // Horizontal lines of one character have the same positions if they touch, but each is a run of its own.
+    let is_vertical = |(index, column): (usize, &&mut [Glyph])| {
+        let is_one_run = |pair: &[Glyph]| match pair[0].run_index {
+            Some(_) => pair[0].run_index == pair[1].run_index,
+            None => column.len() >= MIN_COLUMN_GLYPH_COUNT,
+        };
+        column.len() > 1
+            && (column.windows(2).any(is_one_run)
+                || is_next_column(index)
+                || index.checked_sub(1).is_some_and(is_next_column))
+    };
+    let verdicts = Vec::from_iter(columns.iter().enumerate().map(is_vertical));
+    let vertical_columns = columns.iter_mut().zip(verdicts).filter(|(_, is_vertical)| *is_vertical);
+    vertical_columns.for_each(|(column, _)| column.iter_mut().for_each(Glyph::turn_downward));
 }

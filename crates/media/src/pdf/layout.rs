@@ -2,7 +2,9 @@
 
 use super::bidi::{has_right_to_left_text, list_directions};
 use super::glyphs::Glyph;
+use super::graphics::Figure;
 use super::lines::{KERNING_RANGE, Line, measure_gap, measure_line_spacing, write_words};
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 /// Distances in font sizes.
@@ -15,6 +17,8 @@ const MAX_WIDTH_ERROR: f64 = 0.02;
 const MAX_GLYPHS_PER_SPACE: usize = 30;
 const MAX_UNIT_LETTER_COUNT: usize = 3;
 const MAX_COLUMN_COUNT: usize = 64;
+/// Of a table whose headings do not overlap its columns.
+const MIN_HEADED_ROW_COUNT: usize = 3;
 const MAX_INDENTATION: usize = 80;
 
 /// Otherwise only gaps separate words, as in TeX's output.
@@ -24,13 +28,21 @@ pub fn has_space_glyphs(lines: &[Line]) -> bool {
 }
 
 /// `names_typed_characters` is what the file's producer is known to do with the glyphs that right-to-left text mirrors.
-pub fn write_lines(mut lines: Vec<Line>, has_space_glyphs: bool, names_typed_characters: bool) -> String {
+pub fn write_lines(
+    mut lines: Vec<Line>,
+    figures: &[Figure],
+    has_space_glyphs: bool,
+    names_typed_characters: bool,
+) -> String {
     let page = PageStyle::new(&lines, has_space_glyphs);
     let bracket_score: i32 = lines.iter().map(|line| page.score_brackets(line)).sum();
     if bracket_score < 0 || bracket_score == 0 && names_typed_characters {
         lines.iter_mut().flatten().for_each(|glyph| glyph.is_actual_text = true);
     }
-    let (mut text, mut index) = (String::new(), 0);
+    // A marker has a line of its own, and no effect on the layout of the others.
+    let markers = BTreeSet::from_iter(figures.iter().map(|figure| (figure.find_line_index(&lines), figure.marker)));
+    let list_markers = |index| markers.range((index, "")..(index + 1, "")).map(|(_, marker)| *marker);
+    let (mut text, mut index) = (String::from_iter(list_markers(0).flat_map(|marker| [marker, "\n"])), 0);
     while index < lines.len() {
         let rest = &lines[index..];
         let block = write_code(rest).or_else(|| page.write_table(rest));
@@ -43,6 +55,7 @@ pub fn write_lines(mut lines: Vec<Line>, has_space_glyphs: bool, names_typed_cha
             }
             text += line_text.trim_end();
             index += 1;
+            text.extend(list_markers(index).flat_map(|marker| ["\n", marker]));
         }
     }
     text
@@ -81,6 +94,9 @@ pub struct PageStyle {
     pub is_right_to_left: bool,
     has_space_glyphs: bool,
 }
+
+/// Its columns, and the cells of each row.
+type Table<'a> = (Vec<Range<f64>>, Vec<Vec<Cell<'a>>>);
 
 pub struct Cell<'a> {
     pub glyphs: &'a [Glyph],
@@ -129,17 +145,15 @@ impl PageStyle {
         " ".repeat(indentation) + &Vec::from_iter(texts).join("\t")
     }
 
-    /// The leading `lines` whose cells form columns, if at least two of them have several cells.
-    fn write_table(&self, lines: &[Line]) -> Option<Vec<String>> {
+    /// The columns that the cells of the leading `lines` form, and those cells.
+    fn find_columns<'a>(&self, lines: &'a [Line]) -> Table<'a> {
         let (mut columns, mut rows) = (Vec::new(), Vec::new());
         let headings = self.split_cells(&lines[0]).into_iter().filter(|cell| !cell.is_number());
         let mut ruled_columns = Vec::from_iter(headings.filter_map(|cell| cell.glyphs[0].ruled_extent.clone()));
         for (index, line) in lines.iter().enumerate() {
             let mut cells = self.split_cells(line);
             align_with_rules(&mut cells, &mut ruled_columns);
-            let can_be_row = lines[..index].last().map_or(cells.len() > 1, |previous| {
-                line[0].is_parallel_to(&previous[0]) && measure_line_spacing(&previous[0], &line[0]) <= MAX_ROW_SPACING
-            });
+            let can_be_row = lines[..index].last().map_or(cells.len() > 1, |previous| is_next_row(previous, line));
             let Some(new_columns) = can_be_row.then(|| merge_columns(&columns, &cells, index == 1)).flatten() else {
                 break;
             };
@@ -147,6 +161,36 @@ impl PageStyle {
             rows.push(cells);
         }
         join_number_columns(&mut columns, &rows);
+        (columns, rows)
+    }
+
+    /// As `find_columns`, if the first of `lines` has one heading for each column of the others. A centered heading need
+    /// not overlap its column, and is only between that column's neighbors.
+    fn find_headed_columns<'a>(&self, lines: &'a [Line]) -> Option<Table<'a>> {
+        let [first, second, ..] = lines else { return None };
+        let mut headings = self.split_cells(first);
+        (headings.len() > 1 && !headings.iter().any(Cell::is_number) && is_next_row(first, second)).then_some(())?;
+        let (columns, mut rows) = self.find_columns(&lines[1..]);
+        let is_separated = |(headings, columns): (&[Cell], &[Range<f64>])| {
+            headings[0].extent.end < columns[1].start && columns[0].end < headings[1].extent.start
+        };
+        (columns.len() == headings.len() && headings.windows(2).zip(columns.windows(2)).all(is_separated))
+            .then_some(())?;
+        headings.iter_mut().zip(&columns).for_each(|(heading, column)| heading.extent = column.clone());
+        rows.insert(0, headings);
+        Some((columns, rows))
+    }
+
+    /// The leading `lines` whose cells form columns, if at least two of them have several cells.
+    fn write_table(&self, lines: &[Line]) -> Option<Vec<String>> {
+        let (mut columns, mut rows) = self.find_columns(lines);
+        let is_aligned = rows.len() > 1 && columns.len() == rows[0].len();
+        if !is_aligned
+            && let Some(table) =
+                self.find_headed_columns(lines).filter(|table| table.1.len() >= rows.len().max(MIN_HEADED_ROW_COUNT))
+        {
+            (columns, rows) = table;
+        }
         let write_row = |cells: &Vec<Cell>| {
             let mut texts = Vec::from_iter(columns.iter().map(|column| {
                 let cells = cells.iter().filter(|cell| has_overlap(&cell.extent, column));
@@ -174,6 +218,10 @@ impl PageStyle {
         };
         line.chunk_by(is_same_cell).filter_map(build_cell).collect()
     }
+}
+
+fn is_next_row(previous: &Line, line: &Line) -> bool {
+    line[0].is_parallel_to(&previous[0]) && measure_line_spacing(&previous[0], &line[0]) <= MAX_ROW_SPACING
 }
 
 /// A cell that is alone in one of the ruled `columns` starts with it, and so overlaps its heading however both are

@@ -1,8 +1,9 @@
 //! Check boxes, radio buttons, check marks and crosses that are drawn as paths beside text.
 
 use super::glyphs::Glyph;
+use super::placement::{MAX_VERTICAL_OFFSET, Mark, find_stacked_label, is_beside_text};
 use hayro_interpret::hayro_syntax::object::{Dict, Name};
-use hayro_interpret::kurbo::{Affine, BezPath, ParamCurve, Point, Rect, Shape as _, Vec2, segments};
+use hayro_interpret::kurbo::{Affine, BezPath, ParamCurve, PathSeg, Point, Rect, Shape as _, Vec2, segments};
 use hayro_interpret::{DrawMode, Paint};
 use std::ops::RangeInclusive;
 
@@ -11,15 +12,9 @@ const SHAPE_SIZES: RangeInclusive<f64> = 2.0..=48.0;
 const MAX_ELEMENT_COUNT: usize = 128;
 /// A page with more small shapes is a drawing, and has no marks.
 const MAX_SHAPE_COUNT: usize = 2048;
-const SEGMENT_SAMPLES: [f64; 5] = [0.0, 0.25, 0.5, 0.75, 1.0];
-/// In the font size of the text beside a mark.
-const MARK_SIZES: RangeInclusive<f64> = 0.45..=2.2;
-const MAX_VERTICAL_OFFSET: f64 = 0.9;
-const MAX_LABEL_GAP: f64 = 1.0;
-/// Where marks precede their labels.
-const MAX_LEADING_MARK_GAP: f64 = 4.0;
-/// From the baseline to the center of a mark.
-const USUAL_MARK_HEIGHT: f64 = 0.33;
+pub const SEGMENT_SAMPLES: [f64; 5] = [0.0, 0.25, 0.5, 0.75, 1.0];
+/// A line chart has more.
+const MAX_CHECK_MARK_LINE_COUNT: usize = 2;
 const EMPTY_SYMBOLS: [&str; 2] = ["☐", "○"];
 /// Ratios of the shorter side to the longer one.
 const MIN_BOX_ASPECT: f64 = 0.8;
@@ -56,6 +51,8 @@ struct Shape {
     path: BezPath,
     is_filled: bool,
     lightness: f64,
+    /// As `Mark::draw_index`.
+    draw_index: Option<usize>,
 }
 
 #[derive(Default)]
@@ -68,7 +65,7 @@ pub struct SmallShapes {
 
 impl SmallShapes {
     /// `path` is in the page's units, and a stroke extends `half_width` beyond it.
-    pub fn add_path(&mut self, path: &BezPath, paint: &Paint, mode: &DrawMode, half_width: f64) {
+    pub fn add_path(&mut self, path: &BezPath, paint: &Paint, mode: &DrawMode, half_width: f64, draw_index: usize) {
         let [red, green, blue, alpha] = match paint {
             Paint::Color(color) => color.to_rgba().to_rgba8().map(|value| f64::from(value) / 255.0),
             _ => [0.5, 0.5, 0.5, 1.0],
@@ -76,18 +73,18 @@ impl SmallShapes {
         if alpha > 0.0 {
             let lightness = 1.0 - alpha * (1.0 - (red + green + blue) / 3.0);
             let bounds = path.bounding_box().inflate(half_width, half_width);
-            self.add_shape(bounds, path, !matches!(mode, DrawMode::Stroke(_)), lightness);
+            self.add_shape(bounds, path, !matches!(mode, DrawMode::Stroke(_)), lightness, Some(draw_index));
         }
     }
 
     pub fn add_unknown_shape(&mut self, bounds: Rect) {
-        self.add_shape(bounds, &BezPath::new(), true, 0.0);
+        self.add_shape(bounds, &BezPath::new(), true, 0.0, None);
     }
 
-    fn add_shape(&mut self, bounds: Rect, path: &BezPath, is_filled: bool, lightness: f64) {
+    fn add_shape(&mut self, bounds: Rect, path: &BezPath, is_filled: bool, lightness: f64, draw_index: Option<usize>) {
         if SHAPE_SIZES.contains(&bounds.size().max_side()) && self.shapes.len() <= MAX_SHAPE_COUNT {
             let path = if path.elements().len() > MAX_ELEMENT_COUNT { BezPath::new() } else { path.clone() };
-            self.shapes.push(Shape { bounds, path, is_filled, lightness });
+            self.shapes.push(Shape { bounds, path, is_filled, lightness, draw_index });
         }
     }
 
@@ -105,23 +102,8 @@ impl SmallShapes {
         }
     }
 
-    /// Puts each mark beside its label, which is the text that directly follows it, or else the nearest.
-    pub fn insert_marks(&self, glyphs: &mut Vec<Glyph>) {
-        let marks = self.list_marks(glyphs);
-        let has_text_before = Vec::from_iter(marks.iter().map(|mark| has_level_text(mark.0, glyphs, true)));
-        let has_trailing_mark = marks.iter().any(|mark| !has_level_text(mark.0, glyphs, false));
-        let mut insertions = Vec::from_iter(marks.iter().filter_map(|&(bounds, symbol)| {
-            let mut leading_marks = marks.iter().zip(&has_text_before).filter(|(_, has_text)| !**has_text);
-            let is_leading = !has_trailing_mark
-                || leading_marks.any(|(mark, _)| (mark.0.y0..mark.0.y1).contains(&bounds.center().y));
-            locate_mark(bounds, symbol, glyphs, if is_leading { MAX_LEADING_MARK_GAP } else { MAX_LABEL_GAP })
-        }));
-        insertions.sort_by(|left, right| right.0.cmp(&left.0).then(right.1.left.total_cmp(&left.1.left)));
-        insertions.into_iter().for_each(|(index, glyph)| glyphs.insert(index, glyph));
-    }
-
-    /// The bounds and the symbol of each mark that is level with some of `glyphs`, and covers none.
-    fn list_marks(&self, glyphs: &[Glyph]) -> Vec<(Rect, &'static str)> {
+    /// The marks that have a label among `glyphs`, and cover none of them.
+    pub fn list_marks(&self, glyphs: &[Glyph]) -> Vec<Mark> {
         let Some(middle_glyph) = glyphs.get(glyphs.len() / 2).filter(|_| self.shapes.len() <= MAX_SHAPE_COUNT) else {
             return Vec::new();
         };
@@ -131,6 +113,9 @@ impl SmallShapes {
         join_diagonals(&mut shapes);
         let all_bounds = Vec::from_iter(shapes.iter().map(|(shape, _)| shape.bounds));
         let (mut marks, mut uncertain_marks) = (Vec::new(), Vec::new());
+        let has_label = |bounds| {
+            is_beside_text(bounds, glyphs, MAX_VERTICAL_OFFSET) || find_stacked_label(bounds, glyphs).is_some()
+        };
         // The largest shape of a group is its box.
         while let Some((first, kind)) = select_next_shape(&shapes) {
             let (bounds, size) = (first.bounds, first.bounds.size().max_side());
@@ -146,27 +131,30 @@ impl SmallShapes {
             let touches_other_shape =
                 all_bounds.iter().filter(|other| other.overlaps(bounds.inflate(margin, margin))).count() > parts.len();
             let is_field = self.field_bounds.iter().any(|field| field.contains(bounds.center()));
-            let is_dot = parts.iter().any(|&(shape, kind)| {
-                kind == Kind::Solid { is_round: true }
-                    && shape.bounds.width() >= MIN_CONCENTRIC_SIZE * size
-                    && shape.lightness < MAX_DOT_LIGHTNESS
+            let filled_symbol = parts.iter().find_map(|&(shape, kind)| {
+                let Kind::Solid { is_round } = kind else { return None };
+                (shape.bounds.width() >= MIN_CONCENTRIC_SIZE * size && shape.lightness < MAX_DOT_LIGHTNESS)
+                    .then_some(if is_round { "●" } else { "■" })
             });
+            let build_mark = |symbol: &str| Mark { bounds, text: symbol.into(), draw_index: first.draw_index };
             match select_symbol(&parts, size) {
                 _ if is_field => {}
-                Some(symbol) if touches_other_shape => uncertain_marks.push((bounds, symbol)),
-                Some(symbol) => marks.extend(is_beside_text(bounds, rotation, glyphs).then_some((bounds, symbol))),
-                None => uncertain_marks.extend(is_dot.then_some((bounds, "●"))),
+                Some(symbol) if touches_other_shape => uncertain_marks.push(build_mark(symbol)),
+                Some(symbol) => marks.extend(has_label(bounds).then(|| build_mark(symbol))),
+                // A square with other content is an icon.
+                None => uncertain_marks
+                    .extend(filled_symbol.filter(|&symbol| symbol == "●" || parts.len() == 1).map(build_mark)),
             }
         }
         // Beside empty boxes, an omitted mark would change the meaning, as the filled dots of a rating do.
-        let empty_boxes =
-            Vec::from_iter(marks.iter().filter(|mark| EMPTY_SYMBOLS.contains(&mark.1)).map(|mark| mark.0));
-        for (bounds, symbol) in uncertain_marks {
-            if empty_boxes.iter().any(|&empty_box| are_aligned_peers(empty_box, bounds))
-                && !marks.iter().any(|mark| mark.0.contains(bounds.center()))
-                && is_beside_text(bounds, rotation, glyphs)
+        let empty_marks = marks.iter().filter(|mark| EMPTY_SYMBOLS.contains(&mark.text.as_str()));
+        let empty_boxes = Vec::from_iter(empty_marks.map(|mark| mark.bounds));
+        for mark in uncertain_marks {
+            if empty_boxes.iter().any(|&empty_box| are_aligned_peers(empty_box, mark.bounds))
+                && !marks.iter().any(|other| other.bounds.contains(mark.bounds.center()))
+                && has_label(mark.bounds)
             {
-                marks.push((bounds, symbol));
+                marks.push(mark);
             }
         }
         marks
@@ -177,60 +165,6 @@ fn are_aligned_peers(first: Rect, second: Rect) -> bool {
     let (offset, tolerance) = (first.center() - second.center(), MAX_PEER_DIFFERENCE * first.width());
     offset.x.abs().min(offset.y.abs()) < tolerance
         && (first.width() - second.width()).abs().max((first.height() - second.height()).abs()) < tolerance
-}
-
-/// How far the mark in `bounds` is above its usual height beside `glyph`, in font sizes.
-fn measure_mark_rise(bounds: Rect, glyph: &Glyph) -> f64 {
-    (glyph.convert_from_page_axes(bounds).center().y - glyph.baseline) / glyph.font_size - USUAL_MARK_HEIGHT
-}
-
-/// The gap between the mark in `bounds` and `glyph`, in font sizes. It is negative for a glyph before the mark.
-fn measure_mark_gap(bounds: Rect, glyph: &Glyph) -> f64 {
-    let Rect { x0, x1, .. } = glyph.convert_from_page_axes(bounds);
-    (if glyph.left < x0 { (glyph.right - x0).min(-f64::EPSILON) } else { (glyph.left - x1).max(0.0) }) / glyph.font_size
-}
-
-fn has_level_text(bounds: Rect, glyphs: &[Glyph], is_before: bool) -> bool {
-    glyphs.iter().any(|glyph| {
-        !glyph.is_blank()
-            && measure_mark_rise(bounds, glyph).abs() < MAX_VERTICAL_OFFSET
-            && (measure_mark_gap(bounds, glyph) < 0.0) == is_before
-    })
-}
-
-/// The index in `glyphs` for the mark in `bounds`, and its glyph. Text beyond `max_gap` after it is the last choice.
-fn locate_mark(bounds: Rect, symbol: &str, glyphs: &[Glyph], max_gap: f64) -> Option<(usize, Glyph)> {
-    let measure_rise = |glyph: &Glyph| measure_mark_rise(bounds, glyph);
-    let is_level = |glyph: &Glyph| measure_rise(glyph).abs() < MAX_VERTICAL_OFFSET;
-    let measure_offset = |glyph: &Glyph| measure_mark_gap(bounds, glyph);
-    let candidates = glyphs.iter().enumerate().filter(|(_, glyph)| !glyph.is_blank() && is_level(glyph));
-    let rank_label = |glyph: &Glyph| match measure_offset(glyph) {
-        offset if (0.0..MAX_LABEL_GAP).contains(&offset) => {
-            (0, offset + f64::from(measure_rise(glyph).abs() > USUAL_MARK_HEIGHT))
-        }
-        offset => (if offset < max_gap { 1 } else { 2 }, offset.abs()),
-    };
-    let (index, label) = candidates.min_by(|(_, left), (_, right)| {
-        let (left, right) = (rank_label(left), rank_label(right));
-        left.0.cmp(&right.0).then(left.1.total_cmp(&right.1))
-    })?;
-    let (offset, Rect { x0, x1, .. }) = (measure_offset(label), label.convert_from_page_axes(bounds));
-    // A label before the mark may have a second line.
-    let label_length =
-        glyphs[index..].iter().take_while(|glyph| is_level(glyph) && measure_offset(glyph) < 0.0).count();
-    let is_adjacent = (0.0..MAX_LABEL_GAP).contains(&offset);
-    let rise = Some(measure_rise(label)).filter(|rise| !is_adjacent && rise.abs() > USUAL_MARK_HEIGHT).unwrap_or(0.0);
-    let mark = Glyph {
-        text: format!(" {symbol} "),
-        is_actual_text: true,
-        left: x0,
-        right: if is_adjacent { label.left } else { x1 },
-        baseline: label.baseline + rise * label.font_size,
-        ..label.clone()
-    };
-    let is_leading_space = |glyph: &&Glyph| glyph.is_blank() && is_level(glyph) && measure_offset(glyph) >= 0.0;
-    let space_count = glyphs[..index].iter().rev().take_while(is_leading_space).count();
-    Some((index + label_length - space_count, mark))
 }
 
 fn is_box(kind: Kind) -> bool {
@@ -289,17 +223,6 @@ fn select_symbol(parts: &[(&Shape, Kind)], size: f64) -> Option<&'static str> {
     }
 }
 
-/// `rotation` maps the page's axes to those of its text.
-fn is_beside_text(bounds: Rect, rotation: Affine, glyphs: &[Glyph]) -> bool {
-    let (glyphs, size) = (glyphs.iter().filter(|glyph| !glyph.is_blank()), bounds.size().max_side());
-    let is_level = |glyph: &Glyph| {
-        let offset = (rotation * bounds.center()).y - (rotation * glyph.get_bounds().center()).y;
-        offset.abs() < MAX_VERTICAL_OFFSET * glyph.font_size && MARK_SIZES.contains(&(size / glyph.font_size))
-    };
-    let interior = bounds.inflate(-bounds.width() / 4.0, -bounds.height() / 4.0);
-    glyphs.clone().any(is_level) && !glyphs.clone().any(|glyph| glyph.get_bounds().overlaps(interior))
-}
-
 fn classify_shape(shape: &Shape, rotation: Affine) -> Kind {
     let path = rotation * &shape.path;
     let bounds = path.bounding_box();
@@ -328,7 +251,13 @@ fn classify_shape(shape: &Shape, rotation: Affine) -> Kind {
             _ => Kind::Other,
         };
     }
-    if shape.is_filled && area > MAX_STROKE_FILL { Kind::Other } else { classify_strokes(&points) }
+    let line_count =
+        path.segments().filter(|segment| matches!(segment, PathSeg::Line(line) if line.p0 != line.p1)).count();
+    match classify_strokes(&points) {
+        _ if shape.is_filled && area > MAX_STROKE_FILL => Kind::Other,
+        Kind::CheckMark if !is_closed && line_count > MAX_CHECK_MARK_LINE_COUNT => Kind::Other,
+        kind => kind,
+    }
 }
 
 fn measure_area(points: &[Point]) -> f64 {

@@ -3,20 +3,25 @@
 mod annotations;
 mod bidi;
 mod clusters;
+mod collector;
 mod formulas;
 mod glyphs;
+mod graphics;
 mod integrity;
 mod late_cells;
 mod late_text;
 mod layout;
 mod lines;
 mod marks;
+mod placement;
 mod rules;
 mod spacing;
 mod visibility;
 mod wrapped_rows;
 
-use glyphs::{Glyph, GlyphCollector, VisibleContent};
+use collector::{GlyphCollector, VisibleContent};
+use glyphs::Glyph;
+use graphics::{SymbolNumbers, has_readable_text};
 use hayro_interpret::hayro_syntax::content::TypedIter;
 use hayro_interpret::hayro_syntax::object::{Dict, Name};
 use hayro_interpret::hayro_syntax::page::{Page, Resources};
@@ -34,7 +39,6 @@ const START_MARKER: &[u8] = b"%PDF-";
 const START_MARKER_SEARCH_BYTES: usize = 1024;
 /// They map a glyph that right-to-left text mirrors to the character that was typed.
 const TYPED_CHARACTER_PRODUCERS: [&str; 2] = ["LibreOffice", "OpenOffice"];
-const TEXT_BELOW_IMAGE_NOTE: &str = "[An image covers text of this page. That text is its transcript, or is hidden]";
 
 /// The offset of the header, before which viewers allow other bytes. A text that only mentions the header has none.
 pub fn find_pdf_start(file: &[u8]) -> Option<usize> {
@@ -82,6 +86,7 @@ pub fn extract_pdf_text(file: Vec<u8>, max_text_bytes: usize) -> Result<String, 
         form_resources: catalog.get::<Dict>("AcroForm").and_then(|form| form.get("DR")).map(Resources::new),
         names_typed_characters: TYPED_CHARACTER_PRODUCERS.iter().any(|name| producer.contains(name)),
         spacing_style: SpacingStyle::from_producer(&producer),
+        symbol_numbers: SymbolNumbers::new(),
     };
     let (mut text, mut text_page_count, mut has_unreadable_page) = (String::new(), 0, false);
     for (page, page_number) in pdf.pages().iter().zip(1..) {
@@ -116,6 +121,7 @@ struct PageReader<'a> {
     form_resources: Option<Resources<'a>>,
     names_typed_characters: bool,
     spacing_style: SpacingStyle,
+    symbol_numbers: SymbolNumbers,
 }
 
 impl<'a> PageReader<'a> {
@@ -124,9 +130,9 @@ impl<'a> PageReader<'a> {
         let crop_box = page.intersected_crop_box().to_kurbo();
         let page_bounds = if crop_box.is_zero_area() { page.media_box().to_kurbo() } else { crop_box };
         let annotations = annotations::list_annotations(page.raw())?;
-        let VisibleContent { glyphs, has_text_below_image } = self
+        let VisibleContent { glyphs, mut figures, mut notes } = self
             .read_content(page, page.page_stream().unwrap_or_default(), page.resources(), Some(page_bounds))?
-            .into_visible_content(&annotations);
+            .into_visible_content(&annotations, Some(&mut self.symbol_numbers));
         let is_link = |annotation: &Dict| annotation.get::<Name>("Subtype").is_some_and(|name| name.as_str() == "Link");
         let annotation_bounds =
             Vec::from_iter(annotations.iter().filter(|(_, each)| !is_link(each)).map(|&(bounds, _)| bounds));
@@ -146,8 +152,11 @@ impl<'a> PageReader<'a> {
             };
             lines::insert_annotation(&mut lines, bounds, text);
         }
-        let text = layout::write_lines(lines, has_space_glyphs, self.names_typed_characters);
-        Ok(if has_text_below_image { format!("{TEXT_BELOW_IMAGE_NOTE}\n{text}") } else { text })
+        if !has_readable_text(lines.iter().flatten()) {
+            figures.clear();
+        }
+        notes.push(layout::write_lines(lines, &figures, has_space_glyphs, self.names_typed_characters));
+        Ok(notes.join("\n"))
     }
 
     /// Empty if `annotation` has none.
@@ -157,12 +166,12 @@ impl<'a> PageReader<'a> {
         let mut read_glyphs = |default_resources: &Resources<'a>| {
             let resources = integrity::select_resources(&stream, default_resources);
             self.read_content(page, &content, &resources, None)
-                .map(|collector| collector.into_visible_content(&[]).glyphs)
+                .map(|collector| collector.into_visible_content(&[], None).glyphs)
         };
         let glyphs =
             read_glyphs(page.resources()).or_else(|damage| read_glyphs(form_resources.as_ref().ok_or(damage)?))?;
         let (lines, has_space_glyphs) = lines::group_lines(glyphs, self.spacing_style, &[]);
-        Ok(layout::write_lines(lines, has_space_glyphs, self.names_typed_characters))
+        Ok(layout::write_lines(lines, &[], has_space_glyphs, self.names_typed_characters))
     }
 
     fn read_content(

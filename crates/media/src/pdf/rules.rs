@@ -18,6 +18,8 @@ const MAX_RULE_COUNT: usize = 8192;
 const MAX_UNDERLINE_DEPTH: f64 = 0.25;
 const LETTER_MIDDLE: f64 = 0.25;
 const STRIKE_HEIGHTS: RangeInclusive<f64> = 0.15..=0.45;
+/// That of a wavy line.
+const MAX_STRIKE_HEIGHT: f64 = 0.35;
 const MAX_STRIKE_OVERHANG: f64 = 0.6;
 const MAX_EARLY_STRIKE_OVERHANG: f64 = 0.05;
 /// Of each channel of a color.
@@ -43,6 +45,11 @@ impl Rules {
         let thin_parts = Vec::from_iter(parts.filter(|bounds| is_rule(bounds, MAX_STRIKE_THICKNESS)));
         // A line below its text may be a highlight, or belong to a diagram in which the text's background hides it.
         let is_dark = matches!(paint, Paint::Color(color) if color.to_rgba().to_rgba8()[..3].iter().all(|&value| value < MAX_DARK_VALUE));
+        // The dashes of a line are subpaths.
+        let bounds = path.bounding_box();
+        if path.subpaths().nth(2).is_some() && is_rule(&bounds, MAX_RULE_THICKNESS) && has_text(bounds) {
+            self.separate_lines.push((bounds, MAX_STRIKE_OVERHANG));
+        }
         self.separate_lines.extend(thin_parts.iter().filter_map(|&bounds| match has_text(bounds) {
             true => Some((bounds, MAX_STRIKE_OVERHANG)),
             false => is_dark.then_some((bounds, MAX_EARLY_STRIKE_OVERHANG)),
@@ -71,7 +78,7 @@ impl Rules {
             let rule = glyph.convert_from_page_axes(*rule);
             STRIKE_HEIGHTS.contains(&((rule.center().y - glyph.baseline) / glyph.font_size))
                 && (rule.x0..rule.x1).contains(&glyph.left.midpoint(glyph.right))
-                && rule.height() < rule.width().min(LETTER_MIDDLE * glyph.font_size)
+                && rule.height() < rule.width().min(MAX_STRIKE_HEIGHT * glyph.font_size)
         };
         let mut rest = glyphs;
         while let Some(first) = rest.first() {

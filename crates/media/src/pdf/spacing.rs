@@ -3,13 +3,18 @@
 //! Positions cannot tell `120` with spaced digits from the list `1 2 0`, and the interpreter reports only positions.
 
 use super::glyphs::Glyph;
+use super::lines::{KERNING_RANGE, measure_gap};
 use hayro_interpret::hayro_syntax::content::UntypedIter;
 use hayro_interpret::hayro_syntax::object::Object;
 use std::ops::RangeInclusive;
 
 /// Of the marked-content sequences that `mark_spaced_text` adds.
 pub const SPACED_TEXT_TAG: &str = "LayerpoolSpacedText";
+/// Of those in which a regular gap may be either.
+pub const UNCERTAIN_SPACING_TAG: &str = "LayerpoolUncertainSpacing";
+const MIN_SPACED_DIGIT_COUNT: usize = 3;
 /// In font sizes.
+const MAX_GAP_DIFFERENCE: f64 = 0.08;
 const LETTER_SPACINGS: RangeInclusive<f64> = 0.1..=1.05;
 /// A larger `Tc` may be the distance between the columns of a table.
 const CHARACTER_SPACINGS: RangeInclusive<f64> = 0.15..=0.6;
@@ -43,15 +48,15 @@ impl SpacingStyle {
     }
 }
 
-/// Returns `content` with a sequence around each text object or string whose gaps separate no words.
+/// Returns `content` with a sequence around each text object or string whose gaps separate no words, or may not.
 pub fn mark_spaced_text(content: &[u8], style: SpacingStyle) -> Vec<u8> {
-    if style == SpacingStyle::Ambiguous || content.trim_ascii_start().starts_with(GHOSTSCRIPT_PROLOGUE) {
-        return content.to_vec();
-    }
-    let (start_marker, end_marker) = (format!(" /{SPACED_TEXT_TAG} BMC "), " EMC ");
+    let style =
+        if content.trim_ascii_start().starts_with(GHOSTSCRIPT_PROLOGUE) { SpacingStyle::Ambiguous } else { style };
+    let [start_marker, uncertain_marker] = [SPACED_TEXT_TAG, UNCERTAIN_SPACING_TAG].map(|tag| format!(" /{tag} BMC "));
+    let end_marker = " EMC ";
     let (mut instructions, mut output) = (UntypedIter::new(content), Vec::with_capacity(content.len()));
     let (mut character_spacing, mut font_size, mut saved_states) = (0.0, 1.0, Vec::new());
-    let (mut start, mut is_in_text_object) = (0, false);
+    let (mut start, mut is_in_text_object, mut follows_inline_image) = (0, false, false);
     while let Some(instruction) = instructions.next() {
         let operator: &[u8] = instruction.operator;
         // Only an operator with an escape is no slice of `content`.
@@ -66,17 +71,21 @@ pub fn mark_spaced_text(content: &[u8], style: SpacingStyle) -> Vec<u8> {
             (_, b"Q") => (character_spacing, font_size) = saved_states.pop().unwrap_or((character_spacing, font_size)),
             (_, b"Tc") => character_spacing = last_number().unwrap_or(character_spacing),
             (_, b"Tf") => font_size = last_number().unwrap_or(font_size),
-            (SpacingStyle::CharacterSpacing, b"Tj" | b"TJ" | b"'")
+            // The content of a form XObject cannot be marked.
+            (_, b"Do") if !follows_inline_image => (prefix, suffix) = (&uncertain_marker, end_marker),
+            (SpacingStyle::CharacterSpacing | SpacingStyle::Ambiguous, b"Tj" | b"TJ" | b"'")
                 if is_in_text_object
                     && CHARACTER_SPACINGS.contains(&(character_spacing / font_size))
                     && last_operand.is_some_and(|text| count_string_bytes(text) >= MIN_STRING_BYTES) =>
             {
-                (prefix, suffix) = (&start_marker, end_marker);
+                prefix = if style == SpacingStyle::Ambiguous { &uncertain_marker } else { &start_marker };
+                suffix = end_marker;
             }
             _ => {}
         }
         // The data of an inline image follows `BI`, so no marker may.
         is_in_text_object = operator == b"BT" || is_in_text_object && !matches!(operator, b"ET" | b"BI");
+        follows_inline_image = operator == b"BI";
         let end = offset + operator.len();
         output.extend([prefix.as_bytes(), &content[start..end], suffix.as_bytes()].into_iter().flatten());
         start = end;
@@ -101,4 +110,22 @@ pub fn measure_median_spacing<'a>(glyphs: impl Iterator<Item = &'a Glyph> + Clon
     let mut gaps = Vec::from_iter(pairs.map(|(previous, next)| (next.left - previous.right) / previous.font_size));
     gaps.sort_by(f64::total_cmp);
     gaps.get(gaps.len().checked_sub(1)? / 2).copied().filter(|gap| LETTER_SPACINGS.contains(gap))
+}
+
+/// The text of each run of digits among `glyphs` whose equal gaps could be spaces or letter spacing.
+pub fn list_spaced_digits(glyphs: &[&Glyph]) -> Vec<String> {
+    let is_digit = |glyph: &Glyph| glyph.text.starts_with(char::is_numeric);
+    let is_spaced = |previous: &&Glyph, next: &&Glyph| {
+        let gap = measure_gap(previous, next);
+        (*KERNING_RANGE.end()..=*CHARACTER_SPACINGS.end()).contains(&gap.x)
+            && gap.y.abs() < MAX_GAP_DIFFERENCE
+            && [previous, next].iter().all(|glyph| is_digit(glyph) || matches!(glyph.text.as_str(), "." | ","))
+    };
+    let is_uncertain = |run: &&[&Glyph]| {
+        let get_gap = |pair: &[&Glyph]| measure_gap(pair[0], pair[1]).x;
+        run.iter().filter(|glyph| is_digit(glyph)).count() >= MIN_SPACED_DIGIT_COUNT
+            && run.windows(2).all(|pair| (get_gap(pair) - get_gap(run)).abs() < MAX_GAP_DIFFERENCE)
+    };
+    let write_run = |run: &[&Glyph]| Vec::from_iter(run.iter().map(|glyph| glyph.text.as_str())).join(" ");
+    glyphs.chunk_by(is_spaced).filter(is_uncertain).map(write_run).collect()
 }

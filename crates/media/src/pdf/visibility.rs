@@ -3,7 +3,8 @@
 use super::integrity::decode_stream;
 use hayro_interpret::hayro_syntax::object::Stream;
 use hayro_interpret::kurbo::{Affine, BezPath, ParamCurve, PathEl, PathSeg, Rect, Shape, Size};
-use hayro_interpret::{BlendMode, DrawMode, DrawProps, FillRule, Image, Paint};
+use hayro_interpret::{BlendMode, DrawMode, DrawProps, FillRule, Image, LumaData, Paint, RasterImage};
+use std::collections::HashMap;
 
 /// A path whose area is this part of its bounding box is that rectangle.
 const MIN_RECTANGLE_FILL: f64 = 0.999;
@@ -11,6 +12,11 @@ const MIN_RECTANGLE_FILL: f64 = 0.999;
 const MAX_COVER_ELEMENT_COUNT: usize = 64;
 const MAX_MASK_PIXEL_COUNT: usize = 1 << 20;
 const MAX_SUBDIVISION_COUNT: usize = 8;
+/// In the page's units. A thinner fill is behind no whole glyph.
+const MIN_BACKDROP_SIZE: f64 = 2.0;
+const WHITE: Color = [u8::MAX; 3];
+
+type Color = [u8; 3];
 
 /// What an opaque path or image certainly covers.
 pub struct Cover {
@@ -34,11 +40,7 @@ impl Cover {
         self.bounds.contains_rect(area)
             && match &self.outline {
                 Outline::Rectangle => true,
-                Outline::Path(path, rule) => {
-                    let winding = path.winding(area.center());
-                    (if *rule == FillRule::EvenOdd { winding % 2 != 0 } else { winding != 0 })
-                        && !path.segments().any(|segment| may_cross_area(segment, area, MAX_SUBDIVISION_COUNT))
-                }
+                Outline::Path(path, rule) => is_center_filled(path, *rule, area) && !may_cross_outline(path, area),
                 Outline::Mask { opacities, width, transform } => {
                     let Rect { x0, y0, x1, y1 } = transform.transform_rect_bbox(area).expand();
                     let mut rows = opacities.chunks(*width).take(y1 as usize).skip(y0 as usize);
@@ -46,6 +48,20 @@ impl Cover {
                 }
             }
     }
+
+    fn may_overlap_area(&self, area: Rect) -> bool {
+        let Outline::Path(path, rule) = &self.outline else { return true };
+        is_center_filled(path, *rule, area) || may_cross_outline(path, area)
+    }
+}
+
+fn is_center_filled(path: &BezPath, rule: FillRule, area: Rect) -> bool {
+    let winding = path.winding(area.center());
+    if rule == FillRule::EvenOdd { winding % 2 != 0 } else { winding != 0 }
+}
+
+fn may_cross_outline(path: &BezPath, area: Rect) -> bool {
+    path.segments().any(|segment| may_cross_area(segment, area, MAX_SUBDIVISION_COUNT))
 }
 
 fn may_cross_area(segment: PathSeg, area: Rect, subdivision_count: usize) -> bool {
@@ -61,16 +77,28 @@ struct Scope {
     is_opaque: bool,
 }
 
+struct Backdrop {
+    bounds: Rect,
+    /// Of an opaque fill.
+    fill: Option<Box<(Cover, Color)>>,
+}
+
 pub struct PaintedAreas {
     /// Innermost last. The first is the page.
     scopes: Vec<Scope>,
-    /// Of everything that is not white.
-    backdrops: Vec<Rect>,
+    /// Everything that is not white, and the white fills, in the order in which they were drawn.
+    backdrops: Vec<Backdrop>,
+    /// The bounds of the opaque fills that are not white.
+    fill_bounds: HashMap<Color, Vec<Rect>>,
 }
 
 impl PaintedAreas {
     pub fn new(page_bounds: Rect) -> Self {
-        Self { scopes: vec![Scope { bounds: page_bounds, is_opaque: true }], backdrops: Vec::new() }
+        Self {
+            scopes: vec![Scope { bounds: page_bounds, is_opaque: true }],
+            backdrops: Vec::new(),
+            fill_bounds: HashMap::new(),
+        }
     }
 
     fn get_scope(&self) -> Scope {
@@ -97,15 +125,68 @@ impl PaintedAreas {
         clip.is_zero_area() || !clip.overlaps(bounds)
     }
 
+    pub fn clip_bounds(&self, bounds: Rect) -> Rect {
+        bounds.intersect(self.get_scope().bounds)
+    }
+
+    /// Whether drawing is free of masks, blending and clips other than rectangles.
+    pub fn is_opaque(&self) -> bool {
+        self.get_scope().is_opaque
+    }
+
     pub fn add_backdrop(&mut self, bounds: Rect) {
         if !self.is_clipped(bounds) {
-            self.backdrops.push(bounds.intersect(self.get_scope().bounds));
+            self.backdrops.push(Backdrop { bounds: self.clip_bounds(bounds), fill: None });
         }
+    }
+
+    /// `path` is in the page's units, a stroke extends `half_width` beyond it, and `cover` is that of `find_path_cover`.
+    pub fn add_path(
+        &mut self,
+        path: &BezPath,
+        properties: &DrawProps,
+        mode: &DrawMode,
+        half_width: f64,
+        cover: Option<Cover>,
+    ) {
+        let cover = cover.filter(|cover| cover.bounds.size().min_side() >= MIN_BACKDROP_SIZE);
+        match (cover.zip(get_color(properties)), mode) {
+            (Some((cover, color)), DrawMode::Fill(_)) => {
+                if color != WHITE {
+                    self.fill_bounds.entry(color).or_default().push(cover.bounds);
+                }
+                self.backdrops.push(Backdrop { bounds: cover.bounds, fill: Some(Box::new((cover, color))) });
+            }
+            _ if is_colorless(properties) => {}
+            // A border is not behind the text within it.
+            (_, DrawMode::Stroke(_)) if path.elements().len() <= MAX_COVER_ELEMENT_COUNT => {
+                path.segments()
+                    .for_each(|segment| self.add_backdrop(segment.bounding_box().inflate(half_width, half_width)));
+            }
+            _ => self.add_backdrop(path.bounding_box().inflate(half_width, half_width)),
+        }
+    }
+
+    /// The backdrops that may overlap `area`, from the top down. Each has its color if it covers all of `area`.
+    fn iter_backdrops(&self, area: Rect) -> impl Iterator<Item = Option<Color>> {
+        let backdrops = self.backdrops.iter().rev().filter(move |backdrop| backdrop.bounds.overlaps(area));
+        backdrops.filter_map(move |backdrop| match backdrop.fill.as_deref() {
+            Some((cover, color)) if cover.contains_area(area) => Some(Some(*color)),
+            Some((cover, color)) if *color == WHITE || !cover.may_overlap_area(area) => None,
+            _ => Some(None),
+        })
     }
 
     /// White text is read from a backdrop, and invisible text transcribes one, such as a scan.
     pub fn has_backdrop(&self, bounds: Rect) -> bool {
-        self.backdrops.iter().any(|backdrop| backdrop.overlaps(bounds))
+        self.iter_backdrops(bounds).next().is_some_and(|color| color != Some(WHITE))
+    }
+
+    /// Whether `properties` paint `bounds` with the color that it has already, unless that is white.
+    pub fn matches_backdrop(&self, bounds: Rect, properties: &DrawProps) -> bool {
+        let Some(color) = get_color(properties).filter(|_| self.is_opaque()) else { return false };
+        self.fill_bounds.get(&color).is_some_and(|fills| fills.iter().any(|fill| fill.contains_rect(bounds)))
+            && self.iter_backdrops(bounds).next() == Some(Some(color))
     }
 
     pub fn get_page_area(&self) -> f64 {
@@ -131,21 +212,21 @@ impl PaintedAreas {
         self.build_cover(path.bounding_box(), outline).filter(|_| is_opaque)
     }
 
-    /// `transform` maps the image's pixels to the page's units.
+    /// `transform` maps the image's pixels to the page's units. `None` if the image's opacity is unknown.
     pub fn find_image_cover(&self, image: &Image, transform: Affine) -> Option<Cover> {
         let Image::Raster(raster) = image else { return None };
         let (entries, size) = (raster.stream().dict(), Size::new(image.width().into(), image.height().into()));
-        if entries.contains_key("Mask") || entries.contains_key("SMaskInData") {
+        if entries.contains_key("SMaskInData") {
             return None;
         }
         let path = transform * size.to_rect().to_path(0.0);
         let cover = self.build_cover(path.bounding_box(), Outline::Rectangle).filter(|_| is_rectangle(&path))?;
-        let Some(mask) = entries.get::<Stream>("SMask") else { return Some(cover) };
-        let (width, height) = (mask.dict().get::<usize>("Width")?, mask.dict().get::<usize>("Height")?);
-        let pixel_count = width.checked_mul(height).filter(|count| (1..=MAX_MASK_PIXEL_COUNT).contains(count))?;
-        let is_plain = mask.dict().get("BitsPerComponent") == Some(8)
-            && mask.dict().get::<[f64; 2]>("Decode").is_none_or(|range| range == [0.0, 1.0]);
-        let opacities = is_plain.then(|| decode_stream(&mask).ok())??.get(..pixel_count)?.to_vec();
+        let (opacities, width) = match entries.get::<Stream>("SMask") {
+            Some(mask) => decode_soft_mask(&mask)?,
+            None if entries.contains_key("Mask") => decode_binary_mask(raster)?,
+            None => return Some(cover),
+        };
+        let height = opacities.len().checked_div(width)?;
         let scale = Affine::scale_non_uniform(width as f64 / size.width, height as f64 / size.height);
         Some(Cover { outline: Outline::Mask { opacities, width, transform: scale * transform.inverse() }, ..cover })
     }
@@ -154,6 +235,37 @@ impl PaintedAreas {
         let scope = self.get_scope();
         scope.is_opaque.then(|| Cover { bounds: bounds.intersect(scope.bounds), outline })
     }
+}
+
+/// The width and the pixel count of `image`, unless it is empty or exceeds `MAX_MASK_PIXEL_COUNT`.
+fn measure_small_image(image: &Stream) -> Option<(usize, usize)> {
+    let get_size = |key, inline_key| image.dict().get::<usize>(key).or_else(|| image.dict().get(inline_key));
+    let (width, height) = (get_size("Width", "W")?, get_size("Height", "H")?);
+    Some((width, width.checked_mul(height).filter(|count| (1..=MAX_MASK_PIXEL_COUNT).contains(count))?))
+}
+
+/// Its opacities and its width.
+fn decode_soft_mask(mask: &Stream) -> Option<(Vec<u8>, usize)> {
+    let (width, pixel_count) = measure_small_image(mask)?;
+    let is_plain = mask.dict().get("BitsPerComponent") == Some(8)
+        && mask.dict().get::<[f64; 2]>("Decode").is_none_or(|range| range == [0.0, 1.0]);
+    Some((is_plain.then(|| decode_stream(mask).ok())??.get(..pixel_count)?.to_vec(), width))
+}
+
+/// The same for the color key or the stencil of `image`.
+fn decode_binary_mask(image: &RasterImage) -> Option<(Vec<u8>, usize)> {
+    measure_small_image(image.stream())?;
+    measure_small_image(&image.stream().dict().get("Mask").unwrap_or_else(|| image.stream().clone()))?;
+    let mut mask = None;
+    image.with_rgba(|_, alpha| mask = alpha.map(|LumaData { data, width, .. }| (data, width as usize)), None);
+    mask
+}
+
+/// `None` for a pattern, or for a color that is blended.
+fn get_color(properties: &DrawProps) -> Option<Color> {
+    let Paint::Color(color) = &properties.paint else { return None };
+    let [red, green, blue, _] = color.to_rgba().to_rgba8();
+    (properties.blend_mode == BlendMode::Normal).then_some([red, green, blue])
 }
 
 /// Whether `properties` leave white paper unchanged.
