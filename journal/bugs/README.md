@@ -133,9 +133,12 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 - [`remove` of a machine that had left kept the join code valid](remove-after-leave-keeps-join-code.md)
 - [`leave` succeeded although only one disk had it](leave-confirmed-on-one-disk.md)
+- [`remove` of an unknown name without a quorum blamed the quorum](remove-unknown-name-blames-quorum.md)
+- [The `remove` that `leave` recommended expelled another machine of the same name](recommended-remove-expels-namesake.md)
 - [No command could use a TLS link](commands-trust-no-certificate.md)
 - [Replacing the file `api-key` left the former key valid](replaced-key-file-keeps-link.md)
 - [A link of the first release was valid again after `share --stop`](imported-link-outlasts-stop.md)
+- [`share` failed for its port and left the link committed](failed-share-commits-link.md)
 - [A removed machine was a member again after a lost disk and `recover`](removed-machine-returns-after-recovery.md)
 - [Restoring the only voter undid a revocation that no member had stored](restore-undoes-unseen-revocation.md)
 - [A TLS link served TLS 1.2, and named `localhost`](tls-link-version-and-name.md)
@@ -301,6 +304,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 ## A full, slow or damaged disk was mishandled
 
 - [The default disk budget rose beyond the disk, or not at all](default-budget-counts-unwritten-bytes.md)
+- [The default disk budget kept its highest sample](default-budget-keeps-highest-sample.md)
+- [A restart on a full disk deleted a tenth of the second copies](full-disk-restart-evicts-copies.md)
 - [A node does not start after an upgrade on a full disk](upgrade-on-full-disk.md)
 - [A blocked read of one model's source kept its memory and all uploads](blocked-read-keeps-memory-and-uploads.md)
 - [A stalled shard disk froze the whole node](stalled-shard-disk-freezes-node.md)
@@ -466,7 +471,11 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [`upgrade` left an added model's machine on another wire version](upgrade-omits-added-model.md)
 - [Status named one source problem of each node, and a layer that no model had](status-shows-one-source-problem.md)
 - [Remainders of status and of `model set`](operator-remainders.md)
+- [`indispensable_nodes` was empty while a node had the only copy](last-copy-not-indispensable.md)
 - [`layerpool upgrade` ended nodes that could not start again](upgrade-ends-unstartable-node.md)
+- [A node answered 503 "the cluster has no model yet" just after `upgrade`](restarted-node-denies-model.md)
+- [`upgrade` ended the quorum while a voter was off, and a node that had lost its address](upgrade-ends-quorum-or-node.md)
+- [A refused `up` had already migrated an old data directory](refused-up-migrates-directory.md)
 - [`leave` beside `remove` lost the last copies of the model](leave-and-remove-lose-model.md)
 - [The dashboard's figures were wrong for added models, drafts and waiting answers](dashboard-figures-wrong.md)
 - [The pause dialog was skipped or wrong](pause-dialog-wrong.md)

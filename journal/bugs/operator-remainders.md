@@ -1,13 +1,16 @@
 # Remainders of status and of `model set`
 
-Status: open. Known as H52, H57 and J54.
+Status: partly fixed. Known as H52, H57 and J54.
 
-**Found by** model-run testers of earlier releases. No fix was attempted.
+**Found by** model-run testers of earlier releases.
 
-| What happens | Cause | Test |
+| Fixed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Before the first download, `model set --context` was refused on other members | The request is only in one machine's settings | They pass the options on to it, unless `--draft` names a file, which that machine cannot read | The former expected failure `options_of_a_first_model_can_be_lowered_on_any_member` |
+| Just after a change of voters, the pause dialog said that nobody used the machine | The first voter collects the open requests, and a new one called its list complete before any report | It answers after 1.5 s, which also delays the first `layerpool status` after its start | `list_of_a_new_collector_is_not_complete_without_the_running_request` |
+
+| Open | Cause | Test |
 | --- | --- | --- |
-| Before the first download, `model set --context` is refused on other members, which name the right machine | The request is only in that machine's settings | `options_of_a_first_model_can_be_lowered_on_any_member` is expected to fail |
-| The pause dialog can omit an outage just after a change of voters | The leader assesses indispensable machines once a minute | None |
 | After `recover` across an upgrade, status named the discarded plan but not its `model set` | Not traced | None; seen once |
 | [A failed path was not named within 30 s](failures-on-overloaded-cores.md) | Not traced | None; it did not recur in 21 runs |
 | A repeated prompt had no cached tokens after `cache clear`, a change of sessions and a handover | Not traced | None; seen once |

@@ -13,4 +13,6 @@ It likewise accepts a removed machine. Keys and machines that the removed one ad
 The manual promises that an intact chain keeps serving in the first case, so it does in the second. A lease would bound the time
 only by breaking that promise.
 
-**Test.** `partitioned_node_accepts_a_revoked_key_only_until_it_reconnects` in the simulator. It covers keys only.
+A lease only for nodes that reach no complete chain would keep that promise, but those answer no prompt anyway.
+
+**Tests.** `partitioned_node_refuses_a_revoked_key_once_it_reconnects` in the simulator. `partitioned_node_stops_accepting_a_removed_machine_within_an_hour` is the expected failure for machines.

@@ -1,6 +1,6 @@
 # `pause` and `leave` failed while the only voter was off
 
-Id: operator-10 (`leave` without a voter). Status: partly fixed. The machine leaves, but stays a member until someone removes it.
+Id: operator-10 (`leave` without a voter). Status: partly fixed. If no other member runs, the machine stays a member until someone removes it, and no fix is possible.
 
 **Found by** a model-run test of the operator's commands.
 
@@ -13,7 +13,11 @@ failed after 20 s and the node kept running.
 still admit it, and names the `remove` command that completes the removal. A first version exited with 0, and so confirmed a removal that
 was not committed. A machine that is not paused fails and keeps running.
 
-**What remains** (J33). Until that `remove`, the cluster lists a dead member whose identity and share link remain valid. While the voters are off, nothing can reach them, and afterwards the departed machine no longer runs.
-Deleting its identity would gain nothing, since a machine that leaves keeps the join secret. Revoking its link by gossip would reach only running members, and would close the gateways that personal keys use too.
+**Second fix** (J33). The running members, up to 16, store the departure with the changes of discarded histories. So they refuse the machine's link at once, unless it is a voter, and send the departure to the next leader.
+The command still exits with 1, since nothing is committed, and takes up to 5 s longer.
 
-**Test.** `exits::paused_node_leaves_while_the_only_voter_is_off`. `departure_while_the_only_voter_is_off_is_committed_after_its_return` in the simulator is an expected failure.
+**What remains.** If no other member runs between the command and the machine's exit, the others receive exactly what they would from a machine that is switched off, and must keep that one.
+Staying on until a voter returns would break the promise that a paused machine leaves regardless. Deleting its identity would gain nothing, since it keeps the join secret.
+
+**Tests.** `exits::paused_node_leaves_while_the_only_voter_is_off`, `running_member_enforces_a_departure_without_a_quorum_and_has_it_committed`, and in the simulator
+`departure_without_a_quorum_is_committed_by_the_member_that_stored_it`. `departure_while_the_only_voter_is_off_is_committed_after_its_return` there is an expected failure.

@@ -1,18 +1,22 @@
 # Keys and machines that a removed machine admitted stay valid
 
-Status: open.
+Status: partly fixed: for keys that this release creates. No fix is possible for machines and for earlier keys.
 
 **Found by** a model's review of the manual. Known as J33.
 
-**How it showed.** After `layerpool remove`, a key that was created on that machine still works, and a machine that it admitted stays a member.
+**How it showed.** After `layerpool remove`, a key that was created on that machine still worked, and a machine that it admitted stays a member.
 
-**Cause.** The state does not record who created a key or admitted a machine.
+**Cause.** The state did not record who created a key or admitted a machine.
 
-**Why recording that would not fix it.** Nothing was built, for these reasons.
+**Fix.** A personal key records its node, and is invalid while that node is expelled. That follows from the state, so it takes effect in the removal's own commit, and also after a merge. `leave` keeps the keys.
 
-- A machine joins with a token derived from the cluster's one join secret, which every member has and which any member accepts. Whoever held the removed machine can therefore have admitted further identities that nothing links to it, and have created keys from those.
-- A key that was created there is usually a colleague's. The state and the command are the same for a stolen laptop and for the administrator's broken workstation, and a revocation is permanent. Revoking would undo confirmed commands and lock out the staff, against the manual of every release.
+**Why not a revocation.** The command is the same for a stolen laptop and for the administrator's broken workstation, and a revocation would lock out the staff for good. So `remove` names the keys,
+and `remove NODE --keep-keys`, at once or later, makes the issuing node their origin. A revoked key stays revoked.
 
-Only the operator can tell which members and keys are wanted. `layerpool status` and `layerpool keys list` show them.
+**What remains.** No state has the creator of an earlier release's key. And every member prints the same join code, from which a newcomer derives its token, so two newcomers that different members invited send
+the same bytes. A code for each member would not help: the holder of a machine has the cluster's secret, which stored codes must keep matching, and can make any member's code. `layerpool status` lists the machines.
 
-**Test.** `removal_revokes_the_keys_that_the_machine_created` in crates/control/src/simulation/scenarios/forks.rs is an expected failure.
+**Cost.** A script that removes the machine on which keys were created needs `--keep-keys`. A new optional field in `control.redb`.
+
+**Tests.** `keys_of_a_removed_machine_stop_working_unless_they_are_kept` in crates/layerpool/tests/cluster/access/departures.rs. `removal_also_expels_the_machines_that_the_machine_invited` there, and
+`key_without_a_recorded_origin_ends_with_the_machine_that_created_it` in the simulator, are expected failures.

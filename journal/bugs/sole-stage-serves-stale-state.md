@@ -13,7 +13,8 @@ removed.
 leader or from a refused handshake, becomes unconfirmed and has no chains.
 
 **Limit.** Machines that were all off during a commit still confirm each other while no other member is on. Requiring a voter from
-every quorum would end the promise that an intact chain serves without one.
+every quorum would end the promise that an intact chain serves without one. No other fix exists: their disks and messages are the same whether or not the absent voters have committed a revocation,
+and the case `quorum-loss` requires them to serve in the second run. `machines_that_were_off_during_a_revocation_do_not_confirm_each_other` is an expected failure.
 
 **Cost.** Such a node answers 503 while it is the only machine on, until another starts or someone runs `recover`.
 

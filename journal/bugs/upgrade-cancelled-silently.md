@@ -1,6 +1,6 @@
 # One machine cancelled every `upgrade`, and nothing said so
 
-Status: partly fixed. A frozen file system remains.
+Status: fixed.
 
 **Found by** a model-run tester of the operator's tools.
 
@@ -10,6 +10,9 @@ Status: partly fixed. A frozen file system remains.
 
 **Fix.** It checks while a new executable is installed, and publishes the cause. Status and the command name it. The upgrade omits that machine, or is refused if it needs it.
 
-**Cost.** A new fact in gossip. A frozen file system passes the check, and its node is back only once the disk is.
+**A frozen file system** passed that check, which only opened a file, and the new process then blocked. The check now sets the lock file's time, which needs no free space, within the timeout of a write.
+It runs once more after the open requests have ended.
 
-**Test.** `node_that_could_not_start_again_is_not_restarted` in crates/layerpool/tests/cluster/upgrade.rs. `upgrade_omits_a_machine_whose_disk_is_frozen` is expected to fail.
+**Cost.** A new fact in gossip.
+
+**Tests.** In crates/layerpool/tests/cluster/upgrade.rs: `node_that_could_not_start_again_is_not_restarted`, `upgrade_stops_if_a_disk_turns_read_only_while_it_waits` and the former expected failure `upgrade_omits_a_machine_whose_disk_is_frozen`.

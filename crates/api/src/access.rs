@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use layerpool_types::{GenerationError, KeyId};
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::sync::Semaphore;
 
 const OWNER_NAME: &str = "owner";
@@ -29,7 +29,10 @@ static PROXY_CHECK_PERMITS: Semaphore = Semaphore::const_new(2);
 
 /// This node's end of a request's connection.
 #[derive(Clone, Copy)]
-pub struct LocalAddress(pub SocketAddr);
+pub struct LocalEnd {
+    pub address: SocketAddr,
+    pub accept_time: Instant,
+}
 
 /// What a request may do. Every request has one as an extension, and a `Caller` too unless it is `Denied`.
 #[derive(Clone)]
@@ -52,14 +55,14 @@ impl Permission {
 pub async fn authenticate_request(
     State((state, exposure)): State<(Arc<ApiState>, Exposure)>,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
-    Extension(local_address): Extension<LocalAddress>,
+    Extension(local_end): Extension<LocalEnd>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     let identify = |headers: &HeaderMap| identify_caller(&state, headers, peer.ip().to_canonical());
     let mut identity = identify(request.headers());
     let is_remote = exposure != Exposure::Loopback || is_forwarded_from_network(request.headers());
-    let is_presumed_proxy = !is_remote && identity.is_none() && is_local_proxy(peer, local_address).await;
+    let is_presumed_proxy = !is_remote && identity.is_none() && is_local_proxy(peer, local_end).await;
     let needs_key = is_remote || is_presumed_proxy;
     // An unconfirmed state may lack a key that has since been created and revoked, which loopback refuses too.
     if identity.is_none() && (needs_key || state.policy.borrow().is_unconfirmed) {
@@ -90,8 +93,8 @@ pub async fn authenticate_request(
         None => {
             let subject = match is_presumed_proxy {
                 true => {
-                    "a client that may be a proxy, because it has a service's account or it or a program beside it \
-                         serves another machine (see `ss -tnp`),"
+                    "a client that may be a proxy, because it is a relay such as ssh, has a service's account, or it or a \
+                     program beside it serves another machine (see `ss -tnp`),"
                 }
                 false => "this address",
             };
@@ -108,9 +111,11 @@ pub async fn authenticate_request(
 
 /// Whether `peer` may relay a remote client without saying so. A proxy reuses a connection for other clients, so each
 /// request is checked.
-async fn is_local_proxy(peer: SocketAddr, LocalAddress(local_address): LocalAddress) -> bool {
+async fn is_local_proxy(peer: SocketAddr, LocalEnd { address, accept_time }: LocalEnd) -> bool {
     let _permit = PROXY_CHECK_PERMITS.acquire().await;
-    tokio::task::spawn_blocking(move || layerpool_platform::is_proxy_socket(peer, local_address)).await.unwrap_or(true)
+    tokio::task::spawn_blocking(move || layerpool_platform::is_proxy_socket(peer, address, accept_time))
+        .await
+        .unwrap_or(true)
 }
 
 /// A key that another node has just created reaches this one after a delay, and a restarted node may have missed it.

@@ -41,6 +41,9 @@ pub enum AdminCommand {
         node: String,
         #[serde(default)]
         force: bool,
+        /// The personal keys that were created on the node stay valid, or become valid again.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        keep_keys: bool,
     },
     /// Forms a new voter set after the permanent loss of a quorum.
     Recover,

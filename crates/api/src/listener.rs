@@ -49,15 +49,14 @@ pub struct Listener {
 
 impl Listener {
     /// With an `acceptor`, the listener serves only TLS.
-    pub fn bind_address(
-        listen: SocketAddr,
+    pub fn serve_socket(
+        socket: std::net::TcpListener,
         exposure: Exposure,
         router: Router,
         acceptor: Option<TlsAcceptor>,
         table: &Arc<ConnectionTable>,
         shutdown: &CancellationToken,
     ) -> io::Result<Self> {
-        let socket = bind_socket(listen)?;
         socket.set_nonblocking(true)?;
         SockRef::from(&socket).listen(BACKLOG_LENGTH)?;
         let (address, socket) = (socket.local_addr()?, TcpListener::from_std(socket)?);
@@ -153,14 +152,14 @@ async fn serve_connection(
 ) -> io::Result<()> {
     stream.set_nodelay(true)?;
     SockRef::from(&stream).set_send_buffer_size(SEND_BUFFER_BYTES)?;
-    let local_address = crate::access::LocalAddress(stream.local_addr()?);
+    let local_end = crate::access::LocalEnd { address: stream.local_addr()?, accept_time: std::time::Instant::now() };
     let (stream, table, connection) = (&stream, &table, &connection);
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<Incoming>| {
         let request_number = connection.record_request();
         request.extensions_mut().insert(ConnectInfo(peer));
         request.extensions_mut().insert(connection.clone());
-        request.extensions_mut().insert(local_address);
+        request.extensions_mut().insert(local_end);
         let (version, response) = (request.version(), router.call(request));
         async move {
             let Ok(mut response) = response.await;

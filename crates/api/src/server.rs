@@ -5,7 +5,7 @@ use crate::capacity::Capacity;
 use crate::exposure::Exposure;
 use crate::files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, ApiFiles, CHAT_KEY_FILE_NAME};
 use crate::item_cache::ItemCache;
-use crate::listener::{ConnectionTable, Listener};
+use crate::listener::{ConnectionTable, Listener, bind_socket};
 use crate::routes::build_router;
 use crate::sharing::Sharing;
 use crate::state::ApiState;
@@ -77,7 +77,8 @@ async fn start_server(
     state.item_cache.follow_cache_generation(state.policy.clone());
     let exposure = if listen.ip().is_loopback() && !requires_key { Exposure::Loopback } else { Exposure::Network };
     let router = build_router(&state, exposure, Some(Sharing::start_service(state.clone()).await.build_router()));
-    let listener = Listener::bind_address(listen, exposure, router, None, &state.connections, &state.shutdown);
+    let listener = bind_socket(listen)
+        .and_then(|socket| Listener::serve_socket(socket, exposure, router, None, &state.connections, &state.shutdown));
     let server = ApiServer { listener: listener.inspect_err(|_| state.shutdown.cancel())?, state };
     let state = &server.state;
     let address = server.get_address().to_string();

@@ -15,7 +15,12 @@ use crate::{AdminError, ShareReply, ShareRequest};
 use axum::extract::rejection::JsonRejection;
 use axum::{Json, Router, routing::post};
 use layerpool_types::{KeyId, LinkListener, LinkTls};
-use std::{io, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    io,
+    net::{SocketAddr, TcpListener},
+    sync::{Arc, Weak},
+    time::Duration,
+};
 use tokio::{sync::Mutex, time::sleep};
 
 const BIND_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -29,6 +34,8 @@ pub struct Sharing {
 struct Listeners {
     link: Option<(LinkListener, Listener)>,
     gateway: Option<Listener>,
+    /// Bound by a running `share`, so that no other program takes the address while the link is being committed.
+    reservation: Weak<TcpListener>,
 }
 
 impl Sharing {
@@ -74,7 +81,8 @@ impl Sharing {
                            --tls-cert and --tls-key, or --plain-http on a network that you trust";
             return Err(AdminError::Refused(message.into()).into());
         }
-        let link = LinkListener { address: self.check_address(listen).await.map_err(refuse)?, tls };
+        let (address, reservation) = self.reserve_address(listen).await.map_err(refuse)?;
+        let link = LinkListener { address, tls };
         self.replace_revoked_key();
         self.store_key().await.map_err(convert_failure)?;
         let chat_key = self.state.get_chat_key();
@@ -84,6 +92,7 @@ impl Sharing {
         close_listener(listeners.link.take_if(|(link, _)| link.tls.is_some()).map(|(_, listener)| listener)).await;
         drop(listeners);
         self.update_listeners().await.map_err(convert_failure)?;
+        drop(reservation);
         let policy = self.state.policy.borrow();
         if policy.link.as_ref() != Some(&link) {
             return Err(AdminError::Refused("a concurrent `layerpool share` has changed the link".into()).into());
@@ -116,14 +125,32 @@ impl Sharing {
         Ok(ShareReply { address: None, tls: None, chat_key: self.state.get_chat_key(), sharing, warning })
     }
 
-    /// Fails if another program has `listen`, or this machine lacks it. Returns it with a free port in place of port 0.
-    async fn check_address(&self, listen: SocketAddr) -> io::Result<SocketAddr> {
-        let listeners = self.listeners.lock().await;
-        let mut own_listeners = listeners.link.iter().map(|(_, listener)| listener).chain(&listeners.gateway);
-        match own_listeners.any(|listener| listener.address.port() == listen.port()) {
-            true => bind_socket((listen.ip(), 0).into()).map(|_| listen),
-            false => bind_socket(listen)?.local_addr(),
+    /// Fails if another program has `listen`, or this machine lacks it. Returns it with a free port in place of port 0, and
+    /// a socket that keeps it unless one of this node's listeners has that port.
+    async fn reserve_address(&self, listen: SocketAddr) -> io::Result<(SocketAddr, Option<Arc<TcpListener>>)> {
+        let mut listeners = self.listeners.lock().await;
+        let reservation = listeners.reservation.upgrade();
+        if reservation.as_ref().is_some_and(|socket| has_address(socket, listen)) {
+            return Ok((listen, reservation));
         }
+        let own_listeners = listeners.link.iter().map(|(_, listener)| listener).chain(&listeners.gateway);
+        let own_addresses = Vec::from_iter(own_listeners.map(|listener| listener.address));
+        if own_addresses.contains(&listen) {
+            return Ok((listen, None));
+        }
+        if own_addresses.iter().all(|address| address.port() != listen.port()) {
+            let socket = Arc::new(bind_socket(listen)?);
+            listeners.reservation = Arc::downgrade(&socket);
+            return Ok((socket.local_addr()?, Some(socket)));
+        }
+        // Whether another program has the address shows only while this node does not have the port.
+        let has_port = |listener: &Listener| listener.address.port() == listen.port();
+        close_listener(listeners.link.take_if(|(_, listener)| has_port(listener)).map(|(_, listener)| listener)).await;
+        close_listener(listeners.gateway.take_if(|listener| has_port(listener))).await;
+        let result = bind_socket(listen).map(|_| (listen, None));
+        drop(listeners);
+        _ = self.update_listeners().await;
+        result
     }
 
     async fn follow_revocations(self: Arc<Self>) {
@@ -187,10 +214,13 @@ impl Sharing {
         close_listener(outdated.map(|(_, listener)| listener)).await;
         let mut result = Ok(());
         if let (Some(link), None) = (&link, &listeners.link) {
-            result = self.open_listener(link).await.map(|listener| listeners.link = Some((link.clone(), listener)));
+            result = self
+                .open_listener(link, listeners.reservation.upgrade())
+                .await
+                .map(|listener| listeners.link = Some((link.clone(), listener)));
         }
         if let (Some(address), None) = (separate_listen, &listeners.gateway) {
-            let listener = self.open_listener(&LinkListener { address, tls: None }).await;
+            let listener = self.open_listener(&LinkListener { address, tls: None }, None).await;
             listeners.gateway = listener.inspect_err(|error| tracing::debug!("not a gateway: {error}")).ok();
         }
         let is_gateway =
@@ -201,14 +231,15 @@ impl Sharing {
         result.map(|()| separate_listen.is_none() || is_gateway)
     }
 
-    async fn open_listener(&self, link: &LinkListener) -> io::Result<Listener> {
+    async fn open_listener(&self, link: &LinkListener, reservation: Option<Arc<TcpListener>>) -> io::Result<Listener> {
         let acceptor = match &link.tls {
             Some(tls) => Some(load_certificate(&tls.files).await?.0),
             None => None,
         };
         let router = build_router(&self.state, Exposure::Shared, None);
-        Listener::bind_address(
-            link.address,
+        let reservation = reservation.filter(|socket| has_address(socket, link.address));
+        Listener::serve_socket(
+            reservation.map_or_else(|| bind_socket(link.address), |socket| socket.try_clone())?,
             Exposure::Shared,
             router,
             acceptor,
@@ -216,6 +247,10 @@ impl Sharing {
             &self.state.shutdown,
         )
     }
+}
+
+fn has_address(socket: &TcpListener, address: SocketAddr) -> bool {
+    socket.local_addr().is_ok_and(|own_address| own_address == address)
 }
 
 async fn close_listener(listener: Option<Listener>) {

@@ -33,7 +33,7 @@ pub struct ClusterStatus {
     pub chains: Vec<ChainStatus>,
     /// Committed chains that are still fetching or loading.
     pub pending_chains: Vec<ChainStatus>,
-    /// Chain members without which the remaining machines could not hold the model.
+    /// Chain members without which the remaining machines could not hold the model, or would lack some of its shards.
     pub indispensable_nodes: Vec<String>,
     /// One element for each member of a serving chain.
     #[serde(default)]

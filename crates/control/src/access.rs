@@ -1,7 +1,7 @@
 //! The part of the committed state that concerns users: API keys, and the generation of their cached conversations.
 
 use crate::{Control, ControlError, commands::Request, state::State};
-use layerpool_types::{KeyId, KeyKind, KeyRecord, LinkListener, NodeId};
+use layerpool_types::{KeyId, KeyKind, KeyOrigin, KeyRecord, LinkListener, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,6 +22,8 @@ pub struct AccessView {
     pub cache_generation: u64,
     /// Revoked in `keys`, but not yet in the committed state.
     pub uncommitted_revocations: BTreeSet<KeyId>,
+    /// Not revoked in `keys`, but invalid because `layerpool remove` has expelled the node that created them.
+    pub suspended_keys: BTreeSet<KeyId>,
 }
 
 pub struct Link<'a> {
@@ -71,7 +73,8 @@ impl AccessChange {
     /// Returns the reason why `state` admits no such new personal key.
     pub fn find_conflict(&self, state: &State) -> Option<String> {
         let Self::StoreKey(id, KeyRecord { kind: KeyKind::Personal { name }, .. }) = self else { return None };
-        let list_valid_keys = || state.keys.iter_rows().map(|(_, record)| record).filter(|record| !record.is_revoked);
+        let is_valid = |record: &&Arc<KeyRecord>| !record.is_revoked && !has_expelled_creator(state, record);
+        let list_valid_keys = || state.keys.iter_rows().map(|(_, record)| record).filter(is_valid);
         let lowercase_name = name.to_lowercase();
         let has_name = |record: &Arc<KeyRecord>| match &record.kind {
             KeyKind::Personal { name } => name.to_lowercase() == lowercase_name,
@@ -111,6 +114,7 @@ pub fn build_revoked_record(record: Option<&Arc<KeyRecord>>) -> KeyRecord {
             kind: KeyKind::Link { node: NodeId([0; 32]), listener },
             created_unix_seconds: 0,
             is_revoked: true,
+            origin: KeyOrigin::Unrecorded,
         };
     };
     KeyRecord { is_revoked: true, ..KeyRecord::clone(record) }
@@ -122,6 +126,16 @@ pub fn count_revoked_links(state: &State) -> usize {
     state.keys.iter_rows().filter(|(_, record)| is_revoked_link(record)).count()
 }
 
+/// Whether `record` is an imported link that `state` lacks, and a `share --stop` in `state` was meant to end it.
+pub fn is_stopped_import(state: &State, id: &KeyId, record: &KeyRecord) -> bool {
+    matches!(record.origin, KeyOrigin::Import { revoked_link_count }
+        if state.keys.get_row(id).is_none() && count_revoked_links(state) > revoked_link_count)
+}
+
+fn has_expelled_creator(state: &State, record: &KeyRecord) -> bool {
+    matches!(record.origin, KeyOrigin::Node(node) if state.is_removed(&node) && !state.has_left(&node))
+}
+
 pub fn get_cache_generation(state: &State) -> u64 {
     state.cache_generation.get_row(&()).map_or(0, |generation| **generation)
 }
@@ -129,7 +143,9 @@ pub fn get_cache_generation(state: &State) -> u64 {
 impl From<&State> for AccessView {
     fn from(state: &State) -> Self {
         let keys = state.keys.iter_rows().map(|(id, record)| (id, record.clone())).collect();
-        Self { keys, cache_generation: get_cache_generation(state), uncommitted_revocations: BTreeSet::new() }
+        let suspended = state.keys.iter_rows().filter(|(_, key)| !key.is_revoked && has_expelled_creator(state, key));
+        let (suspended_keys, cache_generation) = (suspended.map(|(id, _)| id).collect(), get_cache_generation(state));
+        Self { keys, cache_generation, uncommitted_revocations: BTreeSet::new(), suspended_keys }
     }
 }
 
@@ -181,7 +197,18 @@ mod tests {
     fn build_key(index: usize) -> (KeyId, AccessChange) {
         let kind = KeyKind::Personal { name: index.to_string() };
         let id = KeyId::hash_key(&index.to_string());
-        (id, AccessChange::StoreKey(id, KeyRecord { kind, created_unix_seconds: index as u64, is_revoked: false }))
+        (
+            id,
+            AccessChange::StoreKey(
+                id,
+                KeyRecord {
+                    kind,
+                    created_unix_seconds: index as u64,
+                    is_revoked: false,
+                    origin: KeyOrigin::Unrecorded,
+                },
+            ),
+        )
     }
 
     #[test]
@@ -207,7 +234,10 @@ mod tests {
         let [first, second] = [1, 2].map(|port| {
             let listener = LinkListener { address: ([0; 4], port).into(), tls: None };
             let kind = KeyKind::Link { node: NodeId([1; 32]), listener };
-            AccessChange::StoreKey(id, KeyRecord { kind, created_unix_seconds: port.into(), is_revoked: false })
+            AccessChange::StoreKey(
+                id,
+                KeyRecord { kind, created_unix_seconds: port.into(), is_revoked: false, origin: KeyOrigin::Unrecorded },
+            )
         });
         let commit_change = |entry: &Entry, change: &AccessChange| {
             let mut draft = State::clone(entry);

@@ -8,6 +8,7 @@ use crate::{
     access::AccessChange,
     consensus::Consensus,
     message::{BarrierId, Command, Message},
+    removal_copies::REMOVAL_COPY_TIMEOUT,
     state::{State, Version},
 };
 use layerpool_types::{ContentHash, KeyId, NodeId};
@@ -17,6 +18,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(300);
 const COMMAND_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long a recovery collects the entries of the voters that are still up.
 const RECOVERY_DELAY: Duration = Duration::from_secs(2);
+const DEPARTURE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug)]
 pub enum Request {
@@ -31,6 +33,10 @@ pub enum Request {
     CheckStorage,
     /// Waits until two members have synced this node's committed state. It asks these ones.
     AwaitSecondCopy(Vec<NodeId>),
+    /// Waits for `Message::RemovalStored`.
+    AwaitRemovalCopy,
+    /// Has these members store this node's uncommitted departure.
+    AnnounceDeparture(Vec<NodeId>),
     /// Only passes the barrier.
     Synchronize,
 }
@@ -63,6 +69,7 @@ pub struct Commands {
     pending: Vec<PendingRequest>,
     /// This node's own removal is committed.
     has_left: bool,
+    has_removal_copy: bool,
     results: Vec<RequestResult>,
 }
 
@@ -81,7 +88,7 @@ pub fn compute_removal_key(state: &State) -> u64 {
 impl Commands {
     pub fn new(id: NodeId, start_id: u64) -> Self {
         let last_barrier_id = BarrierId { start_id, sequence: 0 };
-        Self { id, last_barrier_id, pending: Vec::new(), has_left: false, results: Vec::new() }
+        Self { id, last_barrier_id, pending: Vec::new(), has_left: false, has_removal_copy: false, results: Vec::new() }
     }
 
     pub fn submit_request(&mut self, now: Duration, request_id: u64, request: Request) {
@@ -106,6 +113,10 @@ impl Commands {
 
     pub fn handle_own_removal(&mut self) {
         self.has_left = true;
+    }
+
+    pub fn handle_removal_copy(&mut self) {
+        self.has_removal_copy = true;
     }
 
     pub fn take_results(&mut self) -> Vec<RequestResult> {
@@ -166,6 +177,22 @@ impl Commands {
                 let message = format!("no second machine has stored it within {} s", COMMAND_TIMEOUT.as_secs());
                 return (now >= pending.start_time + COMMAND_TIMEOUT)
                     .then_some(Err(ControlError::Unavailable(message)));
+            }
+            Request::AwaitRemovalCopy if self.has_removal_copy => return Some(Ok(())),
+            Request::AwaitRemovalCopy => {
+                let build_error = || ControlError::Unavailable("no second machine has stored the removal".into());
+                return (now >= pending.start_time + REMOVAL_COPY_TIMEOUT).then(|| Err(build_error()));
+            }
+            Request::AnnounceDeparture(peers) => {
+                let stored_count = peers.iter().filter(|peer| consensus.has_stored_departure(peer)).count();
+                if stored_count == peers.len() || now >= pending.start_time + DEPARTURE_TIMEOUT {
+                    let error = ControlError::Unavailable("no running member has stored the departure".into());
+                    return Some((stored_count > 0).then_some(()).ok_or(error));
+                }
+                if is_due {
+                    consensus.announce_departure(peers);
+                }
+                return None;
             }
             // A removal is permanent, so even an outdated state proves it.
             Request::RemoveNode(node) | Request::RemoveCheckedNode(node, _)

@@ -19,6 +19,7 @@ mod merge;
 mod message;
 mod network;
 mod node;
+mod removal_copies;
 mod reporter;
 mod retained_models;
 mod retired_chains;
@@ -173,6 +174,16 @@ impl Control {
     /// `ControlView::removal_key`.
     pub async fn remove_checked_node(&self, node: NodeId, key: u64) -> Result<(), ControlError> {
         self.submit_request(Request::RemoveCheckedNode(node, key)).await
+    }
+
+    /// Returns once two remaining members, or the only one, have synced this node's committed removal.
+    pub async fn wait_for_removal_copy(&self) -> Result<(), ControlError> {
+        self.submit_request(Request::AwaitRemovalCopy).await
+    }
+
+    /// Has `peers` store this node's departure, which they enforce and send to the next leader. Fails if none does.
+    pub async fn announce_departure(&self, peers: Vec<NodeId>) -> Result<(), ControlError> {
+        self.submit_request(Request::AnnounceDeparture(peers)).await
     }
 
     /// Makes this node the only voter of a new generation. Refused while a leader is alive.

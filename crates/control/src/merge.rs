@@ -8,12 +8,12 @@
 
 use crate::{
     AddedModel, DiscardedHistory, ModelState, NodeRecord, Revision, SelectionChange,
-    access::{AccessChange, build_revoked_record, count_revoked_links, get_cache_generation, lacks_key},
+    access::{AccessChange, build_revoked_record, get_cache_generation, is_stopped_import, lacks_key},
     message::Command,
     state::State,
 };
 use layerpool_transport::ClusterSecret;
-use layerpool_types::{KeyId, KeyRecord, NodeId};
+use layerpool_types::{KeyId, KeyOrigin, KeyRecord, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -68,6 +68,11 @@ impl UnmergedChanges {
             let may_be_revoked = !record.is_revoked && replaced.keys.precedes_removal(&id, &adopted.keys);
             if !may_be_revoked && self.keys.get(&id).is_none_or(|known| !known.is_revoked) {
                 self.keys.insert(id, record.clone());
+            }
+        }
+        for (id, record) in adopted.keys.iter_rows() {
+            if !record.is_revoked && is_stopped_import(replaced, &id, record) {
+                self.keys.insert(id, build_revoked_record(Some(record)).into());
             }
         }
         let generation = Some(get_cache_generation(replaced)).filter(|own| *own > get_cache_generation(adopted));
@@ -160,15 +165,17 @@ impl UnmergedChanges {
             state.rotate_secret(draw_secret(secret));
         }
         for (id, record) in &self.keys {
-            if record.is_revoked {
+            if record.is_revoked || is_stopped_import(state, id, record) {
                 state.keys.insert_row(*id, build_revoked_record(state.keys.get_row(id).or(Some(record))));
             } else if lacks_key(state, id, record) {
                 state.keys.insert_row(*id, record.clone());
             }
         }
         if let Some(link) = self.imported_link.as_ref().filter(|link| state.keys.get_row(&link.id).is_none()) {
-            let is_revoked = count_revoked_links(state) > link.revoked_link_count;
-            state.keys.insert_row(link.id, KeyRecord { is_revoked, ..link.record.clone() });
+            let origin = KeyOrigin::Import { revoked_link_count: link.revoked_link_count };
+            let record = KeyRecord { origin, ..link.record.clone() };
+            let is_revoked = is_stopped_import(state, &link.id, &record);
+            state.keys.insert_row(link.id, KeyRecord { is_revoked, ..record });
         }
         if let Some(generation) = self.cache_generation {
             AccessChange::RaiseCacheGeneration(generation).apply_to_state(state);
@@ -245,10 +252,43 @@ mod tests {
         assert_eq!(names, ["A", "b"].into());
     }
 
+    /// Returns whether an imported link is revoked after a merge with a history that has `other_change`.
+    fn merge_import(other_change: AccessChange, is_import_adopted: bool) -> bool {
+        let (id, record) = (KeyId::hash_key("link"), KeyRecord { is_revoked: false, ..build_revoked_record(None) });
+        let imported_link = Some(ImportedLink { id, record, revoked_link_count: 0 }.into());
+        let import = UnmergedChanges { imported_link, ..UnmergedChanges::default() };
+        let imported = commit_change(&Entry::default(), |state| import.apply_to_state(state, 0, |secret| secret));
+        let other = commit_change(&Entry::default(), |state| other_change.apply_to_state(state));
+        let (replaced, adopted) = if is_import_adopted { (other, imported) } else { (imported, other) };
+        let (mut changes, mut merged) = (UnmergedChanges::default(), State::clone(&adopted));
+        changes.collect_changes(&replaced, &adopted);
+        changes.apply_to_state(&mut merged, 0, |secret| secret);
+        merged.keys.get_row(&id).unwrap().is_revoked
+    }
+
+    #[test]
+    fn stop_in_either_history_ends_an_imported_link() {
+        for is_import_adopted in [false, true] {
+            assert!(merge_import(AccessChange::RevokeKeys(vec![KeyId::hash_key("unshared")]), is_import_adopted));
+            assert!(!merge_import(AccessChange::RaiseCacheGeneration(1), is_import_adopted));
+        }
+    }
+
+    /// Under the second release, `share --stop` revoked only the links in the state.
+    #[test]
+    #[should_panic(expected = "known bug imported-link-outlasts-stop")]
+    fn stop_that_found_no_link_ends_an_imported_link() {
+        assert!(merge_import(AccessChange::RevokeKeys(Vec::new()), false), "known bug imported-link-outlasts-stop");
+    }
+
     #[test]
     fn removed_key_is_not_merged_but_a_later_one_is() {
-        let record =
-            KeyRecord { kind: KeyKind::Personal { name: "a".into() }, created_unix_seconds: 0, is_revoked: false };
+        let record = KeyRecord {
+            kind: KeyKind::Personal { name: "a".into() },
+            created_unix_seconds: 0,
+            is_revoked: false,
+            origin: KeyOrigin::Unrecorded,
+        };
         let [removed_id, new_id] = ["removed", "new"].map(KeyId::hash_key);
         let outdated = commit_change(&Entry::default(), |state| state.keys.insert_row(removed_id, record.clone()));
         let adopted = commit_change(&outdated, |state| state.keys.remove_row(&removed_id));

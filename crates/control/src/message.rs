@@ -66,6 +66,8 @@ pub enum Message {
     RemovalNotice {
         has_left: bool,
     },
+    /// Two remaining members, or the only one, have synced the recipient's removal.
+    RemovalStored,
     /// The sender is the only voter, and does not lead because it cannot write.
     VoterCannotWrite,
     /// Tells a voter that `leader` has not answered the sender for `silence`.

@@ -5,7 +5,7 @@ use layerpool_transport::{
     Connection, Datagram, MAX_DATAGRAM_PAYLOAD_BYTES, Service, Transport, read_message, write_message,
 };
 use layerpool_types::NodeId;
-use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{sync::mpsc, task::JoinSet, time::timeout};
 
 /// Far above the complete state of 10,000 nodes.
@@ -33,6 +33,8 @@ pub struct Network {
     fetch_connection: Option<Connection>,
     /// Each transfer in progress holds a clone of its peer's counter.
     peer_transfers: BTreeMap<NodeId, Arc<()>>,
+    /// The transport forgets a node's addresses at its removal, after the first message about that.
+    removed_addresses: BTreeMap<NodeId, Vec<SocketAddr>>,
 }
 
 impl Network {
@@ -45,12 +47,16 @@ impl Network {
             outgoing: JoinSet::new(),
             fetch_connection: None,
             peer_transfers: BTreeMap::new(),
+            removed_addresses: BTreeMap::new(),
             transport,
         }
     }
 
     /// Never blocks, and may drop the message.
     pub fn send_message(&mut self, to: NodeId, message: Message) {
+        if matches!(message, Message::RemovalNotice { .. } | Message::RemovalStored) {
+            return self.send_to_removed_node(to, &message);
+        }
         let is_fetch_reply = matches!(message, Message::FetchReply { .. });
         let connection = self.fetch_connection.take_if(|connection| is_fetch_reply && connection.get_peer() == to);
         let is_fetch = matches!(message, Message::Fetch { .. });
@@ -82,6 +88,14 @@ impl Network {
             read_transfer(connection).await
         };
         self.outgoing.spawn(async { timeout(TRANSFER_TIMEOUT, transfer).await? });
+    }
+
+    fn send_to_removed_node(&mut self, to: NodeId, message: &Message) {
+        let list_addresses = || self.transport.list_paths(to).iter().map(|path| path.destination).collect();
+        let payload = postcard::to_stdvec(message).expect("plain data always serializes");
+        for address in self.removed_addresses.entry(to).or_insert_with(list_addresses) {
+            self.transport.send_datagram_to(to, *address, Service::Control, &payload);
+        }
     }
 
     /// Cancel safe.

@@ -7,11 +7,12 @@ use crate::{
     ControlView,
     cluster_clock::ClusterClock,
     commands::{Commands, Request, RequestResult},
-    consensus::{Consensus, DurableState},
+    consensus::{Consensus, ConsensusMessage, DurableState},
     coordinator::{Coordinator, PlanJob, PlanOutcome},
     distribution::{Fetcher, list_tree_children},
     members::{Members, has_same_live_members, list_live_peers},
     message::{Command, Message},
+    removal_copies::RemovalCopies,
     reporter::{Reporter, STARTUP_PERIOD},
     state::{Entry, State, Version},
     view::{Exclusion, LocalStatus, build_view},
@@ -57,6 +58,7 @@ pub struct ControlNode {
     reporter: Reporter,
     clock: ClusterClock,
     commands: Commands,
+    removal_copies: RemovalCopies,
     coordinator: Option<Coordinator>,
     /// The process started from a stored state, and has not met a running leader since.
     is_cold_start: bool,
@@ -91,6 +93,7 @@ impl ControlNode {
             reporter: Reporter::new(id, start_id),
             clock: ClusterClock::default(),
             commands: Commands::new(id, start_id),
+            removal_copies: RemovalCopies::default(),
             coordinator: None,
             is_cold_start: !is_new_cluster,
             exclusion: is_removed.then_some(Exclusion::Removed),
@@ -200,7 +203,10 @@ impl ControlNode {
         let reply = match message {
             Message::Command(_) if committed.is_removed(&from) => build_removal_notice(&committed, &from),
             _ if committed.is_removed(&from) => return,
-            Message::Consensus(message) => return self.consensus.handle_message(now, from, message),
+            Message::Consensus(message) => {
+                self.published_view.take_if(|_| matches!(message, ConsensusMessage::Departure));
+                return self.consensus.handle_message(now, from, message);
+            }
             Message::Announce { version } => {
                 return self.fetcher.handle_announcement(now, from, version, committed.version);
             }
@@ -241,6 +247,11 @@ impl ControlNode {
             Message::RemovalNotice { has_left } => {
                 self.consensus.store_own_removal();
                 self.own_removal = Some(Command::RepeatRemoval { has_left });
+                return self.exclusion = Some(Exclusion::Removed);
+            }
+            Message::RemovalStored => {
+                self.consensus.store_own_removal();
+                self.commands.handle_removal_copy();
                 return self.exclusion = Some(Exclusion::Removed);
             }
             Message::BarrierReply { id, version } => {
@@ -299,6 +310,7 @@ impl ControlNode {
             self.consensus.get_deadline(),
             self.fetcher.get_deadline(committed.version),
             self.commands.get_deadline(),
+            self.removal_copies.get_deadline(),
             (!self.consensus.get_unmerged().is_empty()).then_some(self.merge_due),
             self.coordinator.as_ref().map(Coordinator::get_deadline),
         ];
@@ -334,10 +346,11 @@ impl ControlNode {
         let outbox = &mut self.consensus.outbox;
         let previous = self.published_state.replace(committed.clone());
         if previous.as_ref().is_none_or(|previous| previous.version != committed.version) {
-            if let Some(previous) = previous.filter(|_| leader_term.is_some()) {
+            if let Some(previous) = previous.filter(|_| committed.header.voters.contains_node(&self.id)) {
                 let nodes = committed.nodes.iter_rows();
                 for (node, _) in nodes.filter(|(node, record)| record.is_removed && previous.is_admitted(node)) {
                     outbox.send_message(node, build_removal_notice(&committed, &node));
+                    self.removal_copies.add_removal(now, node, committed.version);
                 }
             }
             for child in list_tree_children(self.id, &committed, &self.members) {
@@ -348,6 +361,7 @@ impl ControlNode {
         }
         self.fetcher.send_fetch(now, &committed, base, &self.members, outbox);
         self.reporter.advance_reporting(now, &committed, &self.members, outbox);
+        self.removal_copies.send_notices(now, self.id, &self.members, &mut self.consensus);
     }
 
     fn send_unmerged_changes(&mut self, now: Duration) {

@@ -8,6 +8,8 @@ mod access;
 mod model_settings;
 mod settings;
 
+pub use settings::preview_settings;
+
 use layerpool_control::UnstoredState;
 use layerpool_page_store::PageStore;
 use layerpool_transport::{ClusterCredentials, Identity};

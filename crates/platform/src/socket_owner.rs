@@ -1,21 +1,24 @@
 //! Whether the program that has opened a local TCP connection may relay other machines' requests.
 
-use std::net::SocketAddr;
+use std::{net::SocketAddr, time::Instant};
 
 /// Whether the local socket from `client` to `server` belongs to a service's account, such as a web server's `www-data`,
-/// or to another process that now has a connection from another machine. False if the system does not say.
+/// to a relay such as `ssh -R`, or to another process that now has a connection from another machine. False if the system
+/// does not say. The server has accepted the connection at `accept_time`.
 ///
-/// This blocks for some milliseconds if another program listens on the network.
+/// This blocks for some milliseconds if another program uses the network.
 #[cfg(target_os = "linux")]
-pub fn is_proxy_socket(client: SocketAddr, server: SocketAddr) -> bool {
+pub fn is_proxy_socket(client: SocketAddr, server: SocketAddr, accept_time: Instant) -> bool {
     let Some(socket) = crate::tcp_sockets::find_socket(client, server) else { return false };
     // The ranges of system users, of systemd's dynamic users and of `nobody`.
     let is_service = matches!(socket.user_id, 1..1000 | 61184..=65534);
-    (is_service && socket.user_id != rustix::process::geteuid().as_raw()) || linux::has_remote_client(&socket)
+    (is_service && socket.user_id != rustix::process::geteuid().as_raw())
+        || linux::is_relay_socket(&socket, accept_time)
+        || linux::has_remote_client(&socket, accept_time)
 }
 
 #[cfg(not(target_os = "linux"))]
-pub fn is_proxy_socket(_client: SocketAddr, _server: SocketAddr) -> bool {
+pub fn is_proxy_socket(_client: SocketAddr, _server: SocketAddr, _accept_time: Instant) -> bool {
     false
 }
 
@@ -24,13 +27,55 @@ mod linux {
     use crate::tcp_sockets::{TcpSocket, list_connections, list_listeners};
     use std::collections::HashSet;
     use std::path::{Path, PathBuf};
+    use std::sync::{Mutex, PoisonError};
+    use std::time::{Duration, Instant};
 
     /// Its clients have logged in to an account of this machine.
     const SSH_PORT: u16 = 22;
+    /// Programs that only pass on other programs' bytes. The kernel cannot tell their outgoing tunnels from the connections
+    /// of a browser, and one of them may connect for another.
+    const RELAY_NAMES: [&str; 11] =
+        ["ssh", "dbclient", "socat", "nc", "ncat", "netcat", "frpc", "chisel", "rathole", "bore", "stunnel"];
+    /// The most time between a proxy's receipt of a request and its connection to this node.
+    const MAX_RELAY_DELAY: Duration = Duration::from_secs(10);
+
+    /// The start of the latest `list_relay_inodes`, and its result.
+    static RELAY_INODES: Mutex<Option<(Instant, HashSet<u32>)>> = Mutex::new(None);
+
+    /// One scan covers all connections that were accepted before it.
+    pub fn is_relay_socket(client: &TcpSocket, accept_time: Instant) -> bool {
+        let mut scan = RELAY_INODES.lock().unwrap_or_else(PoisonError::into_inner);
+        scan.take_if(|(start_time, _)| *start_time < accept_time);
+        scan.get_or_insert_with(|| (Instant::now(), list_relay_inodes())).1.contains(&client.inode)
+    }
+
+    /// The sockets of all relays, or none unless one of them has a connection with another machine.
+    fn list_relay_inodes() -> HashSet<u32> {
+        let mut connections = list_connections();
+        connections.retain(is_remote);
+        if !connections.is_empty() {
+            let own_inodes = list_socket_inodes(Path::new("/proc/self"));
+            connections.retain(|socket| !own_inodes.contains(&socket.inode));
+        }
+        if connections.is_empty() {
+            return HashSet::new();
+        }
+        let is_relay = |directory: &PathBuf| {
+            std::fs::read_to_string(directory.join("comm")).is_ok_and(|name| RELAY_NAMES.contains(&name.trim_end()))
+        };
+        let directories = list_process_directories().filter(is_relay);
+        let inodes = HashSet::from_iter(directories.flat_map(|directory| list_socket_inodes(&directory)));
+        if connections.iter().any(|socket| inodes.contains(&socket.inode)) { inodes } else { HashSet::new() }
+    }
+
+    fn is_remote(socket: &TcpSocket) -> bool {
+        !socket.peer.ip().is_loopback() && socket.peer.ip() != socket.local.ip()
+    }
 
     /// Whether the process of `client` has accepted a connection from another machine. Processes that cannot be
-    /// inspected count as one if they have the same account and control group, which differs for each service and session.
-    pub fn has_remote_client(client: &TcpSocket) -> bool {
+    /// inspected count as one if they have the same account and control group, which differs for each service and session,
+    /// unless that connection has been idle since before any request of `client` could have arrived on it.
+    pub fn has_remote_client(client: &TcpSocket, accept_time: Instant) -> bool {
         let mut listeners = list_listeners();
         listeners.retain(|socket| !socket.local.ip().is_loopback() && socket.local.port() != SSH_PORT);
         if listeners.is_empty() {
@@ -42,7 +87,6 @@ mod linux {
         if ports.is_empty() {
             return false;
         }
-        let is_remote = |socket: &TcpSocket| !socket.peer.ip().is_loopback() && socket.peer.ip() != socket.local.ip();
         let mut accepted = list_connections();
         accepted.retain(|socket| {
             socket.user_id == client.user_id && ports.contains(&socket.local.port()) && is_remote(socket)
@@ -57,7 +101,8 @@ mod linux {
             }
             accepted.retain(|socket| !inodes.contains(&socket.inode));
         }
-        accepted.iter().any(|socket| socket.cgroup_id == client.cgroup_id)
+        let max_idle_time = accept_time.elapsed() + MAX_RELAY_DELAY;
+        accepted.iter().any(|socket| socket.cgroup_id == client.cgroup_id && socket.receive_idle_time <= max_idle_time)
     }
 
     fn list_process_directories() -> impl Iterator<Item = PathBuf> {

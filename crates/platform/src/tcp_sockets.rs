@@ -3,11 +3,15 @@
 
 use rustix::net::{self, AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, netlink};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::time::Duration;
 
 const SOCK_DIAG_BY_FAMILY: u16 = 20;
 const REQUEST_BYTES: u32 = 72;
 const HEADER_BYTES: usize = 16;
 const SOCKET_MESSAGE_BYTES: usize = 72;
+const INET_DIAG_INFO: u16 = 2;
+/// Of `tcpi_last_data_recv` in `tcp_info`.
+const LAST_DATA_RECV_OFFSET: usize = 52;
 const INET_DIAG_CGROUP_ID: u16 = 21;
 const LISTEN_STATE_MASK: u32 = 1 << 10;
 /// Established, or closed only by the peer, which can still read.
@@ -20,6 +24,8 @@ pub struct TcpSocket {
     pub inode: u32,
     /// In the unified hierarchy. `None` before Linux 5.8.
     pub cgroup_id: Option<u64>,
+    /// Since data last arrived, or since the connection's start. Zero if the system does not say.
+    pub receive_idle_time: Duration,
 }
 
 pub fn find_socket(local: SocketAddr, peer: SocketAddr) -> Option<TcpSocket> {
@@ -56,7 +62,7 @@ fn query_sockets(family: i32, state_mask: u32, addresses: Option<(SocketAddr, So
         &(flags as u16).to_ne_bytes(),
         &[0; 8],
         // inet_diag_req_v2
-        &[family as u8, libc::IPPROTO_TCP as u8, 0, 0],
+        &[family as u8, libc::IPPROTO_TCP as u8, 1 << (INET_DIAG_INFO - 1), 0],
         &state_mask.to_ne_bytes(),
         // inet_diag_sockid, for any interface and cookie
         &local.port().to_be_bytes(),
@@ -92,15 +98,26 @@ fn decode_socket(bytes: &[u8]) -> Option<TcpSocket> {
         Some(SocketAddr::new(address.to_canonical(), u16::from_be_bytes(*bytes.get(port_offset..)?.first_chunk()?)))
     };
     let (local, peer) = (decode_address(4, 8)?, decode_address(6, 24)?);
-    let cgroup_id = find_cgroup_id(bytes.get(SOCKET_MESSAGE_BYTES..)?);
-    Some(TcpSocket { local, peer, user_id: read_u32(bytes, 64)?, inode: read_u32(bytes, 68)?, cgroup_id })
+    let attributes = bytes.get(SOCKET_MESSAGE_BYTES..)?;
+    let cgroup_id = find_attribute(attributes, INET_DIAG_CGROUP_ID).and_then(|value| value.first_chunk());
+    let idle_milliseconds =
+        find_attribute(attributes, INET_DIAG_INFO).and_then(|value| read_u32(value, LAST_DATA_RECV_OFFSET));
+    Some(TcpSocket {
+        local,
+        peer,
+        user_id: read_u32(bytes, 64)?,
+        inode: read_u32(bytes, 68)?,
+        cgroup_id: cgroup_id.copied().map(u64::from_ne_bytes),
+        receive_idle_time: Duration::from_millis(idle_milliseconds.unwrap_or(0).into()),
+    })
 }
 
-fn find_cgroup_id(mut attributes: &[u8]) -> Option<u64> {
+/// Returns the bytes from the start of the attribute's value.
+fn find_attribute(mut attributes: &[u8], attribute_type: u16) -> Option<&[u8]> {
     loop {
         let (&[length_0, length_1, type_0, type_1], value) = attributes.split_first_chunk()?;
-        if u16::from_ne_bytes([type_0, type_1]) == INET_DIAG_CGROUP_ID {
-            return Some(u64::from_ne_bytes(*value.first_chunk()?));
+        if u16::from_ne_bytes([type_0, type_1]) == attribute_type {
+            return Some(value);
         }
         attributes =
             attributes.get(usize::from(u16::from_ne_bytes([length_0, length_1])).max(4).next_multiple_of(4)..)?;

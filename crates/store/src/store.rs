@@ -184,6 +184,12 @@ impl Store {
         Some(self.find_model(model)?.manifest.clone())
     }
 
+    pub fn has_metadata(&self, model: ContentHash) -> bool {
+        let index = self.lock_index();
+        let shard = index.models.get(&model).and_then(|model| model.find_shard(ShardKey::Metadata));
+        shard.is_some_and(|shard| index.has_shard(&shard))
+    }
+
     /// Whether the stored manifests of `first` and `second` differ in their metadata at most.
     pub fn has_same_weights(&self, first: ContentHash, second: ContentHash) -> bool {
         let models = self.find_model(first).zip(self.find_model(second));

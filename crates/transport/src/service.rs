@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::atomic::{AtomicU64, Ordering};
 use tokio::sync::mpsc;
 
-/// The order is part of the wire format: append new variants, and keep `SERVICE_COUNT` right.
+/// The order is part of the wire format: insert new variants before `Transport`, which ends `SERVICE_COUNT`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Service {
     Gossip,
@@ -23,6 +23,8 @@ pub enum Service {
     Leases,
     Embeddings,
     Drafts,
+    /// Changes to the options of the cluster's first model.
+    StartOptions,
     /// The challenges and path probes of this crate.
     Transport,
 }

@@ -9,6 +9,20 @@ pub struct KeyRecord {
     pub kind: KeyKind,
     pub created_unix_seconds: u64,
     pub is_revoked: bool,
+    #[serde(default)]
+    pub origin: KeyOrigin,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum KeyOrigin {
+    /// A link from `layerpool share`, or a key of a release that recorded no origin.
+    #[default]
+    Unrecorded,
+    /// A personal key that this node has created or kept. It is invalid once the node is expelled.
+    Node(NodeId),
+    /// A link that the first release served without a commit, with the number of revoked links that its node knew. A
+    /// history with more that lacks the link has a `share --stop` that could not name it.
+    Import { revoked_link_count: usize },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,6 +7,7 @@
 //! `handle_write_result`. Votes wait for that call, and acknowledgements name only the synced entry.
 
 mod confirmation;
+mod departure;
 mod disk_failure;
 mod election;
 mod leader_check;
@@ -32,7 +33,7 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use replication::Leadership;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(150);
 /// The interval while nothing changes and every voter answers. See `leader_check.rs`.
@@ -97,6 +98,9 @@ pub enum ConsensusMessage {
     /// See `second_copy.rs`.
     SyncedVersionRequest,
     SyncedVersionReply(Version),
+    /// See `departure.rs`.
+    Departure,
+    DepartureReply,
 }
 
 /// Everything that a node keeps on its disk.
@@ -150,6 +154,8 @@ pub struct Consensus {
     synced: Version,
     /// The highest version that another member has reported as synced.
     peer_synced: Version,
+    /// The members that have stored this node's uncommitted departure.
+    departure_holders: BTreeSet<NodeId>,
     /// When the unwritten changes to `durable` are next offered to `poll_write`.
     write_due: Option<Duration>,
     pending_write: Option<PendingWrite>,
@@ -197,6 +203,7 @@ impl Consensus {
             last_heartbeat: None,
             synced: durable.accepted.version,
             peer_synced: Version::default(),
+            departure_holders: BTreeSet::new(),
             write_due: None,
             pending_write: None,
             write_failure_time: None,
@@ -297,6 +304,8 @@ impl Consensus {
             HeartbeatRequest => self.send_append(now, from, None),
             SyncedVersionRequest => self.send_message(from, SyncedVersionReply(self.synced)),
             SyncedVersionReply(version) => self.peer_synced = self.peer_synced.max(version),
+            Departure => self.handle_departure(from),
+            DepartureReply => _ = self.departure_holders.insert(from),
             _ if self.confirmation.is_some() => self.request_confirmation(),
             VoteRequest { term, is_pre_vote, accepted } => {
                 self.handle_vote_request(now, from, term, is_pre_vote, accepted);

@@ -68,7 +68,7 @@ use voters::VoterSelector;
 
 /// The pause after an entry reaches `Timer::MaxEntryInterval` at this size.
 const MAX_INTERVAL_NODE_COUNT: u32 = 2000;
-const LEFT_REASON: &str = "left the cluster";
+pub const LEFT_REASON: &str = "left the cluster";
 
 impl NodeRecord {
     /// Whether the node has removed itself.

@@ -81,7 +81,7 @@ fn migrate_file(
         (Some((id, address)), Some(_)) => {
             let kind = KeyKind::Link { node, listener: LinkListener { address, tls: None } };
             let created_unix_seconds = crate::driver::get_unix_seconds();
-            let record = KeyRecord { kind, created_unix_seconds, is_revoked: false };
+            let record = KeyRecord { kind, created_unix_seconds, is_revoked: false, origin: Default::default() };
             let revoked_link_count = count_revoked_links(&enforced);
             state.unmerged.imported_link = Some(ImportedLink { id, record, revoked_link_count }.into());
         }

@@ -42,13 +42,16 @@ pub enum AdminSubcommand {
     Drain(ClientOptions),
     /// Drain this machine and take it out of the cluster for good
     Leave(ClientOptions),
-    /// Expel a machine, so that its credentials and the old join code stop working
+    /// Expel a machine, so that its credentials, its keys and the old join code stop working
     Remove {
         /// The machine's name, or the start of its id
         node: String,
         /// Expel it even if no other machine has some of its layers
         #[arg(long)]
         force: bool,
+        /// Keep or restore the keys that were created on it
+        #[arg(long)]
+        keep_keys: bool,
         #[command(flatten)]
         client: ClientOptions,
     },
@@ -81,7 +84,9 @@ pub async fn run_admin_subcommand(subcommand: AdminSubcommand) -> anyhow::Result
         }
         AdminSubcommand::Drain(client) => (client, AdminCommand::Drain),
         AdminSubcommand::Leave(client) => (client, AdminCommand::Leave),
-        AdminSubcommand::Remove { node, force, client } => (client, AdminCommand::Remove { node, force }),
+        AdminSubcommand::Remove { node, force, keep_keys, client } => {
+            (client, AdminCommand::Remove { node, force, keep_keys })
+        }
         AdminSubcommand::Recover(client) => (client, AdminCommand::Recover),
         AdminSubcommand::Upgrade(client) => (client, AdminCommand::Upgrade),
         AdminSubcommand::Cancel { id, client } => (client, AdminCommand::CancelRequest { id }),

@@ -10,7 +10,7 @@ use super::{
 };
 use crate::node::{
     Node,
-    data_directory::{DataDirectory, Settings, read_wire_version},
+    data_directory::{DataDirectory, DirectoryLock, Settings, read_wire_version},
     defaults::check_memory_budget,
     models::{ModelOptions, ModelRequest, ModelSettings, UnfinishedStart, format_absolute_source, parse_draft_source},
     upgrade::{Executable, RestartState, has_process_run_node},
@@ -129,20 +129,23 @@ pub fn run_up(mut options: UpOptions) -> anyhow::Result<()> {
     let join_code = (!options.join.is_empty()).then(|| options.join.concat().parse::<JoinCode>()).transpose()?;
     let request = options.build_model_request()?;
     let disk_bytes = parse_words(&options.node.disk, parse_budget).context("--disk")?;
-    // The migration depends on `memory_bytes`, so a refused command must not reach it.
+    // A migration is irreversible and depends on `memory_bytes`, so a refused command must not reach it.
     check_cluster_id(&path, join_code.as_ref())?;
-    let directory = DataDirectory::open_directory(path, memory_bytes)?;
-    ensure!(
-        !directory.get_settings().has_left,
-        "this machine has left its cluster; delete {} to join one again",
-        directory.get_path().display()
-    );
-    let settings = directory.get_settings();
-    let has_cluster = check_cluster_id(directory.get_path(), join_code.as_ref())?;
+    let lock = DirectoryLock::acquire_lock(path.clone())?;
+    let mut settings = lock.preview_settings()?;
+    ensure!(!settings.has_left, "this machine has left its cluster; delete {} to join one again", path.display());
+    let has_cluster = check_cluster_id(&path, join_code.as_ref())?;
     if let Some(request) = request.as_ref().filter(|request| !has_cluster || !settings.models.is_repeated(request)) {
         request.inspect_source().with_context(|| format!("cannot serve {}", request.source))?;
     }
-    // Nothing is stored before the last check that can refuse the command.
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(RUNTIME_THREAD_COUNT)
+        .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)
+        .enable_all()
+        .build()?;
+    options.node.override_settings(&mut settings);
+    runtime.block_on(async { check_listen_addresses(&settings) })?;
+    let directory = DataDirectory::open_directory(lock, memory_bytes)?;
     directory.apply_settings(|settings| {
         apply_memory_option(settings, memory_bytes);
         settings.disk_bytes = disk_bytes.or(settings.disk_bytes);
@@ -152,13 +155,7 @@ pub fn run_up(mut options: UpOptions) -> anyhow::Result<()> {
             settings.models = ModelSettings::default();
         }
     });
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(RUNTIME_THREAD_COUNT)
-        .thread_keep_alive(BLOCKING_THREAD_IDLE_TIMEOUT)
-        .enable_all()
-        .build()?;
     let result = runtime.block_on(async {
-        check_listen_addresses(&directory.get_settings())?;
         let credentials = establish_cluster(&directory, &options, join_code, &request).await?;
         let has_workload_option =
             options.sessions.or(options.context).is_some() || options.placement.is_some() || options.draft.is_some();

@@ -47,9 +47,22 @@ pub fn migrate_settings(
     memory_option_bytes: Option<u64>,
 ) -> anyhow::Result<Option<String>> {
     convert_memory_limit(&mut settings, memory_option_bytes);
+    store_settings(directory, &convert_format(settings)?)
+}
+
+/// The file's content in the current format, without an earlier format's unfinished change of model. Writes nothing.
+pub fn preview_settings(directory: &Path) -> anyhow::Result<Option<Vec<u8>>> {
+    let Some(mut settings) = read_settings(directory)?.filter(is_released) else {
+        return Ok(read_optional_file(&directory.join(FILE_NAME))?);
+    };
+    settings.remove("unfinished_change");
+    Ok(Some(serde_json::to_vec(&convert_format(settings)?)?))
+}
+
+fn convert_format(mut settings: ReleasedSettings) -> anyhow::Result<ReleasedSettings> {
     settings.insert("models".into(), serde_json::to_value(convert_model_settings(&settings)?)?);
     settings.insert("format_version".into(), 2.into());
-    store_settings(directory, &settings)
+    Ok(settings)
 }
 
 /// The first two releases stored `--memory` and `layerpool memory` in one field, so a limit that differs from the option

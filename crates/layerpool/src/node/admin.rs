@@ -1,8 +1,9 @@
 //! Commands that change the members or the voters.
 
+mod created_keys;
 mod last_copies;
 
-pub use last_copies::{describe_shard_loss, is_model_lost};
+pub use last_copies::{describe_shard_loss, is_model_lost, list_sole_holders};
 
 use super::{
     MIN_ID_PREFIX_LENGTH,
@@ -15,6 +16,10 @@ use last_copies::DepartureCheck;
 use layerpool_control::ControlError;
 use layerpool_store::ShardExchange;
 use layerpool_types::NodeId;
+use std::time::Duration;
+
+/// How long `remove` waits for a leader that may know a name which this node's state lacks.
+const UNKNOWN_NAME_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub async fn approve_machine(context: &NodeContext, code: &str) -> anyhow::Result<String> {
     ensure!(!context.get_view().is_removed, "this machine was removed from the cluster; run the command on a member");
@@ -29,11 +34,20 @@ pub async fn remove_member(
     exchange: &ShardExchange,
     query: &str,
     is_forced: bool,
+    keeps_keys: bool,
 ) -> anyhow::Result<String> {
+    if let Err(error) = find_member(context, query.trim())
+        && tokio::time::timeout(UNKNOWN_NAME_TIMEOUT, context.control.synchronize_view()).await.is_err()
+    {
+        bail!("{error}. This machine reaches no leader, so its list may be outdated");
+    }
     // An outdated view may know only a removed machine of that name.
     context.control.synchronize_view().await.context("no machine was removed")?;
     let (id, name) = find_member(context, query.trim())?;
     ensure!(id != context.get_id(), "{name} is this machine; use `layerpool leave`");
+    if keeps_keys {
+        created_keys::keep_keys(context, id).await.context("no machine was removed")?;
+    }
     let is_repeated = is_removed(&context.get_view(), &id);
     let loss = describe_shard_loss(context, id).filter(|_| is_forced && !is_repeated);
     if is_forced || is_repeated {
@@ -44,14 +58,20 @@ pub async fn remove_member(
                  on another machine that has the model; `--force` removes it regardless"
         );
     }
-    let describe_risk =
-        || format!("{name} is removed, but repeat the command, since the loss of one disk would undo that");
+    let key_warning = created_keys::describe_suspended_keys(&context.get_view(), id);
+    let describe_risk = || {
+        format!(
+            "{name} is removed, but repeat the command with its id {}, since the loss of one disk would undo that",
+            format_id(id)
+        )
+    };
     if wait_for_second_copy(context).await.with_context(describe_risk)? == SecondCopy::MembersOff {
         let cause = "every other machine is off; start one, or remove those that are gone for good";
         return Err(ControlError::Unavailable(cause.into())).with_context(describe_risk);
     }
     Ok(format!(
-        "Removed {name}. Its credentials and the old join code no longer work; `layerpool invite` prints the new code.{}",
+        "Removed {name}. Its credentials and the old join code no longer work; `layerpool invite` prints the new code.{}\
+         {key_warning}",
         format_loss_warning(loss)
     ))
 }
@@ -91,17 +111,27 @@ pub async fn remove_unless_needed(
     result
 }
 
+/// Names a machine in a later `remove`. Its name would then select any other member that has the same.
+pub fn format_id(id: NodeId) -> String {
+    format!("{id:.12}")
+}
+
 /// Finds a member by its exact name, or else by its name in another letter case or the start of its id. A removed
 /// one matches only if no other does, so that a removal can be repeated.
 fn find_member(context: &NodeContext, query: &str) -> anyhow::Result<(NodeId, String)> {
     let view = context.get_view();
     let names = DisplayNames::new(&view, &context.get_members());
     let lowercase_query = query.to_lowercase();
+    let has_id_prefix =
+        |id: &NodeId, prefix: &str| prefix.len() >= MIN_ID_PREFIX_LENGTH && id.to_string().starts_with(prefix);
     let mut matches: Vec<_> = (view.nodes.iter())
         .map(|(&id, record)| (id, names.get_name(&id), &record.name))
         .filter(|(id, name, declared_name)| {
             [name, declared_name].iter().any(|name| name.to_lowercase() == lowercase_query)
-                || (query.len() >= MIN_ID_PREFIX_LENGTH && id.to_string().starts_with(&lowercase_query))
+                || has_id_prefix(id, &lowercase_query)
+                // Status has shown a removed machine under this name while another had the same.
+                || (lowercase_query.rsplit_once('-'))
+                    .is_some_and(|(name, prefix)| name == declared_name.to_lowercase() && has_id_prefix(id, prefix))
         })
         .map(|(id, name, _)| (id, name))
         .collect();

@@ -5,6 +5,7 @@ use super::{
     Node, admin, doctor,
     model_names::{is_default_name, select_added_model},
     names::DisplayNames,
+    start_options,
     status::{find_exiting_node, is_chain_intact},
 };
 use layerpool_api::{
@@ -33,8 +34,11 @@ impl Backend for Node {
 
     async fn wait_for_model(&self) -> Result<Arc<ServedModel>, String> {
         let (view, mut models) = (self.context.get_view(), self.served_model.clone());
+        // After a restart every chain seems broken until gossip arrives, but the tokenizer is on this node's disk.
+        let is_stored =
+            || view.workload.as_ref().is_some_and(|workload| self.shards.store.has_metadata(workload.model));
         if view.active_epoch > 0
-            && view.chains.iter().any(|chain| !chain.is_broken)
+            && (view.chains.iter().any(|chain| !chain.is_broken) || is_stored())
             && let Ok(Ok(model)) = timeout(TOKENIZER_TIMEOUT, models.wait_for(Result::is_ok)).await
         {
             return model.clone();
@@ -136,8 +140,18 @@ impl Backend for Node {
                 self.require_membership().map(|()| self.context.transport.create_join_code().to_string())
             }
             AdminCommand::SetModel { source, sessions, context_tokens, draft } => {
-                let options = ModelOptions { session_count: sessions, context_tokens, forced_placement: None, draft };
-                self.plan_commands.change_model(source, options).await
+                // A draft model's path is valid only on this machine.
+                let has_path = draft.as_ref().is_some_and(|draft| std::path::Path::new(draft).is_absolute());
+                match start_options::find_requester(&self.context).filter(|_| source.is_none() && !has_path) {
+                    Some(node) => {
+                        start_options::send_options(&self.context, node, (sessions, context_tokens, draft)).await
+                    }
+                    None => {
+                        let options =
+                            ModelOptions { session_count: sessions, context_tokens, forced_placement: None, draft };
+                        self.plan_commands.change_model(source, options).await
+                    }
+                }
             }
             AdminCommand::Pause { duration_seconds, handover: true } => {
                 self.plan_commands.hand_over_and_pause(duration_seconds).await
@@ -152,8 +166,8 @@ impl Backend for Node {
             AdminCommand::SetMemory { budget_bytes } => self.owner.set_memory_budget(budget_bytes).await,
             AdminCommand::Drain => self.plan_commands.drain_node().await,
             AdminCommand::Leave => self.plan_commands.leave_cluster().await,
-            AdminCommand::Remove { node, force } => {
-                admin::remove_member(&self.context, &self.worker.shards.exchange, &node, force).await
+            AdminCommand::Remove { node, force, keep_keys } => {
+                admin::remove_member(&self.context, &self.worker.shards.exchange, &node, force, keep_keys).await
             }
             AdminCommand::Recover => admin::recover_quorum(&self.context).await,
             AdminCommand::Upgrade => super::upgrade::start_upgrade(&self.context),

@@ -11,7 +11,7 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
     sync::Arc,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 /// The version of the data directory's layout.
@@ -22,6 +22,7 @@ const SECRET_FILE_NAMES: [&str; 4] = ["cluster", "identity", "control.redb", "se
 /// How long the lock is awaited. A process that has received SIGTERM holds it until its exit is announced and complete.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// The options of earlier starts. `None` selects the default, which is worked out anew at each start.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -92,13 +93,22 @@ pub struct DataDirectory {
     /// The content of the file, which is unknown after a failed write. Locked during a write.
     stored_settings: parking_lot::Mutex<Option<Settings>>,
     unstored_state: parking_lot::Mutex<Option<UnstoredState>>,
+    /// Notified after a failed write of the settings.
+    write_failures: tokio::sync::Notify,
+    /// Held by the thread of `check_reopening`, which outlasts its timeout on a frozen file system.
+    reopening_lock: Arc<tokio::sync::Mutex<()>>,
     _lock: File,
 }
 
-impl DataDirectory {
-    /// Migrates the directory first. `memory_option_bytes` is the `--memory` of this start.
-    pub fn open_directory(path: PathBuf, memory_option_bytes: Option<u64>) -> anyhow::Result<Self> {
-        let describe_error = || format!("cannot use the data directory {}", path.display());
+/// Exclusive use of a data directory that may not be migrated yet.
+pub struct DirectoryLock {
+    path: PathBuf,
+    file: File,
+}
+
+impl DirectoryLock {
+    pub fn acquire_lock(path: PathBuf) -> anyhow::Result<Self> {
+        let describe_error = || describe_directory_error(&path);
         fs::create_dir_all(&path).with_context(describe_error)?;
         let lock = File::options()
             .append(true)
@@ -116,6 +126,24 @@ impl DataDirectory {
                 result => break result.with_context(describe_error)?,
             }
         }
+        Ok(Self { path, file: lock })
+    }
+
+    /// The settings as a migration would leave them, apart from the memory limit and an unfinished change of model.
+    pub fn preview_settings(&self) -> anyhow::Result<Settings> {
+        let bytes = crate::migration::preview_settings(&self.path);
+        bytes.and_then(decode_optional_settings).with_context(|| describe_directory_error(&self.path))
+    }
+}
+
+fn describe_directory_error(path: &Path) -> String {
+    format!("cannot use the data directory {}", path.display())
+}
+
+impl DataDirectory {
+    /// Migrates the directory first. `memory_option_bytes` is the `--memory` of this start.
+    pub fn open_directory(lock: DirectoryLock, memory_option_bytes: Option<u64>) -> anyhow::Result<Self> {
+        let DirectoryLock { path, file: lock } = lock;
         for error in SECRET_FILE_NAMES.iter().filter_map(|name| restrict_permissions(&path.join(name)).err()) {
             tracing::warn!("{error}");
         }
@@ -125,7 +153,7 @@ impl DataDirectory {
             Some(text) => decode_settings(text.as_bytes()),
             None => read_settings(&path.join(SETTINGS_FILE_NAME)),
         };
-        let mut settings = settings.with_context(describe_error)?;
+        let mut settings = settings.with_context(|| describe_directory_error(&path))?;
         let stored_settings = unstored.settings.is_none().then(|| settings.clone()).into();
         if unstored.state.is_none() {
             settings.pending_revocations.clear();
@@ -135,6 +163,8 @@ impl DataDirectory {
             stored_settings,
             settings: settings.into(),
             unstored_state: unstored.state.into(),
+            write_failures: Default::default(),
+            reopening_lock: Default::default(),
             _lock: lock,
         })
     }
@@ -144,10 +174,20 @@ impl DataDirectory {
         self.unstored_state.lock().take()
     }
 
-    /// Fails if `open_directory` would, because the file system has become read-only.
+    /// Fails if a start would fail or block, because the file system has become read-only or is frozen.
     pub async fn check_reopening(&self) -> anyhow::Result<()> {
-        let (mut options, path) = (tokio::fs::File::options(), self.path.join("lock"));
-        wait_for_write(async { Ok(options.append(true).create(true).open(path).await.map(drop)?) }).await
+        let path = self.path.join("lock");
+        wait_for_write(async {
+            let guard = self.reopening_lock.clone().lock_owned().await;
+            let touch_file = move || {
+                let _guard = guard;
+                // This write needs no free space, and only a timeout counts.
+                _ = File::options().append(true).create(true).open(path)?.set_modified(SystemTime::now());
+                Ok(())
+            };
+            tokio::task::spawn_blocking(touch_file).await?
+        })
+        .await
     }
 
     pub fn get_path(&self) -> &Path {
@@ -176,13 +216,23 @@ impl DataDirectory {
         wait_for_write(async { tokio::task::spawn_blocking(move || directory.write_settings()).await? }).await
     }
 
+    /// Repeats each failed write of the settings, so that a change that is in force is stored once the disk works.
+    pub async fn retry_failed_writes(self: Arc<Self>) {
+        loop {
+            self.write_failures.notified().await;
+            tokio::time::sleep(WRITE_RETRY_DELAY).await;
+            _ = self.store_settings().await;
+        }
+    }
+
     fn write_settings(&self) -> anyhow::Result<()> {
         let mut stored = self.stored_settings.lock();
         let content = self.get_settings();
         if stored.as_ref() != Some(&content) {
             *stored = None;
             let text = serde_json::to_string_pretty(&Versioned { format_version: FORMAT_VERSION, content: &content })?;
-            write_padded_text(&self.path.join(SETTINGS_FILE_NAME), text)?;
+            write_padded_text(&self.path.join(SETTINGS_FILE_NAME), text)
+                .inspect_err(|_| self.write_failures.notify_one())?;
             *stored = Some(content);
         }
         Ok(())
@@ -201,7 +251,11 @@ pub fn read_wire_version(directory: &Path) -> Option<u8> {
 }
 
 fn read_settings(path: &Path) -> anyhow::Result<Settings> {
-    open_reserved_file(path)?.map_or_else(|| Ok(Settings::default()), |bytes| decode_settings(&bytes))
+    decode_optional_settings(open_reserved_file(path)?)
+}
+
+fn decode_optional_settings(bytes: Option<Vec<u8>>) -> anyhow::Result<Settings> {
+    bytes.map_or_else(|| Ok(Settings::default()), |bytes| decode_settings(&bytes))
 }
 
 fn decode_settings(bytes: &[u8]) -> anyhow::Result<Settings> {

@@ -10,13 +10,15 @@ use std::{sync::Arc, time::Duration};
 use tokio::sync::watch;
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+const FETCH_MESSAGE: &str = "this node is fetching the model's tokenizer";
 
 /// The result follows the model of the active chains. The error says why there is none.
 pub fn follow_served_model(
     context: NodeContext,
     shards: Arc<ShardSupply>,
 ) -> watch::Receiver<Result<Arc<ServedModel>, String>> {
-    let (sender, receiver) = watch::channel(Err("the cluster has no model yet".into()));
+    let reason = if context.get_view().workload.is_some() { FETCH_MESSAGE } else { "the cluster has no model yet" };
+    let (sender, receiver) = watch::channel(Err(reason.into()));
     tokio::spawn(load_served_models(context, shards, sender));
     receiver
 }
@@ -33,7 +35,7 @@ async fn load_served_models(
     let served_metadata = Mutex::new(None);
     context
         .follow_view(select_model, async |(hash, context_tokens)| {
-            _ = sender.send(Err("this node is fetching the model's tokenizer".into()));
+            _ = sender.send(Err(FETCH_MESSAGE.into()));
             let metadata = shards.fetch_metadata(hash).await?;
             *served_metadata.lock() = Some(metadata.clone());
             let profile = build_profile(&metadata.header)?;

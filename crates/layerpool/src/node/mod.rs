@@ -31,6 +31,7 @@ mod routes;
 mod speed;
 mod speed_history;
 mod stall;
+mod start_options;
 mod status;
 mod traffic;
 pub mod upgrade;
@@ -127,6 +128,7 @@ impl Node {
         let context = NodeContext::connect_to_cluster(data_directory, credentials, facts, reports.subscribe()).await?;
 
         let transport = &context.transport;
+        tokio::spawn(context.data_directory.clone().retry_failed_writes());
         tokio::spawn(ledger::release_heap_periodically(transport.get_clock()));
         if settings.disk_bytes.is_none() {
             tokio::spawn(disk_budget::raise_default_budget(store.clone(), page_store.clone(), context.clone()));
@@ -189,7 +191,7 @@ impl Node {
             tokio::spawn(speed_monitor.repeat_measurements(worker.clone()));
         }
         let requests = RequestDirectory::start_service(context.clone(), worker.reports.subscribe());
-        Ok(Arc::new(Self {
+        let node = Arc::new(Self {
             added_models: added_models::AddedModels::start_service(&worker, &router),
             access: AccessManager::start_service(context.clone()),
             served_model: metadata::follow_served_model(context.clone(), shards.clone()),
@@ -215,6 +217,8 @@ impl Node {
             worker,
             router,
             page_cache,
-        }))
+        });
+        tokio::spawn(node.clone().serve_start_options());
+        Ok(node)
     }
 }

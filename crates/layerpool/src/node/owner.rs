@@ -292,7 +292,9 @@ impl OwnerControls {
     /// An owner's command takes effect whatever the state of the disk, so an error only says that it is not durable.
     async fn store_change(&self) -> anyhow::Result<()> {
         let result = self.context.data_directory.store_settings().await;
-        result.context("the change is in force, but a restart may undo it, since it cannot be stored")
+        result.context(
+            "the change is in force, but a restart may undo it until the disk works, since it cannot be stored",
+        )
     }
 }
 

@@ -15,10 +15,12 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// A new collector has every node's report after this time.
+const COLLECTION_DELAY: Duration = Duration::from_millis(1500);
 /// Covers two lost datagrams.
 const REPORT_LIFETIME: Duration = Duration::from_millis(3500);
 /// This many of the largest summaries fit one datagram.
@@ -68,17 +70,21 @@ pub struct RequestDirectory {
     context: NodeContext,
     chain_reports: watch::Receiver<WorkerReport>,
     collected: Mutex<CollectedReports>,
+    /// Since when this node has been the collector.
+    collection_start: Mutex<Option<Instant>>,
     /// Locked during a fetch, so that concurrent viewers share it.
     cached_list: tokio::sync::Mutex<Option<(Instant, Option<Arc<ClusterRequests>>)>>,
 }
 
 impl RequestDirectory {
     pub fn start_service(context: NodeContext, chain_reports: watch::Receiver<WorkerReport>) -> Arc<Self> {
-        let (open_requests, collected, cached_list) = Default::default();
-        let directory = Arc::new(Self { open_requests, context, chain_reports, collected, cached_list });
+        let (open_requests, collected, collection_start, cached_list) = Default::default();
+        let directory =
+            Arc::new(Self { open_requests, context, chain_reports, collected, collection_start, cached_list });
         persist_usage(directory.open_requests.key_usage.clone(), directory.context.data_directory.get_path());
         tokio::spawn(directory.clone().send_reports());
         tokio::spawn(directory.clone().serve_peers());
+        tokio::spawn(directory.clone().follow_collector());
         directory
     }
 
@@ -119,7 +125,7 @@ impl RequestDirectory {
         let mut cached_list = self.cached_list.lock().await;
         if cached_list.as_ref().is_none_or(|(time, _)| time.elapsed() >= cache_time) {
             let list = match self.select_collector() {
-                collector if collector == self.context.get_id() => Some(self.list_collected_requests()),
+                collector if collector == self.context.get_id() => Some(self.list_collected_requests().await),
                 collector => self.send_query(collector, Query::List).await.ok(),
             };
             *cached_list = Some((Instant::now(), list.map(Arc::new)));
@@ -149,7 +155,29 @@ impl RequestDirectory {
         view.voters.iter().chain(members.keys()).find(is_reachable).copied().unwrap_or(self.context.get_id())
     }
 
-    fn list_collected_requests(&self) -> ClusterRequests {
+    async fn follow_collector(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
+        let (mut views, mut members) = (self.context.control.watch_view(), self.context.membership.watch_members());
+        loop {
+            self.update_collection_start();
+            tokio::select! {
+                result = views.changed() => result?,
+                result = members.changed() => result?,
+            }
+        }
+    }
+
+    fn update_collection_start(&self) -> Option<Instant> {
+        let (is_collector, mut start) =
+            (self.select_collector() == self.context.get_id(), self.collection_start.lock());
+        *start = is_collector.then(|| start.unwrap_or_else(Instant::now));
+        *start
+    }
+
+    /// Waits while this node may lack reports. The asker may have seen the change of collector first.
+    async fn list_collected_requests(&self) -> ClusterRequests {
+        if !self.context.is_only_member() {
+            sleep_until(self.update_collection_start().unwrap_or_else(Instant::now) + COLLECTION_DELAY).await;
+        }
         let mut collected = self.collected.lock();
         let mut requests = collected.list_requests();
         requests.insert(self.context.get_id(), self.open_requests.list_summaries());
@@ -197,7 +225,7 @@ impl RequestDirectory {
 
     async fn answer_query(self: Arc<Self>, mut connection: Connection) -> io::Result<()> {
         match read_message(&mut connection, MAX_MESSAGE_BYTES).await? {
-            Query::List => write_message(&mut connection, &self.list_collected_requests()).await,
+            Query::List => write_message(&mut connection, &self.list_collected_requests().await).await,
             Query::KeyUsage => write_message(&mut connection, &self.open_requests.key_usage.get_totals()).await,
             Query::Cancel(id) => write_message(&mut connection, &self.open_requests.cancel_request(id)).await,
         }

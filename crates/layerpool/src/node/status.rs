@@ -59,8 +59,10 @@ impl StatusBuilder {
             }
         }
         let (coverage, wireless_coverage) = coverage::describe_coverage(&view, &members, &names);
-        // The leader assesses these only once a minute, and a ready standby disproves its result.
-        let mut indispensable_nodes = Vec::from_iter(view.indispensable_nodes.iter().map(|id| names.get_name(id)));
+        // The leader assesses these only once a minute. Gossip shows a last copy sooner, and a ready standby disproves both.
+        let mut indispensable_ids = super::admin::list_sole_holders(&view, &members);
+        indispensable_ids.extend(&view.indispensable_nodes);
+        let mut indispensable_nodes = Vec::from_iter(indispensable_ids.iter().map(|id| names.get_name(id)));
         indispensable_nodes.retain(|name| !coverage.iter().any(|loss| loss.node == *name && loss.is_ready()));
         api::ClusterStatus {
             cluster_id: self.context.transport.get_cluster_id().to_string(),

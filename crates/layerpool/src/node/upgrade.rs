@@ -90,7 +90,7 @@ impl Node {
                 None => sleep(PHASE_POLL_INTERVAL).await,
             }
         };
-        check_data_directory(context).await?;
+        check_restart(context).await?;
         reach_phase(context, id, UpgradePhase::Prepared).await?;
         update_facts(context, |facts| facts.phase = Some(UpgradePhase::Finishing));
         let _block = requests.block_admission();
@@ -103,6 +103,7 @@ impl Node {
         reach_phase(context, id, UpgradePhase::Idle).await?;
         let refusal = self.plan_commands.finish_requests().await;
         check_executable(executable).await?;
+        check_restart(context).await?;
         reach_phase(context, id, UpgradePhase::Restarting).await?;
         Ok((closed_gate, refusal))
     }
@@ -114,7 +115,7 @@ async fn wait_for_command(context: &NodeContext, executable: &Executable) -> u64
         context.transport.get_clock().sleep_until_tick(FILE_POLL_INTERVAL).await;
         let replacement = executable.inspect_replacement().await;
         let problem = match replacement {
-            Some(Replacement::Working { .. }) => check_data_directory(context).await.err(),
+            Some(Replacement::Working { .. }) => check_restart(context).await.err(),
             _ => None,
         };
         context
@@ -156,7 +157,14 @@ async fn check_executable(executable: &Executable) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn check_data_directory(context: &NodeContext) -> anyhow::Result<()> {
+async fn check_restart(context: &NodeContext) -> anyhow::Result<()> {
+    let settings = context.data_directory.get_settings();
+    for address in [settings.listen, settings.api_listen].into_iter().flatten() {
+        let mut any_port_address = address;
+        any_port_address.set_port(0);
+        let result = std::net::UdpSocket::bind(any_port_address);
+        result.with_context(|| format!("the node could not start again, since it cannot listen on {address}"))?;
+    }
     context.data_directory.check_reopening().await.context("the node could not start again")?;
     context.data_directory.store_settings().await.context("a restart would lose this machine's settings")
 }
@@ -253,6 +261,14 @@ fn check_readiness(context: &NodeContext, members: &MemberMap) -> anyhow::Result
         chains.map(|chain| BTreeSet::from_iter(chain.chain.stages.iter().map(|stage| stage.node).filter(is_outdated)));
     let mut needed = outdated_stages.min_by_key(BTreeSet::len).unwrap_or_default();
     needed.extend(view.voters.iter().copied().filter(is_outdated));
+    // A restarted voter votes only once it has heard from a majority of the voters, not counting itself.
+    let is_off =
+        |node: &NodeId| is_omitted(node) && members.get(node).is_none_or(|each| each.state == MemberState::Dead);
+    let absent_voters = Vec::from_iter(view.voters.iter().copied().filter(is_off));
+    let restarts_voter = view.voters.iter().any(|voter| installed.contains(voter));
+    if restarts_voter && absent_voters.len() == view.voters.len() / 2 {
+        needed.extend(absent_voters);
+    }
     // An added model whose machine is off has no service to lose.
     let added_chains = view.list_added_chains().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
     needed.extend(added_chains.flat_map(|chain| &chain.chain.stages).map(|stage| stage.node).filter(is_outdated));

@@ -267,6 +267,38 @@ async fn serve_vocabulary(directory: &Path, token_count: usize, budget: &str) ->
     Ok(cluster)
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn request_to_a_node_that_has_just_restarted_waits_for_its_tokenizer() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    write_model_with_vocabulary(directory.path(), 150_000)?;
+    let (_testbed, mut cluster) = prepare_cluster(&directory.path().display().to_string(), 2, "1 GB")?;
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let [stage, node] = cluster.nodes.get_disjoint_mut([0, 1])?;
+    let client = ChatClient::new(&node.endpoint, TIMEOUT);
+    let request = json!({
+        "messages": [{"role": "user", "content": "a"}], "max_tokens": 1,
+        "stream": true, "stream_options": {"include_usage": true},
+    });
+    client.complete_request(request.clone()).await?;
+    // As in an upgrade, the stage is not known to run when the request arrives.
+    node.kill_process();
+    stage.pause_process()?;
+    node.start_process()?;
+    let deadline = tokio::time::Instant::now() + TIMEOUT;
+    while node.endpoint.open_connection().await.is_err() {
+        anyhow::ensure!(tokio::time::Instant::now() < deadline, "the API does not listen");
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    let resume_stage = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        stage.resume_process()
+    };
+    tokio::try_join!(client.complete_request(request), resume_stage).map(drop)
+}
+
 /// The fixed overhead would hold one copy of this vocabulary, but not two.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn last_stage_shares_its_tokenizer_with_the_api() -> Result<()> {

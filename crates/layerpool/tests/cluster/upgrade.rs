@@ -292,20 +292,81 @@ async fn upgrade_needs_the_machine_of_an_added_model() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug upgrade-cancelled-silently")]
-async fn upgrade_omits_a_machine_whose_disk_is_frozen() {
-    let mut is_omitted = false;
-    if !layerpool_testbed::skip_unless_root("upgrade_omits_a_machine_whose_disk_is_frozen") {
-        let cluster = prepare_linked_cluster(1).unwrap();
-        let disk_path = cluster.nodes[0].data_directory.parent().unwrap();
-        let disk = layerpool_testbed::faults::Disk::mount_new_image(disk_path, 64 << 20).unwrap();
-        let mut cluster = start_cluster(cluster).await.unwrap();
-        let _stall = disk.stall_writes().unwrap();
-        install_script(&cluster.nodes[0].binary, &format!("exec {PROGRAM} \"$@\"")).unwrap();
-        let is_upgrade_warning = |warning: &&String| warning.contains("`layerpool upgrade`");
-        let is_inspected = |status: &ClusterStatus| status.warnings.iter().any(|warning| is_upgrade_warning(&warning));
-        let status = cluster.wait_for_status("the executable is known", TIMEOUT, is_inspected).await.unwrap();
-        is_omitted = status.warnings.iter().filter(is_upgrade_warning).any(|warning| warning.contains("omits node-0"));
+async fn upgrade_omits_a_machine_whose_disk_is_frozen() -> Result<()> {
+    if layerpool_testbed::skip_unless_root("upgrade_omits_a_machine_whose_disk_is_frozen") {
+        return Ok(());
     }
-    assert!(is_omitted, "known bug upgrade-cancelled-silently");
+    let cluster = prepare_linked_cluster(1)?;
+    let disk_path = cluster.nodes[0].data_directory.parent().unwrap();
+    let disk = layerpool_testbed::faults::Disk::mount_new_image(disk_path, 64 << 20)?;
+    let mut cluster = start_cluster(cluster).await?;
+    let stall = disk.stall_writes()?;
+    install_script(&cluster.nodes[0].binary, &format!("exec {PROGRAM} \"$@\""))?;
+    let is_upgrade_warning = |warning: &&String| warning.contains("`layerpool upgrade`");
+    let is_inspected = |status: &ClusterStatus| status.warnings.iter().any(|warning| is_upgrade_warning(&warning));
+    let warnings = cluster.wait_for_status("the executable is known", TIMEOUT, is_inspected).await?.warnings;
+    assert!(warnings.iter().filter(is_upgrade_warning).any(|warning| warning.contains("omits node-0")), "{warnings:?}");
+    drop(stall);
+    wait_for_warning(&mut cluster, "restarts node-0").await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgrade_stops_if_a_disk_turns_read_only_while_it_waits() -> Result<()> {
+    let mut cluster = start_cluster(prepare_linked_cluster(2)?).await?;
+    let long_answer = start_long_answer(&cluster.nodes[0]).await?;
+    start_upgrade(&mut cluster, &[0, 1]).await?;
+    wait_for_warning(&mut cluster, "the open requests on node-0; `layerpool resume` cancels it").await?;
+    let lock_path = cluster.nodes[0].data_directory.join("lock");
+    fs::remove_file(&lock_path).and_then(|()| fs::create_dir(&lock_path))?;
+    drop(long_answer);
+    for node in &cluster.nodes {
+        let has_stopped = async || node.read_log()?.find("The upgrade has stopped").context("it is running");
+        wait_until("the upgrade has stopped", TIMEOUT, has_stopped).await?;
+        assert_eq!(count_restarts(node)?, 0);
+    }
+    assert!(cluster.nodes[0].read_log()?.contains("could not start again"));
+    cluster.wait_until_serving(TIMEOUT).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgrade_is_refused_if_it_would_end_the_quorum() -> Result<()> {
+    let mut cluster = prepare_linked_cluster(3)?;
+    let placement_argument = cluster.testbed.write_placement([("node-0".to_owned(), 96)])?;
+    cluster.nodes[0].role_arguments.push(placement_argument);
+    let mut cluster = start_cluster(cluster).await?;
+    cluster.wait_for_status("all nodes vote", TIMEOUT, |status| status.voters.len() == 3).await?;
+    cluster.nodes[2].terminate_process(TIMEOUT).await?;
+    cluster.wait_for_status("the absence is known", TIMEOUT, |status| status.count_alive_members() == 2).await?;
+    for node in &cluster.nodes[..2] {
+        install_script(&node.binary, &format!("exec {PROGRAM} \"$@\""))?;
+    }
+    wait_for_warning(&mut cluster, "with the new executable on node-2").await?;
+    let error = cluster.nodes[0].run_cli(&["upgrade"]).expect_err("the voters could not confirm their state");
+    assert!(error.to_string().contains("with the new executable on node-2"), "{error}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgrade_omits_a_machine_that_has_lost_its_listen_address() -> Result<()> {
+    if layerpool_testbed::skip_unless_root("upgrade_omits_a_machine_that_has_lost_its_listen_address") {
+        return Ok(());
+    }
+    let testbed = Testbed::create_uniform(1, "1 GB", Isolation::Namespaces)?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &ClusterOptions::new(PROGRAM, "synthetic:micro", 1, 256), 0..1)?;
+    let change_address = |verb| {
+        let mut command = testbed.create_command(0, "ip");
+        layerpool_testbed::run_to_completion(command.args(["address", verb, "192.0.2.9/32", "dev", "lo"]))
+    };
+    change_address("add")?;
+    let node = &mut cluster.nodes[0];
+    node.binary = node.host_directory.join("layerpool");
+    std::os::unix::fs::symlink(PROGRAM, &node.binary)?;
+    node.extra_arguments.push("--listen=192.0.2.9:7181".into());
+    let mut cluster = start_cluster(cluster).await?;
+    change_address("delete")?;
+    install_script(&cluster.nodes[0].binary, &format!("exec {PROGRAM} \"$@\""))?;
+    let is_inspected = |status: &ClusterStatus| status.warnings.iter().any(|line| line.contains("`layerpool upgrade`"));
+    let warnings = cluster.wait_for_status("the executable is known", TIMEOUT, is_inspected).await?.warnings;
+    assert!(warnings.iter().any(|line| line.contains("cannot listen on 192.0.2.9:7181")), "{warnings:?}");
+    Ok(())
 }

@@ -6,8 +6,12 @@ use layerpool_types::{KeyId, KeyKind, KeyRecord};
 use std::time::Duration;
 
 fn build_key_request(key: &str, name: &str) -> Request {
-    let record =
-        KeyRecord { kind: KeyKind::Personal { name: name.into() }, created_unix_seconds: 0, is_revoked: false };
+    let record = KeyRecord {
+        kind: KeyKind::Personal { name: name.into() },
+        created_unix_seconds: 0,
+        is_revoked: false,
+        origin: Default::default(),
+    };
     Request::ChangeAccess(AccessChange::StoreKey(KeyId::hash_key(key), record))
 }
 

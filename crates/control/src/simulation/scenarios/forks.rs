@@ -21,8 +21,8 @@ fn start_cluster(seed: u64, machine_count: usize) -> World {
 }
 
 fn create_key(world: &mut World, index: usize, name: &str) {
-    let record =
-        KeyRecord { kind: KeyKind::Personal { name: name.into() }, created_unix_seconds: 0, is_revoked: false };
+    let (kind, origin) = (KeyKind::Personal { name: name.into() }, Default::default());
+    let record = KeyRecord { kind, created_unix_seconds: 0, is_revoked: false, origin };
     world.run_request(index, Request::ChangeAccess(AccessChange::StoreKey(KeyId::hash_key(name), record))).unwrap();
 }
 
@@ -405,15 +405,64 @@ fn partitioned_node_refuses_a_revoked_key_once_it_reconnects() {
 }
 
 #[test]
+#[should_panic(expected = "known bug partitioned-node-accepts-revoked-key")]
+fn partitioned_node_stops_accepting_a_removed_machine_within_an_hour() {
+    let mut world = start_cluster(1, 5);
+    let id = world.machines[4].id;
+    isolate_machines(&mut world, &[3, 4]);
+    world.run_seconds(10);
+    world.run_request(0, Request::RemoveNode(id)).unwrap();
+    world.run_seconds(3600);
+    let view = get_view(&world, 3);
+    assert!(!view.is_confirmed || view.nodes[&id].is_removed, "known bug partitioned-node-accepts-revoked-key");
+}
+
+#[test]
+#[should_panic(expected = "known bug sole-stage-serves-stale-state")]
+fn machines_that_were_off_during_a_revocation_do_not_confirm_each_other() {
+    let fleet = [(0, WIRED_LINK), (0, WIRED_LINK), (0, WIRED_LINK), (0, WIRED_LINK), (12, WIRED_LINK)];
+    let mut world = World::start_serving(1, &fleet, true);
+    create_key(&mut world, 0, "ana");
+    world.run_seconds(5);
+    world.kill_processes([3, 4]);
+    world.run_seconds(5);
+    revoke_key(&mut world, 0, "ana");
+    world.kill_processes(0..3);
+    [3, 4].into_iter().for_each(|index| world.start_process(index));
+    world.run_seconds(30);
+    let view = get_view(&world, 4);
+    assert!(!(view.is_confirmed && accepts_key(view, "ana")), "known bug sole-stage-serves-stale-state");
+}
+
+#[test]
 #[should_panic(expected = "known bug removed-machine-keeps-its-keys")]
-fn removal_revokes_the_keys_that_the_machine_created() {
+fn key_without_a_recorded_origin_ends_with_the_machine_that_created_it() {
     let mut world = start_cluster(1, 4);
     let machine = (0..4).find(|index| !world.list_voter_machines().contains(index)).unwrap();
     let other = (machine + 1) % 4;
     create_key(&mut world, machine, "ana");
     world.run_request(other, Request::RemoveNode(world.machines[machine].id)).unwrap();
     world.run_seconds(30);
-    assert!(!accepts_key(get_view(&world, other), "ana"), "known bug removed-machine-keeps-its-keys");
+    let view = get_view(&world, other);
+    let is_suspended = view.access.suspended_keys.contains(&KeyId::hash_key("ana"));
+    assert!(is_suspended || !accepts_key(view, "ana"), "known bug removed-machine-keeps-its-keys");
+}
+
+#[test]
+fn departure_without_a_quorum_is_committed_by_the_member_that_stored_it() {
+    let mut world = start_cluster(1, 4);
+    let voters = Vec::from_iter(world.list_voter_machines());
+    let other = (0..4).find(|index| !voters.contains(index)).unwrap();
+    for (departing, holder) in [(other, voters[0]), (voters[0], other)] {
+        world = start_cluster(1, 4);
+        let [id, holder_id] = [departing, holder].map(|index| world.machines[index].id);
+        world.kill_processes([voters[1], voters[2]]);
+        world.run_request(departing, Request::RemoveNode(id)).unwrap_err();
+        world.run_request(departing, Request::AnnounceDeparture(vec![holder_id])).unwrap();
+        world.kill_processes([departing, holder]);
+        [holder, voters[1], voters[2]].into_iter().for_each(|index| world.start_process(index));
+        world.wait_until(60, |world| world.checker.newest.has_left(&id));
+    }
 }
 
 #[test]

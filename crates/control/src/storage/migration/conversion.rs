@@ -229,7 +229,12 @@ fn convert_key(record: &released::KeyRecord) -> KeyRecord {
             KeyKind::Link { node, listener: LinkListener { address: listen, tls: None } }
         }
     };
-    KeyRecord { kind, created_unix_seconds: record.created_unix_seconds, is_revoked: record.is_revoked }
+    KeyRecord {
+        kind,
+        created_unix_seconds: record.created_unix_seconds,
+        is_revoked: record.is_revoked,
+        origin: Default::default(),
+    }
 }
 
 #[cfg(test)]

@@ -4,7 +4,7 @@
 
 use super::environment::load_environment;
 use crate::commands::terminal::write_notice;
-use crate::node::data_directory::DataDirectory;
+use crate::node::data_directory::DirectoryLock;
 use layerpool_platform::write_private_file;
 use layerpool_transport::ClusterCredentials;
 use std::fs::{self, File};
@@ -39,7 +39,9 @@ pub fn supervise_node(program: &Path, data_directory: &Path) {
         while has_no_cluster() {
             std::thread::sleep(RESTART_DELAY);
         }
-        if DataDirectory::open_directory(data_directory.to_owned(), None).is_ok_and(|each| each.get_settings().has_left)
+        if DirectoryLock::acquire_lock(data_directory.to_owned())
+            .and_then(|lock| lock.preview_settings())
+            .is_ok_and(|settings| settings.has_left)
         {
             return log_line("This machine has left its cluster, and the service ends.");
         }

@@ -6,7 +6,7 @@ use crate::node::MIN_ID_PREFIX_LENGTH;
 use anyhow::{Context, bail, ensure};
 use layerpool_api::get_unix_seconds;
 use layerpool_control::ControlError;
-use layerpool_types::{KeyId, KeyKind, KeyRecord, LinkListener};
+use layerpool_types::{KeyId, KeyKind, KeyOrigin, KeyRecord, LinkListener};
 use std::time::Duration;
 use tokio::time::timeout;
 
@@ -24,8 +24,8 @@ impl AccessManager {
         );
         // An uncommitted revocation may free the name.
         self.commit_revocations().await.context("no key was created")?;
-        let kind = KeyKind::Personal { name: name.into() };
-        let record = KeyRecord { kind, created_unix_seconds: get_unix_seconds(), is_revoked: false };
+        let (kind, origin) = (KeyKind::Personal { name: name.into() }, KeyOrigin::Node(self.context.get_id()));
+        let record = KeyRecord { kind, created_unix_seconds: get_unix_seconds(), is_revoked: false, origin };
         let result = self.context.control.store_key(id, record).await;
         if let Err(ControlError::Unavailable(_)) = result {
             // A later commit would block the name with a key that nobody has.
@@ -54,7 +54,8 @@ impl AccessManager {
             let kind = KeyKind::Link { node: own_node, listener: listener.clone() };
             if view.access.keys.get(&id).is_none_or(|record| record.kind != kind) {
                 let created_unix_seconds = get_unix_seconds().max(earliest_time);
-                self.context.control.store_key(id, KeyRecord { kind, created_unix_seconds, is_revoked: false }).await?;
+                let record = KeyRecord { kind, created_unix_seconds, is_revoked: false, origin: KeyOrigin::Unrecorded };
+                self.context.control.store_key(id, record).await?;
             }
         }
         self.refresh_policy();

@@ -10,7 +10,7 @@ mod reachability;
 mod second_copy;
 
 pub use policy::list_blocked_gateways;
-pub use second_copy::{SecondCopy, has_one_running_peer_of_several, wait_for_second_copy};
+pub use second_copy::{SecondCopy, announce_departure, wait_for_second_copy};
 
 use super::context::NodeContext;
 use layerpool_api::AccessPolicy;

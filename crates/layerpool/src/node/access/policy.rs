@@ -89,7 +89,9 @@ impl PolicyInputs<'_> {
     fn describe_keys(&self, names: &DisplayNames) -> BTreeMap<KeyId, KeyStatus> {
         let keys = self.view.access.keys.iter().map(|(id, record)| {
             let (kind, name, is_exposed) = match &record.kind {
-                KeyKind::Personal { name } => (KeyType::Personal, name.clone(), false),
+                KeyKind::Personal { name } => {
+                    (KeyType::Personal, name.clone(), self.view.access.suspended_keys.contains(id))
+                }
                 // A removed machine still has its link's key on its disk.
                 KeyKind::Link { node, .. } => {
                     (KeyType::Link, format!("link of {}", names.get_name(node)), is_removed(&self.view, node))
@@ -176,7 +178,10 @@ mod tests {
             view.nodes.insert(id, Arc::default());
         }
         let kind = KeyKind::Link { node: ORIGIN, listener: LinkListener { address: ([0; 4], 7182).into(), tls: None } };
-        view.access.keys.insert(LINK_ID, KeyRecord { kind, created_unix_seconds: 0, is_revoked: false }.into());
+        view.access.keys.insert(
+            LINK_ID,
+            KeyRecord { kind, created_unix_seconds: 0, is_revoked: false, origin: Default::default() }.into(),
+        );
         view.voters.push(node);
         PolicyInputs {
             node,

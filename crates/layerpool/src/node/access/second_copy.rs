@@ -22,24 +22,24 @@ pub async fn wait_for_second_copy(context: &NodeContext) -> Result<SecondCopy, C
     if others.is_empty() {
         return Ok(SecondCopy::NoOtherMember);
     }
-    let list_running = |members: &MemberMap| -> Vec<NodeId> {
-        let is_running = |id: &NodeId| members.get(id).is_some_and(|member| member.state != MemberState::Dead);
-        others.iter().copied().filter(is_running).take(MAX_ASKED_MEMBER_COUNT).collect()
-    };
     let mut members = context.membership.watch_members();
     tokio::select! {
-        result = context.control.wait_for_second_copy(list_running(&context.get_members())) => {
+        result = context.control.wait_for_second_copy(list_running(&others, &context.get_members())) => {
             result.map(|()| SecondCopy::Stored)
         }
-        _ = members.wait_for(|members| list_running(members).is_empty()) => Ok(SecondCopy::MembersOff),
+        _ = members.wait_for(|members| list_running(&others, members).is_empty()) => Ok(SecondCopy::MembersOff),
     }
 }
 
-/// Whether this node's departure would be on one disk, although several members remain.
-pub fn has_one_running_peer_of_several(context: &NodeContext) -> bool {
-    let (others, members) = (list_other_members(context), context.get_members());
-    let is_alive = |id: &&NodeId| members.get(id).is_some_and(|member| member.state == MemberState::Alive);
-    others.len() > 1 && others.iter().filter(is_alive).count() < 2
+/// Returns whether a running member has stored this node's uncommitted departure.
+pub async fn announce_departure(context: &NodeContext) -> bool {
+    let peers = list_running(&list_other_members(context), &context.get_members());
+    context.control.announce_departure(peers).await.is_ok()
+}
+
+fn list_running(nodes: &[NodeId], members: &MemberMap) -> Vec<NodeId> {
+    let is_running = |id: &NodeId| members.get(id).is_some_and(|member| member.state != MemberState::Dead);
+    nodes.iter().copied().filter(is_running).take(MAX_ASKED_MEMBER_COUNT).collect()
 }
 
 fn list_other_members(context: &NodeContext) -> Vec<NodeId> {

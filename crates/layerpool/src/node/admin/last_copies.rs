@@ -6,7 +6,7 @@ use layerpool_control::{ControlView, RetainedModel};
 use layerpool_membership::{Member, MemberMap, MemberState};
 use layerpool_planner::{Workload, get_shard_disk_bytes, list_weight_shards};
 use layerpool_store::{Departure, ShardExchange};
-use layerpool_types::{ContentHash, ModelPreparation, NodeId, ShardKey};
+use layerpool_types::{ChainPhase, ContentHash, ModelPreparation, NodeId, ShardKey};
 use rand::seq::SliceRandom;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +25,20 @@ pub fn describe_shard_loss(context: &NodeContext, id: NodeId) -> Option<String> 
         let holders = list_other_holders(context, &view, model, id, is_served);
         format_loss(model, holders.values().filter(|holders| holders.is_empty()).count())
     })
+}
+
+/// The stages of active chains that are the only running members with one of the served model's shards.
+pub fn list_sole_holders(view: &ControlView, members: &MemberMap) -> BTreeSet<NodeId> {
+    let Some(workload) = view.workload.as_ref() else { return BTreeSet::new() };
+    let chains =
+        view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active && chain.chain.model == workload.model);
+    let stage_nodes = BTreeSet::from_iter(chains.flat_map(|chain| &chain.chain.stages).map(|stage| stage.node));
+    let find_sole_holder = |key| {
+        let running = members.iter().filter(|(id, member)| member.state != MemberState::Dead && !is_removed(view, id));
+        let mut holders = running.filter(|(_, member)| member.facts.can_send_shard(workload.model, key));
+        holders.next().map(|(id, _)| *id).filter(|id| stage_nodes.contains(id) && holders.next().is_none())
+    };
+    list_weight_shards(&workload.profile).filter_map(find_sole_holder).collect()
 }
 
 /// The verifications for one removal, whose holders stop relying on the departing node's copies.

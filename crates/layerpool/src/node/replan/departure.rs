@@ -2,8 +2,8 @@
 
 use super::{POLL_INTERVAL, PlanCommands};
 use crate::node::{
-    access::has_one_running_peer_of_several,
-    admin::{describe_shard_loss, format_loss_warning, remove_unless_needed},
+    access::announce_departure,
+    admin::{describe_shard_loss, format_id, format_loss_warning, remove_unless_needed},
     context::NodeContext,
 };
 use anyhow::{Context, bail, ensure};
@@ -63,8 +63,7 @@ impl PlanCommands {
         )?;
         let id = self.context.get_id();
         let loss = describe_shard_loss(&self.context, id);
-        // After its removal, this node can ask no member.
-        let has_single_copy = has_one_running_peer_of_several(&self.context);
+        let was_removed = self.context.get_view().is_removed;
         let is_committed = self.owner.run_departure(self.commit_removal()).await?;
         // Another holder may have been removed meanwhile.
         let mut warning = format_loss_warning(loss.or_else(|| describe_shard_loss(&self.context, id)));
@@ -79,19 +78,27 @@ impl PlanCommands {
         if let Err(error) = directory.store_settings().await {
             warning += &format!("\nWarning: the node may start again, since the departure is not stored: {error:#}");
         }
+        let is_announced = !is_committed && announce_departure(&self.context).await;
+        let has_single_copy =
+            is_committed && !was_removed && self.context.control.wait_for_removal_copy().await.is_err();
         _ = self.departure.set(block);
         let path = directory.get_path().display();
         ensure!(
+            !is_announced,
+            "this machine has left, but no leader confirmed its removal. The running members have stored it, and commit \
+             it once the voters return. Delete {path}{warning}"
+        );
+        ensure!(
             is_committed,
             "this machine has left, but no leader confirmed its removal, so the others may still admit it and its share \
-             link. Run `layerpool remove {}` on one of them, and delete {path}{warning}",
-            directory.get_settings().get_name()
+             link. Run `layerpool remove {} --keep-keys` on one of them, and delete {path}{warning}",
+            format_id(id)
         );
         ensure!(
             !has_single_copy,
             "this machine has left, but only one machine has stored that, and the loss of its disk would undo it. Run \
-             `layerpool remove {}` once a second one runs, and delete {path}{warning}",
-            directory.get_settings().get_name()
+             `layerpool remove {} --keep-keys` once a second one runs, and delete {path}{warning}",
+            format_id(id)
         );
         Ok(format!(
             "This machine has left the cluster. Delete {path} to free its disk space, or to join again.{warning}"

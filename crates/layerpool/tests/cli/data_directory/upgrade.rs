@@ -259,7 +259,6 @@ async fn revocation_in_the_settings_outlasts_a_start_that_can_write_only_those()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug imported-link-outlasts-stop")]
 async fn link_that_the_only_voter_imports_alone_does_not_outlast_a_stop() {
     let fixture_directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-1-pair");
     let mut cluster = prepare_fixture_nodes(fixture_directory, 2).unwrap();
@@ -280,5 +279,26 @@ async fn link_that_the_only_voter_imports_alone_does_not_outlast_a_stop() {
     other.start_process().unwrap();
     let is_merged = async || other.run_cli(&["keys", "list"])?.find("Ana").context("the key is not listed");
     wait_until("the histories are merged", TIMEOUT, is_merged).await.unwrap();
-    assert!(check_link(other).is_err(), "known bug imported-link-outlasts-stop");
+    assert!(check_link(other).is_err(), "the link is valid");
+}
+
+#[test]
+fn refused_start_does_not_migrate_the_directory() -> Result<()> {
+    let cluster = prepare_first_node()?;
+    let directory = &cluster.nodes[0].data_directory;
+    let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+    let used_address = format!("--api-listen={}", listener.local_addr()?);
+    for (argument, expected) in
+        [(&*used_address, "pass another --api-listen"), ("--model=missing.gguf", "missing.gguf")]
+    {
+        let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_layerpool"));
+        command.args(["up", "--no-discovery", "--listen=127.0.0.1:0", "--memory=10MB", argument]);
+        let output = command.env_remove("LAYERPOOL_JOIN").env("LAYERPOOL_DATA_DIR", directory).output()?;
+        assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
+        for name in ["settings.json", "control.redb"] {
+            let original = fs::read(Path::new(FIXTURE_DIRECTORY).join("node-0").join(name))?;
+            assert!(fs::read(directory.join(name))? == original, "{argument} has changed {name}");
+        }
+    }
+    Ok(())
 }

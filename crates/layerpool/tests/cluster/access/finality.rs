@@ -230,3 +230,19 @@ async fn request_to_a_slow_member_is_cached_once_cache_clear_has_returned() -> R
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn owner_command_is_stored_once_the_disk_works_again() -> Result<()> {
+    let mut cluster = start_loopback_cluster(1).await?;
+    let node = &mut cluster.nodes[0];
+    let paths = ["settings.json", "settings.moved"].map(|name| node.data_directory.join(name));
+    fs::rename(&paths[0], &paths[1]).and_then(|()| fs::create_dir(&paths[0]))?;
+    node.run_cli(&["memory", "900MB"]).expect_err("no file can replace a directory");
+    fs::remove_dir(&paths[0])?;
+    let is_stored = async || fs::read_to_string(&paths[0])?.find("900000000").context("the file lacks the limit");
+    wait_until("the limit is stored", TIMEOUT / 4, is_stored).await?;
+    node.kill_process();
+    node.start_process()?;
+    assert_eq!(cluster.wait_until_serving(TIMEOUT).await?.members[0].budget_bytes, 900_000_000);
+    Ok(())
+}

@@ -234,3 +234,17 @@ async fn largest_bodies_of_a_long_context_fit_the_fixed_overhead() -> Result<()>
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn list_of_a_new_collector_is_not_complete_without_the_running_request() -> Result<()> {
+    let mut cluster = start_loopback_cluster(3).await?;
+    let status = cluster.wait_for_status("there are three voters", TIMEOUT, |status| status.voters.len() == 3).await?;
+    cluster.nodes.sort_by_key(|node| status.voters.iter().position(|voter| *voter == node.name));
+    let [collector, successor, entry] = &mut cluster.nodes[..] else { unreachable!("there are three nodes") };
+    let _requests = start_long_requests(&entry.endpoint, 1);
+    wait_for_requests(&collector.endpoint, |list| !list.requests.is_empty()).await?;
+    collector.terminate_process(TIMEOUT).await?;
+    let list = wait_for_requests(&successor.endpoint, |list| list.is_complete).await?;
+    assert_eq!(list.requests.len(), 1);
+    Ok(())
+}

@@ -3,6 +3,7 @@
 use super::*;
 use layerpool_testbed::{Network, run_to_completion, skip_unless_root};
 use std::{os::unix::process::CommandExt, process::Command};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
 /// curl prints only the status code.
@@ -77,7 +78,7 @@ async fn remote_client_of_a_proxy_that_runs_as_the_owner_needs_a_key() -> Result
     Ok(())
 }
 
-/// The node sees no connection from another machine, as with `ssh -R`.
+/// The node sees no connection from another machine, and the relay has no known name.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known bug plain-http")]
 async fn client_of_a_tunnel_that_runs_as_the_owner_needs_a_key() {
@@ -93,28 +94,86 @@ async fn client_of_a_tunnel_that_runs_as_the_owner_needs_a_key() {
     assert_eq!(status_code, 401, "known bug plain-http");
 }
 
-/// Another program of the client's account serves a remote client, and the node can inspect neither.
+/// Bash stands in for `ssh -R`: it has that name, and a connection to another machine.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug local-client-taken-for-proxy")]
-async fn local_client_of_another_account_needs_no_key_beside_an_unrelated_server() {
-    assert!(!skip_unless_root("local_client_of_another_account"), "known bug local-client-taken-for-proxy");
-    let testbed = Testbed::create_uniform(2, "1 GB", Isolation::Namespaces).unwrap();
+async fn client_of_an_ssh_tunnel_needs_a_key() -> Result<()> {
+    if skip_unless_root("client_of_an_ssh_tunnel_needs_a_key") {
+        return Ok(());
+    }
+    let testbed = Testbed::create_uniform(2, "1 GB", Isolation::Namespaces)?;
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 512);
-    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..1).unwrap();
+    let cluster = start_nodes(Cluster::prepare_nodes(&testbed, &options, 0..1)?).await?;
+    let (node, remote_address) = (&cluster.nodes[0], (Network::get_address(1, 0), 2222).into());
+    let socket = testbed.create_endpoint(1, remote_address).create_socket()?;
+    socket.bind(remote_address)?;
+    let _listener = socket.listen(8)?;
+    let [remote_path, node_path] =
+        [remote_address, node.endpoint.address].map(|address| format!("/dev/tcp/{}/{}", address.ip(), address.port()));
+    let script = format!(
+        "exec 3<>{remote_path} 4<>{node_path}; printf 'GET /v1/models HTTP/1.1\\r\\nHost: localhost\\r\\n\\r\\n' >&4; \
+         read -r _ code _ <&4; echo $code"
+    );
+    for (name, expected) in [("ssh", "401"), ("browser", "200")] {
+        let program = node.host_directory.join(name);
+        std::os::unix::fs::symlink("/bin/bash", &program)?;
+        let status_code = run_to_completion(testbed.create_command(0, program).args(["-c", &script]))?;
+        assert_eq!(status_code.trim(), expected, "{name}");
+    }
+    Ok(())
+}
+
+/// Starts a node that can inspect no other process, and a server beside it. Returns the cluster and the server.
+async fn start_beside_hidden_server() -> Result<(Cluster, TcpListener)> {
+    let testbed = Testbed::create_uniform(2, "1 GB", Isolation::Namespaces)?;
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 512);
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..1)?;
     // Without this capability, root's node cannot inspect root's other processes either.
     let node = &mut cluster.nodes[0];
     let script = format!("exec setpriv --bounding-set=-sys_ptrace {} \"$@\"", node.binary.display());
     node.binary = node.host_directory.join("launcher");
-    crate::upgrade::install_script(&node.binary, &script).unwrap();
-    let cluster = start_nodes(cluster).await.unwrap();
-    let endpoint = &cluster.nodes[0].endpoint;
-    let socket = endpoint.create_socket().unwrap();
-    socket.bind((Network::get_address(0, 0), 0).into()).unwrap();
-    let listener = socket.listen(8).unwrap();
-    let remote_endpoint = testbed.create_endpoint(1, listener.local_addr().unwrap());
-    let _sockets = (remote_endpoint.open_connection().await.unwrap(), listener.accept().await.unwrap());
-    let mut command = testbed.create_command(0, "curl");
-    let url = format!("http://{}/v1/models", endpoint.address);
-    let status_code = run_to_completion(command.args(CURL_ARGUMENTS).arg(url)).unwrap();
-    assert_eq!(status_code.trim(), "200", "known bug local-client-taken-for-proxy");
+    crate::upgrade::install_script(&node.binary, &script)?;
+    let cluster = start_nodes(cluster).await?;
+    let socket = cluster.nodes[0].endpoint.create_socket()?;
+    socket.bind((Network::get_address(0, 0), 0).into())?;
+    Ok((cluster, socket.listen(8)?))
+}
+
+/// Returns the remote end and the accepted end.
+async fn connect_remote_client(cluster: &Cluster, listener: &TcpListener) -> Result<(TcpStream, TcpStream)> {
+    let endpoint = cluster.testbed.create_endpoint(1, listener.local_addr()?);
+    Ok((endpoint.open_connection().await?, listener.accept().await?.0))
+}
+
+fn fetch_local_status_code(cluster: &Cluster) -> Result<String> {
+    let url = format!("http://{}/v1/models", cluster.nodes[0].endpoint.address);
+    Ok(run_to_completion(cluster.testbed.create_command(0, "curl").args(CURL_ARGUMENTS).arg(url))?.trim().to_owned())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn idle_connection_of_another_account_counts_as_no_proxy_until_it_sends_a_request() -> Result<()> {
+    if skip_unless_root("idle_connection_of_another_account_counts_as_no_proxy_until_it_sends_a_request") {
+        return Ok(());
+    }
+    let (cluster, listener) = start_beside_hidden_server().await?;
+    let (mut remote, mut accepted) = connect_remote_client(&cluster, &listener).await?;
+    tokio::time::sleep(Duration::from_secs(11)).await;
+    let is_admitted = async || Some(fetch_local_status_code(&cluster)?).filter(|code| code == "200").context("refused");
+    wait_until("the local client is admitted", TIMEOUT / 4, is_admitted).await?;
+    remote.write_all(b"GET /v1/models HTTP/1.1\r\nHost: localhost\r\n\r\n").await?;
+    let mut upstream = cluster.nodes[0].endpoint.open_connection().await?;
+    tokio::spawn(async move { tokio::io::copy_bidirectional(&mut accepted, &mut upstream).await });
+    let mut status_line = [0; 12];
+    remote.read_exact(&mut status_line).await?;
+    assert_eq!(String::from_utf8_lossy(&status_line), "HTTP/1.1 401");
+    Ok(())
+}
+
+/// Another program of the client's account has just got a remote client, and the node can inspect neither.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug local-client-taken-for-proxy")]
+async fn local_client_of_another_account_needs_no_key_beside_an_unrelated_server() {
+    assert!(!skip_unless_root("local_client_of_another_account"), "known bug local-client-taken-for-proxy");
+    let (cluster, listener) = start_beside_hidden_server().await.unwrap();
+    let _sockets = connect_remote_client(&cluster, &listener).await.unwrap();
+    assert_eq!(fetch_local_status_code(&cluster).unwrap(), "200", "known bug local-client-taken-for-proxy");
 }

@@ -275,3 +275,41 @@ async fn stop_warns_only_while_every_other_member_is_off() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn share_that_fails_for_its_address_leaves_the_link_unchanged() -> Result<()> {
+    let cluster = start_loopback_cluster(1).await?;
+    let node = &cluster.nodes[0];
+    let link = share_on_loopback(node)?;
+    // The harness uses no address in 127.128.0.0/9.
+    let std::net::IpAddr::V4(link_ip) = link.address.ip() else { unreachable!("the harness uses IPv4") };
+    let used_address: std::net::SocketAddr =
+        (link_ip | std::net::Ipv4Addr::new(0, 128, 0, 0), link.address.port()).into();
+    let other_program = std::net::TcpListener::bind(used_address)?;
+    let message = start_sharing(node, &used_address.to_string()).expect_err("the address is in use").to_string();
+    assert!(message.contains("cannot listen"), "{message}");
+    check_error_code(&link, None).await?;
+    drop(other_program);
+    assert_eq!(start_sharing(node, &used_address.to_string())?.0, used_address.to_string());
+    check_error_code(&Endpoint { address: used_address, ..link }, None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn share_keeps_its_address_while_the_link_is_being_committed() -> Result<()> {
+    let mut cluster = start_loopback_cluster(1).await?;
+    for _ in 0..5 {
+        let (node, address) = (&mut cluster.nodes[0], Testbed::allocate_loopback_address());
+        // The command writes the key between its check of the address and the commit.
+        let get_write_time = || std::fs::metadata(node.data_directory.join("api-key"))?.modified();
+        let (earlier_time, deadline) = (get_write_time()?, std::time::Instant::now() + TIMEOUT);
+        std::thread::scope(|scope| {
+            let command = scope.spawn(|| start_sharing(node, &address.to_string()));
+            while get_write_time()? == earlier_time && !command.is_finished() && std::time::Instant::now() < deadline {
+                std::thread::sleep(Duration::from_micros(200));
+            }
+            let _other_program = std::net::TcpListener::bind(address);
+            command.join().expect("the command does not panic")
+        })?;
+    }
+    Ok(())
+}

@@ -221,3 +221,18 @@ async fn check_coverage_without_pages(is_stage_blocked: bool) -> Result<()> {
     }
     cluster.wait_for_status("no running answer lacks pages", 2 * TIMEOUT, is_ready).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stage_with_the_only_copy_is_indispensable_from_its_first_answer() -> Result<()> {
+    let testbed = Testbed::create_uniform(1, "200 MB", Isolation::Loopback)?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &ClusterOptions::new(BINARY, "synthetic:micro", 1, 256), 0..1)?;
+    cluster.start_creator().await?;
+    let fetch_serving_status = async || {
+        let status: serde_json::Value = cluster.nodes[0].endpoint.fetch_json("/cluster/status").await?;
+        ensure!(status["state"] == "serving", "{}", status["explanation"]);
+        Ok(status)
+    };
+    let status = wait_until("the cluster serves", TIMEOUT, fetch_serving_status).await?;
+    assert_eq!(status["indispensable_nodes"], serde_json::json!(["node-0"]));
+    Ok(())
+}

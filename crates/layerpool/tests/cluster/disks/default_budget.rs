@@ -2,6 +2,7 @@
 
 use super::*;
 use anyhow::Context;
+use layerpool_testbed::load::{ChatClient, create_single_turn_request};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn node_that_started_on_a_full_disk_uses_the_space_that_is_freed() -> Result<()> {
@@ -63,4 +64,70 @@ async fn budget_follows_a_small_gain_and_counts_no_unwritten_bytes() -> Result<(
     let growth_bytes = wait_until("the budget follows", TIMEOUT, has_risen).await?;
     assert!(growth_bytes <= FREED_BYTES, "{growth_bytes}");
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restart_on_a_full_disk_deletes_no_second_copy() -> Result<()> {
+    if skip_unless_root("restart_on_a_full_disk_deletes_no_second_copy") {
+        return Ok(());
+    }
+    let testbed = Testbed::create_uniform(2, "200 MB", Isolation::Loopback)?;
+    let mut options = ClusterOptions::new(BINARY, "synthetic:micro", 1, 256);
+    options.creator_arguments.push(testbed.write_placement([("node-0", 96)])?);
+    let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..2)?;
+    let directory = cluster.nodes[1].data_directory.clone();
+    let disk = Disk::mount_new_image(directory.parent().unwrap(), 64 << 20)?;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    // The layers, the embedding, the output and the metadata.
+    let count_files = || {
+        fs::read_dir(directory.join("shards/shards"))
+            .into_iter()
+            .flatten()
+            .flatten()
+            .filter(|entry| entry.path().extension().is_none())
+            .count()
+    };
+    let has_copies = async || Some(count_files()).filter(|count| *count >= 99).context("shards are missing");
+    let expected = wait_until("the node has every shard", TIMEOUT, has_copies).await?;
+    cluster.nodes[1].kill_process();
+    disk.fill_space()?;
+    cluster.nodes[1].start_process()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    assert_eq!(count_files(), expected);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn budget_counts_no_pages_of_another_disk_and_no_space_that_is_gone_again() -> Result<()> {
+    if skip_unless_root("budget_counts_no_pages_of_another_disk_and_no_space_that_is_gone_again") {
+        return Ok(());
+    }
+    let testbed = Testbed::create_uniform(1, "200 MB", Isolation::Loopback)?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &ClusterOptions::new(BINARY, "synthetic:micro", 1, 2048), 0..1)?;
+    let disk_path = cluster.nodes[0].host_directory.join("drive");
+    let _disk = Disk::mount_new_image(&disk_path, 64 << 20)?;
+    fs::create_dir_all(&cluster.nodes[0].data_directory)?;
+    std::os::unix::fs::symlink(&disk_path, cluster.nodes[0].data_directory.join("shards"))?;
+    let write_other_file = || fs::write(disk_path.join("other"), vec![1; 8_000_000]);
+    write_other_file()?;
+    cluster.start_creator().await?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let endpoint = &cluster.nodes[0].endpoint;
+    let wait_for_budget = async |range: std::ops::Range<u64>| {
+        let fetch_budget = async || {
+            let status: serde_json::Value = endpoint.fetch_json("/cluster/status").await?;
+            let budget_bytes = status["members"][0]["disk_budget_bytes"].as_u64().context("no budget")?;
+            ensure!(range.contains(&budget_bytes), "{budget_bytes} is not in {range:?}");
+            Ok(budget_bytes)
+        };
+        wait_until("the budget is as expected", TIMEOUT, fetch_budget).await
+    };
+    let initial_bytes = wait_for_budget(0..u64::MAX).await?;
+    ChatClient::new(endpoint, TIMEOUT).complete_request(create_single_turn_request(1000, 1, 1)).await?;
+    fs::remove_file(disk_path.join("other"))?;
+    wait_for_budget(initial_bytes + 6_000_000..initial_bytes + 8_000_000).await?;
+    write_other_file()?;
+    wait_for_budget(0..initial_bytes + 500_000).await.map(drop)
 }

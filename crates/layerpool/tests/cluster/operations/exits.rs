@@ -117,7 +117,7 @@ async fn paused_node_leaves_while_the_only_voter_is_off() -> Result<()> {
     cluster.nodes[0].kill_process();
     let node = &mut cluster.nodes[1];
     node.run_cli(&["pause"])?;
-    assert!(format!("{:#}", node.run_cli(&["leave"]).unwrap_err()).contains("Run `layerpool remove node-1`"));
+    assert!(format!("{:#}", node.run_cli(&["leave"]).unwrap_err()).contains("Run `layerpool remove "));
     node.wait_for_clean_exit(TIMEOUT).await
 }
 

@@ -446,7 +446,7 @@ async fn options_of_a_first_model_that_waits_for_memory_can_be_lowered() -> Resu
     let is_waiting =
         |status: &ClusterStatus| status.explanation.contains("not downloaded") && status.members.len() == 2;
     cluster.wait_for_status("the download waits", TIMEOUT, is_waiting).await?;
-    expect_error(&cluster.nodes[1], &["model", "set", "--context=512"], "node-0 has yet to download");
+    expect_error(&cluster.nodes[1], &["model", "set", "--context=1"], "expected 2 to");
     expect_error(&cluster.nodes[0], &["model", "set", "--context=1"], "expected 2 to");
     cluster.nodes[0].run_cli(&["model", "set", "--context=512"])?;
     // The second start repeats the first command.
@@ -517,7 +517,6 @@ async fn upgrade_ends_a_command_whose_hub_is_down() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug operator-remainders")]
 async fn options_of_a_first_model_can_be_lowered_on_any_member() {
     let (mut cluster, path) = prepare_file_cluster(2).unwrap();
     start_hub(&mut cluster, &path).await.unwrap();
@@ -528,5 +527,8 @@ async fn options_of_a_first_model_can_be_lowered_on_any_member() {
     let is_waiting =
         |status: &ClusterStatus| status.explanation.contains("not downloaded") && status.members.len() == 2;
     cluster.wait_for_status("the download waits", TIMEOUT, is_waiting).await.unwrap();
-    assert!(cluster.nodes[1].run_cli(&["model", "set", "--context=512"]).is_ok(), "known bug operator-remainders");
+    let output = cluster.nodes[1].run_cli(&["model", "set", "--context=512"]).unwrap();
+    assert!(output.contains("512"), "{output}");
+    let settings = std::fs::read_to_string(cluster.nodes[0].data_directory.join("settings.json")).unwrap();
+    assert!(settings.contains("\"context_tokens\": 512"), "{settings}");
 }

@@ -1,0 +1,13 @@
+# A restart on a full disk deleted a tenth of the second copies
+
+Status: fixed.
+
+**Found by** a model-run tester of the operator's tools, as a lead.
+
+**How it showed.** Each such restart of a node without `--disk` evicted shards.
+
+**Cause.** The default budget is 90% of the free space plus what the node holds, so without free space it was below what the node held.
+
+**Fix.** It is at least the size of the stored shards.
+
+**Test.** `restart_on_a_full_disk_deletes_no_second_copy` in crates/layerpool/tests/cluster/disks/default_budget.rs.
