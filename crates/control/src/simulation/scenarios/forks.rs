@@ -456,11 +456,12 @@ fn departure_without_a_quorum_is_committed_by_the_member_that_stored_it() {
     for (departing, holder) in [(other, voters[0]), (voters[0], other)] {
         world = start_cluster(1, 4);
         let [id, holder_id] = [departing, holder].map(|index| world.machines[index].id);
-        world.kill_processes([voters[1], voters[2]]);
+        isolate_machines(&mut world, &[departing, holder]);
         world.run_request(departing, Request::RemoveNode(id)).unwrap_err();
         world.run_request(departing, Request::AnnounceDeparture(vec![holder_id])).unwrap();
         world.kill_processes([departing, holder]);
-        [holder, voters[1], voters[2]].into_iter().for_each(|index| world.start_process(index));
+        world.blocked_pairs.clear();
+        world.start_process(holder);
         world.wait_until(60, |world| world.checker.newest.has_left(&id));
     }
 }
