@@ -11,6 +11,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 RELAY_PATH = "crates/pipeline/src/routing/router/relay.rs"
+MODEL_CHANGE_PATH = "crates/layerpool/src/node/replan/model_change.rs"
 RUN_TIMEOUT_SECONDS = 1800
 
 
@@ -60,6 +61,16 @@ DEFECTS = {
         [Edit("crates/types/src/plan.rs", "self.epoch <= plan_epoch", "plan_epoch > 0")],
         ["cases", "unlisted-repair"],
         "SingleEpoch",
+    ),
+    # `model set` succeeds while the former model still answers.
+    "former-model": Defect(
+        [
+            Edit(MODEL_CHANGE_PATH, "is_replaced(view) || is_complete(view)", "is_complete(view) || true"),
+            Edit(MODEL_CHANGE_PATH, "confirm_default_model(&self.context, &workload).await?;", ""),
+            Edit(MODEL_CHANGE_PATH, "wait_for_drafter(&self.context).await", "None::<String>"),
+        ],
+        ["faults", "--model-changes", "--topologies=spacious", "--faults-per-cluster=1"],
+        "NamedModel",
     ),
     "skipped-layer": Defect(
         [

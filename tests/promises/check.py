@@ -6,6 +6,7 @@ import os
 import re
 import subprocess
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from client import record_request
@@ -174,6 +175,24 @@ def compare_records(record, expected):
             yield f"{describe_request(record)}: {name} is {record.get(name)!r:.400}, expected {expected.get(name)!r:.400}"
 
 
+def check_model_names(events: dict) -> Iterator[str]:
+    """An answer has the model of the last command for its name that ended before it, or of a concurrent command."""
+    models = collect_chain_models(events)
+    for record in (record for record in events["request"] if events["model_command"] and record.get("chains")):
+        answer_time = record.get("output_time", record["end_time"])
+        started = [command for command in events["model_command"] if command["start_time"] < answer_time]
+        commands = [
+            command for command in started if command["name"] and command["name"] == record["body"].get("model")
+        ]
+        if not any(command["end_time"] < record["start_time"] for command in commands):
+            commands = [command for command in started if command["name"] is None] + commands
+        ended = [command for command in commands if command["end_time"] < record["start_time"]]
+        expected = [command["context"] for command in commands if command not in ended[:-1]]
+        contexts = {models.get(chain["id"], {}).get("context") for chain in record["chains"]}
+        if not contexts <= set(expected):
+            yield f"{describe_request(record)} has the model with the context {contexts}, expected one of {expected}"
+
+
 def group_by_model(records, events, options):
     """By the source and the context of the chain on which each request started."""
     models, groups = collect_chain_models(events), defaultdict(list)
@@ -230,7 +249,7 @@ def list_violations(events):
     violations = [event["message"] for event in events["violation"]]
     if not any(record["outcome"] == "completed" for record in events["request"]):
         violations.append("no request completed")
-    checks = (check_plans, check_chains, check_outcomes, check_cache, check_keys, check_schemas)
+    checks = (check_plans, check_chains, check_model_names, check_outcomes, check_cache, check_keys, check_schemas)
     return violations + [violation for check in checks for violation in check(events)]
 
 

@@ -24,8 +24,9 @@ class ModelChanges:
     def start_changes(self):
         model = fetch_json(self.node.address, ADMIN_KEY, "/cluster/status")[1]["model"]
         self.record_model(self.options.model, model["layer_count"], self.options.context)
+        self.record_command(None, self.options.context, 0)
         self.select_model()
-        self.run_model_command(ADDED_LAYER_COUNT, "add", "--name=added")
+        self.run_model_command(ADDED_LAYER_COUNT, "add", "--name=added", name="added")
         self.recorder.start_thread(self.run_added_user)
 
     def change_model(self):
@@ -47,15 +48,22 @@ class ModelChanges:
         arguments = [f"--sessions={self.options.sessions}", "--draft=synthetic:sparse,layers=2"]
         self.run_model_command(layer_count, "set", *arguments)
 
-    def run_model_command(self, layer_count, *arguments):
+    def run_model_command(self, layer_count, *arguments, name=None):
         index = next(self.model_indexes)
         context = self.options.context + index + index % 2 * self.options.context // 2
         path = str(self.node.log_path.with_name(f"model-{index}.gguf").resolve())
         command = [self.options.binary, "model", "synth", "sparse", f"--layers={layer_count}", f"--seed={index}"]
         subprocess.run([*command, "--output", path], check=True, stdout=subprocess.DEVNULL)
         self.record_model(path, layer_count, context)
+        start_time = time.time()
         if not self.node.run_command("model", *arguments, path, f"--context={context}"):
             raise RuntimeError(f"`model {arguments[0]}` failed for {path}")
+        self.record_command(name, context, start_time)
+
+    def record_command(self, name: str | None, context: int, start_time: float) -> None:
+        """`name` is None for the default model."""
+        event = {"type": "model_command", "name": name, "context": context}
+        self.recorder.write_event(event | {"start_time": start_time, "end_time": time.time()})
 
     def record_model(self, source, layer_count, context):
         self.recorder.write_event({"type": "model", "source": source, "layer_count": layer_count, "context": context})

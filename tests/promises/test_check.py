@@ -1,7 +1,7 @@
 """The checker reports a hit in another scope, an unlisted chain, and a broken connection to a node that runs."""
 
 import pytest
-from check import check_cache, check_chains, check_outcomes, check_plans, read_events
+from check import check_cache, check_chains, check_model_names, check_outcomes, check_plans, read_events
 
 PROMPT = "x" * 200
 
@@ -73,3 +73,25 @@ def test_only_token_ids_excuse_an_error_at_a_change_of_model(body, change_time, 
     faults = [{"is_planned": False, "start_time": 0, "end_time": 1}]
     changes = [{"start_time": change_time, "end_time": change_time + 1}]
     assert any(check_outcomes(create_events(record, fault=faults, model_change=changes))) == is_reported
+
+
+@pytest.mark.parametrize(
+    ("name", "period", "context", "is_reported"),
+    [
+        (None, (5, 6), 200, False),
+        (None, (5, 6), 100, True),
+        (None, (5, 20), 100, False),
+        (None, (15, 20), 200, True),
+        ("added", (5, 6), 200, False),
+        ("added", (5, 6), 100, True),
+        ("other", (5, 6), 200, True),
+    ],
+)
+def test_answer_needs_the_model_of_the_last_confirmed_command(name, period, context, is_reported):
+    commands = [
+        {"name": None, "context": 100, "start_time": 0, "end_time": 1},
+        {"name": name, "context": 200, "start_time": period[0], "end_time": period[1]},
+    ]
+    record = create_record("ana", 10, body={"model": "added"}, chains=[{"id": "1-a"}])
+    events = create_events(record, status=[{"contexts": {"1-a": context}}], model=commands, model_command=commands)
+    assert any(check_model_names(events)) == is_reported

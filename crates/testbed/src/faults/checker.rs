@@ -44,6 +44,8 @@ pub enum Promise {
     SingleEpoch,
     /// Output equals the reference.
     ExactOutput,
+    /// A request is answered by the model that its name selects.
+    NamedModel,
     /// Every stream completes or ends with an explicit error.
     ExplicitEnd,
     /// A committed plan survives restarts.
@@ -94,6 +96,7 @@ pub fn check_history(history: &History) -> Vec<Violation> {
         checker.check_ending(record);
         if !record.chunk_times.is_empty() {
             checker.check_serving_chains(record);
+            checker.check_named_model(record);
         }
     }
     checker.violations.into_iter().collect()
@@ -283,6 +286,24 @@ impl Checker<'_> {
         }
     }
 
+    /// The output is compared with the reference of the plan's model, so that must be the one that the commands selected.
+    fn check_named_model(&mut self, record: &RequestRecord) {
+        let history = self.history;
+        if history.models.is_empty() {
+            return;
+        }
+        let (model, allowed_models) = (history.find_request_model(record), history.list_allowed_models(record));
+        self.check_promise(model.is_some_and(|model| allowed_models.contains(&model)), Promise::NamedModel, || {
+            format!(
+                "{} for the name {} was answered by {:?}, expected one of {:?}",
+                describe_request(record),
+                record.request["model"],
+                model.map(|model| &model.source),
+                Vec::from_iter(allowed_models.iter().map(|model| &model.source))
+            )
+        });
+    }
+
     /// Whether the process of `stage` did not run at any time of `period`.
     fn was_halted(&self, stage: &StageStatus, period: Range<f64>) -> bool {
         self.history.outages.iter().any(|outage| {
@@ -297,7 +318,7 @@ impl Checker<'_> {
 mod tests {
     use super::super::history::{Checkpoint, Observation, Outage, SelectedModel};
     use super::*;
-    use crate::status::{ClusterStatus, ModelStatus};
+    use crate::status::{ClusterStatus, ModelStatus, PlanRecord};
 
     fn build_valid_history() -> History {
         let build_stage = |node: &str, first_layer| StageStatus {
@@ -350,6 +371,46 @@ mod tests {
         history.observations[0].status.pending_chains.push(chain);
     }
 
+    /// The command runs during `period`. The request of the valid history has the model with `context_tokens` 10.
+    fn select_model(history: &mut History, name: Option<&str>, context_tokens: u32, period: Range<f64>) {
+        let chains = history.observations[0].status.chains.clone();
+        history.plans = vec![PlanRecord { epoch: 2, unix_seconds: 0, reason: String::new(), chains }];
+        history.models.push(SelectedModel {
+            source: format!("model-{context_tokens}"),
+            context_tokens,
+            layer_count: 2,
+            min_weight_bytes: 0,
+            name: name.map(str::to_owned),
+            command_time: period.start,
+            confirmation_time: Some(period.end),
+        });
+    }
+
+    #[test]
+    fn answer_needs_the_model_of_the_last_confirmed_command_or_of_a_concurrent_one() {
+        // The request is sent at 2.0, and has its first token at 3.0.
+        for (requested_name, commands, is_valid) in [
+            ("x", [(None, 11, 0.0..0.5), (None, 10, 1.0..1.5)], true),
+            ("x", [(None, 10, 0.0..0.5), (None, 11, 1.0..1.5)], false),
+            ("x", [(None, 10, 0.0..0.5), (None, 11, 1.0..2.5)], true),
+            ("x", [(None, 11, 0.0..0.5), (None, 10, 2.5..9.0)], true),
+            ("x", [(None, 11, 0.0..0.5), (None, 10, 3.5..9.0)], false),
+            ("x", [(None, 11, 0.0..0.5), (Some("x"), 10, 1.0..1.5)], true),
+            ("x", [(None, 10, 0.0..0.5), (Some("x"), 11, 1.0..1.5)], false),
+            ("x", [(None, 10, 0.0..0.5), (Some("x"), 11, 1.0..2.5)], true),
+            ("x", [(Some("x"), 11, 0.0..0.5), (None, 10, 1.0..1.5)], false),
+            ("y", [(None, 11, 0.0..0.5), (Some("x"), 10, 1.0..1.5)], false),
+        ] {
+            let mut history = build_valid_history();
+            history.requests[0].request["model"] = requested_name.into();
+            for (name, context_tokens, period) in commands.clone() {
+                select_model(&mut history, name, context_tokens, period);
+            }
+            let promises = Vec::from_iter(check_history(&history).iter().map(|violation| violation.promise));
+            assert_eq!(promises, Vec::from_iter((!is_valid).then_some(Promise::NamedModel)), "{commands:?}");
+        }
+    }
+
     #[test]
     fn each_defect_breaks_exactly_its_promise() {
         let mut history = build_valid_history();
@@ -389,9 +450,8 @@ mod tests {
             history.observations[0].status.chains[0].stages[1].first_layer = 2
         });
         check_defect(Promise::CompleteChain, |history| {
-            let model =
-                SelectedModel { source: String::new(), context_tokens: 10, layer_count: 3, min_weight_bytes: 0 };
-            history.models.push(model);
+            select_model(history, None, 10, 0.0..0.5);
+            history.models[0].layer_count = 3;
         });
         check_defect(Promise::CompleteChain, |history| {
             history.outages.push(Outage {

@@ -42,6 +42,12 @@ pub struct SelectedModel {
     pub context_tokens: u32,
     pub layer_count: u32,
     pub min_weight_bytes: u64,
+    /// `None` for the default model, which answers for every name that no added model has.
+    pub name: Option<String>,
+    /// Before the command was started.
+    pub command_time: f64,
+    /// After the command had succeeded.
+    pub confirmation_time: Option<f64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -105,6 +111,24 @@ impl History {
     pub fn find_request_model(&self, record: &RequestRecord) -> Option<&SelectedModel> {
         let plan = self.plans.iter().find(|plan| Some(plan.epoch) == record.get_epoch())?;
         self.find_chain_model(plan.chains.first()?)
+    }
+
+    /// The models that may answer `record`: that of the last command for its name that had succeeded when it was sent,
+    /// and those of the later commands that had started when its first token arrived.
+    pub fn list_allowed_models(&self, record: &RequestRecord) -> Vec<&SelectedModel> {
+        let answer_time = record.chunk_times.first().copied().unwrap_or(record.end_time);
+        let is_named =
+            |model: &SelectedModel| model.name.as_ref().is_some_and(|name| record.request["model"] == **name);
+        let is_confirmed = |model: &SelectedModel| model.confirmation_time.is_some_and(|time| time < record.start_time);
+        let started_models = self.models.iter().filter(|model| model.command_time < answer_time);
+        let (mut models, default_models) = (
+            Vec::from_iter(started_models.clone().filter(|model| is_named(model))),
+            started_models.filter(|model| model.name.is_none()),
+        );
+        if !models.iter().any(|model| is_confirmed(model)) {
+            models.splice(..0, default_models);
+        }
+        models.split_off(models.iter().rposition(|model| is_confirmed(model)).unwrap_or(0))
     }
 
     pub fn add_note(&mut self, text: impl Into<String>) {

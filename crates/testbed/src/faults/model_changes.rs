@@ -36,10 +36,11 @@ impl ModelChanges {
     pub fn start_changes(harness: &mut Harness, status: &ClusterStatus) -> Result<Self> {
         let source = harness.cluster.options.model.clone();
         let layer_count = status.model.as_ref().map_or(0, |model| model.layer_count);
-        record_model(harness, source, layer_count, CONTEXT_TOKENS)?;
+        record_model(harness, (source, None), layer_count, CONTEXT_TOKENS)?;
+        harness.recorder.lock().models[0].command_time = 0.0;
         harness.recorder.lock().session_count = MAX_SESSION_COUNT;
         select_model(harness, 0)?;
-        run_model_command(harness, &["add", "--name", ADDED_NAME], ADDED_LAYER_COUNT)?;
+        run_model_command(harness, &["add", "--name", ADDED_NAME], Some(ADDED_NAME), ADDED_LAYER_COUNT)?;
         let cancellation = CancellationToken::new();
         (0..USER_COUNT).for_each(|user_index| start_user(harness, user_index, cancellation.clone()));
         Ok(Self { change_count: 0, _users: cancellation.drop_guard() })
@@ -84,12 +85,12 @@ fn select_model(harness: &mut Harness, index: usize) -> Result<()> {
     let (layer_count, session_count) = SELECTIONS[index % SELECTIONS.len()];
     harness.cluster.options.session_count = session_count;
     let arguments = ["set", "--draft=synthetic:sparse,layers=2", &format!("--sessions={session_count}")];
-    run_model_command(harness, &arguments, layer_count)
+    run_model_command(harness, &arguments, None, layer_count)
 }
 
 /// Runs `layerpool model ARGUMENTS` for a new model. Its context, which identifies its chains, differs from all earlier
 /// ones, and is longer and shorter than the last in turn.
-fn run_model_command(harness: &Harness, arguments: &[&str], layer_count: u32) -> Result<()> {
+fn run_model_command(harness: &Harness, arguments: &[&str], name: Option<&str>, layer_count: u32) -> Result<()> {
     let (preset, index) = {
         let history = harness.recorder.lock();
         (history.preset.clone(), history.models.len() as u32)
@@ -99,16 +100,31 @@ fn run_model_command(harness: &Harness, arguments: &[&str], layer_count: u32) ->
     let mut command = Command::new(&harness.cluster.options.binary);
     command.args(["model", "synth", &preset, "--output", &path]);
     run_to_completion(command.args([format!("--layers={layer_count}"), format!("--seed={index}")]))?;
-    record_model(harness, path.clone(), layer_count, context_tokens)?;
+    record_model(harness, (path.clone(), name), layer_count, context_tokens)?;
     let context_argument = format!("--context={context_tokens}");
     let arguments = [&["model"], arguments, &[&path, &context_argument]].concat();
     harness.add_note(format!("layerpool {}", arguments.join(" ")));
-    harness.cluster.nodes[0].run_cli(&arguments).map(drop)
+    harness.cluster.nodes[0].run_cli(&arguments)?;
+    harness.recorder.lock().models[index as usize].confirmation_time = Some(get_unix_time());
+    Ok(())
 }
 
-fn record_model(harness: &Harness, source: String, layer_count: u32, context_tokens: u32) -> Result<()> {
+fn record_model(
+    harness: &Harness,
+    (source, name): (String, Option<&str>),
+    layer_count: u32,
+    context_tokens: u32,
+) -> Result<()> {
     let min_weight_bytes = std::fs::metadata(&source)?.len().saturating_sub(METADATA_BYTES);
-    harness.recorder.lock().models.push(SelectedModel { source, context_tokens, layer_count, min_weight_bytes });
+    harness.recorder.lock().models.push(SelectedModel {
+        source,
+        context_tokens,
+        layer_count,
+        min_weight_bytes,
+        name: name.map(str::to_owned),
+        command_time: get_unix_time(),
+        confirmation_time: None,
+    });
     Ok(())
 }
 
