@@ -97,6 +97,18 @@ impl State {
         self.iter_listings().filter(|listing| listing.is_in_plan(u64::MAX))
     }
 
+    /// The oldest plan whose streams can move from `chain` to the chain `id`. With another context, only those of the plan
+    /// that put `id` into service are known to fit, since `ControlView::limit_context` applies from its activation on.
+    pub fn find_move_epoch(&self, chain: &Chain, id: &ChainId) -> Option<u64> {
+        let (other, status) = self.chains.get_row(id).zip(self.statuses.get_row(id))?;
+        match other.can_exchange_streams(chain) {
+            true => Some(id.epoch),
+            false => {
+                Some(status.epoch).filter(|epoch| other.model == chain.model && *epoch <= self.header.active_epoch)
+            }
+        }
+    }
+
     pub fn is_in_service(&self, chain: &Chain) -> bool {
         self.chains.get_row(&chain.compute_id()).is_some()
     }

@@ -8,7 +8,7 @@ use crate::{
 };
 use layerpool_planner::Workload;
 use layerpool_types::{
-    Chain, ChainId, ChainPhase, ContentHash, DrafterAssignment, LinkEstimate, ModelNameHash, NodeId, ShardSet,
+    Chain, ChainId, ChainPhase, ContentHash, DrafterAssignment, LinkEstimate, ModelKey, ModelNameHash, NodeId, ShardSet,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -97,6 +97,15 @@ impl ControlView {
     /// The workload, served or requested, whose manifest hash is `model`.
     pub fn find_workload(&self, model: ContentHash) -> Option<&Arc<Workload>> {
         self.workload.iter().chain(&self.requested_workload).find(|workload| workload.model == model)
+    }
+
+    /// Shortens the context of `key` to that of each pending chain to which a new answer may have to move.
+    pub fn limit_context(&self, key: ModelKey) -> ModelKey {
+        let successors = self.chains.iter().filter(|other| {
+            other.phase == ChainPhase::Pending && other.epoch <= self.active_epoch && other.chain.model == key.hash
+        });
+        let context_tokens = successors.map(|other| other.chain.context_tokens).fold(key.context_tokens, u32::min);
+        ModelKey { context_tokens, ..key }
     }
 
     /// `None` once the plan has left `plans` or `added_plans`.
@@ -235,7 +244,7 @@ impl PlanRecord {
     }
 
     pub(crate) fn has_same_model(&self, chain: &Chain) -> bool {
-        self.chains.first().is_some_and(|own| own.can_exchange_streams(chain))
+        self.chains.first().is_some_and(|own| own.model == chain.model)
     }
 }
 
@@ -308,7 +317,12 @@ pub(crate) fn build_view(
         let is_broken = if leader.is_some() { status.is_broken() } else { has_absent_stage(chain) }
             || state.find_chain_error(chain).is_some();
         let mut active_plans = state.plans.iter_rows().rev().filter(|(epoch, _)| *epoch <= state.header.active_epoch);
-        let newest_plan = active_plans.find(|(_, plan)| plan.has_same_model(chain));
+        let is_awaited =
+            |epoch: u64| state.statuses.iter_rows().any(|(_, other)| other.is_pending() && other.epoch == epoch);
+        let newest_plan = active_plans.find(|(epoch, plan)| {
+            plan.chains.first().is_some_and(|own| own.can_exchange_streams(chain))
+                || plan.has_same_model(chain) && is_awaited(*epoch)
+        });
         ChainView {
             id,
             chain: chain.clone(),

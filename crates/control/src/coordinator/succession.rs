@@ -229,11 +229,11 @@ pub(super) fn remove_pending_chain(state: &mut State, id: ChainId, successors: &
 /// Removes the chain `id`. Its streams, of `oldest_epoch` and later plans, then wait for the pending `successors`.
 pub(super) fn hand_over_chain(state: &mut State, id: ChainId, oldest_epoch: Option<u64>, successors: &[ChainId]) {
     for successor in successors {
-        let chains = state.chains.get_row(&id).zip(state.chains.get_row(successor));
-        let oldest_epoch = oldest_epoch.filter(|_| chains.is_some_and(|(old, new)| old.can_exchange_streams(new)));
+        let move_epoch = state.chains.get_row(&id).and_then(|chain| state.find_move_epoch(chain, successor));
+        let oldest_epoch = oldest_epoch.zip(move_epoch).map(|(epoch, move_epoch)| epoch.max(move_epoch));
         state.statuses.update_row(*successor, |status| {
             if let (ChainState::Pending { stream_epoch, .. }, Some(epoch)) = (&mut status.state, oldest_epoch) {
-                *stream_epoch = Some(epoch.max(successor.epoch).min(stream_epoch.unwrap_or(u64::MAX)));
+                *stream_epoch = Some(epoch.min(stream_epoch.unwrap_or(u64::MAX)));
             }
         });
     }

@@ -85,6 +85,7 @@ pub(super) fn advance_chains(
             _ => advance_superseded_chain(step, verdicts, &subject, is_memory_needed),
         }
     }
+    update_served_workload(step, verdicts);
 }
 
 /// Returns the replaced chains that have linked again.
@@ -178,12 +179,21 @@ pub(super) fn mark_blocked_chains(state: &mut State, verdicts: &Verdicts, error:
 }
 
 /// Requests are tokenized for one model, so the first active chain of a new one retires all chains of the old one.
+/// So does a pending chain of another context once streams wait for it, since a withdrawal of the change would end those.
 fn update_served_workload(step: &mut Step, verdicts: &Verdicts) {
     let Some(requested) = step.draft.get_requested_workload().cloned() else { return };
     let active = list_subjects(&step.draft, verdicts, |status| status.get_phase() == ChainPhase::Active);
     let (current, outdated): (Vec<_>, Vec<_>) =
         active.iter().partition(|subject| is_chain_for(&subject.chain, &requested));
-    if !current.is_empty() {
+    let has_moved_streams = step.draft.list_chains().any(|(_, chain, status)| {
+        status.find_waiting_epoch().is_some()
+            && is_chain_for(chain, &requested)
+            && step
+                .draft
+                .get_served_workload()
+                .is_some_and(|served| served.model == chain.model && !is_chain_for(chain, served))
+    });
+    if !current.is_empty() || has_moved_streams {
         step.draft.serve_requested_selection();
         outdated.into_iter().for_each(|subject| retire_chain(step, subject, false));
     }
@@ -211,8 +221,11 @@ fn advance_superseded_chain(step: &mut Step, verdicts: &Verdicts, subject: &Subj
     } else if !is_memory_needed || !subject.status.is_broken() && !pending_ids.iter().all(is_fetched) {
         return;
     }
+    if subject.status.state == (ChainState::Outgoing { is_reactivated: true }) {
+        activate_other_context(&mut step.draft, subject);
+    }
     let (continuation, streams) = (find_continuation(&step.draft, subject), subject.find_streams());
-    if continuation.is_some_and(|id| can_move_streams(subject, id)) {
+    if continuation.is_some_and(|id| can_move_streams(&step.draft, subject, id)) {
         hand_over_chain(&mut step.draft, subject.id, subject.verdict.stream_epoch, continuation.as_slice());
     } else if subject.status.is_broken() && subject.verdict.stream_epoch.is_some() {
         // The planner first gets its chance to abort the change for a standby.
@@ -249,7 +262,9 @@ fn advance_drain(
     let continuation = pending_continuation.filter(|_| is_memory_needed);
     if has_drain_ended(step, subject.verdict, start_ms, is_memory_needed && !has_serving_chain)
         || has_lost_streams(step, verdicts, subject)
-        || continuation.or(find_faster_chain(&step.draft, subject)).is_some_and(|id| can_move_streams(subject, id))
+        || continuation
+            .or(find_faster_chain(&step.draft, subject))
+            .is_some_and(|id| can_move_streams(&step.draft, subject, id))
     {
         let successors = pending_continuation.as_slice();
         return hand_over_chain(&mut step.draft, subject.id, subject.verdict.stream_epoch, successors);
@@ -297,8 +312,23 @@ pub(super) fn has_drain_ended(step: &Step, verdict: &Verdict, start_ms: u64, is_
 /// The oldest pending chain that needs nodes of `subject` and can continue streams of its model.
 fn find_continuation(state: &State, subject: &Subject) -> Option<ChainId> {
     let chains = state.list_chains();
-    let pending = chains.filter(|(_, chain, status)| status.is_pending() && chain.can_exchange_streams(&subject.chain));
+    let pending =
+        chains.filter(|(id, _, status)| status.is_pending() && state.find_move_epoch(&subject.chain, id).is_some());
     list_overlapping_chains(state, &subject.chain, &Vec::from_iter(pending.map(|(id, _, _)| id))).first().copied()
+}
+
+/// Lets the new requests of a reactivated chain belong to the plan of its successor with another context, so that they
+/// can move there. A drain is tried first, because it leaves the change revocable until the new chain serves.
+fn activate_other_context(state: &mut State, subject: &Subject) {
+    let successors = state.list_chains().filter(|(id, chain, status)| {
+        subject.status.successors.contains(id)
+            && status.is_pending()
+            && chain.model == subject.chain.model
+            && !chain.can_exchange_streams(&subject.chain)
+    });
+    if let Some(epoch) = successors.map(|(_, _, status)| status.epoch).max() {
+        activate_plan(state, epoch);
+    }
 }
 
 /// The serving successor of a chain with a slow stage. Streams finish sooner there than on `subject`.
@@ -314,8 +344,9 @@ fn find_faster_chain(state: &State, subject: &Subject) -> Option<ChainId> {
 }
 
 /// Whether `continuation` is listed by the plan of every stream that `subject` has or may still admit.
-fn can_move_streams(subject: &Subject, continuation: ChainId) -> bool {
-    subject.verdict.observation.streams.is_some_and(|streams| streams.oldest_epoch >= continuation.epoch)
+fn can_move_streams(state: &State, subject: &Subject, continuation: ChainId) -> bool {
+    let move_epoch = state.find_move_epoch(&subject.chain, &continuation);
+    subject.verdict.observation.streams.zip(move_epoch).is_some_and(|(streams, epoch)| streams.oldest_epoch >= epoch)
 }
 
 /// With a `continuation`, new requests belong to a plan that lists it, so they do not prolong the change.

@@ -119,7 +119,13 @@ impl Verdicts {
                 ..Verdict::default()
             });
             verdict.model_key = Some((chain.model, chain.context_tokens));
-            for (lost_id, lost) in lost_chains.iter().filter(|(_, lost)| lost.model_key == verdict.model_key) {
+            let can_take_streams = |lost: &Verdict| {
+                lost.model_key.is_some_and(|(model, context_tokens)| {
+                    model == chain.model
+                        && (context_tokens == chain.context_tokens || status.find_waiting_epoch().is_some())
+                })
+            };
+            for (lost_id, lost) in lost_chains.iter().filter(|(_, lost)| can_take_streams(lost)) {
                 let Some(epoch) = lost.stream_epoch.filter(|epoch| id.is_listed_by(*epoch)) else { continue };
                 // A pending chain has the other streams in its committed state. An intact chain has handed its own over.
                 let is_successor = status.predecessor == Some(*lost_id) || status.find_waiting_epoch().is_some();

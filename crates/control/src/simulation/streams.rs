@@ -2,12 +2,13 @@
 
 use super::world::World;
 use crate::{ChainView, chain_status::ChainState};
-use layerpool_types::{Chain, ChainId, ChainPhase, NodeId, StreamSummary};
-use std::{sync::Arc, time::Duration};
+use layerpool_types::{Chain, ChainId, ChainPhase, ModelKey, NodeId, StreamSummary};
+use std::time::Duration;
 
 pub struct Stream {
     pub chain_id: ChainId,
-    chain: Arc<Chain>,
+    /// The stream may fill this context.
+    key: ModelKey,
     epoch: u64,
     is_early: bool,
     /// The chain to which it is moving, and since when.
@@ -57,10 +58,10 @@ impl World {
         if std::mem::replace(&mut self.streams.start_time, self.answer_start_time) != self.answer_start_time {
             let chains = state.chains.iter_rows().filter(|_| self.answer_start_time.is_some());
             let streams = chains.filter_map(|(chain_id, chain)| {
-                let mut views = self.list_views().flat_map(|view| &view.chains);
-                let view = views.find(|view| view.id == chain_id && view.phase != ChainPhase::Pending)?;
-                let (chain, epoch) = (chain.clone(), view.request_epoch);
-                Some(Stream { chain_id, chain, epoch, is_early: false, destination: None })
+                let mut views = self.list_views().flat_map(|view| view.chains.iter().map(move |own| (view, own)));
+                let (view, own) = views.find(|(_, own)| own.id == chain_id && own.phase != ChainPhase::Pending)?;
+                let (key, epoch) = (view.limit_context(chain.get_model_key()), own.request_epoch);
+                Some(Stream { chain_id, key, epoch, is_early: false, destination: None })
             });
             self.streams.running = streams.collect();
         }
@@ -73,7 +74,11 @@ impl World {
         }
         let chains = || state.list_chains().filter(|(_, _, status)| status.state != ChainState::Replaced);
         self.streams.running.retain_mut(|stream| {
-            let is_listed = |chain: &Chain| chain.epoch <= stream.epoch && chain.can_exchange_streams(&stream.chain);
+            let is_listed = |chain: &Chain| {
+                chain.epoch <= stream.epoch
+                    && chain.model == stream.key.hash
+                    && chain.context_tokens >= stream.key.context_tokens
+            };
             let mut listed = Vec::from_iter(chains().filter(|(_, chain, _)| is_listed(chain)));
             listed.retain(|(id, _, status)| *id == stream.chain_id || status.get_phase() != ChainPhase::Draining);
             let has_own_chain = listed.iter().any(|(id, _, _)| *id == stream.chain_id);

@@ -318,8 +318,12 @@ impl ChainWorker {
                         stage.set_drafter(views.borrow().find_drafter(self.id));
                         stage.set_stage_speeds(speeds.clone());
                     }
-                    if let Some(chain) = views.borrow().chains.iter().find(|chain| chain.id == self.id) {
-                        stages.iter().for_each(|(_, stage)| stage.set_plan_epoch(chain.request_epoch));
+                    let view = views.borrow().clone();
+                    if let Some(chain) = view.chains.iter().find(|chain| chain.id == self.id) {
+                        for (_, stage) in stages {
+                            stage.set_context_limit(view.limit_context(self.chain.get_model_key()).context_tokens);
+                            stage.set_plan_epoch(chain.request_epoch);
+                        }
                     }
                 }
                 result = self.phases.changed() => {

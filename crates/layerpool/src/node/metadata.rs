@@ -1,6 +1,6 @@
 //! The tokenizer, template and profile of the served model, which every node has.
 
-use super::{context::NodeContext, models::ShardSupply};
+use super::{context::NodeContext, model_names::get_default_key, models::ShardSupply};
 use layerpool_api::ServedModel;
 use layerpool_control::{ControlError, SelectionChange};
 use layerpool_engine::build_profile;
@@ -28,9 +28,8 @@ async fn load_served_models(
     shards: Arc<ShardSupply>,
     sender: watch::Sender<Result<Arc<ServedModel>, String>>,
 ) {
-    let select_model = |view: &layerpool_control::ControlView| {
-        view.workload.as_ref().map(|workload| (workload.model, workload.context_tokens))
-    };
+    let select_model =
+        |view: &layerpool_control::ControlView| get_default_key(view).map(|key| (key.hash, key.context_tokens));
     // Kept so that chains share the vocabulary of the API's tokenizer.
     let served_metadata = Mutex::new(None);
     context

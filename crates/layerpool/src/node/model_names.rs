@@ -7,6 +7,11 @@ pub fn get_workload_key(workload: &Workload) -> ModelKey {
     ModelKey { hash: workload.model, context_tokens: workload.context_tokens }
 }
 
+/// What new requests for the default model are validated for.
+pub fn get_default_key(view: &ControlView) -> Option<ModelKey> {
+    view.workload.as_ref().map(|workload| view.limit_context(get_workload_key(workload)))
+}
+
 /// `up --model` or a merge can give the default model the name of an added one, which it then hides.
 pub fn is_default_name(view: &ControlView, name: ModelNameHash) -> bool {
     view.workload.as_ref().is_some_and(|workload| ModelNameHash::new(&workload.profile.name) == name)
@@ -24,7 +29,7 @@ pub fn select_added_model(view: &ControlView, name: ModelNameHash, use_case: Mod
 }
 
 pub fn resolve_name(view: &ControlView, name: ModelNameHash, use_case: ModelUse) -> Option<ModelBinding> {
-    let added_workload = select_added_model(view, name, use_case).map(|model| &model.workload);
-    let workload = added_workload.or(view.workload.as_ref().filter(|_| use_case == ModelUse::Generation))?;
-    Some(ModelBinding { key: get_workload_key(workload), is_added: added_workload.is_some() })
+    let added_key = select_added_model(view, name, use_case).map(|model| get_workload_key(&model.workload));
+    let key = added_key.or(get_default_key(view).filter(|_| use_case == ModelUse::Generation))?;
+    Some(ModelBinding { key, is_added: added_key.is_some() })
 }

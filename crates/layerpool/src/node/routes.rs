@@ -40,7 +40,7 @@ fn build_table(view: &ControlView, members: &MemberMap, previous: &RoutingTable)
     let list_chains = |phase| view.chains.iter().filter(move |chain| chain.phase == phase);
     let build_route = |chain: &ChainView| Route {
         chain: chain.id,
-        model: chain.chain.get_model_key(),
+        model: view.limit_context(chain.chain.get_model_key()),
         first_node: chain.chain.stages[0].node,
         is_broken: chain.is_broken || find_exiting_node(chain, members).is_some(),
     };

@@ -291,13 +291,13 @@ impl Router {
         relay: &mut Relay<'_>,
     ) -> Result<(), GenerationError> {
         loop {
-            let offer = tokio::select! {
+            let (next_chain, next_connection) = tokio::select! {
                 result = self.find_next_chain((model, chain), relay.request, relay.outage.subscribe()) => result?,
-                offer = self.find_free_slot((model, chain), relay.request, relay.queue_position.subscribe()) => offer,
-                offer = self.find_chain_with_room((model, chain), relay.request, relay.preemption.subscribe()) => offer,
+                offer = self.find_free_slot((model, chain), relay.request, relay.queue_position.subscribe()) => (offer.chain, offer.connection),
+                offer = self.find_chain_with_room((model, chain), relay.request, relay.preemption.subscribe()) => (offer.chain, offer.connection),
                 result = self.run_on_chain(chain, connection, relay) => return result,
             };
-            (chain, connection) = (offer.chain, Some(offer.connection));
+            (chain, connection) = (next_chain, Some(next_connection));
         }
     }
 

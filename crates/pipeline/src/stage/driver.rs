@@ -38,6 +38,7 @@ pub enum StageCommand {
     ReportViolation(Fence, String),
     SetPhase(ChainPhase),
     SetPlanEpoch(u64),
+    SetContextLimit(u32),
     SetStageSpeeds(Vec<(u32, ComputeSpeed)>),
     /// A chain that takes no requests drops the sender. The estimate omits stored pages, whose root key follows it.
     EstimateRequest {
@@ -144,6 +145,7 @@ impl StageDriver {
             StageCommand::ReportViolation(fence, reason) => self.protocol.handle_violation(fence, reason, now),
             StageCommand::SetPhase(phase) => self.protocol.handle_phase(phase),
             StageCommand::SetPlanEpoch(epoch) => self.protocol.handle_plan_epoch(epoch),
+            StageCommand::SetContextLimit(context_tokens) => self.protocol.handle_context_limit(context_tokens),
             StageCommand::EstimateRequest { scope, prompt, conversation_key, reply } => {
                 if let Some(estimate) = self.protocol.build_estimate(scope, &prompt, conversation_key, now) {
                     _ = reply.send((estimate, self.page_format.derive_root_key(scope)));

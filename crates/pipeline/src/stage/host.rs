@@ -335,6 +335,11 @@ impl RunningStage {
         _ = self.commands.send(StageCommand::SetPlanEpoch(epoch));
     }
 
+    /// Refuses the requests without output that may grow beyond `context_tokens`. Call this before `set_plan_epoch`.
+    pub fn set_context_limit(&self, context_tokens: u32) {
+        _ = self.commands.send(StageCommand::SetContextLimit(context_tokens));
+    }
+
     /// `stages` are the layer counts and speeds of the whole chain.
     pub fn set_stage_speeds(&self, stages: Vec<(u32, ComputeSpeed)>) {
         _ = self.commands.send(StageCommand::SetStageSpeeds(stages));

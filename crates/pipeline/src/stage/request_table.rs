@@ -25,6 +25,8 @@ pub struct SubmittedRequest {
 struct Connection {
     stream: StreamId,
     has_output: bool,
+    /// The prompt and `max_tokens` together.
+    token_count: usize,
     /// Its lease remains, since the last events may still be lost.
     is_finished: bool,
 }
@@ -34,6 +36,8 @@ pub struct RequestTable {
     chain: ChainId,
     /// `None` until the node has told the stage.
     phase: Option<ChainPhase>,
+    /// A request without output that may grow beyond this returns to its router, since it could not move to the next chain.
+    pub context_limit: u32,
     connections: BTreeMap<RequestId, Connection>,
     refusals: VecDeque<Output>,
     /// When the latest request ended.
@@ -46,6 +50,7 @@ impl RequestTable {
             scheduler: Scheduler::new(config),
             chain,
             phase: None,
+            context_limit: u32::MAX,
             connections: BTreeMap::new(),
             refusals: VecDeque::new(),
             disconnection_time: None,
@@ -99,8 +104,11 @@ impl RequestTable {
         match plan_epoch.or(admission_epoch).filter(|_| has_served) {
             Some(epoch) if self.chain.is_listed_by(epoch) => {
                 leases.attach_lease(stream, Lease { plan_epoch: epoch, is_early: plan_epoch.is_some() });
-                self.connections
-                    .insert(id, Connection { stream, has_output: plan_epoch.is_some(), is_finished: false });
+                let token_count = request.prompt.len() + request.max_tokens as usize;
+                self.connections.insert(
+                    id,
+                    Connection { stream, has_output: plan_epoch.is_some(), token_count, is_finished: false },
+                );
                 self.scheduler.handle_request(id, request, earlier, now);
             }
             Some(epoch) => self.refuse_request(id, format!("plan {epoch} does not list chain {}", self.chain)),
@@ -111,6 +119,12 @@ impl RequestTable {
     /// Keeps the requests from delaying a planned change. One without output belongs to the plan `plan_epoch`. A flex
     /// request that holds an earlier plan, or a draining chain, no longer waits for all others.
     pub fn update_requests(&mut self, plan_epoch: u64, leases: &mut LeaseTable, now: Instant) {
+        let is_too_long =
+            |connection: &Connection| !connection.has_output && connection.token_count > self.context_limit as usize;
+        for id in Vec::from_iter(self.connections.iter().filter(|(_, other)| is_too_long(other)).map(|(id, _)| *id)) {
+            self.handle_disconnection(id, true, leases, now);
+            self.refusals.push_back(Output::Event(id, GenerationEvent::Failed(GenerationError::ModelChanged)));
+        }
         for (&id, connection) in &self.connections {
             if !connection.has_output {
                 leases.advance_lease(connection.stream, plan_epoch);

@@ -112,6 +112,28 @@ async fn streams_of_a_removed_chain_await_a_listed_one_that_loads_and_then_take_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stream_without_another_chain_awaits_a_draining_one_and_finishes_there() {
+    let mut random = ChaCha8Rng::seed_from_u64(8);
+    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
+    let [chain, standby] = [0, 1].map(|node_index| cluster.build_chain(1, &[(node_index, 0)]));
+    let stages = cluster.start_chain(&chain);
+    let request = make_request(&mut random, &[], 100, 900);
+    let mut events = cluster.submit_request(3, &request);
+    let outcome = Outcome::default().read_until(&mut events, 1).await;
+    cluster.activate_standby(&standby, &chain);
+    cluster.table.send_modify(|table| table.resumable_chains[0].phase = ChainPhase::Draining);
+    drop(stages);
+    let load_standby = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let stage = cluster.start_stage(&standby, 0);
+        stage.set_phase(ChainPhase::Draining);
+        stage
+    };
+    let (outcome, _stage) = tokio::join!(outcome.read_until(&mut events, usize::MAX), load_standby);
+    cluster.check_moved_stream(&request, &outcome, 1, &[&chain, &standby]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stream_prefers_the_loading_standby_that_has_its_pages_to_an_idle_replica() {
     let mut random = ChaCha8Rng::seed_from_u64(4);
     let mut cluster = Cluster::start_nodes("llama", &mut random).await;

@@ -16,10 +16,20 @@ use std::time::Duration;
 impl World {
     /// Returns once an answer of 25 minutes runs on a draining chain, for whose memory the pending one waits.
     fn start_blocking_drain(&mut self) {
+        self.start_blocking_change(build_shorter_workload(1));
+    }
+
+    fn start_blocking_change(&mut self, workload: Workload) {
         (self.request_time, self.answer_start_time) = (Duration::from_secs(1500), Some(self.now));
         self.run_seconds(12);
-        self.start_slow_change(build_shorter_workload(1));
+        self.start_slow_change(workload);
         self.wait_until(10, |world| world.has_phase(ChainPhase::Draining));
+    }
+
+    /// No answer can move to the pending chain.
+    fn start_blocking_model_change(&mut self) {
+        (0..self.machines.len()).for_each(|index| self.install_model_files(index));
+        self.start_blocking_change(build_other_workload());
     }
 
     fn is_first_chain_linked(&self) -> bool {
@@ -276,7 +286,10 @@ fn answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_
         (0..machine_count).for_each(|index| world.set_cpu_share(index, Some(1)));
         world.run_seconds(5);
         match machine_count {
-            3 => world.start_slow_change(build_shorter_workload(1)),
+            3 => {
+                (0..machine_count).for_each(|index| world.install_model_files(index));
+                world.start_slow_change(build_other_workload());
+            }
             _ => world.set_availability(world.find_target(), Availability::Draining),
         }
         world.ticks_per_shard = 1;
@@ -429,7 +442,7 @@ fn change_is_not_planned_again_while_answers_wait_for_a_returned_stage_that_fetc
 #[test]
 fn answer_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_at_most() {
     let mut world = World::start_with_copies(1, 3);
-    world.start_blocking_drain();
+    world.start_blocking_model_change();
     world.wait_until(70, World::is_fully_serving);
     world.run_seconds(5);
     world.answer_start_time = Some(world.now);
@@ -445,7 +458,7 @@ fn reactivated_chain_serves_again_right_after_a_restart_of_all_voters() {
             [(0, WIRED_LINK)].into_iter().chain(vec![(12 / host_count, WIRED_LINK); host_count as usize]),
         );
         let mut world = World::start_serving(1, &fleet, false);
-        world.start_blocking_drain();
+        world.start_blocking_model_change();
         world.wait_until(70, World::is_fully_serving);
         world.run_seconds(5);
         world.list_voter_machines().into_iter().for_each(|index| world.start_process(index));
@@ -463,11 +476,35 @@ fn reactivated_chain_serves_again_right_after_a_restart_of_all_voters() {
 #[should_panic(expected = "known bug drain-blocks-new-requests")]
 fn answer_that_starts_during_a_reactivation_blocks_no_request_for_two_minutes() {
     let mut world = World::start_with_copies(1, 3);
-    world.start_blocking_drain();
+    world.start_blocking_model_change();
     world.wait_until(70, World::is_fully_serving);
     world.run_seconds(5);
     world.answer_start_time = Some(world.now);
     world.wait_until(5, |world| world.has_phase(ChainPhase::Draining));
     let delay = world.run_until(Duration::from_secs(120), |world| world.count_serving_slots() > 0).unwrap();
     assert!(delay.is_some(), "known bug drain-blocks-new-requests");
+}
+
+#[test]
+fn answer_that_starts_during_a_reactivation_moves_to_the_chain_of_another_context() {
+    assert_seeds_pass(8, |seed| {
+        let mut world = World::start_with_copies(seed, 3);
+        let mut workload = build_shorter_workload(1);
+        if seed % 2 == 0 {
+            world.select_workload(0, std::mem::replace(&mut workload, build_workload(0)));
+            world.run_seconds(30);
+        }
+        world.start_blocking_change(workload);
+        world.wait_until(70, World::is_fully_serving);
+        world.run_seconds(5);
+        world.answer_start_time = Some(world.now);
+        world.wait_until(5, |world| !world.has_phase(ChainPhase::Active));
+        // The answer waits for a chain that a later command must not abort.
+        if seed % 4 >= 2 {
+            world.select_workload(0, build_shorter_workload(2));
+        }
+        world.wait_until(30, |world| world.streams.move_count > 0 && world.count_serving_slots() > 0);
+        assert_eq!(world.streams.failure_count, 0);
+        Ok(())
+    });
 }

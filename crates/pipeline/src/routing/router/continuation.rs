@@ -5,6 +5,7 @@
 
 use super::{Offer, RETRY_DELAY, Router, relay::Outage};
 use crate::routing::table::{ResumableChain, Route, RoutingTable};
+use layerpool_transport::Connection;
 use layerpool_types::{ChainId, ChainPhase, GenerationError, GenerationRequest, ModelKey};
 use std::{collections::BTreeSet, time::Duration};
 use tokio::{
@@ -26,7 +27,7 @@ struct InterruptedStream<'a> {
 
 impl InterruptedStream<'_> {
     /// The other chains that the stream's plan lists, and that hold the stream now or once they have loaded.
-    fn list_alternatives<'a>(&'a self, table: &'a RoutingTable) -> impl Iterator<Item = &'a ResumableChain> {
+    fn list_listed_chains<'a>(&'a self, table: &'a RoutingTable) -> impl Iterator<Item = &'a ResumableChain> {
         let plan_epoch = self.outage.plan_epoch.filter(|epoch| table.plan_epochs.contains(epoch));
         let token_count = self.request.prompt.len() + self.request.max_tokens as usize;
         table.resumable_chains.iter().filter(move |other| {
@@ -34,8 +35,14 @@ impl InterruptedStream<'_> {
                 && other.chain != self.chain
                 && other.model == self.model.hash
                 && other.context_tokens as usize >= token_count
-                && other.phase != ChainPhase::Draining
         })
+    }
+
+    /// A draining chain counts only if the stream has no other, since the stream prolongs its drain.
+    fn list_alternatives<'a>(&'a self, table: &'a RoutingTable) -> impl Iterator<Item = &'a ResumableChain> {
+        let is_last_option = table.find_resumable(self.chain).is_none()
+            && self.list_listed_chains(table).all(|other| other.phase == ChainPhase::Draining);
+        self.list_listed_chains(table).filter(move |other| other.phase != ChainPhase::Draining || is_last_option)
     }
 
     /// The request that another chain would have to compute.
@@ -79,7 +86,7 @@ impl Router {
         (model, chain): (ModelKey, ChainId),
         request: &GenerationRequest,
         mut outages: watch::Receiver<Option<Outage>>,
-    ) -> Result<Offer, GenerationError> {
+    ) -> Result<(ChainId, Connection), GenerationError> {
         // A request without output has had its outage on an earlier attempt.
         let mut outage = outages.borrow_and_update().clone().filter(|outage| outage.plan_epoch.is_some());
         loop {
@@ -88,7 +95,8 @@ impl Router {
                 let stream = InterruptedStream { model, chain, request, outage };
                 tokio::select! {
                     error = self.wait_for_expiry(&stream) => Err(error),
-                    offer = self.select_alternative(&stream) => Ok(offer),
+                    offer = self.select_alternative(&stream) => Ok((offer.chain, offer.connection)),
+                    target = self.connect_draining_chain(&stream) => Ok(target),
                 }
             };
             outage = tokio::select! {
@@ -136,6 +144,22 @@ impl Router {
         loop {
             if let Err(error) = stream.check_expiry(&tables.borrow_and_update()) {
                 return error;
+            }
+            wait_for_change(&mut tables).await;
+        }
+    }
+
+    /// A draining chain has no route and gives no estimate. If it is still loading, the stream waits for it as for its own.
+    async fn connect_draining_chain(&self, stream: &InterruptedStream<'_>) -> (ChainId, Connection) {
+        let mut tables = self.table.clone();
+        loop {
+            let mut chains = Vec::from_iter(stream.list_alternatives(&tables.borrow_and_update()).copied());
+            chains.retain(|other| other.phase == ChainPhase::Draining);
+            chains.sort_by_key(|other| (other.predecessor != Some(stream.chain), other.has_absent_node));
+            for other in chains {
+                if let Ok(connection) = self.connect_node(other.first_node).await {
+                    return (other.chain, connection);
+                }
             }
             wait_for_change(&mut tables).await;
         }

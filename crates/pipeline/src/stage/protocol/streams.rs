@@ -49,6 +49,12 @@ impl StageProtocol {
         self.has_outdated_requests = true;
     }
 
+    /// See `RequestTable::context_limit`.
+    pub fn handle_context_limit(&mut self, context_tokens: u32) {
+        self.requests.iter_mut().for_each(|requests| requests.context_limit = context_tokens);
+        self.has_outdated_requests = true;
+    }
+
     pub fn handle_request(&mut self, request: SubmittedRequest, now: Instant) {
         let admission_epoch = self.is_admitting().then_some(self.plan_epoch);
         if let Some(requests) = &mut self.requests {

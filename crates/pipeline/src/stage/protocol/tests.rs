@@ -232,3 +232,18 @@ fn waiting_flex_request_delays_no_planned_change() {
         );
     }
 }
+
+#[test]
+fn context_limit_ends_only_the_longer_requests_without_output() {
+    for (context_limit, has_output, expected_count) in [(7, false, 0), (8, false, 1), (7, true, 1)] {
+        let mut ring = TestRing::new(2, &[Pending, Active]);
+        let (request, plan_epoch) = (GenerationRequest::new(vec![2; 5], 3), has_output.then_some(CHAIN.epoch));
+        let earlier = if has_output { create_earlier_output() } else { EarlierOutput::default() };
+        let request = SubmittedRequest { id: 0, stream: STREAM, plan_epoch, request, earlier };
+        ring.stages[0].handle_request(request, ring.now);
+        ring.perform_actions();
+        ring.stages[0].handle_context_limit(context_limit);
+        ring.perform_actions();
+        assert_eq!(ring.stored_leases[1].len(), expected_count, "limit {context_limit}, output {has_output}");
+    }
+}
