@@ -103,6 +103,8 @@ pub enum HopFault {
     Closed,
     /// A message that needs full-size packets gets no answer.
     Silent,
-    /// The link opens, but carries less than `MIN_PATH_BITS_PER_SECOND` or keeps breaking.
+    /// The link opens, but carries less than `MIN_PATH_BITS_PER_SECOND`.
     Degraded,
+    /// The link is open, and has broken repeatedly. Streams advance between the breaks.
+    Unstable,
 }

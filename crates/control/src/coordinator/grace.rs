@@ -35,7 +35,10 @@ pub(super) fn compute_remaining_grace(
         remainder = remainder.max(Timer::LateFaultGrace.get_duration().saturating_sub(fault_age));
     }
     // A node that keeps returning briefly looks like a failed hop, and that doubt must not end streams.
-    let return_time = verdict.return_time.max(Some(fault_time)).filter(|_| cost.ends_streams).unwrap_or_default();
+    // A chain that keeps linking again is replaced while it is linked, and then finishes its streams.
+    let relink_time = verdict.relink_time.filter(|_| !verdict.observation.is_linked);
+    let return_time =
+        verdict.return_time.max(relink_time).max(Some(fault_time)).filter(|_| cost.ends_streams).unwrap_or_default();
     let hop_deadlines = verdict.failed_hops.values().map(|time| return_time.max(*time) + Timer::MaxHopGrace);
     hop_deadlines.map(|deadline| deadline.saturating_sub(step.now)).fold(remainder, Duration::min)
 }

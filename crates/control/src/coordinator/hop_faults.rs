@@ -53,6 +53,7 @@ impl HopFaults {
         let gossip_factor = if step.members.len() > SMALL_CLUSTER_SIZE { SLOW_MEMBER_FACTOR } else { 1 };
         let mut failed_hops = BTreeMap::new();
         for (&hop, &fault) in faults {
+            let is_open = matches!(fault, HopFault::Degraded | HopFault::Unstable);
             let record = self.records.entry(hop).or_insert(FaultRecord {
                 start_id: health.find_start_id(&hop.1),
                 start_time: now,
@@ -63,14 +64,13 @@ impl HopFaults {
             let has_reported_since = |time| health.has_reported_since(&hop.1, time);
             let is_silent_for = |duration| !has_reported_since(now.saturating_sub(duration));
             let is_alive = step.members.get(&hop.1).is_some_and(|member| member.state == MemberState::Alive);
-            let is_absent =
-                fault != HopFault::Degraded && !is_alive && is_silent_for(Timer::GossipSuspicionDelay * factor);
+            let is_absent = !is_open && !is_alive && is_silent_for(Timer::GossipSuspicionDelay * factor);
             if is_absent && has_reported_since(record.start_time) {
                 (record.start_time, record.alive_time) = (now, None);
             }
             let suspicion_delay = Timer::GossipSuspicionDelay * factor.max(gossip_factor);
             let is_unsuspected = is_alive && now >= record.start_time + suspicion_delay;
-            if fault == HopFault::Degraded || is_unsuspected || has_reported_since(record.start_time) {
+            if is_open || is_unsuspected || has_reported_since(record.start_time) {
                 let is_inherited = inherited_paths.contains(&hop) || inherited_paths.contains(&(hop.1, hop.0));
                 record.alive_time.get_or_insert(if is_inherited { Duration::ZERO } else { now });
             }
@@ -81,13 +81,13 @@ impl HopFaults {
                 |time: &mut Duration| has_reported_since(*time) || now >= *time + Timer::GossipSuspicionDelay * factor;
             record.closure_time.take_if(is_resolved);
             let timeout = match fault {
-                HopFault::Degraded => Duration::ZERO,
+                _ if is_open => Duration::ZERO,
                 _ if is_loading(hop) => Timer::LoadingHopTimeout * factor,
                 _ => Timer::HopTimeout.get_duration(),
             };
             // Without any report, `alive_time` rests on gossip, which has already had its time to suspect the node.
             let is_confirmed = |time: &Duration| {
-                fault == HopFault::Degraded
+                is_open
                     || has_reported_since(*time + timeout)
                     || !has_reported_since(record.start_time)
                     || is_alive && is_silent_for(suspicion_delay)

@@ -51,7 +51,7 @@ impl Observation {
         let first_report = chain.stages.first().and_then(|stage| reports.get(&stage.node));
         let mut silent_nodes = Vec::from_iter(nodes.iter().copied().filter(|node| health.is_silent(now, node)));
         // A stage that only the leader cannot reach interrupts nothing while the others see heartbeats pass through it.
-        let is_interrupted = !hop_faults.is_empty()
+        let is_interrupted = hop_faults.values().any(|fault| *fault != HopFault::Unstable || status.is_pending())
             || first_report.is_some_and(|report| !is_linked(report))
             || nodes.iter().any(|node| health.get_report(now, node).is_some() && !is_loaded(node))
             || nodes.iter().any(|node| step.draft.is_removed(node))

@@ -174,7 +174,7 @@ impl Paths {
             self.new_suspects.extend(verdict.failed_hops.keys().flat_map(|&(from, to)| [from, to]));
             self.new_suspects.extend(verdict.refusals.keys().filter(|node| health.is_excluded(node)));
             for hop in list_hops(&chain.stages) {
-                if verdict.observation.is_linked {
+                if verdict.observation.is_linked && !verdict.failed_hops.contains_key(&hop) {
                     self.paths.remove(&sort_hop(hop));
                 } else if status.is_pending() && step.members.len() <= SMALL_CLUSTER_SIZE {
                     // Stages open their links only after a fetch, which can take an hour.

@@ -43,7 +43,9 @@ impl Preconditions {
             None => ChainCondition::default(),
             Some(verdict) => {
                 // After a lowered budget, the streams continue on their chain.
-                let is_down = !verdict.observation.is_linked || verdict.refusals.keys().any(has_freed_memory);
+                let is_down = !verdict.observation.is_linked
+                    || !verdict.failed_hops.is_empty()
+                    || verdict.refusals.keys().any(has_freed_memory);
                 ChainCondition { is_faulty: true, stream_epoch: verdict.stream_epoch.filter(|_| is_down) }
             }
         };

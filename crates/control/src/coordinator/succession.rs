@@ -75,6 +75,12 @@ pub(super) fn commit_plan(
         0 => {}
         other_count => reason += &format!("; and {other_count} more changes"),
     }
+    // A break that has begun since the decision must not end streams that would have finished on their chain.
+    for id in replacements.iter().flat_map(|replacement| &replacement.replaced) {
+        if verdicts.get_verdict(id).is_some_and(|verdict| verdict.is_relinking(step.now)) {
+            step.draft.statuses.update_row(*id, |status| status.outage_start_ms = None);
+        }
+    }
     let (reserve_chains, clock_ms) = (list_reserve_chains(&step.draft, workload), step.clock_ms);
     add_plan(step, verdicts, reason, |state, epoch| {
         let mut all_ids = Vec::new();

@@ -31,6 +31,8 @@ pub(super) struct Verdict {
     pub failed_hops: BTreeMap<Hop, Duration>,
     /// When one of the chain's nodes last answered after it had been silent.
     pub return_time: Option<Duration>,
+    /// When the chain was last linked although a hop had failed.
+    pub relink_time: Option<Duration>,
     /// The oldest plan among the streams that run on the chain or wait for it; `None` if it has none.
     pub stream_epoch: Option<u64>,
     /// When every stage last had its shards, or else when this leader first saw the chain.
@@ -136,6 +138,9 @@ impl Verdicts {
             }
             verdict.record_observation(step, health, status, observation);
             verdict.update_failed_hops(step, health, status);
+            if verdict.observation.is_linked && !verdict.failed_hops.is_empty() {
+                verdict.relink_time = Some(step.now);
+            }
             let find_refusal = |node: &NodeId| Some((*node, verdict.check_refusal(step, health, id, chain, *node)?));
             verdict.refusals = verdict.observation.nodes.iter().filter_map(find_refusal).collect();
             verdict.check_progress(step, health, id, chain);
@@ -162,6 +167,13 @@ impl Verdict {
     /// Whether the chain needs other nodes or another order, as opposed to time for loading.
     pub fn is_faulty(&self) -> bool {
         !self.refusals.is_empty() || !self.observation.silent_nodes.is_empty() || !self.failed_hops.is_empty()
+    }
+
+    /// Whether the only fault is a hop that keeps breaking, so that the streams will probably advance again soon.
+    pub fn is_relinking(&self, now: Duration) -> bool {
+        self.refusals.is_empty()
+            && self.observation.silent_nodes.is_empty()
+            && self.relink_time.is_some_and(|time| now < time + Timer::MaxHopGrace)
     }
 
     /// Starts or ends the outage of a chain that has activated.

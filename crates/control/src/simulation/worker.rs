@@ -154,6 +154,13 @@ impl World {
             None => Some((next, HopFault::Closed)),
             Some(_) => (!self.can_nodes_connect(id, next)).then_some((next, HopFault::Silent)),
         });
+        let unstable_hop = self.unstable_hop.map(|(from, to)| (self.machines[from].id, self.machines[to].id));
+        let unstable_hop =
+            unstable_hop.filter(|hop| layerpool_planner::list_hops(&chain.chain.stages).any(|own| own == *hop));
+        let is_reset = unstable_hop.is_some() && now.as_millis() % 2000 < 400;
+        let reset_fault = unstable_hop
+            .filter(|(from, _)| *from == id && down_hops.is_empty())
+            .map(|(_, next)| (next, if is_reset { HopFault::Silent } else { HopFault::Unstable }));
         let (request_time, speed_percent) = (self.request_time, self.machines[index].speed_percent);
         let is_ring_closed = !chain.chain.stages.iter().all(|stage| is_loaded(stage.node));
         let first_node = chain.chain.stages[0].node;
@@ -188,8 +195,8 @@ impl World {
             task.streams = first_streams;
         }
         Some(ChainReport::Loaded {
-            is_linked: task.linked_time.is_some(),
-            hop_fault: hop_fault.filter(|_| task.hop_time.is_none()),
+            is_linked: task.linked_time.is_some() && !is_reset,
+            hop_fault: hop_fault.filter(|_| task.hop_time.is_none()).or(reset_fault),
             has_requests,
             streams: task.streams,
             load,

@@ -53,6 +53,8 @@ pub struct World {
     pub machines: Vec<Machine>,
     /// Directed pairs of machine indexes.
     pub blocked_pairs: BTreeSet<(usize, usize)>,
+    /// The stage on this machine loses its outbound link for 0.4 s in every 2 s, while its next stage is on that one.
+    pub unstable_hop: Option<(usize, usize)>,
     /// A datagram between two of these machines takes 5 ms longer.
     pub distant_machines: BTreeSet<usize>,
     /// Added to the links' own: the fraction of datagrams lost, which are also duplicated and delayed by up to a second.
@@ -92,6 +94,7 @@ impl World {
             random,
             now: Duration::ZERO,
             blocked_pairs: BTreeSet::new(),
+            unstable_hop: None,
             distant_machines: BTreeSet::new(),
             disturbance: 0.0,
             has_backups: true,

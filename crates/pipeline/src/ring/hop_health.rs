@@ -38,7 +38,9 @@ pub struct HopHealth {
 impl HopHealth {
     pub fn get_fault(&self, now: Instant) -> Option<HopFault> {
         let break_count = self.break_times.iter().filter(|time| now < **time + BREAK_PERIOD).count();
-        self.connection_fault.or((self.is_slow || break_count >= MAX_BREAK_COUNT).then_some(HopFault::Degraded))
+        self.connection_fault
+            .or(self.is_slow.then_some(HopFault::Degraded))
+            .or((break_count >= MAX_BREAK_COUNT).then_some(HopFault::Unstable))
     }
 
     /// `fault` is `None` once the next node has answered.
@@ -118,7 +120,7 @@ mod tests {
             health.set_connection_fault(None);
             health.get_fault(start_time + Duration::from_secs(seconds))
         });
-        assert_eq!(faults, [None, None, Some(HopFault::Degraded)]);
+        assert_eq!(faults, [None, None, Some(HopFault::Unstable)]);
         assert_eq!(health.get_fault(start_time + BREAK_PERIOD), None);
     }
 }

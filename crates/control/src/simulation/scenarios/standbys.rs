@@ -275,6 +275,28 @@ fn chain_with_an_answer_is_not_replaced_by_an_equal_one() {
 }
 
 #[test]
+fn answer_outlasts_the_replacement_of_a_chain_whose_hop_keeps_breaking() {
+    assert_seeds_pass(12, |seed| {
+        // Four hosts can only change their order. A fifth holds a standby, or has joined after the answer's plan.
+        let mut world = match seed % 3 {
+            0 => World::start_serving(seed, &[(3, WIRED_LINK); 4], true),
+            1 => World::start_serving(seed, &[(3, WIRED_LINK); 5], true),
+            _ => World::start_unprotected_answer(seed, &[(3, WIRED_LINK); 5]),
+        };
+        world.request_time = Duration::from_secs(200);
+        world.answer_start_time.get_or_insert(world.now);
+        world.run_seconds(2);
+        let (stages, chain_ids) = (world.list_stage_machines(), world.list_chain_ids());
+        world.unstable_hop = Some((stages[1], stages[2]));
+        world.wait_until(30, |world| world.list_chain_ids() != chain_ids);
+        world.assert_throughout(90, |world| world.streams.failure_count == 0);
+        (world.answer_start_time, world.request_time) = (None, Duration::ZERO);
+        world.wait_until(150, |world| world.has_all_slots() && !world.list_chain_ids().contains(&chain_ids[0]));
+        Ok(())
+    });
+}
+
+#[test]
 fn standby_awaits_the_answer_of_the_machine_that_is_cut_off() {
     for (fault, seconds) in [(Fault::Partition, 20), (Fault::Freeze, 45)] {
         // The spare arrives after the answer's plan, whose standbys therefore have fewer slots.
