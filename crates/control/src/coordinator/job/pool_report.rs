@@ -32,16 +32,20 @@ pub(in crate::coordinator) struct PoolReport {
 }
 
 impl PlanJob {
-    /// The hash of whatever justifies a new assignment of backups. With `are_stages_measured`, no stage counts as unmeasured.
+    /// The hash of whatever justifies a new assignment of backups. With `ignores_restarts`, no stage counts as unmeasured,
+    /// and no awaited node with backups as absent or unmeasured.
     fn compute_backup_key(
         &self,
         Inputs { workload, pool, chains }: Inputs,
         other_model_bytes: &BTreeMap<NodeId, u64>,
-        are_stages_measured: bool,
+        ignores_restarts: bool,
     ) -> ContentHash {
         let stage_nodes =
             BTreeSet::from_iter(chains.iter().flat_map(|current| &current.chain.stages).map(|stage| stage.node));
-        let present_nodes = pool.nodes.iter().filter(|(_, node)| node.is_present);
+        let is_awaited = |id: &NodeId| {
+            ignores_restarts && self.awaited_nodes.contains(id) && self.state.backups.get_row(id).is_some()
+        };
+        let present_nodes = pool.nodes.iter().filter(|(id, node)| node.is_present || is_awaited(id));
         // Default budgets differ a little between starts, so only their magnitude counts.
         let declarations: Vec<_> = present_nodes
             .map(|(id, node)| {
@@ -49,7 +53,9 @@ impl PlanJob {
                     id,
                     node.availability,
                     [node.budget_bytes, node.disk_budget_bytes].map(u64::checked_ilog2),
-                    node.speed.and(node.uplink).is_some() || are_stages_measured && stage_nodes.contains(id),
+                    node.speed.and(node.uplink).is_some()
+                        || ignores_restarts && stage_nodes.contains(id)
+                        || is_awaited(id),
                 )
             })
             .collect();
@@ -87,7 +93,7 @@ impl PlanJob {
         // The pool already counts a part of what backups leave to the other models.
         let mut other_model_bytes = self.sum_other_model_bytes(inputs.pool, DiskUse::Backup);
         let backup_key = self.compute_backup_key(inputs, &other_model_bytes, false);
-        // A stage that has restarted is unmeasured for a moment, which must not move its copies there and back.
+        // A node that has restarted is unmeasured for a moment, which must not move its copies there and back.
         let measured_key = self.compute_backup_key(inputs, &other_model_bytes, true);
         for (id, byte_count) in self.sum_other_model_bytes(inputs.pool, DiskUse::Stage) {
             other_model_bytes.entry(id).and_modify(|total| *total -= byte_count);

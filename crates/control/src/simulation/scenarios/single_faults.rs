@@ -135,6 +135,22 @@ fn backups_follow_a_plan_that_changes_soon_after_a_power_cut() {
 }
 
 #[test]
+fn backups_of_a_spare_move_only_after_a_long_absence() {
+    let mut world = World::start_serving(4, &WIRED_FLEET, true);
+    let list_holders =
+        |world: &World| Vec::from_iter(world.checker.newest.backups.iter_rows().map(|(id, _)| get_machine_index(id)));
+    let (stages, holders, transfer_count) = (world.list_stage_machines(), list_holders(&world), world.transfer_count);
+    let spare = *holders.iter().find(|index| !stages.contains(index)).unwrap();
+    world.kill_processes([spare]);
+    world.run_seconds(20);
+    world.start_process(spare);
+    world.run_seconds(40);
+    assert_eq!((list_holders(&world), world.transfer_count), (holders, transfer_count));
+    world.kill_processes([spare]);
+    world.wait_until(50, |world| !list_holders(world).contains(&spare));
+}
+
+#[test]
 fn recover_restores_service_and_the_lost_voters_can_return() {
     let mut world = World::start_serving(5, &WIRED_FLEET, true);
     assert!(matches!(world.run_request(0, Request::Recover), Err(ControlError::Refused(_))));
