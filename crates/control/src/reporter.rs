@@ -7,7 +7,7 @@ use crate::{
     view::has_only_pending_chains,
 };
 use layerpool_transport::compute_next_tick;
-use layerpool_types::{ChainReport, NodeId, WorkerReport};
+use layerpool_types::{Chain, ChainReport, NodeId, WorkerReport};
 use std::{collections::BTreeSet, mem::discriminant, time::Duration};
 
 pub const REPORT_INTERVAL: Duration = Duration::from_secs(3);
@@ -160,8 +160,31 @@ impl Reporter {
         if let Some((leader, _)) = recipient {
             outbox.send_message(leader, self.build_report());
         }
-        if !self.is_confirmed && self.required_version.is_none() && now >= self.start_time + STARTUP_PERIOD {
-            self.confirm_with_stages(state, members, outbox);
+        if !self.is_confirmed && self.required_version.is_none() {
+            match now >= self.start_time + STARTUP_PERIOD {
+                true => self.confirm_with_stages(state, members, outbox),
+                false => self.confirm_with_all_members(state, members, outbox),
+            }
+        }
+    }
+
+    /// The only voter leads only after it has waited for unknown members. If it is a stage, streams would wait as long.
+    /// So it already serves once every member that it knows has shown that it has no newer state.
+    fn confirm_with_all_members(&mut self, state: &State, members: &Members, outbox: &mut Outbox) {
+        let is_shared = |chain: &Chain| {
+            chain.stages.iter().any(|stage| stage.node == self.id)
+                && chain.stages.iter().any(|stage| stage.node != self.id)
+        };
+        if !state.header.voters.is_only_voter(self.id)
+            || !state.list_chains().any(|(_, chain, status)| status.is_serving() && is_shared(chain))
+        {
+            return;
+        }
+        let admitted = state.nodes.iter_rows().map(|(node, _)| node).filter(|node| state.is_admitted(node));
+        let nodes = BTreeSet::from_iter(admitted.chain(list_live_peers(members, self.id)));
+        self.is_confirmed = nodes.is_subset(&self.witnesses);
+        for node in nodes.difference(&self.witnesses) {
+            outbox.send_message(*node, Message::Fetch { start_id: self.start_id, base: state.version });
         }
     }
 

@@ -151,6 +151,16 @@ fn backups_of_a_spare_move_only_after_a_long_absence() {
 }
 
 #[test]
+fn restarted_only_voter_serves_before_it_leads() {
+    let mut world = World::start_serving(4, &[(6, WIRED_LINK); 2], true);
+    let (voter, chain_id) = (get_machine_index(world.checker.newest.header.leader.unwrap()), world.list_chain_ids()[0]);
+    world.kill_processes([voter]);
+    world.run_seconds(3);
+    world.start_process(voter);
+    world.wait_until(2, |world| world.is_chain_linked(chain_id));
+}
+
+#[test]
 fn recover_restores_service_and_the_lost_voters_can_return() {
     let mut world = World::start_serving(5, &WIRED_FLEET, true);
     assert!(matches!(world.run_request(0, Request::Recover), Err(ControlError::Refused(_))));

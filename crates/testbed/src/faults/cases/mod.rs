@@ -149,8 +149,7 @@ impl Case {
     pub fn get_topology(self) -> Topology {
         match self {
             Self::KilledStage | Self::PausedStage | Self::CutOffStage => Topology::Replicas,
-            Self::ShortPause | Self::ShortCutOff => Topology::Pair,
-            Self::RestartWithManySessions => Topology::Tight,
+            Self::ShortPause | Self::ShortCutOff | Self::RestartWithManySessions => Topology::Pair,
             Self::StoredPages | Self::ShortPauseBesideSpare => Topology::Triple,
             Self::ShortCutOffBesideSpare | Self::ShortRestartBesideSpare => Topology::Triple,
             Self::ShortRestart | Self::ShortPowerLoss | Self::RestartBesideSmallerStandby => Topology::Tight,

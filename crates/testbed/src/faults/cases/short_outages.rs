@@ -51,7 +51,6 @@ pub async fn outlast_restarts(harness: &mut Harness) -> Result<String> {
 
 /// Restarts each stage in turn under the default limit on sessions, while more conversations run than the pages hold.
 pub async fn restart_with_many_sessions(harness: &mut Harness) -> Result<String> {
-    force_placement(harness)?;
     let status = harness.form_settled_cluster().await?;
     let mut longest_seconds = 0.0f64;
     for target in harness.list_stage_nodes(&status.chains)? {
