@@ -185,9 +185,7 @@ impl StageDriver {
                     scheduler.handle_model_drafts(id, run, now);
                 }
             }
-            StageCommand::ClearCache => {
-                self.protocol.get_scheduler_mut().into_iter().for_each(|scheduler| scheduler.clear_cache())
-            }
+            StageCommand::ClearCache => self.protocol.clear_cache(),
             StageCommand::SuspendAdmission => self.protocol.handle_suspension(now),
         }
     }

@@ -289,6 +289,15 @@ impl StageProtocol {
         }
     }
 
+    /// A first stage that is absent now would use its idle pages until it learns of the command. The other digest makes it
+    /// drop them when the ring links again.
+    pub fn clear_cache(&mut self) {
+        match self.get_scheduler_mut() {
+            Some(scheduler) => scheduler.clear_cache(),
+            None => self.cache_identity.digest = self.random.random(),
+        }
+    }
+
     pub fn handle_page_outcome(&mut self, outcome: PageOutcome, now: Instant) {
         match (outcome, self.get_scheduler_mut()) {
             (PageOutcome::Found { slot, token_count }, Some(scheduler)) => {

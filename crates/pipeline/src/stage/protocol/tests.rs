@@ -247,3 +247,27 @@ fn context_limit_ends_only_the_longer_requests_without_output() {
         assert_eq!(ring.stored_leases[1].len(), expected_count, "limit {context_limit}, output {has_output}");
     }
 }
+
+#[test]
+fn first_stage_that_has_missed_cache_clear_drops_its_idle_pages_when_the_ring_links_again() {
+    for (is_cleared, expected_uncached_count) in [(false, 1), (true, 6)] {
+        let mut ring = TestRing::new(2, &[Pending, Active]);
+        let request = GenerationRequest::new(vec![1; 5], 1);
+        let (scope, earlier) = (request.cache_scope, EarlierOutput::default());
+        ring.stages[0]
+            .handle_request(SubmittedRequest { id: 0, stream: STREAM, plan_epoch: None, request, earlier }, ring.now);
+        let (id, timing) = (WorkId { branch: 1, sequence: 0 }, Default::default());
+        let completion =
+            Completion { slot: 0, id, end_position: 5, tokens: vec![Default::default()], drafts: None, timing };
+        let fence = ring.stages[0].get_fence().unwrap();
+        ring.stages[0].handle_frame(Frame::Completion(fence, completion), ring.now);
+        ring.perform_actions();
+        if is_cleared {
+            ring.stages[1].clear_cache();
+        }
+        ring.stages[1].handle_break("the first stage is silent".into(), ring.now);
+        ring.perform_actions();
+        let estimate = ring.stages[0].build_estimate(scope, &[1; 6], 0, ring.now).unwrap();
+        assert_eq!(estimate.uncached_tokens, expected_uncached_count);
+    }
+}
