@@ -3,7 +3,11 @@
 use crate::{
     executor::compute::ComputeThread,
     ring::heartbeat::{SILENCE_TIMEOUT, limit_time, read_while_active, run_with_heartbeats},
-    routing::{name_resolver::NameResolver, table::RoutingTable},
+    routing::{
+        name_resolver::NameResolver,
+        router::{LOADING_TIMEOUT, UNAVAILABLE_TIMEOUT},
+        table::RoutingTable,
+    },
 };
 use layerpool_engine::TextEncoder;
 use layerpool_transport::{Connection, Service, Transport, write_message};
@@ -20,7 +24,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-/// How long a request waits without progress, which covers the loss of the model's node and a load elsewhere.
+/// How long the model's node waits for a client's node that neither sends nor reads.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(45);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Each message must leave within `OUTAGE_TIMEOUT`, also on a slow link.
@@ -125,6 +129,7 @@ pub async fn fetch_embeddings(
     sequences: &[Vec<u32>],
 ) -> Result<Vec<Vec<f32>>, GenerationError> {
     let (mut vectors, mut progress_time) = (Vec::new(), Instant::now());
+    let mut chain_awaited_at = progress_time;
     loop {
         let route =
             tables.borrow_and_update().routes.iter().copied().find(|route| route.model.hash == name.binding.key.hash);
@@ -145,13 +150,18 @@ pub async fn fetch_embeddings(
             tokio::try_join!(write_message(&mut writer, &message), read_vectors)?;
             io::Result::Ok(())
         };
-        match fetch_missing.await {
-            Ok(()) => return Ok(vectors),
-            Err(error) if progress_time.elapsed() > OUTAGE_TIMEOUT => {
-                return Err(GenerationError::Unavailable(format!("the embedding model does not answer: {error}")));
-            }
-            Err(_) => _ = timeout(RETRY_DELAY, tables.changed()).await,
+        let Err(error) = fetch_missing.await else { return Ok(vectors) };
+        let (table, model) = (tables.borrow().clone(), name.binding.key.hash);
+        if table.loading_models.iter().any(|key| key.hash == model) {
+            chain_awaited_at = Instant::now();
         }
+        let may_return = table.resumable_chains.iter().any(|chain| chain.may_return(model));
+        if !may_return && progress_time.max(chain_awaited_at).elapsed() > UNAVAILABLE_TIMEOUT
+            || progress_time.elapsed() > LOADING_TIMEOUT
+        {
+            return Err(GenerationError::Unavailable(format!("the embedding model does not answer: {error}")));
+        }
+        _ = timeout(RETRY_DELAY, tables.changed()).await;
     }
 }
 
@@ -162,6 +172,20 @@ mod tests {
     use layerpool_transport::testing::create_loopback_cluster;
     use layerpool_types::{ContentHash, ModelBinding, ModelKey, ModelNameHash};
     use tokio::io::AsyncWriteExt;
+
+    #[tokio::test]
+    async fn request_without_a_chain_waits_as_long_as_one_for_generation() {
+        let transports = create_loopback_cluster(1).await;
+        let key = ModelKey { hash: ContentHash([1; 32]), context_tokens: 8 };
+        let name = ResolvedName { name: ModelNameHash::new("encoder"), binding: ModelBinding { key, is_added: true } };
+        tokio::time::pause();
+        for (loading_models, expected) in [(vec![], UNAVAILABLE_TIMEOUT), (vec![key], LOADING_TIMEOUT)] {
+            let (table, start_time) =
+                (watch::Sender::new(RoutingTable { loading_models, ..RoutingTable::default() }), Instant::now());
+            fetch_embeddings(&transports[0], table.subscribe(), name, 0, &[vec![1]]).await.unwrap_err();
+            assert_eq!(start_time.elapsed().as_secs(), expected.as_secs());
+        }
+    }
 
     #[tokio::test]
     async fn vectors_that_outlast_the_silence_timeout_are_received() {

@@ -15,7 +15,6 @@ use crate::{
         table::{ResumableChain, Route, RoutingTable},
     },
     scheduler::{ChainEstimate, find_finish_reason},
-    stage::leases::ABSENCE_TIMEOUT,
 };
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use layerpool_transport::{Connection, Service, Transport};
@@ -30,10 +29,10 @@ use tokio::{
 /// Requests that may be open on one node.
 const MAX_REQUEST_COUNT: usize = 1024;
 /// How long a request waits for a chain while none is being loaded.
-const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
+pub(crate) const UNAVAILABLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a request waits for a chain at all. Time in a chain's queue does not count. It covers a drain of 30
 /// minutes that must precede the loading.
-const LOADING_TIMEOUT: Duration = Duration::from_secs(45 * 60);
+pub(crate) const LOADING_TIMEOUT: Duration = Duration::from_secs(45 * 60);
 /// How long the other estimates of a round are awaited after the first.
 const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// How often a queued request looks for a free slot on other chains.
@@ -209,10 +208,7 @@ impl Router {
             let waiting_since = relay.outage.borrow().as_ref().map_or(arrival_time, |outage| outage.start_time);
             let may_return = |chain: &ResumableChain| match relay.chain == Some(chain.chain) {
                 true => waiting_since.elapsed() < chain.get_outage_timeout(),
-                false => {
-                    chain.model == model.hash
-                        && chain.broken_since.is_some_and(|start| start.elapsed() < ABSENCE_TIMEOUT)
-                }
+                false => chain.may_return(model.hash),
             };
             let awaits_chain = table.resumable_chains.iter().any(may_return);
             if awaits_chain {

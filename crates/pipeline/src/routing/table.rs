@@ -34,6 +34,11 @@ pub struct ResumableChain {
 }
 
 impl ResumableChain {
+    /// Whether new requests for `model` still wait for this broken chain.
+    pub(crate) fn may_return(&self, model: ContentHash) -> bool {
+        self.model == model && self.broken_since.is_some_and(|start| start.elapsed() < ABSENCE_TIMEOUT)
+    }
+
     pub(super) fn get_outage_timeout(&self) -> Duration {
         if self.has_absent_node { ABSENCE_TIMEOUT } else { RELINK_TIMEOUT }
     }
