@@ -39,7 +39,7 @@ use tokio::{
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-/// Buffers take this fraction of the stage's memory, out of the 3% of a budget that no plan assigns.
+/// The buffers of pages take this fraction of the stage's memory, and so do those of snapshots, out of the 3% of a budget that no plan assigns.
 const BUFFER_MEMORY_DIVISOR: u64 = 100;
 const MAX_BUFFER_BYTES: u64 = 128 << 20;
 /// Pages that a stage may buffer however small it is.
@@ -125,7 +125,8 @@ impl StagePages {
         let (layers, layer_bytes) =
             (profile.locate_snapshot_layers(stage.get_layers()), model.get_snapshot_part_bytes());
         let checkpoint_layer = memory.layers.clone().next().unwrap_or(layers.start);
-        let snapshots = Arc::new(StageSnapshots::new(memory.clone(), layers, layer_bytes, chain.slot_count));
+        let snapshots =
+            Arc::new(StageSnapshots::new(memory.clone(), layers, layer_bytes, chain.slot_count, buffer_bytes));
         Self {
             memory,
             writer,
@@ -221,8 +222,11 @@ impl StagePages {
     }
 
     pub fn start_snapshot_lookup(&mut self, slot: u32, keys: Vec<PageKey>) {
-        let service = self.memory.service.clone();
-        let task = self.memory.service.spawn_task(async move { service.find_pages(&keys).await });
+        let (service, snapshots) = (self.memory.service.clone(), self.snapshots.clone());
+        let task = self.memory.service.spawn_task(async move {
+            snapshots.wait_for_writes(&keys).await;
+            service.find_pages(&keys).await
+        });
         self.outcomes.push(Box::pin(async move {
             let is_stored = timeout(LOOKUP_TIMEOUT, task).await.unwrap_or(Ok(Vec::new())).ok()?;
             Some(PageOutcome::FoundSnapshots { slot, is_stored })

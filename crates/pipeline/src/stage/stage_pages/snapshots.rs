@@ -1,35 +1,53 @@
 //! Moves one stage's snapshots between its memory and the page store, a few layers at a time.
 //!
-//! Only confirmed snapshots are stored. As with pages, a copy is skipped once the memory has another version.
+//! Only confirmed snapshots are stored. The first stage never waits for a write, so it may reallocate a snapshot that is
+//! still queued. The stage then moves it to a buffer first, and skips the write if it has none left.
 
 use super::{PageMemory, RESTORE_GRACE_PERIOD};
 use crate::ring::frame::{RestoreResult, SnapshotRestoreRequest, SnapshotStoreRequest};
 use layerpool_engine::{EngineError, StageModel};
-use layerpool_page_store::{PageReader, PageStore, WriteStamp};
+use layerpool_page_store::{PageKey, PageReader, PageStore, WriteStamp};
 use layerpool_types::{SnapshotAllocation, StateCapacity};
 use std::{
     ops::Range,
     sync::{
-        Arc,
+        Arc, OnceLock, Weak,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
-    time::{Instant, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 use tokio::{
-    sync::{Mutex, Semaphore},
+    sync::{Mutex, OwnedSemaphorePermit, Semaphore},
     time::timeout,
 };
+use tokio_util::sync::CancellationToken;
 
 /// A file has at most this many bytes, or else one layer. The stage buffers one file for writing and two for reading.
 const MAX_FILE_BYTES: usize = 4 << 20;
 const MAX_READ_COUNT: usize = 2;
+/// For reallocated snapshots, however small the stage is.
+const MIN_BUFFER_BYTES: usize = 2 << 20;
+/// A lookup or a read waits this long for the queued writes of its snapshots.
+const QUEUED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The write of a computed snapshot, until it has ended.
+struct QueuedWrite {
+    request: SnapshotStoreRequest,
+    /// The whole snapshot, once its memory has another version.
+    buffer: OnceLock<(Vec<u8>, OwnedSemaphorePermit)>,
+    end: CancellationToken,
+}
 
 pub(super) struct StageSnapshots {
     memory: Arc<PageMemory>,
     /// As the page store numbers them.
     layers: Range<u32>,
     layer_bytes: usize,
+    /// Only the compute thread uses them.
     versions: Vec<AtomicU64>,
+    queued_writes: parking_lot::Mutex<Vec<Weak<QueuedWrite>>>,
+    /// One for each `QueuedWrite::buffer`.
+    buffer_permits: Arc<Semaphore>,
     /// One for each queued write. Behind a slow disk, further snapshots are not stored.
     write_permits: Arc<Semaphore>,
     write_lock: Mutex<()>,
@@ -37,9 +55,18 @@ pub(super) struct StageSnapshots {
 }
 
 impl StageSnapshots {
-    pub fn new(memory: Arc<PageMemory>, layers: Range<u32>, layer_bytes: usize, slot_count: u32) -> Self {
+    pub fn new(
+        memory: Arc<PageMemory>,
+        layers: Range<u32>,
+        layer_bytes: usize,
+        slot_count: u32,
+        buffer_bytes: usize,
+    ) -> Self {
         let snapshot_count = StateCapacity::from_slot_count(slot_count).snapshot_count as usize;
+        let buffer_count = buffer_bytes.max(MIN_BUFFER_BYTES) / (layers.len() * layer_bytes).max(1);
         Self {
+            queued_writes: Default::default(),
+            buffer_permits: Arc::new(Semaphore::new(buffer_count)),
             memory,
             layers,
             layer_bytes,
@@ -50,23 +77,48 @@ impl StageSnapshots {
         }
     }
 
-    pub fn record_allocation(&self, allocation: SnapshotAllocation) {
-        self.versions
-            .get(allocation.index as usize)
-            .into_iter()
-            .for_each(|version| version.store(allocation.version, SeqCst));
+    /// Call this before the work or the read that overwrites the snapshot is submitted.
+    pub fn record_allocation(self: &Arc<Self>, SnapshotAllocation { index, version }: SnapshotAllocation) {
+        let snapshots = self.clone();
+        self.memory.submit_access(move |model| {
+            let Some(current_version) = snapshots.versions.get(index as usize) else { return };
+            let previous = SnapshotAllocation { index, version: current_version.swap(version, SeqCst) };
+            for write in snapshots.list_queued_writes(|request| request.allocation == previous) {
+                let Ok(permit) = snapshots.buffer_permits.clone().try_acquire_owned() else { return };
+                let mut bytes = vec![0; snapshots.layers.len() * snapshots.layer_bytes];
+                if model.export_snapshot(index, 0, &mut bytes).is_ok() {
+                    _ = write.buffer.set((bytes, permit));
+                }
+            }
+        });
+    }
+
+    fn list_queued_writes(&self, is_included: impl Fn(&SnapshotStoreRequest) -> bool) -> Vec<Arc<QueuedWrite>> {
+        let mut writes = self.queued_writes.lock();
+        writes.retain(|write| write.strong_count() > 0);
+        writes.iter().filter_map(Weak::upgrade).filter(|write| is_included(&write.request)).collect()
+    }
+
+    /// Returns after `QUEUED_WRITE_TIMEOUT` at the latest.
+    pub async fn wait_for_writes(&self, keys: &[PageKey]) {
+        let writes = self.list_queued_writes(|request| keys.contains(&request.key));
+        let ends = Vec::from_iter(writes.into_iter().map(|write| write.end.clone().cancelled_owned()));
+        _ = timeout(QUEUED_WRITE_TIMEOUT, futures::future::join_all(ends)).await;
     }
 
     pub fn start_write(self: &Arc<Self>, request: SnapshotStoreRequest) {
         let Ok(permit) = self.write_permits.clone().try_acquire_owned() else { return };
         let (snapshots, service) = (self.clone(), &self.memory.service);
         let stamp = WriteStamp { generation: request.cache_generation, used_at: SystemTime::now() };
-        drop(service.spawn_task(async move { (snapshots.write_snapshot(request, stamp).await, permit) }).detach());
+        let write = Arc::new(QueuedWrite { request, buffer: OnceLock::new(), end: CancellationToken::new() });
+        self.queued_writes.lock().extend(request.is_computed.then(|| Arc::downgrade(&write)));
+        let guards = (permit, write.end.clone().drop_guard());
+        drop(service.spawn_task(async move { (snapshots.write_snapshot(write, stamp).await, guards).0 }).detach());
     }
 
-    /// Returns `None` if the stage has stopped, or has reused the snapshot's memory.
-    async fn write_snapshot(self: &Arc<Self>, request: SnapshotStoreRequest, stamp: WriteStamp) -> Option<()> {
-        let SnapshotStoreRequest { allocation, key, is_computed, obsolete_key, .. } = request;
+    /// Returns `None` if the stage has stopped, or has reused the snapshot's memory without a buffer for it.
+    async fn write_snapshot(self: &Arc<Self>, write: Arc<QueuedWrite>, stamp: WriteStamp) -> Option<()> {
+        let SnapshotStoreRequest { allocation, key, is_computed, obsolete_key, .. } = write.request;
         let (service, _guard) = (&self.memory.service, self.write_lock.lock().await);
         for (first_part, layers) in self.list_files() {
             let (byte_count, touched_layers) = (layers.len() * self.layer_bytes, layers.clone());
@@ -81,7 +133,9 @@ impl StageSnapshots {
                 let export_parts = move |model: &mut StageModel| {
                     model.export_snapshot(allocation.index, first_part, &mut bytes).map(|()| bytes)
                 };
-                let mut bytes = self.access_current_snapshot(allocation, export_parts).await?;
+                let read_buffer =
+                    || Some(write.buffer.get()?.0[first_part * self.layer_bytes..][..byte_count].to_vec());
+                let mut bytes = self.access_current_snapshot(allocation, export_parts).await.or_else(read_buffer)?;
                 service.run_blocking(move |store| store.write_page(&key, layers, &mut bytes, stamp)).await?;
             }
         }
@@ -103,6 +157,7 @@ impl StageSnapshots {
     /// Returns whether a layer came from another node. As with pages, the wait for the compute thread is not timed.
     async fn read_snapshot(self: &Arc<Self>, request: SnapshotRestoreRequest) -> Option<bool> {
         let (mut remaining_time, mut is_remote) = (request.timeout.saturating_add(RESTORE_GRACE_PERIOD), false);
+        self.wait_for_writes(&[request.key]).await;
         let _permit = self.read_permits.acquire().await;
         for (first_part, layers) in self.list_files() {
             let (reader, start_time) =
