@@ -29,6 +29,10 @@ use tokio::{
 const BACKGROUND_RATE_FRACTION: f64 = 0.2;
 /// A background download reads no more at once than its rate allows in this time.
 const MAX_PAUSE_SECONDS: f64 = 1.0;
+/// A background download that has waited this long for bytes, without once being ahead of its rate, fills the link.
+const MAX_BURST_DURATION: Duration = Duration::from_millis(500);
+/// 100 Mbit/s. Above this, the peer's disk may be the limit instead.
+const MAX_FILLED_LINK_BYTES_PER_SECOND: f64 = 12.5e6;
 /// A redirect is refused if its target is this many times slower and would add `MIN_REFUSED_DELAY_SECONDS`.
 const SLOW_TARGET_RATIO: u64 = 4;
 const MIN_REFUSED_DELAY_SECONDS: f64 = 2.0;
@@ -53,6 +57,21 @@ pub(crate) struct Downloader {
     pub connections: ConnectionCache,
     /// Peers that were too slow for an earlier shard. They are tried last.
     pub slow_peers: Vec<NodeId>,
+    pub burst: Burst,
+}
+
+/// The reads of a background download since it was last ahead of its rate.
+#[derive(Default)]
+pub(crate) struct Burst {
+    duration: Duration,
+    byte_count: u64,
+}
+
+impl Burst {
+    fn fills_link(&self) -> bool {
+        self.duration >= MAX_BURST_DURATION
+            && (self.byte_count as f64) < MAX_FILLED_LINK_BYTES_PER_SECOND * self.duration.as_secs_f64()
+    }
 }
 
 /// The state of the search for a peer that sends one shard.
@@ -245,7 +264,8 @@ impl Downloader {
         }
     }
 
-    /// The inner error is the peer's. Stops early, without an error, when a background download has to yield.
+    /// The inner error is the peer's. Stops early, without an error, when a background download has to yield or
+    /// has filled the link.
     async fn receive_bytes(
         &mut self,
         shard: &Shard,
@@ -269,11 +289,17 @@ impl Downloader {
             let max_byte_count = (paced_bytes_per_second * MAX_PAUSE_SECONDS) as u64;
             let byte_count = partial.get_missing_bytes().min(partial.buffer.len() as u64).min(max_byte_count) as usize;
             let mut unfilled = &mut partial.buffer[..byte_count];
+            let (burst, is_background) = (&mut self.burst, self.priority == Priority::Background);
             let fill_buffer = async {
-                while !unfilled.is_empty() {
-                    let read = connection.read_buf(&mut unfilled);
-                    if run_unless_stalled(exchange, peer, (shard.model.hash, shard.get_key()), read).await? == 0 {
-                        return Err(io::ErrorKind::UnexpectedEof.into());
+                while !unfilled.is_empty() && !burst.fills_link() {
+                    let (start_time, read) = (Instant::now(), connection.read_buf(&mut unfilled));
+                    match run_unless_stalled(exchange, peer, (shard.model.hash, shard.get_key()), read).await? {
+                        0 => return Err(io::ErrorKind::UnexpectedEof.into()),
+                        count if is_background => {
+                            burst.duration += start_time.elapsed();
+                            burst.byte_count += count as u64;
+                        }
+                        _ => {}
                     }
                 }
                 Ok(())
@@ -281,6 +307,7 @@ impl Downloader {
             if let Err(error) = async { timeout(IO_TIMEOUT, fill_buffer).await? }.await {
                 return Ok((partial, Err(error)));
             }
+            let byte_count = byte_count - unfilled.len();
             exchange.store.count_received_bytes(byte_count as u64);
             if self.priority == Priority::Foreground {
                 exchange.swarm.record_arrival(shard);
@@ -292,8 +319,24 @@ impl Downloader {
             }
             self.add_progress(partial.get_offset().saturating_sub(route.reported_bytes));
             route.reported_bytes = route.reported_bytes.max(partial.get_offset());
-            if self.priority == Priority::Background {
+            if self.burst.fills_link() {
+                // The peer would keep filling the link until the socket's buffer is full.
+                drop(connection);
+                self.pause_after_burst().await;
+                let has_other_holder = self
+                    .exchange
+                    .select_holder(shard.model.hash, shard.get_key(), &[&route.rejected[..], &[peer]].concat())
+                    .is_some();
+                if has_other_holder {
+                    self.record_slow_peer(peer);
+                    route.reject_peer(peer);
+                }
+                return Ok((partial, Ok(())));
+            } else if self.priority == Priority::Background {
                 paced_until += Duration::from_secs_f64(byte_count as f64 / paced_bytes_per_second);
+                if paced_until > Instant::now() || self.burst.duration >= MAX_BURST_DURATION {
+                    self.burst = Burst::default();
+                }
                 tokio::time::sleep_until(paced_until).await;
             }
             if window.0.elapsed() >= RATE_WINDOW {
@@ -313,6 +356,15 @@ impl Downloader {
         exchange.history.lock().record_success(peer);
         self.connections.keep_connection(connection);
         Ok((partial, Ok(())))
+    }
+
+    /// Leaves the link idle, so that the burst has taken `BACKGROUND_RATE_FRACTION` of the time.
+    async fn pause_after_burst(&mut self) {
+        let end_time =
+            Instant::now() + std::mem::take(&mut self.burst).duration.mul_f64(1.0 / BACKGROUND_RATE_FRACTION - 1.0);
+        while Instant::now() < end_time && !self.must_yield() {
+            tokio::time::sleep_until(end_time.min(Instant::now() + RETRY_INTERVAL)).await;
+        }
     }
 
     /// After a bad chunk, makes the peer check its copy, so that it stops announcing a corrupt one.

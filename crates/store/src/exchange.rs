@@ -158,6 +158,7 @@ impl ShardExchange {
                 done_bytes: done_bytes.clone(),
                 connections: std::mem::take(&mut first_connections),
                 slow_peers: Vec::new(),
+                burst: Default::default(),
             };
             downloads.spawn(downloader.fetch_queue(queue.clone()));
         }

@@ -529,12 +529,11 @@ async fn background_download_leaves_most_of_a_link_that_is_slow_for_its_buffer()
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug background-copy-fills-slow-link")]
 async fn background_download_leaves_most_of_a_link_that_is_slower_than_its_estimate() {
     let model = TestModel::generate_sized(43, 1, 4_000_000);
     let nodes = start_nodes(2, &model).await;
     // Each read has 16 KiB.
     *model.read_delay.lock() = Duration::from_millis(250);
     let share = measure_background_rate(&nodes, &model).await / 65_536.0;
-    assert!(share < 0.3, "known bug background-copy-fills-slow-link: {share}");
+    assert!(share < 0.3, "{share}");
 }
