@@ -208,6 +208,27 @@ async fn request_that_runs_during_cache_clear_leaves_nothing_in_the_cache() -> R
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn prompt_after_cache_clear_stays_cached_through_a_change_of_sessions_and_a_handover() -> Result<()> {
+    let mut cluster = start_loopback_cluster(3).await?;
+    let client = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT);
+    let send_prompt =
+        async || client.complete_request(create_single_turn_request(300, 1, 1)).await?.usage.context("no usage");
+    send_prompt().await?;
+    cluster.nodes[1].run_cli(&["cache", "clear"])?;
+    assert_eq!(send_prompt().await?.cached_tokens, 0);
+    cluster.nodes[1].run_cli(&["model", "set", "--sessions=2"])?;
+    let is_settled = |status: &layerpool_testbed::status::ClusterStatus| {
+        status.pending_chains.is_empty() && status.list_serving_chains().count() == status.chains.len()
+    };
+    let status = cluster.wait_for_status("the change has ended", TIMEOUT, is_settled).await?;
+    let stage = cluster.nodes.iter().find(|node| node.name == status.chains[0].stages[0].node).context("no stage")?;
+    stage.run_cli(&["pause", "--handover"])?;
+    let usage = send_prompt().await?;
+    assert_eq!(usage.cached_tokens, usage.prompt_tokens - 1);
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn request_to_a_slow_member_is_cached_once_cache_clear_has_returned() -> Result<()> {
     let mut cluster = start_loopback_cluster(3).await?;
     let status = cluster.wait_for_status("all vote", TIMEOUT, |status| status.voters.len() == 3).await?;
