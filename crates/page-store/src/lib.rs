@@ -21,5 +21,5 @@ pub use losses::MissingBytes;
 pub use reader::{PageBatch, PageReader};
 pub use replication::{CopyPurpose, PageSources};
 pub use segments::SegmentLocations;
-pub use service::{LinkEstimator, PageService};
+pub use service::{LinkEstimator, PageService, QueuedWrite};
 pub use store::{EXPIRY_DURATION, PageStore, WriteStamp};

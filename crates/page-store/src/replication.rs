@@ -18,7 +18,7 @@ use std::{
     convert::Infallible,
     io,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::{Duration, SystemTime},
@@ -36,7 +36,7 @@ const LATE_WRITE_PERIOD: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 /// Each attempt to copy skipped pages lists all pages again, so its delay doubles up to this.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
-/// Listed pages count as missing once their copy has taken this long. A backup always lags by about a second.
+/// Pages count as missing once their write or copy has taken this long. A backup always lags by about a second.
 const MAX_COPY_DELAY: Duration = Duration::from_secs(2);
 /// Small files are requested together up to these limits, since a round trip for each could not keep up on Wi-Fi.
 const MAX_BATCH_BYTES: u64 = 256 << 10;
@@ -62,12 +62,19 @@ pub(crate) struct Follower {
     pub has_answered: AtomicBool,
     /// The bytes of the listed pages that the store has refused, or failed to write.
     skipped_bytes: AtomicU64,
-    /// From when the pages of a listing count as missing, and the bytes that remain of it.
+    /// From when the source's new files count as missing, and the bytes that remain of them, or one if that is unknown.
     backlog: Mutex<Option<(Instant, u64)>>,
     /// Notified after each listing while `skipped_bytes` is not zero.
     skip: Notify,
     /// The source's segments when a request last needed them.
     pub segment_listing: tokio::sync::Mutex<Option<(Instant, Listing)>>,
+}
+
+impl Follower {
+    /// Starts a backlog of unknown size that counts after `delay`, unless there is one.
+    fn expect_copy(&self, delay: Duration) {
+        self.backlog.lock().get_or_insert((Instant::now() + delay, 1));
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -136,7 +143,12 @@ impl PageService {
             backlogs.filter(|(deadline, _)| *deadline <= Instant::now()).map(|(_, byte_count)| byte_count).sum();
         // A repeated listing includes the skipped pages.
         let missing = self.store.losses.lock().count_missing_bytes(skipped_bytes, Instant::now().into_std());
-        MissingBytes { skipped_bytes: missing.skipped_bytes.max(late_bytes), ..missing }
+        let writes = Vec::from_iter(self.queued_writes.lock().iter().filter_map(Weak::upgrade));
+        let late_writes = writes.iter().filter(|write| write.start_time.elapsed() >= MAX_COPY_DELAY);
+        MissingBytes {
+            lost_bytes: missing.lost_bytes + late_writes.map(|write| write.byte_count).sum::<u64>(),
+            skipped_bytes: missing.skipped_bytes.max(late_bytes),
+        }
     }
 
     /// `listing` has the files that a source has just stored or used.
@@ -152,6 +164,11 @@ impl PageService {
             let Err(error) = self.copy_over_best_path(&follower, &mut segments).await;
             tracing::trace!(node = ?follower.node, "cannot copy KV pages: {error}");
             *follower.state.lock() = SourceState::Unreachable;
+            // An absent source computes no pages.
+            match (self.estimate_link)(follower.node) {
+                Some(_) => follower.expect_copy(MAX_COPY_DELAY),
+                None => *follower.backlog.lock() = None,
+            }
             sleep(RETRY_DELAY).await;
         }
     }
@@ -190,18 +207,22 @@ impl PageService {
             Request::ListChanges { format_tag: format.compute_tag(), layers: layers.clone(), purpose: *purpose };
         let (mut is_complete, mut skipped_bytes, mut is_first_listing) = (true, 0, true);
         loop {
+            follower.expect_copy(MAX_COPY_DELAY);
             let listing: Listing = client.send_request(&request).await?;
             follower.has_answered.store(true, Relaxed);
             is_complete &= listing.len() < MAX_LISTED_FILE_COUNT;
             if !is_first_listing && *purpose == CopyPurpose::Backup {
                 self.record_computed_pages(&listing);
             }
-            let deadline = Instant::now() + if is_first_listing { Duration::ZERO } else { MAX_COPY_DELAY };
+            let mut has_new_files = !listing.is_empty();
             let missing_files = self.find_missing_files(listing, layers).await?;
             let mut remaining_bytes: u64 = missing_files.iter().map(MissingFile::count_bytes).sum();
             for files in split_into_batches(missing_files) {
                 *follower.state.lock() = SourceState::Ahead;
-                follower.backlog.lock().get_or_insert((deadline, 0)).1 = remaining_bytes;
+                if let Some((deadline, byte_count)) = &mut *follower.backlog.lock() {
+                    *deadline = if is_first_listing { Instant::now().min(*deadline) } else { *deadline };
+                    *byte_count = remaining_bytes;
+                }
                 remaining_bytes -= files.iter().map(MissingFile::count_bytes).sum::<u64>();
                 skipped_bytes += self.copy_files(&mut client, follower, files).await?;
             }
@@ -214,8 +235,10 @@ impl PageService {
             *follower.state.lock() = if is_complete { SourceState::Copied } else { SourceState::Ahead };
             let mut poll_time = Instant::now() + POLL_INTERVAL;
             if *purpose == CopyPurpose::Backup {
+                follower.expect_copy(POLL_INTERVAL + MAX_COPY_DELAY);
                 let listing = segments.fetch_changes(self, &mut client, (*format, layers)).await?;
                 if !listing.is_empty() {
+                    has_new_files = true;
                     poll_time = Instant::now() + SEGMENT_POLL_INTERVAL;
                 }
                 if !is_first_listing {
@@ -227,10 +250,23 @@ impl PageService {
                 for files in batches.take_while(|_| Instant::now() < deadline) {
                     self.copy_files(&mut client, follower, files).await?;
                 }
+                *follower.backlog.lock() = None;
             }
             is_first_listing = false;
             sleep_until(poll_time).await;
-            while !client.send_request::<bool>(&Request::AwaitChange).await? {}
+            let wait_for_change = async {
+                while !client.send_request::<bool>(&Request::AwaitChange).await? {}
+                io::Result::Ok(())
+            };
+            // A source that falls silent has either no answer left, or no path to this node.
+            let check_path = async {
+                sleep(MAX_COPY_DELAY).await;
+                self.connect_peer(follower.node).await
+            };
+            tokio::select! {
+                result = wait_for_change => result?,
+                Err(error) = check_path, if has_new_files && *purpose == CopyPurpose::Backup => return Err(error),
+            }
         }
     }
 

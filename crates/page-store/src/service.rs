@@ -34,11 +34,18 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// The path from a peer to this node, or `None` if the peer is absent or suspected.
 pub type LinkEstimator = Box<dyn Fn(NodeId) -> Option<LinkEstimate> + Send + Sync>;
 
+/// Computed pages that a stage has yet to store. They count as missing if that takes long, until this is dropped.
+pub struct QueuedWrite {
+    pub(crate) start_time: Instant,
+    pub(crate) byte_count: u64,
+}
+
 pub struct PageService {
     pub(crate) store: Arc<PageStore>,
     transport: Transport,
     hits: Mutex<CacheHits>,
     missing_bytes: watch::Sender<MissingBytes>,
+    pub(crate) queued_writes: Mutex<Vec<Weak<QueuedWrite>>>,
     /// The runtime that owns the sockets.
     network_runtime: Handle,
     page_runtime: Handle,
@@ -74,6 +81,7 @@ impl PageService {
             transport,
             hits: Mutex::default(),
             missing_bytes: watch::Sender::default(),
+            queued_writes: Mutex::default(),
             network_runtime: Handle::current(),
             page_runtime: runtime.handle().clone(),
             estimate_link,
@@ -104,6 +112,14 @@ impl PageService {
     /// Rounded up to powers of two, and updated every `SYNC_INTERVAL`.
     pub fn watch_missing_bytes(&self) -> watch::Receiver<MissingBytes> {
         self.missing_bytes.subscribe()
+    }
+
+    pub fn track_write(&self, byte_count: u64) -> Arc<QueuedWrite> {
+        let (write, mut writes) =
+            (Arc::new(QueuedWrite { start_time: Instant::now(), byte_count }), self.queued_writes.lock());
+        writes.retain(|write| write.strong_count() > 0);
+        writes.push(Arc::downgrade(&write));
+        write
     }
 
     pub fn record_hits(&self, hits: CacheHits) {
@@ -166,15 +182,22 @@ impl PageService {
     async fn maintain_store(self: Arc<Self>) {
         loop {
             // This precedes a raised limit, whose listing takes a moment to show the evicted pages again.
-            let missing = self.count_missing_bytes().round_up();
-            self.missing_bytes.send_if_modified(|current| std::mem::replace(current, missing) != missing);
-            self.run_blocking(|store| {
+            self.publish_missing_bytes();
+            let mut maintenance = std::pin::pin!(self.run_blocking(|store| {
                 store.sync_files(SYNC_TIMEOUT);
                 store.delete_expired(SystemTime::now());
                 store.detect_limit_increase();
-            })
-            .await;
+            }));
+            // A stalled disk blocks the maintenance.
+            while tokio::time::timeout(SYNC_INTERVAL, &mut maintenance).await.is_err() {
+                self.publish_missing_bytes();
+            }
             tokio::time::sleep(SYNC_INTERVAL).await;
         }
+    }
+
+    fn publish_missing_bytes(&self) {
+        let missing = self.count_missing_bytes().round_up();
+        self.missing_bytes.send_if_modified(|current| std::mem::replace(current, missing) != missing);
     }
 }

@@ -173,7 +173,8 @@ impl PageStore {
         self.record_computed_page(bytes.len() as u64, stamp, is_stored);
     }
 
-    fn record_computed_page(&self, byte_count: u64, stamp: WriteStamp, is_stored: bool) {
+    /// Unless `is_stored`, the page counts as missing.
+    pub fn record_computed_page(&self, byte_count: u64, stamp: WriteStamp, is_stored: bool) {
         let mut losses = self.losses.lock();
         losses.record_computed_page(stamp.used_at, Instant::now());
         if !is_stored {

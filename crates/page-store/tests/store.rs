@@ -263,6 +263,19 @@ async fn pages_that_a_backup_is_late_to_copy_count_as_missing() {
 }
 
 #[tokio::test]
+async fn pages_count_as_missing_while_their_write_is_late_or_their_source_does_not_answer() {
+    let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
+    let backup = disks[1].start_service(&transports[1]);
+    let (missing_bytes, write) = (backup.watch_missing_bytes(), backup.track_write(FILE_BYTES));
+    drop(transports[0].listen_for_service(layerpool_transport::Service::Pages));
+    backup.set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Backup), (0..4).collect())].into());
+    wait_until(|| missing_bytes.borrow().lost_bytes >= FILE_BYTES && missing_bytes.borrow().skipped_bytes > 0).await;
+    drop(write);
+    let _source = disks[0].start_service(&transports[0]);
+    wait_until(|| *missing_bytes.borrow() == MissingBytes::default()).await;
+}
+
+#[tokio::test]
 async fn backup_copies_a_page_again_after_its_write_has_failed() {
     let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
     let services = [0, 1].map(|index| disks[index].start_service(&transports[index]));

@@ -112,7 +112,8 @@ impl StageSnapshots {
         let stamp = WriteStamp { generation: request.cache_generation, used_at: SystemTime::now() };
         let write = Arc::new(QueuedWrite { request, buffer: OnceLock::new(), end: CancellationToken::new() });
         self.queued_writes.lock().extend(request.is_computed.then(|| Arc::downgrade(&write)));
-        let guards = (permit, write.end.clone().drop_guard());
+        let byte_count = usize::from(request.is_computed) * self.layers.len() * self.layer_bytes;
+        let guards = (permit, write.end.clone().drop_guard(), service.track_write(byte_count as u64));
         drop(service.spawn_task(async move { (snapshots.write_snapshot(write, stamp).await, guards).0 }).detach());
     }
 

@@ -3,7 +3,7 @@
 use super::PageMemory;
 use crate::ring::frame::{Fence, KeyedPage, StoreRequest, Work};
 use layerpool_engine::{PageAccess, StageModel};
-use layerpool_page_store::{PageKey, PageStore, WriteStamp};
+use layerpool_page_store::{PageKey, PageStore, QueuedWrite, WriteStamp};
 use layerpool_types::PAGE_TOKENS;
 use parking_lot::Mutex;
 use std::{
@@ -29,7 +29,7 @@ pub struct PageWriter {
 struct WriteBatch {
     writes: Vec<PageWrite>,
     obsolete_segments: Vec<PageKey>,
-    _permit: OwnedSemaphorePermit,
+    _guards: (OwnedSemaphorePermit, Arc<QueuedWrite>),
 }
 
 struct PageWrite {
@@ -108,7 +108,6 @@ impl PageWriter {
         if self.memory.layers.is_empty() {
             return None;
         }
-        let _permit = self.permits.clone().try_acquire_many_owned(request.pages.len().max(1) as u32).ok()?;
         let (generation, now) = (request.cache_generation, SystemTime::now());
         let segment = request.segment.iter().filter(|(_, rows)| !rows.is_empty() && rows.end < PAGE_TOKENS);
         let segment = segment.map(|(page, rows)| (*page, Some(rows.start as usize..rows.end as usize)));
@@ -124,7 +123,15 @@ impl PageWriter {
                 buffer: None,
             }
         });
-        Some(WriteBatch { writes: writes.collect(), obsolete_segments: request.obsolete_segments.clone(), _permit })
+        let (writes, service, page_bytes) =
+            (Vec::from_iter(writes), &self.memory.service, self.memory.get_page_bytes() as u64);
+        let computed = writes.iter().filter(|write| write.is_computed);
+        let Ok(permit) = self.permits.clone().try_acquire_many_owned(request.pages.len().max(1) as u32) else {
+            computed.for_each(|write| service.get_store().record_computed_page(page_bytes, write.stamp, false));
+            return None;
+        };
+        let _guards = (permit, service.track_write(computed.count() as u64 * page_bytes));
+        Some(WriteBatch { writes, obsolete_segments: request.obsolete_segments.clone(), _guards })
     }
 
     fn export_page(&self, model: &mut StageModel, write: &PageWrite, bytes: &mut [u8]) -> bool {
@@ -154,7 +161,7 @@ impl PageWriter {
 
     /// Returns `None` if the stage has stopped.
     async fn write_batch(&self, batch: WriteBatch) -> Option<()> {
-        let (WriteBatch { writes, obsolete_segments, _permit }, writer) = (batch, self.clone());
+        let (WriteBatch { writes, obsolete_segments, _guards }, writer) = (batch, self.clone());
         let (PageMemory { service, batch_page_count, .. }, page_bytes) = (&*self.memory, self.memory.get_page_bytes());
         let mut writes = service.run_blocking(move |store| writer.write_buffered_pages(store, writes)).await?;
         let mut bytes = self.memory.allocate_buffer(writes.len().min(*batch_page_count));
@@ -253,7 +260,11 @@ mod tests {
         for end in 1..=batch_count {
             let write = PageWrite { buffer: Some(memory.allocate_buffer(1)), ..create_write(end - 1..end, None) };
             let _permit = pages.writer.permits.clone().try_acquire_many_owned(0).unwrap();
-            _ = pages.writer.queue.send(WriteBatch { writes: vec![write], obsolete_segments: Vec::new(), _permit });
+            _ = pages.writer.queue.send(WriteBatch {
+                writes: vec![write],
+                obsolete_segments: Vec::new(),
+                _guards: (_permit, pages.memory.service.track_write(0)),
+            });
         }
         drop(pages);
         let wait_for_writer = async {
