@@ -110,7 +110,9 @@ impl EmbeddingHost {
             let (sequence_count, pass) =
                 (remaining.len(), loaded.encoder.start_pass(&mut remaining).map_err(io::Error::other)?);
             let computation = self.compute.run_encoder_pass(pass, user_key, loaded.reservation.clone());
-            let values = run_with_heartbeats(&mut writer, Some(Vectors::new()), computation).await?;
+            let values =
+                run_with_heartbeats(&mut writer, Some(Vectors::new()), self.compute.run_unless_stalled(computation))
+                    .await??;
             let vectors = Vec::from_iter(values.chunks(values.len() / (sequence_count - remaining.len())));
             for part in vectors.chunks(MESSAGE_VECTOR_COUNT) {
                 limit_time(OUTAGE_TIMEOUT, write_message(&mut writer, &Some(part))).await?;

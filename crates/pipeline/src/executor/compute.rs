@@ -7,6 +7,7 @@ use crate::{
         encoder_queue::{EncoderJob, EncoderQueue},
         stall_detector::StallDetector,
     },
+    ring::heartbeat::HEARTBEAT_INTERVAL,
 };
 use layerpool_engine::{ComputePool, DEFAULT_SPIN_DURATION, EncoderPass, EngineError, Isa, StageModel};
 use layerpool_platform::ComputeThrottle;
@@ -87,6 +88,17 @@ impl ComputeThread {
         // This comes first, since the thread clears the step only after it has taken a command.
         self.stall_detector.expect_step(Instant::now());
         _ = self.commands.send(command);
+    }
+
+    /// Fails once the thread has stalled, so that heartbeats for `operation` do not hide that.
+    pub(crate) async fn run_unless_stalled<T>(&self, operation: impl Future<Output = T>) -> std::io::Result<T> {
+        let mut operation = std::pin::pin!(operation);
+        while !self.is_stalled() {
+            if let Ok(output) = tokio::time::timeout(HEARTBEAT_INTERVAL, &mut operation).await {
+                return Ok(output);
+            }
+        }
+        Err(std::io::Error::other("the compute thread has stalled"))
     }
 
     pub(crate) fn is_stalled(&self) -> bool {
@@ -188,6 +200,20 @@ fn wait_for_command(pool: &mut ComputePool, commands: &mpsc::Receiver<Command>, 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn wait_for_a_stalled_thread_fails() {
+        let compute = ComputeThread::start_threads(1, Isa::detect_best()).unwrap();
+        let (_guard, blocker) = mpsc::channel::<()>();
+        let (start_sender, start) = oneshot::channel();
+        compute.send_command(Command::Run(Box::new(move |_| _ = (start_sender.send(()), blocker.recv()))));
+        start.await.unwrap();
+        let stall_time = Instant::now() - Duration::from_secs(59);
+        compute.stall_detector.start_step(stall_time - Duration::from_secs(1));
+        assert!(!compute.stall_detector.is_stalled(stall_time));
+        let result = compute.run_unless_stalled(compute.run_task(|_| ()));
+        assert!(tokio::time::timeout(Duration::from_secs(30), result).await.unwrap().is_err());
+    }
 
     #[test]
     fn thread_that_hangs_outside_a_step_is_stalled_until_it_continues() {
