@@ -1,6 +1,6 @@
 # A background copy takes most of a slow link
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by** a model-run test, in which a copy took two thirds of a link that had fallen to 600 kbit/s.
 
@@ -10,8 +10,11 @@ Status: partly fixed.
 
 **Fix.** It reads no more at once than a second allows, and no pause is shortened.
 
-**What remains.** Until the estimate follows, the copy can fill the link. Timing its reads does not help, since the socket's buffer fills during each pause. Requests for ranges would measure the link, but in bursts at its full rate. That was not built.
+Until the estimate follows, a copy on a full link never gets ahead of its rate. Once it has waited 0.5 s for bytes in that state, it closes its connection and pauses four times as long. It then prefers another holder.
+Pausing on an open connection does not help, since the socket's buffer fills meanwhile.
 
-**Cost.** Copies on such links take longer.
+**Limits.** Above 100 Mbit/s the peer's disk may be the cause of the wait, so the copy continues. A link that keeps over a fifth of its estimate is not filled, and is not detected.
 
-**Test.** `background_download_leaves_most_of_a_link_that_is_slow_for_its_buffer` in crates/store/tests/exchange/main.rs. `background_download_leaves_most_of_a_link_that_is_slower_than_its_estimate` is expected to fail.
+**Cost.** Copies on such links take longer, as do those from a peer that delivers under 100 Mbit/s for another reason.
+
+**Tests.** `background_download_leaves_most_of_a_link_that_is_slow_for_its_buffer` and `background_download_leaves_most_of_a_link_that_is_slower_than_its_estimate`, which was an expected failure, in crates/store/tests/exchange/main.rs.

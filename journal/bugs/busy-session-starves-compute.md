@@ -17,6 +17,14 @@ first case now keeps 4.6% of its rate instead of 0.33%.
 Replacing starved threads by ones at normal priority was not built: the step that is running would still have to end first. A scheduling group of its own would remove the limit (J88), but an unprivileged process gets one only with a new session, which loses the terminal's Ctrl-C,
 and only outside a control group with a CPU controller. The service has one. Windows and macOS are unchanged and were not measured.
 
+Beside 20 busy processes on one core, a process got these shares in one run each:
+
+| Nice 5 | Nice 1 | Nice 0 | Nice 5 in its own session |
+| --- | --- | --- | --- |
+| 1.7% | 4.1% | 5.1% | 50% |
+
+So no priority that an unprivileged thread can have reaches 6% there, and a higher one takes more from the owner during loading. A session of its own applies to the whole process. A script that had started the node could then no longer end it with Ctrl-C or a signal to its group.
+
 **Cost.** Compute no longer has the lowest priority. What the throttle does not cover, namely loading, a job's first 250 ms and the rest of a running step, can take a quarter of a core from a program
 in the node's session. One run each on three cores, with three compute threads, gave these shares of the loops' CPU time, and in parentheses the tokens in 6 s:
 

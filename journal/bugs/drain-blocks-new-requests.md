@@ -1,6 +1,6 @@
 # One long answer blocked new requests during a change
 
-Id: KB12. Status: partly fixed. It remains for a change of the model or the context (J81, H38).
+Id: KB12. Status: partly fixed. It remains for a change to another model (J81, H38).
 
 **Found by** a model's review of the journal, after a stream of 32,000 tokens had failed in a drain.
 
@@ -25,7 +25,17 @@ it is admitted. Repeating the reactivation would keep a busy cluster from ever c
 `answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_again` in the simulator. For the remainder,
 `answer_that_starts_during_a_reactivation_blocks_no_request_for_two_minutes` is expected to fail.
 
-**With [standby chains](../standby-chains.md).** The claim above that the remainder is necessary was wrong for other changes. Answers that start while the old chain awaits its earlier ones belong to the new plan, which lists both chains, so they move. `planned_change_blocks_requests_only_for_a_reload_while_long_answers_keep_starting` covers that. The limit for another model or context is documented, and `answer_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_at_most` asserts it.
+**With [standby chains](../standby-chains.md).** The claim above that the remainder is necessary was wrong for other changes. Answers that start while the old chain awaits its earlier ones belong to the new plan, which lists both chains, so they move. `planned_change_blocks_requests_only_for_a_reload_while_long_answers_keep_starting` covers that. The limit for another model is documented, and `answer_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_at_most` asserts it.
 
-**A longer context** could take the old chain's answers, since stored pages depend only on the model and the tokens. That was not built. A plan would have to list chains of two contexts, and a selection that is withdrawn or replaced while the answers wait for its chain
-would fail them, where today they finish. For another model or a shorter context, the argument above holds.
+**Another context.** Stored pages depend only on the model and the tokens, so those answers can move too. Once the old chain is reactivated, the leader activates the new chain's plan, which lists the chains of both contexts.
+New answers belong to it, and move when the earlier ones have ended. Two things make that safe:
+
+- From then on, the API and the first stage limit a request to the shorter of the two contexts, so that each answer fits the new chain.
+- The change becomes final when answers wait for the new chain, and not only when it serves. A withdrawal would end them.
+
+The ordinary drain is still tried for 60 s first. Moving at once would block nobody, but would make every change of context final before its chain has loaded.
+
+`answer_that_starts_during_a_reactivation_moves_to_the_chain_of_another_context` covers both directions and a later command. On three real nodes, an answer moved between contexts of 30,000 and 32,768 in each direction and equalled the reference, and the longest request took 60 s.
+The scenarios of the remainder, and two that need a final drain, now change the model instead of the context.
+
+**For another model no fix is possible.** An answer cannot continue on other weights, and the memory holds one model. So the change needs a moment without answers, and an answer that is running then either delays the new model's requests or ends.

@@ -20,6 +20,7 @@ An answer that outlasts the command computes its whole conversation again after 
 The command now waits up to 3 s until each running member has the generation. Its test is `request_to_a_slow_member_is_cached_once_cache_clear_has_returned`.
 
 **A related miss.** One repeated prompt once had no cached tokens after `cache clear`, a change of `--sessions` and a handover (J8). It was not reproduced. A node that learns of the command late
-deletes what it has stored meanwhile, which would explain it.
+deletes what it has stored meanwhile, which would explain it. At 910bf054, 36 rounds of those commands on four nodes, with the prompt at each point between them and with `sparse` and `recurrent`, had no miss.
+`prompt_after_cache_clear_stays_cached_through_a_change_of_sessions_and_a_handover` asserts the promise.
 
 **Test.** `request_that_runs_during_cache_clear_leaves_nothing_in_the_cache` in crates/layerpool/tests/cluster/access/finality.rs, which was an expected failure.

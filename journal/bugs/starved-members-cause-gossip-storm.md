@@ -21,11 +21,14 @@ At any size, the timeout of a death grows by four times the delay of the last tw
 
 **Rejected.** Declaring no death while being accused: a member that only sends accuses all others for good, and would never be declared dead.
 
-**What remains.** A member's first long stall, and any stall beyond the longer timeouts, still lists it as dead until it answers. No timeout can tell that from a crash.
+**The first stall.** No timeout can tell it from a crash, but the member's kernel can: it accepts a TCP connection for a process that does not run. In a cluster of over 32, a node tries that before an accusation, and then waits 16 s.
+Lengthening the suspicion instead would make every member probe the suspect. A frozen process is thus declared dead after about 23 s instead of 8, and an exit or a power loss as before.
+
+**What remains.** A longer stall still lists the member as dead until it answers, since it equals a freeze. So does one of about 7 s in a cluster of up to 32. There the leader blames a hop after 6 s without a suspicion, and chains without a leader rely on gossip to leave a frozen stage, so the delay was not applied.
 With 150 real nodes on each core there were [no false deaths](starved-relay-cuts-off-cell.md), but no chain served within 200 s.
 
 **Cost.** In a cluster of over 32, the crash of a slow member is known after about 40 s instead of 10, and so is any crash within 20 s of a healed partition. Repairs use the leader's own pings and do not
 wait for that. But the leader there takes 24 s instead of 6 to blame a hop whose far end answers only other members.
 
 **Tests.** `starved_members_stop_causing_deaths_and_gossip_and_a_crash_is_still_detected` and `member_that_receives_late_declares_no_death` in the gossip simulator.
-For the remainder, `first_long_stall_of_a_member_causes_no_death` is expected to fail.
+`first_long_stall_of_a_member_causes_no_death` was an expected failure, and `member_that_stays_frozen_is_declared_dead` bounds the delay. For the remainder, `first_long_stall_in_a_small_cluster_causes_no_death` is expected to fail.

@@ -1,6 +1,6 @@
 # Models with a state recomputed answers and common prefixes
 
-Status: partly fixed. With three chats in each slot, about one follow-up in 800 still computes up to 481 tokens again.
+Status: fixed.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G73.
 
@@ -19,8 +19,10 @@ each session that may start has one reserved, and an unstored snapshot is evicte
 
 Among superseded snapshots, those that are being stored are now evicted last. A fast answer had overwritten the one at 1,024 tokens before the stages had copied it.
 
-**Still open.** A model-run tester saw 4 such follow-ups in 4,168 at 59ac47d4, instead of about 1%. The cause is not traced. A snapshot may be allocated again before the stages have copied it.
-Counting the request to store it as a use did not help (3 in 1,657), and was dropped. The expected failure `follow_ups_continue_from_the_last_page_boundary_if_the_stages_write_late` has the same symptom, with mock stages that write every 20 steps. It passes if they write at once.
+**The last remainder.** A model-run tester saw 4 such follow-ups in 4,168 at 59ac47d4. The first stage allocated a snapshot's memory again while a stage's write of it was still queued, and the stage skipped the write.
+Counting the request to store it as a use did not help (3 in 1,657), and was dropped. Now a stage moves such a snapshot to a buffer before it is overwritten, and a lookup or read waits up to 1 s for a queued write.
+The buffers take up to 1% of the stage's memory, or 2 MiB, while they are in use. Behind a disk that is slower than that, a write is still skipped, as for pages.
+`snapshot_that_is_reallocated_before_its_write_is_stored` in crates/pipeline/tests/ring shows it on real stages. It replaces the expected failure, whose mock stages had no such buffers.
 
 **Tests.** `follow_up_of_a_short_answer_continues_from_the_last_page_boundary`, `follow_ups_continue_from_the_last_page_boundary_while_all_states_are_in_use`,
  `follow_up_and_edit_of_a_fast_answer_continue_from_stored_snapshots` and `concurrent_requests_compute_a_cached_prefix_without_a_snapshot_once` in crates/pipeline/src/scheduler/tests/snapshots.rs.

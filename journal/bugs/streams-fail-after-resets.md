@@ -1,9 +1,20 @@
-# Six streams of `windowed` once ended with an error
+# Repeated connection resets ended streams that were advancing
 
-Status: not reproduced. Known as J99.
+Status: fixed. Known as J99.
 
-**Found by** a model-run tester, at cab0ca1. Its faults included TCP resets, and it recorded no error text. Every answer was a prefix of the reference's.
+**Found by** a model-run tester, at cab0ca1, with `windowed`. It recorded no error text, so that its six streams had these causes is inferred.
 
-**Attempt.** Six chats ran on two stages of `synthetic:windowed` for 70 s, while all connections of a random node were reset every 0.5 to 4 s, 231 in all. All 132 answers completed, and equal requests had equal text.
+**How it showed.** Four stages filled their machines, and one reset its TCP connections to the previous one for up to 0.5 s, every 0.3 to 4 s. Answers got tokens between the resets, and then ended with `chain_failed`. Status called the chain broken meanwhile.
 
-**Possible causes** that the guarantees allow are ten breaks without a token between them, and a repair without a listed chain.
+**Failed attempts to reproduce it.** Two or three stages have no other order that avoids a hop, and a listed standby takes the streams. Ten such runs, with about 480 resets, lost none.
+
+**Causes.**
+
+1. A hop with three breaks in 20 s counted as down. The repair put the same machines in another order, which the streams' plan did not list.
+2. With that fixed, two of three runs still failed. A reset also refuses new connections for a moment. A stage that asked the client's node about its stream took the refusal for an exit, and released the lease. The leader then saw no stream, and removed the chain.
+
+**Fix.** Such a hop is reported as `Unstable`, which makes the chain faulty but not interrupted. It is replaced as in a planned change: its answers finish there or move, and new ones belong to the new plan. A break during that change gets 10 s from the latest link. A refusal ends a lease only after 3 s.
+
+**Cost.** A new value in the stages' reports. A drain waits 3 s longer for the streams of a client's node that has exited.
+
+**Tests.** `answer_outlasts_the_replacement_of_a_chain_whose_hop_keeps_breaking` in the simulator, and `only_a_lasting_refusal_denies_the_streams` in crates/pipeline.

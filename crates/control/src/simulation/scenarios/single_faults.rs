@@ -136,9 +136,8 @@ fn backups_follow_a_plan_that_changes_soon_after_a_power_cut() {
 
 #[test]
 fn backups_of_a_spare_move_only_after_a_long_absence() {
-    // The last machine can only hold copies.
-    let mut world = World::start_serving(4, &[(12, WIRED_LINK), (12, WIRED_LINK), (0, WIRED_LINK)], true);
-    world.run_seconds(30);
+    // Two machines can only hold copies.
+    let mut world = World::start_serving(4, &[(12, WIRED_LINK), (0, WIRED_LINK), (0, WIRED_LINK)], true);
     let list_holders =
         |world: &World| Vec::from_iter(world.checker.newest.backups.iter_rows().map(|(id, _)| get_machine_index(id)));
     let (stages, holders, transfer_count) = (world.list_stage_machines(), list_holders(&world), world.transfer_count);

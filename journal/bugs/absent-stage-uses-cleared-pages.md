@@ -1,0 +1,17 @@
+# A first stage that was absent during `cache clear` used its pages once more
+
+Status: fixed for chains of several machines.
+
+**Found by** a model-run tester, once in three runs. With gossip to the woken node delayed, it showed in three of three.
+
+**How it showed.** A first stage was frozen during the command. A request that reached it as it woke had `cached_tokens` from before. The scope was the request's own, so nobody could read another's prompt.
+
+**Cause.** That node still had the former generation, and its scheduler the pages. The later stages had deleted their files, but their memory is managed by the first.
+
+**Fix.** A later stage changes its part of the ring's cache digest at `cache clear`. When the ring links again, the first stage drops its idle pages, and cannot read them back.
+
+**Limit.** A machine that holds the whole model follows only when it learns of the command, as the manual says of absent machines.
+
+**Cost.** After the first broken link that follows the command, conversations are read from disk.
+
+**Test.** `first_stage_that_has_missed_cache_clear_drops_its_idle_pages_when_the_ring_links_again` in crates/pipeline.
