@@ -7,6 +7,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Three tests with a real model were made easier](agent-tests-loosened.md)
 - [Scripted cases fail because they predate standby chains](cases-predate-standbys.md)
 - [The second checker skipped cache scopes for most requests](checker-skips-scopes.md)
+- [The checkers took the model from the plan that answered](checker-trusts-answering-plan.md)
 - [No test paused a gateway before the model had a second copy](gateway-before-backups-untested.md)
 - [The case `corrupt-last-copy` failed in its set-up](last-copy-case-set-up.md)
 - [The accuracy bounds of attention were raised up to 40 times](loosened-attention-bounds.md)
@@ -342,6 +343,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 - [A request that ran during `cache clear` left its conversation in the cache](running-request-outlasts-cache-clear.md)
 - [Models with a state recomputed answers and common prefixes](state-models-recompute-answers.md)
+- [A first stage that was absent during `cache clear` used its pages once more](absent-stage-uses-cleared-pages.md)
+- [Status called a standby ready while it got no pages](standby-ready-behind-stalled-disk.md)
 - [A new chain abandoned its page reads, and a backup never copied skipped pages](new-chain-abandons-page-reads.md)
 - [A confirmed `cache clear` left hits on a stalled disk, and kept the items of responses](cache-clear-leaves-hits.md)
 - [People who share a cache scope could probe each other's prompts](shared-cache-scope.md)
@@ -370,6 +373,9 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A blocked drain asked to switch on the draining machine](blocked-drain-names-itself.md)
 - [A change committed at the moment of a stage's return, and failed its streams](change-commits-at-stage-return.md)
 - [One long answer blocked new requests during a change](drain-blocks-new-requests.md)
+- [Repeated connection resets ended streams that were advancing](streams-fail-after-resets.md)
+- [Embedding requests had timeouts of their own, and none on a hung thread](embedding-requests-wait-wrongly.md)
+- [The restart of the only voter delayed its streams by 3 s](only-voter-delays-resumption.md)
 - [A draining chain did not await a stream whose end it had computed but not delivered](drain-drops-finished-stream.md)
 - [A draining chain took no request while a replanned successor fetched](drain-outlasts-successor.md)
 - [A stream on a draining chain did not survive a short outage](draining-stream-lost-in-outage.md)
@@ -440,6 +446,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 ## Gossip, names and connections failed under load or behind a filter
 
 - [A background copy takes most of a slow link](background-copy-fills-slow-link.md)
+- [A spare's restart moved its backups to another machine](spare-restart-moves-backups.md)
 - [Control messages used only the first path](control-uses-one-path.md)
 - [A drafter that cannot reach the leader's shards stays assigned](drafter-cut-off-from-leader.md)
 - [A recorded datagram is accepted again after a restart](datagram-replay.md)
@@ -554,7 +561,6 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Fixes of the PDF reader moved and dropped text, and formulas changed their value](pdf-fixes-move-text.md)
 - [Very small FP8 weights lose their scale](small-fp8-weights-lose-scale.md)
 - [A real-size takeover did not continue two long answers](real-size-standby-lacks-pages.md)
-- [Six streams of `windowed` once ended with an error](streams-fail-after-resets.md)
 - [One tokenizer can exceed the budget of a node that has no stage of its model](tokenizer-of-node-without-layers.md)
 - [The shares of the fixed overhead exceed it together](overhead-shares-exceed-total.md)
 - [A chain of wire version 8 can serve above its budget](earlier-chain-lacks-tokenizer-memory.md)

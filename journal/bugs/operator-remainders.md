@@ -13,6 +13,5 @@ Status: partly fixed. Known as H52, H57 and J54.
 | --- | --- | --- |
 | After `recover` across an upgrade, status named the discarded plan but not its `model set` | Not traced | None; seen once |
 | [A failed path was not named within 30 s](failures-on-overloaded-cores.md) | Not traced | None; it did not recur in 21 runs |
-| A repeated prompt had no cached tokens after `cache clear`, a change of sessions and a handover | Not traced | None; seen once |
 
 ZFS's cache has been [checked only with a mock](networks-without-a-cluster.md).
