@@ -43,6 +43,10 @@ impl Verifier {
         Self { expected, hasher }
     }
 
+    pub fn has_checksum(&self) -> bool {
+        self.expected.is_some()
+    }
+
     pub fn add_bytes(&mut self, bytes: &[u8]) {
         match &mut self.hasher {
             Hasher::Sha256(hasher) => hasher.update(bytes),

@@ -3,13 +3,23 @@
 use super::HubFile;
 use super::checksum::{Checksum, Verifier};
 use super::hugging_face::find_blob_checksum;
+use super::scan::choose_checkpoint_interval;
 use layerpool_model::bytes::{FileVersion, ReadAt, for_each_piece, open_file};
-use layerpool_model::cache_file::{get_partial_path, lock_path, write_file_atomically};
+use layerpool_model::cache_file::{
+    get_partial_path, lock_path, read_checked_value, write_checked_value, write_file_atomically,
+};
 use layerpool_model::progress::ProgressCounter;
 use layerpool_model::{ModelError, Result};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+
+/// Of the state files with the checksum of a download, and of a stream that was compared with a copy.
+const DOWNLOAD_CHECKSUM_EXTENSION: &str = "checksum";
+pub const MIRROR_CHECKSUM_EXTENSION: &str = "mirror-checksum";
+
+/// A length of a partial file, and the state of its `Verifier` there.
+type PartialCheckpoint = (u64, Vec<u8>);
 
 impl HubFile {
     /// The paths at which a file of the listed size exists.
@@ -42,8 +52,33 @@ impl HubFile {
 
     /// The hub's checksum, or else the one that the file had when it was downloaded.
     pub fn find_copy_checksum(&self, path: &Path) -> Option<Checksum> {
-        let read_download_checksum = || Checksum::parse_hex(&fs::read_to_string(self.get_state_path("checksum")).ok()?);
-        self.listed.find_checksum().or_else(|| find_blob_checksum(path)).or_else(read_download_checksum)
+        self.find_published_checksum(path).or_else(|| self.read_stored_checksum(DOWNLOAD_CHECKSUM_EXTENSION))
+    }
+
+    /// A checksum for the copy at `path` that was not computed from that copy.
+    pub fn find_published_checksum(&self, path: &Path) -> Option<Checksum> {
+        let tree_checksum = || self.tree_checksum.clone().filter(|_| path != self.download_path);
+        let checksum = self.listed.find_checksum().or_else(|| find_blob_checksum(path)).or_else(tree_checksum);
+        checksum.or_else(|| self.read_stored_checksum(MIRROR_CHECKSUM_EXTENSION))
+    }
+
+    pub fn read_stored_checksum(&self, extension: &str) -> Option<Checksum> {
+        Checksum::parse_hex(&fs::read_to_string(self.get_state_path(extension)).ok()?)
+    }
+
+    /// Streams the hub's file, and stores only its checksum.
+    pub fn store_mirror_checksum(&self, counter: &ProgressCounter) -> Result<()> {
+        let (mut verifier, mut stream) =
+            (Verifier::new(None, self.listed.size), self.remote.open_stream(0..self.listed.size));
+        let result = for_each_piece(0..self.listed.size, |_, piece| {
+            stream.fill_buffer(piece, &|| counter.report_hub_wait())?;
+            verifier.add_bytes(piece);
+            counter.add_bytes(piece.len() as u64);
+            Ok(())
+        });
+        let checksum =
+            result.and_then(|()| verifier.verify_checksum()).map_err(ModelError::attach_path(&self.listed.name))?;
+        write_file_atomically(&self.get_state_path(MIRROR_CHECKSUM_EXTENSION), checksum.get_hex().as_bytes())
     }
 
     fn record_verified_version(&self, version: &FileVersion) {
@@ -102,18 +137,35 @@ impl HubFile {
             fs::remove_file(&partial_path)?;
         }
         let mut file = File::options().read(true).append(true).create(true).open(&partial_path)?;
-        let stored_bytes = file.metadata()?.len();
-        let mut verifier = self.build_verifier()?;
-        let mut count_piece = |piece: &[u8]| {
+        let (mut verifier, checkpoint_path) = (self.build_verifier()?, self.get_state_path("partial"));
+        // Without a checksum, nothing else detects the bytes that a power failure has left in the partial file.
+        let checkpoint = (!verifier.has_checksum())
+            .then(|| read_checked_value::<PartialCheckpoint>(&checkpoint_path).unwrap_or_default());
+        let mut stored_bytes = file.metadata()?.len().min(checkpoint.as_ref().map_or(u64::MAX, |(length, _)| *length));
+        file.visit_range(0..stored_bytes, &mut |piece| {
             verifier.add_bytes(piece);
             counter.add_bytes(piece.len() as u64);
             Ok(())
-        };
-        file.visit_range(0..stored_bytes, &mut count_piece)?;
-        let mut stream = self.remote.open_stream(stored_bytes..file_bytes);
-        for_each_piece(stored_bytes..file_bytes, |_, piece| {
+        })?;
+        if let Some((_, state)) = &checkpoint {
+            if *state != verifier.serialize_state() {
+                (stored_bytes, verifier) = (0, Verifier::new(None, file_bytes));
+            }
+            // Windows does not truncate a file through a handle that only appends.
+            File::options().write(true).open(&partial_path)?.set_len(stored_bytes)?;
+        }
+        let (mut stream, mut checkpoint_bytes) = (self.remote.open_stream(stored_bytes..file_bytes), stored_bytes);
+        for_each_piece(stored_bytes..file_bytes, |offset, piece| {
+            if checkpoint.is_some() && offset - checkpoint_bytes >= choose_checkpoint_interval(file_bytes) {
+                file.sync_data()?;
+                write_checked_value(&checkpoint_path, &(offset, verifier.serialize_state())).map_err(convert_error)?;
+                checkpoint_bytes = offset;
+            }
             stream.fill_buffer(piece, &|| counter.report_hub_wait())?;
-            file.write_all(piece).and_then(|()| count_piece(piece))
+            file.write_all(piece)?;
+            verifier.add_bytes(piece);
+            counter.add_bytes(piece.len() as u64);
+            io::Result::Ok(())
         })?;
         file.sync_all()?;
         drop(file);
@@ -122,14 +174,17 @@ impl HubFile {
             Err(io::Error::other(format!("the download was deleted, because {error}")))
         })?;
         if self.listed.find_checksum().is_none() {
-            write_file_atomically(&self.get_state_path("checksum"), checksum.get_hex().as_bytes()).map_err(
-                |error| match error {
-                    ModelError::Io { cause, .. } => cause,
-                    error => io::Error::other(error),
-                },
-            )?;
+            let path = self.get_state_path(DOWNLOAD_CHECKSUM_EXTENSION);
+            write_file_atomically(&path, checksum.get_hex().as_bytes()).map_err(convert_error)?;
         }
         fs::rename(&partial_path, &self.download_path)
+    }
+}
+
+pub fn convert_error(error: ModelError) -> io::Error {
+    match error {
+        ModelError::Io { cause, .. } => cause,
+        error => io::Error::other(error),
     }
 }
 

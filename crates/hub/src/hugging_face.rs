@@ -1,14 +1,19 @@
 //! The token and the cache that Hugging Face's own tools keep on this machine. They are only read.
 //!
 //! A repository's directory `models--OWNER--REPO` has `refs/REVISION`, which names a commit, and
-//! `snapshots/COMMIT/NAME`, which links to `blobs/CHECKSUM` or, without symbolic links, is the file itself.
+//! `snapshots/COMMIT/NAME`, which links to `blobs/CHECKSUM` or, without symbolic links, is the file itself. Recent tools
+//! also store the commit's file list as `trees/COMMIT.json`.
 
 use super::checksum::Checksum;
 use super::listing::{ListedFile, Listing};
 use layerpool_model::file_set::list_file_names;
 use layerpool_model::snapshot::find_snapshot;
+use serde::Deserialize;
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+
+const TREE_FORMAT_VERSION: u32 = 1;
 
 /// Returns an environment variable, unless it is unset or blank.
 pub type VariableReader<'a> = &'a dyn Fn(&str) -> Option<String>;
@@ -59,6 +64,27 @@ pub(super) fn get_file_path(repository_directory: &Path, commit: &str, file: &Li
 
 pub(super) fn find_blob_checksum(path: &Path) -> Option<Checksum> {
     Checksum::parse_hex(path.read_link().ok()?.file_name()?.to_str()?)
+}
+
+#[derive(Deserialize)]
+struct Tree {
+    format_version: u32,
+    files: BTreeMap<String, TreeEntry>,
+}
+
+#[derive(Deserialize)]
+struct TreeEntry {
+    blob_id: Option<String>,
+    lfs_sha256: Option<String>,
+}
+
+/// The checksums in the cache's file list of `commit`, by file name. Like its own tools, it ignores an unreadable list.
+pub(super) fn read_tree_checksums(repository_directory: &Path, commit: &str) -> BTreeMap<String, Checksum> {
+    let bytes = fs::read(repository_directory.join("trees").join(format!("{commit}.json"))).unwrap_or_default();
+    let tree = serde_json::from_slice::<Tree>(&bytes).ok().filter(|tree| tree.format_version == TREE_FORMAT_VERSION);
+    let parse_entry =
+        |(name, entry): (String, TreeEntry)| Some((name, Checksum::parse_hex(&entry.lfs_sha256.or(entry.blob_id)?)?));
+    tree.into_iter().flat_map(|tree| tree.files).filter_map(parse_entry).collect()
 }
 
 /// The cached files of `revision`, which may be a part of the commit's files.

@@ -23,8 +23,9 @@ mod tests;
 
 pub use source::*;
 
-use checksum::Verifier;
+use checksum::{Checksum, Verifier};
 use client::HubClient;
+use download::MIRROR_CHECKSUM_EXTENSION;
 use full_disk::retry_on_full_disk;
 use layerpool_model::bytes::{Extent, FileRange, open_file};
 use layerpool_model::cache_file::{create_parent_directory, write_file_atomically};
@@ -48,6 +49,9 @@ use std::time::Duration;
 /// A relay's reads hold an upload slot or a stage's memory, and the store repeats those that fail.
 const RELAY_OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
+/// A cached file stays usable while its mirror is down.
+const COMPARISON_OUTAGE_TIMEOUT: Duration = Duration::from_secs(3);
+
 /// A transfer that found the disk full resumes with this much free space.
 const MIN_RESUME_BYTES: u64 = 1 << 20;
 
@@ -60,6 +64,8 @@ struct HubFile {
     download_path: PathBuf,
     /// Where the cache of Hugging Face's tools would have it.
     hugging_face_path: Option<PathBuf>,
+    /// From that cache's file list.
+    tree_checksum: Option<Checksum>,
     /// The records of its verification have this path and an extension.
     state_path: PathBuf,
     /// The record of a verification that could not be stored. The next opening of the model verifies the file again.
@@ -74,7 +80,7 @@ impl HubFile {
     fn build_verifier(&self) -> io::Result<Verifier> {
         let mut checksum = self.listed.find_checksum();
         if checksum.is_none() && self.listed.size > 0 {
-            checksum = self.remote.fetch_checksum()?;
+            checksum = self.remote.fetch_checksum()?.or_else(|| self.read_stored_checksum(MIRROR_CHECKSUM_EXTENSION));
             if checksum.is_none() {
                 tracing::warn!("the hub publishes no checksum for {}, so it cannot be verified", self.listed.name);
             }
@@ -133,6 +139,8 @@ impl Repository {
         let PinnedListing { listing, commit_path, is_snapshot } =
             retry_on_full_disk(cache.hub_outage_timeout, &|_| {}, || true, || pin.resolve_listing(snapshot_timeout))?;
         let commit = listing.commit;
+        let tree_checksums =
+            hugging_face_directory.as_ref().map(|directory| hugging_face::read_tree_checksums(directory, &commit));
         let build_file = |(index, listed): (usize, ListedFile)| HubFile {
             index,
             remote: RemoteFile::new(client.clone(), name, &commit, &listed),
@@ -140,6 +148,7 @@ impl Repository {
             hugging_face_path: hugging_face_directory
                 .as_ref()
                 .map(|directory| hugging_face::get_file_path(directory, &commit, &listed)),
+            tree_checksum: tree_checksums.as_ref().and_then(|checksums| checksums.get(&listed.name).cloned()),
             state_path: directory.join(format!("{commit}.state")).join(&listed.name),
             unstored_record: Mutex::default(),
             listed,
@@ -167,9 +176,10 @@ impl Repository {
         let has_checksum = |file: &HubFile| {
             file.listed.size == 0
                 || file.listed.find_checksum().is_some()
-                || file.list_copies().next().and_then(hugging_face::find_blob_checksum).is_some()
+                || file.list_copies().next().and_then(|path| file.find_published_checksum(path)).is_some()
         };
         let (_, files) = self.read_unverified_model(quantization)?;
+        self.fetch_mirror_checksums(&files, &|_| {});
         for file in files.iter().filter(|file| has_checksum(file) && file.has_unverified_copy()) {
             file.verify_copies(&ProgressCounter::new(Activity::Verifying, file.listed.size, &|_| {}));
             if file.find_verified_copy().is_none() {
@@ -188,6 +198,7 @@ impl Repository {
         let listed_files: Vec<_> = files.iter().map(|file| &file.listed).collect();
         let version = ContentHash::hash_value(&(&self.name, &self.commit, listed_files));
 
+        self.fetch_mirror_checksums(&files, progress);
         let mut missing_files = files;
         missing_files.retain(|file| file.find_verified_copy().is_none());
         let present_files: Vec<_> =
@@ -223,6 +234,24 @@ impl Repository {
         let model = model.with_manifest_cache(&self.cache.directory, version).into_remote(&known_hashes, progress)?;
         self.client.set_outage_timeout(RELAY_OUTAGE_TIMEOUT.min(self.cache.hub_outage_timeout));
         Ok(model)
+    }
+
+    /// If a copy of one of `files` has no checksum, computes one from the bytes that the hub sends now.
+    fn fetch_mirror_checksums(&self, files: &[&HubFile], progress: ProgressCallback) {
+        let lacks_checksum = |file: &&HubFile| {
+            file.listed.size > 0
+                && file.list_copies().next().is_some_and(|path| file.find_copy_checksum(path).is_none())
+        };
+        let files = Vec::from_iter(files.iter().copied().filter(lacks_checksum));
+        if files.is_empty() || self.is_snapshot {
+            return;
+        }
+        let counter = ProgressCounter::new(Activity::Verifying, count_bytes(&files), progress);
+        self.client.set_outage_timeout(COMPARISON_OUTAGE_TIMEOUT.min(self.cache.hub_outage_timeout));
+        if let Err(error) = map_in_parallel(&files, |file| file.store_mirror_checksum(&counter)) {
+            tracing::warn!("cannot compare the cached files with the hub's: {error}");
+        }
+        self.client.set_outage_timeout(self.cache.hub_outage_timeout);
     }
 
     fn has_free_space(&self) -> bool {

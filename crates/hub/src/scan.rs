@@ -5,7 +5,7 @@
 
 use super::HubFile;
 use super::checksum::Verifier;
-use layerpool_model::ModelError;
+use super::download::convert_error;
 use layerpool_model::bytes::ReadAt;
 use layerpool_model::cache_file::{lock_path, read_checked_value, write_checked_value};
 use layerpool_model::progress::ProgressCounter;
@@ -48,6 +48,11 @@ fn choose_block_bytes(file_bytes: u64) -> u64 {
     (file_bytes >> 14).next_power_of_two().clamp(4 << 10, 256 << 10)
 }
 
+/// In bytes.
+pub fn choose_checkpoint_interval(file_bytes: u64) -> u64 {
+    (file_bytes / 256).max(2 << 20)
+}
+
 impl HubFile {
     /// Streams the file from the last checkpoint, and fails unless it matches the hub's checksum. `chunks` are sorted by
     /// their start, and may overlap. One that spans the checkpoint of a resumed scan is absent from the result.
@@ -58,7 +63,7 @@ impl HubFile {
     ) -> io::Result<(BlockHashes, ChunkHashes)> {
         let (file_bytes, checkpoint_path) = (self.listed.size, self.get_state_path("checkpoint"));
         let block_bytes = choose_block_bytes(file_bytes);
-        let checkpoint_interval_bytes = (file_bytes / 256).max(2 << 20).next_multiple_of(block_bytes);
+        let checkpoint_interval_bytes = choose_checkpoint_interval(file_bytes).next_multiple_of(block_bytes);
         let _lock = lock_path(&checkpoint_path)?;
         let table_path = self.get_state_path("blocks");
         let mut table = File::options().read(true).write(true).create(true).truncate(false).open(table_path)?;
@@ -84,10 +89,7 @@ impl HubFile {
         };
         let write_checkpoint = |checkpoint: &Checkpoint, table: &File| {
             table.sync_data()?;
-            write_checked_value(&checkpoint_path, checkpoint).map_err(|error| match error {
-                ModelError::Io { cause, .. } => cause,
-                error => io::Error::other(error),
-            })
+            write_checked_value(&checkpoint_path, checkpoint).map_err(convert_error)
         };
         let mut chunk_hasher = ChunkHasher::new(chunks, checkpoint.offset);
         let (mut stream, mut block) = (self.remote.open_stream(checkpoint.offset..file_bytes), Vec::new());

@@ -130,6 +130,75 @@ fn file_that_was_used_without_a_checksum_is_verified_once_the_hub_has_one() {
 }
 
 #[test]
+fn file_list_of_the_hugging_face_cache_verifies_its_files_offline() {
+    for is_damaged in [false, true] {
+        let mut fixture = Fixture::start_with_splits();
+        let files = if is_damaged { damage_weights(&fixture.files) } else { fixture.files.clone() };
+        let directory = write_plain_snapshot(&fixture, &files).join("../..");
+        let entries = fixture.files.iter().map(|(name, bytes)| {
+            (name.clone(), serde_json::json!({"blob_id": "0".repeat(40), "lfs_sha256": compute_checksum(name, bytes)}))
+        });
+        let tree = serde_json::json!({"format_version": 1, "files": serde_json::Map::from_iter(entries)});
+        write_files(&directory, &[("trees/aa.json".to_owned(), tree.to_string().into_bytes())].into());
+        fixture.cache.is_offline = true;
+        assert_eq!(fixture.open_model("hf:owner/model").is_err(), is_damaged);
+    }
+}
+
+fn start_mirror_without_checksums() -> Fixture {
+    let fixture = Fixture::start_with_splits();
+    fixture.hub.lock_state().omits_listed_checksums = true;
+    fixture.hub.lock_state().omits_entity_tags = true;
+    fixture
+}
+
+#[test]
+fn cached_file_without_a_checksum_is_compared_once_with_a_mirror_that_has_none() {
+    for was_used_offline in [false, true] {
+        let mut fixture = start_mirror_without_checksums();
+        write_plain_snapshot(&fixture, &damage_weights(&fixture.files));
+        let source = "hf:owner/model".parse().unwrap();
+        if was_used_offline {
+            fixture.cache.is_offline = true;
+            fixture.open_model("hf:owner/model").unwrap();
+            fixture.cache.is_offline = false;
+            assert_eq!(crate::verify_cached_files(&source, &fixture.cache).unwrap(), Some(crate::FileVerdict::Damaged));
+        }
+        assert_weights(fixture.open_model("hf:owner/model"), 0);
+        fixture.hub.lock_state().served_bytes = 0;
+        assert_weights(fixture.open_model("hf:owner/model"), 0);
+        assert_eq!(crate::verify_cached_files(&source, &fixture.cache).unwrap(), Some(crate::FileVerdict::Verifiable));
+        assert_eq!(fixture.hub.lock_state().served_bytes, 0);
+    }
+}
+
+#[test]
+fn partial_download_without_a_checksum_is_resumed_only_if_it_is_intact() {
+    for is_damaged in [false, true] {
+        let mut fixture = start_mirror_without_checksums();
+        fixture.files = write_splits(&SyntheticSpec { feed_forward_size: 16_384, ..build_spec(0) }, "Q8_0/m-Q8_0", 1);
+        let (name, content) = fixture.files.first_key_value().unwrap();
+        fixture.hub.lock_state().commits[0].1 = fixture.files.clone();
+        fixture.hub.lock_state().max_body_bytes = Some(1 << 20);
+        fixture.hub.lock_state().outage_start_bytes = Some(content.len() * 3 / 4);
+        fixture.cache.hub_outage_timeout = std::time::Duration::from_millis(500);
+        assert!(fixture.open_model("hf:owner/model").is_err());
+        let partial_path = fixture.get_cached_path(&format!("{name}.partial"));
+        let mut bytes = fs::read(&partial_path).unwrap();
+        bytes[1_500_000] ^= u8::from(is_damaged);
+        // As after a power failure.
+        bytes.extend([0xaa; 1000]);
+        fs::write(&partial_path, bytes).unwrap();
+        fixture.hub.lock_state().outage_start_bytes = None;
+        fixture.hub.lock_state().served_bytes = 0;
+        fixture.cache.hub_outage_timeout = std::time::Duration::from_secs(60);
+        fixture.open_model("hf:owner/model").unwrap();
+        assert!(fs::read(fixture.get_cached_path(name)).unwrap() == *content, "is_damaged: {is_damaged}");
+        assert_eq!(fixture.hub.lock_state().served_bytes >= content.len(), is_damaged);
+    }
+}
+
+#[test]
 #[should_panic(expected = "known bug stale-file-hashes")]
 fn damaged_file_without_a_checksum_is_refused_offline() {
     let mut fixture = Fixture::start_with_splits();
