@@ -15,6 +15,12 @@ const LINE_END_TIMEOUT: Duration = Duration::from_secs(10);
 const LINE_END_KEYS: [u8; 3] = [b'\r', b'\n', 0x03];
 /// Escape, Ctrl-Q, Ctrl-V, Ctrl-X and Ctrl-], which take the next key as their argument.
 const PREFIX_KEYS: [u8; 5] = [ESCAPE, 0x11, 0x16, 0x18, 0x1d];
+/// Ctrl-Q and Ctrl-V, which insert any argument.
+const QUOTING_KEYS: [u8; 2] = [0x11, 0x16];
+/// A space and Backspace.
+const QUOTE_CANCELLATION: &[u8] = b" \x7f";
+/// As the argument of the other prefix keys, it does nothing.
+const CONTROL_G: u8 = 0x07;
 const CONTROL_Z: u8 = 0x1a;
 
 /// Runs `read_line` on this thread. Also returns the input that followed its line, as `TypeAheadMode` would have read it.
@@ -44,6 +50,11 @@ fn relay_keys(terminal: &PseudoTerminal) -> io::Result<Vec<u8>> {
                     batch.extend(decoder.take_line().bytes.iter().chain(PASTE_END));
                 }
                 continue;
+            }
+            // The editor would take the start of a paste for an argument, and its first line feed for Enter.
+            let starts_paste = byte == ESCAPE && unsent.iter().take(PASTE_START.len() - 1).eq(&PASTE_START[1..]);
+            if let Some(prefix) = pending_prefix.take_if(|_| starts_paste) {
+                batch.extend(if QUOTING_KEYS.contains(&prefix) { QUOTE_CANCELLATION } else { &[CONTROL_G] });
             }
             let is_argument = pending_prefix.is_some();
             pending_prefix = Some(byte).filter(|byte| !is_argument && PREFIX_KEYS.contains(byte));

@@ -50,7 +50,9 @@ impl Chat {
         } else {
             command.process_group(0);
         }
-        let terminal = nix::pty::openpty(None, None).unwrap();
+        let mut terminal = nix::pty::openpty(None, None).unwrap();
+        // A copy is closed at `exec`. A chat that inherited the master would keep its terminal open, and outlive the tests.
+        terminal.master = terminal.master.try_clone().unwrap();
         let [input, output, errors] = [(); 3].map(|()| Stdio::from(terminal.slave.try_clone().unwrap()));
         command.stdin(if is_interactive { input } else { Stdio::piped() }).stdout(output).stderr(errors);
         // Ctrl-Z stops the whole process group, unless the test runner's parent ignores the signal.
@@ -154,6 +156,24 @@ fn expect_close(mut connection: TcpStream) {
     connection.set_read_timeout(Some(TIMEOUT)).unwrap();
     let result = connection.read(&mut [0]).map_err(|error| error.kind());
     assert!(matches!(result, Ok(0) | Err(std::io::ErrorKind::ConnectionReset)), "the connection is open: {result:?}");
+}
+
+#[test]
+fn piped_input_precedes_the_message() {
+    let script = r#"(sleep 1; printf '\xef\xbb\xbf  a\r\nb\r\n') | "$@" Explain"#;
+    Chat::start_with_script(true, Some(script)).start_answer(&["  a\nb\n\nExplain"], "A1");
+    for script in [r#": | "$@" Explain"#, r#""$@" Explain"#] {
+        Chat::start_with_script(true, Some(script)).start_answer(&["Explain"], "A1");
+    }
+    Chat::start_with_script(true, Some(r#"printf '\xff' | "$@" Explain"#)).wait_for_output("is not UTF-8");
+}
+
+#[test]
+fn idle_input_only_delays_the_message_and_late_input_is_an_error() {
+    let mut chat = Chat::start_with_script(true, Some(r#"(read -r line; echo late) | "$@" Explain; echo "exit $?""#));
+    let _connection = chat.start_answer(&["Explain"], "A1");
+    chat.input.write_all(b"\n").unwrap();
+    chat.wait_for_output("exit 1");
 }
 
 #[test]
@@ -275,6 +295,15 @@ fn paste_that_follows_enter_in_two_parts_is_sent_whole() {
     chat.input.write_all(b"send it.\rAsk.\x1b[201~\r").unwrap();
     finish_answer(connection);
     chat.start_answer(&["Q1", "A1", "Do not send it.\nAsk."], "A2");
+}
+
+#[test]
+fn prefix_key_before_a_paste_is_ignored() {
+    for prefix in ["\x16", "\x1b", "\x18", "\x1d"] {
+        let mut chat = Chat::start_process(true);
+        chat.enter_line(&format!("Q{prefix}\x1b[200~a\rb\x1b[201~"));
+        chat.start_answer(&["Qa\nb"], "A1");
+    }
 }
 
 #[test]
