@@ -246,6 +246,19 @@ testPage("a pause names waiting answers, a possible outage during a change of pl
   await page.locator("#command-result").getByText("A restart may undo it.").waitFor();
 });
 
+testPage("a pause warns of an outage unless a standby is listed, also before the leader's assessment", async (page) => {
+  const node = await findLastStageNode();
+  const status = { ...(await node.fetchState()), indispensable_nodes: [] };
+  await page.route("**/cluster/status", (route) => route.fulfill({ json: status }));
+  for (const slotCount of [0, 1]) {
+    status.coverage = [{ node: node.name, slot_count: slotCount, missing_bytes: 0 }];
+    await page.goto("about:blank");
+    await page.goto(node.dashboardLink);
+    await clickButton(page, "Pause");
+    assert.equal(/nobody gets an answer/.test(await page.locator("dialog").innerText()), slotCount === 0);
+  }
+});
+
 testPage("a pause names whom it interrupts, and is shown as a pause", async (page) => {
   const node = await findLastStageNode();
   await page.goto(node.dashboardLink);

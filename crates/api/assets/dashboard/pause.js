@@ -70,7 +70,7 @@ function createContent(status, requestList) {
   return [
     createElement("h2", "", `Pause ${name}?`),
     createElement("p", requests.length ? "notice" : "", interruption),
-    Object.assign(createElement("p", "notice", uncertainty), { hidden: !canHandOver || isPlanStable(status) }),
+    Object.assign(createElement("p", "notice", uncertainty), { hidden: !canHandOver || (isPlanStable(status) && isReplaceable(name, status)) }),
     createElement("p", "", advice),
     Object.assign(createElement("p", "", displacement), { hidden: !addedNames }),
     createElement("footer", "", [
@@ -90,4 +90,15 @@ function isPlanStable({ state, chains, pending_chains, members }) {
     (member) => member.assigned_bytes && (member.assigned_bytes > member.budget_bytes || describeState(member) !== "available"),
   );
   return state === "serving" && !pending_chains.length && chains.every((chain) => chain.state === "serving") && !hasDepartingStage;
+}
+
+/**
+ * The leader assesses `indispensable_nodes` only now and then, so that list alone proves nothing.
+ * @param {string} name
+ * @param {Status} status
+ * @returns {boolean} Whether the plan has a chain or a standby without the machine `name`.
+ */
+function isReplaceable(name, { chains, coverage }) {
+  const hasOtherChain = chains.some((chain) => chain.stages.every((stage) => stage.node !== name));
+  return hasOtherChain || coverage.some((loss) => loss.node === name && loss.slot_count > 0);
 }

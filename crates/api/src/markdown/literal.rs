@@ -16,6 +16,8 @@ const PATTERN_COMMANDS: &str =
 const PATTERN_INTRODUCERS: &str = "cat del dir echo find locate glob pattern wildcard matches matching";
 /// Bounds the search for a command before a span.
 const MAX_COMMAND_BYTES: usize = 80;
+/// Bounds the search for the start of a formula.
+const MAX_FORMULA_BYTES: usize = 2048;
 const SCHEDULE_NAMES: &str = "mon tue wed thu fri sat sun jan feb mar apr may jun jul aug sep oct nov dec";
 
 /// Delimiters are text where they are operators (`2*3*4`, `a**2+b**2`, `COUNT(*)`), wildcards (`src/**/*`), ranges
@@ -93,6 +95,17 @@ pub fn is_literal_block(tag: &Tag, text: &str) -> bool {
         },
         _ => false,
     }
+}
+
+/// Whether a displayed formula of TeX is open after `before`. A sign at the start of its lines is an operator.
+pub fn has_open_formula(before: &str) -> bool {
+    let context = &before[before.ceil_char_boundary(before.len().saturating_sub(MAX_FORMULA_BYTES))..];
+    // A formula has no empty line.
+    let paragraph = ["\n\n", "\n\r\n"].iter().fold(context, |text, gap| text.rsplit(gap).next().unwrap_or(text));
+    paragraph.matches("$$").count() % 2 == 1
+        || [("\\[", "\\]"), ("\\begin{", "\\end{")]
+            .iter()
+            .any(|(opening, closing)| paragraph.rfind(opening) > paragraph.rfind(closing))
 }
 
 /// Whether a leading `>` is part of an operator or a prompt, as in `>= 18` and `>>> print(1)`.

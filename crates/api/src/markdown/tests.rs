@@ -45,6 +45,16 @@ fn text_that_only_resembles_markdown_is_unchanged() {
 }
 
 #[test]
+fn displayed_formula_keeps_its_signs_and_unfenced_code_its_indentation() {
+    for source in ["\\[\nf = x^3\n- 3x\n> y\n\\]", "$$\nf = x\n- 2x\n$$", "def f(x):\n    if x:\n\treturn 1"] {
+        let text = format_nodes(&parse_markdown(source));
+        assert_eq!(text.replace('\n', ""), source.replace('\n', ""));
+    }
+    check_conversion("$$\nx\n$$\n- a\n- b", "$$\nx\n$$ul{li{a}li{b}}");
+    check_conversion("Price: $$\n\n- a\n- b", "Price: $$ul{li{a}li{b}}");
+}
+
+#[test]
 fn markdown_becomes_elements() {
     check_conversion("# Title", "h2{Title}");
     check_conversion(

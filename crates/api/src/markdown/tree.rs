@@ -5,8 +5,8 @@
 //! text whatever only resembles markup.
 
 use super::literal::{
-    find_ambiguous_delimiter, get_list_marker, is_comparison_block, is_literal_block, is_literal_span,
-    starts_with_number,
+    find_ambiguous_delimiter, get_list_marker, has_open_formula, is_comparison_block, is_literal_block,
+    is_literal_span, starts_with_number,
 };
 use pulldown_cmark::{CodeBlockKind, Event, LinkType, Options, Parser, Tag, TagEnd};
 use serde::Serialize;
@@ -100,7 +100,7 @@ pub fn parse_markdown(source: &str) -> Vec<Node> {
                 }
                 _ => builder.append_literal_block(range),
             },
-            Event::SoftBreak => builder.append_text("\n", range.end),
+            Event::SoftBreak => builder.append_line_break(range.end),
             _ => builder.append_source(range),
         }
     }
@@ -113,6 +113,9 @@ impl TreeBuilder<'_> {
         let (tag, attribute) = match tag {
             _ if self.stack.len() > MAX_DEPTH => return Conversion::Literal,
             _ if is_literal_block(tag, &self.source[range.clone()]) => return Conversion::LiteralBlock,
+            Tag::List(_) | Tag::BlockQuote(_) if has_open_formula(&self.source[..range.start]) => {
+                return Conversion::LiteralBlock;
+            }
             Tag::Emphasis => return self.select_span_conversion("em", 1, range),
             Tag::Strong => return self.select_span_conversion("strong", 2, range),
             Tag::Strikethrough => {
@@ -205,6 +208,15 @@ impl TreeBuilder<'_> {
             false => self.append_text(text, range.end),
         }
         self.text_end_offset = range.end;
+    }
+
+    /// Outside lists and quotations, the next line keeps its indentation, since it may be code without a fence.
+    fn append_line_break(&mut self, end_offset: usize) {
+        self.append_text("\n", end_offset);
+        let rest = &self.source[end_offset..];
+        if matches!(&self.stack[..], [_, (paragraph, _)] if paragraph.tag == "p") {
+            self.append_source(end_offset..end_offset + rest.len() - rest.trim_start_matches([' ', '\t']).len());
+        }
     }
 
     fn append_source(&mut self, range: Range<usize>) {
