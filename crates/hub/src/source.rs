@@ -2,7 +2,7 @@
 
 use super::{Repository, hugging_face};
 use layerpool_model::error::{invalid, require};
-use layerpool_model::file_set::read_local_model;
+use layerpool_model::file_set::{LocalVariant, read_local_model};
 use layerpool_model::{ModelError, ModelFile, ModelHeader, ModelMetadata, PresetVariant, ProgressCallback, Result};
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
@@ -83,6 +83,8 @@ pub struct ModelCache {
     pub hugging_face_directory: Option<PathBuf>,
     /// A file without a local copy counts as absent from the repository, so the model may lack optional settings.
     pub omits_uncached_files: bool,
+    /// Replaces the model that a local directory stands for now.
+    pub local_variant: Option<LocalVariant>,
 }
 
 /// What is known about the files of a hub model.
@@ -110,6 +112,7 @@ impl ModelCache {
             hub_outage_timeout: DEFAULT_HUB_OUTAGE_TIMEOUT,
             hugging_face_directory: hugging_face::find_cache_directory(&read_variable),
             omits_uncached_files: false,
+            local_variant: None,
         }
     }
 }
@@ -142,7 +145,7 @@ pub fn verify_cached_files(source: &ModelSource, cache: &ModelCache) -> Result<O
 pub fn open_model(source: &ModelSource, cache: &ModelCache, progress: ProgressCallback) -> Result<ModelFile> {
     let (model, version) = match source {
         ModelSource::Synthetic(variant) => (variant.get_spec().open_model()?, variant.get_spec().compute_version()),
-        ModelSource::Path(path) => read_local_model(path)?,
+        ModelSource::Path(path) => read_local_model(path, cache.local_variant.as_ref())?,
         ModelSource::Hub { repository, revision, quantization } => {
             let repository = Repository::locate_model(cache, repository, revision.as_deref(), quantization.as_deref())?;
             return repository.open_model(quantization.as_deref(), progress);

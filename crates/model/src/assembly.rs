@@ -43,6 +43,7 @@ pub struct StoredModel {
     pub chat_templates: BTreeMap<String, String>,
     pub sampling: SamplingDefaults,
     pub tower: Option<StoredTower>,
+    pub former_defaults: crate::FormerDefaults,
 }
 
 /// The size of the tensor `name`. Fails for an empty or oversized shape, and for a partial block.
@@ -58,6 +59,7 @@ pub fn count_tensor_bytes(name: &str, tensor_type: TensorType, shape: &[usize]) 
 
 pub fn assemble_model(model: StoredModel) -> Result<ModelFile> {
     let StoredModel {
+        former_defaults,
         name,
         architecture,
         hyperparameters,
@@ -104,7 +106,7 @@ pub fn assemble_model(model: StoredModel) -> Result<ModelFile> {
         ModelMetadata { header, vocabulary, chat_template, named_chat_templates, sampling, embedding_settings };
     metadata.update_size();
     extents.insert(ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes()));
-    Ok(ModelFile::new(metadata, extents))
+    Ok(ModelFile::new(metadata, extents).with_former_defaults(former_defaults))
 }
 
 /// Removes `expected_tensors`, which have the names of the shard `key`, from `tensors`.

@@ -7,7 +7,7 @@ use crate::snapshot::{find_repository_name, find_snapshot};
 use crate::{ModelError, ModelFile, Result, gguf, safetensors};
 use layerpool_types::ContentHash;
 use std::collections::BTreeSet;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 /// The choice of llama.cpp and Ollama when a repository has several quantizations and none is named.
 const DEFAULT_QUANTIZATION: &str = "Q4_K_M";
@@ -17,8 +17,40 @@ const DYNAMIC_PREFIX: &str = "UD-";
 /// Opens a file by its relative path.
 pub type FileOpener<'a> = &'a mut dyn FnMut(&str) -> Result<Extent>;
 
-/// Opens a GGUF file or a directory. The hash changes whenever one of the model's files does.
-pub fn read_local_model(path: &Path) -> Result<(ModelFile, ContentHash)> {
+/// One of the models that a directory has held or may hold, as new files change which of them it stands for.
+#[derive(Clone, Debug)]
+pub struct LocalVariant {
+    directory: PathBuf,
+    /// The GGUF file. `None` for the safetensors model.
+    file_name: Option<String>,
+    /// The only `mmproj` file that counts.
+    projector_name: Option<String>,
+}
+
+/// Those of the directory `path`, and of each of its snapshots. A file has none.
+pub fn list_local_variants(path: &Path) -> Vec<LocalVariant> {
+    let snapshots = path.join("snapshots");
+    let directories = list_entries(&snapshots).into_iter().flatten().map(|commit| snapshots.join(commit));
+    let mut variants = Vec::new();
+    for directory in directories.chain([path.to_owned()]) {
+        let names = list_file_names(&directory).unwrap_or_default();
+        let projectors = Vec::from_iter(names.iter().filter(|name| is_projector(name)).cloned().map(Some));
+        let projectors = if projectors.len() > 1 { projectors } else { vec![None] };
+        let files = names.iter().filter(|name| is_gguf_model(name));
+        let choices = files.flat_map(|name| projectors.iter().map(|projector| (Some(name.clone()), projector.clone())));
+        let choices = choices.chain(safetensors::contains_model(&names).then_some((None, None)));
+        variants.extend(choices.map(|(file_name, projector_name)| LocalVariant {
+            directory: directory.clone(),
+            file_name,
+            projector_name,
+        }));
+    }
+    variants
+}
+
+/// Opens a GGUF file or a directory, or else its `variant`. The hash changes whenever one of the model's files does.
+pub fn read_local_model(path: &Path, variant: Option<&LocalVariant>) -> Result<(ModelFile, ContentHash)> {
+    let path = variant.map_or(path, |variant| &variant.directory);
     let path = std::path::absolute(path).map_err(ModelError::attach_path(path))?;
     require!(
         !matches!(path.try_exists(), Ok(false)),
@@ -36,12 +68,17 @@ pub fn read_local_model(path: &Path) -> Result<(ModelFile, ContentHash)> {
         Ok(extent)
     };
     let model = if is_directory {
-        let file_set = FileSet {
-            name: find_repository_name(&path).unwrap_or(name.into()),
-            source_prefix: path.join("").display().to_string(),
-            file_names: list_model_directory(&path).map_err(ModelError::attach_path(&path))?,
-        };
-        file_set.read_model(None, &mut opener)?
+        let mut file_names = list_model_directory(&path).map_err(ModelError::attach_path(&path))?;
+        let file_name = variant.and_then(|variant| variant.file_name.as_deref());
+        if file_name.is_some_and(|name| !file_names.contains(name)) {
+            file_names = list_file_names(&path).map_err(ModelError::attach_path(&path))?;
+        }
+        if let Some(projector_name) = variant.and_then(|variant| variant.projector_name.as_ref()) {
+            file_names.retain(|name| name == projector_name || !is_projector(name));
+        }
+        let name = find_repository_name(&path).unwrap_or(name.into());
+        FileSet { name, source_prefix: path.join("").display().to_string(), file_names }
+            .read_model(file_name, &mut opener)?
     } else {
         assemble_model(gguf::read_model(&name, &mut opener)?)?
     };
@@ -90,7 +127,9 @@ impl FileSet {
                 Some(model) => return Ok(model),
                 None => safetensors::read_model(&self.name, &self.file_names, opener)?,
             },
-            Some(file_name) => gguf::add_tower(gguf::read_model(file_name, opener)?, &self.file_names, opener)?,
+            Some(file_name) => {
+                gguf::add_tower(gguf::read_model(file_name, opener)?, file_name, &self.file_names, opener)?
+            }
         })
     }
 
@@ -135,13 +174,20 @@ impl FileSet {
 
 /// Whether `file_name` is a whole GGUF model or its first split. Hidden files are not: on some file systems macOS stores
 /// the attributes of `x.gguf` in `._x.gguf`.
-fn is_gguf_model(file_name: &str) -> bool {
+pub(crate) fn is_gguf_model(file_name: &str) -> bool {
     let lowercase = file_name.to_lowercase();
     lowercase.ends_with(".gguf")
         && gguf::get_split_name(file_name, 1).is_none_or(|first| first == file_name)
         && !file_name.split('/').any(|part| part.starts_with('.'))
         && !lowercase.contains("mmproj")
         && !lowercase.contains("imatrix.")
+}
+
+pub(crate) fn is_projector(file_name: &str) -> bool {
+    let lowercase = file_name.to_lowercase();
+    lowercase.contains("mmproj")
+        && lowercase.ends_with(".gguf")
+        && !file_name.split('/').any(|part| part.starts_with('.'))
 }
 
 /// Whether `label` is a whole part of `file_name`, so that `F16` does not select `BF16`, nor `Q4_K` `Q4_K_M`.

@@ -4,7 +4,9 @@ use crate::bytes::{Extent, FileRange, FileVersion};
 use crate::file_set::read_local_model;
 use crate::manifest::{KnownHashes, compute_manifest, hash_chunk, locate_chunks, read_or_compute_manifest};
 use crate::progress::map_in_parallel;
-use crate::{MetadataEncoding, ModelHeader, ModelMetadata, ProgressCallback, Result, TensorInfo};
+use crate::{
+    FormerDefaults, MetadataEncoding, ModelConfig, ModelHeader, ModelMetadata, ProgressCallback, Result, TensorInfo,
+};
 use layerpool_types::{ContentHash, Manifest, ShardKey, ShardManifest, ShardSource};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -26,6 +28,7 @@ pub struct ModelFile {
     /// The files which say that a hub's files on this disk match their checksums.
     verification_records: Vec<PathBuf>,
     exact_source: Option<String>,
+    former_defaults: FormerDefaults,
 }
 
 impl ModelFile {
@@ -39,6 +42,7 @@ impl ModelFile {
             file_versions: Vec::new(),
             verification_records: Vec::new(),
             exact_source: None,
+            former_defaults: FormerDefaults::default(),
         }
     }
 
@@ -48,6 +52,15 @@ impl ModelFile {
 
     pub fn with_verification_records(self, verification_records: Vec<PathBuf>) -> Self {
         Self { verification_records, ..self }
+    }
+
+    pub(crate) fn with_former_defaults(self, former_defaults: FormerDefaults) -> Self {
+        Self { former_defaults, ..self }
+    }
+
+    /// Whether `stored` is what the first release has read from the same files, with a wrong default.
+    pub fn corrects_former_default(&self, stored: &ModelConfig) -> bool {
+        self.former_defaults.explains_difference(&self.header.config, stored)
     }
 
     pub fn with_exact_source(self, exact_source: String) -> Self {
@@ -61,7 +74,7 @@ impl ModelFile {
 
     /// Opens a GGUF file or a safetensors directory, with no manifest cache.
     pub fn open_path(path: &Path) -> Result<Self> {
-        Ok(read_local_model(path)?.0)
+        Ok(read_local_model(path, None)?.0)
     }
 
     /// Keeps the manifest under `cache_directory`. `version` changes whenever the model's files do.

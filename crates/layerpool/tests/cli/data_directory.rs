@@ -7,6 +7,7 @@
 //! changes a format migrates them, and adds a fixture of its own.
 
 mod control_state;
+mod former_default;
 mod invalid_chain;
 mod upgrade;
 mod version_5;

@@ -76,6 +76,7 @@ pub fn read_model(file_name: &str, opener: FileOpener) -> Result<StoredModel> {
     let file_stem = || first_name.trim_end_matches(".gguf").to_owned();
     let vocabulary = vocabulary::read_vocabulary(&properties)?;
     Ok(StoredModel {
+        former_defaults: Default::default(),
         name: properties.get_optional("general.name")?.unwrap_or_else(file_stem),
         architecture,
         hyperparameters,

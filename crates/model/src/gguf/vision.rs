@@ -3,25 +3,61 @@
 use super::read_file;
 use crate::Result;
 use crate::assembly::{StoredModel, StoredTensors};
-use crate::file_set::FileOpener;
+use crate::file_set::{FileOpener, is_gguf_model, is_projector};
 use crate::properties::Properties;
 use crate::vision::{IDEFICS_BOUNDARY, IDEFICS_PROJECTOR, QWEN_PROJECTOR, StoredTower};
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 /// The longest edge of an image, in tiles, for a file that omits it. Every published Idefics processor has this ratio.
 const DEFAULT_EDGE_TILE_COUNT: usize = 4;
+/// Parts of a projector's name that do not identify its model.
+const GENERIC_WORDS: [&str; 5] = ["mmproj", "model", "gguf", "vision", "projector"];
 
-/// Adds the tower, if the model can have one and `file_names` has a file with a supported projector.
-pub fn add_tower(mut model: StoredModel, file_names: &BTreeSet<String>, opener: FileOpener) -> Result<StoredModel> {
-    let is_candidate = |name: &str| {
-        name.contains("mmproj") && name.ends_with(".gguf") && !name.split('/').any(|part| part.starts_with('.'))
+/// The words of the path `file_name`, up to the precision in each of its parts.
+fn list_name_words(file_name: &str) -> BTreeSet<String> {
+    let is_precision = |word: &str| {
+        let digits = ["bf", "fp", "f", "iq", "q"].iter().find_map(|prefix| word.strip_prefix(prefix));
+        digits.is_some_and(|digits| digits.parse::<u8>().is_ok())
     };
-    let candidates = file_names.iter().filter(|name| is_candidate(&name.to_lowercase()));
+    let name = file_name.to_lowercase();
+    let words = name.split('/').flat_map(|part| {
+        part.split(|character: char| !character.is_alphanumeric()).take_while(|word| !is_precision(word))
+    });
+    words.filter(|word| !word.is_empty() && !GENERIC_WORDS.contains(word)).map(String::from).collect()
+}
+
+/// The `mmproj` file of `model_name`. Models of one shape would accept each other's, so its path must not name another.
+fn select_projector<'a>(model_name: &str, file_names: &'a BTreeSet<String>) -> Option<&'a str> {
+    let candidates = file_names.iter().filter(|name| is_projector(name));
+    let candidates = Vec::from_iter(candidates.map(|name| (name.as_str(), list_name_words(name))));
+    let model_words = list_name_words(model_name);
+    let other_models =
+        Vec::from_iter(file_names.iter().filter(|name| is_gguf_model(name)).map(|name| list_name_words(name)));
+    // A publisher may name the only projector after the base model.
+    let is_only_choice = |words: &BTreeSet<String>| {
+        candidates.iter().all(|(_, other)| other == words) && !other_models.iter().any(|other| words.is_subset(other))
+    };
+    let matching = candidates.iter().filter(|(_, words)| words.is_subset(&model_words) || is_only_choice(words));
+    // The published weights have 16 bits.
+    let best = matching.min_by_key(|(name, words)| (Reverse(words.len()), !name.to_lowercase().contains("f16")));
+    if best.is_none() && !candidates.is_empty() {
+        tracing::warn!("no mmproj file has the name or the directory of {model_name}, so the model reads no images");
+    }
+    best.map(|(name, _)| *name)
+}
+
+/// Adds the tower, if the model in `file_name` can have one and `file_names` has its file with a supported projector.
+pub fn add_tower(
+    mut model: StoredModel,
+    file_name: &str,
+    file_names: &BTreeSet<String>,
+    opener: FileOpener,
+) -> Result<StoredModel> {
     // The text model of SmolVLM is a `llama`, and only its vocabulary tells that it reads images.
     let is_idefics = || model.vocabulary.contains_token(IDEFICS_BOUNDARY);
-    // The published weights have 16 bits.
-    if let Some(name) = candidates.min_by_key(|name| !name.to_lowercase().contains("f16"))
-        && (model.architecture.is_multimodal || is_idefics())
+    if (model.architecture.is_multimodal || is_idefics())
+        && let Some(name) = select_projector(file_name, file_names)
     {
         let (file_properties, mut tensors) = read_file(name, opener(name)?)?;
         let projector: String = file_properties.get_optional("clip.projector_type")?.unwrap_or_default();

@@ -66,6 +66,7 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
     if architecture.has_compressed_attention {
         deepseek_v4::normalize_config(&mut config)?;
     }
+    let former_defaults = crate::FormerDefaults::from_config(&config);
     hyperparameters::add_defaults(&mut config, &model_type);
     let hyperparameters = hyperparameters::translate_config(&config, architecture)?;
 
@@ -127,6 +128,7 @@ pub fn read_model(name: &str, file_names: &BTreeSet<String>, opener: FileOpener)
         chat_templates,
         sampling: SamplingDefaults::from_generation_config(&generation_config),
         tower,
+        former_defaults,
     })
 }
 

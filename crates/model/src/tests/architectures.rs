@@ -76,6 +76,19 @@ fn projector_of_smolvlm_is_applied_to_its_own_text_model() {
     assert_eq!((vision.merge_edge, vision.filter), (2, layerpool_types::ResampleFilter::Lanczos));
     assert_eq!(compute_manifest(&model), compute_manifest(&swapped_model));
     assert_eq!(compute_manifest(&model.remove_vision_tower().unwrap()), compute_manifest(&text_model));
+    for (model_name, own_name, other_names) in [
+        ("B-Q4_K_M.gguf", Some("mmproj-B-f16.gguf"), &["A-Q8_0.gguf", "mmproj-A-f16.gguf"][..]),
+        ("B/m-Q4_K_M.gguf", Some("B/mmproj-F32.gguf"), &["A/m-Q8_0.gguf", "A/mmproj-F16.gguf"]),
+        ("Q4_K_M/B-Q4_K_M.gguf", Some("mmproj-model-f16.gguf"), &["B-Q8_0.gguf"]),
+        ("tuned-Q4_K_M.gguf", Some("base.mmproj-Q8_0.gguf"), &["tuned-Q8_0.gguf"]),
+        ("B-Q4_K_M.gguf", None, &["A-Q8_0.gguf", "mmproj-A-f16.gguf"]),
+    ] {
+        // The other files are empty, so reading one fails.
+        let mut directory = Files::from_iter(other_names.iter().map(|&name| (name.to_owned(), Vec::new())));
+        directory.insert(model_name.to_owned(), files["m.gguf"].clone());
+        directory.extend(own_name.map(|name| (name.to_owned(), files["mmproj-F16.gguf"].clone())));
+        assert_eq!(open_files(&directory).unwrap().get_header().config.vision.is_some(), own_name.is_some());
+    }
     files.insert("m.gguf".to_owned(), other_file);
     assert_eq!(open_files(&files).unwrap().get_header().config.vision, None);
 }

@@ -3,9 +3,9 @@
 //! The node that has the source gossips the model's hash, so that no node routes a request to it. It then selects the
 //! verified files of the same commit, which are what the command named.
 
-use super::{ModelOptions, ModelRequest, ShardSupply, selection::SourceKey};
+use super::{ModelOptions, ModelRequest, ShardSupply, former_defaults::find_former_selection, selection::SourceKey};
 use crate::node::context::NodeContext;
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use layerpool_control::{AddedModel, ControlView, ModelSelection, RetainedModel, SelectedSource, SelectionChange};
 use layerpool_hub::{FileVerdict, ModelSource, verify_cached_files};
 use layerpool_membership::MemberMap;
@@ -41,7 +41,14 @@ impl ShardSupply {
     pub(super) fn describe_damaged_models(&self, view: &ControlView, members: &MemberMap) -> Vec<String> {
         let damaged = list_damaged_models(&self.context, members);
         let models = view.list_retained_models().into_iter().filter(|model| damaged.contains_key(&model.hash));
-        let describe_model = |RetainedModel { profile, .. }| {
+        let describe_model = |RetainedModel { hash, profile, .. }| {
+            if find_former_selection(view, hash).is_some() {
+                return format!(
+                    "an earlier release stored a wrong default for {}, so it answers no request until its files are read \
+                     again; if they are gone, run `layerpool model set SOURCE`",
+                    profile.name
+                );
+            }
             format!(
                 "{} was read from a file that fails the hub's checksum, so it answers no request until the intact file \
                  is downloaded and loaded",
@@ -91,11 +98,12 @@ impl ShardSupply {
 
     pub(super) fn report_damage(&self, key: &SourceKey) {
         tracing::warn!("the selected content of {} fails the hub's checksum", key.location);
-        self.update_settings(|settings| _ = settings.damaged_models.insert((key.model, self.context.get_id())));
-        self.publish_damage();
+        self.stop_answers(key.model);
     }
 
-    fn publish_damage(&self) {
+    /// No node routes a request to `model` until this one has replaced it.
+    pub(super) fn stop_answers(&self, model: ContentHash) {
+        self.update_settings(|settings| _ = settings.damaged_models.insert((model, self.context.get_id())));
         let models = self.get_settings().list_own_damaged_models(self.context.get_id());
         self.context.membership.update_facts(|facts| facts.storage.damaged_models = models);
     }
@@ -132,19 +140,31 @@ impl ShardSupply {
     /// Replaces the selections of `damaged` that were made on this node, and keeps their options.
     async fn replace_model(self: &Arc<Self>, damaged: ContentHash) -> anyhow::Result<()> {
         let is_own = |source: &SelectedSource| source.node == self.context.get_id();
+        let correcting_location = self.correcting_sources.lock().get(&damaged).cloned();
         let find_default = |view: &ControlView| {
             let selection = view.model.as_ref()?.get_requested().clone();
-            Some(selection).filter(|old| old.workload.model == damaged && old.source.as_ref().is_some_and(is_own))
+            Some(selection).filter(|old| {
+                old.workload.model == damaged && old.source.as_ref().map_or(correcting_location.is_some(), is_own)
+            })
         };
         let find_added = |view: &ControlView| {
             view.added_models.iter().find(|old| old.workload.model == damaged && is_own(&old.source)).cloned()
         };
         let view = self.context.get_view();
-        let source = find_default(&view).and_then(|old| old.source).or(find_added(&view).map(|old| old.source));
+        let source = find_default(&view).map(|old| old.source).or(find_added(&view).map(|old| Some(old.source)));
         let is_left_to_command = Arc::strong_count(&self.replacement_guard) > 1;
-        let Some(SelectedSource { location, .. }) = source.filter(|_| !is_left_to_command) else { return Ok(()) };
-        let verdict = self.verify_hub_files(&location).await;
-        ensure!(verdict.is_some_and(|verdict| verdict != FileVerdict::Unverified), "{location} has no known checksum");
+        let location = match source.filter(|_| !is_left_to_command) {
+            None => return Ok(()),
+            Some(None) => correcting_location.clone().context("the model has no source")?,
+            Some(Some(SelectedSource { location, .. })) => {
+                let verdict = self.verify_hub_files(&location).await;
+                ensure!(
+                    verdict.is_some_and(|verdict| verdict != FileVerdict::Unverified),
+                    "{location} has no known checksum"
+                );
+                location
+            }
+        };
         let request = ModelRequest { source: location, options: ModelOptions::default() };
         let opened = self.open_request(&request, None).await?;
         if opened.workload.model == damaged {
@@ -163,8 +183,9 @@ impl ShardSupply {
             let replaced = view.get_latest_revision();
             let is_provisional = view.model.as_ref().is_some_and(|model| *model.get_confirmed() != old);
             let (revision, workload) = (replaced.build_successor(0, rand::random()), build_workload(&old.workload)?);
+            let source = old.source.or(Some(opened.source.clone()));
             SelectionChange::Select {
-                selection: ModelSelection { revision, workload, ..old },
+                selection: ModelSelection { revision, workload, source, draft: old.draft },
                 replaced,
                 is_provisional,
             }

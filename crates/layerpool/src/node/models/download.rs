@@ -2,11 +2,12 @@
 
 use super::{
     ModelRequest, ShardSupply,
-    selection::{HubAccess, SourceKey},
+    selection::{HubAccess, SourceCondition, SourceKey},
 };
 use crate::node::defaults::resolve_cache_directory;
 use anyhow::ensure;
 use layerpool_hub::{ModelCache, ModelSource, inspect_model, open_model};
+use layerpool_model::file_set::{LocalVariant, list_local_variants};
 use layerpool_model::{Activity, MetadataEncoding, ModelFile, ModelHeader, ModelMetadata, ProgressCallback};
 use layerpool_planner::Workload;
 use layerpool_platform::IdleSleepBlock;
@@ -87,10 +88,11 @@ impl ShardSupply {
         &self,
         source: ModelSource,
         omits_uncached_files: bool,
+        local_variant: Option<LocalVariant>,
         read: impl FnOnce(ModelFile, ProgressCallback) -> anyhow::Result<T> + Send + 'static,
     ) -> anyhow::Result<T> {
         let slot = Arc::new(ProgressSlot::default());
-        let cache = ModelCache { omits_uncached_files, ..self.build_cache(HUB_OUTAGE_TIMEOUT)? };
+        let cache = ModelCache { omits_uncached_files, local_variant, ..self.build_cache(HUB_OUTAGE_TIMEOUT)? };
         // The thread outlives a caller that is cancelled, and its progress must not.
         let weak_slot = Arc::downgrade(&slot);
         self.progress_slots.lock().push(weak_slot.clone());
@@ -118,6 +120,36 @@ impl ShardSupply {
         &self,
         key: &SourceKey,
         comparison: Comparison,
+    ) -> anyhow::Result<Option<SourceHandle>> {
+        let rank_result = |result: &anyhow::Result<Option<SourceHandle>>| {
+            let coverage = result.as_ref().ok()?.as_ref()?.get_coverage();
+            let is_intact = SourceCondition::from(coverage) == SourceCondition::Intact;
+            (coverage.missing_weight_count == 0).then_some(is_intact)
+        };
+        let mut best = self.attach_variant(key, comparison, None).await;
+        // A new file or snapshot in a directory must not hide the one that was selected.
+        if let Ok(ModelSource::Path(path)) = key.location.parse()
+            && rank_result(&best) != Some(true)
+        {
+            let variants = tokio::task::spawn_blocking(move || list_local_variants(&path)).await?;
+            for variant in variants {
+                let result = self.attach_variant(key, comparison, Some(variant)).await;
+                if rank_result(&result) > rank_result(&best) {
+                    best = result;
+                }
+                if rank_result(&best) == Some(true) {
+                    break;
+                }
+            }
+        }
+        best
+    }
+
+    async fn attach_variant(
+        &self,
+        key: &SourceKey,
+        comparison: Comparison,
+        variant: Option<LocalVariant>,
     ) -> anyhow::Result<Option<SourceHandle>> {
         let (source, manifest) = (key.location.parse::<ModelSource>()?, self.fetch_manifest(key.model).await?);
         let is_hub = matches!(source, ModelSource::Hub { .. });
@@ -158,7 +190,9 @@ impl ShardSupply {
                 }
                 Ok(Some(store.add_source(manifest, &keys, file)?))
             };
-            if let Some(handle) = self.read_source(source.clone(), omits_uncached_files, attach_file).await? {
+            if let Some(handle) =
+                self.read_source(source.clone(), omits_uncached_files, variant.clone(), attach_file).await?
+            {
                 return Ok(Some(handle));
             }
             may_repair = false;

@@ -10,6 +10,7 @@ mod damage;
 mod download;
 mod draft;
 mod facts;
+mod former_defaults;
 mod load_reader;
 mod pins;
 mod request;
@@ -52,6 +53,8 @@ pub struct ShardSupply {
     is_unwritable: AtomicBool,
     /// Each command that reads the repository of a damaged model holds a clone, and may replace that model itself.
     replacement_guard: Arc<()>,
+    /// For each model with a wrong former default, the source that has shown it.
+    correcting_sources: Mutex<BTreeMap<ContentHash, String>>,
     /// Orders the calls of `update_pins`.
     pin_lock: Mutex<()>,
     /// Locked while the options of `ModelSettings::unfinished_start` are committed or changed.
@@ -72,6 +75,7 @@ impl ShardSupply {
             backup_problems: Mutex::default(),
             is_unwritable: AtomicBool::default(),
             replacement_guard: Arc::default(),
+            correcting_sources: Mutex::default(),
             pin_lock: Mutex::default(),
             start_lock: tokio::sync::Mutex::default(),
             decoded_metadata: tokio::sync::Mutex::default(),

@@ -75,7 +75,7 @@ impl ShardSupply {
     ) -> anyhow::Result<OpenedModel> {
         let replacement_guard = self.verify_unverified_models(&request.source).await;
         let (store, location) = (self.store.clone(), request.source.clone());
-        let hash_source = self.read_source(request.source.parse()?, false, move |file, report_progress| {
+        let hash_source = self.read_source(request.source.parse()?, false, None, move |file, report_progress| {
             let manifest = Arc::new(file.compute_manifest(report_progress)?);
             let location = file.get_exact_source().map_or(location, String::from);
             let key = SourceKey { location, model: manifest.compute_hash() };
@@ -259,6 +259,7 @@ impl ShardSupply {
                 continue;
             }
             let state = self.compare_source(&key, has_changed).await;
+            let has_other_metadata = state.get_condition() == SourceCondition::OtherMetadata;
             self.sources.send_modify(|sources| {
                 // The open file of a path that was deleted or replaced may be the last copy.
                 let is_improved =
@@ -267,6 +268,9 @@ impl ShardSupply {
                     source.state = state;
                 }
             });
+            if has_other_metadata {
+                self.check_former_defaults(&key).await;
+            }
         }
     }
 

@@ -682,3 +682,24 @@ async fn up_selects_its_model_again_after_a_start_with_other_arguments() -> Resu
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_file_or_snapshot_in_the_selected_directory_changes_nothing() -> Result<()> {
+    let testbed = Testbed::create_uniform(1, "100 MB", Isolation::Loopback)?;
+    let directory = testbed.get_directory().join("models--studio--model");
+    ["refs", "snapshots/aa", "snapshots/bb"].iter().try_for_each(|name| fs::create_dir_all(directory.join(name)))?;
+    fs::write(directory.join("refs/main"), "aa")?;
+    let path = directory.join("snapshots/aa/m-Q8_0.gguf");
+    write_model(&path, 1)?;
+    let mut cluster = prepare_cluster(&testbed, &directory.display().to_string())?;
+    start_serving(&mut cluster).await?;
+    cluster.options.model = path.display().to_string();
+    for (commit, name) in [("aa", "m-Q6_K.gguf"), ("aa", "m-Q4_K_M.gguf"), ("bb", "m-Q8_0.gguf")] {
+        cluster.nodes[0].kill_process();
+        write_model(&directory.join("snapshots").join(commit).join(name), 2)?;
+        fs::write(directory.join("refs/main"), commit)?;
+        cluster.nodes[0].start_process()?;
+        wait_for_reference_answer(&cluster).await?;
+    }
+    Ok(())
+}
