@@ -29,9 +29,13 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [The chat page's notices named the wrong model, limit or cause](chat-notices-name-wrong-cause.md)
 - [The chat page sent a question without its refused attachment](question-sent-without-refused-file.md)
 - [On the chat page, another model answered than the selector showed](chat-page-asks-other-model.md)
+- [The pause dialog omitted an outage](pause-dialog-omits-outage.md)
 - [The chat page's editor lost typed and pasted text](chat-editor-loses-text.md)
 - [The chat page showed other text than the answer](answer-shown-with-other-text.md)
+- [The chat page showed a formula's minus signs as bullets](formula-signs-become-bullets.md)
 - [`layerpool chat` cut a line that was pasted during an answer](chat-cuts-pasted-line.md)
+- [`layerpool chat MESSAGE` ignored piped input](chat-ignores-piped-input.md)
+- [After Ctrl-V, `layerpool chat` lost the later lines of a paste](prefix-key-cuts-paste.md)
 - [The chat page lost drafts](chat-drafts-lost.md)
 - [`layerpool chat` dropped the indentation of a paste's first line](chat-drops-indentation.md)
 - [Five controls of the chat page did the wrong thing](chat-page-controls.md)
@@ -127,6 +131,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A first start without the hub pinned no commit](offline-start-pins-nothing.md)
 - [A maintenance page in plain text became the start of a download](plain-maintenance-page.md)
 - [A replaced model file kept the former file's hashes](stale-file-hashes.md)
+- [A GGUF model got another model's `mmproj` file](projector-of-other-model.md)
+- [A new file in a model's directory ended the service at the next start](directory-source-resolves-again.md)
 - [A damaged model file was recorded as verified, and an incomplete split was served](unverified-file-recorded.md)
 - [An intact hub model is not served if its verification cannot be recorded](unwritable-verification-record.md)
 

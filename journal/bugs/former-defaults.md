@@ -1,7 +1,6 @@
 # The first release's wrong defaults survive where the model file is gone
 
-Id: KB25. Status: a documented limit. The corrections below were guesses, and [such a shard is now refused](../metadata-format.md). For the rest, the changelog tells users of
-the first release to select their model again.
+Id: KB25, H11. Status: fixed where a machine has the files. Without them no fix is possible. The first corrections below were guesses, and [such a shard is now refused](../metadata-format.md).
 
 **Found by** a model-run reading of the journal.
 
@@ -26,8 +25,14 @@ right for every model that Qwen publishes. The same holds for Granite's multipli
 **Refusing every such shard is no better.** Shards of later releases have the same bytes too, so it would stop every correctly stored Qwen3 mixture of experts and Granite whose file is gone.
 [The manual](../../docs/model-sources.md#changed-files) states the limit.
 
-**Status names the command.** Known as H11. Each member that has the files compares their settings with the stored ones, and names `model set` after a difference. That now includes a source that is not the member's copy.
+**The files correct it.** A later release had stopped following the files, so the wrong default served also beside them: a two-layer `qwen3_moe` that 4ac58ba had selected gave the same wrong text on 910bf054.
+A member whose files have the model's weights now compares the stored configuration with theirs (`former_defaults.rs` in crates/model and in node/models). If the selection has no recorded source, and the two differ only in settings whose keys
+`config.json` omits, the model is treated like a damaged one: no node routes to it, and that member selects the files again with the same options. An edited value or template is no omitted key, so it still changes nothing.
+That costs one reload without a transfer of weights, and the stored conversations. Until that member has started and compared its files, the stored value serves.
+
+**Status names the command.** Each member that has the files compares their settings with the stored ones, and names `model set` after a difference. That now includes a source that is not the member's copy.
 If no member has the files of a selection whose source was not recorded, status says that its settings cannot be checked. That also warns about models that were stored correctly.
 
-**Tests.** `status_names_model_set_if_no_member_can_check_the_settings_of_an_earlier_release` and `status_names_model_set_for_a_source_that_lacks_what_is_expected_of_it` in node/models.
+**Tests.** `former_default_is_corrected_from_the_files` in crates/layerpool/tests/cli/data_directory, on a directory that 4ac58ba wrote. Its neighbour without the files is an expected failure.
+`status_names_model_set_if_no_member_can_check_the_settings_of_an_earlier_release` and `status_names_model_set_for_a_source_that_lacks_what_is_expected_of_it` in node/models.
 `stored_former_default_is_served_and_does_not_match_the_files_that_omit_it` and its neighbours in crates/model/src/tests/metadata.rs.

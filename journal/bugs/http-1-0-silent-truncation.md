@@ -17,6 +17,20 @@ clears the option when hyper shuts the socket down after a complete response. ng
 A stream's length is unknown. Declaring an upper bound would need padding up to it after every complete answer, which is megabytes, and buffering the answer would end streaming. Neither could be
 limited to these clients, since nginx speaks HTTP/1.0 upstream for all. Such a client must look for the final event.
 
+**Checked behind nginx 1.22.** A node was killed with SIGKILL during six streams to `curl`:
+
+| Path | Result |
+| --- | --- |
+| HTTP/1.0, direct | Error (reset) |
+| HTTP/1.1 to nginx with its defaults | Error |
+| HTTP/1.1 through two nginx with `proxy_http_version 1.1` | Error |
+| HTTP/1.0 to nginx, with either upstream version | No error |
+| HTTP/1.1 through two nginx with their defaults | No error, since the outer one is an HTTP/1.0 client |
+
+So the reset arrives, and nginx drops it on any hop of HTTP/1.0 after itself. With `proxy_http_version 1.1` the node receives the same request from both kinds of client, so refusing HTTP/1.0 would not end the case either.
+
+**Failed attempt.** gzip has an end marker of its own, and passes through proxies. Behind the two nginx, `curl`, Requests, HTTPX and Node's `fetch` all accepted a gzip stream from a mock that lacked it.
+
 **Cost.** None.
 
 **Tests.** `http_1_0_stream_is_reset_if_the_server_stops`, `late_http_1_0_response_is_reset_if_it_fails` and, as the

@@ -1,6 +1,6 @@
 # A replaced model file kept the former file's hashes
 
-Id: KB21. Status: partly fixed. Damage cannot be detected in a file that has no checksum. `damaged_file_without_a_checksum_is_refused_offline` is an expected failure.
+Id: KB21. Status: partly fixed. Damage cannot be detected in a file that has no checksum and no second copy within reach. `damaged_file_without_a_checksum_is_refused_offline` is an expected failure.
 
 **Found by** a model-run reading of the documents.
 
@@ -19,10 +19,19 @@ A model-run test of this fix (models-1) found a regression. A verification recor
 so a damaged download was hashed again, and the cluster [followed its new weights](hub-update-ignored.md). Such a record now covers only
 a file whose status has not changed since the record was written.
 
-A mirror that publishes no checksum at all still causes only a warning. There is nothing to compare its files with.
+**Files without a checksum** had three more ways to serve damaged weights, which now have a reference:
 
-**Cost.** A change of a file's owner or mode, or a new hard link, makes the next start hash the model again.
+| Case | Reference |
+| --- | --- |
+| A Hugging Face cache without symbolic links, offline | Recent versions of its tools store the commit's checksums in `trees/COMMIT.json` |
+| Such a cache without that list, and a mirror without checksums | The mirror's bytes, which are streamed once and hashed. A model that was selected before is replaced if it differs |
+| A download from such a mirror that resumes after a power failure | A synced checkpoint with the length and the hash of the partial file. Later bytes are dropped, and a difference restarts the file |
+
+**What remains** is a mirror whose own file is damaged, and an older cache without links whose hub is unreachable. Then the damaged file is the only copy that the node can see, and equals an intact file of another fine-tune. Only a refusal of all such files would pass the test.
+That would end first downloads from mirrors without checksums and the documented offline use, and the same bytes would then be named as a directory, which nothing verifies.
+
+**Cost.** A change of a file's owner or mode, or a new hard link, makes the next start hash the model again. A cached file without a checksum is read from its mirror once, and a partial download that an earlier release left from such a mirror starts again.
 
 **Tests.** `change_that_keeps_size_and_modification_time_is_noticed`,
 `record_of_an_earlier_release_covers_only_a_file_without_a_later_status_change` and
-`manifest_of_an_earlier_release_is_kept_only_if_samples_match` in crates/model/src/tests/local_files.rs.
+`manifest_of_an_earlier_release_is_kept_only_if_samples_match` in crates/model/src/tests/local_files.rs. The three cases of the table are in crates/hub/src/tests/local_files.rs.
