@@ -1,10 +1,10 @@
 # The pause dialog omitted an outage
 
-Status: fixed. Known as a part of H57.
+Status: fixed.
 
-**Found by** a model-run tester of an earlier release.
+**Found by** a model's reading of [the remainders of status](operator-remainders.md).
 
-**How it showed.** Just after a change of voters, the dialog offered a handover without a warning, although no other machine could hold the model.
+**How it showed.** With a status that had neither an assessment nor a standby, the dialog offered a handover without a warning. That status was scripted; no run has caught the moment.
 
 **Cause.** It took an empty `indispensable_nodes` for proof. The leader assesses that list between 2 and 60 s after a change, and not at all in a pool of over 32 machines.
 

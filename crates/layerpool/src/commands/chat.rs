@@ -144,7 +144,7 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
                 messages.push(build_message("user", if text.contains('\n') { line } else { text }));
             }
         }
-        if messages.len() % 2 == 0 {
+        if messages.len().is_multiple_of(2) {
             continue;
         }
         let _resize_guard = ResizeSignalGuard::ignore_signal();

@@ -14,7 +14,7 @@ const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixt
 
 /// `node-0` finds the files under `source_name` in the fixture.
 async fn start_cluster(source_name: &str) -> Result<(Cluster, Reference)> {
-    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), &format!("{FIXTURE_DIRECTORY}/model"), 1, 256);
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), format!("{FIXTURE_DIRECTORY}/model"), 1, 256);
     let testbed = Testbed::create_uniform(2, "200 MB", Isolation::Loopback)?;
     let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..2)?;
     let addresses = cluster.nodes.iter().filter_map(|node| node.loopback_address);
