@@ -32,7 +32,7 @@ A model listed them, and each was checked against the code by reading. X1 and X5
 | X14 | `model` selects an added model; the default model can answer | [Fixed](bugs/added-model-name-from-stale-view.md) | The stronger one holds |
 | X15 | A sole voter that cannot write keeps its vote; it steps down | It stops leading, and no other machine gets the vote | limits.md names both |
 | X16 | An answer without a standby waits 35 s; up to 60 s | 35 s, or the wait for a long transfer if that is more, or 60 s if no repair exists | Both pages give all three |
-| X17 | Slots that need three chains rebuilt stay missing; they return | `rebuild_many_chains` runs only while no chain is broken | The guarantee has that condition. **The stronger statement could hold,** by rebuilding after a long absence, which was not attempted |
+| X17 | Slots that need three chains rebuilt stay missing; they return | `rebuild_many_chains` runs only while no chain is broken | The stronger statement now holds [after ten minutes](bugs/rebuild-awaits-absent-machine.md) |
 | X18 | `drain` and `memory` fail no stream; answers fail after 30 minutes, and `memory` ends an added model's | The second is fixed. The first remains | The pages name the timeout. Without one, an endless answer would keep a machine from its owner for ever |
 | X19 | Any `--extra-sessions` prevents further chains; it takes 0 on every machine | Any value on a chain's first stage prevents further chains, and only 0 also prevents further sessions | Both hold, and each page says which it means |
 | X20 | A last stage needs 67 MiB for grammars; budgets of 10 MB serve | The reservation shrinks below a vocabulary of 32,000 tokens | placement.md says so |

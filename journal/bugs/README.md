@@ -171,7 +171,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A history forked, or a voter was lost
 
-- [A failed voter is not replaced while another runs another release](voter-not-replaced-beside-other-release.md)
+- [A failed voter was not replaced while another ran another release](voter-not-replaced-beside-other-release.md)
 - [An epoch can name two plans after the clock is set back with the disks](clock-restore-repeats-epoch.md)
 - [Voters with slow disks split one election after another](slow-disk-command-seeds.md)
 - [A creator without `control.redb` started a second history](creator-restarts-history.md)
@@ -367,6 +367,10 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Failures and running streams were inferred from timers
 
+- [An answer of a replaced model had no standby](replaced-model-has-no-standby.md)
+- [The exit of a chain's only machine was noticed after 6 s](sole-stage-exit-unnoticed.md)
+- [A check of the path to a frozen stage delayed its standby](path-check-delays-takeover.md)
+- [Slots that needed three rebuilt chains stayed missing while a machine was absent](rebuild-awaits-absent-machine.md)
 - [An old answer without a standby was given up after 35 s](old-answer-awaited-briefly.md)
 - [A short freeze added standby chains](freeze-adds-standbys.md)
 - [Streams failed during two concurrent commands](streams-fail-beside-two-commands.md)
@@ -451,6 +455,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Gossip, names and connections failed under load or behind a filter
 
+- [A leader behind a new firewall committed no large command](leader-behind-late-firewall.md)
 - [A background copy takes most of a slow link](background-copy-fills-slow-link.md)
 - [A spare's restart moved its backups to another machine](spare-restart-moves-backups.md)
 - [Control messages used only the first path](control-uses-one-path.md)
@@ -519,6 +524,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Shards were deleted or not copied unless a caller listed their model
 
+- [A state that only an outdated member had confirmed deleted a model's last shards](outdated-witness-evicts-last-copy.md)
 - [A restart deleted last copies to make room for a tokenizer](restart-evicts-last-copy.md)
 - [A merge deleted the last copies of the model that it then selected](merge-evicts-last-copy.md)
 - [The second copy was assigned to a disk that an added model filled](added-model-blocks-second-copy.md)
@@ -531,6 +537,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Added models lacked what the default model has
 
+- [`model add` waited for ever once the quorum was lost](added-model-loads-without-quorum.md)
 - [The default model took an added model's name](default-model-takes-added-name.md)
 - [The disk space for an added model was miscounted](added-model-disk-miscounted.md)
 - [Two chains of added models had one epoch](added-model-epoch-repeats.md)
@@ -558,7 +565,6 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 - [Scripted fault cases fail outside CI](scripted-cases-fail.md)
 - [A node built with MinGW fails its self-test](windows-self-test-fails.md)
-- [An answer of a replaced model has no standby](replaced-model-has-no-standby.md)
 - [SmolVLM as GGUF reads no images](smolvlm-gguf-reads-no-images.md)
 - [Keys and machines that a removed machine admitted stay valid](removed-machine-keeps-its-keys.md)
 - [After a restart, a stream of a model with a state recomputes more than 0.5 s of decoding](state-stream-recomputes-page.md)

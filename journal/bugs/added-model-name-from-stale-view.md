@@ -1,6 +1,6 @@
 # The default model answered a request for an added model
 
-Status: fixed. The cost below, refused commands, is necessary.
+Status: fixed. The cost below, a command that waits, is necessary.
 
 **Found by** a model-run tester, at eeb1596.
 
@@ -37,22 +37,20 @@ changed a name, so either its requests or the command must fail.
 A machine whose process has announced a SIGTERM and is gone counts as confirmed, unless another member is absent, since two outdated machines could confirm each other's state after a restart.
 At first any refused connection counted. A second tester got a wrong answer with a firewall that rejects packets, so that now holds only over loopback.
 
-All three commands run this check before their commit, so a refusal changes nothing. It names the machines after 15 s. For `model set`, any one stage of a chain suffices, since that stage ends the chain once it is replaced.
-After the commit they repeat the check without a timeout, while status names the absent machines: exit status 1 would deny a change that is in force, and 0 would promise too much.
-A tester found that this wait, which outlives its client, blocked `upgrade`. An upgrade now interrupts it within 15 s, and the node logs the machines. Without a terminal, the command itself prints nothing meanwhile.
+All three commands commit first, so the change takes effect on the reachable machines. They then run this check without a timeout: exit status 1 would deny a change that is in force, and 0 would promise too much.
+After 5 s the command and status name the absent machines, also without a terminal. A tester found that this wait, which outlives its client, blocked `upgrade`. An upgrade now interrupts it.
 
-At first `model set` checked the chains in the state only once the new model served, since it is the remedy for their loss. It then took effect and exited with 1.
-If every machine of a chain is unreachable, no outcome has all three of: the command takes effect unaided, chains serve without a quorum, and no request gets the former model. The cut-off side sees the same silence whether the others are off or have changed the model.
-The command therefore needs the operator's `layerpool remove` there. After the loss of some stages, it succeeds unaided.
+**A regression.** For a time the commands also ran the check before their commit, and were refused. One closed laptop with a replica then blocked every change of model, which the script of G4 showed. That check is gone.
+If every machine of a chain is unreachable, no outcome has all three of: the command succeeds unaided, chains serve without a quorum, and no request gets the former model. The cut-off side sees the same silence whether the others are off or have changed the model.
 
-**Cost.** Availability of commands: `model add` is refused while the first stage of a chain of the default model or of an embedding model is unreachable, or all machines of a replaced one, until they return or are removed.
-`model remove` is refused likewise for the name's own chains, and `model set` for those of another default model. That includes a machine that was switched off right after `pause`. The end of a chain takes one more commit. Reports to the leader carry a version. `control.redb` has a further table, without a new format version.
+**Cost.** `model add` does not exit while the first stage of a chain of the default model or of an embedding model is unreachable, or all machines of a replaced one, until they return or are removed.
+`model remove` waits likewise for the name's own chains, and `model set` for those of another default model. The end of a chain takes one more commit. Reports to the leader carry a version. `control.redb` has a further table, without a new format version.
 
-**The script.** `j9_default_model_answers_added_name.py` requires `model add` to succeed during the partition. It now ends with a set-up error, which quotes the refusal.
+**The script.** `j9_default_model_answers_added_name.py` requires `model add` to succeed during the partition. It now ends with a set-up error, since the command waits.
 
 **Not covered.** `layerpool remove` and `layerpool recover` declare machines as gone, so the commands no longer wait for them. Waiting after a recovery was tried, and failed `model set` there. So did the first check of the chains in the state; the summary now lists those that a recovery has declared as off, until one of their nodes reports.
 A chain that was replaced before the upgrade is in no table, but a machine of that release reaches no member. Routes that run on no chain, such as `/v1/models` and `count_tokens`, answer from their node's state.
 
-**Tests.** `test_addition_is_refused_while_a_replaced_chain_may_serve`, `test_removal_is_refused_while_the_models_machine_is_unreachable` and the two `test_model_set_` cases
-in tests/clients/media/test_model_names.py, and `test_addition_is_refused_while_the_first_embedding_model_is_unreachable` in test_embeddings.py.
+**Tests.** `test_addition_waits_while_a_replaced_chain_may_serve`, `test_removal_waits_while_the_models_machine_is_unreachable` and the two `test_model_set_` cases
+in tests/clients/media/test_model_names.py, and `test_addition_waits_while_the_first_embedding_model_is_unreachable` in test_embeddings.py.
 `refused_connection_does_not_confirm_an_added_name` and two more `model_set_` cases are in crates/layerpool/tests/cluster/operations/absent_chains.rs.

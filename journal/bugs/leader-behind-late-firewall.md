@@ -1,13 +1,18 @@
-# A leader behind a new firewall commits no large command
+# A leader behind a new firewall committed no large command
 
-Status: open, and not attempted.
+Status: fixed.
 
 **Found by** CI: `node_whose_firewall_starts_later_still_learns_new_plans` failed in one of three full runs, and in 3 of 14 copies that ran at once on overloaded cores.
-`model set` ended with "no leader committed the command within 20 s".
+`model set` ended with "no leader committed the command within 20 s". The machine that then got the firewall had become the leader.
 
-**Cause, from the logs.** In all three failures the first leader had given up its vote just before, probably because its link was measured as slow. In one, the log shows that the machine which then gets the firewall had become the leader.
-A workload is too large for a datagram, and that machine accepts no connection. The choice of voters is unchanged since 9a8a042d, where the test was not repeated.
+**Cause.** A control message beyond one datagram needs a connection to its recipient. Only a `FetchReply` had another way. A node also tested its inbound connections only until the first had arrived.
 
-**What to do.** A leader whose inbound connections are blocked should hand over at once, or fetch the command over a connection of its own.
+**Fix.** Once a peer has accepted no connection for a second, each large message also goes to it in fragments of up to 1 MB in all. Repetitions fill the gaps. That covers commands, merges, reports and entries.
 
-**Test.** That test, which is unchanged and fails only if that machine leads. A passing run is therefore no evidence of a fix. No expected failure forces the case.
+The test then found a second fault. The new plan made the same machine the only stage, so no hop failed, and no other node's request reached the chain. A node that fails to connect now tells its peer so in a datagram. That one has two members dial back, twice, and then announces that it is blocked. The leader replaces a blocked first stage, and a blocked voter as before.
+
+**Rejected.** A connection in the other direction, or only a handover: the first fails if the command's machine has a firewall too, and the second takes longer than a command's timeout.
+
+**Cost.** The first large message to such a peer takes a second longer. Two control messages, so wire version 12. A large message to a dead peer is also sent as datagrams.
+
+**Tests.** `leader_whose_firewall_starts_later_commits_large_commands`, which failed in `model set` without the fragments and in its request without the detection; fragments.rs.

@@ -20,7 +20,11 @@ week. The [later `model set`](merge-discards-model.md) remains.
 
 [Another fix](merge-beyond-revoked-key-limit.md) extends this beyond 1,000 revoked keys.
 
+**Clocks.** Two commands on the two sides of a partition have no causal order, so only clocks can say which came later. A skew cannot be measured afterwards either, since a clock may have been set in between.
+The merge therefore follows the clocks and tells the operator. It did so only for `model set`, and not if both were the cluster's first. An added model now records its earlier commands too, so a merge tells a discarded `model add` or `model remove` from one that the other side had seen.
+The warning says that clocks have decided, and to repeat the command if it should apply.
+
 **Cost.** Each commit compares the tables of members and keys once more. Storage format 3.
 
 **Tests.** `changes_behind_a_partition_survive_a_recovery_and_restarts`, `merge_removes_a_voter_of_the_surviving_history`,
-`node_that_only_lags_merges_nothing`, `plan_that_a_recovery_behind_a_partition_discards_is_named_on_every_node`.
+`node_that_only_lags_merges_nothing`, `merge_names_the_discarded_addition_whichever_clock_is_ahead`, `merge_records_the_earlier_of_two_first_commands`, `plan_that_a_recovery_behind_a_partition_discards_is_named_on_every_node`.

@@ -1,6 +1,6 @@
 # A short return between two outages was taken for a failed hop
 
-Id: s3-history 2. Status: partly fixed. A node that keeps returning briefly can still earn its hop a penalty, but ends no answer sooner.
+Id: s3-history 2 (J50). Status: fixed. A machine that is repeatedly cut off still earns its hop a penalty, since its link did fail.
 
 **Found by** a model-run test of recorded histories.
 
@@ -26,5 +26,8 @@ a node behind a saturated link is silent and back in the same rhythm, its repair
 for a failed hop count from the latest return of a silent node, or from the start of the current fault. A saturated link under such answers is then awaited for up to
 35 s. With a [standby](../standby-chains.md), the wait is short in either case.
 
+**The penalty's fix.** The leader cannot tell the two causes apart, but the node can: a frozen process misses its own timers. Its reports count those suspensions, and a new count voids its earlier signs of life.
+Deleting the whole record instead replaced the chain in 19 of 300 seeds, since gossip then had only 6 s from the start of the next freeze to suspect the node.
+
 **Tests.** `answers_outlast_two_freezes_with_a_short_return_between_them` and `answers_outlast_three_freezes_with_short_returns_between_them` in the simulator.
-`three_freezes_with_short_returns_between_them_give_no_hop_a_penalty` is an expected failure. The simulator has no hop that its own stage reports as degraded after three breaks in 20 s.
+`three_freezes_with_short_returns_between_them_give_no_hop_a_penalty` covers the penalty. The simulator has no hop that its own stage reports as degraded after three breaks in 20 s.

@@ -17,7 +17,7 @@ restart while the spare was off. After any recovery, a pair now gives its vote t
 has synced the state. The rule reads only the committed state, so it outlasts restarts. A further test showed that this took the failover from
 a pair in which both machines can hold the model, so such a pair now keeps its voter (`recovered_vote_stays_with_a_spare_that_can_hold_the_model`).
 
-**Why the rest cannot be fixed** (H31). A voter that cannot write cannot record that it has given up its vote. If the other machine takes over unaided, the voter may restart alone, lead again, and fork the history. Refusing to start alone would stop every pair whose other machine is off.
+**Why the rest cannot be fixed** (H31). A voter that cannot write cannot record that it has given up its vote. If the other machine takes over unaided, the voter may restart alone, lead again, and fork the history. Refusing to start alone would stop every pair whose other machine is off. [The stalled disk](sole-voter-stalled-disk.md) has the whole argument. A disk that is merely full no longer leads here, unless its file system always copies on write.
 
 **Rejected.** Committing the change of voters in memory: after a restart, the voter could commit another state at the same index.
 

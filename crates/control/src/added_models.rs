@@ -2,16 +2,20 @@
 //! so its planner sees their memory as free.
 
 use crate::{
-    ChainView, PlanRecord, Revision, SelectedSource,
+    ChainView, DiscardedHistory, PlanRecord, Revision, SelectedSource,
     chain_status::{ChainState, ChainStatus},
     listing::PLAN_HISTORY_LENGTH,
     members::{Members, is_alive},
+    selection::{add_known_revisions, is_known_revision},
     state::State,
 };
 use layerpool_planner::Workload;
 use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, NodeId};
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// Each chain of an added model is a plan of its own, whose epoch exceeds that of the default model by at least this.
 const FIRST_ADDED_EPOCH: u64 = 1_000_000_000;
@@ -25,6 +29,10 @@ pub struct AddedModel {
     pub first_revision: Revision,
     /// `None` after a removal.
     pub selection: Option<(Arc<Workload>, SelectedSource)>,
+    /// The most recent commands about this name, here or in a merged history. The leader sets it. It starts with the
+    /// default revision while it is complete, and is empty if an earlier release has committed the model.
+    #[serde(default)]
+    pub known_revisions: BTreeSet<Revision>,
 }
 
 impl AddedModel {
@@ -38,6 +46,45 @@ impl AddedModel {
 
     pub(crate) fn is_applied(&self, state: &State) -> bool {
         state.added_models.get_row(&self.compute_key()).is_some_and(|model| model.revision >= self.revision)
+    }
+
+    /// Whether the history of `state` has had this command, or has merged it.
+    pub(crate) fn is_merged(&self, state: &State) -> bool {
+        state.added_models.get_row(&self.compute_key()).is_some_and(|model| model.knows_revision(self.revision))
+    }
+
+    fn knows_revision(&self, revision: Revision) -> bool {
+        revision <= self.revision
+            && (self.known_revisions.is_empty() || is_known_revision(&self.known_revisions, revision))
+    }
+
+    /// Makes this command the latest about its name.
+    pub(crate) fn apply_to_state(&self, state: &mut State) {
+        let (key, mut model) = (self.compute_key(), self.clone());
+        let earlier = state.added_models.get_row(&key);
+        model.known_revisions = earlier.map(|earlier| earlier.known_revisions.clone()).unwrap_or_default();
+        let earlier_revision = earlier.map(|earlier| earlier.revision).unwrap_or_default();
+        add_known_revisions(&mut model.known_revisions, [earlier_revision, self.revision]);
+        state.added_models.insert_row(key, model);
+    }
+
+    /// Keeps the later of this command and the one in `state`. Records the other if the later one's history never had it.
+    pub(crate) fn merge_into_state(&self, state: &mut State, unix_seconds: u64) {
+        let key = self.compute_key();
+        let Some(own) = state.added_models.get_row(&key).cloned() else {
+            return state.added_models.insert_row(key, self.clone());
+        };
+        let (earlier, later) = if self.revision > own.revision { (&*own, self) } else { (self, &*own) };
+        if !later.knows_revision(earlier.revision) && earlier.find_workload() != later.find_workload() {
+            let description = match earlier.find_workload() {
+                Some(workload) => format!("the `model add` of {workload} as {}", earlier.name),
+                None => format!("the `model remove` of {}", earlier.name),
+            };
+            state.discarded_additions.insert_row(earlier.revision, DiscardedHistory { unix_seconds, description });
+        }
+        let (mut model, revisions) = (later.clone(), [earlier.revision, later.revision]);
+        add_known_revisions(&mut model.known_revisions, earlier.known_revisions.iter().copied().chain(revisions));
+        state.added_models.insert_row(key, model);
     }
 }
 

@@ -17,6 +17,8 @@ const TREE_FAN_OUT: usize = 16;
 /// How long the tree gets to deliver a version that this node has only heard of.
 const RUMOR_DELAY: Duration = Duration::from_millis(200);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
+/// With a timeout factor of one, an announcement and the first fetch are repeated this soon, in case a datagram was lost.
+pub const REPETITION_DELAY: Duration = Duration::from_millis(300);
 /// After this many fetches in a row, even a known holder is asked only after a delay.
 const IMMEDIATE_ATTEMPT_COUNT: u32 = 8;
 
@@ -74,7 +76,9 @@ impl Fetcher {
             (self.holder, self.source, self.attempt_count) = (None, None, 0);
         } else if now >= self.fetch_due {
             self.attempt_count += 1;
-            self.fetch_due = now + FETCH_TIMEOUT * state.get_timeout_factor();
+            let factor = state.get_timeout_factor();
+            self.fetch_due =
+                now + if (self.attempt_count, factor) == (1, 1) { REPETITION_DELAY } else { FETCH_TIMEOUT * factor };
             let leader =
                 state.header.leader.filter(|leader| *leader != self.id && self.attempt_count.is_multiple_of(2));
             let known_source = self.holder.take().or(leader);

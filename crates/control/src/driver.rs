@@ -4,6 +4,7 @@ use crate::{
     ControlError, ControlView,
     commands::Request,
     coordinator::{PlanJob, PlanOutcome},
+    message::Message,
     network::Network,
     node::{ControlNode, Effects},
     state::{State, Version},
@@ -88,6 +89,7 @@ impl Driver {
     ) {
         let (mut members, mut beacon) = (self.membership.watch_members(), self.membership.watch_beacon());
         self.node.set_members(members.borrow_and_update().clone());
+        let mut failures = self.transport.listen_for_failures();
         beacon.mark_changed();
         reports.mark_changed();
         loop {
@@ -96,6 +98,12 @@ impl Driver {
                 () = self.clock.sleep_until_time(deadline) => {}
                 (from, message) = self.network.receive_message() => {
                     self.node.handle_message(self.clock.get_time(), from, message);
+                }
+                Some((node, is_refusal)) = failures.recv() => {
+                    self.network.send_message(node, Message::ConnectionFailed);
+                    if is_refusal {
+                        self.node.handle_refused_connection(self.clock.get_time(), node);
+                    }
                 }
                 Ok(()) = members.changed() => self.node.set_members(members.borrow_and_update().clone()),
                 Ok(()) = beacon.changed() => {

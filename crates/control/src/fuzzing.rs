@@ -62,7 +62,7 @@ fn list_samples() -> Vec<Vec<u8>> {
         Message::Announce { version },
         Message::Fetch { start_id, base: Version::default() },
         Message::FetchReply { start_id, version, delta: Some(next.compute_delta(Version::default())) },
-        Message::Report { start_id, sequence: 1, report: PAIR.report.clone(), version: committed.version },
+        Message::Report { start_id, sequence: 1, report: PAIR.report.clone(), version: base, suspension_count: 0 },
         Message::ReportReply { start_id, sequence: 1, version },
         Message::BudgetCheck { check_id: 1, memory_bytes: 1000, disk_bytes: 1000 },
         Message::BudgetCheckReply { check_id: 1, result: Err("refused".into()) },

@@ -11,6 +11,7 @@ mod consensus;
 mod coordinator;
 mod distribution;
 mod driver;
+mod fragments;
 #[cfg(any(test, fuzzing))]
 pub mod fuzzing;
 mod listing;

@@ -3,7 +3,7 @@
 //! A chain is listed by every plan of its model from `Chain::epoch` until it is dropped for good. So a stream may use any
 //! chain in service whose epoch is at most that of its own plan, and no plan needs a list of its own.
 
-use crate::state::State;
+use crate::{chain_status::ChainStatus, state::State};
 use layerpool_planner::ChainLayout;
 use layerpool_types::{Chain, ChainId, Stage};
 use serde::{Deserialize, Serialize};
@@ -124,6 +124,16 @@ impl State {
         if let Some(oldest) = current.first().filter(|_| current.len() > MAX_CURRENT_LISTING_COUNT) {
             self.listings.update_row((id, oldest.epoch), |listing| listing.state = ListingState::Superseded(epoch));
         }
+    }
+
+    /// Puts `chain` into service without a plan. An open listing must have it, so that no plan's list changes.
+    pub fn add_listed_chain(&mut self, chain: Chain, status: ChainStatus) {
+        let id = chain.compute_id();
+        if self.listings.get_row(&(id, self.header.epoch)).is_none() {
+            self.listings.insert_row((id, self.header.epoch), Listing::default());
+        }
+        self.chains.insert_row(id, chain);
+        self.statuses.insert_row(id, status);
     }
 
     /// Takes the chain `id` out of service. With `has_streams`, it and its standbys stay listed for those.

@@ -32,3 +32,11 @@ pub fn lacks_shard_source(members: &Members, chain: &Chain, node: NodeId) -> boo
         !members.iter().any(|(id, member)| member.facts.can_send_shard(chain.model, key) && is_alive(members, id))
     })
 }
+
+/// Whether every node of `chain` has the shards of its stages.
+pub fn has_stage_shards(members: &Members, chain: &Chain) -> bool {
+    chain.stages.iter().all(|stage| {
+        let mut keys = stage.list_shards(chain.get_layer_count());
+        members.get(&stage.node).is_some_and(|member| keys.all(|key| member.facts.has_shard(chain.model, key)))
+    })
+}

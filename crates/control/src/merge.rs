@@ -85,14 +85,14 @@ impl UnmergedChanges {
         self.discarded_histories.extend(describe_discarded_plans(replaced, adopted));
         let model = replaced.get_model().filter(|model| lacks_selection(adopted, model.confirmed.revision));
         self.models.extend(model.map(|model| (model.confirmed.revision, model.clone())));
-        let added_models = replaced.added_models.iter_rows().filter(|(_, model)| !model.is_applied(adopted));
+        let added_models = replaced.added_models.iter_rows().filter(|(_, model)| !model.is_merged(adopted));
         self.added_models.extend(added_models.map(|(_, model)| (model.revision, model.clone())));
     }
 
     /// The commands that make the leader commit these changes.
     pub fn build_commands(&self) -> impl Iterator<Item = Command> {
         let merges = self.models.values().cloned().map(SelectionChange::Merge);
-        let changes = merges.chain(self.added_models.values().cloned().map(SelectionChange::SetAddedModel));
+        let changes = merges.chain(self.added_models.values().cloned().map(SelectionChange::MergeAddedModel));
         changes.map(Command::ChangeSelection).chain([Command::MergeChanges(self.clone().into())])
     }
 
@@ -107,7 +107,7 @@ impl UnmergedChanges {
         self.rotated_secret.take_if(|_| !has_removal && adopted.header.rotated_secret.is_some());
         self.discarded_histories.retain(|epoch, _| adopted.discarded_histories.get_row(epoch).is_none());
         self.models.retain(|revision, _| lacks_selection(adopted, *revision));
-        self.added_models.retain(|_, model| !model.is_applied(adopted));
+        self.added_models.retain(|_, model| !model.is_merged(adopted));
     }
 
     /// Returns whether any of `ids` was not revoked before.
@@ -236,6 +236,7 @@ mod tests {
                 revision: Revision { unix_milliseconds, nonce: 0 },
                 first_revision: Revision::default(),
                 selection: None,
+                known_revisions: BTreeSet::new(),
             };
             commit_change(&entry, |state| SelectionChange::SetAddedModel(model.into()).apply_to_state(state, 0))
         };

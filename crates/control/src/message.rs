@@ -4,6 +4,7 @@ use crate::{
     SelectionChange,
     access::AccessChange,
     consensus::ConsensusMessage,
+    fragments::Fragment,
     merge::UnmergedChanges,
     state::{Delta, Version},
 };
@@ -36,6 +37,8 @@ pub enum Message {
         report: WorkerReport,
         /// Of the sender's committed state.
         version: Version,
+        /// How often the sender's process has been suspended.
+        suspension_count: u32,
     },
     /// Only a leader that has committed in its term sends this.
     ReportReply {
@@ -75,6 +78,12 @@ pub enum Message {
         leader: NodeId,
         silence: Duration,
     },
+    /// Tells the leader that the machine of a chain's only node has refused a connection, which no other stage can report.
+    ConnectionRefused(NodeId),
+    /// The sender could not connect to the recipient, which then tests its inbound connections. Only `network.rs` reads it.
+    ConnectionFailed,
+    /// A part of another message. Only `network.rs` sends and reads it.
+    Fragment(Fragment),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

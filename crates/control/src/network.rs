@@ -1,11 +1,22 @@
 //! Carries control messages: each in one datagram if it fits, and otherwise on a connection of its own.
+//! While a firewall keeps that connection from opening, it also travels in fragments.
 
-use crate::message::{Command, Message};
+use crate::{
+    fragments::{ReassemblyBuffer, split_message},
+    message::{Command, Message},
+};
 use layerpool_transport::{
     Connection, Datagram, MAX_DATAGRAM_PAYLOAD_BYTES, Service, Transport, read_message, write_message,
 };
 use layerpool_types::NodeId;
-use std::{collections::BTreeMap, io, net::SocketAddr, sync::Arc, time::Duration};
+use rand::seq::SliceRandom;
+use std::{
+    collections::BTreeMap,
+    io,
+    net::SocketAddr,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
 use tokio::{sync::mpsc, task::JoinSet, time::timeout};
 
 /// Far above the complete state of 10,000 nodes.
@@ -17,6 +28,8 @@ const MAX_PEER_TRANSFER_COUNT: usize = 3;
 /// A large reply needs a connection to this node, which a firewall may block. So after this many fetches without a
 /// reply, this node opens the connection itself.
 const DATAGRAM_FETCH_COUNT: u32 = 2;
+/// A peer that has accepted no connection for this long after an attempt is sent fragments.
+const FRAGMENTATION_DELAY: Duration = Duration::from_secs(1);
 
 /// Each task ends with the message that it has read, if any.
 type Transfers = JoinSet<io::Result<(Connection, Message)>>;
@@ -35,6 +48,9 @@ pub struct Network {
     peer_transfers: BTreeMap<NodeId, Arc<()>>,
     /// The transport forgets a node's addresses at its removal, after the first message about that.
     removed_addresses: BTreeMap<NodeId, Vec<SocketAddr>>,
+    /// For each peer, the first attempt to connect since the last one that succeeded.
+    attempt_times: Arc<Mutex<BTreeMap<NodeId, Instant>>>,
+    reassembly_buffer: ReassemblyBuffer,
 }
 
 impl Network {
@@ -48,6 +64,8 @@ impl Network {
             fetch_connection: None,
             peer_transfers: BTreeMap::new(),
             removed_addresses: BTreeMap::new(),
+            attempt_times: Arc::default(),
+            reassembly_buffer: ReassemblyBuffer::default(),
             transport,
         }
     }
@@ -71,17 +89,26 @@ impl Network {
                 return;
             }
         }
+        // The requester of a reply opens a connection itself, and a complete state would add to an overload.
+        if !is_fetch_reply && self.is_refusing_connections(to) {
+            self.send_fragments(to, &message);
+        }
         self.peer_transfers.retain(|_, counter| Arc::strong_count(counter) > 1);
         let counter = self.peer_transfers.entry(to).or_default();
         if self.outgoing.len() >= MAX_TRANSFER_COUNT || Arc::strong_count(counter) > MAX_PEER_TRANSFER_COUNT {
             return;
         }
-        let (transport, counter) = (self.transport.clone(), counter.clone());
+        let (transport, counter, attempt_times) = (self.transport.clone(), counter.clone(), self.attempt_times.clone());
         let transfer = async move {
             let _counter = counter;
             let mut connection = match connection {
                 Some(connection) => connection,
-                None => transport.connect_to_node(to, Service::Control).await.map_err(io::Error::other)?,
+                None => {
+                    attempt_times.lock().unwrap().entry(to).or_insert_with(Instant::now);
+                    let connection = transport.connect_to_node(to, Service::Control).await.map_err(io::Error::other)?;
+                    attempt_times.lock().unwrap().remove(&to);
+                    connection
+                }
             };
             write_message(&mut connection, &message).await?;
             // The transfer counts against the limits until the peer replies or, usually, closes its end.
@@ -98,6 +125,33 @@ impl Network {
         }
     }
 
+    fn is_refusing_connections(&self, peer: NodeId) -> bool {
+        self.attempt_times.lock().unwrap().get(&peer).is_some_and(|time| time.elapsed() >= FRAGMENTATION_DELAY)
+    }
+
+    fn send_fragments(&self, to: NodeId, message: &Message) {
+        let encode_message = |message: &Message| postcard::to_stdvec(message).expect("every message is serializable");
+        let mut fragments = split_message(&encode_message(message));
+        // A full socket buffer drops the end of a burst, which must differ in each repetition.
+        fragments.shuffle(&mut rand::rng());
+        for fragment in fragments {
+            self.transport.send_datagram(to, Service::Control, &encode_message(&Message::Fragment(fragment)));
+        }
+    }
+
+    fn decode_datagram(&mut self, datagram: &Datagram) -> Option<Message> {
+        match postcard::from_bytes(&datagram.payload).ok()? {
+            Message::Fragment(fragment) => {
+                postcard::from_bytes(&self.reassembly_buffer.add_fragment(datagram.sender, fragment)?).ok()
+            }
+            Message::ConnectionFailed => {
+                self.transport.forget_accepted_connections();
+                None
+            }
+            message => Some(message),
+        }
+    }
+
     /// Cancel safe.
     pub async fn receive_message(&mut self) -> (NodeId, Message) {
         let (from, message) = self.receive_from_any_source().await;
@@ -110,9 +164,9 @@ impl Network {
     async fn receive_from_any_source(&mut self) -> (NodeId, Message) {
         loop {
             let result = tokio::select! {
-                Some(datagram) = self.datagrams.recv() => match postcard::from_bytes(&datagram.payload) {
-                    Ok(message) => return (datagram.sender, message),
-                    Err(_) => continue,
+                Some(datagram) = self.datagrams.recv() => match self.decode_datagram(&datagram) {
+                    Some(message) => return (datagram.sender, message),
+                    None => continue,
                 },
                 Some(connection) = self.connections.recv(), if self.incoming.len() < MAX_TRANSFER_COUNT => {
                     self.incoming.spawn(async { timeout(TRANSFER_TIMEOUT, read_transfer(connection)).await? });

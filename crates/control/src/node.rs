@@ -9,7 +9,7 @@ use crate::{
     commands::{Commands, Request, RequestResult},
     consensus::{Consensus, ConsensusMessage, DurableState},
     coordinator::{Coordinator, PlanJob, PlanOutcome},
-    distribution::{Fetcher, list_tree_children},
+    distribution::{Fetcher, REPETITION_DELAY, list_tree_children},
     members::{Members, has_same_live_members, list_live_peers},
     message::{Command, Message},
     removal_copies::RemovalCopies,
@@ -26,6 +26,7 @@ use rand_chacha::ChaCha8Rng;
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 const MERGE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const REFUSAL_NOTICE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What the caller must do after [`ControlNode::advance_time`].
 #[derive(Default)]
@@ -73,6 +74,9 @@ pub struct ControlNode {
     /// While this is the committed version, `join_secret` is newer than that state's secret.
     outdated_version: Option<Version>,
     merge_due: Duration,
+    refusal_notice_due: Duration,
+    /// When the latest announcement is repeated.
+    announcement_due: Option<Duration>,
     published_state: Option<Entry>,
     /// The inputs of the last view; `None` if the view is outdated.
     published_view: Option<LocalStatus>,
@@ -103,6 +107,8 @@ impl ControlNode {
             join_secret: None,
             outdated_version: None,
             merge_due: Duration::ZERO,
+            refusal_notice_due: Duration::ZERO,
+            announcement_due: None,
             published_state: None,
             published_view: None,
             random,
@@ -176,6 +182,19 @@ impl ControlNode {
         self.reporter.repeat_confirmation(now);
     }
 
+    /// The machine of `node` has answered that no process listens.
+    pub fn handle_refused_connection(&mut self, now: Duration, node: NodeId) {
+        let committed = self.consensus.get_committed();
+        let mut chains =
+            committed.list_chains().filter(|(_, _, status)| !status.is_pending() && status.outage_start_ms.is_none());
+        let is_sole_stage = chains.any(|(_, chain, _)| chain.stages.iter().all(|stage| stage.node == node));
+        drop(chains);
+        if let Some(leader) = committed.header.leader.filter(|_| is_sole_stage && now >= self.refusal_notice_due) {
+            self.refusal_notice_due = now + REFUSAL_NOTICE_INTERVAL * committed.get_timeout_factor();
+            self.consensus.outbox.send_message(leader, Message::ConnectionRefused(node));
+        }
+    }
+
     pub fn handle_write_result(&mut self, now: Duration, is_synced: bool) {
         self.consensus.handle_write_result(now, is_synced);
     }
@@ -225,7 +244,7 @@ impl ControlNode {
                 self.fetcher.handle_reply(now, from);
                 return self.fetcher.handle_announcement(now, from, version, own_version);
             }
-            Message::Ping => self.reporter.build_report(),
+            Message::Ping => self.reporter.build_report(now),
             Message::ReportReply { start_id, sequence, version } => {
                 if start_id == self.start_id && version.get_log_rank() >= self.get_term_start() {
                     self.reporter.handle_reply(now, sequence, version);
@@ -243,6 +262,7 @@ impl ControlNode {
             Message::LeaderSilent { leader, silence } => {
                 return self.consensus.suspect_leader(now, leader, now.saturating_sub(silence));
             }
+            Message::ConnectionFailed | Message::Fragment(_) => return,
             Message::VoterCannotWrite => return self.blocked_voter = Some(from),
             Message::RemovalNotice { has_left } => {
                 self.consensus.store_own_removal();
@@ -258,7 +278,11 @@ impl ControlNode {
                 self.commands.handle_barrier_reply(id, version);
                 return self.fetcher.handle_announcement(now, from, version, committed.version);
             }
-            Message::Report { .. } | Message::BudgetCheckReply { .. } | Message::Command(_) | Message::Barrier(_) => {
+            Message::Report { .. }
+            | Message::BudgetCheckReply { .. }
+            | Message::Command(_)
+            | Message::Barrier(_)
+            | Message::ConnectionRefused(_) => {
                 match &mut self.coordinator {
                     Some(coordinator) => coordinator.handle_message(now, from, message, &mut self.consensus),
                     None if from != self.id && self.consensus.is_blocked_by_disk() => {
@@ -300,7 +324,9 @@ impl ControlNode {
             (self.get_leader(now).filter(|_| is_member), self.reporter.is_confirmed() && is_member);
         let is_starting = now < STARTUP_PERIOD;
         let blocked_voter = self.consensus.is_blocked_by_disk().then_some(self.id).or(self.blocked_voter);
-        let status = LocalStatus { leader, is_confirmed, is_starting, blocked_voter, exclusion };
+        let is_confirmed_by_leader = is_confirmed && self.reporter.is_confirmed_by_leader();
+        let status =
+            LocalStatus { leader, is_confirmed, is_confirmed_by_leader, is_starting, blocked_voter, exclusion };
         if self.published_view.replace(status) != Some(status) {
             let view = effects.view.insert(build_view(self.id, &self.build_enforced_state(), &self.members, status));
             view.access.uncommitted_revocations = self.consensus.get_unmerged().list_revocations();
@@ -311,10 +337,12 @@ impl ControlNode {
             self.fetcher.get_deadline(committed.version),
             self.commands.get_deadline(),
             self.removal_copies.get_deadline(),
+            self.announcement_due,
             (!self.consensus.get_unmerged().is_empty()).then_some(self.merge_due),
             self.coordinator.as_ref().map(Coordinator::get_deadline),
         ];
         effects.deadline = deadlines.into_iter().flatten().fold(self.reporter.get_deadline(), Duration::min);
+        self.reporter.set_run_deadline(now, effects.deadline);
         effects
     }
 
@@ -345,7 +373,8 @@ impl ControlNode {
         self.send_unmerged_changes(now);
         let outbox = &mut self.consensus.outbox;
         let previous = self.published_state.replace(committed.clone());
-        if previous.as_ref().is_none_or(|previous| previous.version != committed.version) {
+        let is_new_state = previous.as_ref().is_none_or(|previous| previous.version != committed.version);
+        if is_new_state {
             if let Some(previous) = previous.filter(|_| committed.header.voters.contains_node(&self.id)) {
                 let nodes = committed.nodes.iter_rows();
                 for (node, _) in nodes.filter(|(node, record)| record.is_removed && previous.is_admitted(node)) {
@@ -353,11 +382,15 @@ impl ControlNode {
                     self.removal_copies.add_removal(now, node, committed.version);
                 }
             }
+            effects.committed = Some(committed.clone());
+            self.published_view = None;
+        }
+        if is_new_state || self.announcement_due.is_some_and(|due| now >= due) {
             for child in list_tree_children(self.id, &committed, &self.members) {
                 outbox.send_message(child, Message::Announce { version: committed.version });
             }
-            effects.committed = Some(committed.clone());
-            self.published_view = None;
+            self.announcement_due =
+                (is_new_state && committed.get_timeout_factor() == 1).then_some(now + REPETITION_DELAY);
         }
         self.fetcher.send_fetch(now, &committed, base, &self.members, outbox);
         self.reporter.advance_reporting(now, &committed, &self.members, outbox);

@@ -21,6 +21,10 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(6);
 pub const STARTUP_PERIOD: Duration = Duration::from_secs(4);
 /// A node that has slept and reaches nobody for this long is cut off, and serves from the state that it has.
 const WAKE_TIMEOUT: Duration = Duration::from_secs(15);
+/// A report that is overdue by this much shows that the process was suspended.
+const MIN_SUSPENSION_DURATION: Duration = Duration::from_secs(1);
+/// A report that names a further router waits at most this long, times the timeout factor.
+const ROUTER_DELAY: Duration = Duration::from_millis(200);
 /// The number of members that the only stage of a chain asks.
 const WITNESS_COUNT: usize = 4;
 
@@ -34,6 +38,10 @@ pub struct Reporter {
     /// The leader and the term that the last report went to.
     recipient: Option<(NodeId, u64)>,
     send_due: Duration,
+    timeout_factor: u32,
+    /// When this node has to run next, unless it is suspended.
+    run_due: Duration,
+    suspension_count: u32,
     unanswered_count: u32,
     /// When to tell the voters that the first of the unanswered reports is still unanswered.
     alert_due: Option<Duration>,
@@ -59,6 +67,9 @@ impl Reporter {
             version: Version::default(),
             recipient: None,
             send_due: Duration::ZERO,
+            timeout_factor: 1,
+            run_due: Duration::ZERO,
+            suspension_count: 0,
             unanswered_count: 0,
             alert_due: None,
             reply_time: None,
@@ -72,6 +83,11 @@ impl Reporter {
 
     pub fn is_confirmed(&self) -> bool {
         self.is_confirmed
+    }
+
+    /// Witnesses may all be outdated, and a leader is not.
+    pub fn is_confirmed_by_leader(&self) -> bool {
+        self.required_version.is_some_and(|version| version <= self.version)
     }
 
     /// Forgets every reply, and reports at once.
@@ -94,6 +110,9 @@ impl Reporter {
             return;
         }
         let select_delay = |(old, new): (&ChainReport, &ChainReport)| match new {
+            _ if old.omit_samples() == new.omit_samples() && get_router_bits(new) & !get_router_bits(old) != 0 => {
+                ROUTER_DELAY * self.timeout_factor
+            }
             _ if old.omit_samples() == new.omit_samples() => REPORT_INTERVAL,
             ChainReport::Fetching { .. } | ChainReport::Loading { .. } if discriminant(old) == discriminant(new) => {
                 PROGRESS_INTERVAL
@@ -107,13 +126,26 @@ impl Reporter {
         self.report = report;
     }
 
-    pub fn build_report(&self) -> Message {
+    pub fn build_report(&mut self, now: Duration) -> Message {
+        self.detect_suspension(now);
         Message::Report {
             start_id: self.start_id,
             sequence: self.sequence,
             report: self.report.clone(),
             version: self.version,
+            suspension_count: self.suspension_count,
         }
+    }
+
+    fn detect_suspension(&mut self, now: Duration) {
+        self.suspension_count += u32::from(now >= self.run_due + MIN_SUSPENSION_DURATION);
+        self.run_due = self.run_due.max(now);
+    }
+
+    /// The caller runs this node again by `deadline`.
+    pub fn set_run_deadline(&mut self, now: Duration, deadline: Duration) {
+        self.detect_suspension(now);
+        self.run_due = deadline.max(now);
     }
 
     pub fn handle_reply(&mut self, now: Duration, sequence: u64, version: Version) {
@@ -138,6 +170,7 @@ impl Reporter {
         if std::mem::replace(&mut self.version, state.version) != state.version && state.has_retired_stage(self.id) {
             self.send_due = now;
         }
+        self.timeout_factor = state.get_timeout_factor();
         let recipient = state.header.leader.map(|leader| (leader, state.version.term));
         if std::mem::replace(&mut self.recipient, recipient) != recipient {
             (self.send_due, self.unanswered_count, self.alert_due) = (now, 0, None);
@@ -158,7 +191,7 @@ impl Reporter {
         self.send_due =
             now + (RETRY_INTERVAL * self.unanswered_count).min(MAX_RETRY_INTERVAL) * state.get_timeout_factor();
         if let Some((leader, _)) = recipient {
-            outbox.send_message(leader, self.build_report());
+            outbox.send_message(leader, self.build_report(now));
         }
         if !self.is_confirmed && self.required_version.is_none() {
             match now >= self.start_time + STARTUP_PERIOD {
@@ -208,4 +241,8 @@ impl Reporter {
             outbox.send_message(*node, Message::Fetch { start_id: self.start_id, base: state.version });
         }
     }
+}
+
+fn get_router_bits(report: &ChainReport) -> u64 {
+    if let ChainReport::Loaded { streams: Some(streams), .. } = report { streams.router_bits } else { 0 }
 }

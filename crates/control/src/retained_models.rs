@@ -126,7 +126,13 @@ mod tests {
         let mut state = ModelState::new(build_selection(3, 4));
         (state.provisional, state.served) = (Some(build_selection(1, 4)), Some(build_selection(2, 5)));
         let (revision, selection) = (Revision::default(), Some((build_selection(8, 0).workload, build_source())));
-        let added = AddedModel { name: "added".into(), revision, first_revision: revision, selection };
+        let added = AddedModel {
+            name: "added".into(),
+            revision,
+            first_revision: revision,
+            selection,
+            known_revisions: [].into(),
+        };
         let changes = UnmergedChanges {
             models: [(revision, ModelState::new(build_selection(6, 7)).into())].into(),
             added_models: [(revision, added.into())].into(),

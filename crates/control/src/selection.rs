@@ -38,6 +38,21 @@ impl Revision {
     }
 }
 
+/// Whether `revision` is in `known_revisions`, or is too old to tell.
+pub(crate) fn is_known_revision(known_revisions: &BTreeSet<Revision>, revision: Revision) -> bool {
+    known_revisions.contains(&revision) || known_revisions.first() > Some(&revision)
+}
+
+pub(crate) fn add_known_revisions(
+    known_revisions: &mut BTreeSet<Revision>,
+    revisions: impl IntoIterator<Item = Revision>,
+) {
+    known_revisions.extend(revisions);
+    while known_revisions.len() > MAX_KNOWN_REVISION_COUNT {
+        known_revisions.pop_first();
+    }
+}
+
 /// The result of one `layerpool model set`, or of an `up` that names a model.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ModelSelection {
@@ -144,7 +159,7 @@ impl ModelState {
 
     /// Whether `revision` was confirmed or merged, or is too old to tell.
     pub(crate) fn knows_revision(&self, revision: Revision) -> bool {
-        self.known_revisions.contains(&revision) || self.known_revisions.first() > Some(&revision)
+        is_known_revision(&self.known_revisions, revision)
     }
 
     fn confirm_selection(&mut self, selection: ModelSelection) {
@@ -154,12 +169,8 @@ impl ModelState {
     }
 
     fn add_revisions(&mut self, revisions: impl IntoIterator<Item = Revision>) {
-        for revision in revisions {
-            self.latest_revision = self.latest_revision.max(revision);
-            if self.known_revisions.insert(revision) && self.known_revisions.len() > MAX_KNOWN_REVISION_COUNT {
-                self.known_revisions.pop_first();
-            }
-        }
+        add_known_revisions(&mut self.known_revisions, revisions);
+        self.latest_revision = self.latest_revision.max(self.known_revisions.last().copied().unwrap_or_default());
     }
 
     /// Keeps the later confirmed selection. Returns the earlier one if the later one's history never had it.
@@ -192,12 +203,16 @@ pub enum SelectionChange {
     /// Adds the selections of a discarded history.
     Merge(Arc<ModelState>),
     SetAddedModel(Arc<AddedModel>),
+    /// Adds a command of a discarded history. It was confirmed there, so no conflict refuses it.
+    MergeAddedModel(Arc<AddedModel>),
 }
 
 impl SelectionChange {
     pub(crate) fn is_applied(&self, state: &State) -> bool {
-        if let Self::SetAddedModel(model) = self {
-            return model.is_applied(state);
+        match self {
+            Self::SetAddedModel(model) => return model.is_applied(state),
+            Self::MergeAddedModel(model) => return model.is_merged(state),
+            _ => {}
         }
         let Some(model) = state.get_model() else { return matches!(self, Self::Withdraw(_) | Self::UpdateProfile(..)) };
         let provisional_revision = model.provisional.as_ref().map(|selection| selection.revision);
@@ -209,7 +224,7 @@ impl SelectionChange {
             Self::UpdateProfile(hash, profile) => (model.iter_selections())
                 .all(|ModelSelection { workload, .. }| workload.model != *hash || workload.profile == *profile),
             Self::Merge(other) => model.knows_revision(other.confirmed.revision),
-            Self::SetAddedModel(_) => unreachable!("it needs no default model"),
+            Self::SetAddedModel(_) | Self::MergeAddedModel(_) => unreachable!("it needs no default model"),
         }
     }
 
@@ -245,12 +260,14 @@ impl SelectionChange {
             return;
         }
         let mut model = match (state.get_model(), self) {
-            (_, Self::SetAddedModel(model)) => {
-                return state.added_models.insert_row(model.compute_key(), model.clone());
-            }
+            (_, Self::SetAddedModel(model)) => return model.apply_to_state(state),
+            (_, Self::MergeAddedModel(model)) => return model.merge_into_state(state, unix_seconds),
             (Some(model), _) => ModelState::clone(model),
             (None, Self::Select { selection, .. }) => {
-                return state.models.insert_row((), ModelState::new(selection.clone()));
+                let mut model = ModelState::new(selection.clone());
+                // No earlier revision has expired, so one that a merge brings is of another history.
+                model.add_revisions([Revision::default()]);
+                return state.models.insert_row((), model);
             }
             (None, Self::Merge(other)) => ModelState::new(other.confirmed.clone()),
             (None, _) => return,
@@ -262,7 +279,7 @@ impl SelectionChange {
                 (model.latest_revision, model.provisional) = (selection.revision, Some(selection.clone()));
             }
             Self::Withdraw(_) => model.provisional = None,
-            Self::SetAddedModel(_) => unreachable!("it needs no default model"),
+            Self::SetAddedModel(_) | Self::MergeAddedModel(_) => unreachable!("it needs no default model"),
             Self::UpdateProfile(hash, profile) => {
                 let selections = model.provisional.iter_mut().chain(&mut model.served).chain([&mut model.confirmed]);
                 for selection in selections.filter(|selection| selection.workload.model == *hash) {
@@ -373,6 +390,12 @@ mod tests {
         let base = confirm_commands(&State::default(), &[(0, 100)]);
         let [earlier, later] = [(1, 200), (2, 300)].map(|command| confirm_commands(&base, &[command]));
         assert_eq!(get_outcome(&merge_states(&earlier, &[&later])), (2, vec![200]));
+        assert_eq!(get_outcome(&merge_states(&later, &[&earlier])), (2, vec![200]));
+    }
+
+    #[test]
+    fn merge_records_the_earlier_of_two_first_commands() {
+        let [earlier, later] = [(1, 200), (2, 300)].map(|command| confirm_commands(&State::default(), &[command]));
         assert_eq!(get_outcome(&merge_states(&later, &[&earlier])), (2, vec![200]));
     }
 

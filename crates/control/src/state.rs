@@ -121,6 +121,23 @@ pub struct Summary {
     /// The chains of which no node has reported since `layerpool recover` declared the absent machines as off.
     #[serde(default)]
     pub lost_chain_ids: BTreeSet<ChainId>,
+    /// By the chain that awaits them. A new leader continues that wait.
+    #[serde(default)]
+    pub moving_streams: BTreeMap<ChainId, Vec<MovingStreams>>,
+    /// The union of `StreamSummary::router_bits` for each chain whose only node has led. Its successor has no other source.
+    #[serde(default)]
+    pub router_bits: BTreeMap<ChainId, u64>,
+}
+
+/// The streams of a chain that has left service, until they have a lease on another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MovingStreams {
+    /// The oldest plan among them.
+    pub epoch: u64,
+    /// The nodes that may have their clients. A stream moves only while its router answers.
+    pub routers: Vec<NodeId>,
+    /// On the cluster clock.
+    pub loss_ms: u64,
 }
 
 macro_rules! define_state {
@@ -239,6 +256,9 @@ define_state! {
     discarded_selections: Revision => DiscardedHistory,
     #[serde(default)]
     retired_chains: ChainId => ChainSummary,
+    /// The commands about added models that merges have replaced by those of another history.
+    #[serde(default)]
+    discarded_additions: Revision => DiscardedHistory,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -23,6 +23,10 @@ pub struct ControlView {
     /// neither load nor serve a chain. It reverts to `false` when this node learns of its removal, and briefly after
     /// the machine has slept.
     pub is_confirmed: bool,
+    /// A leader has confirmed it too. Other members' word suffices to serve, but not to delete what cannot be replaced.
+    pub is_confirmed_by_leader: bool,
+    /// A recovery or a sole voter may have started this history from an old state, so an absent member may have another.
+    pub may_be_fork: bool,
     /// `None` while no leader is alive.
     pub leader: Option<NodeId>,
     pub voters: Vec<NodeId>,
@@ -87,6 +91,8 @@ pub struct ControlView {
     pub discarded_histories: Vec<Arc<DiscardedHistory>>,
     /// The workloads of the commands that merges have replaced by a later command of the other history.
     pub discarded_selections: Vec<Arc<DiscardedHistory>>,
+    /// The same for `model add` and `model remove`. Each description names its command.
+    pub discarded_additions: Vec<Arc<DiscardedHistory>>,
     /// Changes with each removal and each command about a model.
     pub removal_key: u64,
     /// This node has left the cluster or was removed from it. It has no `chains` then.
@@ -262,6 +268,7 @@ pub(crate) struct LocalStatus {
     /// The leader that currently answers this node.
     pub leader: Option<NodeId>,
     pub is_confirmed: bool,
+    pub is_confirmed_by_leader: bool,
     /// The process is too new to know which members are absent.
     pub is_starting: bool,
     /// The only voter, if it cannot write.
@@ -289,7 +296,7 @@ pub(crate) fn build_view(
     id: NodeId,
     state: &State,
     members: &Members,
-    LocalStatus { leader, is_confirmed, is_starting, blocked_voter, exclusion }: LocalStatus,
+    LocalStatus { leader, is_confirmed, is_confirmed_by_leader, is_starting, blocked_voter, exclusion }: LocalStatus,
 ) -> ControlView {
     let list_absent = |nodes: &mut dyn Iterator<Item = NodeId>| -> Vec<NodeId> {
         nodes.filter(|node| leader.is_none() && !is_alive(members, node)).collect()
@@ -342,6 +349,8 @@ pub(crate) fn build_view(
     let gossip = leader.is_none().then_some(members);
     let mut view = ControlView {
         is_confirmed,
+        is_confirmed_by_leader,
+        may_be_fork: state.version.generation > 0 || state.header.voters.iter_nodes().count() == 1,
         leader,
         voters: state.header.voters.iter_nodes().collect(),
         missing_voters: list_absent(&mut state.header.voters.iter_nodes()),
@@ -379,6 +388,7 @@ pub(crate) fn build_view(
         access: state.into(),
         discarded_histories: state.discarded_histories.iter_rows().map(|(_, history)| history.clone()).collect(),
         discarded_selections: state.discarded_selections.iter_rows().map(|(_, record)| record.clone()).collect(),
+        discarded_additions: state.discarded_additions.iter_rows().map(|(_, record)| record.clone()).collect(),
         removal_key: crate::commands::compute_removal_key(state),
         is_removed,
         ..ControlView::default()

@@ -160,7 +160,8 @@ impl Planner {
             usable.map(|(&id, node)| (id, build_fingerprint(node))).collect();
         let cache = self.cache.take().filter(|cache| cache.key == key && cache.is_current(now_ms, &fingerprints));
         let cache = cache.and_then(|cache| cache.confirm_speeds(context, inputs)).unwrap_or_else(|| {
-            let result = propose_changes(context, state, now_ms, inputs, healths);
+            let incomplete_ms = now_ms.saturating_sub(self.incomplete_since_ms.unwrap_or(now_ms));
+            let result = propose_changes(context, state, now_ms, inputs, healths, incomplete_ms);
             let (error, proposals) = (result.as_ref().err().cloned(), result.unwrap_or_default());
             let attach_throughputs = |proposal: Proposal| {
                 let throughputs = list_throughputs(context, &proposal.added);
@@ -321,6 +322,7 @@ fn propose_changes(
     now_ms: u64,
     inputs: Inputs,
     healths: &[Health],
+    incomplete_ms: u64,
 ) -> Result<Vec<Proposal>, PlacementError> {
     if is_outdated(state, inputs) {
         let proposal = propose_reload(context, state, inputs).or_else(|| propose_formation(context, inputs));
@@ -334,7 +336,9 @@ fn propose_changes(
     };
     match propose_repairs(context, inputs, healths) {
         repairs if repairs.is_empty() && has_all_slots => Ok(faulty.into_iter().map(release_chain).collect()),
-        repairs if repairs.is_empty() => propose_restoration(state, now_ms, inputs, healths).map(|plan| vec![plan]),
+        repairs if repairs.is_empty() => {
+            propose_restoration(state, now_ms, inputs, healths, incomplete_ms).map(|plan| vec![plan])
+        }
         repairs => Ok(repairs),
     }
 }

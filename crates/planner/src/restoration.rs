@@ -20,12 +20,16 @@ const MOVEMENT_SURCHARGE: f64 = 0.5;
 /// From a machine's silence until its standby serves, without the reload.
 const TAKEOVER_SECONDS: f64 = 15.0;
 
+/// A plan that has been incomplete for this long no longer waits for the machines of its broken chains.
+const MAX_ABSENCE_MS: u64 = 10 * 60_000;
+
 /// Returns the plan with the most slots that the stable nodes and hops allow, or why no plan has more than `inputs`.
 pub(crate) fn propose_restoration(
     state: &PolicyState,
     now_ms: u64,
     inputs: Inputs,
     healths: &[Health],
+    incomplete_ms: u64,
 ) -> Result<Proposal, PlacementError> {
     let mut stable = Context::new(state, now_ms, inputs).with_penalty_limit(RESTORATION_PENALTY_LIMIT);
     stable.movement_surcharge = MOVEMENT_SURCHARGE;
@@ -54,11 +58,8 @@ pub(crate) fn propose_restoration(
     }
     let has_failed_hop = inputs.pool.hops.values().any(|measurement| measurement.link.is_none());
     match find_shortfall(&unrestricted) {
-        PlacementError::Unreachable => rebuild_many_chains(&stable, inputs, healths).ok_or(if has_failed_hop {
-            PlacementError::Unreachable
-        } else {
-            PlacementError::Fragmented
-        }),
+        PlacementError::Unreachable => rebuild_many_chains(&stable, inputs, healths, incomplete_ms)
+            .ok_or(if has_failed_hop { PlacementError::Unreachable } else { PlacementError::Fragmented }),
         error => Err(error),
     }
 }
@@ -107,10 +108,11 @@ fn search_more_slots(context: &Context, inputs: Inputs, healths: &[Health]) -> O
 }
 
 /// Replaces the 3, 6, 12, ... intact chains with the fewest slots, and at last all. Each loses its cached pages,
-/// so none is replaced for the slots of a broken chain, which return with its machines.
-fn rebuild_many_chains(context: &Context, inputs: Inputs, healths: &[Health]) -> Option<Proposal> {
+/// so the slots of a broken chain first get `MAX_ABSENCE_MS` to return with its machines.
+fn rebuild_many_chains(context: &Context, inputs: Inputs, healths: &[Health], incomplete_ms: u64) -> Option<Proposal> {
     let (broken, intact) = partition_chains(inputs, healths);
-    let first_count = Some(3).filter(|&count| count <= intact.len() && broken.is_empty());
+    let first_count =
+        Some(3).filter(|&count| count <= intact.len() && (broken.is_empty() || incomplete_ms >= MAX_ABSENCE_MS));
     std::iter::successors(first_count, |&count| (count < intact.len()).then(|| intact.len().min(2 * count)))
         .find_map(|count| replace_chains(context, inputs, &broken, &intact[..count]))
 }

@@ -63,7 +63,7 @@ impl ShardExchange {
             let select_file = |index: &Index| {
                 let used_bytes = index.sum_used_bytes();
                 let free_bytes = index.budget.get_effective_bytes().saturating_sub(used_bytes + cache_bytes);
-                let hashes = (used_bytes > free_bytes && knows_current_models(index))
+                let hashes = (used_bytes > free_bytes && !index.retains_former_shards && knows_current_models(index))
                     .then(|| list_unneeded_files(index, &[]))?;
                 let unneeded_bytes: u64 = hashes.iter().map(|hash| index.files[hash].byte_count).sum();
                 hashes.first().copied().filter(|_| unneeded_bytes > free_bytes)

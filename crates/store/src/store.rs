@@ -89,6 +89,8 @@ pub(crate) struct Index {
     pub pins: BTreeMap<ContentHash, ShardSet>,
     /// Whether `pins` are those of a confirmed state. Until then, any file may be the last copy of a current model.
     pub are_pins_confirmed: bool,
+    /// The shards of former models go only when their space is needed.
+    pub retains_former_shards: bool,
     /// The backup shards that are assigned to this node, and their model.
     pub backups: Option<(ContentHash, ShardSet)>,
     /// Shards for which eviction waits on a peer's confirmation. They are confirmed to nobody meanwhile.
@@ -199,12 +201,22 @@ impl Store {
     /// Names the current models and the shards of each that chains use here, which are never evicted. Other
     /// shards of these models are evicted only after a peer has confirmed its own copy.
     pub fn set_pins(&self, pins: Vec<(ContentHash, ShardSet)>) {
+        self.replace_pins(pins, true);
+    }
+
+    /// Like `set_pins`, but unless they `are_confirmed`, eviction is suspended.
+    pub fn replace_pins(&self, pins: Vec<(ContentHash, ShardSet)>, are_confirmed: bool) {
         let mut merged: BTreeMap<ContentHash, ShardSet> = BTreeMap::new();
         for (model, keys) in pins {
             merged.entry(model).or_default().extend(keys.into_iter().chain([ShardKey::Metadata]));
         }
         let mut index = self.lock_index();
-        (index.pins, index.are_pins_confirmed) = (merged, true);
+        (index.pins, index.are_pins_confirmed) = (merged, are_confirmed);
+    }
+
+    /// While `is_retained`, the shards of former models go only when a fetch or a lowered budget needs their space.
+    pub fn retain_former_shards(&self, is_retained: bool) {
+        self.lock_index().retains_former_shards = is_retained;
     }
 
     /// No file is evicted until the next call of `set_pins`, as after the start. A fetch that needs room waits.

@@ -76,6 +76,7 @@ struct State {
     is_lossy_path: RwLock<LossPredicate>,
     is_suspected_peer: RwLock<Box<dyn Fn(NodeId) -> bool + Send + Sync>>,
     has_accepted_connection: AtomicBool,
+    failures: Inbox<(NodeId, bool)>,
     incompatible_peers: Mutex<VecDeque<(IpAddr, Incompatibility, Instant)>>,
     unknown_sender_address: Mutex<Option<SocketAddr>>,
 }
@@ -108,6 +109,7 @@ impl Transport {
             is_lossy_path: RwLock::new(Box::new(|_, _| false)),
             is_suspected_peer: RwLock::new(Box::new(|_| false)),
             has_accepted_connection: AtomicBool::new(false),
+            failures: Inbox::default(),
             incompatible_peers: Mutex::default(),
             unknown_sender_address: Mutex::default(),
         });
@@ -251,6 +253,16 @@ impl Transport {
         self.connect_first_path(self.list_paths(node), Some(node), service)
             .await
             .unwrap_or(Err(ConnectError::NoAddress(node)))
+            .inspect_err(|error| {
+                if matches!(error, ConnectError::Io { .. }) {
+                    self.state.failures.push_item((node, error.is_refusal()));
+                }
+            })
+    }
+
+    /// Yields each node that `connect_to_node` does not reach, and whether its machine has answered that nothing listens.
+    pub fn listen_for_failures(&self) -> mpsc::Receiver<(NodeId, bool)> {
+        self.state.failures.take_receiver()
     }
 
     /// Connects to whichever member answers at `address`, as in a first contact.
@@ -446,9 +458,14 @@ impl Transport {
         versions.iter().map(|(node, (version, _))| (*node, *version)).collect()
     }
 
-    /// Whether another member has connected to this node since it started.
+    /// Whether another member has connected to this node since it started, or since `forget_accepted_connections`.
     pub fn has_accepted_connection(&self) -> bool {
         self.state.has_accepted_connection.load(Ordering::Relaxed)
+    }
+
+    /// A member has failed to connect, so a firewall may have started.
+    pub fn forget_accepted_connections(&self) {
+        self.state.has_accepted_connection.store(false, Ordering::Relaxed);
     }
 
     /// The unauthenticated source of the latest datagram that was refused for its token. If this node has missed a

@@ -4,6 +4,7 @@ import contextlib
 import fcntl
 import json
 import os
+import select
 import signal
 import subprocess
 import time
@@ -55,6 +56,21 @@ class Server:
         with pytest.raises(subprocess.CalledProcessError) as error:
             self.run_command(*arguments)
         return error.value.stderr
+
+    @contextlib.contextmanager
+    def start_waiting_command(self, absent_node, *arguments):
+        """The command says that it waits for `absent_node`, and must succeed after the body."""
+        command = [LAYERPOOL, *arguments, "--data-dir", self.directory]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                assert select.select([process.stderr], [], [], TIMEOUT_SECONDS)[0]
+                notice = process.stderr.readline()
+                assert f"in force, but {absent_node.directory.name} cannot be reached" in notice and "Ctrl-C" in notice
+                assert process.poll() is None
+                yield process
+                assert process.wait(TIMEOUT_SECONDS) == 0
+            finally:
+                process.kill()
 
     def wait_for_added_model(self, state):
         def find_model():

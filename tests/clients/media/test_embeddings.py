@@ -1,6 +1,7 @@
 """`/v1/embeddings` with the real weights of all-MiniLM-L6-v2."""
 
 import array
+import contextlib
 import json
 import math
 import shutil
@@ -151,7 +152,7 @@ def copy_model_with_other_hash(directory):
     return directory
 
 
-def test_addition_is_refused_while_the_first_embedding_model_is_unreachable(tmp_path):
+def test_addition_waits_while_the_first_embedding_model_is_unreachable(tmp_path):
     with LocalCluster(tmp_path) as cluster:
         cluster.start_nodes(["50MB"], "--model", "synthetic:micro", "--context", 128)
         node = cluster.nodes["node-0"]
@@ -161,9 +162,8 @@ def test_addition_is_refused_while_the_first_embedding_model_is_unreachable(tmp_
         node.run_command("model", "add", download_model(NAME))
         host = cluster.nodes[node.wait_for_added_model("serving")["nodes"][0]]
         command = ["model", "add", copy_model_with_other_hash(tmp_path / "other"), "--name", "other"]
-        with host.freeze_process():
-            assert f"because {host.directory.name} cannot be reached" in node.run_refused_command(*command)
-        node.run_command(*command)
+        with contextlib.ExitStack() as commands, host.freeze_process():
+            commands.enter_context(node.start_waiting_command(host, *command))
         assert host.openai.embeddings.create(model="other", input=SENTENCE).model == "other"
 
 

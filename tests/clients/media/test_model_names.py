@@ -79,55 +79,45 @@ def replace_frozen_stage(cluster):
         yield stage, node
 
 
-def test_addition_is_refused_while_a_replaced_chain_may_serve(cluster):
-    command = ["model", "add", FIRST_SOURCE, "--name", "small"]
-    with replace_frozen_stage(cluster) as (stage, node):
+def test_addition_waits_while_a_replaced_chain_may_serve(cluster):
+    with contextlib.ExitStack() as commands, replace_frozen_stage(cluster) as (stage, node):
         # It has seen no state that had the chain.
         other_node = cluster.start_node("node-3", "--memory", "1MB", "--join", node.run_command("invite"))
         wait_until(lambda: other_node.fetch_json("/health"))
-        assert f"because {stage.directory.name} cannot be reached" in other_node.run_refused_command(*command)
-        assert list_added_names(other_node) == []
-    other_node.run_command(*command)
+        command = ["model", "add", FIRST_SOURCE, "--name", "small"]
+        process = commands.enter_context(other_node.start_waiting_command(stage, *command))
+        other_node.wait_for_added_model("serving")
+        assert create_completion(other_node, "small").model == "small" and process.poll() is None
     assert create_completion(stage, "small").model == "small"
 
 
-def test_removal_is_refused_while_the_models_machine_is_unreachable(cluster):
+def test_removal_waits_while_the_models_machine_is_unreachable(cluster):
     node, host, _ = cluster.start_nodes(["100MB", "100MB", "1MB"], *DEFAULT_MODEL)
     node.run_command("model", "add", FIRST_SOURCE, "--name", "small")
     if node.wait_for_added_model("serving")["nodes"] != ["node-1"]:
         node, host = host, node
     node.wait_for_voters(3)
-    with host.freeze_process():
-        assert f"because {host.directory.name} cannot be reached" in node.run_refused_command(
-            "model", "remove", "small"
-        )
-        assert list_added_names(node) == ["small"]
+    with host.freeze_process(), node.start_waiting_command(host, "model", "remove", "small"):
+        assert list_added_names(node) == []
         node.run_command("remove", "--force", host.directory.name)
-        node.run_command("model", "remove", "small")
 
 
-def test_model_set_is_refused_while_a_replaced_chain_may_serve(cluster):
-    with replace_frozen_stage(cluster) as (stage, node):
+def test_model_set_waits_while_a_replaced_chain_may_serve(cluster):
+    with contextlib.ExitStack() as commands, replace_frozen_stage(cluster) as (stage, node):
         former_choices = create_completion(node, "any").choices
-        error = node.run_refused_command("model", "set", FIRST_SOURCE)
-        assert f"nothing was changed, because {stage.directory.name} cannot be reached" in error
-        assert create_completion(node, "any").choices == former_choices
+        process = commands.enter_context(node.start_waiting_command(stage, "model", "set", FIRST_SOURCE))
+        assert create_completion(node, "any").choices != former_choices
         wait_until(lambda: "may still run a replaced chain" in node.run_command("status"))
-    node.run_command("model", "set", FIRST_SOURCE)
+        assert process.poll() is None
     assert create_completion(stage, "any").choices == create_completion(node, "any").choices != former_choices
 
 
-def test_model_set_after_the_loss_of_a_whole_chain_changes_nothing_until_its_machine_is_removed(cluster):
+def test_model_set_after_the_loss_of_a_whole_chain_serves_and_waits_until_its_machine_is_removed(cluster):
     node, stage, _ = cluster.start_nodes(["20MB", "400MB", "1MB"], "--model", "synthetic:sparse", *DEFAULT_MODEL[2:])
     node.wait_for_voters(3)
-    with stage.freeze_process():
-        error = node.run_refused_command("model", "set", FIRST_SOURCE)
-        assert "nothing was changed, because node-1 cannot be reached" in error
-        status = node.fetch_json("/cluster/status")
-        assert (status["model"]["name"], status["pending_chains"]) == ("synthetic-sparse", [])
+    with stage.freeze_process(), node.start_waiting_command(stage, "model", "set", FIRST_SOURCE) as process:
+        assert create_completion(node, "any").model == "synthetic-micro" and process.poll() is None
         node.run_command("remove", "node-1")
-        node.run_command("model", "set", FIRST_SOURCE)
-        assert create_completion(node, "any").model == "synthetic-micro"
 
 
 @pytest.mark.parametrize("has_other_model", [False, True])

@@ -4,31 +4,28 @@
 //! does not list, or an optional change could replace the only chain that it does list.
 
 use super::{Step, health::Health, timer::Timer};
-use layerpool_types::NodeId;
+use crate::state::MovingStreams;
 use std::time::Duration;
 
 pub(super) struct Arrival {
-    /// The oldest plan among the streams.
-    pub epoch: u64,
-    /// The nodes that may have their clients. A stream moves only while its router answers.
-    pub routers: Vec<NodeId>,
-    loss_time: Duration,
+    pub streams: MovingStreams,
     /// When the streams were last unable to move.
     blocked_time: Duration,
 }
 
 impl Arrival {
-    pub fn new(now: Duration, epoch: u64, routers: Vec<NodeId>) -> Self {
-        Self { epoch, routers, loss_time: now, blocked_time: now }
+    pub fn new(now: Duration, streams: MovingStreams) -> Self {
+        Self { streams, blocked_time: now }
     }
 
     /// Returns `false` once the streams have had the time to reach their new chain, or their leases have expired.
     pub fn advance_time(&mut self, step: &mut Step, health: &mut Health, is_chain_linked: bool) -> bool {
-        for router in &self.routers {
+        let MovingStreams { routers, loss_ms, .. } = &self.streams;
+        for router in routers {
             health.request_report(step, *router, Timer::InterruptedReportAge.get_duration());
         }
-        let awaits_router = step.now < self.loss_time + Timer::MaxGrace
-            && self.routers.iter().any(|router| health.is_silent(step.now, router));
+        let awaits_router = step.get_age(*loss_ms) < Timer::MaxGrace.get_duration()
+            && routers.iter().any(|router| health.is_silent(step.now, router));
         if awaits_router || !is_chain_linked {
             self.blocked_time = step.now;
         }

@@ -7,8 +7,12 @@ use crate::{members::is_alive, message::Message};
 use layerpool_types::{Availability, ChainId, ChainReport, NodeFacts, NodeId, WorkerReport};
 use std::{collections::BTreeMap, time::Duration};
 
+/// A start id with the number of that process's suspensions. It changes whenever the process has not run for a while.
+pub(super) type RunId = (u64, u32);
+
 struct Contact {
     start_id: u64,
+    suspension_count: u32,
     sequence: u64,
     report: WorkerReport,
     time: Duration,
@@ -50,6 +54,8 @@ pub(super) struct Backoff {
 struct NodeHealth {
     contact: Option<Contact>,
     ping: Option<Ping>,
+    /// Its machine has refused a member's connection since its last report.
+    has_refused_connection: bool,
     /// When the node last answered after it had been silent.
     return_time: Option<Duration>,
     exclusion: Option<Exclusion>,
@@ -88,26 +94,35 @@ impl Health {
         &mut self,
         now: Duration,
         from: NodeId,
-        start_id: u64,
+        (start_id, suspension_count): RunId,
         sequence: u64,
         report: WorkerReport,
     ) -> bool {
         let node = self.nodes.entry(from).or_default();
+        node.has_refused_connection = false;
         let was_silent = node.ping.take().is_some_and(|ping| ping.has_timed_out(now, Timer::PingTimeout));
         node.return_time = was_silent.then_some(now).or(node.return_time);
         match &mut node.contact {
             Some(contact) if contact.start_id == start_id && sequence <= contact.sequence => {
-                contact.time = now;
+                (contact.time, contact.suspension_count) = (now, contact.suspension_count.max(suspension_count));
                 was_silent
             }
             contact => {
                 let is_urgent = contact
                     .as_ref()
                     .is_none_or(|known| known.start_id != start_id || !differs_only_in_streams(&known.report, &report));
-                *contact = Some(Contact { start_id, sequence, report, time: now });
+                *contact = Some(Contact { start_id, suspension_count, sequence, report, time: now });
                 is_urgent || was_silent
             }
         }
+    }
+
+    pub fn handle_refused_connection(&mut self, id: NodeId) {
+        self.nodes.entry(id).and_modify(|node| node.has_refused_connection = true);
+    }
+
+    pub fn has_refused_connection(&self, id: &NodeId) -> bool {
+        self.nodes.get(id).is_some_and(|node| node.has_refused_connection)
     }
 
     /// Repeats pings, and records a penalty for each death, restart and memory shortage that gossip shows.
@@ -229,9 +244,9 @@ impl Health {
         self.nodes.get(id)?.return_time
     }
 
-    /// The start id of the process of `id` that has reported last.
-    pub fn find_start_id(&self, id: &NodeId) -> Option<u64> {
-        Some(self.nodes.get(id)?.contact.as_ref()?.start_id)
+    /// Of the latest report of `id`.
+    pub fn find_run_id(&self, id: &NodeId) -> Option<RunId> {
+        self.nodes.get(id)?.contact.as_ref().map(|contact| (contact.start_id, contact.suspension_count))
     }
 
     /// The latest report of `id`, unless the node has fallen silent since.

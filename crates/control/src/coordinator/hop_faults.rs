@@ -3,15 +3,19 @@
 //! The hop has failed if the fault outlasts a sign of life from that node. A node behind a saturated link shows such
 //! signs only now and then, so two are enough. A single one may come from a short return between two outages of the node.
 
-use super::{Step, health::Health, timer::Timer};
+use super::{
+    Step,
+    health::{Health, RunId},
+    timer::Timer,
+};
 use layerpool_membership::{MemberState, SMALL_CLUSTER_SIZE, swim::SLOW_MEMBER_FACTOR};
 use layerpool_planner::Hop;
 use layerpool_types::HopFault;
 use std::{collections::BTreeMap, time::Duration};
 
 struct FaultRecord {
-    /// Of the next node's process that had last reported at `start_time`.
-    start_id: Option<u64>,
+    /// Of the next node's latest report.
+    run_id: Option<RunId>,
     start_time: Duration,
     report_time: Duration,
     /// The first sign of life from the next node since `start_time`.
@@ -43,7 +47,7 @@ impl HopFaults {
         let has_exited = |hop: &Hop| faults.get(hop) == Some(&HopFault::Closed) && health.is_silent(now, &hop.1);
         // A restart can be too quick to leave a ping unanswered.
         let is_restarting = |hop: &Hop, record: &FaultRecord| {
-            record.start_id != health.find_start_id(&hop.1)
+            record.run_id.map(|(start_id, _)| start_id) != health.find_run_id(&hop.1).map(|(start_id, _)| start_id)
                 || step.members.get(&hop.1).is_some_and(|member| member.facts.is_terminating)
         };
         self.records.retain(|hop, record| {
@@ -55,12 +59,16 @@ impl HopFaults {
         for (&hop, &fault) in faults {
             let is_open = matches!(fault, HopFault::Degraded | HopFault::Unstable);
             let record = self.records.entry(hop).or_insert(FaultRecord {
-                start_id: health.find_start_id(&hop.1),
+                run_id: health.find_run_id(&hop.1),
                 start_time: now,
                 report_time: now,
                 alive_time: None,
                 closure_time: None,
             });
+            // Only the node can tell a suspension from a saturated link. Its earlier signs of life then prove nothing.
+            if std::mem::replace(&mut record.run_id, health.find_run_id(&hop.1)) != record.run_id {
+                record.alive_time = None;
+            }
             let has_reported_since = |time| health.has_reported_since(&hop.1, time);
             let is_silent_for = |duration| !has_reported_since(now.saturating_sub(duration));
             let is_alive = step.members.get(&hop.1).is_some_and(|member| member.state == MemberState::Alive);

@@ -229,6 +229,9 @@ impl PlanJob {
         {
             decision.changes = vec![change];
         }
+        if decision.changes.is_empty() {
+            decision.changes = self.plan_memory_release(policy, workload, chains);
+        }
         if decision.changes.is_empty() && decision.error.is_none() && problem.is_empty() {
             decision.changes = self.plan_disk_drains(&mut planners[1], policy, workload, chains);
         }

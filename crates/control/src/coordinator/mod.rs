@@ -11,6 +11,7 @@ mod barriers;
 mod candidate;
 mod demand;
 mod drafters;
+mod drain_takeover;
 mod grace;
 mod health;
 mod hop_faults;
@@ -167,11 +168,11 @@ impl Coordinator {
 
     pub fn handle_message(&mut self, now: Duration, from: NodeId, message: Message, consensus: &mut Consensus) {
         match message {
-            Message::Report { start_id, sequence, report, version } => {
+            Message::Report { start_id, sequence, report, version, suspension_count } => {
                 self.reported_versions.record_version(from, version);
                 let version = consensus.get_committed().version;
                 consensus.outbox.send_message(from, Message::ReportReply { start_id, sequence, version });
-                let is_urgent = self.health.handle_report(now, from, start_id, sequence, report);
+                let is_urgent = self.health.handle_report(now, from, (start_id, suspension_count), sequence, report);
                 if !is_urgent && !consensus.get_committed().has_retired_stage(from) {
                     return;
                 }
@@ -189,6 +190,7 @@ impl Coordinator {
             Message::Command(Command::ChangeAccess(change)) if !self.access_changes.contains(&change) => {
                 self.access_changes.push(change);
             }
+            Message::ConnectionRefused(node) => self.health.handle_refused_connection(node),
             Message::Barrier(id) => self.barriers.add_request(from, id),
             Message::Command(Command::MergeChanges(changes)) => self.merges.add_changes(now, from, changes),
             _ => return,
@@ -251,9 +253,11 @@ impl Coordinator {
         if raises_stream_epochs {
             self.stream_epoch_due = now + Timer::StreamEpochInterval * (committed.get_timeout_factor() - 1);
         }
+        drain_takeover::take_over_drains(&mut step, &self.health, &mut self.verdicts);
         transition::advance_chains(&mut step, &self.verdicts, &self.added_models.blocked_nodes, raises_stream_epochs);
         self.demand.update_demand(&mut step, &self.verdicts);
         self.planning.advance_planning(&mut step, &mut self.health, &self.verdicts, effects);
+        self.verdicts.record_moving_streams(&mut step, &mut self.health);
         drafters::update_drafters(&mut step, &self.health);
         self.added_models.update_models(&mut step, &mut self.health, &self.planning.paths, &self.verdicts);
 

@@ -50,6 +50,9 @@ impl Observation {
         let is_linked = |report: &ChainReport| matches!(report, ChainReport::Loaded { is_linked: true, .. });
         let first_report = chain.stages.first().and_then(|stage| reports.get(&stage.node));
         let mut silent_nodes = Vec::from_iter(nodes.iter().copied().filter(|node| health.is_silent(now, node)));
+        // No other stage can report the exit of a chain's only node. A firewall refuses too, but its node answers.
+        let exited_nodes = silent_nodes.iter().filter(|node| nodes.len() == 1 && health.has_refused_connection(node));
+        hop_faults.extend(exited_nodes.map(|node| ((*node, *node), HopFault::Closed)));
         // A stage that only the leader cannot reach interrupts nothing while the others see heartbeats pass through it.
         let is_interrupted = hop_faults.values().any(|fault| *fault != HopFault::Unstable || status.is_pending())
             || first_report.is_some_and(|report| !is_linked(report))
@@ -74,6 +77,7 @@ impl Observation {
         for node in &self.nodes {
             let is_unreachable = self.hop_faults.keys().any(|(_, next)| next == node);
             let max_age = match (is_unreachable, phase == ChainPhase::Active && self.is_interrupted) {
+                _ if health.has_refused_connection(node) => Timer::UnreachableReportAge,
                 // A stage that is known to be fetching or loading is expected to be unreachable.
                 (true, _) if self.is_loaded(node) => Timer::UnreachableReportAge,
                 (true, _) | (_, true) => Timer::InterruptedReportAge,

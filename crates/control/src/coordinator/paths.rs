@@ -114,10 +114,12 @@ impl Paths {
         })
     }
 
-    /// Whether a plan that names `node` should wait for checks of its paths.
-    pub fn is_suspect(&self, now: Duration, node: NodeId) -> bool {
+    /// Whether a plan that names `node` should wait for checks of its paths. One with a silent end can only time out.
+    pub fn is_suspect(&self, now: Duration, health: &Health, node: NodeId) -> bool {
+        let is_conclusive =
+            |ends: [NodeId; 2]| ends.contains(&node) && !ends.iter().any(|end| health.is_silent(now, end));
         self.suspicion_times.get(&node).is_some_and(|time| now < *time + Timer::SuspectCheckTimeout)
-            && self.running.iter().any(|&(first, second)| first == node || second == node)
+            && self.running.iter().any(|&hop| is_conclusive(hop.into()))
     }
 
     /// Takes over what the committed chains show, publishes the failed paths, and adds the due checks to `started`.

@@ -416,7 +416,7 @@ impl Planning {
             } else if let Some(text) = nodes.iter().find_map(|node| describe_backoff(step, health, node)) {
                 problem = text;
             } else if needs_hops(&change) && !may_skip_hops
-                || nodes.iter().any(|node| self.paths.is_suspect(step.now, *node))
+                || nodes.iter().any(|node| self.paths.is_suspect(step.now, health, *node))
             {
                 self.hops.queue.extend(change.unmeasured_hops);
             } else if is_settled || !is_optional(&change) {

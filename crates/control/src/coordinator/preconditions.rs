@@ -26,6 +26,9 @@ pub(super) struct Preconditions {
     pub served_chains: BTreeMap<ChainId, ChainCondition>,
     /// The draining chains whose streams need a standby, each with the oldest plan among those.
     pub faulty_drains: BTreeMap<ChainId, u64>,
+    /// See `Reclamations`.
+    pub reserved_bytes: BTreeMap<NodeId, u64>,
+    pub full_nodes: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -60,6 +63,8 @@ impl Preconditions {
         });
         Self {
             faulty_drains: faulty_drains.collect(),
+            reserved_bytes: verdicts.reclamations.reserved_bytes.clone(),
+            full_nodes: verdicts.reclamations.full_nodes.clone(),
             workloads: step.draft.iter_current_workloads().cloned().collect(),
             chains: list_conditions(&step.draft),
             slot_count: list_target_chains(&step.draft).map(|(_, chain, _)| chain.slot_count).sum(),

@@ -127,6 +127,10 @@ define_timers! {
     StandbyDecisionTimeout = 2_000,
     /// The same for a superseded or draining chain whose streams' plan lists a standby without its refusing nodes.
     StandbyCommitTimeout = 10_000,
+    /// The standby of a replaced model waits this long for a plan that frees its memory.
+    ReclamationTimeout = 20_000,
+    /// Bounds its whole wait, which may include a repair of the served model.
+    MaxReclamationDuration = 180_000,
     /// Cluster clock. A drain ends with its last request, or after this long if the chain has no stream.
     DrainTimeout = 2 * 3_600_000,
     /// Cluster clock. Bounds a drain that keeps new requests waiting. On a 420 GB model, a prompt of 32,768 tokens and
@@ -170,6 +174,8 @@ define_timers! {
     // Voters.
     /// A voter or learner that has not synced the committed state for this long is dead, cut off or out of disk space.
     VoterLagTimeout = 5_000,
+    /// The same for a voter while another runs another release, since it may be rebooting into that release.
+    VoterRebootTimeout = 90_000,
     /// A learner that lagged is no candidate for this long.
     VoterLagPenalty = 20_000,
     /// A new voter set is proposed only if all its members answered this recently.

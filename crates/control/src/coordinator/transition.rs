@@ -9,6 +9,7 @@
 //! | `Active`, `Outgoing` | `Draining` | Its successors serve, or need its memory and can continue no stream |
 //! | `Draining` | `Outgoing` | Its streams keep new requests waiting |
 //! | `Draining` | `Active` | No pending chain is ready for its memory, or its streams need a standby first |
+//! | A standby | `Draining` | A draining chain of a replaced model has lost a stage (`drain_takeover.rs`) |
 //! | Any | Removed | It is aborted or drained, or its streams move or have failed |
 
 use super::{
@@ -258,12 +259,14 @@ fn advance_drain(
     let drain_age = step.get_age(start_ms);
     let has_lasted = |timer: Timer| drain_age >= timer.get_duration();
     let has_serving_chain = step.draft.statuses.iter_rows().any(|(_, status)| status.is_serving());
+    let awaits_memory = verdicts.reclamations.waiting_chain_ids.contains(&subject.id)
+        && !(is_memory_needed && step.draft.statuses.iter_rows().any(|(_, status)| status.is_pending_repair()));
     let pending_continuation = find_continuation(&step.draft, subject);
     let continuation = pending_continuation.filter(|_| is_memory_needed);
     if has_drain_ended(step, subject.verdict, start_ms, is_memory_needed && !has_serving_chain)
-        || has_lost_streams(step, verdicts, subject)
+        || has_lost_streams(step, verdicts, subject) && !awaits_memory
         || continuation
-            .or(find_faster_chain(&step.draft, subject))
+            .or(find_urgent_successor(&step.draft, verdicts, subject))
             .is_some_and(|id| can_move_streams(&step.draft, subject, id))
     {
         let successors = pending_continuation.as_slice();
@@ -306,7 +309,7 @@ pub(super) fn has_drain_ended(step: &Step, verdict: &Verdict, start_ms: u64, is_
         true => has_lasted(Timer::BlockingDrainTimeout),
         false => has_lasted(Timer::DrainTimeout) && verdict.stream_epoch.is_none(),
     };
-    !verdict.observation.has_requests || is_overdue
+    !verdict.observation.has_requests && !verdict.has_arrivals() || is_overdue
 }
 
 /// The oldest pending chain that needs nodes of `subject` and can continue streams of its model.
@@ -331,12 +334,14 @@ fn activate_other_context(state: &mut State, subject: &Subject) {
     }
 }
 
-/// The serving successor of a chain with a slow stage. Streams finish sooner there than on `subject`.
-fn find_faster_chain(state: &State, subject: &Subject) -> Option<ChainId> {
-    let mut slowdowns = state.summary.get_row(&())?.slowdowns.iter();
-    slowdowns.find(|(node, slowdown)| {
+/// The serving successor of a chain whose streams should not finish on it: it has a slow stage, or a standby needs its memory.
+fn find_urgent_successor(state: &State, verdicts: &Verdicts, subject: &Subject) -> Option<ChainId> {
+    let has_slow_stage = state.summary.get_row(&())?.slowdowns.iter().any(|(node, slowdown)| {
         slowdown.state == SlowdownState::Confirmed && subject.verdict.observation.nodes.contains(node)
-    })?;
+    });
+    if !has_slow_stage && !subject.holds_any_node(&verdicts.reclamations.full_nodes) {
+        return None;
+    }
     let mut successors = list_target_chains(state).filter(|(_, _, status)| status.predecessor == Some(subject.id));
     let successor =
         successors.find(|(_, chain, status)| status.is_serving() && chain.can_exchange_streams(&subject.chain));

@@ -1,13 +1,13 @@
 //! Judges each chain by its observations over time: which nodes and hops are at fault, and which streams it has.
 
 use super::{
-    Step, arrivals::Arrival, health::Health, hop_faults::HopFaults, observation::Observation, paths::Paths,
-    timer::Timer,
+    Step, arrivals::Arrival, drain_takeover::Reclamations, health::Health, hop_faults::HopFaults,
+    observation::Observation, paths::Paths, timer::Timer,
 };
 use crate::{
     chain_status::{ChainState, ChainStatus},
     members::{is_alive, lacks_shard_source},
-    state::State,
+    state::{MovingStreams, State},
 };
 use layerpool_planner::{Hop, is_over_budget};
 use layerpool_types::{
@@ -54,6 +54,8 @@ struct History {
     hop_faults: HopFaults,
     streams: Option<StreamSummary>,
     arrivals: Vec<Arrival>,
+    /// See `Summary::router_bits`.
+    committed_router_bits: u64,
     /// The time of the activation, if streams have waited for it.
     move_start_time: Option<Duration>,
     /// The nodes that are blamed for a stall of an added model's chain.
@@ -64,6 +66,7 @@ struct History {
 pub(super) struct Verdicts {
     verdicts: BTreeMap<ChainId, Verdict>,
     has_added_chains: bool,
+    pub reclamations: Reclamations,
 }
 
 impl Verdicts {
@@ -93,16 +96,9 @@ impl Verdicts {
         self.verdicts.values().any(|verdict| verdict.awaits_streams(now))
     }
 
-    pub fn update_chains(&mut self, step: &mut Step, health: &mut Health, paths: &Paths) {
-        let state = step.draft.clone();
-        let is_added = self.has_added_chains;
-        let chains: BTreeMap<ChainId, (&Chain, Arc<ChainStatus>)> = match is_added {
-            true => state
-                .iter_added_chains()
-                .map(|added| (added.id, (&*added.chain, added.build_status().into())))
-                .collect(),
-            false => state.list_chains().map(|(id, chain, status)| (id, (&**chain, status.clone()))).collect(),
-        };
+    /// Gives each chain of the draft a verdict, and passes on the streams of those that have left it.
+    fn follow_draft(&mut self, step: &Step, health: &mut Health) {
+        let (is_added, chains) = (self.has_added_chains, list_chains(&step.draft, self.has_added_chains));
         let is_committed = |id: &ChainId| chains.contains_key(id);
         let ended = self.verdicts.iter().filter(|(id, _)| !is_committed(id)).map(|(_, verdict)| verdict);
         for verdict in ended.filter(|verdict| !is_added && verdict.history.phase == Some(ChainPhase::Pending)) {
@@ -113,13 +109,14 @@ impl Verdicts {
         let ended = self.verdicts.extract_if(.., |id, _| !is_committed(id));
         let lost_chains = Vec::from_iter(ended.filter(|(_, verdict)| verdict.stream_epoch.is_some()));
         for (&id, &(chain, ref status)) in &chains {
-            let observation = Observation::from_reports(step, health, paths, (id, chain, status));
-            observation.request_reports(step, health, status.get_phase());
-            let verdict = self.verdicts.entry(id).or_insert_with(|| Verdict {
-                fetched_time: step.now,
-                is_added,
-                ..Verdict::default()
+            let verdict = self.verdicts.entry(id).or_insert_with(|| {
+                let inherited = step.draft.summary.get_row(&()).and_then(|summary| summary.moving_streams.get(&id));
+                let arrivals = inherited.into_iter().flatten().map(|streams| Arrival::new(step.now, streams.clone()));
+                let history = History { arrivals: arrivals.collect(), ..History::default() };
+                Verdict { fetched_time: step.now, is_added, history, ..Verdict::default() }
             });
+            let committed_bits = step.draft.summary.get_row(&()).and_then(|summary| summary.router_bits.get(&id));
+            verdict.history.committed_router_bits = committed_bits.copied().unwrap_or(0);
             verdict.model_key = Some((chain.model, chain.context_tokens));
             let can_take_streams = |lost: &Verdict| {
                 lost.model_key.is_some_and(|(model, context_tokens)| {
@@ -133,9 +130,44 @@ impl Verdicts {
                 let is_successor = status.predecessor == Some(*lost_id) || status.find_waiting_epoch().is_some();
                 let routers = if is_successor { lost.list_routers(step, health) } else { Vec::new() };
                 if !status.is_pending() && lost.observation.is_interrupted || !routers.is_empty() {
-                    verdict.history.arrivals.push(Arrival::new(step.now, epoch, routers));
+                    let streams = MovingStreams { epoch, routers, loss_ms: step.clock_ms };
+                    verdict.history.arrivals.push(Arrival::new(step.now, streams));
                 }
             }
+        }
+    }
+
+    /// Adds to the draft what a new leader could not observe: the streams that await a router or a draining chain.
+    pub fn record_moving_streams(&mut self, step: &mut Step, health: &mut Health) {
+        self.follow_draft(step, health);
+        let list_streams = |(id, status): (ChainId, &Arc<ChainStatus>)| {
+            let streams = self.verdicts[&id].history.arrivals.iter().map(|arrival| &arrival.streams);
+            let is_draining = status.get_phase() == ChainPhase::Draining;
+            let streams = Vec::from_iter(streams.filter(|streams| is_draining || !streams.routers.is_empty()).cloned());
+            (!streams.is_empty()).then_some((id, streams))
+        };
+        let moving_streams = BTreeMap::from_iter(step.draft.statuses.iter_rows().filter_map(list_streams));
+        let Some(summary) = step.draft.summary.get_row(&()) else { return };
+        let header = &step.draft.header;
+        let router_bits = BTreeMap::from_iter(self.verdicts.iter().filter_map(|(id, verdict)| {
+            let is_leader_only = header.voters.current.len() > 1 && verdict.observation.nodes.iter().eq(&header.leader);
+            let new_bits = verdict.history.streams.filter(|_| is_leader_only).map_or(0, |streams| streams.router_bits);
+            Some((*id, verdict.history.committed_router_bits | new_bits)).filter(|(_, bits)| *bits != 0)
+        }));
+        if (&summary.moving_streams, &summary.router_bits) != (&moving_streams, &router_bits) {
+            step.draft.update_summary(|summary| {
+                (summary.moving_streams, summary.router_bits) = (moving_streams, router_bits)
+            });
+        }
+    }
+
+    pub fn update_chains(&mut self, step: &mut Step, health: &mut Health, paths: &Paths) {
+        self.follow_draft(step, health);
+        let state = step.draft.clone();
+        for (id, (chain, ref status)) in list_chains(&state, self.has_added_chains) {
+            let observation = Observation::from_reports(step, health, paths, (id, chain, status));
+            observation.request_reports(step, health, status.get_phase());
+            let verdict = self.verdicts.get_mut(&id).expect("each chain of the draft has a verdict");
             verdict.record_observation(step, health, status, observation);
             verdict.update_failed_hops(step, health, status);
             if verdict.observation.is_linked && !verdict.failed_hops.is_empty() {
@@ -153,6 +185,16 @@ impl Verdicts {
                 health.request_report(step, *id, Timer::MaxReportAge.get_duration());
             }
         }
+    }
+}
+
+/// The chains of the added models, or else those of the default model.
+fn list_chains(state: &State, is_added: bool) -> BTreeMap<ChainId, (&Chain, Arc<ChainStatus>)> {
+    match is_added {
+        true => {
+            state.iter_added_chains().map(|added| (added.id, (&*added.chain, added.build_status().into()))).collect()
+        }
+        false => state.list_chains().map(|(id, chain, status)| (id, (&**chain, status.clone()))).collect(),
     }
 }
 
@@ -204,19 +246,25 @@ impl Verdict {
             || self.history.move_start_time.is_some_and(|time| now < time + Timer::StreamMoveTimeout)
     }
 
+    /// Whether the streams of a lost chain may still move here.
+    pub fn has_arrivals(&self) -> bool {
+        !self.history.arrivals.is_empty()
+    }
+
     pub fn iter_awaited_routers(&self) -> impl Iterator<Item = &NodeId> {
-        self.history.arrivals.iter().flat_map(|arrival| &arrival.routers)
+        self.history.arrivals.iter().flat_map(|arrival| &arrival.streams.routers)
     }
 
     /// The nodes that may have the clients of the chain's streams, and of those that it awaits. A process that has
     /// exited has none.
     fn list_routers(&self, step: &Step, health: &Health) -> Vec<NodeId> {
-        let router_bits = self.history.streams.map_or(0, |streams| streams.router_bits);
+        let router_bits =
+            self.history.streams.map_or(self.history.committed_router_bits, |streams| streams.router_bits);
         let has_exited =
             |node: &NodeId| self.observation.has_exited_stage() && self.observation.silent_nodes.contains(node);
         let is_awaited = |node: &NodeId| {
             health.is_silent(step.now, node)
-                && self.history.arrivals.iter().any(|arrival| arrival.routers.contains(node))
+                && self.history.arrivals.iter().any(|arrival| arrival.streams.routers.contains(node))
         };
         let is_router = |node: &NodeId| router_bits & StreamSummary::compute_router_bit(*node) != 0 || is_awaited(node);
         let nodes = step.draft.nodes.iter_rows().filter(|(_, record)| !record.is_removed).map(|(node, _)| node);
@@ -264,7 +312,7 @@ impl Verdict {
             (_, None) => Some(status.min_stream_epoch),
         };
         history.arrivals.retain_mut(|arrival| arrival.advance_time(step, health, observation.is_linked));
-        self.stream_epoch = history.arrivals.iter().map(|arrival| arrival.epoch).chain(self.stream_epoch).min();
+        self.stream_epoch = history.arrivals.iter().map(|arrival| arrival.streams.epoch).chain(self.stream_epoch).min();
         self.observation = observation;
     }
 
@@ -321,7 +369,11 @@ impl Verdict {
             if self.is_added { self.history.stalled_nodes.contains(&node) } else { health.is_excluded(&node) };
         let is_stalled = observation.is_interrupted && self.is_stalled(step.now, chain) && is_blamed;
         let removal = step.draft.is_removed(&node).then_some("it was removed");
-        declared_reason.or(is_stalled.then_some(STALL_REASON)).or(removal).map(str::to_owned)
+        // Its links may predate its firewall, but other nodes open a connection for each request.
+        let is_blocked = chain.stages.first().is_some_and(|first| first.node == node)
+            && step.members.get(&node).is_some_and(|member| member.link.is_inbound_blocked);
+        let firewall = is_blocked.then_some("it accepts no inbound connection");
+        declared_reason.or(is_stalled.then_some(STALL_REASON)).or(removal).or(firewall).map(str::to_owned)
     }
 
     fn update_failed_hops(&mut self, step: &mut Step, health: &Health, status: &ChainStatus) {

@@ -52,13 +52,15 @@ impl VoterSelector {
             return step.draft.header.voters.outgoing.clear();
         }
         let current = step.draft.header.voters.current.clone();
-        // Otherwise the votes would follow the machines that are upgraded last, and the others would wait for those.
-        if !current.is_disjoint(&self.other_release_nodes) && !current.iter().any(&is_leaving) {
-            self.difference_time = None;
-            self.tracking_times.clear();
-            return consensus.set_chosen_voters(current);
+        // During an upgrade, only a voter that is absent for longer than a reboot is replaced. Otherwise the votes would
+        // follow the machines that are upgraded last, and the others would wait for those.
+        let is_upgrading = !current.is_disjoint(&self.other_release_nodes) && !current.iter().any(&is_leaving);
+        let mut lagging = self.list_lagging_nodes(now, consensus, Timer::VoterLagTimeout);
+        if is_upgrading {
+            let failed =
+                &self.list_lagging_nodes(now, consensus, Timer::VoterRebootTimeout) - &self.other_release_nodes;
+            lagging.retain(|node| !current.contains(node) || failed.contains(node));
         }
-        let lagging = self.list_lagging_nodes(now, consensus);
         self.excluded_until.retain(|_, time| now < *time);
         self.excluded_until
             .extend(lagging.difference(&current).map(|learner| (*learner, now + Timer::VoterLagPenalty)));
@@ -87,7 +89,10 @@ impl VoterSelector {
         let drawn_node_count = *self.drawn_node_count.get_or_insert(node_count);
         let is_redraw = node_count >= REDRAW_MIN_MEMBER_COUNT.max(REDRAW_GROWTH_FACTOR * drawn_node_count);
         let is_incumbent = |node: &NodeId| current.contains(node) && (!is_redraw || leader == Some(*node));
-        let chosen = choose_voters(candidates, |node| is_incumbent(node) || preferred == Some(*node));
+        let chosen = match is_upgrading {
+            true => replace_failed_voters(candidates, &current),
+            false => choose_voters(candidates, |node| is_incumbent(node) || preferred == Some(*node)),
+        };
 
         let learners: BTreeSet<NodeId> = chosen.difference(&current).copied().collect();
         self.tracking_times.retain(|node, _| current.contains(node) || learners.contains(node));
@@ -110,18 +115,20 @@ impl VoterSelector {
         };
         let is_fresh =
             |node| consensus.get_current_time(now, node).is_some_and(|time| now < time + Timer::PromotionFreshness);
-        if now >= *self.difference_time.get_or_insert(now) + delay && chosen.iter().all(is_fresh) {
+        // The voters that remain during an upgrade have a quorum, and each learner replaces one that is not part of it.
+        let is_ready = if is_upgrading { &learners } else { &chosen }.iter().all(is_fresh);
+        if now >= *self.difference_time.get_or_insert(now) + delay && is_ready {
             tracing::info!("changing the voters to {}", step.draft.join_node_names(&chosen));
             (step.draft.header.voters.current, step.draft.header.voters.outgoing) = (chosen, current);
             self.difference_time = None;
-            if is_redraw {
+            if is_redraw && !is_upgrading {
                 self.drawn_node_count = Some(node_count);
             }
         }
     }
 
-    fn list_lagging_nodes(&self, now: Duration, consensus: &Consensus) -> BTreeSet<NodeId> {
-        let timeout = Timer::VoterLagTimeout * consensus.get_committed().get_timeout_factor();
+    fn list_lagging_nodes(&self, now: Duration, consensus: &Consensus, timeout: Timer) -> BTreeSet<NodeId> {
+        let timeout = timeout * consensus.get_committed().get_timeout_factor();
         let is_lagging = |(node, tracking_time): &(&NodeId, &Duration)| {
             now >= consensus.get_current_time(now, node).unwrap_or(**tracking_time) + timeout
         };
@@ -167,6 +174,13 @@ fn choose_voters(
     };
     candidates.sort_by_cached_key(|(suitability, node)| (*suitability, !is_incumbent(node)));
     candidates.into_iter().take(voter_count).map(|(_, node)| node).collect()
+}
+
+/// Keeps the number of voters. Those of `current` that are no candidates remain unless each of them gets a substitute.
+fn replace_failed_voters(mut candidates: Vec<(Suitability, NodeId)>, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+    candidates.sort_by_key(|(suitability, node)| (!current.contains(node), *suitability));
+    let chosen = candidates.get(..current.len());
+    chosen.map_or_else(|| current.clone(), |chosen| chosen.iter().map(|(_, node)| *node).collect())
 }
 
 #[cfg(test)]

@@ -76,7 +76,13 @@ impl World {
         let revision = crate::Revision::default().build_successor(self.now.as_millis() as u64, 0);
         let source = SelectedSource { node: self.machines[0].id, location: name.into(), start_request: None };
         let selection = workload.map(|workload| (workload.into(), source));
-        let model = crate::AddedModel { name: name.into(), revision, first_revision: revision, selection };
+        let model = crate::AddedModel {
+            name: name.into(),
+            revision,
+            first_revision: revision,
+            selection,
+            known_revisions: [].into(),
+        };
         Request::ChangeSelection(SelectionChange::SetAddedModel(model.into()))
     }
 

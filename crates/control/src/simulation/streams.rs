@@ -72,6 +72,11 @@ impl World {
         if self.streams.is_router_absent {
             return;
         }
+        let chains = self.streams.running.iter().filter_map(|stream| state.chains.get_row(&stream.chain_id));
+        let first_nodes = chains.map(|chain| chain.stages[0].node);
+        for node in Vec::from_iter(first_nodes.filter(|node| self.find_process(*node).is_none())) {
+            self.call_process(0, |process, now| process.control.handle_refused_connection(now, node));
+        }
         let chains = || state.list_chains().filter(|(_, _, status)| status.state != ChainState::Replaced);
         self.streams.running.retain_mut(|stream| {
             let is_listed = |chain: &Chain| {
@@ -80,11 +85,14 @@ impl World {
                     && chain.context_tokens >= stream.key.context_tokens
             };
             let mut listed = Vec::from_iter(chains().filter(|(_, chain, _)| is_listed(chain)));
-            listed.retain(|(id, _, status)| *id == stream.chain_id || status.get_phase() != ChainPhase::Draining);
+            // A draining chain takes only a stream that has no other.
+            if listed.iter().any(|(_, _, status)| status.get_phase() != ChainPhase::Draining) {
+                listed.retain(|(id, _, status)| *id == stream.chain_id || status.get_phase() != ChainPhase::Draining);
+            }
             let has_own_chain = listed.iter().any(|(id, _, _)| *id == stream.chain_id);
             stream.destination = listed
                 .iter()
-                .find(|(_, _, status)| !has_own_chain && status.is_serving())
+                .find(|(_, _, status)| !has_own_chain && !status.is_pending() && status.outage_start_ms.is_none())
                 .map(|(id, _, _)| stream.destination.filter(|(known, _)| known == id).unwrap_or((*id, self.now)));
             if let Some((id, _)) = stream.destination.take_if(|(_, time)| self.now >= *time + self.streams.move_delay) {
                 (stream.chain_id, stream.is_early) = (id, true);

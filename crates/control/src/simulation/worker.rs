@@ -1,7 +1,7 @@
 //! A model of a node's worker: it fetches, reserves memory for, loads and links each chain of its confirmed view.
 
 use super::{build_workload, world::World};
-use crate::{ChainView, coordinator::list_hops};
+use crate::{ChainView, coordinator::list_hops, view::is_chain_for};
 use layerpool_planner::{compute_node_bytes, get_usable_bytes};
 use layerpool_types::{
     Availability, Chain, ChainId, ChainPhase, ChainReport, ChainUsage, ContentHash, HopFault, NodeId, ShardKey,
@@ -30,6 +30,8 @@ struct Task {
     /// When the last request ends, once the chain drains.
     idle_time: Option<Duration>,
     streams: Option<StreamSummary>,
+    /// The chain of a replaced model has drained since this task began, and has had no stream.
+    is_empty_standby: bool,
 }
 
 #[derive(Default)]
@@ -68,6 +70,9 @@ impl World {
                 hop_time,
                 idle_time,
                 streams,
+                is_empty_standby: chain.predecessor.is_some()
+                    && view.chains.contains(chain)
+                    && view.workload.as_ref().is_some_and(|served| !is_chain_for(&chain.chain, served)),
             };
             let mut activity = self.get_process(index).worker.tasks.entry(chain.id).or_insert(task).activity;
             let last_report = &self.get_process(index).worker.report;
@@ -185,10 +190,12 @@ impl World {
         task.linked_time = track_time(task.linked_time, down_hops.is_empty(), is_ring_closed);
         task.hop_time =
             track_time(task.hop_time, own_down_hop.is_none(), own_down_hop.is_some_and(|(_, is_closed)| is_closed));
-        if chain.phase == ChainPhase::Draining {
+        let has_streams = self.streams.running.iter().any(|stream| stream.chain_id == chain.id);
+        task.is_empty_standby &= chain.phase == ChainPhase::Draining && !has_streams;
+        if chain.phase == ChainPhase::Draining && !task.is_empty_standby {
             task.idle_time.get_or_insert(now + request_time);
         }
-        let has_requests = task.idle_time.is_none_or(|time| now < time);
+        let has_requests = !task.is_empty_standby && task.idle_time.is_none_or(|time| now < time);
         if id == first_node {
             task.streams = Some(self.streams.summarize_chain(chain, !has_requests));
         } else if down_hops.is_empty() {

@@ -98,9 +98,14 @@ pub async fn run_admin_subcommand(subcommand: AdminSubcommand) -> anyhow::Result
 /// Shows the cluster's progress while the command runs, and prints the reply.
 pub async fn send_command(options: &ClientOptions, command: &AdminCommand) -> anyhow::Result<()> {
     let client = options.build_client()?;
+    let is_model_command = matches!(
+        command,
+        AdminCommand::SetModel { .. } | AdminCommand::AddModel { .. } | AdminCommand::RemoveModel { .. }
+    );
+    let shows_status = is_model_command || console::user_attended_stderr();
     let message = tokio::select! {
         message = client.run_command(command) => message?,
-        never = super::progress::follow_remote_progress(&client) => match never {},
+        never = super::progress::follow_remote_progress(&client), if shows_status => match never {},
     };
     write_output(&format!("{}\n", sanitize_text(message.trim_end())));
     Ok(())

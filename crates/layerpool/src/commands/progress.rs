@@ -3,11 +3,11 @@
 use super::client::ApiClient;
 use super::status::format_summary;
 use super::terminal::{sanitize_line, write_notice};
-use crate::node::models::convert_progress;
+use crate::node::{models::convert_progress, name_confirmation::WAIT_NOTICE_PREFIX};
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 use layerpool_api::{ClusterStatus, Progress};
 use layerpool_model::ProgressCallback;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::time::Duration;
 
@@ -59,17 +59,25 @@ pub fn get_poll_interval(status: &ClusterStatus) -> Duration {
 }
 
 /// Shows the progress of the node behind `client` on a terminal, after a delay that quick commands never reach.
+/// Otherwise it only says why a committed change waits.
 pub async fn follow_remote_progress(client: &ApiClient) -> Infallible {
-    let mut display = ProgressDisplay::default();
+    let (mut display, mut printed_notices) = (ProgressDisplay::default(), BTreeSet::new());
     let mut interval = Duration::from_secs(1);
-    while console::user_attended_stderr() {
+    loop {
         tokio::time::sleep(interval).await;
-        if let Ok(status) = client.fetch_status().await {
+        let Ok(status) = client.fetch_status().await else { continue };
+        interval = get_poll_interval(&status);
+        if console::user_attended_stderr() {
             display.show_status(&status);
-            interval = get_poll_interval(&status);
+            continue;
+        }
+        interval *= 4;
+        for notice in status.warnings.into_iter().filter(|warning| warning.starts_with(WAIT_NOTICE_PREFIX)) {
+            if printed_notices.insert(notice.clone()) {
+                display.print_line(&format!("Warning: {}", sanitize_line(&notice)));
+            }
         }
     }
-    std::future::pending().await
 }
 
 /// Runs a blocking operation of the model crate under a bar.

@@ -3,7 +3,7 @@
 use super::models::{ModelOptions, ModelRequest};
 use super::{
     Node, admin, doctor,
-    model_names::{is_default_name, select_added_model},
+    model_names::{find_name_conflict, is_default_name, select_added_model},
     names::DisplayNames,
     start_options,
     status::{find_exiting_node, is_chain_intact},
@@ -73,6 +73,9 @@ impl Backend for Node {
         use_case: ModelUse,
     ) -> Option<Result<Arc<ServedModel>, String>> {
         let view = self.context.get_view();
+        if let Some(conflict) = find_name_conflict(&view, name, use_case) {
+            return Some(Err(conflict));
+        }
         Some(self.added_models.wait_for_model(select_added_model(&view, name, use_case)?).await)
     }
 

@@ -18,6 +18,7 @@ pub struct NodeContext {
     pub transport: Transport,
     pub membership: Membership,
     pub control: Control,
+    pub wait_notices: Arc<super::name_confirmation::WaitNotices>,
 }
 
 impl NodeContext {
@@ -60,7 +61,13 @@ impl NodeContext {
             reports,
         );
         tokio::spawn(store_rotated_secrets(transport.watch_admission(), credentials, path));
-        Ok(Self { data_directory: Arc::new(data_directory), transport, membership, control })
+        Ok(Self {
+            data_directory: Arc::new(data_directory),
+            transport,
+            membership,
+            control,
+            wait_notices: Arc::default(),
+        })
     }
 
     pub fn get_members(&self) -> Arc<MemberMap> {

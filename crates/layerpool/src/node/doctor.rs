@@ -26,17 +26,22 @@ pub fn format_names(names: &[String]) -> String {
     }
 }
 
-/// One warning for each history that a merge has discarded in the last week.
+/// One warning for each history that a merge has discarded in the last week, and for a name that it has left ambiguous.
 pub fn describe_discarded_histories(view: &ControlView) -> impl Iterator<Item = String> {
     const WARNING_DURATION: Duration = Duration::from_hours(7 * 24);
     let is_recent = |unix_seconds| {
         (std::time::UNIX_EPOCH + Duration::from_secs(unix_seconds)).elapsed().unwrap_or_default() < WARNING_DURATION
     };
     let histories = view.discarded_histories.iter().rev().filter(move |history| is_recent(history.unix_seconds));
-    let selections = view.discarded_selections.iter().rev().filter(move |record| is_recent(record.unix_seconds));
-    let selections = selections.take(MAX_LISTED_NAME_COUNT).map(|record| {
-        let workload = &record.description;
-        format!("a merge of forked histories discarded the `model set` of {workload}, and kept the other history's later one")
+    let selections = view.discarded_selections.iter().rev().map(|record| (record, "the `model set` of "));
+    let commands = selections.chain(view.discarded_additions.iter().rev().map(|record| (record, "")));
+    let commands = commands.filter(move |(record, _)| is_recent(record.unix_seconds));
+    let commands = commands.take(MAX_LISTED_NAME_COUNT).map(|(record, prefix)| {
+        format!(
+            "a merge of forked histories discarded {prefix}{}, and kept the other history's command, which is the later \
+             one if the machines' clocks were right: repeat the discarded command if it should apply",
+            record.description
+        )
     });
     let histories = histories.take(MAX_LISTED_NAME_COUNT).map(|history| {
         format!(
@@ -45,7 +50,7 @@ pub fn describe_discarded_histories(view: &ControlView) -> impl Iterator<Item = 
             history.description
         )
     });
-    histories.chain(selections)
+    histories.chain(commands).chain(super::model_names::describe_name_conflict(view))
 }
 
 /// Names the machines that slow a chain: those with a busy owner, and then those that are slow for another reason.

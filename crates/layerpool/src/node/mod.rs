@@ -19,7 +19,7 @@ mod ledger;
 mod metadata;
 mod model_names;
 pub mod models;
-mod name_confirmation;
+pub mod name_confirmation;
 mod names;
 mod owner;
 mod page_cache;

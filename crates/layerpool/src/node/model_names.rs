@@ -12,9 +12,26 @@ pub fn get_default_key(view: &ControlView) -> Option<ModelKey> {
     view.workload.as_ref().map(|workload| view.limit_context(get_workload_key(workload)))
 }
 
-/// `up --model` or a merge can give the default model the name of an added one, which it then hides.
 pub fn is_default_name(view: &ControlView, name: ModelNameHash) -> bool {
     view.workload.as_ref().is_some_and(|workload| ModelNameHash::new(&workload.profile.name) == name)
+}
+
+/// Present if a merge has given the default model and another chat model one name. That name then selects neither, since
+/// the clients of each would otherwise get the other's answers.
+pub fn describe_name_conflict(view: &ControlView) -> Option<String> {
+    let default = view.workload.as_ref()?;
+    let AddedModelView { name, workload, .. } = view.find_added_model(&default.profile.name)?;
+    (workload.model != default.model && !workload.profile.layers.is_empty()).then(|| {
+        format!(
+            "the default model and an added one both have the name {name}, so requests for it are refused: run \
+             `layerpool model remove {name}`, and add that model with another --name"
+        )
+    })
+}
+
+/// Why `name` selects no model for `use_case`, although the default model has it.
+pub fn find_name_conflict(view: &ControlView, name: ModelNameHash, use_case: ModelUse) -> Option<String> {
+    describe_name_conflict(view).filter(|_| use_case == ModelUse::Generation && is_default_name(view, name))
 }
 
 /// The added model `name`, or else for embeddings the first embedding model.
@@ -29,6 +46,9 @@ pub fn select_added_model(view: &ControlView, name: ModelNameHash, use_case: Mod
 }
 
 pub fn resolve_name(view: &ControlView, name: ModelNameHash, use_case: ModelUse) -> Option<ModelBinding> {
+    if find_name_conflict(view, name, use_case).is_some() {
+        return None;
+    }
     let added_key = select_added_model(view, name, use_case).map(|model| get_workload_key(&model.workload));
     let key = added_key.or(get_default_key(view).filter(|_| use_case == ModelUse::Generation))?;
     Some(ModelBinding { key, is_added: added_key.is_some() })

@@ -10,10 +10,19 @@ use layerpool_membership::{Member, MemberState};
 use layerpool_pipeline::fetch_bindings;
 use layerpool_transport::Service;
 use layerpool_types::{ModelNameHash, ModelUse, NodeId, UpgradePhase};
-use std::{collections::BTreeSet, time::Duration};
+use parking_lot::Mutex;
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 use tokio::time::{Instant, sleep, timeout};
 
-const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(15);
+/// The CLI prints the warnings that start with this, also without a terminal.
+pub const WAIT_NOTICE_PREFIX: &str = "the change is in force, but";
+const NOTICE_DELAY: Duration = Duration::from_secs(5);
+/// For the queries to all nodes together.
+const ROUND_TIMEOUT: Duration = Duration::from_secs(15);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_QUERY_COUNT: usize = 64;
@@ -28,31 +37,40 @@ enum QueryResult {
     Unconfirmed,
 }
 
-/// Waits until no chain for which `is_affected` holds can answer for `name` from another state than this node's. After
-/// `CONFIRMATION_TIMEOUT`, the error has the names of the machines that may.
-pub async fn confirm_name(
-    context: &NodeContext,
-    name: ModelNameHash,
-    is_affected: impl Fn(&ChainSummary) -> bool,
-) -> Result<(), String> {
-    confirm_chains(context, name, is_affected, 1).await
+/// Why each command on this node waits after its commit. Status shows them as warnings.
+#[derive(Default)]
+pub struct WaitNotices(Mutex<Vec<Weak<String>>>);
+
+impl WaitNotices {
+    /// The notice ends when the result is dropped.
+    fn add_notice(&self, text: String) -> Arc<String> {
+        let (notice, mut notices) = (Arc::new(text), self.0.lock());
+        notices.retain(|notice| notice.strong_count() > 0);
+        notices.push(Arc::downgrade(&notice));
+        notice
+    }
+
+    pub fn list_notices(&self) -> BTreeSet<String> {
+        self.0.lock().iter().filter_map(|notice| Some(notice.upgrade()?.to_string())).collect()
+    }
 }
 
-/// Like `confirm_name`, for a committed change, which can neither be refused nor be reported as in force. It therefore has
-/// no timeout. It ends early once `is_replaced`, and fails only if an upgrade waits for it. Status names the absent
-/// machines meanwhile.
+/// Waits until no chain for which `is_affected` holds can answer for `name` from another state than this node's.
+///
+/// The change is committed, so it can neither be refused nor be reported as complete, and the wait has no timeout. It
+/// ends early once `is_replaced`, and fails only if an upgrade waits for it.
 pub async fn wait_for_confirmation(
     context: &NodeContext,
     name: ModelNameHash,
     is_affected: impl Fn(&ChainSummary) -> bool,
     is_replaced: impl Fn(&ControlView) -> bool,
 ) -> Result<(), ControlError> {
-    let mut is_logged = false;
+    let mut notice = None;
     while !is_replaced(&context.get_view())
-        && let Err(node_names) = confirm_name(context, name, &is_affected).await
+        && let Err(node_names) = confirm_chains(context, name, &is_affected).await
     {
         let problem = format!(
-            "the change is in force, but {node_names} cannot be reached and could keep answering with the former model: \
+            "{WAIT_NOTICE_PREFIX} {node_names} cannot be reached and could keep answering with the former model: \
              reconnect each, or run `layerpool remove` for it"
         );
         let own_phase = context.get_members().get(&context.get_id()).and_then(|member| member.facts.upgrade.phase);
@@ -61,24 +79,24 @@ pub async fn wait_for_confirmation(
                 "`layerpool upgrade` has interrupted the command; {problem}"
             )));
         }
-        if !std::mem::replace(&mut is_logged, true) {
+        let text = format!("{problem}. The command waits for that; Ctrl-C ends the wait and keeps the change");
+        if notice.replace(context.wait_notices.add_notice(text)).is_none() {
             tracing::warn!("a command about a model waits: {problem}");
         }
     }
     Ok(())
 }
 
-/// A chain in the state needs the confirmation of any of its first `stage_count` stages.
+/// After `NOTICE_DELAY`, the error has the names of the machines that have not confirmed `name`.
 async fn confirm_chains(
     context: &NodeContext,
     name: ModelNameHash,
     is_affected: impl Fn(&ChainSummary) -> bool,
-    stage_count: usize,
 ) -> Result<(), String> {
-    let (deadline, mut current_nodes) = (Instant::now() + CONFIRMATION_TIMEOUT, BTreeSet::new());
+    let (deadline, mut current_nodes) = (Instant::now() + NOTICE_DELAY, BTreeSet::new());
     loop {
         let view = context.get_view();
-        let list_nodes = |chain: ChainSummary| Vec::from_iter(chain.nodes.into_iter().take(stage_count));
+        let list_nodes = |chain: ChainSummary| Vec::from_iter(chain.nodes.into_iter().take(1));
         // Each set needs the confirmation of one node.
         let mut node_sets = Vec::from_iter(list_chains(&view).filter(&is_affected).map(list_nodes));
         node_sets.retain(|nodes| !nodes.iter().any(|node| current_nodes.contains(node)));
@@ -87,7 +105,7 @@ async fn confirm_chains(
         let retired_sets = Vec::from_iter(retired_sets);
         let nodes = BTreeSet::from_iter(node_sets.iter().chain(&retired_sets).flatten().copied());
         let queries = futures::stream::iter(nodes).map(|node| query_node(context, &view, node, name));
-        let queries = queries.buffer_unordered(MAX_CONCURRENT_QUERY_COUNT).take_until(sleep(CONFIRMATION_TIMEOUT));
+        let queries = queries.buffer_unordered(MAX_CONCURRENT_QUERY_COUNT).take_until(sleep(ROUND_TIMEOUT));
         let results: Vec<_> = queries.collect().await;
         current_nodes
             .extend(results.iter().filter(|(_, result)| *result == QueryResult::Current).map(|(node, _)| *node));
@@ -109,23 +127,6 @@ async fn confirm_chains(
     }
 }
 
-fn has_other_default_model(chain: &ChainSummary, workload: &Workload) -> bool {
-    chain.added_name.is_none() && chain.model.hash != workload.model
-}
-
-/// Fails if a chain of another model could outlast a change to `workload`. One reachable stage suffices to end a chain,
-/// so the change remains the remedy for the loss of the others.
-pub async fn check_default_chains(context: &NodeContext, workload: &Workload) -> Result<(), ControlError> {
-    let name = ModelNameHash::new(&workload.profile.name);
-    let result = confirm_chains(context, name, |chain| has_other_default_model(chain, workload), usize::MAX).await;
-    result.map_err(|node_names| {
-        ControlError::Unavailable(format!(
-            "nothing was changed, because {node_names} cannot be reached and could keep answering with the former model: \
-             reconnect each, or run `layerpool remove` for it"
-        ))
-    })
-}
-
 /// The warning of status about the absent machines that have retired chains.
 pub fn describe_retired_chains(context: &NodeContext, view: &ControlView) -> Option<String> {
     let members = context.get_members();
@@ -133,7 +134,7 @@ pub fn describe_retired_chains(context: &NodeContext, view: &ControlView) -> Opt
     let chains = view.retired_chains.iter().filter(|chain| chain.nodes.iter().all(is_absent));
     let nodes = Some(BTreeSet::from_iter(chains.map(|chain| chain.nodes[0]))).filter(|nodes| !nodes.is_empty())?;
     Some(format!(
-        "{} may still run a replaced chain, so changes of models can be refused: reconnect each, or run `layerpool remove` for it",
+        "{} may still run a replaced chain, so commands about models can wait: reconnect each, or run `layerpool remove` for it",
         join_node_names(context, view, nodes)
     ))
 }
@@ -142,7 +143,8 @@ pub fn describe_retired_chains(context: &NodeContext, view: &ControlView) -> Opt
 pub async fn confirm_default_model(context: &NodeContext, workload: &Workload) -> Result<(), ControlError> {
     let name = ModelNameHash::new(&workload.profile.name);
     let serves_other_model = |view: &ControlView| view.workload.as_ref().is_none_or(|own| own.model != workload.model);
-    wait_for_confirmation(context, name, |chain| has_other_default_model(chain, workload), serves_other_model).await
+    let has_other_model = |chain: &ChainSummary| chain.added_name.is_none() && chain.model.hash != workload.model;
+    wait_for_confirmation(context, name, has_other_model, serves_other_model).await
 }
 
 fn list_chains(view: &ControlView) -> impl Iterator<Item = ChainSummary> {

@@ -101,6 +101,7 @@ impl StatusBuilder {
             warnings: (list_network_warnings(&self.context, &members, &names).into_iter())
                 .chain(super::doctor::describe_discarded_histories(&view))
                 .chain(super::name_confirmation::describe_retired_chains(&self.context, &view))
+                .chain(self.context.wait_notices.list_notices())
                 .chain(describe_slow_stages(&view, &members, &names))
                 .chain(super::upgrade::describe_upgrade(&self.context, &members))
                 .chain(super::upgrade::describe_restart_problems(&members, &names))

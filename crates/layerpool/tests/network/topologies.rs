@@ -353,6 +353,30 @@ async fn node_whose_firewall_starts_later_still_learns_new_plans() -> Result<()>
 }
 
 #[tokio::test]
+async fn leader_whose_firewall_starts_later_commits_large_commands() -> Result<()> {
+    if skip_unless_root("leader_whose_firewall_starts_later_commits_large_commands") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 4])?;
+    let mut cluster = start_cluster(&testbed, 0..4).await?;
+    // The second command runs on a machine that accepts no connection either.
+    for (context_tokens, has_sender_firewall) in [(256, false), (128, true)] {
+        let status = cluster.wait_for_status("a leader exists", TIMEOUT, |status| status.leader.is_some()).await?;
+        let leader =
+            cluster.nodes.iter().find(|node| Some(&node.name) == status.leader.as_ref()).context("no leader")?;
+        let sender = cluster.nodes.iter().rfind(|node| node.name != leader.name).context("no other node")?;
+        for node in [leader].into_iter().chain(has_sender_firewall.then_some(sender)) {
+            add_input_rules(&testbed, node.host_index, "iifname eth0 tcp flags syn / syn,ack drop")?;
+        }
+        let output = sender.run_cli(&["model", "set", &format!("--context={context_tokens}")])?;
+        assert_contains(&output, &format!("{context_tokens} tokens"));
+        wait_for_answer(&mut cluster).await?;
+        (0..4).try_for_each(|index| testbed.get_network()?.get_namespace(index).run_nft("flush ruleset"))?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn doctor_names_a_one_way_udp_filter_and_a_slow_link() -> Result<()> {
     if skip_unless_root("doctor_names_a_one_way_udp_filter_and_a_slow_link") {
         return Ok(());

@@ -114,6 +114,8 @@ pub(crate) struct AccessProber {
     /// When the round trip and the loss may be published again without a change of rate.
     next_latency_time: Instant,
     is_inbound_blocked: bool,
+    /// Connections have arrived since the last failed attempt, so the next failure may be a short disturbance.
+    was_reachable: bool,
     next_dial_back_time: Instant,
     /// The last peer whose ping was too quick to have crossed Wi-Fi.
     wired_peer: Option<NodeId>,
@@ -128,6 +130,7 @@ impl AccessProber {
             states: BTreeMap::new(),
             published: AccessLink::default(),
             is_inbound_blocked: false,
+            was_reachable: false,
             next_latency_time: Instant::now(),
             next_dial_back_time: Instant::now(),
             wired_peer: None,
@@ -459,7 +462,8 @@ impl AccessProber {
         Ok((rates, up.round_trip.min(down.round_trip), up.byte_count + down.byte_count))
     }
 
-    /// Inbound connections count as blocked while none has ever arrived, although a peer has tried.
+    /// Inbound connections count as blocked while none has arrived, although a peer has tried. After a member has reported
+    /// a failure, only later connections count, and two attempts must fail.
     async fn check_inbound(&mut self) {
         let transport = &self.prober.driver.transport;
         if !transport.has_accepted_connection()
@@ -468,10 +472,13 @@ impl AccessProber {
         {
             let peers = self.select_peers(2);
             let calls = peers.iter().map(|(peer, _)| self.prober.call_peer::<bool>(*peer, Request::DialBack));
-            if futures::future::join_all(calls).await.iter().any(Result::is_ok) {
+            if futures::future::join_all(calls).await.iter().any(Result::is_ok)
+                && !std::mem::take(&mut self.was_reachable)
+            {
                 (self.is_inbound_blocked, self.next_dial_back_time) = (true, Instant::now() + DIAL_BACK_INTERVAL);
             }
         }
+        self.was_reachable |= transport.has_accepted_connection();
         self.is_inbound_blocked &= !transport.has_accepted_connection();
     }
 

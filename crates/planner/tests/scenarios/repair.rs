@@ -183,19 +183,36 @@ fn a_slot_that_its_own_chain_cannot_hold_returns_on_another_chain_or_on_both_tog
     }
 }
 
-#[test]
-fn a_slot_returns_if_three_intact_chains_must_be_rebuilt_for_it() {
-    let mut simulation = build_simulation(&["node 6 2.6 50 CABLE"]);
+/// Chains of four slots that fill their machines. Three must be rebuilt for a thirteenth slot.
+fn build_fragmented_simulation(chain_count: usize) -> Simulation {
+    let mut simulation = build_simulation(&[&format!("node {} 2.6 50 CABLE", 2 * chain_count)]);
     simulation.workload.session_count = 13;
     // A slot's cache is larger than the one copy of the weights that merging two chains saves.
     let profile = &simulation.workload.profile;
     let kv_bytes_per_token: u64 = profile.layers.iter().map(|layer| layer.kv_bytes_per_token).sum();
     simulation.workload.context_tokens = (sum_model_disk_bytes(profile) * 5 / 4 / kv_bytes_per_token) as u32;
-    simulation.chains = [[0, 1], [2, 3], [4, 5]].map(|indexes| build_chain(&simulation, 4, indexes)).into();
+    simulation.chains = (0..chain_count).map(|index| build_chain(&simulation, 4, [2 * index, 2 * index + 1])).collect();
     for stage in simulation.chains.iter().flat_map(|current| &current.chain.stages) {
         let node = simulation.pool.nodes.get_mut(&stage.node).unwrap();
         node.budget_bytes = get_required_budget_bytes(stage.memory.get_total_bytes());
     }
+    simulation
+}
+
+#[test]
+fn three_intact_chains_are_rebuilt_for_a_slot_after_a_long_absence() {
+    let mut simulation = build_fragmented_simulation(4);
+    simulation.chains[3] = build_chain(&simulation, 1, [6, 7]);
+    ["node-6", "node-7"].into_iter().for_each(|name| simulation.fail_node(name));
+    simulation.run_seconds(590);
+    assert!(simulation.history.is_empty());
+    simulation.run_seconds(40);
+    assert_eq!(simulation.count_slots(), 13, "{:?}", simulation.error);
+}
+
+#[test]
+fn a_slot_returns_if_three_intact_chains_must_be_rebuilt_for_it() {
+    let mut simulation = build_fragmented_simulation(3);
     simulation.run_seconds(30);
     assert_eq!(simulation.count_slots(), 13, "{:?}", simulation.error);
     assert_eq!(simulation.history[0].1.replaced, [0, 1, 2]);

@@ -1,10 +1,13 @@
 //! Replaces a chain that has no fault by a standby that waiting streams need.
 
 use super::{PlanJob, Proposal, is_chain_for};
-use crate::{chain_status::ChainState, coordinator::preconditions::Preconditions, state::State};
+use crate::{
+    chain_status::ChainState, coordinator::preconditions::Preconditions, members::has_stage_shards, state::State,
+};
 use layerpool_planner::{
-    Change, CurrentChain, Decision, Inputs, PolicyState, Pool, Workload, estimate_transfer_seconds, is_over_budget,
-    plan_reclamation, plan_takeover,
+    Change, ChangeKind, CurrentChain, Decision, Inputs, Planner, PolicyState, Pool, Workload,
+    estimate_transfer_seconds, get_required_budget_bytes, get_usable_bytes, is_over_budget, plan_reclamation,
+    plan_takeover, sum_assigned_bytes,
 };
 use layerpool_types::{Availability, Chain, ChainId, ChainPhase, Stage};
 use std::cell::LazyCell;
@@ -71,11 +74,40 @@ impl PlanJob {
     }
 
     fn has_shards(&self, chain: &Chain) -> bool {
-        chain.stages.iter().all(|stage| {
-            let facts = self.members.get(&stage.node).map(|member| &member.facts);
-            let mut keys = stage.list_shards(chain.get_layer_count());
-            facts.is_some_and(|facts| keys.all(|key| facts.has_shard(chain.model, key)))
-        })
+        has_stage_shards(&self.members, chain)
+    }
+
+    /// Moves layers, with all slots, out of the memory that the standby of a replaced model needs.
+    pub(super) fn plan_memory_release(
+        &self,
+        policy: &PolicyState,
+        workload: &Workload,
+        chains: &[CurrentChain],
+    ) -> Vec<Change> {
+        let Preconditions { reserved_bytes, full_nodes, .. } = &self.preconditions;
+        if reserved_bytes.is_empty() {
+            return Vec::new();
+        }
+        let mut pool = self.build_pool(workload);
+        for (id, node) in pool.nodes.iter_mut() {
+            let Some(byte_count) = reserved_bytes.get(id) else { continue };
+            let stages = chains.iter().flat_map(|current| &current.chain.stages);
+            // Stages that share weights with the standby may fit beside it, although the sum does not.
+            let kept_bytes = if full_nodes.contains(id) { 0 } else { sum_assigned_bytes(stages, *id) };
+            let free_bytes = get_usable_bytes(node.budget_bytes).saturating_sub(*byte_count);
+            node.budget_bytes = get_required_budget_bytes(free_bytes.max(kept_bytes)).min(node.budget_bytes);
+        }
+        let inputs = Inputs { workload, pool: &pool, chains };
+        let mut changes = Planner::default().decide_changes(policy, self.clock_ms, inputs).changes;
+        changes.retain(|change| {
+            let slot_count: u32 = change.replaced.iter().map(|index| chains[*index].chain.slot_count).sum();
+            change.kind == ChangeKind::Drain
+                && change.added.iter().map(|layout| layout.slot_count).sum::<u32>() >= slot_count
+        });
+        for change in &mut changes {
+            change.reason = "the answers of the former model have lost a stage, and their standby needs memory".into();
+        }
+        changes
     }
 
     /// Makes the draining nodes available whose chain in `state` has lost another stage and has streams. Such a node

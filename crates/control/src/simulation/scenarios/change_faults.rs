@@ -115,8 +115,10 @@ fn run_short_fault(seed: u64) -> Result<(), String> {
     let resume_time = world.run_until(Duration::from_secs(30), World::is_answer_running)?;
     let loss_time = loss_time.or(world.run_until(end_time - world.now, is_lost)?);
     // The change itself may be moving the resumed answer by now, which takes one load.
-    let is_moving = |world: &World| world.checker.newest.statuses.iter_rows().all(|(_, status)| status.is_pending());
-    if is_moving(world) {
+    let mut statuses = world.checker.newest.statuses.iter_rows().map(|(_, status)| status);
+    let is_moving = statuses.all(|status| status.find_waiting_epoch().is_some() && !status.is_pending_repair());
+    drop(statuses);
+    if is_moving {
         world.run_until(world.load_time + Duration::from_secs(1), World::is_answer_running)?;
     }
     if loss_time.is_some() || resume_time.is_none() || !world.is_answer_running() {
@@ -139,6 +141,22 @@ fn answer_leaves_a_slowly_fetching_standby_once_the_lost_machine_returns() {
 #[test]
 fn answer_outlasts_the_loss_of_a_stage_that_its_draining_chain_shares_with_the_successor() {
     run_short_fault(900_197).unwrap();
+}
+
+/// Shows why `run_short_fault` cannot require a running answer at a fixed instant.
+#[test]
+fn drain_without_any_fault_suspends_its_answer_for_one_load_whenever_the_transfer_ends() {
+    for transfer_seconds in [5, 26] {
+        let mut world = World::start_serving(1, &[(4, WIRED_LINK); 4], false);
+        (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
+        (world.ticks_per_shard, world.load_time) = (u32::MAX, Duration::from_secs(8));
+        world.start_change(Change::Drain, world.find_target());
+        world.run_seconds(1);
+        world.assert_throughout(transfer_seconds, World::is_answer_running);
+        world.ticks_per_shard = 1;
+        world.wait_until(2, |world| !world.is_answer_running());
+        assert_eq!(world.wait_until(10, World::is_answer_running).as_secs(), 8);
+    }
 }
 
 #[test]

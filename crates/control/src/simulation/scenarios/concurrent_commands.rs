@@ -1,6 +1,6 @@
 //! An owner's command beside a `model set` or a fault, under a running answer.
 
-use super::standbys::start_answer;
+use super::standbys::{start_answer, start_answer_with_two_spares};
 use crate::{
     Workload,
     simulation::{
@@ -10,13 +10,16 @@ use crate::{
         steps::{FAULTS, Fault, build_host_fleet, build_other_workload, build_shorter_workload},
     },
 };
-use layerpool_types::Availability;
+use layerpool_types::{Availability, ChainPhase, LinkEstimate};
 use rand::{
     Rng, SeedableRng,
     seq::{IndexedRandom, SliceRandom},
 };
 use rand_chacha::ChaCha8Rng;
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU32, Ordering},
+    time::Duration,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Command {
@@ -76,7 +79,7 @@ fn run_commands(seed: u64, owner_command: Command) -> Result<(), String> {
         format!("{failure} after {commands:?} on machine {index}, {delay:?} apart\n{}", world.describe_plans())
     };
     let loss_time = world.run_until(Duration::from_secs(45), |world| world.streams.failure_count > 0)?;
-    // `answer_of_a_replaced_model_outlasts_a_pause` has this case.
+    // The remaining machines do not hold both chains. `answer_of_a_replaced_model_outlasts_a_pause_without_spare_memory` has this case.
     let has_replaced_model = commands[1] == Command::Pause
         && model_command != Command::SetSessions
         && world.checker.newest.get_served_workload().is_some_and(|served| **served != build_workload(0));
@@ -147,19 +150,156 @@ fn answer_outlasts_a_pause_beside_a_model_command() {
     assert_seeds_pass(60, |seed| run_commands(seed, Command::Pause));
 }
 
+/// Returns once the model of `command` serves beside the chain of a running answer, with the machines of that chain.
+fn replace_model_of_answer(seed: u64, command: Command, fleet: &[(u32, LinkEstimate)]) -> Option<(World, Vec<usize>)> {
+    let mut world = start_answer(seed, fleet);
+    let stages = world.list_stage_machines();
+    world.start_command(command, 0);
+    let is_replaced =
+        |world: &World| world.list_views().all(|view| view.workload.as_deref() != Some(&build_workload(0)));
+    world.run_until(Duration::from_secs(60), is_replaced).unwrap()?;
+    assert!(world.is_answer_running());
+    Some((world, stages))
+}
+
+#[test]
+fn answer_of_a_replaced_model_outlasts_a_pause() {
+    let (mut world, stages) = replace_model_of_answer(1, Command::SetModel, &[(12, WIRED_LINK); 4]).unwrap();
+    world.start_command(Command::Pause, stages[0]);
+    world.run_seconds(45);
+    assert!(world.is_answer_running(), "{}", world.describe_plans());
+}
+
 #[test]
 #[should_panic(expected = "known bug replaced-model-has-no-standby")]
-fn answer_of_a_replaced_model_outlasts_a_pause() {
-    let mut world = start_answer(1, &[(12, WIRED_LINK); 4]);
-    let index = world.list_stage_machines()[0];
-    world.start_command(Command::SetModel, 0);
-    world.wait_until(60, |world| {
-        world.list_views().all(|view| view.workload.as_deref() == Some(&build_other_workload()))
-    });
-    assert!(world.is_answer_running());
-    world.start_command(Command::Pause, index);
+fn answer_of_a_replaced_model_outlasts_a_pause_without_spare_memory() {
+    // Any two of the machines hold one model, and not both.
+    let fleet = [vec![(0, WIRED_LINK)], vec![(10, WIRED_LINK); 3]].concat();
+    let (mut world, stages) = replace_model_of_answer(1, Command::SetModel, &fleet).unwrap();
+    world.start_command(Command::Pause, stages[0]);
     world.run_seconds(45);
+    assert!(world.is_fully_serving());
     assert!(world.is_answer_running(), "known bug replaced-model-has-no-standby");
+}
+
+#[test]
+fn answer_of_a_replaced_model_outlasts_the_loss_of_any_stage() {
+    let scenario_count = AtomicU32::new(0);
+    assert_seeds_pass(120, |seed| {
+        let random = &mut ChaCha8Rng::seed_from_u64(!seed);
+        let (host_count, layer_count) = *[(4, 12), (6, 6), (8, 4), (5, 9), (7, 8)].choose(random).unwrap();
+        let fleet = [vec![(0, WIRED_LINK)], vec![(layer_count, WIRED_LINK); host_count]].concat();
+        let command = *[Command::SetModel, Command::SetContext].choose(random).unwrap();
+        // Otherwise the new chain waits for the memory of the answer's.
+        let Some((mut world, stages)) = replace_model_of_answer(seed, command, &fleet) else { return Ok(()) };
+        scenario_count.fetch_add(1, Ordering::Relaxed);
+        world.streams.move_delay = Duration::from_millis(random.random_range(0..2000));
+        world.run_seconds(random.random_range(0..20));
+        let (target, fault) = (*stages.choose(random).unwrap(), FAULTS.get(random.random_range(0..5)));
+        match fault {
+            Some(fault) => world.start_fault(*fault, target),
+            None => world.start_command(Command::Pause, target),
+        }
+        // The chains of the new model have only short requests.
+        let (chain_id, request_time) = (world.streams.running[0].chain_id, world.request_time);
+        world.request_time = Duration::from_secs(1);
+        world.run_until(Duration::from_secs(80), |world| !world.list_chain_ids().contains(&chain_id))?;
+        world.request_time = request_time;
+        let has_moved = |world: &World| world.streams.move_count > 0 && world.is_answer_running();
+        if world.run_until(Duration::from_secs(20), has_moved)?.is_none() {
+            return Err(format!(
+                "{fault:?} of {target} among {host_count} x {layer_count}\n{}",
+                world.describe_plans()
+            ));
+        }
+        world.assert_throughout(90, World::is_answer_running);
+        assert!(world.is_fully_serving(), "{}", world.describe_plans());
+        (world.request_time, world.answer_start_time) = (Duration::from_secs(1), None);
+        world.run_seconds(5);
+        assert!(world.checker.newest.get_served_workload().is_some_and(|served| **served != build_workload(0)));
+        Ok(())
+    });
+    assert!(scenario_count.into_inner() > 0);
+}
+
+#[test]
+fn answer_outlasts_a_freeze_of_its_first_stage_beside_a_change_of_context() {
+    assert_seeds_pass(40, |seed| {
+        let random = &mut ChaCha8Rng::seed_from_u64(!seed);
+        let (host_count, layer_count) = *[(4, 4), (5, 4), (3, 6), (6, 6), (3, 12)].choose(random).unwrap();
+        let mut world =
+            start_answer(seed, &[vec![(0, WIRED_LINK)], vec![(layer_count, WIRED_LINK); host_count]].concat());
+        world.load_time = Duration::from_millis(*[300, 4000].choose(random).unwrap());
+        world.streams.move_delay = Duration::from_millis(random.random_range(0..2000));
+        let first_stage = world.list_stage_machines()[0];
+        world.start_command(Command::SetContext, 0);
+        world.wait_until(30, |world| world.has_phase(ChainPhase::Draining));
+        world.run_for(Duration::from_millis(random.random_range(0..3000)))?;
+        world.start_fault(Fault::Freeze, first_stage);
+        world.run_seconds(random.random_range(1..30));
+        world.end_fault(first_stage);
+        world.run_seconds(30);
+        world.is_answer_running().then_some(()).ok_or_else(|| world.describe_plans())
+    });
+}
+
+#[test]
+fn answer_whose_router_is_absent_outlasts_two_commands_however_new_the_router_or_the_leader() {
+    assert_seeds_pass(24, |seed| {
+        // With the exit of the only stage, no later report names the router.
+        let fleet = [vec![(0, WIRED_LINK); 7], vec![(12, WIRED_LINK); 3]].concat();
+        let mut world = start_answer(seed, &fleet);
+        let router = (1..7).find(|index| !world.list_voter_machines().contains(index)).unwrap();
+        (world.load_time, world.request_time) = (Duration::from_millis(300), Duration::from_secs(1));
+        world.run_seconds(seed / 2 % 3);
+        world.streams.router = Some(world.machines[router].id);
+        let has_new_leader = seed % 2 == 1;
+        world.run_for(Duration::from_millis(if has_new_leader { 4000 } else { 400 }))?;
+        let target = world.find_target();
+        assert_ne!(target, world.get_leader_index());
+        world.start_fault(Fault::Freeze, router);
+        world.start_fault(Fault::Kill, target);
+        world.wait_until(20, |world| !world.list_stage_machines().contains(&target) && world.is_fully_serving());
+        if has_new_leader {
+            world.run_seconds(seed / 2 % 3);
+            let leader = world.get_leader_index();
+            world.start_fault(Fault::Freeze, leader);
+            world.wait_until(10, |world| world.get_leader_index() != leader);
+            world.end_fault(leader);
+        }
+        world.start_command(Command::SetModel, 0);
+        world.run_seconds(25);
+        world.request_time = Duration::from_secs(600);
+        world.end_fault(router);
+        world.wait_until(10, World::is_answer_running);
+        world.assert_throughout(30, World::is_answer_running);
+        Ok(())
+    });
+}
+
+#[test]
+fn answer_whose_router_is_absent_outlasts_the_loss_of_the_leader_that_ran_it_and_a_model_command() {
+    let fleet = [(0, WIRED_LINK), (12, WIRED_LINK), (12, WIRED_LINK), (0, WIRED_LINK)];
+    let start_cluster = |seed| {
+        let mut world = World::start_unprotected_answer(seed, &fleet);
+        world.start_fault(Fault::Freeze, 0);
+        world.wait_until(10, |world| world.get_leader_index() != 0);
+        world.end_fault(0);
+        world.wait_until(10, World::has_converged);
+        (world.get_leader_index() == 1 && world.list_voter_machines() == [0, 1, 2].into()).then_some(world)
+    };
+    let mut world = (0..100).find_map(start_cluster).unwrap();
+    assert_eq!(world.list_stage_machines(), [1]);
+    (world.answer_start_time, world.streams.router) = (Some(world.now), Some(world.machines[3].id));
+    world.run_seconds(1);
+    world.start_fault(Fault::Freeze, 3);
+    world.start_fault(Fault::Kill, 1);
+    world.wait_until(20, |world| world.list_stage_machines() == [2] && world.is_fully_serving());
+    world.start_command(Command::SetModel, 0);
+    world.run_seconds(25);
+    world.request_time = Duration::from_secs(600);
+    world.end_fault(3);
+    world.wait_until(10, World::is_answer_running);
 }
 
 #[test]
@@ -198,6 +338,18 @@ fn answer_outlasts_the_loss_of_a_stage_at_the_start_of_a_drain_of_another() {
         world.wait_until(60, |world| !world.list_stage_machines().contains(&drained));
         Ok(())
     });
+}
+
+#[test]
+#[should_panic(expected = "known bug streams-fail-beside-two-commands")]
+fn answer_outlasts_the_loss_of_a_stage_after_the_drain_of_its_spare() {
+    let (mut world, target, spare) = start_answer_with_two_spares();
+    world.start_command(Command::Drain, spare);
+    world.run_seconds(60);
+    world.kill_processes([target]);
+    world.run_seconds(90);
+    assert!(world.is_fully_serving());
+    assert!(world.is_answer_running(), "known bug streams-fail-beside-two-commands");
 }
 
 #[test]

@@ -278,6 +278,17 @@ fn pair_commits_although_its_voter_cannot_write() {
 }
 
 #[test]
+#[should_panic(expected = "known bug sole-voter-stalled-disk")]
+fn pair_commits_although_the_disk_of_its_voter_has_stalled() {
+    let mut world = start_cluster(3, 2);
+    let voter = world.get_leader_index();
+    world.machines[voter].write_delay = Duration::from_secs(3600);
+    world.submit_request(voter, Request::Synchronize);
+    world.run_seconds(300);
+    assert!(world.run_request(1 - voter, Request::Synchronize).is_ok(), "known bug sole-voter-stalled-disk");
+}
+
+#[test]
 fn vote_returns_to_the_sole_stage_once_it_can_write() {
     let mut world = World::start_serving(1, &[(12, WIRED_LINK), (0, WIRED_LINK)], true);
     assert_eq!(world.list_voter_machines(), [0].into());
@@ -653,7 +664,6 @@ fn plan_that_a_recovery_behind_a_partition_discards_is_named_on_every_node() {
 }
 
 #[test]
-#[should_panic(expected = "known bug voter-not-replaced-beside-other-release")]
 fn failed_voter_is_replaced_while_another_runs_another_release() {
     let mut world = start_cluster(1, 7);
     let leader = world.get_leader_index();
@@ -661,9 +671,14 @@ fn failed_voter_is_replaced_while_another_runs_another_release() {
     let id = world.machines[followers[0]].id;
     world.get_process(leader).control.set_other_release_nodes([id].into());
     world.kill_processes([followers[0], followers[1]]);
-    world.run_seconds(120);
-    let is_replaced = !world.list_voter_machines().contains(&followers[1]);
-    assert!(is_replaced, "known bug voter-not-replaced-beside-other-release");
+    // A machine that reboots into the other release keeps its vote.
+    let voters = world.list_voter_machines();
+    world.assert_throughout(80, |world| world.list_voter_machines() == voters);
+    world.run_seconds(40);
+    let voters = world.list_voter_machines();
+    assert!(!voters.contains(&followers[1]) && voters.contains(&followers[0]) && voters.len() == 5, "{voters:?}");
+    world.kill_processes([followers[2]]);
+    create_key(&mut world, leader, "ana");
 }
 
 #[test]
@@ -687,4 +702,70 @@ fn voter_on_another_release_keeps_its_vote_until_it_stops_or_is_removed() {
         }
         world.wait_until(15, |world| !world.list_voter_machines().contains(&upgraded));
     }
+}
+
+/// Submits the first request on the side of the voters and the second after a recovery, and merges the histories.
+fn merge_requests(build_request: impl Fn(&mut World, usize, usize) -> Request) -> World {
+    let mut world = start_cluster(2, 4);
+    let recovered = (0..4).find(|index| !world.list_voter_machines().contains(index)).unwrap();
+    isolate_machines(&mut world, &[recovered]);
+    recover_quorum(&mut world, recovered);
+    for (request_index, index) in [(recovered + 1) % 4, recovered].into_iter().enumerate() {
+        let request = build_request(&mut world, request_index, index);
+        world.run_request(index, request).unwrap();
+        world.run_seconds(1);
+    }
+    world.blocked_pairs.clear();
+    world.run_seconds(30);
+    assert!(world.list_views().all(|view| view.unmerged_models.is_empty()));
+    world
+}
+
+#[test]
+fn merge_keeps_a_default_model_and_an_added_model_of_one_name() {
+    for addition_index in 0..2 {
+        let world = merge_requests(|world, request_index, index| match request_index == addition_index {
+            true => world.build_addition("model-1", Some(build_workload(5))),
+            false => world.start_model_command(index, build_workload(1), false),
+        });
+        for view in world.list_views() {
+            assert_eq!(view.requested_workload.as_deref(), Some(&build_workload(1)));
+            assert!(view.find_added_model("model-1").is_some(), "addition_index is {addition_index}");
+        }
+    }
+}
+
+#[test]
+fn merge_names_the_discarded_addition_whichever_clock_is_ahead() {
+    for discarded_index in 0..2 {
+        let world = merge_requests(|world, request_index, _| {
+            let mut request = world.build_addition("small", Some(build_workload(5 + request_index as u8)));
+            if let Request::ChangeSelection(SelectionChange::SetAddedModel(model)) = &mut request {
+                let clock_offset_ms = if request_index == discarded_index { 0 } else { 3_600_000 };
+                std::sync::Arc::make_mut(model).revision.unix_milliseconds += clock_offset_ms;
+            }
+            request
+        });
+        for view in world.list_views() {
+            assert_eq!(*view.added_models[0].workload, build_workload(6 - discarded_index as u8));
+            let [record] = &view.discarded_additions[..] else { panic!("{:?}", view.discarded_additions) };
+            assert!(record.description.contains(&format!("model-{}", 5 + discarded_index)), "{record:?}");
+        }
+    }
+}
+
+#[test]
+fn node_that_has_missed_commands_about_an_added_model_reports_no_discarded_one() {
+    let mut world = start_cluster(2, 4);
+    world.run_request(0, world.build_addition("small", Some(build_workload(5)))).unwrap();
+    world.wait_until(10, World::has_converged);
+    world.kill_processes([3]);
+    for workload in [None, Some(build_workload(6))] {
+        world.run_request(0, world.build_addition("small", workload)).unwrap();
+    }
+    world.start_process(3);
+    world.wait_until(20, World::has_converged);
+    world.assert_throughout(5, |world| {
+        world.list_views().all(|view| view.unmerged_models.is_empty() && view.discarded_additions.is_empty())
+    });
 }

@@ -508,3 +508,24 @@ fn answer_that_starts_during_a_reactivation_moves_to_the_chain_of_another_contex
         Ok(())
     });
 }
+
+#[test]
+fn answer_of_25_minutes_outlasts_a_change_of_sessions_and_a_restart_with_one_plan() {
+    assert_seeds_pass(12, |seed| {
+        let mut world = World::start_with_copies(seed, 3);
+        (world.request_time, world.answer_start_time) = (Duration::from_secs(1500), Some(world.now));
+        world.run_seconds(12);
+        let epoch = world.get_epoch();
+        world.start_slow_change(Workload { session_count: SESSION_COUNT - 1, ..build_workload(0) });
+        world.run_seconds([0, 10, 70, 600][seed as usize % 4]);
+        world.start_process(world.list_stage_machines()[seed as usize % 3]);
+        world.run_seconds(1);
+        world.wait_until(10, World::is_answer_running);
+        world.wait_until(70, |world| world.count_serving_slots() > 0);
+        world.assert_throughout(800, |world| world.is_answer_running() && world.count_serving_slots() > 0);
+        world.answer_start_time = None;
+        world.complete_change();
+        assert_eq!((world.get_epoch(), world.streams.failure_count), (epoch + 1, 0), "{}", world.describe_plans());
+        Ok(())
+    });
+}

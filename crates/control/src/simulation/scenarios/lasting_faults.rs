@@ -179,11 +179,8 @@ fn cut_between_the_leader_and_an_adjacent_stage_is_a_failed_path() {
 #[test]
 fn chain_alternates_between_wired_machines_and_isolated_wireless_clients() {
     assert_seeds_pass(20, |seed| {
-        let mut world = World::new(seed, &[vec![(3, WIRED_LINK); 2], vec![(3, WIRELESS_LINK); 5]].concat(), None);
-        world.wait_until(10, World::is_fully_serving);
-        // A wireless node that loses an announcement hears of the commit with the reply to its next report.
-        world.wait_until(5, World::has_recovered);
-        world.run_seconds(15);
+        let mut world =
+            World::start_serving(seed, &[vec![(3, WIRED_LINK); 2], vec![(3, WIRELESS_LINK); 5]].concat(), true);
         world
             .blocked_pairs
             .extend((2..7).flat_map(|from| (2..7).map(move |to| (from, to))).filter(|(from, to)| from != to));

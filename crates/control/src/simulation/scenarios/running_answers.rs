@@ -296,11 +296,10 @@ fn drain_on_four_machines_lets_an_answer_of_three_hours_continue() {
 }
 
 #[test]
-#[should_panic(expected = "known bug short-return-blames-hop")]
 fn three_freezes_with_short_returns_between_them_give_no_hop_a_penalty() {
     for seed in 0..9 {
         let mut world = World::start_unprotected_answer(seed, &build_host_fleet(7));
         freeze_stage(&mut world, seed, &[5, 5, 15]).unwrap();
-        assert_eq!(sum_hop_penalties(&world), 0.0, "known bug short-return-blames-hop");
+        assert_eq!(sum_hop_penalties(&world), 0.0, "seed {seed}");
     }
 }

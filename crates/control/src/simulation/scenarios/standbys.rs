@@ -26,6 +26,22 @@ pub(super) fn start_answer(seed: u64, fleet: &[(u32, LinkEstimate)]) -> World {
     world
 }
 
+/// Returns an answer on four wired machines, one of those, and the only spare on which its plan covers that one's loss.
+/// The spares are machines 4 and 5.
+pub(super) fn start_answer_with_two_spares() -> (World, usize, usize) {
+    let world = start_answer(1, &[vec![(3, WIRED_LINK); 4], vec![(4, WIRELESS_LINK); 2]].concat());
+    let standby = world
+        .checker
+        .newest
+        .iter_open_listings()
+        .flat_map(|listing| listing.list_standbys())
+        .map(|chain| Vec::from_iter(chain.stages.iter().map(|stage| get_machine_index(stage.node))));
+    let machines = standby.filter(|machines| machines.contains(&0)).min().unwrap();
+    let target = (1..4).find(|index| !machines.contains(index)).unwrap();
+    let spare = (4..6).find(|index| machines.contains(index)).unwrap();
+    (world, target, spare)
+}
+
 /// Requires that the answer runs on another chain in time, while no transfer is possible.
 #[track_caller]
 pub(super) fn assert_takeover(world: &mut World) {
@@ -313,4 +329,19 @@ fn standby_awaits_the_answer_of_the_machine_that_is_cut_off() {
         world.answer_start_time = None;
         world.wait_until(60, World::has_all_slots);
     }
+}
+
+#[test]
+fn standby_takes_over_within_a_second_of_the_kill_of_the_only_stage() {
+    assert_seeds_pass(6, |seed| {
+        let mut world = World::start_unprotected_answer(seed, &[(0, WIRED_LINK), (12, WIRED_LINK), (12, WIRED_LINK)]);
+        world.answer_start_time = Some(world.now);
+        world.run_seconds(1);
+        let [target] = world.list_stage_machines()[..] else { return Err(world.describe_plans()) };
+        world.run_for(Duration::from_millis(500 * (seed % 6)))?;
+        world.kill_processes([target]);
+        world.wait_until(1, World::has_new_chain);
+        assert_takeover(&mut world);
+        Ok(())
+    });
 }

@@ -50,6 +50,7 @@ pub fn convert_state(state: &released::State) -> State {
         }),
         discarded_selections: Table::default(),
         retired_chains: Table::default(),
+        discarded_additions: Table::default(),
     }
 }
 

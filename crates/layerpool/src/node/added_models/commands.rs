@@ -2,12 +2,8 @@
 
 use super::{AddedModels, capacity::check_replacement, running_commands::RunningCommand, status::describe_model};
 use crate::node::{
-    context::NodeContext,
-    defaults::resolve_cache_directory,
-    model_names::get_workload_key,
-    models::ModelRequest,
-    name_confirmation::{confirm_name, wait_for_confirmation},
-    names::DisplayNames,
+    context::NodeContext, defaults::resolve_cache_directory, model_names::get_workload_key, models::ModelRequest,
+    name_confirmation::wait_for_confirmation, names::DisplayNames,
 };
 use anyhow::{Context, bail, ensure};
 use layerpool_api::ClusterState;
@@ -139,12 +135,6 @@ async fn commit_selection(
         chain_name => key.is_some() && (chain_name.is_none() || chain.is_embedding_model),
     };
     command.wait_for_later_commands().await?;
-    confirm_name(context, name_hash, is_affected).await.map_err(|node_names| {
-        ControlError::Unavailable(format!(
-            "nothing was changed, because {node_names} cannot be reached and could keep answering for {name} with \
-             another model: reconnect each, or run `layerpool remove` for it"
-        ))
-    })?;
     context.control.synchronize_view().await.context("nothing was changed")?;
     let view = context.get_view();
     ensure!(
@@ -156,7 +146,13 @@ async fn commit_selection(
     let last_position = view.added_models.iter().map(|model| model.first_revision).max().unwrap_or_default();
     let first_revision =
         view.find_added_model(name).map_or_else(|| last_position.create_successor(), |model| model.first_revision);
-    let model = AddedModel { name: name.into(), revision: start.revision, first_revision, selection };
+    let model = AddedModel {
+        name: name.into(),
+        revision: start.revision,
+        first_revision,
+        selection,
+        known_revisions: [].into(),
+    };
     context.control.change_selection(SelectionChange::SetAddedModel(model.into())).await?;
     drop(command);
     let is_replaced = |view: &ControlView| find_revision(view, name_hash) != Some(start.revision);

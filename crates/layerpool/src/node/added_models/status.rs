@@ -17,19 +17,18 @@ pub(super) fn describe_model(context: &NodeContext, model: &AddedModelView, name
     let chain = model.chains.iter().find(|chain| chain.phase != ChainPhase::Draining);
     // A chain stays committed while a restarted stage looks for its shards.
     let lacks_weights = chain.is_some_and(|chain| chain.is_broken) && !has_weights(context, &model.workload);
-    let chain = chain.filter(|_| !lacks_weights);
+    let is_serving = chain.is_some_and(|chain| {
+        chain.phase == ChainPhase::Active && !chain.is_broken && !has_absent_stage(&chain.chain, &context.get_members())
+    });
+    // Without a leader, no chain activates or is replaced.
+    let quorum_problem = describe_missing_quorum(context, names).filter(|_| !is_serving);
+    let chain = chain.filter(|_| !lacks_weights && quorum_problem.is_none());
     let stages = chain.iter().flat_map(|chain| &chain.chain.stages);
     AddedModelStatus {
         name: model.name.clone(),
         is_embedding_model: model.workload.profile.layers.is_empty(),
         state: match chain {
-            Some(chain)
-                if chain.phase == ChainPhase::Active
-                    && !chain.is_broken
-                    && !has_absent_stage(&chain.chain, &context.get_members()) =>
-            {
-                ClusterState::Serving
-            }
+            Some(_) if is_serving => ClusterState::Serving,
             Some(_) => ClusterState::Loading,
             None => ClusterState::Waiting,
         },
@@ -37,8 +36,17 @@ pub(super) fn describe_model(context: &NodeContext, model: &AddedModelView, name
         context_tokens: model.workload.context_tokens,
         chain: chain.map(|chain| chain.id.to_string()),
         nodes: stages.map(|stage| names.get_name(&stage.node)).collect(),
-        problem: if lacks_weights { Some(MISSING_WEIGHTS_PROBLEM.into()) } else { describe_problem(context, model) },
+        problem: if lacks_weights {
+            Some(MISSING_WEIGHTS_PROBLEM.into())
+        } else {
+            quorum_problem.or_else(|| describe_problem(context, model))
+        },
     }
+}
+
+fn describe_missing_quorum(context: &NodeContext, names: &DisplayNames) -> Option<String> {
+    let voters = Vec::from_iter(context.get_view().missing_voters.iter().map(|voter| names.get_name(voter)));
+    (!voters.is_empty()).then(|| format!("the voters have no quorum: switch on {}", voters.join(", ")))
 }
 
 fn has_weights(context: &NodeContext, workload: &Workload) -> bool {

@@ -195,6 +195,7 @@ impl ShardSupply {
                 name: old.name,
                 revision: view.get_added_revision().build_successor(0, rand::random()),
                 first_revision: old.first_revision,
+                known_revisions: [].into(),
             }))
         } else {
             return Ok(());

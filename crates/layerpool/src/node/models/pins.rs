@@ -2,11 +2,12 @@
 
 use super::ShardSupply;
 use layerpool_control::{ControlView, RetainedModel};
+use layerpool_membership::MemberState;
 use layerpool_types::{NodeId, ShardSet};
 use std::collections::BTreeMap;
 
 impl ShardSupply {
-    /// Applies the newest view. Until a view is confirmed, the store evicts nothing.
+    /// Applies the newest view. Until a leader has confirmed a view, the store evicts nothing.
     pub fn update_pins(&self) {
         let _lock = self.pin_lock.lock();
         let (view, id) = (self.context.get_view(), self.context.get_id());
@@ -19,7 +20,16 @@ impl ShardSupply {
         let chains = self.context.list_own_chains(&view).chain(self.context.list_own_added_chains(&view));
         let chain_pins = chains.map(|chain| (chain.chain.model, self.context.list_own_shards(&chain.chain)));
         self.store.set_backups(view.workload.as_ref().map(|workload| (workload.model, view.backup_shards.clone())));
-        self.store.set_pins(pins.chain(chain_pins).collect());
+        self.update_retention();
+        self.store.replace_pins(pins.chain(chain_pins).collect(), view.is_confirmed_by_leader);
+    }
+
+    /// A merge with the history of an absent member may select a model that this state does not know.
+    pub(super) fn update_retention(&self) {
+        let (view, members) = (self.context.get_view(), self.context.get_members());
+        let is_absent = |id| members.get(id).is_none_or(|member| member.state == MemberState::Dead);
+        let may_merge = view.may_be_fork && view.nodes.iter().any(|(id, record)| !record.is_removed && is_absent(id));
+        self.store.retain_former_shards(may_merge);
     }
 }
 

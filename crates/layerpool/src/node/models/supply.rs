@@ -148,6 +148,7 @@ impl ShardSupply {
                 () = clock.sleep_until_tick(CHECK_INTERVAL) => {}
             }
             self.reconcile_sources();
+            self.update_retention();
         }
     }
 
@@ -194,7 +195,7 @@ impl ShardSupply {
             if handle.is_some_and(|handle| handle.get_coverage().is_detached) {
                 shards.retain(|&(model, key)| !self.has_other_holder(model, key));
             }
-            let is_needed = may_have_weights && !shards.is_empty();
+            let is_needed = may_have_weights && (!shards.is_empty() || !view.is_confirmed_by_leader);
             if !is_needed {
                 sources.remove(key);
             }

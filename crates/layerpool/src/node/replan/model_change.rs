@@ -5,7 +5,7 @@ use crate::node::{
     admin::is_model_lost,
     draft_status::wait_for_drafter,
     models::{ModelOptions, ModelRequest, OpenedModel},
-    name_confirmation::{check_default_chains, confirm_default_model},
+    name_confirmation::confirm_default_model,
 };
 use anyhow::{Context, bail, ensure};
 use layerpool_control::{ControlError, ControlView, ModelSelection, SelectedSource, SelectionChange, Workload};
@@ -30,15 +30,26 @@ impl PlanCommands {
         let result = self.run_change(id, source, options).await;
         self.model_changes.send_modify(|ids| _ = ids.remove(&id));
         self.shards.reconcile_sources();
-        result
+        // No other change waits for this step, which lasts as long as a machine is absent.
+        let (outcome, new_model) = result?;
+        if let Some(workload) = new_model {
+            confirm_default_model(&self.context, &workload).await?;
+        }
+        Ok(outcome)
     }
 
-    async fn run_change(&self, id: u64, source: Option<String>, options: ModelOptions) -> anyhow::Result<String> {
+    /// Returns the outcome, and the workload if a chain may still have another model.
+    async fn run_change(
+        &self,
+        id: u64,
+        source: Option<String>,
+        options: ModelOptions,
+    ) -> anyhow::Result<(String, Option<Workload>)> {
         self.context.control.synchronize_view().await.context("the model was not changed")?;
         if source.is_none()
             && let Some(workload) = self.shards.change_start_options(&options).await?
         {
-            return Ok(format!("The cluster will serve {workload} as soon as it can."));
+            return Ok((format!("The cluster will serve {workload} as soon as it can."), None));
         }
         let view = self.context.get_view();
         let replaced = view.get_latest_revision();
@@ -85,9 +96,6 @@ impl PlanCommands {
         let view = self.context.get_view();
         let selects_model = view.active_epoch > 0
             && (opened.is_some() || view.workload.as_ref().is_some_and(|served| served.model != workload.model));
-        if selects_model {
-            check_default_chains(&self.context, &workload).await?;
-        }
         // A change that started later takes precedence, even if its source takes longer to read.
         self.model_changes.subscribe().wait_for(|ids| ids.last() == Some(&id)).await?;
 
@@ -100,15 +108,13 @@ impl PlanCommands {
             result => result?,
         }
         let outcome = self.wait_for_selection(&selection, is_provisional, &earlier_view).await?;
-        if selects_model {
-            confirm_default_model(&self.context, &workload).await?;
-        }
         let had_draft = earlier_view.model.as_ref().is_some_and(|model| model.get_current().draft.is_some());
-        Ok(match wait_for_drafter(&self.context).await {
+        let outcome = match wait_for_drafter(&self.context).await {
             Some(description) => format!("{outcome} Draft model: {description}."),
             None if had_draft => format!("{outcome} It has no draft model."),
             None => outcome,
-        })
+        };
+        Ok((outcome, selects_model.then_some(workload)))
     }
 
     /// Waits until `selection` serves. A provisional one that cannot is withdrawn. `earlier_view` precedes its commit.

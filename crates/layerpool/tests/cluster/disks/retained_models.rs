@@ -277,3 +277,28 @@ async fn deleted_file_of_a_removed_model_is_closed_if_another_node_has_its_share
     };
     wait_until("the node closes the file", TIMEOUT, check_files).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn state_of_an_outdated_member_evicts_no_last_copy() -> Result<()> {
+    let mut cluster = start_first_node(SMALL_MODEL, &[(200, 45), (1, 1), (1, 1), (1, 1)]).await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let status = cluster.wait_for_status("three nodes vote", TIMEOUT, |status| status.voters.len() == 3).await?;
+    let index = (1..4).min_by_key(|index| status.voters.contains(&cluster.nodes[*index].name)).unwrap_or(1);
+    cluster.nodes.swap(1, index);
+    wait_for_answer(&cluster.nodes[1], "any").await?;
+    cluster.nodes[1].kill_process();
+    let path = write_model_file(&cluster.nodes[0], "other.gguf", &OTHER_MODEL_ARGUMENTS)?;
+    cluster.nodes[0].run_cli(&["model", "set", &path])?;
+    fs::remove_file(&path)?;
+    wait_for_shard_bytes(&cluster.nodes[..1], LARGE_MODEL_BYTES).await?;
+    cluster.nodes.iter_mut().for_each(Node::kill_process);
+    fs::remove_file(cluster.nodes[0].data_directory.join("control.redb"))?;
+    cluster.nodes[..2].iter_mut().try_for_each(restart_node)?;
+    // Eviction would follow within seconds of the confirmation by the outdated member, or of its recovery.
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    wait_for_shard_bytes(&cluster.nodes[..1], LARGE_MODEL_BYTES).await?;
+    wait_until("the outdated member recovers", TIMEOUT, async || cluster.nodes[1].run_cli(&["recover"])).await?;
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    wait_for_shard_bytes(&cluster.nodes[..1], LARGE_MODEL_BYTES).await
+}

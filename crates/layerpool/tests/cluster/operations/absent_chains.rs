@@ -8,10 +8,13 @@ use layerpool_testbed::{
 use std::{
     io,
     path::Path,
-    process::{Command, Output},
+    process::{Command, Output, Stdio},
     time::Duration,
 };
-use tokio::task::JoinHandle;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    task::JoinHandle,
+};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_layerpool");
 
@@ -29,9 +32,14 @@ async fn refused_connection_does_not_confirm_an_added_name() -> Result<()> {
     let stage_name = &status.chains[0].stages[0].node;
     let index = cluster.nodes.iter().position(|node| node.name == *stage_name).context("the stage is a node")?;
     cluster.nodes[index].kill_process();
-    let result = cluster.nodes[(index + 1) % 4].run_cli(&["model", "add", "synthetic:micro,layers=2", "--name=small"]);
-    let error = format!("{:#}", result.err().context("the command succeeded")?);
-    assert!(error.contains(&format!("because {stage_name} cannot be reached")), "{error}");
+    let node = &cluster.nodes[(index + 1) % 4];
+    let mut command = node.create_cli_command(&["model", "add", "synthetic:micro,layers=2", "--name=small"]);
+    command.stderr(Stdio::piped());
+    let mut process = tokio::process::Command::from(command).kill_on_drop(true).spawn()?;
+    let mut lines = BufReader::new(process.stderr.take().context("no standard error")?).lines();
+    let notice = tokio::time::timeout(TIMEOUT, lines.next_line()).await??.context("the command has ended")?;
+    assert!(notice.contains(&format!("but {stage_name} cannot be reached")), "{notice}");
+    assert!(tokio::time::timeout(Duration::from_secs(10), process.wait()).await.is_err(), "the command has ended");
     Ok(())
 }
 
@@ -96,12 +104,31 @@ async fn upgrade_interrupts_a_model_set_that_awaits_a_lost_chain() -> Result<()>
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn model_set_awaits_the_return_of_a_chain_that_is_lost_after_its_check() -> Result<()> {
+async fn model_set_awaits_the_return_of_a_chain_that_is_lost_after_its_commit() -> Result<()> {
     let (mut cluster, command) = freeze_former_chain(BINARY.as_ref()).await?;
-    // The check before a commit gives up after 15 s.
+    // This outlasts several rounds of queries.
     tokio::time::sleep(Duration::from_secs(20)).await;
     cluster.nodes[1].resume_process()?;
     let output = tokio::time::timeout(TIMEOUT, command).await???;
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn model_add_returns_if_the_quorum_is_lost_while_the_model_loads() -> Result<()> {
+    let (mut cluster, _) = start_voters(BINARY.as_ref(), [165_000_000, 1_000_000, 1_000_000]).await?;
+    let mut command =
+        cluster.nodes[0].create_cli_command(&["model", "add", "synthetic:sparse,layers=60", "--name=large"]);
+    cluster.nodes[2].run_cli(&["memory", "600MB"])?;
+    let command = tokio::task::spawn_blocking(move || command.output());
+    let is_placed = async || {
+        let status: serde_json::Value = cluster.nodes[0].endpoint.fetch_json("/cluster/status").await?;
+        status["added_models"][0]["chain"].as_str().map(drop).context("it is not placed")
+    };
+    wait_until("the model is placed", TIMEOUT, is_placed).await?;
+    cluster.nodes[1..].iter_mut().try_for_each(|node| node.pause_process())?;
+    let output = String::from_utf8(tokio::time::timeout(TIMEOUT, command).await???.stdout)?;
+    // The model may have loaded before the freeze.
+    assert!(output.contains("the voters have no quorum") || output.contains("serving on"), "{output}");
     Ok(())
 }

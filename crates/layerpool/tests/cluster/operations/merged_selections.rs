@@ -113,3 +113,29 @@ async fn merged_command_outlasts_the_return_of_a_former_source() -> Result<()> {
     }
     check_requested_model(&cluster).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn name_that_a_merge_gives_to_two_models_selects_neither() -> Result<()> {
+    const NAME: &str = "synthetic-micro";
+    let (mut cluster, path) = prepare_file_cluster(2)?;
+    start_with_copies(&mut cluster, &path).await?;
+    cluster.nodes[1].kill_process();
+    restore_leader(&cluster.nodes[0]).await?;
+    cluster.nodes[0].run_cli(&["model", "add", "synthetic:micro,layers=2", "--name", NAME])?;
+    cluster.nodes[0].kill_process();
+    cluster.nodes[1].start_process()?;
+    recover_node(&cluster.nodes[1]).await?;
+    cluster.nodes[1].run_cli(&["model", "set", "synthetic:micro"])?;
+    cluster.nodes[0].start_process()?;
+    wait_for_warning(&mut cluster, "both have the name synthetic-micro").await?;
+    let client = ChatClient::new(&cluster.nodes[1].endpoint, TIMEOUT);
+    let request_answer = async |name: &str| {
+        let mut request = create_single_turn_request(20, 8, 1);
+        request["model"] = name.into();
+        client.complete_request(request).await
+    };
+    wait_until("another name selects the default model", TIMEOUT, async || request_answer("any").await).await?;
+    assert!(request_answer(NAME).await.is_err());
+    cluster.nodes[1].run_cli(&["model", "remove", NAME])?;
+    request_answer(NAME).await.map(drop)
+}
