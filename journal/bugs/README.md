@@ -219,6 +219,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Hundreds of strict tools were refused in the tagged formats](many-tagged-tools-refused.md)
 - [A missing closing tag merged two arguments](missing-closing-tag.md)
 - [An optional property is lost if the model writes a later one first](optional-property-cannot-follow.md)
+- [A response format turned indented JSON into `{}`](masked-whitespace-empties-json.md)
 - [Qwen3-Coder's lists came back as strings](python-literal-argument.md)
 - [A key was repeated to satisfy `minProperties`](repeated-key-satisfies-min-properties.md)
 - [A restricted string of a tagged call is changed under a grammar](restricted-tagged-string-needs-quotes.md)
@@ -244,6 +245,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [The PDF reader dropped letters and whole runs](pdf-drops-overlapping-text.md)
 - [Texts of a history were replaced, dropped or fused](history-text-lost-or-fused.md)
 - [Some cut calls were not continued, and a completed message was](cut-call-not-continued.md)
+- [A continued answer lost its reasoning](continued-answer-loses-reasoning.md)
+- [`reasoning_effort` alone did not turn thinking on](effort-does-not-enable-thinking.md)
 - [A long tool loop was flattened, and DeepSeek V4 got a wrong type and no effort](prompt-differs-silently.md)
 - [Four kinds of valid chat request got 400](valid-chat-requests-refused.md)
 - [Follow-ups were computed again, because their prompt changed earlier text](follow-up-differs-from-earlier-prompt.md)

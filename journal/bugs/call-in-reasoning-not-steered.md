@@ -15,6 +15,8 @@ The parser takes the valid blocks that end the output, and an invalid one before
 
 **Remainder.** After an unclosed fence, nothing could take the place of the stop token: closing the fence turns the call into text without a word, and repeating it turns [an example into a call](calls-lost-or-invented.md). Under a forced format, `</think>` in a draft's JSON string still ends the reasoning, and the model then writes its call again.
 
+No mask can steer a call in an open fence without a wrong answer elsewhere. Up to the stop token, "a fence, then an invalid call" is also the start of an example with placeholders, which a strict tool [must not change](strict-tool-changes-text.md). At the stop token there are three choices: an error, the call as text, or a second, valid call. The second loses a real call silently, and the third runs a function that the model only quoted. The error is the only one that is never a wrong answer.
+
 **Cost.** The repeated call's tokens, and up to four copies of the matcher. A seed gives other text if the model tried to stop in its reasoning.
 
 **Tests.** In crates/chat/tests/chat/calls.rs: `model_that_stops_after_an_invalid_call_in_its_reasoning_closes_it_instead`, `call_that_ends_the_reasoning_can_have_its_end_marker_in_a_json_string`, and the restored assertions of `constrained_call_can_end_the_reasoning` and `every_constrained_output_with_calls_in_its_reasoning_parses_to_valid_calls`. `mask_refuses_an_invalid_call_after_an_unclosed_fence` is the expected failure.

@@ -1,6 +1,6 @@
 # Calls were lost in reasoning and prose, and invented from examples
 
-Id: F32, connectors-4, break2-chat-1, break2-chat-4. Status: partly fixed. Known as J13. An example in a fence that the model never closes is the same text as a call after a stray fence, and a real call in a closed fence is the same text as an example, so no parser can tell them apart. `example_in_a_fence_that_is_never_closed_is_text` is the expected failure. [Reasoning is no longer masked](strict-tool-changes-text.md).
+Id: F32, connectors-4, break2-chat-1, break2-chat-4. Status: partly fixed. Known as J13. An example in a fence that the model never closes is the same text as a call after a stray fence, and a real call in a closed fence is the same text as an example, so no parser can tell them apart. `example_in_a_fence_that_is_never_closed_is_text` and `real_call_in_a_closed_fence_is_a_call` are the expected failures. [Reasoning is no longer masked](strict-tool-changes-text.md).
 
 Found by a model-run check of failures that users of other servers have reported. A call without a preceding `</think>`
 stayed in the reasoning. A start marker named in prose turned the next valid call into text. An example in a code fence

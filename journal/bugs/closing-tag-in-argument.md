@@ -42,3 +42,7 @@ An escape would need a model that was trained to write it. [The manual](../../do
 
 Token ids do not help where the closing tag is one token, since a prompt encodes that text as the same token within a value. Nor can a mask remove the error for an unclosed tag: a model that omits a closing tag writes the same text as one that quotes a head.
 The random walks therefore accept that error only if the mask itself shows that the output has opened an argument within a value (`is_ambiguous` in crates/chat/tests/chat/main.rs). Their fragments provoke that in about a quarter of the walks.
+They continue until 150 outputs of each format have parsed to exactly their calls.
+
+A schema does not separate the readings either. Where it allows the next head, both are valid. Where it does not, the model has either quoted that head or added an argument, and the second is the common case, which the mask steers. Reading it as part of the value would turn every invented argument into a corrupted string.
+The same holds for an undeclared name that occurs twice: keeping one value would hide a cut, and masking the second name would invent another. `check_sampled_texts` accepts that error only if the output does repeat a name.

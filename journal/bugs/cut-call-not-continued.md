@@ -1,6 +1,6 @@
 # Some cut calls were not continued, and a completed message was
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G37.
 
@@ -16,8 +16,15 @@ A model-run tester found three remainders, which are fixed:
 - One line feed preceded each earlier call of the continued message. A probe now finds the template's own separators.
 - Later prompts kept the fragment if it spelled a value differently (`True`, `\u00e9`, `1e3`), or had no marker, as in Llama 3. The comparison now ignores spellings (`fragment_of_a_continued_call_is_omitted_whatever_its_spelling`).
 
-**Remainder.** gpt-oss's commentary reaches the client as text, so a continuation cannot tell it from an answer, and continues it in the `final` channel, where the call is never made. `cut_commentary_is_continued_in_its_channel` is the expected failure. A cut directly after a whole call starts a new turn, so a second call is not made either. In `/v1/messages`, the fragment stays in later prompts unless its parts are joined, as the manual asks. No fix of these was tried.
+**Commentary.** gpt-oss's commentary reaches the client as text, so a continuation took it for an answer and continued the `final` channel, where no call is made. A node keeps no state, so only the text can carry the channel. If the request has tools, a text that is cut in or after commentary now ends with `<|cut_commentary|>`. The continuation reopens that channel, and no prompt has the marker (`cut_commentary_is_continued_in_its_channel`).
+Withholding cut commentary was rejected, since a limit below its length would never advance. So was returning it as reasoning, which takes it from the answer.
 
-**Cost.** None.
+**After a whole call.** Such a message started a new turn, without a result. Its prompt now ends after the call, also if the start of the next marker follows. In the formats whose block has several calls, a block that is cut before its end marker is text, so that the model can still add to it.
+A call that follows a cut one in a later message completes it, so the protocols no longer merge the two first (`reply_that_is_cut_anywhere_after_its_first_call_is_continued_with_the_second`; `reply_that_is_cut_directly_after_a_call_is_continued` in crates/api/tests/http).
+An earlier tester's sweep cut a reply of Qwen3, DeepSeek, Mistral and gpt-oss at every token, in three protocols. Every continuation made the remaining calls.
+
+Within one message, a fragment beside whole calls starts a further call. The manual therefore asks to join parts, and to drop a fragment whose call has arrived.
+
+**Cost.** A client that does not continue cut commentary shows the marker. A final message with calls and no results gets the rest of that reply, which can be empty, instead of a new turn. With DeepSeek, Kimi and MiniMax, a limit just before a block's end marker returns its calls as text.
 
 **Tests.** The tests `cut_*` and `markers_of_a_continued_call_are_control_tokens` in crates/chat/tests/chat/histories.rs; `completed_final_message_is_not_continued_by_default` and `message_with_a_call_and_the_start_of_another_is_continued` in crates/api/tests/http/histories.rs.

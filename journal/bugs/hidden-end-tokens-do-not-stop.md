@@ -1,6 +1,6 @@
 # Output ran on after end-of-generation tokens that stop llama.cpp
 
-Id: s3-clients, second minor find. Status: fixed. Its regression, that a safetensors model stopped at separators where Transformers continues, is fixed too.
+Id: s3-clients, second minor find. Status: partly fixed. Its regression, that a safetensors model stopped where Transformers continues, is fixed for separators. It remains for undeclared ends of a turn or a text; `checkpoint_continues_after_an_undeclared_end_of_a_sequence` is the expected failure.
 
 Found by a model-run test of clients, which compared generated GGUF files with llama-server.
 
@@ -14,7 +14,7 @@ They are not stored, so no hash changes, and a cluster whose model file is gone 
 
 **Regression.** The metadata did not record the file format, so SmolLM2-135M stopped at `<reponame>` under a logit bias. A checkpoint with an undeclared separator or padding token now has the option `continues_at_separators`. Its output shows those tokens, since hiding them would join two files. The former shards are incomplete encodings of the new one, so a selected model keeps serving and status names `model set`.
 
-**Kept differences.** In both formats, generation stops at undeclared ends of a turn or a text, such as `<|im_end|>`, since a chat would otherwise run on. A token with such a text that is not a control token is shown and does not stop. The keys `tokenizer.ggml.fim_*_token_id` are not read.
+**Kept differences.** In both formats, generation stops at undeclared ends of a turn or a text, such as `<|im_end|>`, since a chat would otherwise run on into an invented turn. That would be a wrong answer for every checkpoint that omits one, so no change was tried. `ignore_eos` continues. A token with such a text that is not a control token is shown and does not stop. The keys `tokenizer.ggml.fim_*_token_id` are not read.
 
 **Cost.** With a GGUF file, a completion that is meant to span several files ends at the first separator, unless it sets `ignore_eos`. Qwen's, Kimi's and SmolLM2's checkpoints get another hash, so their `model set` computes the stored conversations again.
 

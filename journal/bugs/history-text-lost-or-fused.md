@@ -1,6 +1,6 @@
 # Texts of a history were replaced, dropped or fused
 
-Status: partly fixed. A document in a result still loses unknown fields within its `source`. No fix was tried; `document_in_a_result_keeps_the_other_fields_of_its_source` is the expected failure.
+Status: fixed.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G28.
 
@@ -25,6 +25,10 @@ Another tester suspected that an answer loses its text before `</think>`. It did
 That escape also reached a prefill that closes the prompt's reasoning, which a tester found with two end markers. In a continued message without reasoning, a marker that starts it or ends a line is now left to the template (`continued_message_can_close_the_reasoning_of_the_prompt`).
 
 A later tester found that a record lost its `url` if its file was read, and that a result which is no string had its long numbers rounded. Both are kept (`result_keeps_its_digits_and_the_url_of_a_file_that_is_read`).
+
+That rule brought the loss back for an answer that shows such a block, as a model-run tester found. A marker that ends a line now closes the reasoning only if the generation prompt opens it and the text has no `<think>` of its own. That text then [stays in the prompt](continued-answer-loses-reasoning.md).
+
+A record also lost the fields within its `source`, a second name, a second data field, and a `context` that is no string. It now keeps every field that was not read, at its position, also in the blocks of its source and beside audio (`document_in_a_result_keeps_the_other_fields_of_its_source`).
 
 **Cost.** In `/v1/messages`, the parts of a cut answer in the middle of a history are now separate turns, since nothing marks them. Every history is rendered twice. Reasoning that a client sends in an answer without its `<think>` stays in the prompt.
 

@@ -1,6 +1,6 @@
 # Output can violate an unsupported keyword of a schema that is not strict
 
-Status: partly fixed. `oneOf` counts as `anyOf`, and `unevaluatedItems`, `unevaluatedProperties` and dynamic references are not checked.
+Status: fixed.
 
 **Found by** a model-run tester, at aaf55d4e. Known as H17.
 
@@ -10,10 +10,16 @@ Status: partly fixed. `oneOf` counts as `anyOf`, and `unevaluatedItems`, `uneval
 
 **Fix.** Refusing such a schema was [a bug](valid-chat-requests-refused.md), since pydantic writes these keywords. So the validator now applies them, and crates/chat/src/reply_validator.rs checks every answer that the model has ended. A violation is `invalid_answer`. Under a `tool_choice` that forces or lists tools, a violation by a tool that is not strict is `invalid_tool_call`, as is a forced call that is malformed.
 
-**Rejected.** The members of a hand-written `oneOf` often overlap for every value, so checking it would fail every request with such a tool.
+The validator also requires that only one member of a `oneOf` matches, and applies `unevaluatedItems`, `unevaluatedProperties`, and JavaScript's `\b` and `\<`. A dynamic reference [becomes a static one](optional-property-cannot-follow.md) for each of its scopes, so the mask enforces it, and one without a target gets 400.
 
-**Regressions, fixed.** A model-run tester found valid replies that failed: `\b` and `\<` in a pattern, `oneOf` below `not`, unique integers beyond 64 bits, and a tagged argument whose type only `patternProperties` states. The first three now count as unknown, and the last has its type (`valid_reply_passes_the_validation`).
+The JSON Schema Test Suite, without its formats and remote references, has 3,244 cases for drafts 7, 2019-09 and 2020-12. Among those whose schema compiles, five were judged wrongly. Four had a count such as `minContains: 2.0`, which is fixed. In the fifth, draft 7 ignores the keywords beside a `$ref`, which the mask and the validator both apply.
 
-**Cost.** Such a reply is lost, although its client might have accepted it. A stream has sent its text before the error.
+The cluster's test had accepted either outcome for a schema that is not strict. Once it compared the outcome with the answer's validity, it failed: one number beyond the range of a float, such as `133e318`, made the parser give up, and the whole answer pass (`number_beyond_the_range_of_a_float_does_not_disable_the_validation`).
 
-**Tests.** `violation_of_a_keyword_that_no_mask_enforces_fails_the_reply` in crates/chat/tests/chat/constraints.rs, and `answer_that_violates_its_schema_is_an_error` in crates/api/tests/http. `answer_that_matches_two_members_of_a_one_of_fails_the_reply` is the expected failure.
+**Rejected.** The `jsonschema` crate has no option that bounds its steps or its depth, and this check runs in the node on a client's schema.
+
+**Regressions, fixed.** A model-run tester found valid replies that failed: `\b` and `\<` in a pattern, `oneOf` below `not`, unique integers beyond 64 bits, and a tagged argument whose type only `patternProperties` states. The first two are now evaluated, the third counts as unknown, and the last has its type (`valid_reply_passes_the_validation`).
+
+**Cost.** Such a reply is lost, although its client might have accepted it. That includes every reply to a hand-written `oneOf` whose members overlap for all values. A stream has sent its text before the error.
+
+**Tests.** `violation_of_a_keyword_that_no_mask_enforces_fails_the_reply` in crates/chat/tests/chat/constraints.rs, and `answer_that_violates_its_schema_is_an_error` in crates/api/tests/http. Also `answer_that_matches_two_members_of_a_one_of_fails_the_reply` and `dynamic_reference_has_the_target_of_its_outermost_scope`.

@@ -10,7 +10,7 @@ Status: fixed.
 
 **Fix.** crates/chat/src/typescript_tools.rs supplies `tools_ts_str` to a template that names it. For 1,000 random lists of tools its text equalled that of the encoder in the Python package `tinker-cookbook`, including the 93 for which both leave the template to write JSON.
 
-DeepSeek's paragraphs are not copied. crates/model/src/safetensors/deepseek_v4_wording.rs reads the constants from the checkpoint's own `encoding/encoding_dsv4.py`, which also follows the two sets of efforts that its releases have. A directory without that file keeps the built-in words, with a warning. The former shard is an incomplete encoding, so status names `model set`. No real weights were run.
+DeepSeek's paragraphs are not copied. crates/model/src/safetensors/deepseek_v4_wording.rs reads the constants from the checkpoint's own `encoding/encoding_dsv4.py`, which also follows the two sets of efforts that its releases have. A directory with neither that file nor a template can no longer be selected (`checkpoint_without_its_instructions_cannot_be_selected`). One that is already selected keeps serving with the built-in words, as does `layerpool reference`, with a warning. The former shard is an incomplete encoding, so status names `model set`. No real weights were run.
 
 **Cost.** Prompts with tools or an effort change once. A DeepSeek V4 checkpoint gets another hash.
 

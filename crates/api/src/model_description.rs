@@ -20,8 +20,9 @@ pub struct ModelDescription {
     is_default: bool,
     is_embedding_model: bool,
     supports_images: bool,
-    supports_thinking: bool,
-    thinks_by_default: bool,
+    /// Both are null if the model's files do not show it.
+    supports_thinking: Option<bool>,
+    thinks_by_default: Option<bool>,
     /// Whether the model's files recommend any sampling settings.
     has_sampling_settings: bool,
     default_sampling: DefaultSampling,
@@ -52,8 +53,8 @@ impl ServedModel {
             is_default: !self.is_added,
             is_embedding_model: self.embedding.is_some(),
             supports_images: self.vision.is_some(),
-            supports_thinking: self.template.as_ref().is_ok_and(ChatTemplate::supports_thinking),
-            thinks_by_default: self.template.as_ref().is_ok_and(ChatTemplate::thinks_by_default),
+            supports_thinking: self.template.as_ref().map_or(Some(false), ChatTemplate::supports_thinking),
+            thinks_by_default: self.template.as_ref().map_or(Some(false), ChatTemplate::thinks_by_default),
             has_sampling_settings: self.sampling_defaults != SamplingDefaults::default(),
             default_sampling: DefaultSampling {
                 temperature: sampling.temperature,

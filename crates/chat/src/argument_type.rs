@@ -6,17 +6,23 @@ use super::schema_limits::is_supported_pattern;
 use super::schema_validation::{
     Validator, find_unmasked_string_keyword, list_constant_sets, list_patterns, matches_type, translate_pattern,
 };
-use super::search_patterns::{TextEncoding, count_characters, has_literal, write_search_terminal};
+use super::search_patterns::{TextEncoding, count_branches, count_characters, has_literal, write_search_terminal};
 use super::syntax::quote_alternatives;
 use regex_syntax::hir::{Class, Hir, HirKind, Look};
 use serde_json::{Value, json};
 
 /// The lexer has a state for each character of a text whose length is limited.
 const MAX_MASKED_LENGTH: u64 = 4096;
-/// A retry needs the complement of the valid texts, whose automaton is exponential in the characters of a pattern, and
+/// A retry needs the complement of the valid texts, whose automaton is exponential in the branches of a pattern, and
 /// grows with the product of its lengths. Beyond these limits a string is only validated.
 pub const MAX_RETRY_LENGTH: u64 = 64;
-const MAX_RETRY_PATTERN_CHARACTERS: u64 = 4;
+const MAX_RETRY_BRANCH_COUNT: u64 = 4;
+/// Without a pattern, the automaton is linear in `minLength`.
+const MAX_RETRY_MIN_LENGTH: u64 = 1024;
+/// Above the length of every closing tag. In a narrower range, each mask searches all long texts for a valid one.
+const MIN_RETRY_LENGTH_RANGE: u64 = 32;
+/// The call is validated with each combination of their readings.
+const MAX_AMBIGUOUS_ARGUMENT_COUNT: usize = 6;
 /// Some templates render earlier calls as Python does, and models copy them.
 const PYTHON_CONSTANTS: [(&str, Value); 3] =
     [("True", Value::Bool(true)), ("False", Value::Bool(false)), ("None", Value::Null)];
@@ -138,9 +144,20 @@ fn build_search_expression(alternative: &Alternative) -> Option<String> {
     // The limit of a text that can be `null` is at least that word's length.
     let is_restricted =
         minimum > 0 || !factors.is_empty() || maximum.is_some_and(|length| length < "null".len() as u64);
-    let character_count = patterns.iter().copied().map(count_characters).fold(0, u64::saturating_add);
-    let is_small = minimum <= short_maximum.unwrap_or(MAX_RETRY_LENGTH)
-        && (factors.is_empty() || maximum == short_maximum && character_count <= MAX_RETRY_PATTERN_CHARACTERS);
+    let [character_count, branch_count] = [count_characters, count_branches]
+        .map(|count| patterns.iter().copied().map(count).fold(0, u64::saturating_add));
+    let is_small = match factors.is_empty() {
+        true if minimum <= MAX_RETRY_LENGTH => minimum <= maximum.unwrap_or(u64::MAX),
+        true => minimum <= MAX_RETRY_MIN_LENGTH && minimum + MIN_RETRY_LENGTH_RANGE <= maximum.unwrap_or(u64::MAX),
+        false => {
+            // A length multiplies the states of a pattern.
+            let has_length = minimum > 1 || maximum.is_some();
+            minimum <= short_maximum.unwrap_or(MAX_RETRY_LENGTH)
+                && maximum == short_maximum
+                && branch_count <= MAX_RETRY_BRANCH_COUNT
+                && character_count <= if has_length { MAX_RETRY_BRANCH_COUNT } else { MAX_RETRY_LENGTH }
+        }
+    };
     factors.push(format!("/(?s:.{{{minimum},{}}})/", short_maximum.map_or(String::new(), |length| length.to_string())));
     (is_restricted && is_small && !patterns.iter().any(|pattern| has_literal(pattern, b'<')))
         .then(|| format!("({})", factors.join(" & ")))
@@ -172,24 +189,63 @@ pub fn convert_text<'a>(
     alternatives: &[Alternative<'a>],
     validator: &Validator<'a>,
     is_constrained: bool,
+    has_python_values: bool,
 ) -> (String, bool) {
     let accepts_value = |value: &Value| validator.matches_alternatives(value, alternatives);
     let string = Value::from(text);
     let is_valid_string = accepts_value(&string);
-    let is_constant =
-        is_valid_string && alternatives.iter().filter_map(find_constants).any(|set| set.contains(&string));
-    // The model may write as Python does, since some templates render earlier calls in that way.
-    let json = compact_json(text).or_else(|| convert_python_literal(text)).filter(|_| !is_constant);
+    let is_listed = |value: &Value| alternatives.iter().filter_map(find_constants).any(|set| set.contains(value));
+    let is_constant = is_valid_string && is_listed(&string);
+    // A model of any family may write a value as Python does where the schema expects no string.
+    let parse_python = || convert_python_literal(text).filter(|_| has_python_values || !is_valid_string);
+    let json = compact_json(text).or_else(parse_python).filter(|_| !is_constant);
     let Some(json) = json else { return (string.to_string(), is_valid_string) };
     let value = json.parse::<Value>().ok();
     let is_valid_json = value.as_ref().is_some_and(accepts_value);
     let is_untyped = is_valid_json && [Value::Null, true.into(), 0.5.into()].iter().all(accepts_value);
+    let has_string_type = alternatives.iter().any(|members| allows_type(members, &string));
     let is_json = match value {
-        _ if !is_constrained && !is_valid_string => true,
+        _ if !is_constrained && !is_valid_string => is_valid_json || !has_string_type,
         // A client would read the number 3.10 as 3.1.
         Some(Value::Number(number)) if number.is_f64() && number.to_string() != text && is_valid_string => is_untyped,
-        Some(Value::String(_)) => false,
+        // The mask allows a constant in quotes.
+        Some(value @ Value::String(_)) => !is_valid_string && is_valid_json && is_listed(&value),
         _ => is_valid_json,
     };
     if is_json { (json, is_valid_json) } else { (string.to_string(), is_valid_string) }
+}
+
+/// The other reading of the unquoted `text` than `json`, as a string or as JSON, if `validator` accepts it too.
+pub fn find_other_reading<'a>(
+    text: &str,
+    json: &str,
+    alternatives: &[Alternative<'a>],
+    validator: &Validator<'a>,
+) -> Option<String> {
+    let other_json = match json.starts_with('"') {
+        true => compact_json(text).filter(|json| !json.starts_with('"'))?,
+        false => Value::from(text).to_string(),
+    };
+    validator.matches_alternatives(&other_json.parse().ok()?, alternatives).then_some(other_json)
+}
+
+/// An argument's name, its compact JSON and the other reading of its text.
+pub type ConvertedArgument<'a> = (&'a str, String, Option<String>);
+
+/// The object of `arguments`, with the fewest other readings that make it valid. A union or a condition can make the type
+/// of one argument depend on another.
+pub fn join_arguments(arguments: &[ConvertedArgument], is_invalid: impl Fn(&str) -> bool) -> String {
+    let write_object = |selection: u32| {
+        let mut uses_other = (0..u32::BITS).map(|index| selection >> index & 1 == 1);
+        let write_member = |(name, json, other_json): &ConvertedArgument| {
+            let json = other_json.as_ref().filter(|_| uses_other.next() == Some(true)).unwrap_or(json);
+            format!("{}:{json}", Value::from(*name))
+        };
+        format!("{{{}}}", Vec::from_iter(arguments.iter().map(write_member)).join(","))
+    };
+    let ambiguous_count = arguments.iter().filter(|(.., other_json)| other_json.is_some()).count();
+    let mut selections = Vec::from_iter(0..1_u32 << ambiguous_count.min(MAX_AMBIGUOUS_ARGUMENT_COUNT));
+    selections.sort_by_key(|selection| selection.count_ones());
+    let valid_object = selections.into_iter().map(write_object).find(|json| ambiguous_count == 0 || !is_invalid(json));
+    valid_object.unwrap_or_else(|| write_object(0))
 }

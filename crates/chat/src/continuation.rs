@@ -1,11 +1,13 @@
-//! The start of a call that `max_tokens` has cut. The client has it as the end of a message's text.
+//! The parts of a reply that `max_tokens` has cut, where a template cannot render them as the model wrote them. The client
+//! has the start of a call as the end of a message's text.
 
 use super::call_writer::write_calls;
-use super::history::{CallEncoding, get_content};
+use super::harmony::{CUT_COMMENTARY_MARKER, ReplyStart};
+use super::history::{self, CallEncoding, get_content};
 use super::renderer::Renderer;
 use super::{ChatInput, escape, harmony};
-use layerpool_grammar::is_format_marker;
 use layerpool_grammar::tool_format::{TOOL_FORMATS, ToolFormat, UnmarkedCall, is_name_character};
+use layerpool_grammar::{THINK_END, THINK_START, is_format_marker};
 use layerpool_tokenizer::Tokenizer;
 use regex::{Captures, Regex};
 use serde_json::{Value, json};
@@ -44,52 +46,185 @@ fn find_unfinished_block(text: &str, format: &ToolFormat) -> Option<usize> {
 fn find_unfinished_call(text: &str, renderer: &Renderer) -> Option<usize> {
     match renderer.uses_harmony {
         true => harmony::find_unfinished_call(text),
-        false => find_unfinished_block(text, renderer.tool_format),
+        false => find_unfinished_block(text, renderer.tool_format).or_else(|| {
+            let last_line = text.rsplit('\n').next().filter(|line| !line.is_empty())?;
+            renderer.tool_format.start_marker.starts_with(last_line).then(|| text.len() - last_line.len())
+        }),
     }
 }
 
-/// Splits the text of `message` before its unfinished call. Both parts are escaped, except for the call's markers, which
-/// the model wrote as control tokens.
-pub fn split_unfinished_call(message: &Value, renderer: &Renderer, tokenizer: &Tokenizer) -> Option<[String; 2]> {
+/// Appends the calls of the final message and its unfinished one to the text of its escaped copy `message`, as the model
+/// wrote them. Returns whether that text ends with a whole call.
+pub fn move_calls_to_text(
+    message: &mut Value,
+    original: &Value,
+    renderer: &Renderer,
+    tokenizer: &Tokenizer,
+    is_block_open: bool,
+) -> bool {
+    let (parts, has_calls) =
+        (split_unfinished_call(original, renderer, tokenizer), message["tool_calls"].get(0).is_some());
+    if let Some([text, _]) = &parts {
+        let text = if has_calls { text.trim_end() } else { text };
+        let head = json!({"role": "assistant", "content": text, "reasoning_content": original["reasoning_content"]});
+        message["content"] = escape::escape_message(tokenizer, &head, Some(is_block_open))["content"].take();
+    }
+    let separators = renderer.capabilities.block_separators.each_ref().map(|each| each.as_deref().unwrap_or("\n"));
+    if has_calls {
+        history::move_separated_calls(message, renderer.tool_format, separators);
+    }
+    if let Some([_, call]) = &parts {
+        history::append_content(message, if has_calls { separators[1] } else { "" }, call);
+    }
+    has_calls && parts.is_none()
+}
+
+/// The messages of gpt-oss that follow the generation prompt.
+pub struct HarmonyReply {
+    pub text: String,
+    pub start: ReplyStart,
+    /// The unfinished call or the answer with which `text` ends, or else empty.
+    pub continued_text: String,
+}
+
+/// The final message, of which `message` is the escaped copy, if it ends in commentary, in a call, after its only call,
+/// or in an answer after reasoning. The template renders none of those completely.
+pub fn write_harmony_reply(
+    input: &ChatInput,
+    [message, original]: [&Value; 2],
+    renderer: &Renderer,
+    tokenizer: &Tokenizer,
+) -> Option<HarmonyReply> {
+    let resolve_marks = |text: &Value| escape::resolve_marks(tokenizer, text.as_str().unwrap_or_default(), |_| false);
+    let reasoning = resolve_marks(&message["reasoning_content"]);
+    let (text, start, continued_text) = if message["tool_calls"].get(0).is_some() {
+        let mut message = Some(message.clone()).filter(|message| message["tool_calls"].get(1).is_none())?;
+        CallEncoding { has_text_arguments: true, has_null_content: false }.encode_calls(&mut message);
+        let [name, arguments] =
+            ["name", "arguments"].map(|key| resolve_marks(&message["tool_calls"][0]["function"][key]));
+        let text = harmony::write_reply(&reasoning, get_content(&message), &harmony::write_call(&name, &arguments));
+        (text, ReplyStart::AfterCall, String::new())
+    } else if let Some([text, call]) = split_unfinished_call(original, renderer, tokenizer) {
+        let call = resolve_marks(&call.into());
+        (
+            harmony::write_reply(&reasoning, &escape::escape_text(tokenizer, text.trim_end()), &call),
+            ReplyStart::InCall,
+            call,
+        )
+    } else if get_content(input.messages.last()?).ends_with(CUT_COMMENTARY_MARKER) {
+        let text = harmony::write_reply(&reasoning, "", &harmony::write_commentary(get_content(message)));
+        (text, ReplyStart::InCommentary, String::new())
+    } else {
+        let answer = Some(get_content(message)).filter(|text| !text.trim().is_empty() && !reasoning.is_empty())?;
+        (harmony::write_reply(&reasoning, "", &harmony::write_answer(answer)), ReplyStart::InAnswer, answer.to_owned())
+    };
+    Some(HarmonyReply { text, start, continued_text })
+}
+
+/// The finished reasoning of a continued answer, where the template would omit it or write a second block.
+pub enum ClosedReasoning {
+    /// The message's `reasoning_content`, without the whitespace around it.
+    Field(String),
+    /// The start of the message's text up to `THINK_END`, without a `THINK_START`.
+    Block(String),
+}
+
+impl ClosedReasoning {
+    /// Removes a block from `answer`, which is the text of the escaped `message`. `is_block_open` is whether the
+    /// generation prompt opens the reasoning.
+    pub fn take_from_answer(
+        answer: &mut String,
+        message: &Value,
+        renderer: &Renderer,
+        is_block_open: bool,
+    ) -> Option<Self> {
+        let capabilities = Some(&renderer.capabilities).filter(|_| renderer.has_reasoning && !renderer.uses_harmony)?;
+        let Some(index) = answer.find(THINK_END) else {
+            let reasoning = message["reasoning_content"].as_str()?.trim();
+            return (!reasoning.is_empty() && !capabilities.renders_final_reasoning)
+                .then(|| Self::Field(reasoning.into()));
+        };
+        let block = &answer[..index + THINK_END.len()];
+        let block = match block.trim_start().strip_prefix(THINK_START) {
+            Some(block) => (!capabilities.renders_final_block).then_some(block),
+            None => is_block_open.then_some(block),
+        };
+        let reasoning = Self::Block(block?.to_owned());
+        answer.drain(..index + THINK_END.len());
+        Some(reasoning)
+    }
+
+    /// Appends it to `prompt`, which ends with the generation prompt.
+    pub fn append_to_prompt(&self, prompt: &mut String) {
+        let is_open = prompt.trim_end().ends_with(THINK_START);
+        let start = if is_open { "" } else { THINK_START };
+        *prompt += &match self {
+            Self::Block(block) if is_open && prompt.ends_with('\n') => block.strip_prefix('\n').unwrap_or(block).into(),
+            Self::Block(block) => format!("{start}{block}"),
+            // A family whose prompt has no line feed after the start marker has none around the end marker.
+            Self::Field(reasoning) if prompt.ends_with(THINK_START) => format!("{reasoning}{THINK_END}"),
+            Self::Field(reasoning) if is_open => format!("{reasoning}\n{THINK_END}\n\n"),
+            Self::Field(reasoning) => format!("{start}\n{reasoning}\n{THINK_END}\n\n"),
+        };
+    }
+}
+
+/// Splits the text of `message` before its unfinished call. The call is escaped, except for its markers, which the model
+/// wrote as control tokens.
+fn split_unfinished_call(message: &Value, renderer: &Renderer, tokenizer: &Tokenizer) -> Option<[String; 2]> {
     let (text, call) = get_content(message).split_at(find_unfinished_call(get_content(message), renderer)?);
     let is_marker = |token: &str| match renderer.uses_harmony {
         true => harmony::HEADER_MARKERS.contains(&token),
         false => is_format_marker(token) && renderer.tool_format.contains_text(token),
     };
-    Some([escape::escape_text(tokenizer, text), escape::escape_text_except(tokenizer, call, is_marker)])
+    Some([text.to_owned(), escape::escape_text_except(tokenizer, call, is_marker)])
 }
 
-/// Removes each unfinished call whose continuation has returned the whole call. That call is in the same message or the
-/// next one.
+/// Removes each `CUT_COMMENTARY_MARKER`, and each unfinished call whose continuation has returned the whole call. That
+/// call is in the same message or the next one.
 pub fn remove_continued_calls<'a>(input: &'a ChatInput, renderer: &Renderer) -> Cow<'a, [Value]> {
-    let messages = &input.messages;
+    let has_marker = |message: &Value| {
+        renderer.uses_harmony && message["role"] == "assistant" && get_content(message).contains(CUT_COMMENTARY_MARKER)
+    };
     let find_fragment = |message: &Value| {
         let text = Some(get_content(message)).filter(|_| message["role"] == "assistant")?;
         let may_be_call =
             renderer.tool_format.unmarked_call == UnmarkedCall::WholeAnswer && text.trim_start().starts_with('{');
         find_unfinished_call(text, renderer).or(may_be_call.then_some(0))
     };
-    if !messages.iter().any(|message| find_fragment(message).is_some()) {
-        return Cow::Borrowed(messages);
+    if !input.messages.iter().any(|message| has_marker(message) || find_fragment(message).is_some()) {
+        return Cow::Borrowed(&input.messages);
     }
-    let find_continued_fragment = |message: &Value, calls: &Value| {
+    let remove_fragment = |message: &mut Value, calls: &Value| {
         let (text, fragment) = get_content(message).split_at(find_fragment(message)?);
-        is_start_of_calls(fragment, calls, renderer).then(|| text.trim_end().len())
+        let text = is_start_of_calls(fragment, calls, renderer).then(|| text.trim_end().to_owned())?;
+        message["content"] = text.into();
+        Some(())
     };
-    let mut messages = messages.to_vec();
+    let mut messages = input.messages.clone();
+    for message in messages.iter_mut().filter(|message| has_marker(message)) {
+        message["content"] = get_content(message).replace(CUT_COMMENTARY_MARKER, "").into();
+    }
     messages.dedup_by(|message, previous| {
-        let is_continuation =
-            get_content(message).is_empty() && find_continued_fragment(previous, &message["tool_calls"]).is_some();
+        let is_continuation = (get_content(message).is_empty() || message["reasoning_content"].is_null())
+            && remove_fragment(previous, &message["tool_calls"]).is_some();
         if is_continuation {
             let calls = [previous["tool_calls"].take(), message["tool_calls"].take()];
             previous["tool_calls"] = calls.iter().filter_map(Value::as_array).flatten().cloned().collect();
+            history::append_content(previous, "\n\n", get_content(message));
         }
         is_continuation
     });
-    let finished_count = messages.len() - usize::from(input.continues_final_message);
+    // Beside whole calls, the fragment of a continued message starts a further one. gpt-oss makes only one.
+    let has_further_call = |message: &Value| {
+        input.continues_final_message
+            && !renderer.uses_harmony
+            && find_unfinished_call(get_content(message), renderer).is_some()
+    };
+    let finished_count = messages.len() - usize::from(messages.last().is_some_and(has_further_call));
     for message in &mut messages[..finished_count] {
-        if let Some(length) = find_continued_fragment(message, &message["tool_calls"]) {
-            message["content"] = get_content(message)[..length].into();
+        if find_fragment(message).is_some() {
+            remove_fragment(message, &message["tool_calls"].clone());
         }
     }
     Cow::Owned(messages)

@@ -4,7 +4,6 @@
 use super::ChatInput;
 use super::json_text::compact_json;
 use super::leading_zeros::replace_leading_zeros;
-use super::schema::FunctionSchema;
 use super::schema_validation::Validator;
 use serde_json::Value;
 use std::collections::BTreeMap;
@@ -78,10 +77,8 @@ impl FunctionTable {
             let reason = format!("tool_choice does not allow the function {name:?}");
             return self.restricts_names.then_some(reason);
         };
-        let value: Value = function.is_constrained.then(|| arguments.parse().ok())??;
-        let (schema, schema_bytes) = self.parse_schema(name);
-        let normal_form = FunctionSchema::new(&schema, schema_bytes + arguments.len());
+        let (schema, schema_bytes) = function.is_constrained.then(|| self.parse_schema(name))?;
         let reason = format!("the arguments of a call of {name:?} do not match its schema: {arguments}");
-        Validator::is_certainly_invalid(&normal_form, &value, &schema).then_some(reason)
+        Validator::is_certainly_invalid(arguments, &schema, schema_bytes).then_some(reason)
     }
 }

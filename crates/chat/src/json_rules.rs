@@ -1,6 +1,6 @@
 //! The Lark rules for JSON values. llguidance's `%json` has a fixed order of properties, so a model that starts with a
 //! later one could not write an earlier optional one. Objects and arrays therefore get rules from this file, and `%json`
-//! is left with the scalars, and with the containers that have one of `DELEGATED_KEYWORDS`.
+//! is left with the scalars, and with the constants that have only one order.
 
 use super::ChatError;
 use super::schema::{Alternative, FunctionSchema, is_annotation, list_required_names, parse_count};
@@ -28,12 +28,14 @@ const ARRAY_KEYWORDS: [&str; 2] = ["items", "prefixItems"];
 /// Of the state of an object with `minProperties` or `maxProperties`. They count its members that are not required.
 const COUNTER_BITS: std::ops::Range<u32> = 48..64;
 const MAX_COUNTED_MEMBERS: u64 = (1 << (COUNTER_BITS.end - COUNTER_BITS.start)) - 1;
-/// With more patterns, an undeclared name can match at most one.
+/// With more patterns, the mask applies the schema of only one that an undeclared name matches.
 const MAX_COMBINED_PATTERN_COUNT: usize = 4;
+/// The parser has an item for each name that can start one of the constants of an `enum`.
+const MAX_CONSTANT_NAME_COUNT: usize = 2048;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum JsonStyle {
-    /// The client gets the text. It is on one line, and required properties have the schema's order.
+    /// The client gets the text without its line breaks, and required properties have the schema's order.
     Response,
     /// The client gets it without its whitespace.
     Arguments,
@@ -73,25 +75,25 @@ impl JsonRules {
         let expression = match expression {
             // llguidance refuses a `oneOf` whose members can overlap. It checks this alternative, which never matches.
             Some(expression) if is_strict && key.0.contains("\"oneOf\"") => {
-                let (name, check) = (self.create_name(), self.add_delegated_value(schema.clone(), is_strict, style));
+                let (name, check) = (self.create_name(), self.add_delegated_value(schema.clone(), is_strict));
                 self.rules += &format!("{name}::_: {expression} | {check} %if bit_set(0)\n");
                 format!("{name}::0")
             }
             Some(expression) => expression,
-            None => self.add_delegated_value(schema.clone(), is_strict, style),
+            None => self.add_delegated_value(schema.clone(), is_strict),
         };
         check_byte_count(self.rules.len(), MAX_GRAMMAR_BYTES)?;
         self.expressions.insert(key, expression.clone());
         Ok(expression)
     }
 
-    fn add_delegated_value(&mut self, mut schema: Value, is_strict: bool, style: JsonStyle) -> String {
+    fn add_delegated_value(&mut self, mut schema: Value, is_strict: bool) -> String {
         schema["x-guidance"] = json!({"whitespace_flexible": false, "lenient": !is_strict});
         // A grammar can have thousands of scalars, which need no further options.
         if !matches!(schema["type"].as_str(), Some("string" | "integer" | "number" | "boolean")) {
             let options = &mut schema["x-guidance"];
             (options["item_separator"], options["key_separator"]) = (", ?".into(), ": ?".into());
-            options["whitespace_pattern"] = (style == JsonStyle::Arguments).then_some(WHITESPACE_PATTERN).into();
+            options["whitespace_pattern"] = WHITESPACE_PATTERN.into();
         }
         let definition = format!("%json {schema}");
         if !self.names.contains_key(&definition) {
@@ -117,7 +119,22 @@ fn has_unordered_object(schema: &Value, style: JsonStyle) -> bool {
             && (style == JsonStyle::Arguments || properties.keys().any(|name| !required_names.contains(name.as_str())))
     });
     let fields = schema.as_object().into_iter().flat_map(|fields| fields.values());
-    is_unordered || fields.chain(schema.as_array().into_iter().flatten()).any(|part| has_unordered_object(part, style))
+    is_unordered
+        || find_unordered_constants(&[schema]).is_some()
+        || fields.chain(schema.as_array().into_iter().flatten()).any(|part| has_unordered_object(part, style))
+}
+
+/// The first `enum` or `const` of `members`, if an object in it has several names.
+fn find_unordered_constants<'a>(members: &[&'a Value]) -> Option<&'a [Value]> {
+    let constants = members.iter().copied().flat_map(list_constant_sets).next()?;
+    (1..=MAX_CONSTANT_NAME_COUNT).contains(&constants.iter().map(count_unordered_names).sum()).then_some(constants)
+}
+
+/// The names of those objects within `constant` that have several.
+fn count_unordered_names(constant: &Value) -> usize {
+    let name_count = constant.as_object().map(|fields| fields.len()).filter(|&count| count > 1).unwrap_or(0);
+    let fields = constant.as_object().into_iter().flat_map(|fields| fields.values());
+    name_count + fields.chain(constant.as_array().into_iter().flatten()).map(count_unordered_names).sum::<usize>()
 }
 
 /// Writes the rules of one schema. A method returns `None` if the schema must be left to `%json` as a whole.
@@ -162,7 +179,10 @@ impl<'a> ValueWriter<'a> {
         if alternatives.is_empty() {
             return Some(None);
         }
-        if alternatives.iter().all(|members| self.list_container_types(members).is_empty()) {
+        let has_rules = |members: &Alternative| {
+            !self.list_container_types(members).is_empty() || self.list_unordered_constants(members).is_some()
+        };
+        if !alternatives.iter().any(has_rules) {
             return self.write_alternatives(&alternatives).map(Some);
         }
         let addresses = alternatives.iter().map(|members| members.iter().copied().map(std::ptr::from_ref).collect());
@@ -190,9 +210,48 @@ impl<'a> ValueWriter<'a> {
         type_names
     }
 
+    /// The constants that match `members`, if they get their rules from this file.
+    fn list_unordered_constants(&self, members: &Alternative<'a>) -> Option<Vec<&'a Value>> {
+        let (constants, validator) = (find_unordered_constants(members)?, Validator::new(self.function, true));
+        let is_valid = |constant: &&Value| validator.matches_alternatives(constant, std::slice::from_ref(members));
+        let constants = Vec::from_iter(constants.iter().filter(is_valid));
+        // Beyond its limit, the validator has also refused valid constants.
+        self.function.count_steps(1).and(Some(constants)).filter(|constants| !constants.is_empty())
+    }
+
+    /// The expression for `constant`, with the names of each object in any order.
+    fn add_constant(&mut self, constant: &Value) -> String {
+        let definition = match constant {
+            Value::Object(fields) => {
+                let build_property = |(name, field): (&String, &Value)| {
+                    (quote_text(&quote_name(name)), self.add_constant(field), Occurrence::Required)
+                };
+                let properties = Vec::from_iter(fields.iter().map(build_property));
+                self.write_properties(&properties, 0, None, false)
+            }
+            Value::Array(items) => {
+                let items = Vec::from_iter(items.iter().map(|item| format!("{} WS?", self.add_constant(item))));
+                format!("\"[\" WS? {} \"]\"", items.join(" COMMA WS? "))
+            }
+            // A number has several spellings.
+            Value::Number(_) => {
+                let schema = json!({"type": "number", "const": constant});
+                return self.output.add_delegated_value(schema, self.is_strict);
+            }
+            _ => return quote_text(&constant.to_string()),
+        };
+        let name = self.output.create_name();
+        self.rules += &format!("{name}: {definition}\n");
+        name
+    }
+
     fn write_alternatives(&mut self, alternatives: &[Alternative<'a>]) -> Option<String> {
         let (mut expressions, mut delegated_schemas) = (Vec::new(), Vec::new());
         for members in alternatives {
+            if let Some(constants) = self.list_unordered_constants(members) {
+                expressions.extend(constants.into_iter().map(|constant| self.add_constant(constant)));
+                continue;
+            }
             let (container_types, mut other_types) = (self.list_container_types(members), list_type_names(members));
             for &name in &container_types {
                 expressions.push(if name == "object" {
@@ -223,7 +282,7 @@ impl<'a> ValueWriter<'a> {
         }
         if !delegated_schemas.is_empty() {
             let schema = self.function.detach_schema(join_schemas("anyOf", delegated_schemas));
-            expressions.push(self.output.add_delegated_value(schema, self.is_strict, self.style));
+            expressions.push(self.output.add_delegated_value(schema, self.is_strict));
         }
         Some(expressions.join(" | "))
     }
@@ -263,7 +322,8 @@ impl<'a> ValueWriter<'a> {
         let capacity =
             if properties.iter().any(is_repeated) { u64::MAX } else { properties.len() as u64 - required_count };
         (minimum <= maximum.min(capacity).min(MAX_COUNTED_MEMBERS)).then_some(())?;
-        Some(self.write_properties(&properties, minimum, Some(maximum).filter(|&count| count < MAX_COUNTED_MEMBERS)))
+        let maximum = Some(maximum).filter(|&count| count < MAX_COUNTED_MEMBERS);
+        Some(self.write_properties(&properties, minimum, maximum, self.style == JsonStyle::Response))
     }
 
     /// A property for the names other than `names` that match the same ones of `patterns`, if they can have a value.
@@ -286,7 +346,10 @@ impl<'a> ValueWriter<'a> {
             let write_condition = |(pattern, terminal)| {
                 format!(r#" & {}("\"" {terminal} "\"")"#, if subset.contains(pattern) { "" } else { "~" })
             };
-            let mut conditions = String::from_iter(patterns.iter().zip(&terminals).map(write_condition));
+            let is_exact = patterns.len() <= MAX_COMBINED_PATTERN_COUNT || subset.is_empty();
+            let conditions =
+                patterns.iter().zip(&terminals).filter(|(pattern, _)| is_exact || subset.contains(pattern));
+            let mut conditions = String::from_iter(conditions.map(write_condition));
             if !names.is_empty() {
                 conditions += &format!(" & ~{}", quote_alternatives(names.iter().copied().map(quote_name)));
             }
@@ -304,25 +367,30 @@ impl<'a> ValueWriter<'a> {
     }
 
     /// The object has from `minimum` to `maximum` of the properties that are not required.
-    fn write_properties(&mut self, properties: &[Property], minimum: u64, maximum: Option<u64>) -> String {
-        let (name, space) = (self.output.create_name(), self.get_whitespace());
+    fn write_properties(
+        &mut self,
+        properties: &[Property],
+        minimum: u64,
+        maximum: Option<u64>,
+        keeps_required_order: bool,
+    ) -> String {
+        let name = self.output.create_name();
         let has_required = properties.iter().any(|(.., occurrence)| *occurrence == Occurrence::Required);
         if properties.is_empty() || (maximum == Some(0) && !has_required) {
-            return format!("\"{{\" {space} \"}}\"");
+            return r#""{" WS? "}""#.to_owned();
         }
         let is_counted = minimum > 0 || maximum.is_some();
         let occurrences = Vec::from_iter(properties.iter().map(|(.., occurrence)| *occurrence));
         let bit_count = if is_counted { COUNTER_BITS.start } else { u64::BITS };
-        let order = MemberOrder::from_low_bits(&occurrences, self.style == JsonStyle::Response, bit_count);
+        let order = MemberOrder::from_low_bits(&occurrences, keeps_required_order, bit_count);
         let (complete, exhausted) = (order.write_complete_condition(), order.write_exhausted_condition());
         let (mut can_end, mut can_continue) = (complete.clone(), format!("not({exhausted})"));
         let counter = format!("[{}:{}]", COUNTER_BITS.start, COUNTER_BITS.end);
         let has_room = maximum.map_or("ge(_, 0)".to_owned(), |count| format!("lt({counter}, {count})"));
         let mut alternatives = Vec::new();
         for (index, (key, value, occurrence)) in properties.iter().enumerate() {
-            let key_space = if key == "STRING" { space } else { "" };
-            let (member, transition) =
-                (format!("{key} {key_space} COLON {space} {value}"), order.write_transition(index));
+            let key_space = if key == "STRING" { "WS?" } else { "" };
+            let (member, transition) = (format!("{key} {key_space} COLON WS? {value}"), order.write_transition(index));
             if is_counted && *occurrence != Occurrence::Required {
                 self.rules += &format!("{name}p{index}::_: {member} {name}n{transition}\n");
                 alternatives.push(format!("{name}p{index}::incr({counter}) %if {has_room}"));
@@ -335,10 +403,10 @@ impl<'a> ValueWriter<'a> {
             can_continue = format!("and({can_continue}, or(not({complete}), {has_room}))");
         }
         self.rules += &format!(
-            "{name}::_: {}\n{name}n::_: {space} \"}}\" %if {can_end} | {space} COMMA {space} {name}::_ %if {can_continue}\n",
+            "{name}::_: {}\n{name}n::_: WS? \"}}\" %if {can_end} | WS? COMMA WS? {name}::_ %if {can_continue}\n",
             alternatives.join(" | ")
         );
-        format!("\"{{\" {space} ({name}::0{})", if !has_required && minimum == 0 { " | \"}\"" } else { "" })
+        format!("\"{{\" WS? ({name}::0{})", if !has_required && minimum == 0 { " | \"}\"" } else { "" })
     }
 
     fn write_array(&mut self, members: &Alternative<'a>) -> Option<String> {
@@ -361,7 +429,7 @@ impl<'a> ValueWriter<'a> {
             }
         }
         maximum.is_none_or(|maximum| maximum >= minimum).then_some(())?;
-        let (space, mut rest) = (self.get_whitespace(), String::new());
+        let mut rest = String::new();
         for (index, item) in items.iter().enumerate().rev() {
             let repetition = if index == last_index {
                 let maximum = maximum.map_or(String::new(), |maximum| (maximum - index).to_string());
@@ -375,14 +443,10 @@ impl<'a> ValueWriter<'a> {
                 self.rules += &format!("{name}: {rest}\n");
                 rest = name;
             }
-            let separator = if index > 0 { format!("COMMA {space}") } else { String::new() };
-            rest = format!("({separator} {item} {space} {rest}){repetition}");
+            let separator = if index > 0 { "COMMA WS?" } else { "" };
+            rest = format!("({separator} {item} WS? {rest}){repetition}");
         }
-        Some(format!("\"[\" {space} {rest} \"]\""))
-    }
-
-    fn get_whitespace(&self) -> &'static str {
-        if self.style == JsonStyle::Arguments { "WS?" } else { "" }
+        Some(format!("\"[\" WS? {rest} \"]\""))
     }
 }
 

@@ -3,12 +3,16 @@
 use regex::{Captures, Regex};
 use serde::de::IgnoredAny;
 use serde_json::{Number, Value};
+use std::collections::HashSet;
 use std::sync::LazyLock;
 
 /// A string, a number or whitespace. The closing quote is optional, so that the search is linear in malformed text.
 static JSON_TOKEN_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r#"(?s)"(?:[^"\\]|\\.)*"?|-?[0-9][0-9.eE+-]*|[ \t\r\n]+"#).expect("the pattern is valid")
 });
+/// A string with any colon that follows it, a bracket or a comma.
+static STRUCTURE_PATTERN: LazyLock<Regex> =
+    LazyLock::new(|| Regex::new(r#"(?s)"(?:[^"\\]|\\.)*"(?:\s*:)?|[\[\]{},]"#).expect("the pattern is valid"));
 static PYTHON_TOKEN_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r#"(?s)"((?:[^"\\]|\\.)*)"|'((?:[^'\\]|\\.)*)'|True|False|None"#).expect("the pattern is valid")
 });
@@ -17,6 +21,8 @@ static PYTHON_ESCAPE_PATTERN: LazyLock<Regex> =
 static SCIENTIFIC_NUMBER_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"(?-u)\b(0|[1-9][0-9]{0,16})(\.[0-9]{1,17})?[eE][+-]?[0-9]{1,3}\b").expect("the pattern is valid")
 });
+/// Stays finite when a `multipleOf` divides it.
+const SATURATED_MAGNITUDE: f64 = 1e290;
 /// Every decimal with this many digits survives a conversion to `f64`.
 const EXACT_DIGIT_COUNT: usize = f64::DIGITS as usize;
 
@@ -38,6 +44,41 @@ pub fn compact_json(json: &str) -> Option<String> {
         false => Some(token.trim().to_owned()),
     });
     (!has_lone_surrogate).then_some(compact_text)
+}
+
+/// As `str::parse`, but a number beyond the range of `f64` becomes a very large one instead of an error.
+pub fn parse_saturating(json: &str) -> Option<Value> {
+    let replace_number = |token: &str| {
+        let number = token.parse::<f64>().ok().filter(|number| number.is_infinite())?;
+        Some(format!("{:e}", SATURATED_MAGNITUDE.copysign(number)))
+    };
+    json.parse().or_else(|_| rewrite_tokens(json, replace_number).parse()).ok()
+}
+
+/// The addresses of the fields within `root` whose name occurs twice in one object of its text `json`.
+pub fn list_repeated_fields(json: &str, root: &Value) -> HashSet<*const Value> {
+    // Each open container, with the index of its current item and with its names.
+    let (mut containers, mut next_value, mut fields) = (Vec::new(), root, HashSet::new());
+    for token in STRUCTURE_PATTERN.find_iter(json).map(|token| token.as_str()) {
+        let name = token.strip_suffix(':').and_then(|name| serde_json::from_str::<String>(name).ok());
+        match (token, name, containers.last_mut()) {
+            ("[" | "{", ..) => {
+                containers.push((next_value, 0, HashSet::new()));
+                next_value = &next_value[0];
+            }
+            ("]" | "}", ..) => _ = containers.pop(),
+            (",", _, Some((container, index, _))) => {
+                *index += 1;
+                next_value = &container[*index];
+            }
+            (_, Some(name), Some((container, _, names))) => {
+                next_value = &container[&name];
+                fields.extend((!names.insert(name)).then_some(std::ptr::from_ref(next_value)));
+            }
+            _ => {}
+        }
+    }
+    fields
 }
 
 /// Whether `token` is a number whose digits a `Value` would not keep.

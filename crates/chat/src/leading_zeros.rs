@@ -30,6 +30,10 @@ impl LeadingZeroFilter {
         result
     }
 
+    pub fn is_in_string(&self) -> bool {
+        self.is_in_string
+    }
+
     pub fn finish_text(&mut self) -> &'static str {
         if std::mem::take(&mut self.has_pending_zero) { "0" } else { "" }
     }

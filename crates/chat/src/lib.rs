@@ -29,6 +29,7 @@ mod reply_validator;
 mod scanner;
 mod schema;
 mod schema_limits;
+mod schema_references;
 mod schema_validation;
 mod search_patterns;
 mod string_formats;
@@ -44,6 +45,7 @@ pub use output_parser::{OutputEvent, OutputParser};
 pub use renderer::THINKING_VARIABLES;
 
 use assembled_tokens::replace_texts;
+use continuation::{ClosedReasoning, HarmonyReply};
 use function_table::FunctionTable;
 use harmony::{HarmonyParser, ReplyStart};
 use json_text::list_scientific_numbers;
@@ -181,18 +183,19 @@ impl ChatTemplate {
         })
     }
 
-    /// Whether the template shows that the model can think.
-    pub fn supports_thinking(&self) -> bool {
+    /// Whether the model can think. `None` if models of both kinds have this template.
+    pub fn supports_thinking(&self) -> Option<bool> {
         let capabilities = &self.default_renderer.capabilities;
-        capabilities.thinks_without_switch || capabilities.has_thinking_switch
+        if capabilities.has_thinking_switch { Some(true) } else { self.thinks_by_default() }
     }
 
-    pub fn thinks_by_default(&self) -> bool {
-        let capabilities = &self.default_renderer.capabilities;
+    /// `None` if models of both kinds have this template.
+    pub fn thinks_by_default(&self) -> Option<bool> {
+        let (capabilities, has_reasoning) = (&self.default_renderer.capabilities, self.default_renderer.has_reasoning);
         if capabilities.has_thinking_switch {
-            capabilities.is_switch_on_by_default
+            Some(capabilities.is_switch_on_by_default)
         } else {
-            capabilities.thinks_without_switch
+            (capabilities.thinks_without_switch == has_reasoning).then_some(has_reasoning)
         }
     }
 
@@ -212,10 +215,12 @@ impl ChatTemplate {
         let RenderedPrompt { mut text, state, continued_text } = render_prompt(renderer, tokenizer, input)?;
         let image_indexes =
             input.images.as_ref().map_or(Ok(Vec::new()), |images| images.expand_placeholders(&mut text))?;
+        let input = &*schema_references::resolve_references(input)?;
         let encode_prompt = || tokenizer.encode_with_control_tokens(&text, escape::unescape_text);
         let add_prompt_numbers = |grammar: &mut String| allow_number_spellings(grammar, list_scientific_numbers(&text));
         let reasoning = match state {
             PromptState::Markers(reasoning) => reasoning,
+            PromptState::AfterCall => ReasoningMode::Absent,
             PromptState::Harmony(start) => {
                 let continued_text = escape::unescape_text(&continued_text);
                 let mut grammar = input
@@ -239,6 +244,7 @@ impl ChatTemplate {
         let has_prefix_space =
             tokenizer.adds_prefix_space() || renderer.capabilities.answer_prefix.as_deref() == Some(" ");
         output_parser.strips_prefix_space = has_prefix_space && !continues_text;
+        output_parser.follows_marker |= matches!(state, PromptState::AfterCall);
         output_parser.delays_calls = !input.allows_parallel_tool_calls && format.argument_delimiters.is_some();
         output_parser.has_response_schema = input.response_schema.is_some();
         output_parser.has_forced_format = input.has_forced_format();
@@ -264,8 +270,11 @@ struct RenderedPrompt {
     continued_text: String,
 }
 
+#[derive(Clone, Copy)]
 enum PromptState {
     Markers(ReasoningMode),
+    /// After a whole call with markers, which the client has.
+    AfterCall,
     Harmony(ReplyStart),
 }
 
@@ -273,8 +282,10 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
     let escape = |value: &Value| escape::escape_value(tokenizer, value.clone());
     let original_messages = continuation::remove_continued_calls(input, renderer);
     let is_continued = |index: usize| input.continues_final_message && index + 1 == original_messages.len();
-    let escape_message =
-        |(index, message): (usize, &Value)| escape::escape_message(tokenizer, message, is_continued(index));
+    let is_block_open = renderer.opens_reasoning(input.enable_thinking.or(input.default_thinking));
+    let escape_message = |(index, message): (usize, &Value)| {
+        escape::escape_message(tokenizer, message, is_continued(index).then_some(is_block_open))
+    };
     let mut messages: Vec<Value> = original_messages.iter().enumerate().map(escape_message).collect();
     if let Some(images) = &input.images {
         messages.iter_mut().for_each(|message| images.mark_images(message));
@@ -283,36 +294,27 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
     let tools = if input.tools.is_empty() { Value::Null } else { input.tools.iter().map(escape).collect() };
     // Templates drop or close the reasoning of a message, so unfinished reasoning follows a generation prompt instead.
     let (mut continues_answer, mut answer_prefix, mut reasoning_prefix) = (false, String::new(), None);
-    let final_message = original_messages.last().filter(|_| input.continues_final_message);
-    let unfinished_call =
-        final_message.and_then(|message| continuation::split_unfinished_call(message, renderer, tokenizer));
-    let ends_with_call =
-        unfinished_call.is_none() && final_message.is_some_and(|message| message["tool_calls"].is_array());
-    let mut harmony_call = None;
-    if let Some(([text, call], message)) = unfinished_call.zip(messages.last_mut()) {
+    let (mut harmony_reply, mut follows_call, mut closed_reasoning) = (None, false, None);
+    if let Some((message, original)) =
+        messages.last_mut().zip(original_messages.last()).filter(|_| input.continues_final_message)
+    {
         if renderer.uses_harmony {
-            let reasoning = message["reasoning_content"].as_str().unwrap_or_default().to_owned();
-            harmony_call =
-                Some([reasoning, text.trim_end().to_owned(), escape::resolve_marks(tokenizer, &call, |_| false)]);
-            messages.pop();
+            harmony_reply = continuation::write_harmony_reply(input, [message, original], renderer, tokenizer);
+            messages.pop_if(|_| harmony_reply.is_some());
         } else {
-            let has_calls = message["tool_calls"].is_array();
-            message["content"] = if has_calls { text.trim_end() } else { &text }.into();
-            let separators =
-                renderer.capabilities.block_separators.each_ref().map(|each| each.as_deref().unwrap_or("\n"));
-            history::move_separated_calls(message, renderer.tool_format, separators);
-            history::append_content(message, if has_calls { separators[1] } else { "" }, &call);
+            follows_call = continuation::move_calls_to_text(message, original, renderer, tokenizer, is_block_open);
         }
     }
-    if let Some(message) =
-        messages.last_mut().filter(|_| input.continues_final_message && !ends_with_call && harmony_call.is_none())
-    {
-        reasoning_prefix =
-            find_unfinished_reasoning(message).map(|text| escape::resolve_marks(tokenizer, text, |_| false));
+    if let Some(message) = messages.last_mut().filter(|message| {
+        input.continues_final_message && harmony_reply.is_none() && message["tool_calls"].get(0).is_none()
+    }) {
+        let reasoning = find_unfinished_reasoning(message).filter(|_| !follows_call);
+        reasoning_prefix = reasoning.map(|text| escape::resolve_marks(tokenizer, text, |_| false));
         if reasoning_prefix.is_none() {
             answer_prefix = escape::resolve_marks(tokenizer, history::get_content(message), |_| false);
+            closed_reasoning = ClosedReasoning::take_from_answer(&mut answer_prefix, message, renderer, is_block_open);
         }
-        continues_answer = !answer_prefix.trim().is_empty();
+        continues_answer = closed_reasoning.is_none() && !answer_prefix.trim().is_empty();
         match continues_answer {
             true => history::append_content(message, "", CONTINUATION_TAG),
             false => drop(messages.pop()),
@@ -323,8 +325,8 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
         history::describe_response_schema(&mut messages, &escape(&response.schema));
     }
     // With thinking off, a template would close the block that is to be continued.
-    let enable_thinking =
-        if reasoning_prefix.is_some() { Some(true) } else { input.enable_thinking.or(input.default_thinking) };
+    let has_own_block = reasoning_prefix.is_some() || closed_reasoning.is_some();
+    let enable_thinking = if has_own_block { Some(true) } else { input.enable_thinking.or(input.default_thinking) };
     let [bos_text, eos_text] = tokenizer.get_boundary_texts().map(|text| escape::mark_control_tokens(tokenizer, &text));
     let mut variables = renderer::build_common_variables([&bos_text, &eos_text], input.unix_seconds, enable_thinking);
     variables.insert("add_generation_prompt".to_owned(), (!continues_answer).into());
@@ -347,9 +349,15 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
     if continues_answer {
         cut_at_continuation_tag(&mut text)?;
     }
-    if let Some([reasoning, commentary, call]) = harmony_call {
-        harmony::continue_call(&mut text, &reasoning, &commentary, &call);
-        return Ok(RenderedPrompt { text, state: PromptState::Harmony(ReplyStart::InCall), continued_text: call });
+    if let Some(HarmonyReply { text: reply, start, continued_text }) = harmony_reply {
+        return Ok(RenderedPrompt { text: text + &reply, state: PromptState::Harmony(start), continued_text });
+    }
+    if let Some(reasoning) = &closed_reasoning {
+        reasoning.append_to_prompt(&mut text);
+        text += &answer_prefix;
+    }
+    if follows_call {
+        return Ok(RenderedPrompt { text, state: PromptState::AfterCall, continued_text: String::new() });
     }
     if renderer.uses_harmony {
         let start = match continues_answer {
@@ -363,7 +371,7 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
     let block_start = if is_open { String::new() } else { format!("{THINK_START}\n") };
     let may_think = renderer.may_think_unexpectedly(input) && find_start_token(tokenizer).is_none();
     let lacks_switch = is_open || renderer.capabilities.thinks_without_switch || may_think;
-    let reasoning = if continues_answer {
+    let reasoning = if continues_answer || closed_reasoning.is_some() {
         ReasoningMode::Absent
     } else if let Some(reasoning) = &reasoning_prefix {
         text += &format!("{block_start}{reasoning}");

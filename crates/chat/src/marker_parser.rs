@@ -54,7 +54,7 @@ pub struct MarkerParser {
     /// Of the start of the output that the client already has, in a continued message.
     known_bytes: usize,
     /// Whether the last consumed text was a marker, whose following whitespace is dropped.
-    follows_marker: bool,
+    pub(super) follows_marker: bool,
     tool_parser: Option<ToolParser>,
     /// Whether a space at the start of the output belongs to SentencePiece or to the template, and is not text.
     pub(super) strips_prefix_space: bool,
@@ -350,7 +350,16 @@ impl MarkerParser {
             return Some(());
         }
         let block = self.tool_parser.as_mut()?.parse_block(&self.buffer, self.output_bytes, progress, !is_in_code);
+        let format = self.tool_parser.as_ref()?.format;
+        // A continuation can add a call to this block only if the client has all of it as text.
+        let lacks_end = |marker| format.call_separator.is_some() && !self.buffer.trim_end().ends_with(marker);
+        let is_cut = progress == Progress::Truncated && format.end_marker.is_some_and(lacks_end);
         let remaining_bytes = match block.map(|(calls, rest)| (calls, rest.len())) {
+            Ok((_, remaining_bytes))
+                if is_cut && self.buffer.len() - remaining_bytes >= self.buffer.trim_end().len() =>
+            {
+                0
+            }
             Ok((calls, remaining_bytes)) if !is_in_code || !self.is_example(remaining_bytes, progress)? => {
                 self.emit_calls(&[calls], remaining_bytes, events);
                 return Some(());

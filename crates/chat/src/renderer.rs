@@ -53,6 +53,12 @@ pub struct Capabilities {
     pub answer_prefix: Option<String>,
     /// The whitespace that it writes between a text and a block of calls, and between two blocks.
     pub block_separators: [Option<String>; 2],
+    /// Whether the generation prompt opens the reasoning by default, and with thinking on.
+    opens_reasoning: [bool; 2],
+    /// Whether it renders the `reasoning_content` of a final answer.
+    pub renders_final_reasoning: bool,
+    /// Whether it renders a block of reasoning at the start of a final answer's text, and no other.
+    pub renders_final_block: bool,
     renders_user_message: bool,
     renders_system_message: bool,
     renders_second_system_message: bool,
@@ -99,6 +105,10 @@ impl Renderer {
     pub fn may_think_unexpectedly(&self, input: &ChatInput) -> bool {
         let Capabilities { has_thinking_switch, thinks_without_switch, .. } = self.capabilities;
         input.enable_thinking == Some(false) && self.has_reasoning && !has_thinking_switch && !thinks_without_switch
+    }
+
+    pub fn opens_reasoning(&self, enable_thinking: Option<bool>) -> bool {
+        enable_thinking != Some(false) && self.capabilities.opens_reasoning[usize::from(enable_thinking.is_some())]
     }
 
     /// A copy that marks the control tokens which the template's source spells.
@@ -162,7 +172,18 @@ impl Renderer {
             let (separator, _) = rest.split_once(end?)?.1.split_once(self.tool_format.start_marker)?;
             separator.trim().is_empty().then(|| separator.to_owned())
         };
+        let renders_final_reasoning = |answer: Value| {
+            let text = render(&[user.clone(), answer], &Value::Null, Some(true));
+            let reply = text.split_once(SECOND_PROBE_TEXT).and_then(|(text, _)| text.split_once(PROBE_TEXT));
+            reply.is_some_and(|(head, _)| head.matches(THINK_END).count() <= on_text.matches(THINK_END).count())
+        };
+        let final_block = format!("{THINK_START}{PROBE_TEXT}{THINK_END}{SECOND_PROBE_TEXT}");
         Capabilities {
+            opens_reasoning: [&default_text, &on_text].map(|text| text.trim_end().ends_with(THINK_START)),
+            renders_final_reasoning: renders_final_reasoning(
+                json!({"role": "assistant", "content": SECOND_PROBE_TEXT, "reasoning_content": PROBE_TEXT}),
+            ),
+            renders_final_block: renders_final_reasoning(json!({"role": "assistant", "content": final_block})),
             block_separators: [Some(PROBE_TEXT), self.tool_format.end_marker].map(find_separator),
             answer_prefix: answer_prefix.map(|(prefix, _)| prefix.to_owned()),
             renders_user_message: render(&[build_message("user", PROBE_TEXT)], &Value::Null, None).contains(PROBE_TEXT),

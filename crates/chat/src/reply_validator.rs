@@ -4,10 +4,8 @@ use super::ChatInput;
 use super::ToolChoice;
 use super::leading_zeros::LeadingZeroFilter;
 use super::output_parser::OutputEvent;
-use super::schema::FunctionSchema;
 use super::schema_validation::Validator;
 use serde::de::IgnoredAny;
-use serde_json::Value;
 
 #[derive(Clone, Debug)]
 pub struct ReplyValidator {
@@ -15,6 +13,8 @@ pub struct ReplyValidator {
     response_schema: Option<String>,
     answer: String,
     zero_filter: LeadingZeroFilter,
+    /// Whether only indentation follows the answer's last line break.
+    is_in_indentation: bool,
     /// Whether the reply has a call or an error, which the parser has checked.
     has_call: bool,
 }
@@ -28,6 +28,7 @@ impl ReplyValidator {
             response_schema,
             answer: String::new(),
             zero_filter: LeadingZeroFilter::default(),
+            is_in_indentation: false,
             has_call: false,
         })
     }
@@ -36,12 +37,12 @@ impl ReplyValidator {
         self.response_schema.as_ref().map_or(0, String::len)
     }
 
-    /// Records `events`, and removes the leading zeros of the answer's numbers from them.
+    /// Records `events`, and removes the answer's line breaks and the leading zeros of its numbers from them.
     pub fn filter_events(&mut self, events: &mut Vec<OutputEvent>, is_final: bool) {
         for event in events.iter_mut() {
             match event {
                 OutputEvent::Text(text) if self.response_schema.is_some() => {
-                    *text = self.zero_filter.push_text(text, "");
+                    *text = text.split_inclusive(|_| true).map(|character| self.filter_character(character)).collect();
                     self.answer += text;
                 }
                 OutputEvent::Text(_) | OutputEvent::Reasoning(_) => {}
@@ -54,6 +55,12 @@ impl ReplyValidator {
         events.retain(|event| !matches!(event, OutputEvent::Text(text) if text.is_empty()));
     }
 
+    fn filter_character(&mut self, character: &str) -> String {
+        self.is_in_indentation = character == "\n" && !self.zero_filter.is_in_string()
+            || self.is_in_indentation && matches!(character, " " | "\t");
+        if self.is_in_indentation { String::new() } else { self.zero_filter.push_text(character, "") }
+    }
+
     /// The error of a reply that the model has ended.
     pub fn find_error(&self) -> Option<OutputEvent> {
         let schema_text = match &self.response_schema {
@@ -64,9 +71,7 @@ impl ReplyValidator {
         if let Err(error) = serde_json::from_str::<IgnoredAny>(&self.answer) {
             return Some(OutputEvent::InvalidAnswer(format!("it is no JSON: {error}")));
         }
-        let [schema, value]: [Value; 2] = [schema_text.parse().ok()?, self.answer.parse().ok()?];
-        let normal_form = FunctionSchema::new(&schema, schema_text.len() + self.answer.len());
-        Validator::is_certainly_invalid(&normal_form, &value, &schema)
+        Validator::is_certainly_invalid(&self.answer, &schema_text.parse().ok()?, schema_text.len())
             .then(|| OutputEvent::InvalidAnswer("it does not match the response schema".to_owned()))
     }
 }

@@ -19,7 +19,8 @@ const ANNOTATIONS: [&str; 10] =
 
 static NULL_SCHEMA: LazyLock<Value> = LazyLock::new(|| json!({"type": "null"}));
 
-/// Schemas that a value must all match. Their `$ref`, `allOf`, `anyOf` and `oneOf` have been applied, and mean nothing.
+/// Schemas that a value must all match. Their `$ref`, `allOf`, `anyOf` and `oneOf` have been applied, except that several members
+/// of a `oneOf` may match.
 pub type Alternative<'a> = Vec<&'a Value>;
 
 pub struct FunctionSchema<'a> {
@@ -174,8 +175,12 @@ impl<'a> FunctionSchema<'a> {
             .collect()
     }
 
+    pub fn find_target(&self, schema: &Value) -> Option<&'a Value> {
+        find_target(schema, self.root)
+    }
+
     /// `None` once the limit is reached.
-    fn count_steps(&self, step_count: usize) -> Option<()> {
+    pub fn count_steps(&self, step_count: usize) -> Option<()> {
         let remaining_step_count = self.remaining_step_count.get().checked_sub(step_count);
         self.remaining_step_count.set(remaining_step_count.unwrap_or(0));
         remaining_step_count.map(drop)

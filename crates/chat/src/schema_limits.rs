@@ -26,8 +26,9 @@ const MAX_EXPANDED_MEMBER_COUNT: usize = 16;
 /// Each bound, and the direction in which its valid values lie.
 const BOUNDS: [(&str, f64); 4] =
     [("minimum", 1.0), ("exclusiveMinimum", 1.0), ("maximum", -1.0), ("exclusiveMaximum", -1.0)];
-const SCHEMA_MAP_KEYWORDS: [&str; 5] = ["properties", "patternProperties", "dependentSchemas", "$defs", "definitions"];
-const DATA_KEYWORDS: [&str; 5] = ["const", "enum", "default", "example", "examples"];
+pub const SCHEMA_MAP_KEYWORDS: [&str; 6] =
+    ["properties", "patternProperties", "dependencies", "dependentSchemas", "$defs", "definitions"];
+pub const DATA_KEYWORDS: [&str; 6] = ["const", "enum", "default", "example", "examples", "dependentRequired"];
 
 /// `schema` as an object whose keywords llguidance enforces correctly.
 pub fn adapt_schema(schema: &Value, is_strict: bool) -> Result<Value, ChatError> {
@@ -149,6 +150,9 @@ fn adapt_subschema(schema: &mut Value, context: &Context, outer_required_count: 
 
 /// Restates the keywords that llguidance applies differently from the validator.
 fn correct_keywords(keywords: &mut Map<String, Value>) {
+    if let Some(Value::String(type_name)) = keywords.get_mut("type") {
+        type_name.make_ascii_lowercase();
+    }
     let mut members = Vec::new();
     // Its `date` has February 29 in every year.
     if let Some(pattern) = keywords.get("format").and_then(Value::as_str).and_then(find_format_pattern) {

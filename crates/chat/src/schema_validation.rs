@@ -1,12 +1,13 @@
 //! Checks a value against a normalized schema, for the values that no mask has checked.
 
-use super::schema::{Alternative, FunctionSchema, MAX_SCHEMA_DEPTH};
+use super::json_text::{list_repeated_fields, parse_saturating};
+use super::schema::{Alternative, FunctionSchema, MAX_SCHEMA_DEPTH, parse_count};
 use super::schema_limits::has_inexact_number;
 use super::string_formats::find_format_pattern;
 use fancy_regex::{Regex, RegexBuilder};
 use serde_json::Value;
 use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 /// The keywords that restrict values and that no mask enforces. Those before `uniqueItems` also apply to strings.
 const UNMASKED_KEYWORDS: [&str; 13] = [
@@ -25,10 +26,10 @@ const UNMASKED_KEYWORDS: [&str; 13] = [
     "unevaluatedProperties",
 ];
 const UNMASKED_STRING_KEYWORD_COUNT: usize = 4;
-/// Those that the validator does not apply either.
-const UNCHECKED_KEYWORDS: [&str; 4] = ["$dynamicRef", "$recursiveRef", "unevaluatedItems", "unevaluatedProperties"];
 /// Bounds the time of one match of a pattern with a lookaround or a backreference.
 const MAX_BACKTRACK_COUNT: usize = 100_000;
+/// Bounds the memory of `Validator::results`.
+const MAX_RESULT_COUNT: usize = 16_384;
 /// Relative. Most decimal divisors are no exact `f64`.
 const QUOTIENT_TOLERANCE: f64 = 4.0 * f64::EPSILON;
 
@@ -36,13 +37,18 @@ pub struct Validator<'a> {
     function: &'a FunctionSchema<'a>,
     /// Whether a match must be certain. Otherwise only types, constants and required properties count.
     is_exact: bool,
-    /// The result for a keyword that is not checked, or for a schema beyond the limits.
+    /// The result for a pattern that cannot be checked, or for a schema beyond the limits.
     matches_if_unknown: Cell<bool>,
-    /// Whether a `oneOf`, which the normal form treats as `anyOf`, makes a match uncertain.
-    is_one_of_unknown: bool,
     /// By pattern. `None` if it does not compile.
     regexes: RefCell<HashMap<&'a str, Option<Regex>>>,
+    /// The addresses of the value's fields whose name its text repeats.
+    repeated_fields: HashSet<*const Value>,
+    /// For the containers of one value, which `oneOf` and `unevaluatedProperties` check again at each level.
+    results: RefCell<HashMap<ResultKey, bool>>,
 }
+
+/// The addresses of a value and of a schema, and `matches_if_unknown`.
+type ResultKey = (*const Value, *const Value, bool);
 
 impl<'a> Validator<'a> {
     pub fn new(function: &'a FunctionSchema<'a>, is_exact: bool) -> Self {
@@ -50,22 +56,33 @@ impl<'a> Validator<'a> {
             function,
             is_exact,
             matches_if_unknown: false.into(),
-            is_one_of_unknown: false,
             regexes: RefCell::default(),
+            repeated_fields: HashSet::new(),
+            results: RefCell::default(),
         }
     }
 
-    /// Whether `value` violates a checked keyword of `schema`, which is a part of `function`.
-    pub fn is_certainly_invalid(function: &'a FunctionSchema<'a>, value: &Value, schema: &'a Value) -> bool {
-        !Self { matches_if_unknown: true.into(), is_one_of_unknown: true, ..Self::new(function, true) }
-            .matches_schema(value, schema, 0)
+    /// Whether `json` violates `schema`, whose text has `schema_bytes`, or repeats a property that it declares.
+    pub fn is_certainly_invalid(json: &str, schema: &Value, schema_bytes: usize) -> bool {
+        let Some(value) = parse_saturating(json) else { return false };
+        let (function, repeated_fields) =
+            (FunctionSchema::new(schema, schema_bytes + json.len()), list_repeated_fields(json, &value));
+        !Validator { matches_if_unknown: true.into(), repeated_fields, ..Validator::new(&function, true) }
+            .matches_schema(&value, schema, 0)
     }
 
     fn matches_schema(&self, value: &Value, schema: &'a Value, depth: usize) -> bool {
-        schema.is_null()
-            || (self.function.list_alternatives(&[schema])).map_or(self.matches_if_unknown.get(), |alternatives| {
-                self.matches_at_depth(value, &alternatives, depth)
-            })
+        let key: ResultKey = (value, schema, self.matches_if_unknown.get());
+        if let Some(is_match) = schema.is_null().then_some(true).or_else(|| self.results.borrow().get(&key).copied()) {
+            return is_match;
+        }
+        let is_match = (self.function.list_alternatives(&[schema]))
+            .map_or(self.matches_if_unknown.get(), |alternatives| self.matches_at_depth(value, &alternatives, depth));
+        let mut results = self.results.borrow_mut();
+        if (value.is_object() || value.is_array()) && results.len() < MAX_RESULT_COUNT {
+            results.insert(key, is_match);
+        }
+        is_match
     }
 
     /// Whether `value` does not match `schema`. An unknown result is also `matches_if_unknown` here.
@@ -76,17 +93,20 @@ impl<'a> Validator<'a> {
         !is_match
     }
 
-    /// `None` if `pattern` does not compile, needs too many steps, or has another meaning in JavaScript.
+    /// `None` if `pattern` does not compile, or needs too many steps.
     pub fn matches_pattern(&self, text: &str, pattern: &'a str) -> Option<bool> {
-        let has_escape = |escapes: [&str; 2]| escapes.iter().any(|escape| pattern.contains(escape));
-        (!has_escape([r"\<", r"\>"]) && (text.is_ascii() || !has_escape([r"\b", r"\B"]))).then_some(())?;
         let mut regexes = self.regexes.borrow_mut();
-        let build_regex =
-            || RegexBuilder::new(&translate_pattern(pattern)).backtrack_limit(MAX_BACKTRACK_COUNT).build().ok();
+        let build_regex = || {
+            RegexBuilder::new(&translate_pattern(&translate_assertions(pattern)))
+                .backtrack_limit(MAX_BACKTRACK_COUNT)
+                .build()
+                .ok()
+        };
         regexes.entry(pattern).or_insert_with(build_regex).as_ref()?.is_match(text).ok()
     }
 
     pub fn matches_alternatives(&self, value: &Value, alternatives: &[Alternative<'a>]) -> bool {
+        self.results.take();
         self.matches_at_depth(value, alternatives, 0)
     }
 
@@ -94,7 +114,71 @@ impl<'a> Validator<'a> {
         if depth >= MAX_SCHEMA_DEPTH {
             return self.matches_if_unknown.get();
         }
-        alternatives.iter().any(|members| members.iter().all(|member| self.matches_member(value, member, depth)))
+        let matches_combination = |member: &&'a Value| {
+            self.matches_one_member(value, member, depth + 1)
+                && self.matches_unevaluated_parts(value, member, depth + 1)
+        };
+        alternatives.iter().any(|members| {
+            members.iter().all(|member| self.matches_member(value, member, depth))
+                && (!self.is_exact || members.iter().all(matches_combination))
+        })
+    }
+
+    /// Whether at most one member of the `oneOf` of `schema` matches. The normal form requires at least one.
+    fn matches_one_member(&self, value: &Value, schema: &'a Value, depth: usize) -> bool {
+        let members = schema["oneOf"].as_array().into_iter().flatten();
+        members.filter(|member| !self.differs_from_schema(value, member, depth)).nth(1).is_none()
+    }
+
+    /// Applies the `unevaluatedItems` or the `unevaluatedProperties` of `schema`.
+    fn matches_unevaluated_parts(&self, value: &Value, schema: &'a Value, depth: usize) -> bool {
+        let keyword = if value.is_array() { "unevaluatedItems" } else { "unevaluatedProperties" };
+        let Some(other_schema) = schema.get(keyword).filter(|_| value.is_array() || value.is_object()) else {
+            return true;
+        };
+        let Some(schemas) = self.list_applied_schemas(value, schema, depth) else {
+            return self.matches_if_unknown.get();
+        };
+        let matches_item = |(index, item): (usize, &Value)| {
+            let evaluates_item = |schema: &&'a Value| {
+                find_item_schema(schema, index).is_some()
+                    || schema.get("contains").is_some_and(|contains| self.matches_schema(item, contains, depth))
+            };
+            schemas.iter().any(evaluates_item) || self.matches_schema(item, other_schema, depth)
+        };
+        let matches_field = |(name, field): (&String, &Value)| {
+            let evaluates_field = |schema: &&'a Value| {
+                let mut patterns = schema["patternProperties"].as_object().into_iter().flat_map(|map| map.keys());
+                schema["properties"].get(name).or(schema.get("additionalProperties")).is_some()
+                    || patterns.any(|each| self.matches_pattern(name, each).unwrap_or(self.matches_if_unknown.get()))
+            };
+            schemas.iter().any(evaluates_field) || self.matches_schema(field, other_schema, depth)
+        };
+        schemas[1..].iter().any(|nested| nested.get(keyword).is_some())
+            || value.as_array().into_iter().flatten().enumerate().all(matches_item)
+                && value.as_object().into_iter().flatten().all(matches_field)
+    }
+
+    /// `schema`, and then the subschemas that apply to `value` itself and match it. `None` beyond the limits.
+    fn list_applied_schemas(&self, value: &Value, schema: &'a Value, depth: usize) -> Option<Vec<&'a Value>> {
+        let (mut schemas, mut addresses, mut index) = (vec![schema], HashSet::from([std::ptr::from_ref(schema)]), 0);
+        while let Some(&schema) = schemas.get(index) {
+            let members = ["allOf", "anyOf", "oneOf"].into_iter().filter_map(|keyword| schema[keyword].as_array());
+            let dependencies = schema["dependentSchemas"].as_object().into_iter().flatten();
+            let dependents = dependencies.filter(|(name, _)| value.get(name).is_some()).map(|(_, dependent)| dependent);
+            let mut candidates = Vec::from_iter(members.flatten().chain(dependents));
+            candidates.extend(self.function.find_target(schema));
+            if let Some(condition) = schema.get("if") {
+                candidates.push(condition);
+                candidates.extend(schema.get("then").filter(|_| self.matches_schema(value, condition, depth)));
+                candidates.extend(schema.get("else").filter(|_| self.differs_from_schema(value, condition, depth)));
+            }
+            self.function.count_steps(candidates.len())?;
+            candidates.retain(|&candidate| addresses.insert(candidate) && self.matches_schema(value, candidate, depth));
+            schemas.extend(candidates);
+            index += 1;
+        }
+        Some(schemas)
     }
 
     fn matches_member(&self, value: &Value, schema: &'a Value, depth: usize) -> bool {
@@ -104,6 +188,10 @@ impl<'a> Validator<'a> {
         };
         let matches_field = |(name, field): (&String, &Value)| {
             let mut schemas = Vec::from_iter(schema["properties"].get(name));
+            // The mask records only the first 64 optional properties of an object.
+            if !schemas.is_empty() && self.repeated_fields.contains(&std::ptr::from_ref(field)) {
+                return false;
+            }
             for (pattern, pattern_schema) in schema["patternProperties"].as_object().into_iter().flatten() {
                 let Some(is_match) = self.matches_pattern(name, pattern) else { return self.matches_if_unknown.get() };
                 schemas.extend(is_match.then_some(pattern_schema));
@@ -130,9 +218,7 @@ impl<'a> Validator<'a> {
     fn matches_restrictions(&self, value: &Value, schema: &'a Value) -> bool {
         let quotient = value.as_f64().zip(schema["multipleOf"].as_f64()).map(|(number, divisor)| number / divisor);
         let matches_if_unknown = self.matches_if_unknown.get();
-        (matches_if_unknown || UNCHECKED_KEYWORDS.iter().all(|keyword| schema.get(keyword).is_none()))
-            && (matches_if_unknown || !self.is_one_of_unknown || schema.get("oneOf").is_none())
-            && matches_bounds(value, schema, matches_if_unknown)
+        matches_bounds(value, schema, matches_if_unknown)
             && quotient
                 .is_none_or(|quotient| (quotient - quotient.round()).abs() <= quotient.abs() * QUOTIENT_TOLERANCE)
             && value.as_str().is_none_or(|text| {
@@ -150,8 +236,8 @@ impl<'a> Validator<'a> {
             let matches_counts = |contains| {
                 let matching_items = items.iter().filter(|item| self.matches_schema(item, contains, depth));
                 let certain_items = items.iter().filter(|item| !self.differs_from_schema(item, contains, depth));
-                matching_items.count() as u64 >= schema["minContains"].as_u64().unwrap_or(1)
-                    && schema["maxContains"].as_u64().is_none_or(|maximum| certain_items.count() as u64 <= maximum)
+                matching_items.count() as u64 >= parse_count(&schema["minContains"]).unwrap_or(1)
+                    && parse_count(&schema["maxContains"]).is_none_or(|maximum| certain_items.count() as u64 <= maximum)
             };
             (schema["uniqueItems"] != true || items.iter().enumerate().all(is_first))
                 && schema.get("contains").is_none_or(matches_counts)
@@ -223,6 +309,24 @@ pub fn translate_pattern(pattern: &str) -> String {
     llguidance::regex_to_lark(pattern, "dw").replace('\0', r"\x00")
 }
 
+/// As in JavaScript, a word boundary considers only ASCII, and `\<` and `\>` are no assertions.
+fn translate_assertions(pattern: &str) -> String {
+    let (mut translation, mut characters, mut is_in_class) = (String::new(), pattern.chars(), false);
+    while let Some(character) = characters.next() {
+        match (character, (character == '\\').then(|| characters.next()).flatten()) {
+            (_, Some('b')) if is_in_class => translation += r"\x08",
+            (_, Some('b')) => translation += "(?:(?<=[[:word:]])(?![[:word:]])|(?<![[:word:]])(?=[[:word:]]))",
+            (_, Some('B')) => translation += "(?:(?<=[[:word:]])(?=[[:word:]])|(?<![[:word:]])(?![[:word:]]))",
+            (_, Some(escaped @ ('<' | '>'))) => translation.push(escaped),
+            (_, escaped) => {
+                is_in_class = character == '[' || is_in_class && character != ']';
+                translation.extend([character].into_iter().chain(escaped));
+            }
+        }
+    }
+    translation
+}
+
 /// The `enum` and the `const` of `schema`.
 pub fn list_constant_sets(schema: &Value) -> impl Iterator<Item = &[Value]> {
     schema["enum"].as_array().map(Vec::as_slice).into_iter().chain(schema.get("const").map(std::slice::from_ref))
@@ -230,7 +334,11 @@ pub fn list_constant_sets(schema: &Value) -> impl Iterator<Item = &[Value]> {
 
 pub fn matches_type(value: &Value, schema: &Value) -> bool {
     let type_names = schema["type"].as_array().map_or(std::slice::from_ref(&schema["type"]), Vec::as_slice);
-    let has_type = |type_name: &str| schema["type"].is_null() || type_names.iter().any(|name| name == type_name);
+    // Gemini's schemas name their types in capitals.
+    let has_type = |type_name: &str| {
+        schema["type"].is_null()
+            || type_names.iter().filter_map(Value::as_str).any(|name| name.eq_ignore_ascii_case(type_name))
+    };
     match value {
         Value::Null => has_type("null"),
         Value::Bool(_) => has_type("boolean"),

@@ -43,6 +43,35 @@ pub fn count_characters(pattern: &str) -> u64 {
     regex_syntax::parse(&translate_pattern(pattern)).map_or(0, |expression| visit_expression(&expression))
 }
 
+/// The classes, alternations and optional parts of `pattern` whose offset in a text varies. An automaton that searches for
+/// the pattern can need a state for each subset of them.
+pub fn count_branches(pattern: &str) -> u64 {
+    fn visit_expression(expression: &Hir) -> u64 {
+        let count = expression.kind().subs().iter().map(visit_expression).fold(0, u64::saturating_add);
+        match expression.kind() {
+            HirKind::Class(_) => 1,
+            HirKind::Alternation(_) => count.saturating_add(1),
+            HirKind::Repetition(repetition) => {
+                count.max(1).saturating_mul(repetition.max.unwrap_or(repetition.min).max(1).into())
+            }
+            _ => count,
+        }
+    }
+    let Ok(expression) = regex_syntax::parse(&translate_pattern(pattern)) else { return 0 };
+    let has_fixed_width = |part: &&Hir| match part.kind() {
+        HirKind::Repetition(repetition) => {
+            repetition.max == Some(repetition.min) && repetition.sub.kind().subs().is_empty()
+        }
+        kind => kind.subs().is_empty(),
+    };
+    match expression.kind() {
+        HirKind::Concat(parts) if *parts[0].kind() == HirKind::Look(Look::Start) => {
+            parts.iter().skip_while(has_fixed_width).map(visit_expression).fold(0, u64::saturating_add)
+        }
+        _ => visit_expression(&expression),
+    }
+}
+
 /// Any text can precede `expression` if `is_first`, and follow it if `is_last`.
 fn write_expression(expression: &Hir, [is_first, is_last]: [bool; 2], encoding: TextEncoding) -> Option<String> {
     let write_padding = |is_open: bool| {

@@ -10,7 +10,7 @@ use std::collections::HashSet;
 /// The parts of a format's `argument_delimiters`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct ArgumentTags {
-    format: &'static ToolFormat,
+    pub format: &'static ToolFormat,
     pub name_start: &'static str,
     pub name_end: &'static str,
     /// Replaces `name_end` before JSON, in a format that states whether a value is a string.

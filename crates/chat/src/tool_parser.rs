@@ -1,6 +1,6 @@
 //! Turns the blocks of one output into calls, with the syntax tree of its request.
 
-use super::argument_type::convert_text;
+use super::argument_type::{convert_text, find_other_reading, join_arguments};
 use super::function_table::FunctionTable;
 use super::json_text::compact_json;
 use super::leading_zeros::replace_leading_zeros;
@@ -215,8 +215,8 @@ impl ToolParser {
             let build_error = |reason: &str| {
                 Ok(OutputEvent::InvalidCall(format!("the argument {argument_name:?} of a call of {name:?} {reason}")))
             };
-            let json = if field == Field::JsonValue {
-                compact_json(&replace_leading_zeros(text, "")).ok_or(Refusal::Malformed)?
+            let (json, other_json) = if field == Field::JsonValue {
+                (compact_json(&replace_leading_zeros(text, "")).ok_or(Refusal::Malformed)?, None)
             } else if !tags.is_whole_value(text, &names, &function) {
                 return match is_masked {
                     true => build_error("has an unclosed tag of the model's call format, so its end is ambiguous"),
@@ -226,23 +226,32 @@ impl ToolParser {
                 let is_match = |pattern| validator.matches_pattern(argument_name, pattern) == Some(true);
                 let (text, alternatives) =
                     (tags.strip_delimiters(text), function.list_argument_alternatives(argument_name, is_match));
-                // The type that the head states applies if the schema allows it.
                 let stated_json = match field {
                     Field::RawJson => compact_json(text),
                     _ => tags.json_name_end.map(|_| Value::from(text).to_string()),
                 };
-                let is_valid = |json: &String| {
-                    json.parse().is_ok_and(|value| validator.matches_alternatives(&value, &alternatives))
+                let is_valid =
+                    |json: &str| json.parse().is_ok_and(|value| validator.matches_alternatives(&value, &alternatives));
+                let has_stated_type = stated_json.is_some();
+                let converted =
+                    convert_text(text, &alternatives, &validator, is_constrained, tags.format.has_python_values);
+                // The type that the head states applies, unless only the other one is valid. Null states an absent value.
+                let result = match stated_json {
+                    Some(json) if is_valid(&json) => (json, true),
+                    Some(json) if json == "null" || !converted.1 => (json, false),
+                    _ => converted,
                 };
-                let stated_result = stated_json.filter(is_valid).map(|json| (json, true));
-                match stated_result.unwrap_or_else(|| convert_text(text, &alternatives, &validator, is_constrained)) {
+                let json = match result {
                     (json, false) if is_strict => return build_error(&format!("does not match its schema: {json}")),
                     (json, _) => json,
-                }
+                };
+                let other_json = find_other_reading(text, &json, &alternatives, &validator);
+                (json, other_json.filter(|_| !has_stated_type))
             };
-            members.push(format!("{}:{json}", Value::from(argument_name)));
+            members.push((argument_name, json, other_json));
         }
-        let call = OutputEvent::ToolCall { name: name.to_owned(), arguments: format!("{{{}}}", members.join(",")) };
+        let json = join_arguments(&members, |json| Validator::is_certainly_invalid(json, &schema, schema_bytes));
+        let call = OutputEvent::ToolCall { name: name.to_owned(), arguments: json };
         match names.len() == arguments.len() {
             true => Ok(call),
             false if is_masked => Ok(OutputEvent::InvalidCall(format!("a call of {name:?} repeats an argument"))),

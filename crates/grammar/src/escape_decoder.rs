@@ -15,6 +15,10 @@ const PROBE_ESCAPES: [[&[u8]; 2]; 2] = [[br"\u007f", br"\u007F"], [br"\u000a", b
 const INVALID_ESCAPE: &[u8] = br"\q";
 /// The code points that encoders escape although JSON does not require it.
 const ESCAPED_RANGES: [RangeInclusive<u32>; 3] = [0x2F..=0x2F, 0x80..=0xD7FF, 0xE000..=0x10FFFF];
+/// Of which one follows every number in JSON or between tags.
+const NUMBER_ENDS: &[u8] = b",}]\n<";
+/// The tokens that models write unescaped in a JSON string, each with the escape of its first character.
+const RAW_WHITESPACE: [[&[u8]; 2]; 3] = [[b"\n", br"\n"], [b"\n\n", br"\n"], [b"\t", br"\t"]];
 const UNICODE_ESCAPE_BYTES: usize = 6;
 
 /// The tokens of one vocabulary that the decoder needs.
@@ -112,6 +116,23 @@ impl EscapeDecoder {
         self.matcher.get_error().map_or(Ok(mask), |error| Err(convert_error(error)))
     }
 
+    /// Each of `RAW_WHITESPACE` that `mask` refuses in a JSON string, with the token that starts its escape. Without that
+    /// substitute, the next most likely token is often the closing quote.
+    pub fn list_escape_substitutes(&mut self, mask: &SimpleVob) -> Vec<(u32, u32)> {
+        let tokens = self.tokens.clone();
+        let trie = tokens.environment.tok_trie();
+        let find_substitute = |[text, escape]: [&[u8]; 2]| {
+            let id = trie.token_id(text).filter(|&id| !mask.is_allowed(id))?;
+            let mut starts = [escape, &escape[..1]].into_iter().filter_map(|start| trie.token_id(start));
+            let substitute_id = starts.find(|&id| mask.is_allowed(id))?;
+            (matches!(self.state, EscapeState::Outside)
+                && self.accepts_text(escape)
+                && !self.accepts_text(INVALID_ESCAPE))
+            .then_some((id, substitute_id))
+        };
+        RAW_WHITESPACE.into_iter().filter_map(find_substitute).collect()
+    }
+
     pub fn accept_token(&mut self, id: u32) -> Result<(), GrammarError> {
         let tokens = self.tokens.clone();
         let trie = tokens.environment.tok_trie();
@@ -136,11 +157,25 @@ impl EscapeDecoder {
         ids.into_iter().try_for_each(|id| self.accept_token(id))
     }
 
-    /// Replaces the last `token_count` tokens of the matcher, which have no escape, by `text`.
-    pub fn replace_tokens(&mut self, token_count: usize, text: &[u8]) -> Result<(), GrammarError> {
+    /// Removes the last `token_count` tokens of the matcher, which have no escape.
+    pub fn remove_tokens(&mut self, token_count: usize) -> Result<(), GrammarError> {
         self.position = Position::Other;
-        self.matcher.rollback(token_count).map_err(convert_error)?;
+        self.matcher.rollback(token_count).map_err(convert_error)
+    }
+
+    /// Gives the matcher `text` without decoding it.
+    pub fn accept_verbatim_text(&mut self, text: &[u8]) -> Result<(), GrammarError> {
         self.matcher.consume_tokens(&self.list_byte_tokens(text)).map_err(convert_error)
+    }
+
+    /// Whether the output can end after `text`, or continue with a byte that ends a number.
+    pub fn accepts_number_end(&mut self, text: &[u8]) -> bool {
+        let (ids, stop_token) = (self.list_byte_tokens(text), self.tokens.environment.tok_trie().eos_token());
+        let accepts_end = |end_id| {
+            self.matcher.validate_tokens(&[&ids[..], &[end_id]].concat()).is_ok_and(|count| count > text.len())
+        };
+        let end_ids = NUMBER_ENDS.iter().filter_map(|&byte| self.tokens.byte_tokens[usize::from(byte)]);
+        end_ids.chain([stop_token]).any(accepts_end)
     }
 
     /// Whether the text can end here.

@@ -2,6 +2,8 @@
 //! `maximum` of 1. The mask would end that number early or replace its digits, and so change its value.
 //!
 //! The matcher gets a wildcard byte in place of such a number, and the reply is validated when it is complete.
+//!
+//! A valid number of a range can have an exponent whatever its logit. The mask then allows only the valid exponents.
 
 use super::escape_decoder::EscapeDecoder;
 use super::{GrammarError, convert_error};
@@ -14,6 +16,9 @@ pub const WILDCARD_BYTES: [u8; 2] = [0xFE, 0xFD];
 /// Of the integer and of the fraction, so that a model cannot loop.
 const MAX_DIGIT_COUNT: usize = 20;
 const MAX_EXPONENT_DIGIT_COUNT: usize = 3;
+/// Each value up to this exponent is checked against the matcher. A larger one needs an override.
+const MAX_CHECKED_EXPONENT: i32 = 99;
+const EXPONENT_STARTS: [&[u8]; 2] = [b"e", b"E"];
 
 /// The tokens that consist of an optional space and the characters of a number.
 pub fn list_number_tokens(trie: &TokTrie) -> Arc<[u32]> {
@@ -43,7 +48,12 @@ fn classify_prefix(spelling: &[u8], is_range: bool) -> Option<bool> {
     let is_prefix = !integer.is_empty()
         && [integer, fraction].into_iter().all(|digits| is_digits(digits, MAX_DIGIT_COUNT))
         && exponent.is_none_or(is_valid_exponent);
-    let is_unusual = if integer.starts_with('0') { integer.len() > 1 } else { is_range && integer.len() == 1 };
+    // With tokens of one digit, a leading zero is a lone one at first.
+    let is_unusual = if integer.starts_with('0') {
+        integer.len() > 1 || !mantissa.contains('.')
+    } else {
+        is_range && integer.len() == 1
+    };
     is_prefix.then_some(is_unusual || exponent.is_some())
 }
 
@@ -56,6 +66,8 @@ struct Number {
     is_range: bool,
     /// Of its tokens that the matcher has accepted. `None` once the matcher has the wildcard instead.
     token_count: Option<usize>,
+    /// The exponents that keep the number valid, while its exponent starts one of them.
+    valid_exponents: Vec<i32>,
 }
 
 impl Number {
@@ -63,7 +75,13 @@ impl Number {
     fn new(decoder: &mut EscapeDecoder, head: &[u8]) -> Option<Self> {
         let mut accepts_wildcard = |byte| decoder.accepts_text(&[head, &[byte]].concat());
         let is_range = accepts_wildcard(WILDCARD_BYTES[0]).then(|| accepts_wildcard(WILDCARD_BYTES[1]))?;
-        Some(Self { head: head.to_vec(), spelling: Vec::new(), is_range, token_count: Some(0) })
+        Some(Self {
+            head: head.to_vec(),
+            spelling: Vec::new(),
+            is_range,
+            token_count: Some(0),
+            valid_exponents: Vec::new(),
+        })
     }
 
     fn classify_suffix(&self, suffix: &[u8]) -> Option<bool> {
@@ -72,6 +90,44 @@ impl Number {
 
     fn is_complete(&self) -> bool {
         self.spelling.last().is_some_and(u8::is_ascii_digit)
+    }
+
+    /// Whether the matcher has this number, and accepts it as a whole one without an exponent.
+    fn is_valid_mantissa(&self, decoder: &mut EscapeDecoder) -> bool {
+        self.is_range
+            && self.token_count.is_some()
+            && self.classify_suffix(b"e").is_some()
+            && decoder.accepts_number_end(b"")
+    }
+
+    /// Whether `suffix` adds digits to this integer. A mask that ends the integer instead turns 150 into 15.
+    fn is_extended_by(&self, suffix: &[u8]) -> bool {
+        let digits = self.spelling.strip_prefix(b"-").unwrap_or(&self.spelling);
+        self.is_complete() && digits.iter().chain(suffix).all(u8::is_ascii_digit)
+    }
+
+    /// `decoder` is before the number, and `spelling` ends with the letter of its exponent.
+    fn list_valid_exponents(&self, decoder: &mut EscapeDecoder) -> Vec<i32> {
+        let is_valid = |exponent: &i32| {
+            let value = format!("{}{exponent}", String::from_utf8_lossy(&self.spelling)).parse::<f64>();
+            value.is_ok_and(|value| decoder.accepts_number_end(&[&self.head, value.to_string().as_bytes()].concat()))
+        };
+        (-MAX_CHECKED_EXPONENT..=MAX_CHECKED_EXPONENT).filter(is_valid).collect()
+    }
+
+    /// Whether the exponent, followed by `suffix`, starts one of `valid_exponents`, or if `is_whole` is one of them.
+    fn matches_valid_exponent(&self, suffix: &[u8], is_whole: bool) -> bool {
+        let spelling = String::from_utf8_lossy(&[&self.spelling, suffix].concat()).into_owned();
+        let text = spelling.split_once(['e', 'E']).map_or("", |(_, text)| text);
+        let digits = text.trim_start_matches(['+', '-']);
+        let max_width = if is_whole { digits.len() } else { MAX_EXPONENT_DIGIT_COUNT };
+        self.valid_exponents.iter().any(|&exponent| {
+            let starts_digits = |width| {
+                let padded_digits = format!("{:0width$}", exponent.abs());
+                padded_digits.len() == width && padded_digits.starts_with(digits)
+            };
+            text.is_empty() || (exponent < 0) == text.starts_with('-') && (1..=max_width).any(starts_digits)
+        })
     }
 }
 
@@ -98,13 +154,28 @@ impl NumberOverride {
         let ids = self.number_tokens.iter().copied();
         match &self.number {
             Some(number @ Number { token_count: None, .. }) => {
-                if !number.is_complete() {
+                let is_unchecked = number.valid_exponents.is_empty();
+                if !number.is_complete() || !is_unchecked && !number.matches_valid_exponent(b"", true) {
                     mask.set_all(false);
                 }
-                ids.filter(|&id| classify_token(id).is_some()).for_each(|id| mask.allow_token(id));
-                Vec::new()
+                let (allowed_ids, overrides): (Vec<u32>, _) = (ids.filter(|&id| classify_token(id).is_some()))
+                    .partition(|&id| is_unchecked || number.matches_valid_exponent(trie.token(id), false));
+                allowed_ids.into_iter().for_each(|id| mask.allow_token(id));
+                overrides
             }
-            _ => ids.filter(|&id| !mask.is_allowed(id) && classify_token(id) == Some(true)).collect(),
+            number => {
+                if number.as_ref().is_some_and(|number| number.is_valid_mantissa(decoder)) {
+                    EXPONENT_STARTS
+                        .into_iter()
+                        .filter_map(|text| trie.token_id(text))
+                        .for_each(|id| mask.allow_token(id));
+                }
+                let integer =
+                    number.as_ref().filter(|number| number.is_extended_by(b"") && decoder.accepts_number_end(b""));
+                let extends_integer = |id| integer.is_some_and(|integer| integer.is_extended_by(trie.token(id)));
+                let can_override = |id| classify_token(id).is_some_and(|is_unusual| is_unusual || extends_integer(id));
+                ids.filter(|&id| !mask.is_allowed(id) && can_override(id)).collect()
+            }
         }
     }
 
@@ -119,13 +190,24 @@ impl NumberOverride {
             self.number = is_start.then(|| Number::new(decoder, head)).flatten();
         }
         let Some(number) = &mut self.number else { return decoder.accept_token(id) };
-        let can_override = number.classify_suffix(suffix);
+        let can_override = (number.classify_suffix(suffix))
+            .map(|is_unusual| is_unusual || number.is_extended_by(bytes) && decoder.accepts_number_end(b""));
+        let follows_valid_mantissa = EXPONENT_STARTS.contains(&bytes) && number.is_valid_mantissa(decoder);
         number.spelling.extend(suffix);
         match number.token_count {
-            None => can_override.map(drop).ok_or_else(|| convert_error(format!("token {id} cannot follow"))),
+            None => {
+                if !number.matches_valid_exponent(b"", false) {
+                    number.valid_exponents.clear();
+                }
+                can_override.map(drop).ok_or_else(|| convert_error(format!("token {id} cannot follow")))
+            }
             Some(token_count) if can_override == Some(true) && !decoder.accepts_text(bytes) => {
                 number.token_count = None;
-                decoder.replace_tokens(token_count, &[&number.head[..], &WILDCARD_BYTES[..1]].concat())
+                decoder.remove_tokens(token_count)?;
+                if follows_valid_mantissa {
+                    number.valid_exponents = number.list_valid_exponents(decoder);
+                }
+                decoder.accept_verbatim_text(&[&number.head[..], &WILDCARD_BYTES[..1]].concat())
             }
             Some(token_count) => {
                 number.token_count = Some(token_count + 1);

@@ -146,7 +146,8 @@ struct ParserState {
 
 impl ParserState {
     fn compute_mask(&mut self) -> Result<TokenMask, GrammarError> {
-        let (mut mask, mut substitutes) = (self.decoder.compute_mask()?, Vec::new());
+        let mut mask = self.decoder.compute_mask()?;
+        let mut substitutes = self.decoder.list_escape_substitutes(&mask);
         if let Some(guard) = self.guard.as_mut().filter(|guard| guard.is_open()) {
             let (trie, allows_stop) = (self.environment.tok_trie(), guard.allows_stop());
             let end_token = trie.token_id(THINK_END.as_bytes()).filter(|&id| mask.is_allowed(id));

@@ -24,6 +24,8 @@ pub struct ToolFormat {
     pub argument_delimiters: Option<[&'static str; 3]>,
     /// Replaces the second of `argument_delimiters` before a value that is not a string.
     pub json_name_end: Option<&'static str>,
+    /// Whether the family's template writes such a value as Python does, like `None` and `True`.
+    pub has_python_values: bool,
 }
 
 /// Where a model writes a call without the start marker.
@@ -48,12 +50,14 @@ pub const HERMES: ToolFormat = ToolFormat {
     has_call_index: false,
     argument_delimiters: None,
     json_name_end: None,
+    has_python_values: false,
 };
 const QWEN_CODER: ToolFormat = ToolFormat {
     signatures: &["<parameter="],
     unmarked_call: UnmarkedCall::Anywhere,
     call_delimiters: ["<function=", ">\n", "</function>"],
     argument_delimiters: Some(["<parameter=", ">\n", "\n</parameter>\n"]),
+    has_python_values: true,
     ..HERMES
 };
 const GLM_4_5: ToolFormat = ToolFormat {
@@ -105,6 +109,7 @@ const DEEPSEEK_3_1: ToolFormat = ToolFormat {
     has_call_index: false,
     argument_delimiters: None,
     json_name_end: None,
+    has_python_values: false,
 };
 /// The one token that all tags of `DEEPSEEK_4` contain.
 pub const DSML_TOKEN: &str = "｜DSML｜";

@@ -10,7 +10,7 @@ mod format_1;
 use crate::error::invalid;
 use crate::safetensors::{deepseek_v4, deepseek_v4_wording::WORDING_COMMENT};
 use crate::{EmbeddingSettings, ModelError, ModelHeader, Result, SamplingDefaults};
-use layerpool_tokenizer::{QWEN2_PATTERN, QWEN35_PATTERN, Vocabulary};
+use layerpool_tokenizer::{Alphabet, QWEN2_PATTERN, QWEN35_PATTERN, SpacePrefix, Vocabulary};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::io::{BufReader, Read};
@@ -55,6 +55,22 @@ impl ModelMetadata {
 
     /// The shard in every format, newest first. Each is built on demand. Use one only if a manifest has its hash.
     pub fn list_encodings(&self) -> impl Iterator<Item = MetadataEncoding> {
+        let prefixes = [SpacePrefix::Always, SpacePrefix::AtStart, SpacePrefix::Never];
+        self.list_format_encodings().chain(prefixes.into_iter().flat_map(|prefix| self.encode_with_prefix(prefix)))
+    }
+
+    /// Up to wire version 11, a checkpoint's `add_prefix_space` did not replace the `prefix` of its `tokenizer.json`.
+    fn encode_with_prefix(&self, prefix: SpacePrefix) -> Vec<MetadataEncoding> {
+        if !matches!(self.vocabulary.options.alphabet, Alphabet::Characters(own_prefix) if own_prefix != prefix) {
+            return Vec::new();
+        }
+        let mut metadata = self.clone();
+        metadata.vocabulary.options.alphabet = Alphabet::Characters(prefix);
+        metadata.update_size();
+        metadata.list_format_encodings().map(|encoding| MetadataEncoding { is_incomplete: true, ..encoding }).collect()
+    }
+
+    fn list_format_encodings(&self) -> impl Iterator<Item = MetadataEncoding> {
         let encode_newest = || MetadataEncoding { bytes: self.encode_bytes(), is_incomplete: false };
         let former_encodings = [false, true].into_iter().filter_map(|is_version_9| self.encode_former(is_version_9));
         std::iter::once_with(encode_newest)

@@ -6,7 +6,7 @@ import { ApiError, fetchJson } from "../api.js";
 import { listPath } from "./conversation.js";
 import { getConversation } from "./storage.js";
 
-/** @typedef {{id: string, context_length: number, is_default: boolean, is_embedding_model: boolean, supports_images: boolean, supports_thinking: boolean, thinks_by_default: boolean}} Model */
+/** @typedef {{id: string, context_length: number, is_default: boolean, is_embedding_model: boolean, supports_images: boolean, supports_thinking: boolean | null, thinks_by_default: boolean | null}} Model */
 
 /** With a conversation id, the `sessionStorage` key of this tab's choice. The empty string selects the default model. */
 const CHOICE_KEY_PREFIX = "model:";
@@ -92,8 +92,8 @@ export function createMissingModelError(modelId) {
  * @returns {boolean | undefined} The user's choice, or else the model's default. Undefined where there is none to make.
  */
 export function isThinkingEnabled(model) {
-  if (model?.supports_thinking === false) return undefined;
-  return JSON.parse(localStorage.getItem("thinking") ?? "null") ?? model?.thinks_by_default;
+  if (model && !model.supports_thinking) return undefined;
+  return JSON.parse(localStorage.getItem("thinking") ?? "null") ?? model?.thinks_by_default ?? undefined;
 }
 
 /**

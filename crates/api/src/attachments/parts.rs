@@ -6,7 +6,7 @@ use crate::protocols::replace_lone_surrogates;
 use axum::body::Bytes;
 use layerpool_media::normalize_text;
 use regex::bytes::Regex;
-use serde_json::value::RawValue;
+use serde_json::value::{RawValue, to_raw_value};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::LazyLock;
@@ -15,10 +15,9 @@ const IMAGE_TYPES: [&str; 3] = ["image", "image_url", "input_image"];
 const DOCUMENT_TYPES: [&str; 3] = ["document", "file", "input_file"];
 /// The fields of a part, or of the object in it, that hold a URL or base64.
 const DATA_FIELDS: [&str; 5] = ["data", "file_data", "image_url", "url", "base64"];
-/// With those above, the fields of the protocols' and MCP's parts that are read, or that mean nothing to a model.
-const PART_FIELDS: [&str; 14] = [
+/// The other fields of the protocols' and MCP's parts that are read, or that mean nothing to a model.
+const PART_FIELDS: [&str; 13] = [
     "type",
-    "source",
     "source_type",
     "detail",
     "transformations",
@@ -32,9 +31,11 @@ const PART_FIELDS: [&str; 14] = [
     "mediaType",
     "media_type",
 ];
-/// `read_document` puts these into the header.
+/// `list_header_attributes` reads these.
 const HEADER_FIELDS: [&str; 3] = ["filename", "title", "context"];
 const DOCUMENT_END: &str = "</file>";
+/// A longer word in another of `DATA_FIELDS` than the one that is read is a second copy of the file.
+const MAX_LINK_BYTES: usize = 2048;
 const MAX_ATTACHMENT_COUNT: usize = 1000;
 
 static TYPE_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
@@ -141,7 +142,8 @@ impl Search<'_> {
             );
             if is_in_result && has_file {
                 let has_header = !matches!(contents[0], Content::Image { .. });
-                contents.splice(..0, format_record_fields(&part, &type_name, has_header).map(Content::Text));
+                let fields = format_record_fields(&part, &type_name, has_header);
+                contents.splice(..0, fields.map(|fields| Content::Text(fields.get().to_owned())));
             }
             let start = json.as_ptr().addr() - self.body.as_ptr().addr();
             let mut range = start..start + json.len();
@@ -177,10 +179,9 @@ impl Search<'_> {
         if RawObject::parse_json(part.get_json("citations")).get_json("enabled") == "true" {
             return Err("citations are not supported");
         }
-        let attributes =
-            [("name", source.get_text("filename").or(part.get_text("title"))), ("context", part.get_text("context"))];
-        let attributes =
-            attributes.into_iter().filter_map(|(name, value)| Some(format!(" {name}={}", serde_json::json!(value?))));
+        let attributes = list_header_attributes(part, &source)
+            .into_iter()
+            .filter_map(|(name, value)| Some(format!(" {name}={}", serde_json::json!(value?))));
         let header = format!("<file{}>", String::from_iter(attributes));
         let source_type = source.get_text("type").unwrap_or_default();
         if !matches!(source_type.as_str(), "text" | "content") {
@@ -223,25 +224,61 @@ impl Search<'_> {
     }
 }
 
-/// The fields of a record, such as its name, that the model would lose with the replacement of its file.
-fn format_record_fields(part: &RawObject, type_name: &str, has_header: bool) -> Option<String> {
-    let is_part_field = |name: &str| {
-        name == type_name
-            || DATA_FIELDS.contains(&name)
-            || PART_FIELDS.contains(&name)
-            || (has_header && HEADER_FIELDS.contains(&name))
+fn list_header_attributes(part: &RawObject, source: &RawObject) -> [(&'static str, Option<String>); 2] {
+    [("name", source.get_text("filename").or(part.get_text("title"))), ("context", part.get_text("context"))]
+}
+
+/// The fields of a record, such as its name, that the model would lose with the replacement of its file. Those of its
+/// source, and of the blocks in that source, keep their position.
+fn format_record_fields(part: &RawObject, type_name: &str, has_header: bool) -> Option<Box<RawValue>> {
+    let source = select_source(part, type_name);
+    let header_texts = list_header_attributes(part, &source).map(|(_, text)| text.filter(|_| has_header));
+    let is_text = has_header && matches!(source.get_text("type").as_deref(), Some("text" | "content"));
+    let is_data = |name: &&str| {
+        source.get_json(name).starts_with('"')
+            && (*name != "data" || !has_header || is_text || source.get_json("type") == "\"base64\"")
     };
-    let is_link = |name: &str| {
-        name.ends_with("url") && part.get_json(name).strip_prefix('"').is_some_and(|url| url.starts_with("http"))
+    let data_name = match is_text {
+        true => ["data"].into_iter().find(is_data).or(Some("content")),
+        false => DATA_FIELDS.into_iter().find(is_data),
     };
-    let fields = part.0.iter().filter(|(name, value)| (!is_part_field(name) || is_link(name)) && value.get() != "null");
-    let fields = BTreeMap::from_iter(fields);
-    serde_json::to_string(&fields).ok().filter(|_| !fields.is_empty())
+    let list_other_fields = |object: &RawObject, data_name: Option<&str>| {
+        let is_other = |name: &str, json: &str| {
+            let is_in_header = || HEADER_FIELDS.contains(&name) && header_texts.contains(&object.get_text(name));
+            let is_copy = || json.starts_with("\"data:") || json.len() > MAX_LINK_BYTES && !json.contains(' ');
+            (json != "null" && Some(name) != data_name && !PART_FIELDS.contains(&name))
+                && !(json.starts_with('"') && is_in_header())
+                && !(DATA_FIELDS.contains(&name) && json.starts_with('"') && is_copy())
+        };
+        let fields = object.0.iter().filter(|(name, value)| is_other(name, value.get()));
+        BTreeMap::from_iter(fields.map(|(name, &value)| (name.clone(), value.to_owned())))
+    };
+    let format_fields = |fields: BTreeMap<_, _>| to_raw_value(&fields).ok().filter(|_| !fields.is_empty());
+    let mut fields = list_other_fields(&source, data_name);
+    if data_name == Some("content") {
+        let blocks = source.list_elements("content").map(|(_, json)| RawObject::parse_json(json));
+        let blocks = Vec::from_iter(blocks.map(|block| match block.get_text("text") {
+            Some(_) => format_fields(list_other_fields(&block, Some("text"))),
+            None => format_record_fields(&block, "image", false),
+        }));
+        let blocks = to_raw_value(&blocks).ok().filter(|_| blocks.iter().any(Option::is_some));
+        fields.extend(blocks.map(|blocks| ("content".to_owned(), blocks)));
+    }
+    if let Some(source_name) = find_source_name(part, type_name) {
+        let source_fields = std::mem::replace(&mut fields, list_other_fields(part, Some(source_name)));
+        fields.extend(format_fields(source_fields).map(|json| (source_name.to_owned(), json)));
+    }
+    format_fields(fields)
+}
+
+/// The field of `part` that has its file as an object.
+fn find_source_name<'a>(part: &RawObject, type_name: &'a str) -> Option<&'a str> {
+    ["source", type_name].into_iter().find(|name| part.get_json(name).starts_with('{'))
 }
 
 /// The object that has the file of `part`.
 fn select_source<'a>(part: &RawObject<'a>, type_name: &str) -> RawObject<'a> {
-    let json = ["source", type_name].map(|name| part.get_json(name)).into_iter().find(|json| json.starts_with('{'));
+    let json = find_source_name(part, type_name).map(|name| part.get_json(name));
     json.map_or_else(|| RawObject(part.0.clone()), RawObject::parse_json)
 }
 

@@ -74,6 +74,9 @@ impl Conversation {
         }
         let enable_thinking = take_thinking_switch(fields, &mut variables, self.reasoning_effort.as_deref())?;
         let effort = self.reasoning_effort.filter(|effort| effort != "none");
+        // OpenAI's protocols have no other switch.
+        let default_thinking =
+            self.default_thinking.or(effort.as_ref().filter(|effort| *effort != "minimal").map(|_| true));
         for (name, hint) in [("reasoning_effort", effort), ("verbosity", self.verbosity)] {
             if let Some(hint) = hint {
                 variables.entry(name).or_insert(hint.into());
@@ -93,7 +96,7 @@ impl Conversation {
                 .take_in_range("template_unix_seconds", 0..=MAX_UNIX_SECONDS)?
                 .unwrap_or(today_unix_seconds),
             enable_thinking: enable_thinking.or(self.enable_thinking),
-            default_thinking: self.default_thinking,
+            default_thinking,
             allowed_function_names: self.tool_selection.allowed_names,
             variables,
         };
@@ -150,11 +153,8 @@ fn take_thinking_switch(
 
 /// A final assistant message is continued by default, as in llama.cpp and in Anthropic's protocol, unless `is_completed`.
 fn take_continuation_switch(fields: &mut Fields, input: &ChatInput, is_completed: bool) -> Result<bool, ApiError> {
-    let is_answer = |message: &Value| {
-        message["role"] == "assistant"
-            && (message["tool_calls"].is_null() || message["content"].as_str().is_some_and(has_unfinished_call))
-    };
-    let can_continue = input.messages.last().is_some_and(is_answer) && !input.has_forced_format();
+    let can_continue =
+        input.messages.last().is_some_and(|message| message["role"] == "assistant") && !input.has_forced_format();
     let continues: Option<bool> = fields.take_optional("continue_final_message")?;
     let omits_prompt = fields.take_optional::<bool>("add_generation_prompt")?.map(|adds_prompt| !adds_prompt);
     let name = if continues.is_some() { "continue_final_message" } else { "add_generation_prompt" };
@@ -163,7 +163,8 @@ fn take_continuation_switch(fields: &mut Fields, input: &ChatInput, is_completed
     }
     match continues.or(omits_prompt) {
         Some(true) if !can_continue => {
-            let reason = "only a final assistant message that does not end with a whole call can be continued, and not with a response schema or a forced tool call";
+            let reason =
+                "only a final assistant message can be continued, and not with a response schema or a forced tool call";
             Err(fields.build_error(name, reason))
         }
         switch => Ok(switch.unwrap_or(can_continue && !is_completed)),
@@ -172,7 +173,8 @@ fn take_continuation_switch(fields: &mut Fields, input: &ChatInput, is_completed
 
 /// Joins the parts of an answer that `max_tokens` has cut: a message and an incomplete one before it, and if `is_continued`
 /// all final assistant messages. Other consecutive assistant messages are one turn only if at most one has text.
-/// A message stays apart if it follows calls or a completed message, or if its reasoning follows text.
+/// A message stays apart if it follows calls or a completed message, or if its reasoning follows text. So do calls that
+/// follow an unfinished one, since only their position shows that they complete it.
 fn merge_assistant_messages(messages: Vec<Value>, boundaries: &MessageBoundaries, is_continued: bool) -> Vec<Value> {
     let final_count =
         messages.iter().rev().take_while(|message| is_continued && message["role"] == "assistant").count();
@@ -181,10 +183,11 @@ fn merge_assistant_messages(messages: Vec<Value>, boundaries: &MessageBoundaries
         let boundary = boundaries.get(&index).copied();
         let is_next_part = boundary == Some(Boundary::Incomplete) || index > first_final_index;
         let is_same_turn = |previous: &&mut Value| {
+            let ends_in_call = previous["content"].as_str().is_some_and(has_unfinished_call);
             (previous["role"] == "assistant" && message["role"] == "assistant")
                 && boundary != Some(Boundary::Completed)
-                && (previous["tool_calls"].is_null()
-                    || (is_next_part && previous["content"].as_str().is_some_and(has_unfinished_call)))
+                && (previous["tool_calls"].is_null() || (is_next_part && ends_in_call))
+                && (message["tool_calls"].is_null() || !ends_in_call)
                 && (message["reasoning_content"].is_null() || previous["content"] == "")
                 && (is_next_part || previous["content"] == "" || message["content"] == "")
         };

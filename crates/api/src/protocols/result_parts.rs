@@ -33,7 +33,7 @@ const TEXT_SUBTYPE_SUFFIXES: [&str; 8] = ["json", "jsonl", "xml", "yaml", "toml"
 const CONTENT_POINTERS: [&str; 2] = ["/content", "/source/content"];
 const TEXT_PART_FIELDS: [&str; 7] = ["type", "text", "cache_control", "citations", "annotations", "logprobs", "_meta"];
 /// A part with further fields is a record, which loses only its base64 data.
-const MEDIA_PART_FIELDS: [&str; 6] = ["type", "source", "data", "url", "detail", "cache_control"];
+const MEDIA_PART_FIELDS: [&str; 7] = ["type", "source", "data", "url", "detail", "format", "cache_control"];
 /// Bounds the memory for parsing a result that is a string.
 const MAX_SERIALIZED_VALUE_COUNT: usize = 4096;
 const MIN_MEDIA_BYTES: usize = 256;
@@ -146,15 +146,18 @@ fn is_binary_media_type(media_type: &str) -> bool {
 
 /// Whether `element` is a part with media and nothing else that the model could use, such as a name or a URL.
 fn is_binary_part(element: &Value) -> bool {
+    has_media(element) && has_only_part_fields(element) && !has_reference(element)
+}
+
+/// Also checks the objects in `element` that have its data.
+fn has_only_part_fields(element: &Value) -> bool {
     let is_part_field = |(name, value): (&String, &Value)| {
         let name = name.as_str();
-        value.is_null()
-            || is_media_name(name)
-            || [&MEDIA_PART_FIELDS[..], &MEDIA_TYPE_FIELDS, &BINARY_FIELDS].concat().contains(&name)
+        let is_known = is_media_name(name)
+            || [&MEDIA_PART_FIELDS[..], &MEDIA_TYPE_FIELDS, &BINARY_FIELDS].concat().contains(&name);
+        value.is_null() || is_known && (name == "cache_control" || has_only_part_fields(value))
     };
-    has_media(element)
-        && element.as_object().is_some_and(|fields| fields.iter().all(is_part_field))
-        && !has_reference(element)
+    element.as_object().into_iter().flatten().all(is_part_field)
 }
 
 fn has_reference(value: &Value) -> bool {

@@ -176,9 +176,71 @@ async fn half_of_an_emoji_in_a_text_document_becomes_a_replacement_character() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug history-text-lost-or-fused")]
 async fn document_in_a_result_keeps_the_other_fields_of_its_source() {
-    let record = json!({"type": "document", "source": {"type": "text", "data": "Oak", "author": "KEPT"}});
-    let prompt = render_prompt(CHAT_PATH, json!({"messages": [build_message("tool", json!([record]))]})).await;
-    assert!(prompt.contains("KEPT"), "known bug history-text-lost-or-fused: {prompt}");
+    let text = json!({"type": "text", "data": "Oak"});
+    for record in [
+        json!({"type": "document", "source": {"type": "text", "data": "Oak", "author": "KEPT"}}),
+        json!({"type": "document", "source": {"type": "text", "data": "Oak", "content": "KEPT"}}),
+        json!({"type": "document", "source": {"type": "base64", "data": "T2Fr", "url": "s3://KEPT"}}),
+        json!({"type": "document", "source": {"type": "content", "content": [{"text": "Oak", "page": "KEPT"}]}}),
+        json!({"type": "document", "source": text, "filename": "KEPT"}),
+        json!({"type": "document", "source": text, "context": {"page": "KEPT"}}),
+        json!({"type": "file", "file": {"file_data": "T2Fr", "filename": "a"}, "title": "KEPT"}),
+        json!({"type": "file", "file_data": "T2Fr", "filename": "KEPT", "data": "Pine"}),
+        json!({"type": "audio", "source": {"data": "T2Fr".repeat(99), "type": "base64", "text": "Oak KEPT"}}),
+    ] {
+        let prompt = render_prompt(CHAT_PATH, json!({"messages": [build_message("tool", json!([record]))]})).await;
+        assert_eq!(["KEPT", "Oak", "T2Fr"].map(|text| prompt.matches(text).count()), [1, 1, 0], "{prompt}");
+    }
+}
+
+#[tokio::test]
+async fn reply_that_is_cut_directly_after_a_call_is_continued() {
+    let (question, fragment) = (build_message("user", "Q"), "<tool_call>\n{\"name\": \"f");
+    let message = json!({"role": "assistant", "tool_calls": [{"function": {"name": "f", "arguments": "{}"}}]});
+    let blocks = build_message("assistant", json!([{"type": "tool_use", "name": "f", "input": {}}]));
+    let item = json!({"type": "function_call", "name": "f", "arguments": "{}", "status": "completed"});
+    let first_part = json!({"role": "assistant", "content": fragment, "status": "incomplete"});
+    for (path, name, answer) in
+        [(CHAT_PATH, "messages", message), (MESSAGES_PATH, "messages", blocks), (RESPONSES_PATH, "input", item)]
+    {
+        for messages in [json!([question, answer]), json!([question, first_part, answer])] {
+            let prompt = render_prompt(path, json!({name: messages})).await;
+            assert!(
+                prompt.ends_with(&format!("assistant\n{fragment}\", \"arguments\": {{}}}}\n</tool_call>")),
+                "{prompt}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn model_with_the_first_instruct_template_of_qwen3_has_unknown_thinking() {
+    let (backend, jobs) = crate::ScriptedBackend::create_with_metadata(|metadata| {
+        metadata.chat_template = Some("{% set last_query_index = 0 %}{# <think></think> #}a".into())
+    });
+    let fixture = Fixture::start_with_backend(backend, jobs, None).await;
+    let models = read_json(fixture.build_request(Method::GET, "/v1/models").send().await.unwrap()).await;
+    assert_eq!(
+        ["supports_thinking", "thinks_by_default"].map(|key| models["data"][0].get(key)),
+        [Some(&Value::Null); 2]
+    );
+}
+
+#[tokio::test]
+async fn reasoning_effort_turns_thinking_on_in_openais_protocols() {
+    let (backend, jobs) = crate::ScriptedBackend::create_with_metadata(|metadata| {
+        metadata.chat_template = Some("{{ messages[0].content }}{{ '<think>' if thinking else '</think>' }}".into())
+    });
+    let mut fixture = Fixture::start_with_backend(backend, jobs, None).await;
+    for (path, body, expected) in [
+        (CHAT_PATH, build_chat(json!({})), false),
+        (CHAT_PATH, build_chat(json!({"reasoning_effort": "high"})), true),
+        (CHAT_PATH, build_chat(json!({"reasoning_effort": "high", "enable_thinking": false})), false),
+        (RESPONSES_PATH, json!({"input": "Q", "reasoning": {"effort": "low"}}), true),
+        (MESSAGES_PATH, build_chat(json!({"output_config": {"effort": "high"}})), false),
+    ] {
+        let prompt = fixture.start_job(path, body.clone()).await.0.get_prompt_text();
+        assert_eq!(prompt.ends_with("<think>"), expected, "{body} gave {prompt}");
+    }
 }

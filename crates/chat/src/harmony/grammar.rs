@@ -69,7 +69,7 @@ fn write_free_reply(input: &ChatInput, start: ReplyStart, rules: &mut String) ->
          from_body[lazy]: TEXT {separator} {header_start}\n\
          from_name[lazy]: (TEXT {separator} {header_start}) & OTHER_TEXT\n\
          before_name: {} | before_name from_name | before_name call {separator} from_header\n",
-        if matches!(start, ReplyStart::InReasoning | ReplyStart::InAnswer) { "from_body" } else { "from_header" }
+        if start.is_in_body() { "from_body" } else { "from_header" }
     );
     format!("TEXT | before_name OTHER_TEXT | before_name call ({end_marker} | {separator} TEXT)?")
 }
@@ -96,7 +96,7 @@ fn write_forced_reply(
         return Err(ChatError::Schema(MISSING_TOOL_MESSAGE.to_owned()));
     }
     *rules += &format!("body[lazy]: TEXT {}\n", quote_text(SEPARATOR));
-    let open_body = if matches!(start, ReplyStart::InReasoning | ReplyStart::InAnswer) { "body" } else { "" };
+    let open_body = if start.is_in_body() { "body" } else { "" };
     let messages = (!channels.is_empty()).then(|| format!("({channel} {} body)*", quote_text(BODY_MARKER)));
     Ok(format!("{open_body} {} ({})", messages.unwrap_or_default(), endings.join(" | ")))
 }

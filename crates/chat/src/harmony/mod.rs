@@ -34,6 +34,10 @@ const REASONING_HEADER: &str = "<|channel|>analysis";
 const COMMENTARY_HEADER: &str = "<|channel|>commentary";
 const ANSWER_HEADER: &str = "<|channel|>final";
 
+/// Ends a text that `max_tokens` has cut in commentary or after it. Only the client's copy of the text can carry the
+/// channel to a continuation.
+pub const CUT_COMMENTARY_MARKER: &str = "<|cut_commentary|>";
+
 /// Where in a reply the prompt ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReplyStart {
@@ -41,8 +45,18 @@ pub enum ReplyStart {
     InReasoning,
     HeaderAfterReasoning,
     InAnswer,
+    InCommentary,
     /// In the arguments of a call.
     InCall,
+    /// After the arguments of a call that the client has.
+    AfterCall,
+}
+
+impl ReplyStart {
+    /// Whether the prompt ends in a message whose remainder is free text.
+    fn is_in_body(self) -> bool {
+        matches!(self, Self::InReasoning | Self::InAnswer | Self::InCommentary | Self::AfterCall)
+    }
 }
 
 /// The offset in `text` of a call's header that no further message follows. The parser returns such a call as text if
@@ -57,14 +71,23 @@ pub fn strip_header(message: &str) -> &str {
     message.split_once(BODY_MARKER).map_or(message, |(_, body)| body)
 }
 
-/// Extends `prompt`, which ends before the first header, by the messages of a reply that ends in `call`.
-pub fn continue_call(prompt: &mut String, reasoning: &str, commentary: &str, call: &str) {
-    for (header, body) in [(REASONING_HEADER, reasoning), (COMMENTARY_HEADER, commentary)] {
-        if !body.is_empty() {
-            prompt.extend([header, BODY_MARKER, body, SEPARATOR]);
-        }
-    }
-    prompt.push_str(call);
+/// The messages of a reply that ends with the open message `last_message`.
+pub fn write_reply(reasoning: &str, commentary: &str, last_message: &str) -> String {
+    let bodies = [(REASONING_HEADER, reasoning), (COMMENTARY_HEADER, commentary)];
+    let messages = bodies.into_iter().filter(|(_, body)| !body.is_empty());
+    messages.flat_map(|(header, body)| [header, BODY_MARKER, body, SEPARATOR]).chain([last_message]).collect()
+}
+
+pub fn write_commentary(text: &str) -> String {
+    [COMMENTARY_HEADER, BODY_MARKER, text].concat()
+}
+
+pub fn write_answer(text: &str) -> String {
+    [ANSWER_HEADER, BODY_MARKER, text].concat()
+}
+
+pub fn write_call(name: &str, arguments: &str) -> String {
+    format!("{COMMENTARY_HEADER}{RECIPIENT_MARKER}{FUNCTION_PREFIX}{name} <|constrain|>json{BODY_MARKER}{arguments}")
 }
 
 /// Extends `prompt`, which ends before the first header, by reasoning to continue or by an empty reasoning message.

@@ -1,8 +1,8 @@
 //! Converts the messages of a reply to reasoning, text and calls.
 
 use super::{
-    BODY_MARKER, CHANNEL_MARKER, COMMENTARY_HEADER, END_MARKER, FUNCTION_PREFIX, REASONING_HEADER, RECIPIENT_MARKER,
-    ReplyStart, SEPARATOR,
+    BODY_MARKER, CHANNEL_MARKER, COMMENTARY_HEADER, CUT_COMMENTARY_MARKER, END_MARKER, FUNCTION_PREFIX,
+    REASONING_HEADER, RECIPIENT_MARKER, ReplyStart, SEPARATOR,
 };
 use crate::ChatInput;
 use crate::function_table::FunctionTable;
@@ -35,6 +35,10 @@ pub struct HarmonyParser {
     known_bytes: usize,
     /// For the text and for the reasoning, what precedes its next part. `None` before its first.
     paragraph_breaks: [Option<&'static str>; 2],
+    /// Whether the current message is commentary.
+    is_in_commentary: bool,
+    /// Whether the client's text ends with commentary, which no call has followed.
+    ends_with_commentary: bool,
 }
 
 impl HarmonyParser {
@@ -43,13 +47,25 @@ impl HarmonyParser {
         let state = match start {
             ReplyStart::FirstHeader | ReplyStart::HeaderAfterReasoning => State::Header { scanned_bytes: 0 },
             ReplyStart::InReasoning => State::Body { is_reasoning: true },
-            ReplyStart::InAnswer => State::Body { is_reasoning: false },
+            ReplyStart::InAnswer | ReplyStart::InCommentary | ReplyStart::AfterCall => {
+                State::Body { is_reasoning: false }
+            }
             ReplyStart::InCall => State::Call,
         };
         let paragraph_breaks = [false, true].map(|is_reasoning| (state == State::Body { is_reasoning }).then_some(""));
         let buffer = if state == State::Call { continued_text.to_owned() } else { String::new() };
         let (functions, has_response_schema) = (FunctionTable::new(input), input.response_schema.is_some());
-        Self { state, known_bytes: buffer.len(), buffer, functions, has_response_schema, paragraph_breaks }
+        let is_in_commentary = start == ReplyStart::InCommentary;
+        Self {
+            state,
+            known_bytes: buffer.len(),
+            buffer,
+            functions,
+            has_response_schema,
+            paragraph_breaks,
+            is_in_commentary,
+            ends_with_commentary: is_in_commentary,
+        }
     }
 
     pub(crate) fn count_retained_bytes(&self) -> usize {
@@ -79,10 +95,14 @@ impl HarmonyParser {
                 let (call, known_bytes) = (self.take_call(), std::mem::take(&mut self.known_bytes));
                 self.buffer.drain(..if call.is_some() { 0 } else { known_bytes });
                 events.extend(call);
+                self.ends_with_commentary = false;
                 Some(State::Body { is_reasoning: false })
             }
         } {
             self.state = state;
+        }
+        if progress == Progress::Truncated && self.ends_with_commentary && !self.functions.is_empty() {
+            events.push(OutputEvent::Text(CUT_COMMENTARY_MARKER.to_owned()));
         }
         events
     }
@@ -90,6 +110,7 @@ impl HarmonyParser {
     /// Returns the next state, or `None` if more output is needed. Output that is no header becomes text, but the start
     /// of a header at the token limit does not.
     fn take_header(&mut self, scanned_bytes: usize, progress: Progress) -> Option<State> {
+        self.is_in_commentary = false;
         let may_start_header = |marker: &str| self.buffer.starts_with(marker) || marker.starts_with(&self.buffer);
         if ![CHANNEL_MARKER, RECIPIENT_MARKER, BODY_MARKER].into_iter().any(may_start_header) {
             return Some(State::Body { is_reasoning: false });
@@ -103,8 +124,8 @@ impl HarmonyParser {
         if header.contains(RECIPIENT_MARKER) {
             return Some(State::Call);
         }
-        let is_reasoning =
-            header.starts_with(REASONING_HEADER) || (self.has_response_schema && header.starts_with(COMMENTARY_HEADER));
+        self.is_in_commentary = header.starts_with(COMMENTARY_HEADER);
+        let is_reasoning = header.starts_with(REASONING_HEADER) || (self.has_response_schema && self.is_in_commentary);
         self.buffer.drain(..header.len() + BODY_MARKER.len());
         Some(State::Body { is_reasoning })
     }
@@ -122,6 +143,9 @@ impl HarmonyParser {
         if !text.is_empty() {
             let text = [paragraph_break.replace("").unwrap_or_default(), &text].concat();
             events.push(if is_reasoning { OutputEvent::Reasoning(text) } else { OutputEvent::Text(text) });
+            if !is_reasoning {
+                self.ends_with_commentary = self.is_in_commentary;
+            }
         }
         separator_start?;
         self.buffer.drain(..SEPARATOR.len());

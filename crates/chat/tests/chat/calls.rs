@@ -443,7 +443,10 @@ fn tagged_argument_has_a_type_of_its_schema() {
         (json!({"oneOf": [string, integer]}), "3", json!(3), false),
         (json!({"oneOf": [string, integer]}), "3.5", json!("3.5"), false),
         (json!({"allOf": [{"enum": ["1", 2]}]}), "1", json!("1"), false),
-        (json!({"type": ["string", "null"]}), "None", Value::Null, false),
+        (json!({"type": ["integer", "null"]}), "None", Value::Null, false),
+        (json!({"type": "string", "enum": ["3.9"]}), "3.10", json!("3.10"), false),
+        (json!({"type": "STRING"}), "10115", json!("10115"), false),
+        (json!({"type": "INTEGER"}), "10115", json!(10115), true),
         (string.clone(), "\"a\"", json!("\"a\""), false),
         (json!({"$ref": "#/properties/a"}), "b", json!("b"), false),
     ] {
@@ -451,6 +454,46 @@ fn tagged_argument_has_a_type_of_its_schema() {
         for family in TAGGED_FAMILIES {
             let events = parse_allowed_output(family, &input, &write_tagged_call(family, &[("a", text)]));
             assert_eq!(events, [build_call(json!({"a": expected}))], "{schema}");
+        }
+    }
+}
+
+#[test]
+fn constant_can_have_quotes_in_a_call_that_no_mask_has_divided() {
+    let input = build_find_input(json!({"a": {"enum": ["b"]}}), true);
+    let events = parse_allowed_output(HERMES, &input, &write_tagged_call(QWEN_CODER, &[("a", "\"b\"")]));
+    assert_eq!(events, [build_call(json!({"a": "b"}))]);
+}
+
+#[test]
+fn none_is_a_string_unless_the_template_writes_null_as_python_does() {
+    for (family, is_strict) in TAGGED_FAMILIES.into_iter().flat_map(|family| [(family, false), (family, true)]) {
+        let input = build_find_input(json!({"a": {"type": ["string", "null"]}}), is_strict);
+        let expected = build_call(json!({"a": (family != QWEN_CODER).then_some("None")}));
+        assert_eq!(parse_allowed_output(family, &input, &write_tagged_call(family, &[("a", "None")])), [expected]);
+    }
+}
+
+#[test]
+fn tagged_argument_has_the_type_that_another_argument_selects() {
+    let build_branch = |name, type_name| json!({"properties": {"by": {"const": name}, "value": {"type": type_name}}});
+    let condition = json!({
+        "properties": {"by": {"type": "string"}, "value": {"type": ["string", "integer"]}},
+        "if": {"properties": {"by": {"const": "zip"}}}, "then": build_branch("zip", "string"),
+    });
+    for schema in [json!({"anyOf": [build_branch("zip", "string"), build_branch("id", "integer")]}), condition] {
+        for (family, tool_choice) in
+            TAGGED_FAMILIES.into_iter().flat_map(|family| [(family, ToolChoice::Auto), (family, ToolChoice::Required)])
+        {
+            let mut input = ChatInput { tool_choice, ..build_find_input(json!({}), false) };
+            input.tools[0]["function"]["parameters"] = schema.clone();
+            for (name, expected) in [("zip", json!("10115")), ("id", json!(10115))] {
+                let output = write_tagged_call(family, &[("value", "10115"), ("by", name)]);
+                assert_eq!(
+                    parse_allowed_output(family, &input, &output),
+                    [build_call(json!({"value": expected, "by": name}))]
+                );
+            }
         }
     }
 }
@@ -609,9 +652,25 @@ fn required_properties_of_a_response_have_the_order_of_the_schema() {
         (r#"{"name": 2, "city": 1}"#, false),
         (r#"{"name": 2}"#, false),
         (r#"{"city": 1, "age": 3, "name": 2, "age": 3}"#, false),
-        ("{\"city\": 1,\n\"name\": 2}", false),
     ] {
         assert_eq!(is_response_allowed(schema.clone(), output), expected, "{output}");
+    }
+}
+
+#[test]
+fn model_can_indent_a_response_that_arrives_on_one_line() {
+    let output = "{\n  \"a\": [\n\t-1.5,\n    0\n  ],\n  \"b\": { \"c\": \" \\n \" }\n}";
+    let properties = json!({"a": {"items": {"type": "number"}}, "b": {"type": "object"}});
+    for schema in [
+        json!({"type": "object"}),
+        json!({"properties": properties}),
+        json!({"properties": properties, "required": ["a", "b"]}),
+    ] {
+        let input =
+            ChatInput { response_schema: Some(ResponseSchema { schema, is_strict: true }), ..Default::default() };
+        assert_eq!(parse_allowed_output("", &input, output), [Text(r#"{"a": [-1.5,0],"b": { "c": " \n " }}"#.into())]);
+        // A model cannot loop.
+        assert!(!is_output_allowed("", &input, &output.replacen('\n', &"\n".repeat(9), 1)));
     }
 }
 
@@ -626,6 +685,13 @@ fn optional_property_can_follow_a_later_one() {
 fn example_in_a_fence_that_is_never_closed_is_text() {
     let output = format!("A call looks like this:\n```xml\n{JSON_CALL}");
     assert_eq!(parse_output(HERMES, &build_input(), &output), [Text(output)], "known bug calls-lost-or-invented");
+}
+
+#[test]
+#[should_panic(expected = "known bug calls-lost-or-invented")]
+fn real_call_in_a_closed_fence_is_a_call() {
+    let events = parse_output(HERMES, &build_input(), &format!("I look it up now.\n```xml\n{JSON_CALL}\n```"));
+    assert!(events.contains(&build_call(json!({"days": 2}))), "known bug calls-lost-or-invented");
 }
 
 #[test]
@@ -679,11 +745,62 @@ fn reference_can_be_percent_encoded_and_a_count_can_have_a_fraction() {
 }
 
 #[test]
-#[should_panic(expected = "known bug optional-property-cannot-follow")]
-fn optional_property_can_follow_a_later_one_behind_an_anchor() {
-    let object = json!({"$anchor": "a", "properties": {"city": {}, "name": {}}});
-    let schema = json!({"$ref": "#a", "$defs": {"object": object}});
-    assert!(is_response_allowed(schema, r#"{"name": 2, "city": 1}"#), "known bug optional-property-cannot-follow");
+fn optional_property_can_follow_a_later_one_behind_an_anchor_or_an_id() {
+    let build_object = |keyword: &str, name: &str| json!({keyword: name, "properties": {"city": {"$ref": "#/$defs/text"}, "name": {}}, "$defs": {"text": {"type": "string"}}});
+    let text = json!({"type": "string"});
+    for schema in [
+        json!({"$ref": "#a", "$defs": {"b": build_object("$anchor", "a"), "text": text}}),
+        json!({"$dynamicRef": "#a", "$defs": {"b": build_object("$dynamicAnchor", "a"), "text": text}}),
+        json!({"$ref": "a.json", "$defs": {"b": build_object("$id", "a.json"), "text": false}}),
+        json!({"$ref": "#/$defs/b", "$defs": {"b": build_object("$id", "a.json"), "text": false}}),
+        json!({"$id": "https://a.example/r", "$ref": "a", "$defs": {"b": build_object("$id", "https://a.example/a")}}),
+        json!({"$schema": "http://json-schema.org/draft-07/schema#", "allOf": [{"$ref": "#a"}],
+            "definitions": {"b": build_object("$id", "#a")}, "$defs": {"text": text}}),
+    ] {
+        assert!(is_response_allowed(schema.clone(), r#"{"name": 2, "city": "1"}"#), "{schema}");
+        assert!(!is_response_allowed(schema.clone(), r#"{"name": 2, "city": 1}"#), "{schema}");
+        for is_strict in [false, true] {
+            let mut input = build_find_input(json!({}), is_strict);
+            input.tools[0]["function"]["parameters"] = schema.clone();
+            let events = parse_allowed_output(GLM, &input, &write_tagged_call(GLM, &[("name", "2"), ("city", "1")]));
+            assert_eq!(events, [build_call(json!({"name": 2, "city": "1"}))], "{schema}");
+        }
+    }
+}
+
+#[test]
+fn object_that_is_a_constant_has_its_names_in_any_order() {
+    let constants =
+        json!([{"a": 1, "b": [{"c": "é", "d": null}, 2]}, {"b": 3, "a": 12}, {"a": 4, "b": 0, "e": {}}, "a"]);
+    let schema = json!({"enum": constants, "maxProperties": 2});
+    let input = build_find_input(json!({"a": schema}), true);
+    for (text, expected) in [
+        (r#"{"b": [{"d": null, "c": "é"}, 2], "a": 1}"#, true),
+        (r#"{"a": 12, "b": 3}"#, true),
+        (r#""a""#, true),
+        (r#"{"b": 3, "a": 1}"#, false),
+        (r#"{"b": 3}"#, false),
+        (r#"{"b": 3, "b": 3, "a": 12}"#, false),
+        (r#"{"a": 1, "b": [2, {"c": "é", "d": null}]}"#, false),
+        (r#"{"a": 4, "b": 0, "e": {}}"#, false),
+    ] {
+        assert_eq!(is_response_allowed(schema.clone(), text), expected, "{text}");
+        let output = format!("[TOOL_CALLS]find[ARGS]{{\"a\": {text}}}");
+        assert_eq!(is_output_allowed(MISTRAL_3, &input, &output), expected, "{text}");
+    }
+    let constants: Value = (0..512).map(|index| json!({"a": index, "b": "b", "c": [index], "d": true})).collect();
+    assert!(is_response_allowed(json!({"enum": constants}), r#"{"d": true, "c": [511], "b": "b", "a": 511}"#));
+}
+
+#[test]
+fn undeclared_name_can_match_several_of_many_patterns() {
+    let patterns: Value =
+        ["a", "b", "c", "d", "e"].into_iter().zip(1..).map(|(name, bound)| (name, json!({"minimum": bound}))).collect();
+    let schema = json!({"properties": {"x": {}}, "patternProperties": patterns, "additionalProperties": false});
+    let input = ChatInput { response_schema: Some(ResponseSchema { schema, is_strict: true }), ..Default::default() };
+    assert_eq!(parse_allowed_output("", &input, r#"{"ae":5}"#), [Text(r#"{"ae":5}"#.into())]);
+    assert!(matches!(parse_output("", &input, r#"{"ae":4}"#)[..], [_, InvalidAnswer(_)]));
+    assert!(!is_output_allowed("", &input, r#"{"e":4}"#) && !is_output_allowed("", &input, r#"{"f":9}"#));
 }
 
 #[test]

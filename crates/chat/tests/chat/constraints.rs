@@ -308,14 +308,29 @@ fn violation_of_a_keyword_that_no_mask_enforces_fails_the_reply() {
     for (schema, valid_text, invalid_text) in [
         (json!({"type": "array", "uniqueItems": true}), "[1,2]", "[1,2,1.0]"),
         (json!({"type": "array", "contains": {"const": 1}, "maxContains": 1}), "[2,1]", "[1,1]"),
+        (json!({"type": "array", "contains": {"const": 1}, "minContains": 2.0}), "[1,1]", "[1]"),
         (json!({"type": "array", "contains": {"const": 1}}), "[2,1]", "[2]"),
         (json!({"type": "array", "items": {"pattern": r"^(?!-)\w*(.)\1$"}}), r#"["abb"]"#, r#"["--"]"#),
+        (json!({"type": "array", "items": {"pattern": r"\bcaf\b"}}), r#"["café"]"#, r#"["é cafe"]"#),
+        (json!({"type": "array", "items": {"pattern": r"^(?!x)\<\d\B"}}), r#"["<12"]"#, r#"["<1é"]"#),
         (json!({"type": "integer", "not": {"enum": [3]}}), "2", "3"),
         (json!({"type": "integer", "if": {"minimum": 5}, "then": {"const": 7}, "else": {"const": 2}}), "2", "6"),
         (json!({"type": "object", "minProperties": 2}), r#"{"a":1,"b":1}"#, r#"{"a":1,"a":1}"#),
         (json!({"type": "object", "propertyNames": {"maxLength": 1}}), r#"{"a":1}"#, r#"{"ab":1}"#),
         (json!({"type": "object", "dependentRequired": {"a": ["b"]}}), r#"{"b":1}"#, r#"{"a":1}"#),
-        (json!({"type": "integer", "maximum": 5, "not": {"unevaluatedItems": false}}), "2", "2e1"),
+        (json!({"type": "integer", "maximum": 5, "not": {"const": 3}}), "2", "2e1"),
+        (json!({"type": "number", "oneOf": [{"type": "integer"}, {"minimum": 0}]}), "0.5", "1"),
+        (
+            json!({"type": "object", "anyOf": [{"properties": {"a": {"const": 1}}}, {"patternProperties": {"^b": {}}}],
+                "if": {"required": ["b"]}, "then": {"properties": {"c": {}}}, "unevaluatedProperties": {"type": "null"}}),
+            r#"{"a":1,"b":1,"c":1,"d":null}"#,
+            r#"{"a":2,"b":1}"#,
+        ),
+        (
+            json!({"type": "array", "allOf": [{"prefixItems": [{}]}], "contains": {"const": 2}, "unevaluatedItems": false}),
+            "[1,2,2]",
+            "[1,2,1]",
+        ),
     ] {
         let response_schema = Some(ResponseSchema { schema: schema.clone(), is_strict: false });
         let input = ChatInput { response_schema, ..build_history(&[("user", "")]) };
@@ -353,10 +368,57 @@ fn valid_reply_passes_the_validation() {
     assert_eq!(events, [build_call(json!({"a": "12", "b": 12}))]);
 }
 
+fn build_lenient_input(schema: Value) -> ChatInput {
+    ChatInput { response_schema: Some(ResponseSchema { schema, is_strict: false }), ..Default::default() }
+}
+
 #[test]
-#[should_panic(expected = "known bug lenient-schema-keyword-ignored")]
 fn answer_that_matches_two_members_of_a_one_of_fails_the_reply() {
-    let schema = json!({"oneOf": [{"type": "integer"}, {"type": "number"}]});
-    let input = ChatInput { response_schema: Some(ResponseSchema { schema, is_strict: false }), ..Default::default() };
-    assert_ne!(parse_allowed_output("", &input, "1"), [Text("1".into())], "known bug lenient-schema-keyword-ignored");
+    let tree = json!({"type": "array", "items": {"$ref": "#"}});
+    let input = build_lenient_input(json!({"oneOf": [tree, {"type": "integer"}, {"type": "number"}]}));
+    for depth in [0, 20] {
+        let [valid_text, invalid_text] = ["0.5", "1"].map(|leaf| ["[".repeat(depth), "]".repeat(depth)].join(leaf));
+        assert_eq!(parse_allowed_output("", &input, &valid_text), [Text(valid_text)]);
+        assert!(matches!(parse_allowed_output("", &input, &invalid_text)[..], [_, InvalidAnswer(_)]), "{depth}");
+    }
+}
+
+#[test]
+fn number_beyond_the_range_of_a_float_does_not_disable_the_validation() {
+    let input = build_lenient_input(json!({"type": "array", "uniqueItems": true, "items": {"not": {"maximum": 0}}}));
+    for (text, is_valid) in [("[1e999,1]", true), ("[1e999,1,1]", false), ("[-1e999]", false)] {
+        assert_eq!(parse_allowed_output("", &input, text) == [Text(text.into())], is_valid, "{text}");
+    }
+}
+
+#[test]
+fn dynamic_reference_has_the_target_of_its_outermost_scope() {
+    let list = json!({"$id": "list", "type": "array", "items": {"$dynamicRef": "#item"}, "$defs": {"a": {"$dynamicAnchor": "item"}}});
+    let build_list =
+        |name| json!({"$id": name, "$ref": "list", "$defs": {"a": {"$dynamicAnchor": "item", "type": name}}});
+    let lists = json!({"prefixItems": [build_list("integer"), build_list("string")], "$defs": {"list": list}});
+    let tree = json!({"$id": "tree", "$recursiveAnchor": true, "items": {"$recursiveRef": "#"}});
+    let trees = json!({"$schema": "https://json-schema.org/draft/2019-09/schema", "$id": "https://a.example/short",
+        "$recursiveAnchor": true, "$ref": "tree", "maxItems": 1, "$defs": {"tree": tree}});
+    for (schema, valid_text, invalid_text) in [(lists, r#"[[1],["a"]]"#, "[[1],[1]]"), (trees, "[[1]]", "[[1,2]]")] {
+        let input = build_lenient_input(schema);
+        assert_eq!(parse_allowed_output("", &input, valid_text), [Text(valid_text.into())]);
+        assert!(!is_output_allowed("", &input, invalid_text), "{invalid_text}");
+    }
+    let result = render_template("", &build_lenient_input(json!({"$dynamicRef": "#missing"})));
+    assert!(matches!(result, Err(ChatError::Schema(_))), "{result:?}");
+}
+
+#[test]
+fn declared_property_that_the_mask_cannot_record_is_not_returned_twice() {
+    let properties: Value = (0..70).map(|index| (format!("p{index}"), json!({"type": "integer"}))).collect();
+    let schema = json!({"type": "array", "items": {"properties": properties}});
+    let (input, call_input) = (build_lenient_input(schema.clone()), build_find_input(json!({"a": schema}), true));
+    for (text, is_valid) in
+        [(r#"[{"p69":1},{"p69":1,"q":1,"q":2}]"#, true), (r#"[{},{"p69":1,"p68":1,"p69":2}]"#, false)]
+    {
+        assert_eq!(parse_allowed_output("", &input, text) == [Text(text.into())], is_valid, "{text}");
+        let events = parse_allowed_output(MISTRAL_3, &call_input, &format!("[TOOL_CALLS]find[ARGS]{{\"a\": {text}}}"));
+        assert_eq!(matches!(events[..], [ToolCall { .. }]), is_valid, "{events:?}");
+    }
 }

@@ -2,7 +2,7 @@
 
 use super::*;
 
-const TEMPLATE: &str = include_str!("../../../model/src/safetensors/deepseek_v4_template.jinja");
+pub const TEMPLATE: &str = include_str!("../../../model/src/safetensors/deepseek_v4_template.jinja");
 
 /// Each argument has a name, whether it is a string, and a text.
 fn write_block(arguments: &[(&str, bool, &str)]) -> String {
@@ -47,6 +47,17 @@ fn a_stated_type_that_the_schema_refuses_is_masked_or_corrected() {
             [build_call(expected)]
         );
     }
+}
+
+#[test]
+fn the_stated_type_applies_to_null_and_to_a_value_that_is_invalid_in_both_types() {
+    let input = build_find_input(
+        json!({"path": {"type": "string"}, "days": {"type": "integer"}, "version": {"enum": ["3.9"]}}),
+        false,
+    );
+    let output = write_block(&[("path", false, "null"), ("days", true, "1.5"), ("version", true, "3.10")]);
+    let expected = build_call(json!({"path": null, "days": "1.5", "version": "3.10"}));
+    assert_eq!(parse_output(TEMPLATE, &input, &output), [expected]);
 }
 
 #[test]

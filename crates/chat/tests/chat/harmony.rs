@@ -154,7 +154,7 @@ fn markers_are_output_text_and_only_return_and_call_end_a_reply() {
     let model = SyntheticSpec::build_small("gpt-oss").open_model().unwrap();
     let tokenizer = Arc::new(Tokenizer::new(&model.get_metadata().vocabulary).unwrap());
     let template = ChatTemplate::new(model.get_metadata().chat_template.as_ref().unwrap(), None).unwrap();
-    assert!(template.thinks_by_default());
+    assert_eq!(template.thinks_by_default(), Some(true));
     let grammar = template.encode_chat(&tokenizer, &build_tool_input(true)).unwrap().grammar.unwrap();
     for (text, stop_text) in [(format!("{ANALYSIS}a{NEXT}{CALL}{{}}"), "<|call|>"), (format!("{FINAL}a"), "<|return|>")]
     {

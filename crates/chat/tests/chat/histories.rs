@@ -1,6 +1,6 @@
 //! Every text, result and argument of a history reaches the prompt in its order, and a cut reply is continued.
 
-use super::harmony::{ANALYSIS, CALL, HARMONY, NEXT};
+use super::harmony::{ANALYSIS, CALL, FINAL, HARMONY, NEXT};
 use super::prompts::{CALL_TEMPLATE, build_call_message, build_result};
 use super::*;
 
@@ -251,12 +251,12 @@ fn text_beside_a_call_keeps_its_order_in_a_template_that_needs_alternating_roles
 }
 
 #[test]
-fn whole_call_beside_text_that_names_a_marker_is_not_continued() {
+fn text_that_names_a_marker_beside_a_whole_call_is_no_unfinished_call() {
     assert!(!has_unfinished_call("I use the <tool_call> tag."));
     let mut message = build_call_message(&["f"], "{}");
     message["content"] = "Qwen writes <tool_call>{".into();
     let prompt = render_template(HARMONY, &continue_message(&ChatInput::default(), message)).unwrap();
-    assert!(prompt.ends_with("<|channel|>f{}]<|start|>assistant"), "{prompt}");
+    assert!(prompt.ends_with(&format!("Qwen writes <tool_call>{{{NEXT}{}{{}}", CALL.replace("find", "f"))), "{prompt}");
 }
 
 #[test]
@@ -279,23 +279,141 @@ fn answer_keeps_its_text_before_an_end_of_reasoning() {
         let mut input = build_history(&[("user", "Q"), ("assistant", content)]);
         assert_eq!(render_template(&source, &input).unwrap(), format!("[user]Q;[assistant]{expected};[assistant]"));
         input.continues_final_message = true;
-        assert_eq!(render_template(&source, &input).unwrap(), format!("[user]Q;[assistant]{expected}"));
+        assert_eq!(render_template(&source, &input).unwrap(), format!("[user]Q;[assistant]{}", content.trim_start()));
+    }
+}
+
+/// The assistant message that a client builds from `output`, which the token limit has ended.
+fn build_cut_message(source: &str, input: &ChatInput, output: &str) -> Value {
+    let mut parser = ChatTemplate::new(source, None).unwrap().encode_chat(&TOKENIZER, input).unwrap().output_parser;
+    let mut message = build_message("assistant", "");
+    for event in [parser.push_text(output), parser.finish_truncated_output()].concat() {
+        let (key, text) = match event {
+            Text(text) => ("content", text),
+            Reasoning(text) => ("reasoning_content", text),
+            ToolCall { name, arguments } => {
+                let call = json!({"function": {"name": name, "arguments": arguments}});
+                message["tool_calls"] =
+                    message["tool_calls"].as_array().into_iter().flatten().chain([&call]).cloned().collect();
+                continue;
+            }
+            event => panic!("{output:?} gave {event:?}"),
+        };
+        message[key] = (message[key].as_str().unwrap_or_default().to_owned() + &text).into();
+    }
+    message
+}
+
+#[test]
+fn cut_commentary_is_continued_in_its_channel() {
+    let (head, call) = (format!("{ANALYSIS}So{NEXT}<|channel|>commentary<|message|>"), format!("{NEXT}{CALL}{{}}"));
+    for is_strict in [false, true] {
+        let input = ChatInput {
+            enable_thinking: None,
+            messages: vec![build_message("user", "Q")],
+            ..build_find_input(json!({}), is_strict)
+        };
+        let start = render_template(HARMONY, &input).unwrap();
+        // The last cut is in the header of the call.
+        for (text, header, rest) in [("Now", "", " I do."), ("Now I do.", "", ""), ("Now I do.", &call[..40], "")] {
+            let mut message = build_cut_message(HARMONY, &input, &format!("{head}{text}{header}"));
+            let continuation = continue_message(&input, message.clone());
+            assert_eq!(render_template(HARMONY, &continuation).unwrap(), format!("{start}{head}{text}"));
+            let expected = (!rest.is_empty()).then(|| Text(rest.into())).into_iter().chain([build_call(json!({}))]);
+            assert_eq!(
+                parse_allowed_output(HARMONY, &continuation, &format!("{rest}{call}")),
+                Vec::from_iter(expected)
+            );
+            let second_part = build_cut_message(HARMONY, &continuation, rest);
+            message["content"] = [&message, &second_part].map(|part| part["content"].as_str().unwrap()).concat().into();
+            let prompt = render_template(HARMONY, &continue_message(&input, message.clone())).unwrap();
+            assert_eq!(prompt, format!("{start}{head}Now I do."));
+            assert!(render_messages(HARMONY, vec![message]).unwrap().contains("Now I do.;"));
+        }
+        for output in [format!("{FINAL}Now"), format!("{ANALYSIS}So{NEXT}{FINAL}Now"), format!("{head}Now{call}")] {
+            assert_eq!(build_cut_message(HARMONY, &input, &output)["content"], "Now");
+        }
+        let output = format!("{head}Now{call}");
+        let continuation = continue_message(&input, build_cut_message(HARMONY, &input, &output));
+        assert_eq!(render_template(HARMONY, &continuation).unwrap(), start + &output);
+        assert_eq!(parse_allowed_output(HARMONY, &continuation, ""), []);
     }
 }
 
 #[test]
-#[should_panic(expected = "known bug cut-call-not-continued")]
-fn cut_commentary_is_continued_in_its_channel() {
-    let message = json!({"role": "assistant", "reasoning_content": "So", "content": "Now I"});
-    let prompt = render_template(HARMONY, &continue_message(&build_find_input(json!({}), false), message)).unwrap();
-    assert!(prompt.ends_with("<|channel|>commentary<|message|>Now I"), "known bug cut-call-not-continued: {prompt}");
+fn reply_that_is_cut_anywhere_after_its_first_call_is_continued_with_the_second() {
+    let calls = [("find", json!({"days": 1})), ("find", json!({"days": 2}))];
+    for (family, is_strict) in FAMILIES.into_iter().flat_map(|family| [(family, false), (family, true)]) {
+        let format = tool_format::ToolFormat::detect_format(family).unwrap();
+        let source = format!("{}{PLAIN}", family.trim_end().trim_end_matches("<think>"));
+        let input = ChatInput {
+            allows_parallel_tool_calls: true,
+            ..build_find_input(json!({"days": {"type": "integer"}}), is_strict)
+        };
+        let calls = &calls[..if family == LLAMA { 1 } else { 2 }];
+        let output = super::constraints::write_blocks(format, calls, &mut rand_chacha::ChaCha8Rng::seed_from_u64(1));
+        let expected = Vec::from_iter(calls.iter().map(|(_, arguments)| build_call(arguments.clone())));
+        let first_offset = output.find('1').unwrap();
+        for (head, _) in (first_offset..=output.len()).filter_map(|offset| output.split_at_checked(offset)) {
+            let message = build_cut_message(&source, &input, head);
+            let known_count = message["tool_calls"].as_array().map_or(0, Vec::len);
+            let continuation = continue_message(&input, message);
+            // The model continues its reply after the part that the prompt has, whose whitespace can differ.
+            let prompt = render_template(&source, &continuation).unwrap();
+            let is_visible = |character: &char| !character.is_whitespace();
+            let reply = String::from_iter(prompt.rsplit_once("[assistant]").unwrap().1.chars().filter(is_visible));
+            let mut ends = output.char_indices().filter(|(_, character)| is_visible(character));
+            let (offset, character) = ends.nth(reply.chars().count().checked_sub(1).expect(&prompt)).expect(&prompt);
+            let (known_text, rest) = output.split_at((offset + character.len_utf8()).max(head.len()));
+            assert_eq!(
+                reply.replace(":1<", ":0<"),
+                String::from_iter(known_text.chars().filter(is_visible)),
+                "{head:?}"
+            );
+            assert_eq!(parse_allowed_output(&source, &continuation, rest), expected[known_count..], "{head:?}");
+        }
+    }
 }
 
 #[test]
 fn continued_message_can_close_the_reasoning_of_the_prompt() {
     let source = PLAIN.replace("m.content", "m.content.split('</think>')[-1] if m.role == 'assistant' else m.content");
-    for (content, expected) in [("</think>", ""), ("</think>A", "A"), ("So\n</think>\nA", "\nA")] {
+    let open_source = format!("{source}{{{{ '<think>\n' if add_generation_prompt }}}}");
+    let example = "Like:\n<think>\nplan\n</think>\nA";
+    for (source, content, expected) in [
+        (&source, "</think>", ""),
+        (&source, "</think>A", "A"),
+        (&source, "So\n</think>\nA", "So\n</think>\nA"),
+        (&open_source, "</think>", "<think>\n</think>"),
+        (&open_source, "So\n</think>\nA", "<think>\nSo\n</think>\nA"),
+        (&open_source, "<think>\nSo</think>A", "<think>\nSo</think>A"),
+        (&open_source, example, example),
+    ] {
         let input = continue_message(&ChatInput::default(), build_message("assistant", content));
-        assert_eq!(render_template(&source, &input).unwrap(), format!("[user]Q;[assistant]{expected}"));
+        assert_eq!(render_template(source, &input).unwrap(), format!("[user]Q;[assistant]{expected}"));
+        assert_eq!(parse_output(source, &input, "B"), [Text("B".into())]);
+    }
+    let input = ChatInput { enable_thinking: Some(false), ..Default::default() };
+    let prompt =
+        render_template(&open_source, &continue_message(&input, build_message("assistant", "So\n</think>\nA")));
+    assert_eq!(prompt.unwrap(), "[user]Q;[assistant]So\n</think>\nA");
+}
+
+#[test]
+fn continued_answer_keeps_its_reasoning() {
+    let input = ChatInput { enable_thinking: Some(true), ..build_history(&[("user", "Q")]) };
+    let own_block = PLAIN
+        .replace("m.content", "('<think>' ~ m.reasoning_content ~ ' </think>' if m.reasoning_content) ~ m.content");
+    for (source, head) in [
+        (super::deepseek_v4::TEMPLATE.to_owned(), "So</think>".to_owned()),
+        (format!("{PLAIN}{{{{ '<think>\n' if add_generation_prompt }}}}"), "So\n</think>\n\n".to_owned()),
+        (format!("{HERMES}{PLAIN}"), "<think>\nSo\n</think>\n\n".to_owned()),
+        (own_block, "<think>So </think>".to_owned()),
+        (HARMONY.to_owned(), format!("{ANALYSIS}So{NEXT}{FINAL}")),
+    ] {
+        let continuation = continue_message(&input, build_cut_message(&source, &input, &format!("{head}It is")));
+        let expected = format!("{}{head}It is", render_template(&source, &input).unwrap());
+        assert_eq!(render_template(&source, &continuation).unwrap(), expected);
+        assert_eq!(parse_output(&source, &continuation, " 3"), [Text(" 3".into())]);
     }
 }

@@ -460,6 +460,15 @@ fn is_ambiguous(family: &str, grammar: &str, output: &str, reason: &str) -> bool
     reason.contains("unclosed tag") && output.split_inclusive(name_start).any(is_within_value)
 }
 
+/// Whether two arguments of a call of `find_all` in `output` have one name.
+fn has_repeated_head(format: &tool_format::ToolFormat, output: &str) -> bool {
+    let Some([name_start, name_end, _]) = format.argument_delimiters else { return false };
+    output.split("find_all").skip(1).any(|call| {
+        let names = call.split(name_start).skip(1).filter_map(|head| Some(head.split_once(&name_end[..1])?.0));
+        names.clone().count() > std::collections::HashSet::<_>::from_iter(names).len()
+    })
+}
+
 #[test]
 fn every_text_that_a_grammar_allows_parses_to_what_was_requested() {
     check_sampled_texts(true);
@@ -516,6 +525,7 @@ fn check_sampled_texts(is_second_tool_strict: bool) {
                     // No grammar can record the names of undeclared arguments.
                     InvalidCall(reason) if reason == r#"a call of "find_all" repeats an argument"# => {
                         assert!(!is_second_tool_strict && input.tool_choice == ToolChoice::Auto, "{output:?}");
+                        assert!(has_repeated_head(format, &output), "{output:?}");
                         repeated_name_count += 1;
                     }
                     // Only free text can repeat the end of a call.

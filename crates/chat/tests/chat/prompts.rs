@@ -189,14 +189,15 @@ fn percent_operator_formats_a_string() {
 }
 
 #[test]
-fn qwen3_template_without_a_switch_or_an_open_block_does_not_think() {
+fn qwen3_template_without_a_switch_or_an_open_block_does_not_show_whether_its_model_thinks() {
     let qwen3 = "{% set last_query_index = 0 %}{# Splits earlier answers at <think> and </think>. #}a";
     let input = ChatInput { default_thinking: Some(false), ..build_history(&[("user", "")]) };
     for (source, is_thinking_model, expected) in [
-        (qwen3.to_owned(), false, "a"),
-        (format!("{qwen3}<think>"), true, "a<think>\n</think>\n\n"),
-        (format!("{qwen3}{{{{ '<think></think>' if enable_thinking is false }}}}"), true, "a<think></think>"),
-        (qwen3.replace("last_query_index", "index"), true, "a<think>\n\n</think>\n\n"),
+        ("a".to_owned(), Some(false), "a"),
+        (qwen3.to_owned(), None, "a"),
+        (format!("{qwen3}<think>"), Some(true), "a<think>\n</think>\n\n"),
+        (format!("{qwen3}{{{{ '<think></think>' if enable_thinking is false }}}}"), Some(true), "a<think></think>"),
+        (qwen3.replace("last_query_index", "index"), Some(true), "a<think>\n\n</think>\n\n"),
     ] {
         let template = ChatTemplate::new(&source, None).unwrap();
         assert_eq!([template.supports_thinking(), template.thinks_by_default()], [is_thinking_model; 2], "{source}");
@@ -317,12 +318,8 @@ fn kimi_template_gets_its_tools_as_typescript() {
 }
 
 #[test]
-#[should_panic(expected = "known bug instruct-template-counted-as-reasoning")]
-fn model_that_thinks_with_the_instruct_template_reports_it() {
+fn model_that_thinks_with_the_instruct_template_is_not_reported_as_unable_to() {
     let source = "{% set last_query_index = 0 %}{# <think></think> #}a";
     assert_eq!(parse_output(source, &build_history(&[("user", "")]), "<think>b</think>c")[0], Reasoning("b".into()));
-    assert!(
-        ChatTemplate::new(source, None).unwrap().supports_thinking(),
-        "known bug instruct-template-counted-as-reasoning"
-    );
+    assert_eq!(ChatTemplate::new(source, None).unwrap().supports_thinking(), None);
 }

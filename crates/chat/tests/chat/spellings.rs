@@ -167,6 +167,40 @@ fn number_loses_only_its_leading_zeros() {
 }
 
 #[test]
+fn number_can_have_a_leading_zero_where_zero_is_invalid() {
+    for (schema, text, expected) in [
+        (json!({"type": "integer", "minimum": 1, "maximum": 12}), "09", "9"),
+        (json!({"enum": [3, 7]}), "07", "7"),
+        (json!({"type": "number", "minimum": 1}), "05.50", "5.50"),
+    ] {
+        let input =
+            ChatInput { response_schema: Some(ResponseSchema { schema, is_strict: true }), ..Default::default() };
+        assert_eq!(parse_preferred_output("", &input, text, 7.0), Some(vec![Text(expected.into())]));
+    }
+}
+
+#[test]
+fn escape_gets_the_logit_of_a_line_feed_or_a_tab_in_a_string() {
+    let tokenizer = build_tokenizer(&[r"\n"], TokenKind::Added);
+    let response_schema = Some(ResponseSchema { schema: json!({"type": "array"}), is_strict: true });
+    let input = ChatInput { response_schema, ..Default::default() };
+    let grammar = ChatTemplate::new("", None).unwrap().encode_chat(&tokenizer, &input).unwrap().grammar.unwrap();
+    for (text, byte, expected) in [
+        ("[\"a", b'\n', Some(256)),
+        ("[\"<a", b'\t', Some(b'\\'.into())),
+        ("[\"a\\", b'\n', None),
+        ("[\"a\"", b'\n', Some(b'\n'.into())),
+    ] {
+        let mut matcher = GrammarCompiler::new(tokenizer.clone()).compile_grammar(&grammar).unwrap();
+        text.bytes().for_each(|byte| matcher.accept_token(byte.into()).unwrap());
+        let mut logits = vec![0.0; tokenizer.get_token_count()];
+        logits[usize::from(byte)] = 1.0;
+        matcher.mask_logits(&mut logits).unwrap();
+        assert_eq!(logits.iter().position(|&logit| logit == 1.0), expected, "{text}");
+    }
+}
+
+#[test]
 fn invalid_number_is_masked_or_fails_the_reply() {
     let (integer, fraction) = (json!({"type": "integer", "maximum": 12}), json!({"type": "number", "maximum": 1}));
     for (schema, text, can_override) in [
@@ -174,7 +208,9 @@ fn invalid_number_is_masked_or_fails_the_reply() {
         (&integer, "2e3", true),
         (&fraction, "8.5", true),
         (&fraction, "3e4", true),
-        (&integer, "13", false),
+        (&integer, "13", true),
+        (&json!({"type": "integer", "minimum": 1}), "0", true),
+        (&json!({"const": 24}), "25", false),
         (&integer, "1.5", false),
         (&fraction, "3e", false),
         (&fraction, "3e999", false),
@@ -257,6 +293,27 @@ fn restricted_number_may_have_an_exponent_and_trailing_zeros() {
         (json!({"multipleOf": 0.01}), "3.14159e3", false),
     ] {
         assert_eq!(is_value_allowed(&schema, number), expected, "{schema} {number}");
+    }
+}
+
+#[test]
+fn valid_number_of_a_range_can_have_any_valid_exponent_whatever_its_logit() {
+    let schema = json!({"type": "number", "minimum": 0.001, "maximum": 50_000});
+    let numbers =
+        [("25e3", true), ("12.5E+03", true), ("0.5e-2", true), ("25e4", false), ("0.5e-3", false), ("25e", false)];
+    let (call_input, response_schema) = (
+        build_find_input(json!({"a": schema}), true),
+        Some(ResponseSchema { schema: schema.clone(), is_strict: true }),
+    );
+    let input = ChatInput { response_schema, ..Default::default() };
+    for (number, expected) in numbers {
+        assert_eq!(is_value_allowed(&schema, number), expected, "{number}");
+        assert_eq!(parse_preferred_output("", &input, number, 0.0), expected.then(|| vec![Text(number.into())]));
+        let calls = [QWEN_CODER, GLM].map(|family| (family, write_tagged_call(family, &[("a", number)])));
+        for (family, output) in calls {
+            let call = ToolCall { name: "find".into(), arguments: format!(r#"{{"a":{number}}}"#) };
+            assert_eq!(parse_preferred_output(family, &call_input, &output, 0.0), expected.then(|| vec![call]));
+        }
     }
 }
 

@@ -108,7 +108,8 @@ fn every_text_that_the_grammar_admits_parses_to_exactly_its_calls() {
         let prompt = ChatTemplate::new(family, None).unwrap().encode_chat(&TOKENIZER, &input).unwrap();
         let (fragments, mut error_count) = (list_fragments(format), 0);
         let fragments: Vec<&str> = fragments.iter().map(String::as_str).collect();
-        for _ in 0..TEXT_COUNT {
+        let mut parsed_count = 0;
+        while parsed_count < TEXT_COUNT {
             let output = generate_text(prompt.grammar.as_ref().unwrap(), &fragments, &mut random);
             let events = parse_output(family, &input, &output);
             assert_eq!(parse_pieces(&prompt.output_parser, split_randomly(&output, &mut random)), events, "{output:?}");
@@ -118,6 +119,8 @@ fn every_text_that_the_grammar_admits_parses_to_exactly_its_calls() {
                     "{reason}: {output:?}"
                 );
                 error_count += 1;
+                let max_count = (parsed_count + error_count).max(TEXT_COUNT) / 3;
+                assert!(error_count < max_count, "{family}: {error_count} outputs are ambiguous");
                 continue;
             }
             let mut reader = Reader(&output);
@@ -127,8 +130,8 @@ fn every_text_that_the_grammar_admits_parses_to_exactly_its_calls() {
                 assert!(result.is_some(), "{output:?} differs from {event:?} at {:?}", reader.0);
             }
             assert_eq!(reader.0.trim(), "", "{output:?} gave {events:?}");
+            parsed_count += 1;
         }
-        assert!(error_count < TEXT_COUNT / 3, "{family}: {error_count} outputs are ambiguous");
     }
 }
 

@@ -297,6 +297,45 @@ fn model_writes_a_string_again_that_is_too_short_or_lacks_its_pattern() {
 }
 
 #[test]
+fn model_writes_a_string_again_that_lacks_a_long_length_or_a_long_pattern_with_few_branches() {
+    for (mut schema, valid_text) in [
+        (json!({"minLength": 500, "maxLength": 2000}), "a".repeat(500)),
+        (json!({"pattern": "^https?://"}), "https://a".to_owned()),
+        (json!({"pattern": r"^[A-Z]{3}-\d{4}: .+"}), "ABC-1234: a".to_owned()),
+        (json!({"pattern": r"\.(png|jpeg)$"}), "a.jpeg".to_owned()),
+    ] {
+        schema["type"] = "string".into();
+        let input = build_find_input(json!({"a": schema}), true);
+        for family in TAGGED_FAMILIES {
+            assert!(!is_output_allowed(family, &input, &write_tagged_call(family, &[("a", "b")])), "{schema}");
+            let events =
+                parse_allowed_output(family, &input, &write_tagged_call(family, &[("a", "b"), ("a", &valid_text)]));
+            assert_eq!(events, [build_call(json!({"a": valid_text}))]);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug tagged-string-not-masked")]
+fn mask_enforces_a_pattern_with_many_branches() {
+    let input = build_find_input(json!({"a": {"type": "string", "pattern": "[A-Z].{20}[0-9]"}}), true);
+    assert!(
+        !is_output_allowed(GLM, &input, &write_tagged_call(GLM, &[("a", "b")])),
+        "known bug tagged-string-not-masked"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug tagged-string-not-masked")]
+fn mask_enforces_a_very_large_length() {
+    let input = build_find_input(json!({"a": {"type": "string", "minLength": 2000}}), true);
+    assert!(
+        !is_output_allowed(GLM, &input, &write_tagged_call(GLM, &[("a", "b")])),
+        "known bug tagged-string-not-masked"
+    );
+}
+
+#[test]
 #[should_panic(expected = "known bug tagged-string-not-masked")]
 fn mask_enforces_the_length_of_a_string_with_a_closing_tag() {
     let input = build_find_input(json!({"a": {"type": "string", "maxLength": 20}}), true);

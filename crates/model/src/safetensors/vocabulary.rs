@@ -158,6 +158,7 @@ pub fn read_vocabulary(
         options.split_patterns = vec![pattern.into()];
         (options.composes_characters, options.prefers_whole_words) = (true, false);
     }
+    apply_prefix_space(&mut options, class_name, tokenizer_config)?;
     let MergeList(merge_chunks) = std::mem::take(&mut file.model.merges);
     let learned_ids = std::mem::take(&mut file.model.vocab.ids);
     let tokens = list_tokens(&file, learned_ids)?;
@@ -190,6 +191,24 @@ fn get_class_pattern(model_type: &str, class_name: &str) -> Option<&'static str>
         (_, "Qwen2Tokenizer") => Some(QWEN2_PATTERN),
         _ => None,
     }
+}
+
+/// Applies `add_prefix_space` for the classes in which it overrides the steps of the file, in Transformers 4 and 5.
+fn apply_prefix_space(options: &mut TokenizerOptions, class_name: &str, config: &Value) -> Result<()> {
+    match (&mut options.alphabet, class_name, config["add_prefix_space"].as_bool()) {
+        (Alphabet::Bytes, "GPT2Tokenizer" | "Qwen2Tokenizer" | "Qwen3_5Tokenizer", Some(true)) => {
+            return Err(ModelError::refuse_feature("setting", format!("add_prefix_space = true for {class_name}")));
+        }
+        (Alphabet::Characters(prefix), "LlamaTokenizer", Some(false)) => *prefix = SpacePrefix::Never,
+        (Alphabet::Characters(prefix), "LlamaTokenizer", Some(true)) if config["legacy"] == false => {
+            *prefix = SpacePrefix::AtStart
+        }
+        (Alphabet::Characters(prefix @ SpacePrefix::Never), "LlamaTokenizer", Some(true)) => {
+            *prefix = SpacePrefix::Always
+        }
+        _ => {}
+    }
+    Ok(())
 }
 
 /// `ids` is one token id or a list.

@@ -164,6 +164,11 @@ fn qwen_gguf_composes_characters_as_its_published_tokenizer_does() {
     let bytes = open_edited("qwen3", edit).unwrap().get_metadata().encode_bytes();
     let tokenizer = Tokenizer::new(&ModelMetadata::decode_bytes(&bytes).unwrap().vocabulary).unwrap();
     assert_eq!(tokenizer.encode_text("e\u{301}"), tokenizer.encode_text("\u{e9}"));
+    // The tables of Transformers' normalizer are those of Unicode 9, which lacks these marks and this composition.
+    for text in ["a\u{1df6}\u{323}", "a\u{d3b}\u{334}", "\u{11935}\u{11930}"] {
+        let bytes = tokenizer.encode_text(text).into_iter().flat_map(|id| tokenizer.get_token_bytes(id).to_vec());
+        assert_eq!(Vec::from_iter(bytes), text.as_bytes(), "{text:?}");
+    }
 }
 
 #[test]

@@ -107,3 +107,13 @@ fn template_has_the_instructions_of_the_checkpoint() {
         assert!(metadata.list_encodings().any(|encoding| encoding.bytes == former_bytes && encoding.is_incomplete));
     }
 }
+
+#[test]
+fn checkpoint_without_its_instructions_cannot_be_selected() {
+    let model = open_edited("deepseek4", |_, _| {}).unwrap();
+    model.check_selectable().unwrap();
+    let (mut metadata, mut opener) = (model.get_metadata().clone(), |_: &str| unreachable!("there is no file"));
+    metadata.chat_template = Some(crate::safetensors::read_encoder_template(&[].into(), &mut opener).unwrap());
+    let shards = [(layerpool_types::ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes()))];
+    assert_error(ModelFile::new(metadata, shards.into()).check_selectable(), crate::safetensors::ENCODER_NAME);
+}

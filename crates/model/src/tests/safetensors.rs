@@ -293,6 +293,73 @@ fn qwen35_keeps_combining_marks_in_a_word_whatever_class_it_declares() {
     }
 }
 
+fn read_configured_vocabulary(tokenizer: &Value, config: Value) -> Result<layerpool_tokenizer::Vocabulary> {
+    let file = serde_json::from_value(tokenizer.clone()).unwrap();
+    crate::safetensors::vocabulary::read_vocabulary(file, "llama", &config, 8, &Value::Null)
+}
+
+#[test]
+fn add_prefix_space_is_applied_or_refused() {
+    let tokenizer = json!({
+        "added_tokens": [{"id": 2, "content": "<s>", "special": true}],
+        "normalizer": {"normalizers": [
+            {"type": "Prepend", "prepend": "▁"}, {"type": "Replace", "pattern": {"String": " "}, "content": "▁"},
+        ]},
+        "model": {"vocab": {"▁": 0, "a": 1}, "merges": [], "byte_fallback": true},
+    });
+    let mut former_bytes = None;
+    for (adds_space, is_legacy, expected_ids) in
+        [(true, true, &[0, 1, 2, 0, 1][..]), (true, false, &[0, 1, 2, 1]), (false, true, &[1, 2, 1])]
+    {
+        let config = json!({"tokenizer_class": "LlamaTokenizer", "add_prefix_space": adds_space, "legacy": is_legacy});
+        let mut metadata = open_files(&build_directory()).unwrap().get_metadata().clone();
+        metadata.vocabulary = read_configured_vocabulary(&tokenizer, config).unwrap();
+        metadata.update_size();
+        assert_eq!(Tokenizer::new(&metadata.vocabulary).unwrap().encode_prompt("a<s>a"), expected_ids);
+        let former_bytes = former_bytes.get_or_insert(metadata.encode_bytes());
+        let encoding = metadata.list_encodings().find(|encoding| encoding.bytes == *former_bytes).unwrap();
+        assert_eq!(encoding.is_incomplete, !(adds_space && is_legacy));
+    }
+    let mut files = build_directory();
+    let config = json!({"tokenizer_class": "GPT2Tokenizer", "add_prefix_space": true});
+    files.insert("tokenizer_config.json".to_owned(), config.to_string().into_bytes());
+    assert_error(open_files(&files), "add_prefix_space");
+}
+
+#[test]
+#[should_panic(expected = "known bug tokenizer-settings-ignored")]
+fn gpt2_tokenizer_class_drops_the_steps_of_its_file_as_in_transformers_5() {
+    let tokenizer = json!({
+        "pre_tokenizer": {"pretokenizers": [
+            {"type": "Digits", "individual_digits": true}, {"type": "ByteLevel", "add_prefix_space": false},
+        ]},
+        "model": {"vocab": {"Ġ": 0, "1": 1, "ĠĠ": 2}, "merges": ["Ġ Ġ"]},
+    });
+    let vocabulary = read_configured_vocabulary(&tokenizer, json!({"tokenizer_class": "GPT2Tokenizer"})).unwrap();
+    assert_eq!(
+        Tokenizer::new(&vocabulary).unwrap().encode_prompt("  1"),
+        [0, 0, 1],
+        "known bug tokenizer-settings-ignored"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known bug tokenizer-settings-ignored")]
+fn add_bos_token_is_ignored_as_in_transformers_5() {
+    let config = json!({"tokenizer_class": "LlamaTokenizerFast", "add_bos_token": true});
+    let vocabulary = open_special_tokens(config, json!({}), &["A"]).vocabulary;
+    assert_eq!(Tokenizer::new(&vocabulary).unwrap().encode_prompt("a"), [0], "known bug tokenizer-settings-ignored");
+}
+
+#[test]
+#[should_panic(expected = "known bug hidden-end-tokens-do-not-stop")]
+fn checkpoint_continues_after_an_undeclared_end_of_a_sequence() {
+    let vocabulary = open_special_tokens(json!({"eos_token": "<end>"}), json!({}), &["A"]).vocabulary;
+    let tokenizer = Tokenizer::new(&vocabulary).unwrap();
+    let end_token = tokenizer.encode_prompt("</s>")[0];
+    assert!(!tokenizer.get_stop_tokens().contains(&end_token), "known bug hidden-end-tokens-do-not-stop");
+}
+
 #[test]
 fn shard_with_the_pattern_of_qwen2_is_an_incomplete_encoding_of_qwen35() {
     let [former_model, model] = ["Qwen2Tokenizer", "Qwen3_5Tokenizer"]

@@ -11,6 +11,7 @@ use crate::caller::Caller;
 use crate::error::ApiError;
 use crate::item_cache::ItemCache;
 use crate::request::{ParameterNames, Request};
+use layerpool_chat::has_unfinished_call;
 use layerpool_types::CacheScope;
 use response::{REASONING_ID_PREFIX, ResponseEncoder};
 use serde_json::{Value, json};
@@ -99,7 +100,9 @@ impl Responses {
                 return tools.take_tools(&mut item);
             }
             let (status, phase) = (item.get_value("status"), item.get_value("phase"));
-            let is_completed = status == "completed" || (status.is_null() && !phase.is_null());
+            // A call is completed even if `max_tokens` has cut the reply directly after it.
+            let is_call = item.get_value("type").as_str().is_some_and(|name| name.ends_with("_call"));
+            let is_completed = !is_call && (status == "completed" || (status.is_null() && !phase.is_null()));
             let boundary = is_completed
                 .then_some(Boundary::Completed)
                 .or((status == "incomplete").then_some(Boundary::Incomplete));
@@ -197,7 +200,9 @@ fn append_item(messages: &mut Vec<Value>, mut item: Fields, follows_incomplete: 
         }
         "function_call" | "custom_tool_call" => {
             let call = tools::convert_call(item, item_type == "custom_tool_call")?;
-            match previous_answer.map(|message| &mut message["tool_calls"]) {
+            let completes_call =
+                |message: &Value| follows_incomplete && message["content"].as_str().is_some_and(has_unfinished_call);
+            match previous_answer.filter(|message| !completes_call(message)).map(|message| &mut message["tool_calls"]) {
                 Some(Value::Array(calls)) => calls.push(call),
                 Some(calls) => *calls = vec![call].into(),
                 None => {

@@ -5,13 +5,15 @@ use anyhow::{Result, ensure};
 use http_body_util::BodyExt;
 use layerpool_testbed::load::{ChatClient, Outcome, RequestRecord, create_single_turn_request};
 use layerpool_testbed::{Cluster, ClusterOptions, Isolation, Node, Reference, Testbed, wait_until};
-use serde_json::{Value, json};
-use std::{os::unix::fs::PermissionsExt, path::PathBuf, process::Command, time::Duration};
+use serde_json::{Value, json, value::RawValue};
+use std::{collections::HashMap, os::unix::fs::PermissionsExt, path::PathBuf, process::Command, time::Duration};
 
 /// A worker's heap limit, stack and program.
 const MAX_WORKER_BYTES: u64 = 120 << 20;
 /// Bounds the damage of a node that compiles a schema itself.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+type ValueCheck<'a> = &'a (dyn Fn(&Value) -> bool + Sync);
 
 async fn start_node() -> Result<Cluster> {
     start_node_with_slots(1, "25 MB").await
@@ -34,6 +36,14 @@ fn create_request(schema: Value, is_strict: bool, max_tokens: usize) -> Value {
 
 async fn send_schema(node: &Node, schema: Value, is_strict: bool) -> RequestRecord {
     ChatClient::new(&node.endpoint, REQUEST_TIMEOUT).record_request(create_request(schema, is_strict, 200)).await
+}
+
+/// A `Value` cannot hold every number. A scalar or an array with such a number becomes `f64::MAX`.
+fn parse_saturating(json: &RawValue) -> Value {
+    match serde_json::from_str::<HashMap<String, &RawValue>>(json.get()) {
+        Ok(fields) => fields.into_iter().map(|(name, field)| (name, parse_saturating(field))).collect(),
+        Err(_) => json.get().parse().unwrap_or(f64::MAX.into()),
+    }
 }
 
 fn is_schema_error(record: &RequestRecord) -> bool {
@@ -167,26 +177,52 @@ async fn workers_have_normal_priority_and_end_with_their_node() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn keyword_that_cannot_be_enforced_is_refused_only_if_strict() -> Result<()> {
     let cluster = start_node().await?;
-    for schema in [
-        json!({"type": "integer", "enum": [1_234_567_890_123_456_789_u64, 1_098_765_432_109_876_543_u64]}),
-        json!({"type": "integer", "const": 9_007_199_254_740_993_u64}),
-        json!({"const": [{"id": i64::MIN}]}),
-        json!({"type": "integer", "minimum": u64::MAX}),
-        json!({"type": "integer", "multipleOf": 1_u64 << 40}),
-        json!({"type": "string", "pattern": "^(?!-)[a-z-]+$"}),
-        json!({"type": "object", "patternProperties": {"^(?!-)a": {"type": "null"}}, "additionalProperties": false}),
-        json!({"type": "string", "pattern": r"\bword\b"}),
-        json!({"type": "object", "patternProperties": {"^[ab]$": {"type": "null"}}, "minProperties": 2}),
-    ] {
+    let has_word = |value: &Value| {
+        let is_separator = |character: char| !character.is_ascii_alphanumeric() && character != '_';
+        value.as_str().is_some_and(|text| text.split(is_separator).any(|word| word == "word"))
+    };
+    let is_name = |text: &str| {
+        text.starts_with(|first: char| first.is_ascii_lowercase())
+            && text.bytes().all(|byte| byte.is_ascii_lowercase() || byte == b'-')
+    };
+    let ids = [1_234_567_890_123_456_789_u64, 1_098_765_432_109_876_543_u64];
+    let cases: [(Value, ValueCheck); 9] = [
+        (json!({"type": "integer", "enum": ids}), &|value| ids.iter().any(|&id| *value == id)),
+        (json!({"type": "integer", "const": 9_007_199_254_740_993_u64}), &|value| *value == 9_007_199_254_740_993_u64),
+        (json!({"const": [{"id": i64::MIN}]}), &|value| *value == json!([{"id": i64::MIN}])),
+        (json!({"type": "integer", "minimum": u64::MAX}), &|value| value.as_f64() >= Some(u64::MAX as f64)),
+        (json!({"type": "integer", "multipleOf": 1_u64 << 40}), &|value| {
+            value.as_f64().is_some_and(|number| number % (1_u64 << 40) as f64 == 0.0)
+        }),
+        (json!({"type": "string", "pattern": "^(?!-)[a-z-]+$"}), &|value| value.as_str().is_some_and(is_name)),
+        (
+            json!({"type": "object", "patternProperties": {"^(?!-)a": {"type": "null"}}, "additionalProperties": false}),
+            &|value| {
+                value
+                    .as_object()
+                    .is_some_and(|fields| fields.iter().all(|(name, field)| name.starts_with('a') && field.is_null()))
+            },
+        ),
+        (json!({"type": "string", "pattern": r"\bword\b"}), &has_word),
+        (json!({"type": "object", "patternProperties": {"^[ab]$": {"type": "null"}}, "minProperties": 2}), &|value| {
+            value.as_object().is_some_and(|fields| fields.len() >= 2) && value["a"].is_null() && value["b"].is_null()
+        }),
+    ];
+    for (schema, is_valid) in cases {
         // A property may have the name of a keyword.
         let schema = json!({"type": "object", "properties": {"enum": schema}, "required": ["enum"]});
         let record = send_schema(&cluster.nodes[0], schema.clone(), true).await;
         assert!(is_schema_error(&record) && record.text.is_empty(), "{schema} gave {:?}", record.text);
-        // The synthetic model does not read its schema, so the check after sampling can fail.
+        // The synthetic model does not read its schema. Its whole answer fails exactly if it is invalid.
         let RequestRecord { outcome, text, .. } = send_schema(&cluster.nodes[0], schema.clone(), false).await;
         let is_violated =
             matches!(&outcome, Outcome::ErrorEvent(message) if message.contains("does not match the response"));
-        assert!(outcome == Outcome::Completed || is_violated && text.ends_with('}'), "{schema} gave {outcome:?}");
+        let is_expected = match serde_json::from_str::<HashMap<String, &RawValue>>(&text) {
+            Ok(answer) if is_valid(&parse_saturating(answer["enum"])) => outcome == Outcome::Completed,
+            Ok(_) => is_violated,
+            Err(error) => error.is_eof() && outcome == Outcome::Completed,
+        };
+        assert!(is_expected, "{schema} gave {outcome:?} after {text:?}");
     }
     Ok(())
 }

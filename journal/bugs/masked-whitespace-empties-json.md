@@ -1,0 +1,15 @@
+# A response format turned indented JSON into `{}`
+
+Status: fixed.
+
+**Found by** a model-run tester, at 910bf054, with SmolLM2-135M.
+
+**How it showed.** After indented examples, 6 of 6 answers were wrong and valid: `{}`, `[]`, `[""]`, or 1.5 for -1.5. A string ended where the model preferred a raw line feed or tab.
+
+**Cause.** A response had to be on one line, so the likely line feed was masked. The best remaining token was often the closing bracket or quote.
+
+**Fix.** A response has the whitespace of a call's arguments, and the parser removes each line break with its indentation. Within a string, the token that starts the escape gets the logit of a raw line feed or tab.
+
+**Cost.** The removed whitespace counts as output tokens, and log-probabilities list it. A seed gives other text under a response format.
+
+**Tests.** `model_can_indent_a_response_that_arrives_on_one_line` in crates/chat/tests/chat/calls.rs, and `escape_gets_the_logit_of_a_line_feed_or_a_tab_in_a_string` in spellings.rs.
