@@ -314,6 +314,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 ## A full, slow or damaged disk was mishandled
 
 - [The default disk budget rose beyond the disk, or not at all](default-budget-counts-unwritten-bytes.md)
+- [`leave` relied on a holder whose manifest file was gone](manifest-file-not-restored.md)
+- [A restored sole voter deleted the last copies of the selected model](restored-voter-evicts-model.md)
 - [The default disk budget kept its highest sample](default-budget-keeps-highest-sample.md)
 - [A restart on a full disk deleted a tenth of the second copies](full-disk-restart-evicts-copies.md)
 - [A node does not start after an upgrade on a full disk](upgrade-on-full-disk.md)

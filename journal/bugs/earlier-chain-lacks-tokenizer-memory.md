@@ -1,6 +1,6 @@
 # A chain of wire version 8 can serve above its budget
 
-Status: open.
+Status: fixed.
 
 **Found by** a model-run upgrade from 574afca. Known as J28.
 
@@ -8,9 +8,11 @@ Status: open.
 
 **Cause.** `MemoryCheck::LayersOnly` accepts it on purpose: a refusal would end the service of a full cluster at its upgrade.
 
-**Why it stays.** The planner has already found no placement within the budgets. So such a chain either exceeds them or stops, and an upgrade is promised to keep serving what its predecessor served.
-The chain uses no more than it did under that release.
+**What was really at risk.** The shortfall is that of a new plan, and not memory in use. The ledger gives workers only what a stage has reserved, so on such a chain they get the overhead alone, and a schema
+that needs more fails with a retryable error. Only the tokenizer was unlimited.
 
-**Remedy.** Raise `layerpool memory` by the shortfall.
+**Fix.** A stage applies [the check of a node without layers](tokenizer-of-node-without-layers.md) before it loads. The overhead holds every supported model's tokenizer, so those chains keep serving. With a larger one, the stage
+refuses the chain and names the missing size.
 
-**Test.** The expected failure `chain_without_the_memory_of_its_tokenizer_may_not_serve` in crates/planner/tests/memory.rs covers the check that admits such a chain, and runs no node.
+**Test.** `full_stage_without_a_reservation_lacks_only_what_exceeds_the_overhead` in crates/layerpool/src/node/tokenizer_memory.rs, which runs no node. It replaces an expected failure that required the planner to refuse every such chain,
+also one that stays within its budget and the overhead.

@@ -23,7 +23,6 @@ its session for a second. The evicted session replays its text, as after any int
 delay the other constrained answers by its steps. A bounded string of 28,000 characters
 completes within 24 MiB, in 39 s where it took 27 s.
 
-**Limits.** A step that is running when a chain reserves memory keeps its limit until it ends. The API's buffers use the same overhead, and nothing prevents both from
-reaching their maximum together.
+**Limits.** The API [shares that overhead](overhead-shares-exceed-total.md).
 
 **Tests.** `schemas::workers_of_concurrent_sessions_stay_within_the_fixed_overhead`, and those in `crates/grammar/src/worker_table.rs`.

@@ -18,7 +18,9 @@ the others can take all of its layers without losing slots. The shards are then 
 **A needed node.** The planner counts the shards of a node's present stages as free, and every repair relies on that. So if no drain is possible, the leader plans as if the node had
 lowered its memory budget to the layers that its disk holds, and accepts the result only if it fits that disk.
 
-**What remains (J55).** If no placement fits the disks, the node either exceeds `--disk` or the service ends. It keeps the service. `only_possible_stage_keeps_a_lowered_disk_budget` is expected to fail.
+**What remains (J55).** If no placement fits the disks, the node either exceeds `--disk` or the service ends. It keeps the service. No fix is possible: a plan must serve again after a restart without any transfer, also while the source is off (the cases
+`quick-restart`, `blackout` and `creator-loss`), so a stage's shards must be on its own disk, and here they exceed its budget. Loading them from a peer into memory would pass the test below only because another node has the source,
+and would lose the model with that node. Ending the service would free nothing either, if the files are last copies. `only_possible_stage_keeps_a_lowered_disk_budget` is expected to fail.
 
 **Tests.** `needed_stage_gives_up_the_layers_that_exceed_its_disk_budget` in the simulator was an expected failure. The first fix has
 `stage_whose_shards_exceed_a_lowered_disk_budget_is_reported_and_replaced` in crates/layerpool/tests/disks/copies.rs.

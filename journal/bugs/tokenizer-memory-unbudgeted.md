@@ -50,7 +50,7 @@ and its plans are unchanged. A worker on every stage was rejected as well: a nod
 **Cost.** A chain that was planned without these figures is undercounted. It serves until its replacement is ready, and indefinitely if none fits.
 Both were run on a directory of 574afca with SmolLM2-135M, whose assignment grew from 351 to 434 MB. With 600 MB a second plan served within 9 s. With 380 MB the first
 kept serving, schemas included, and status named the shortfall.
-A node without layers is in no plan, so nothing checks that its budget holds the tokenizer.
+A node without layers is in no plan, so it [checks its own budget](tokenizer-of-node-without-layers.md).
 
 **The source's encoded shard** stayed in memory beside the decoded one. As the executable grew, the first test below reached 68.5 MB against its limit of 68.1.
 That copy is now in an unnamed file.

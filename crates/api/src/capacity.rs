@@ -48,6 +48,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known bug overhead-shares-exceed-total")]
+    fn connections_and_prompts_leave_the_parser_its_part_of_the_fixed_overhead() {
+        let byte_count = CONNECTION_OVERHEAD_BYTES + PROMPT_OVERHEAD_BYTES + crate::intake::COVERED_BYTES;
+        assert!(byte_count <= layerpool_platform::FIXED_OVERHEAD_BYTES, "known bug overhead-shares-exceed-total");
+    }
+
+    #[test]
     fn the_scarcer_resource_limits_the_requests() {
         let limits = [(65_536, 100 << 20), (65_536, 0), (256, u64::MAX)];
         assert_eq!(limits.map(|(descriptors, bytes)| Capacity::new(descriptors, bytes).request_count), [1024, 350, 25]);

@@ -210,17 +210,27 @@ fn describe_discarded_plans(replaced: &State, adopted: &State) -> Option<(u64, S
         .filter(|(epoch, plan)| *epoch >= oldest_epoch && adopted.plans.get_row(epoch) != Some(plan))
         .map(|(epoch, _)| epoch);
     let first_epoch = epochs.next()?;
+    // A migrated state presumes every earlier selection to be of its own history, so only the plans show another's.
+    let has_plan = |state: &State, model| {
+        state.plans.iter_rows().flat_map(|(_, plan)| &plan.chains).any(|chain| chain.model == model)
+    };
+    let selection = replaced.get_model().map(|model| &model.confirmed).filter(|selection| {
+        let model = selection.workload.model;
+        !lacks_selection(adopted, selection.revision) && has_plan(replaced, model) && !has_plan(adopted, model)
+    });
+    let suffix =
+        selection.map_or(String::new(), |selection| format!(", with the `model set` of {}", selection.workload));
     Some(match epochs.next_back() {
-        Some(last_epoch) => (last_epoch, format!("plans {first_epoch} to {last_epoch}")),
-        None => (first_epoch, format!("plan {first_epoch}")),
+        Some(last_epoch) => (last_epoch, format!("plans {first_epoch} to {last_epoch}{suffix}")),
+        None => (first_epoch, format!("plan {first_epoch}{suffix}")),
     })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::state::Entry;
-    use layerpool_types::KeyKind;
+    use crate::{ModelSelection, PlanRecord, Workload, simulation::build_workload, state::Entry};
+    use layerpool_types::{Chain, ContentHash, KeyKind};
 
     fn commit_change(entry: &Entry, change: impl FnOnce(&mut State)) -> Entry {
         let mut draft = State::clone(entry);
@@ -280,6 +290,24 @@ mod tests {
     #[should_panic(expected = "known bug imported-link-outlasts-stop")]
     fn stop_that_found_no_link_ends_an_imported_link() {
         assert!(merge_import(AccessChange::RevokeKeys(Vec::new()), false), "known bug imported-link-outlasts-stop");
+    }
+
+    #[test]
+    fn discarded_plan_names_a_selection_that_a_migrated_state_presumes_to_know() {
+        let build_history = |index: u8| {
+            let (model, revision) = (ContentHash([index; 32]), Revision { unix_milliseconds: index.into(), nonce: 0 });
+            let workload = Arc::new(Workload { model, ..Workload::clone(&build_workload(0)) });
+            let chain = Chain { epoch: 2, model, slot_count: 1, context_tokens: 64, stages: Vec::new() };
+            let plan = PlanRecord { epoch: 2, unix_seconds: 0, reason: String::new(), chains: vec![chain.into()] };
+            commit_change(&Entry::default(), |state| {
+                state
+                    .models
+                    .insert_row((), ModelState::new(ModelSelection { revision, workload, source: None, draft: None }));
+                state.plans.insert_row(2, plan);
+            })
+        };
+        let (_, description) = describe_discarded_plans(&build_history(1), &build_history(2)).unwrap();
+        assert!(description.starts_with("plan 2, with the `model set` of "), "{description}");
     }
 
     #[test]

@@ -10,7 +10,7 @@ use super::protocol::{
 };
 use super::token_mask::TokenMask;
 use super::worker_memory::{MIN_STEP_BYTES, MemoryDemand};
-use super::worker_table::WorkerTable;
+use super::worker_table::{Grant, WorkerTable};
 use super::{GrammarError, convert_error, encode_forced_text};
 use layerpool_platform::{HEAP_LIMIT_EXIT_CODE, create_worker_command};
 use layerpool_tokenizer::Tokenizer;
@@ -27,7 +27,7 @@ pub(super) static WORKERS: WorkerTable<Worker> = WorkerTable::new();
 /// Of pools and sessions.
 static NEXT_ID: AtomicU64 = AtomicU64::new(0);
 
-/// Lets another kind of worker process use the memory of grammar workers. Waits until `heap_bytes` are free, or until no
+/// Lets another kind of worker process, or a parser, use the memory of grammar workers. Waits until `heap_bytes` are free, or until no
 /// other worker runs, and calls `run_worker` with its heap limit. Returns `None` if `is_cancelled` ends the wait.
 pub fn lend_worker_memory<T>(
     heap_bytes: usize,
@@ -85,12 +85,12 @@ pub(super) struct Worker {
 }
 
 impl Worker {
-    /// Returns the mask and the size of the worker's heap, or `None` after a cancellation. The outer error means that
+    /// Returns the mask and the size of the worker's heap, or `None` after a cancellation or a revocation. The outer error means that
     /// the process has ended.
     fn request_mask(
         &mut self,
         session: &WorkerSession,
-        heap_limit_bytes: usize,
+        grant: &Grant<Worker>,
         is_cancelled: &dyn Fn() -> bool,
     ) -> io::Result<Option<(Result<TokenMask, GrammarError>, usize)>> {
         let tokenizer = &session.pool.tokenizer;
@@ -98,7 +98,7 @@ impl Worker {
         let request = WorkerRequest::ComputeMask {
             grammar: token_count.is_none().then(|| session.grammar.clone()),
             tokens: session.tokens[token_count.unwrap_or(0)..].to_vec(),
-            heap_limit_bytes,
+            heap_limit_bytes: grant.heap_limit_bytes,
         };
         write_message(&mut self.input, &request)?;
         while !is_cancelled() {
@@ -107,6 +107,7 @@ impl Worker {
                 WorkerReply::EncodeText(bytes) => {
                     write_message(&mut self.input, &WorkerRequest::EncodedText(encode_forced_text(tokenizer, &bytes)))?;
                 }
+                WorkerReply::Busy if grant.is_revoked() => break,
                 WorkerReply::Busy | WorkerReply::Ready => {}
             }
         }
@@ -180,8 +181,13 @@ impl WorkerSession {
                 GrammarError::WorkerUnavailable(error.to_string())
             })?;
             let has_cached_states = worker.token_count.is_some();
-            if let Ok(reply) = worker.request_mask(self, grant.heap_limit_bytes, is_cancelled) {
-                let (mask, heap_bytes) = reply.ok_or_else(build_cancellation)?;
+            if let Ok(reply) = worker.request_mask(self, &grant, is_cancelled) {
+                let Some((mask, heap_bytes)) = reply else {
+                    if is_cancelled() {
+                        return Err(build_cancellation());
+                    }
+                    continue;
+                };
                 grant.suspend_worker(worker, heap_bytes);
                 return mask;
             }

@@ -6,6 +6,7 @@
 use super::protocol::MAX_HEAP_BYTES;
 use super::worker_client::{WORKERS, Worker};
 use super::worker_memory::{MIN_STEP_BYTES, MemoryDemand, OVERHEAD_BYTES};
+use layerpool_platform::measure_anonymous_bytes;
 use parking_lot::{Condvar, Mutex};
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
@@ -16,9 +17,15 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Of each pool. Building the token tries takes up to a second.
 const MAX_IDLE_WORKER_COUNT: usize = 2;
 
+/// The part of `OVERHEAD_BYTES` that workers keep however much the node uses, which holds a small schema's.
+const MIN_OVERHEAD_BYTES: usize = 8 << 20;
+/// Grants leave this of the total limit, so that a small growth of the node revokes no step.
+const GROWTH_MARGIN_BYTES: usize = 4 << 20;
+
 /// Sets what tokenizers and grammar workers may use beyond the fixed overhead, and ends the workers that exceed it.
-/// There is no limit before the first call.
-pub fn set_grammar_budget(byte_count: u64) {
+/// `total_limit_bytes` are for this process and its workers together. There is no limit before the first call.
+pub fn set_grammar_budget(byte_count: u64, total_limit_bytes: u64) {
+    WORKERS.state.lock().total_limit_bytes = total_limit_bytes.try_into().unwrap_or(usize::MAX);
     WORKERS.set_budget(byte_count.try_into().unwrap_or(usize::MAX));
 }
 
@@ -37,6 +44,8 @@ pub struct WorkerTable<W> {
 
 struct TableState<W> {
     capacity_bytes: usize,
+    /// For this process and its workers together.
+    total_limit_bytes: usize,
     /// By pool, the address and the size of its tokenizer. The API's pool and a stage's share one.
     tokenizers: BTreeMap<u64, (usize, usize)>,
     /// The sum of all grants.
@@ -71,8 +80,20 @@ pub struct Grant<'a, W> {
 impl<W> TableState<W> {
     fn count_charged_bytes(&self) -> usize {
         let entry_bytes: usize = self.entries.iter().map(|entry| entry.fixed_bytes + entry.heap_bytes).sum();
-        let tokenizer_bytes: usize = BTreeMap::from_iter(self.tokenizers.values().copied()).values().sum();
-        tokenizer_bytes + self.granted_bytes + entry_bytes
+        self.count_tokenizer_bytes() + self.granted_bytes + entry_bytes
+    }
+
+    fn count_tokenizer_bytes(&self) -> usize {
+        BTreeMap::from_iter(self.tokenizers.values().copied()).values().sum()
+    }
+
+    /// The fixed overhead is shared with the node's connections, prompts and parsers. Only a worker can be ended without
+    /// failing a request, so workers get what the node leaves, less `margin_bytes`.
+    fn measure_capacity(&self, margin_bytes: usize) -> usize {
+        let node_bytes = measure_anonymous_bytes().unwrap_or(0) as usize;
+        let other_bytes = node_bytes.saturating_sub(self.count_tokenizer_bytes()) + margin_bytes;
+        let min_bytes = self.capacity_bytes - (OVERHEAD_BYTES - MIN_OVERHEAD_BYTES);
+        self.total_limit_bytes.saturating_sub(other_bytes).clamp(min_bytes, self.capacity_bytes)
     }
 
     /// Prefers idle workers, and spares the one at `exempt_index`. Returns whether a worker was evicted.
@@ -90,6 +111,7 @@ impl<W> WorkerTable<W> {
     pub const fn new() -> Self {
         let state = TableState {
             capacity_bytes: usize::MAX,
+            total_limit_bytes: usize::MAX,
             tokenizers: BTreeMap::new(),
             granted_bytes: 0,
             entries: Vec::new(),
@@ -139,6 +161,7 @@ impl<W> WorkerTable<W> {
         let &MemoryDemand { pool_id, session_id, .. } = demand;
         let (now, is_first) = (Instant::now(), state.queue.front() == Some(&session_id));
         let max_heap_bytes = MAX_HEAP_BYTES.max(demand.replay_bytes);
+        let capacity_bytes = state.measure_capacity(GROWTH_MARGIN_BYTES);
         loop {
             let find_index =
                 |id| state.entries.iter().rposition(|each| each.pool_id == pool_id && each.session_id == id);
@@ -156,7 +179,7 @@ impl<W> WorkerTable<W> {
             let fixed_bytes = demand.fixed_bytes.max(entry.map_or(0, |entry| entry.fixed_bytes));
             let other_bytes =
                 state.count_charged_bytes() - entry.map_or(0, |entry| entry.fixed_bytes + entry.heap_bytes);
-            let free_bytes = state.capacity_bytes.saturating_sub(other_bytes + fixed_bytes);
+            let free_bytes = capacity_bytes.saturating_sub(other_bytes + fixed_bytes);
             let is_alone = state.granted_bytes == 0 && state.entries.len() == usize::from(index.is_some());
             if !is_alone && free_bytes < min_heap_bytes.min(max_heap_bytes) {
                 if is_first && state.evict_worker(index, now) {
@@ -187,6 +210,14 @@ impl<W> WorkerTable<W> {
 }
 
 impl<W> Grant<'_, W> {
+    /// Whether the step must end, because a chain or the node has taken its memory. Evicts suspended workers first.
+    pub fn is_revoked(&self) -> bool {
+        let mut state = self.table.state.lock();
+        let capacity_bytes = state.measure_capacity(0);
+        while state.count_charged_bytes() > capacity_bytes && state.evict_worker(None, Instant::now() + TIME_SLICE) {}
+        state.count_charged_bytes() > capacity_bytes
+    }
+
     /// Puts `worker` into the table until its next step.
     pub fn suspend_worker(self, worker: W, heap_bytes: usize) {
         let Self { table, pool_id, session_id, fixed_bytes, .. } = self;
@@ -295,6 +326,31 @@ mod tests {
         assert_eq!(exhaust_budgets(151_936, 16_000), [(94, true), (194, true), (500, false)]);
         assert_eq!(exhaust_budgets(260, 100), [(27, false), (64, false), (64, false)]);
         assert_eq!(exhaust_budgets(260, 16_000), [(27, true), (127, true), (500, false)]);
+    }
+
+    #[test]
+    fn lower_budget_revokes_a_running_step() {
+        let table = WorkerTable::<()>::new();
+        table.set_budget(100 << 20);
+        let (grant, _) = table.acquire_grant(&create_demand(1, 0), &|| false).unwrap();
+        assert!(!grant.is_revoked());
+        table.set_budget(0);
+        assert!(grant.is_revoked());
+    }
+
+    #[test]
+    fn node_that_uses_the_overhead_leaves_workers_their_budget_and_room_for_a_small_schema() {
+        let (table, demand) = (WorkerTable::<()>::new(), MemoryDemand::new(0, 1, 0, 100));
+        table.set_budget(0);
+        let (grant, _) = table.acquire_grant(&demand, &|| false).unwrap();
+        table.state.lock().total_limit_bytes = 0;
+        assert!(grant.is_revoked());
+        drop(grant);
+        for (budget_bytes, expected_mebibytes) in [(0, 2), (40 << 20, 22)] {
+            table.set_budget(budget_bytes);
+            let (grant, _) = table.acquire_grant(&demand, &|| false).unwrap();
+            assert_eq!((grant.heap_limit_bytes >> 20, grant.is_revoked()), (expected_mebibytes, false));
+        }
     }
 
     #[test]

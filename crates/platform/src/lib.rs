@@ -36,7 +36,9 @@ pub use directory_sync::sync_parent_directory;
 pub use editor_signals::{ResizeSignalGuard, reset_interrupt_handler};
 pub use heap::{fix_mmap_threshold, limit_arena_count, release_free_heap, release_mapped_code};
 pub use huge_pages::HugePageBuffer;
-pub use memory::{FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memory_budget, get_total_memory};
+pub use memory::{
+    FIXED_OVERHEAD_BYTES, get_default_disk_budget, get_default_memory_budget, get_total_memory, measure_anonymous_bytes,
+};
 pub use memory_pressure::MemoryPressureMonitor;
 pub use power::{IdleSleepBlock, is_on_battery};
 pub use private_file::{

@@ -51,6 +51,19 @@ fn parse_reclaimable_arc_bytes(statistics: &str) -> Option<u64> {
     Some(parse_value("size")?.saturating_sub(parse_value("c_min")?))
 }
 
+/// The resident anonymous memory of this process. `None` outside Linux.
+pub fn measure_anonymous_bytes() -> Option<u64> {
+    #[cfg(target_os = "linux")]
+    {
+        let text = std::fs::read_to_string("/proc/self/statm").ok()?;
+        let mut page_counts = text.split(' ').skip(1).map(|field| field.parse::<u64>().ok());
+        let (resident_count, shared_count) = page_counts.next()?.zip(page_counts.next()?)?;
+        Some(resident_count.saturating_sub(shared_count) * rustix::param::page_size() as u64)
+    }
+    #[cfg(not(target_os = "linux"))]
+    None
+}
+
 /// The machine's RAM in bytes, or the limit of a control group around the process if that is lower.
 pub fn get_total_memory() -> u64 {
     read_memory_domains(&mut sysinfo::System::new()).iter().map(|domain| domain.total_bytes).fold(u64::MAX, u64::min)

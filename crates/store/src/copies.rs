@@ -141,6 +141,7 @@ impl Store {
     /// Notices deleted and returned shard files, detached sources and files that are readable again. Blocks.
     pub fn check_copies(&self) {
         self.check_sources();
+        self.restore_directories(Instant::now());
         self.scan_manifests();
         self.check_read_only_disk();
         self.scan_shards();
@@ -205,6 +206,7 @@ impl Store {
         };
         is_kept()
             && self.open_shard(model, key).is_ok_and(|mut reader| io::copy(&mut reader, &mut io::sink()).is_ok())
+            && self.restore_manifest(&shard.model).is_ok()
             && is_kept()
     }
 

@@ -9,10 +9,34 @@ use std::{
     collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
-    time::Instant,
+    sync::atomic::Ordering,
+    time::{Duration, Instant},
 };
 
+/// A user who has moved the shard directory to another drive links it within this time.
+const DIRECTORY_RETURN_TIMEOUT: Duration = Duration::from_secs(60);
+
 impl Store {
+    /// Writes the deleted manifests of the current models again, and creates a shard directory that stays missing. Blocks.
+    pub(crate) fn restore_directories(&self, now: Instant) {
+        if matches!(self.get_shard_directory().try_exists(), Ok(false)) {
+            let loss_time = *self.0.directory_loss_time.lock().get_or_insert(now);
+            if now >= loss_time + DIRECTORY_RETURN_TIMEOUT {
+                self.0.has_created_directory.store(false, Ordering::Relaxed);
+                _ = self.create_shard_directory();
+            }
+            return;
+        }
+        *self.0.directory_loss_time.lock() = None;
+        let index = self.lock_index();
+        let models = Vec::from_iter(index.pins.keys().filter_map(|hash| index.models.get(hash).cloned()));
+        drop(index);
+        for model in models.iter().filter(|model| matches!(self.get_manifest_path(model.hash).try_exists(), Ok(false)))
+        {
+            _ = self.restore_manifest(model);
+        }
+    }
+
     /// Adds the intact manifests that have appeared since the start. Blocks.
     pub(crate) fn scan_manifests(&self) {
         for (hash, path) in list_paths(&self.get_directory().join(MANIFEST_DIRECTORY)) {
@@ -68,4 +92,20 @@ impl Store {
 fn list_paths(directory: &Path) -> Vec<(ContentHash, PathBuf)> {
     let paths = fs::read_dir(directory).into_iter().flatten().map_while(Result::ok).map(|entry| entry.path());
     paths.filter_map(|path| Some((parse_file_name(&path)?, path))).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deleted_directory_is_created_again_after_its_timeout() {
+        let (directory, now) = (tempfile::tempdir().unwrap(), Instant::now());
+        let store = Store::open_directory(&directory.path().join("store"), u64::MAX).unwrap();
+        fs::remove_dir_all(store.get_directory()).unwrap();
+        for (delay, expected) in [(Duration::ZERO, false), (DIRECTORY_RETURN_TIMEOUT, true)] {
+            store.restore_directories(now + delay);
+            assert_eq!(store.test_write().is_ok(), expected, "{delay:?}");
+        }
+    }
 }

@@ -40,7 +40,9 @@ pub(crate) struct Shared {
     holdings: watch::Sender<Holdings>,
     loss_count: watch::Sender<u64>,
     received_bytes: AtomicU64,
-    has_created_directory: AtomicBool,
+    pub has_created_directory: AtomicBool,
+    /// Since when the shard directory has been missing.
+    pub directory_loss_time: Mutex<Option<Instant>>,
 }
 
 /// The values of `NodeFacts::holdings`, `NodeFacts::volatile_holdings` and `NodeFacts::equivalent_models`.
@@ -162,6 +164,7 @@ impl Store {
             loss_count: watch::Sender::new(0),
             received_bytes: 0.into(),
             has_created_directory: false.into(),
+            directory_loss_time: None.into(),
         };
         let store = Self(Arc::new(shared));
         match store.create_shard_directory() {
@@ -171,7 +174,7 @@ impl Store {
     }
 
     /// A backup may lack the empty directories, and a full disk may refuse them at the start. After one success this does
-    /// nothing, since a user may be about to move a missing directory back. Blocks.
+    /// nothing until `restore_directories`, since a user may be about to move a missing directory back. Blocks.
     pub(crate) fn create_shard_directory(&self) -> Result<(), StoreError> {
         if !self.0.has_created_directory.load(Ordering::Relaxed) {
             for path in [MANIFEST_DIRECTORY, SHARD_DIRECTORY].map(|name| self.0.directory.join(name)) {
@@ -258,10 +261,23 @@ impl Store {
     pub(crate) fn add_manifest(&self, manifest: Arc<Manifest>) -> Result<Arc<Model>, StoreError> {
         let model = Arc::new(Model::new(manifest));
         if self.find_model(model.hash).is_none() {
-            write_state_file(&self.0.directory.join(MANIFEST_DIRECTORY).join(model.hash.to_string()), &model.manifest)?;
+            write_state_file(&self.get_manifest_path(model.hash), &model.manifest)?;
             self.update_index(|index| index.models.insert(model.hash, model.clone()));
         }
         Ok(model)
+    }
+
+    pub(crate) fn get_manifest_path(&self, model: ContentHash) -> PathBuf {
+        self.0.directory.join(MANIFEST_DIRECTORY).join(model.to_string())
+    }
+
+    /// Writes the manifest of `model` again unless its file is intact. No shard is usable after a restart without it. Blocks.
+    pub(crate) fn restore_manifest(&self, model: &Model) -> io::Result<()> {
+        let path = self.get_manifest_path(model.hash);
+        match read_state_file::<Manifest>(&path) {
+            Ok(Some(manifest)) if manifest == *model.manifest => Ok(()),
+            _ => write_state_file(&path, &model.manifest),
+        }
     }
 
     pub(crate) fn find_model(&self, model: ContentHash) -> Option<Arc<Model>> {

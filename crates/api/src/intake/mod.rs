@@ -4,6 +4,8 @@ mod middleware;
 mod parse_memory;
 
 pub use middleware::{admit_chat_body, receive_admin_body};
+#[cfg(test)]
+pub use parse_memory::COVERED_BYTES;
 
 use crate::access::confirm_key;
 use crate::activity::RequestTracker;
@@ -135,7 +137,10 @@ pub async fn resolve_and_parse_body<T: Send + 'static>(
     {
         state.open_requests.charge_bytes(request, parse_bytes + body.original.len() as u64, max_bytes)?;
     }
-    permit.run_parser(body.json.clone(), max_value_count, move |_| parse_body(&body, model, &caller)).await
+    let json = body.json.clone();
+    let parse_json =
+        move |json: &Bytes| parse_memory::run_with_parse_memory(json, || parse_body(&body, model, &caller));
+    permit.run_parser(json, max_value_count, parse_json).await
 }
 
 /// Opens the request, and waits for the permit to read a body of `body_bytes`.

@@ -6,7 +6,9 @@ use layerpool_types::format_size;
 
 /// Up to this context, the fixed overhead holds any body within the limits.
 pub const COVERED_CONTEXT_TOKENS: u32 = 32_768;
-const COVERED_BYTES: u64 = 48 << 20;
+pub const COVERED_BYTES: u64 = 48 << 20;
+/// Holds any body that the parsers of small bodies get.
+const MAX_UNSHARED_BYTES: u64 = 8 << 20;
 /// Measured for the worst text, for objects in a call's arguments, and for token ids.
 const BYTES_PER_TEXT_BYTE: u64 = 20;
 const BYTES_PER_CONTAINER: u64 = 1100;
@@ -25,6 +27,21 @@ pub fn compute_parse_charge(json: &[u8], max_bytes: u64) -> Result<u64, ApiError
         return Err(ApiError::new(StatusCode::PAYLOAD_TOO_LARGE, "body_too_large", message));
     }
     Ok(byte_count)
+}
+
+/// Runs `parse_body` for `json`. A large body and worker processes use the same part of the fixed overhead, so on a
+/// full budget they take turns. `parse_body` must not wait for a worker. Blocks.
+pub fn run_with_parse_memory<T>(json: &[u8], parse_body: impl FnOnce() -> T) -> T {
+    let byte_count = estimate_parse_bytes(json).min(COVERED_BYTES);
+    if byte_count <= MAX_UNSHARED_BYTES {
+        return parse_body();
+    }
+    let result = layerpool_grammar::lend_worker_memory(byte_count as usize, &|| false, |_| {
+        let result = parse_body();
+        layerpool_platform::release_free_heap();
+        result
+    });
+    result.expect("the wait is never cancelled")
 }
 
 /// Includes the JSON text in a call's `arguments`, or under an escaped key, which may spell that.

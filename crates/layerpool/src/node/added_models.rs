@@ -66,6 +66,7 @@ impl AddedModels {
         if let Some(problem) = status::describe_problem(&self.worker.context, model) {
             return Err(format!("{}: {problem}", model.name));
         }
+        self.worker.check_tokenizer_memory(model.workload.model)?;
         let (key, mut descriptions) = (get_model_key(model), self.descriptions.subscribe());
         if timeout(TOKENIZER_TIMEOUT, descriptions.wait_for(|descriptions| descriptions.contains_key(&key)))
             .await
@@ -100,6 +101,7 @@ impl AddedModels {
 
     async fn load_description(self: Arc<Self>, key: ModelKey) {
         let load_model = async |key: ModelKey| {
+            self.worker.check_tokenizer_memory(key.1).map_err(anyhow::Error::msg)?;
             // The download precedes the cache's entry, so that a missing source holds no memory.
             self.worker.shards.fetch_metadata(key.1).await?;
             let description = self.tokenizers.obtain_model(&key).await?.build_description();

@@ -37,7 +37,10 @@ impl Backend for Node {
         // After a restart every chain seems broken until gossip arrives, but the tokenizer is on this node's disk.
         let is_stored =
             || view.workload.as_ref().is_some_and(|workload| self.shards.store.has_metadata(workload.model));
+        let has_room =
+            || view.workload.as_ref().is_none_or(|each| self.worker.check_tokenizer_memory(each.model).is_ok());
         if view.active_epoch > 0
+            && has_room()
             && (view.chains.iter().any(|chain| !chain.is_broken) || is_stored())
             && let Ok(Ok(model)) = timeout(TOKENIZER_TIMEOUT, models.wait_for(Result::is_ok)).await
         {

@@ -186,6 +186,7 @@ impl ChainWorker {
         };
         let fetch = async {
             report_progress(0, 0);
+            self.worker.check_tokenizer_memory(self.chain.model).map_err(anyhow::Error::msg)?;
             let metadata = self.worker.shards.fetch_metadata(self.chain.model).await?;
             let profile = build_profile(&metadata.header)?;
             check_chain(&profile, &self.chain, MemoryCheck::LayersOnly)?;

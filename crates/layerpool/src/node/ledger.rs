@@ -105,9 +105,11 @@ impl MemoryLedger {
         let (mut charged_bytes, mut vocabulary_bytes) = (self.watch_charged_bytes(), self.vocabulary_bytes.subscribe());
         loop {
             charged_bytes.mark_unchanged();
-            let free_bytes = self.count_free_bytes(limits.borrow_and_update().budget_bytes);
-            let grammar_bytes = free_bytes + *vocabulary_bytes.borrow_and_update();
-            tokio::task::spawn_blocking(move || set_grammar_budget(grammar_bytes)).await?;
+            let budget_bytes = limits.borrow_and_update().budget_bytes;
+            let grammar_bytes = self.count_free_bytes(budget_bytes) + *vocabulary_bytes.borrow_and_update();
+            // Chains exceed a lowered budget until a new plan has moved them.
+            let total_bytes = budget_bytes.max(*charged_bytes.borrow()) + layerpool_platform::FIXED_OVERHEAD_BYTES;
+            tokio::task::spawn_blocking(move || set_grammar_budget(grammar_bytes, total_bytes)).await?;
             tokio::select! {
                 result = charged_bytes.changed() => result?,
                 result = vocabulary_bytes.changed() => result?,

@@ -33,6 +33,7 @@ mod speed_history;
 mod stall;
 mod start_options;
 mod status;
+mod tokenizer_memory;
 mod traffic;
 pub mod upgrade;
 mod worker;
@@ -194,7 +195,7 @@ impl Node {
         let node = Arc::new(Self {
             added_models: added_models::AddedModels::start_service(&worker, &router),
             access: AccessManager::start_service(context.clone()),
-            served_model: metadata::follow_served_model(context.clone(), shards.clone()),
+            served_model: metadata::follow_served_model(context.clone(), shards.clone(), owner.watch_limits()),
             status: StatusBuilder {
                 context: context.clone(),
                 shards: shards.clone(),

@@ -370,14 +370,29 @@ async fn tokenizers_of_added_models_stay_within_the_overhead_of_a_node_without_f
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug tokenizer-of-node-without-layers")]
-async fn tokenizer_of_a_node_without_layers_stays_within_the_overhead() {
-    let directory = tempfile::tempdir().unwrap();
-    write_model_with_vocabulary(directory.path(), 720_896).unwrap();
-    let (_testbed, mut cluster) = prepare_cluster(&directory.path().display().to_string(), 1, "1 MB").unwrap();
-    cluster.start_creator().await.unwrap();
-    wait_for_tokenizer(&cluster).await.unwrap();
-    let anonymous_bytes = cluster.nodes[0].measure_resources().unwrap().anonymous_bytes;
-    let max_bytes = cluster.nodes[0].budget_bytes + 30_000_000;
-    assert!(anonymous_bytes <= max_bytes, "known bug tokenizer-of-node-without-layers: {anonymous_bytes} bytes");
+async fn tokenizer_of_a_node_without_layers_stays_within_the_overhead() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    write_model_with_vocabulary(directory.path(), 720_896)?;
+    let (_testbed, mut cluster) = prepare_cluster(&directory.path().display().to_string(), 1, "1 MB")?;
+    cluster.start_creator().await?;
+    cluster.wait_for_status("the model is read", TIMEOUT, |status| status.shortfall_bytes > 0).await?;
+    for _ in 0..2 {
+        let client = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT);
+        let is_refused = async || {
+            let outcome = client.record_request(json!({"messages": [{"role": "user", "content": "a"}]})).await.outcome;
+            let is_expected =
+                matches!(&outcome, Outcome::Refused { status: 503, message } if message.contains("for the tokenizer"));
+            anyhow::ensure!(is_expected, "{outcome:?}");
+            Ok(())
+        };
+        layerpool_testbed::wait_until("the node has no tokenizer", TIMEOUT / 10, is_refused).await?;
+        let anonymous_bytes = cluster.nodes[0].measure_resources()?.anonymous_bytes;
+        assert!(anonymous_bytes <= 1_000_000 + 30_000_000, "{anonymous_bytes} bytes");
+        cluster.nodes[0].run_cli(&["memory", "60MB"])?;
+        wait_for_tokenizer(&cluster).await?;
+        let anonymous_bytes = cluster.nodes[0].measure_resources()?.anonymous_bytes;
+        assert!(anonymous_bytes <= 60_000_000 + 30_000_000, "{anonymous_bytes} bytes");
+        cluster.nodes[0].run_cli(&["memory", "1MB"])?;
+    }
+    Ok(())
 }

@@ -502,3 +502,24 @@ async fn shard_that_root_downloads_gets_the_owner_of_the_data_directory() {
     Store::open_directory(&directory, 0).unwrap();
     assert_eq!(directory.join("shards").metadata().unwrap().uid(), USER_ID);
 }
+
+#[tokio::test]
+async fn deleted_manifest_is_written_again_and_a_damaged_one_before_a_confirmation() {
+    let model = TestModel::generate_random(61, 1);
+    let mut nodes = start_nodes(2, &model).await;
+    let node = &mut nodes[1];
+    node.fetch_layers(&model, &[0]).await.unwrap();
+    let path = node.directory.path().join("manifests").join(model.get_hash().to_string());
+    for is_deleted in [false, true] {
+        if is_deleted {
+            node.store.set_pins(vec![(model.get_hash(), ShardSet::new())]);
+            fs::remove_file(&path).unwrap();
+            node.store.check_copies();
+        } else {
+            fs::write(&path, "damaged").unwrap();
+            assert!(node.store.confirm_shard(model.get_hash(), ShardKey::Layer(0), None));
+        }
+        node.restart_exchange();
+        assert_eq!(list_keys(&node.store, model.get_hash()), to_keys(&[0]), "deleted: {is_deleted}");
+    }
+}

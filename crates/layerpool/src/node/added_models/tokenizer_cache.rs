@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use std::{sync::Arc, time::Duration};
 use tokio::sync::{OnceCell, watch};
 
-/// The part of the process's overhead that several tokenizers may share. A single one is never refused.
+/// The part of the process's overhead that several tokenizers may share. `tokenizer_memory.rs` limits a single one.
 const OVERHEAD_BYTES: u64 = 12_000_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -66,6 +66,7 @@ impl TokenizerCache {
         let max_bytes = self.worker.ledger.count_free_bytes(self.worker.limits.borrow().budget_bytes) + OVERHEAD_BYTES;
         let entry_count = entries.len();
         entries.retain(|(key, _)| view.added_models.iter().any(|model| get_model_key(model) == *key));
+        entries.retain(|(key, _)| self.worker.check_tokenizer_memory(key.1).is_ok());
         let is_within_limit = loop {
             let sizes = entries.iter().map(|(key, _)| self.count_unreserved_bytes(&view, key));
             let sizes = Vec::from_iter(sizes.enumerate().filter(|(_, byte_count)| *byte_count > 0));

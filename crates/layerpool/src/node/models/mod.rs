@@ -12,6 +12,7 @@ mod draft;
 mod facts;
 mod former_defaults;
 mod load_reader;
+mod pin_record;
 mod pins;
 mod request;
 mod selection;
@@ -31,6 +32,7 @@ use layerpool_model::ModelMetadata;
 use layerpool_store::{Priority, ShardExchange, Store};
 use layerpool_types::{ContentHash, ShardKey};
 use parking_lot::Mutex;
+use pin_record::PinRecord;
 use selection::SourceKey;
 use std::{
     collections::BTreeMap,
@@ -57,6 +59,8 @@ pub struct ShardSupply {
     correcting_sources: Mutex<BTreeMap<ContentHash, String>>,
     /// Orders the calls of `update_pins`.
     pin_lock: Mutex<()>,
+    /// As in its file.
+    pin_record: Mutex<Option<PinRecord>>,
     /// Locked while the options of `ModelSettings::unfinished_start` are committed or changed.
     start_lock: tokio::sync::Mutex<()>,
     /// Locked while a shard is decoded.
@@ -66,6 +70,7 @@ pub struct ShardSupply {
 impl ShardSupply {
     pub fn start_service(context: NodeContext, store: Store, exchange: ShardExchange) -> Arc<Self> {
         let supply = Arc::new(Self {
+            pin_record: PinRecord::load_record(store.get_directory(), context.transport.get_cluster_id()).into(),
             context,
             store,
             exchange,
@@ -83,6 +88,7 @@ impl ShardSupply {
         supply.reconcile_sources();
         tokio::spawn(supply.clone().maintain_sources());
         tokio::spawn(supply.clone().record_served_sources());
+        tokio::spawn(supply.clone().store_pin_records());
         tokio::spawn(supply.clone().maintain_copies());
         tokio::spawn(supply.clone().maintain_added_copies());
         tokio::spawn(supply.clone().replace_damaged_models());

@@ -21,7 +21,8 @@ impl ShardSupply {
         let chain_pins = chains.map(|chain| (chain.chain.model, self.context.list_own_shards(&chain.chain)));
         self.store.set_backups(view.workload.as_ref().map(|workload| (workload.model, view.backup_shards.clone())));
         self.update_retention();
-        self.store.replace_pins(pins.chain(chain_pins).collect(), view.is_confirmed_by_leader);
+        let recorded_pins = self.list_recorded_models(&view).into_iter().map(|model| (model, ShardSet::new()));
+        self.store.replace_pins(pins.chain(chain_pins).chain(recorded_pins).collect(), view.is_confirmed_by_leader);
     }
 
     /// A merge with the history of an absent member may select a model that this state does not know.

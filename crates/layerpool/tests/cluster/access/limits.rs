@@ -110,3 +110,42 @@ async fn many_large_bodies_fit_the_fixed_overhead() -> Result<()> {
     assert!(peak_bytes < node.budget_bytes + FIXED_OVERHEAD_BYTES);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn expensive_schemas_beside_large_bodies_fit_the_fixed_overhead() -> Result<()> {
+    layerpool_platform::raise_descriptor_limit()?;
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro,layers=1", 1, 1024);
+    let testbed = Testbed::create_uniform(1, "3 MB", Isolation::Loopback)?;
+    let mut cluster = start_nodes(Cluster::prepare_nodes(&testbed, &options, [0])?).await?;
+    let node = &mut cluster.nodes[0];
+    let (endpoint, person) = (node.endpoint.clone(), attach_key(&node.endpoint, &create_key(node, "Ana")?));
+    let idle_request = format!("GET /health HTTP/1.1\r\nHost: localhost\r\nX-Padding: {}\r\n\r\n", "a".repeat(15_000));
+    let mut connections = Vec::new();
+    for _ in 0..200 {
+        connections.push(send_bytes(&endpoint, &idle_request).await?.1);
+    }
+    // One word is the most expensive text for a tokenizer.
+    let body = serde_json::json!({"messages": [{"role": "user", "content": "a".repeat(1_900_000)}]}).to_string();
+    let request = format!(
+        "POST /v1/chat/completions HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{body}",
+        body.len()
+    );
+    let send_bodies = |upload: Arc<(Endpoint, String)>| async move {
+        for _ in 0..1000 {
+            _ = send_bytes(&upload.0, &upload.1).await;
+        }
+    };
+    let _uploads = JoinSet::from_iter(std::iter::repeat_n(Arc::new((endpoint, request)), 4).map(send_bodies));
+    // Every letter doubles the worker's heap, up to its limit.
+    let patterns = Vec::from_iter(('a'..='z').map(|letter| serde_json::json!({"pattern": format!("a{letter}")})));
+    let mut request = create_single_turn_request(20, 10, 1);
+    request["ignore_eos"] = false.into();
+    let schema = serde_json::json!({"schema": {"type": "string", "allOf": patterns}, "strict": true});
+    request["response_format"] = serde_json::json!({"type": "json_schema", "json_schema": schema});
+    for _ in 0..5 {
+        let client = ChatClient::new(&person, TIMEOUT);
+        let outcome = limit_total_memory(node, client.record_request(request.clone())).await?.outcome;
+        assert!(format!("{outcome:?}").contains("memory"), "{outcome:?}");
+    }
+    Ok(())
+}

@@ -302,3 +302,32 @@ async fn state_of_an_outdated_member_evicts_no_last_copy() -> Result<()> {
     tokio::time::sleep(Duration::from_secs(5)).await;
     wait_for_shard_bytes(&cluster.nodes[..1], LARGE_MODEL_BYTES).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn voter_with_a_restored_state_keeps_the_shards_of_the_model_that_it_has_missed() -> Result<()> {
+    let mut cluster = start_first_node(SMALL_MODEL, &[(200, 45), (1, 1)]).await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let [voter, member] = cluster.nodes.get_disjoint_mut([0, 1])?;
+    let (state_path, backup_path) = (voter.data_directory.join("control.redb"), voter.host_directory.join("backup"));
+    wait_until("both are members", TIMEOUT, async || member.run_cli(&["keys", "create", "Ana"])).await?;
+    voter.kill_process();
+    fs::copy(&state_path, &backup_path)?;
+    restart_node(voter)?;
+    let path = write_model_file(voter, "later.gguf", &["sparse", "--layers=24"])?;
+    wait_until("the model is set", TIMEOUT, async || voter.run_cli(&["model", "set", &path])).await?;
+    fs::remove_file(&path)?;
+    wait_for_shard_bytes(std::slice::from_ref(voter), LARGE_MODEL_BYTES).await?;
+    voter.run_cli(&["keys", "revoke", "Ana"])?;
+    member.kill_process();
+    voter.kill_process();
+    fs::copy(&backup_path, &state_path)?;
+    restart_node(voter)?;
+    wait_until("the voter leads", TIMEOUT, async || voter.run_cli(&["keys", "list"])).await?;
+    wait_for_answer(voter, "synthetic-micro").await?;
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    wait_for_shard_bytes(std::slice::from_ref(voter), LARGE_MODEL_BYTES).await?;
+    restart_node(member)?;
+    let is_merged = |status: &ClusterStatus| status.explanation.starts_with("Serving synthetic-sparse");
+    cluster.wait_for_status("the later model serves", TIMEOUT, is_merged).await.map(drop)
+}
