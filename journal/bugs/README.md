@@ -496,6 +496,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Remainders of status and of `model set`](operator-remainders.md)
 - [`indispensable_nodes` was empty while a node had the only copy](last-copy-not-indispensable.md)
 - [`layerpool upgrade` ended nodes that could not start again](upgrade-ends-unstartable-node.md)
+- [A model command whose source hung blocked `upgrade`](hung-source-blocks-upgrade.md)
 - [A node answered 503 "the cluster has no model yet" just after `upgrade`](restarted-node-denies-model.md)
 - [`upgrade` ended the quorum while a voter was off, and a node that had lost its address](upgrade-ends-quorum-or-node.md)
 - [A refused `up` had already migrated an old data directory](refused-up-migrates-directory.md)

@@ -4,7 +4,7 @@ Status: fixed.
 
 **Found by** a model-run tester of the operator's tools, as a lead.
 
-**How it showed.** Each such restart of a node without `--disk` evicted shards.
+**How it showed.** Each such restart of a node without `--disk` evicted shards. Another tester saw it drop an added model's chain, whose shards no longer fitted.
 
 **Cause.** The default budget is 90% of the free space plus what the node holds, so without free space it was below what the node held.
 

@@ -370,3 +370,31 @@ async fn upgrade_omits_a_machine_that_has_lost_its_listen_address() -> Result<()
     assert!(warnings.iter().any(|line| line.contains("cannot listen on 192.0.2.9:7181")), "{warnings:?}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn upgrade_ends_model_commands_whose_source_hangs() -> Result<()> {
+    let mut cluster = start_cluster(prepare_linked_cluster(1)?).await?;
+    // Opening a FIFO blocks, like a file on a dead network mount.
+    let path = cluster.nodes[0].host_directory.join("model.gguf").display().to_string();
+    layerpool_testbed::run_to_completion(std::process::Command::new("mkfifo").arg(&path))?;
+    let commands = [&["set", &path][..], &["add", &path], &["set", "--draft", &path]].map(|arguments| {
+        let mut command = cluster.nodes[0].create_cli_command(&[&["model"], arguments].concat());
+        tokio::task::spawn_blocking(move || layerpool_testbed::run_to_completion(&mut command))
+    });
+    let are_blocked = async || {
+        let threads = fs::read_dir(format!("/proc/{}/task", cluster.nodes[0].get_process()?.get_id()))?.flatten();
+        let channels = threads.filter_map(|thread| fs::read_to_string(thread.path().join("wchan")).ok());
+        let blocked_count = channels.filter(|name| name == "wait_for_partner" || name == "fifo_open").count();
+        ensure!(blocked_count == commands.len(), "{blocked_count} threads wait for the FIFO");
+        Ok(())
+    };
+    wait_until("the commands open the source", TIMEOUT, are_blocked).await?;
+    start_upgrade(&mut cluster, &[0]).await?;
+    let result = wait_for_restart(&cluster.nodes[0]).await;
+    cluster.nodes[0].kill_process();
+    for command in commands {
+        let error = command.await?.expect_err("the source hangs").to_string();
+        assert!(error.contains("`layerpool upgrade` has ended the command"), "{error}");
+    }
+    result
+}

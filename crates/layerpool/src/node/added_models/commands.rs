@@ -36,7 +36,8 @@ impl AddedModels {
         let (context, command) = (&self.worker.context, self.running_commands.start_command(name.as_deref()));
         let start = CommandStart::synchronize_view(context).await.context("the model was not added")?;
         let (source, cache) = (request.source.parse()?, ModelCache::new(resolve_cache_directory()?));
-        let header = tokio::task::spawn_blocking(move || inspect_model(&source, &cache)).await?;
+        let inspection = tokio::task::spawn_blocking(move || inspect_model(&source, &cache));
+        let header = self.worker.shards.read_unless_stalled(inspection).await??;
         let header = header.with_context(|| format!("cannot open {}", request.source))?.0.header;
         let (view, name) = (context.get_view(), name.unwrap_or(header.name).trim().to_owned());
         command.set_name(&name);

@@ -5,7 +5,7 @@ use super::{
     selection::{HubAccess, SourceCondition, SourceKey},
 };
 use crate::node::defaults::resolve_cache_directory;
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use layerpool_hub::{ModelCache, ModelSource, inspect_model, open_model};
 use layerpool_model::file_set::{LocalVariant, list_local_variants};
 use layerpool_model::{Activity, MetadataEncoding, ModelFile, ModelHeader, ModelMetadata, ProgressCallback};
@@ -23,6 +23,8 @@ const HEADER_OUTAGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An upgrade waits this long for a download that waits for its hub or for space.
 const UPGRADE_STALL_SECONDS: u32 = 10;
+/// And this long for a source whose reading makes no progress for another reason, or has yet to report any.
+const UPGRADE_SILENCE_SECONDS: u32 = 30;
 const HUB_WAIT_ACTIVITY: &str = "waiting for the hub";
 const DISK_WAIT_ACTIVITY: &str = "waiting for free space on the model cache's full disk";
 
@@ -59,21 +61,31 @@ impl ShardSupply {
         slots.iter().rev().find_map(|slot| slot.upgrade()?.lock().clone())
     }
 
-    /// Returns an error for a command's download once that is stalled and delays an upgrade. Nobody may be waiting for
-    /// the command, and nothing else ends it. An `up` delays no upgrade, and continues after it.
-    pub(super) async fn watch_stalled_download(&self) -> anyhow::Error {
-        let mut stall_seconds = 0;
-        while stall_seconds < UPGRADE_STALL_SECONDS {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-            let is_waiting =
-                |progress: Progress| [HUB_WAIT_ACTIVITY, DISK_WAIT_ACTIVITY].contains(&&*progress.activity);
-            let phase = self.context.get_members().get(&self.context.get_id()).and_then(|own| own.facts.upgrade.phase);
-            let is_stalled = phase == Some(UpgradePhase::Requested)
-                && self.get_source_progress().is_some_and(is_waiting)
-                && self.get_settings().unfinished_start.is_none();
-            stall_seconds = if is_stalled { stall_seconds + 1 } else { 0 };
+    /// Ends a command's `reading` of a source once that is stalled and delays an upgrade. Nobody may be waiting for the
+    /// command, and nothing else ends it. An `up` delays no upgrade, and continues after it.
+    pub async fn read_unless_stalled<T>(&self, reading: impl Future<Output = T>) -> anyhow::Result<T> {
+        tokio::select! {
+            output = reading => Ok(output),
+            () = self.wait_for_stall() => {
+                bail!("the source was stalled, so `layerpool upgrade` has ended the command; repeat it afterward")
+            }
         }
-        anyhow::anyhow!("the download was stalled, so `layerpool upgrade` has ended the command; repeat it afterward")
+    }
+
+    async fn wait_for_stall(&self) {
+        let (mut wait_seconds, mut silence_seconds, mut previous) = (0, 0, None);
+        while wait_seconds < UPGRADE_STALL_SECONDS && silence_seconds < UPGRADE_SILENCE_SECONDS {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let phase = self.context.get_members().get(&self.context.get_id()).and_then(|own| own.facts.upgrade.phase);
+            let is_awaited = phase == Some(UpgradePhase::Requested) && self.get_settings().unfinished_start.is_none();
+            let progress = self.get_source_progress();
+            let is_waiting = progress
+                .as_ref()
+                .is_some_and(|each| [HUB_WAIT_ACTIVITY, DISK_WAIT_ACTIVITY].contains(&&*each.activity));
+            wait_seconds = if is_awaited && is_waiting { wait_seconds + 1 } else { 0 };
+            silence_seconds = if is_awaited && progress == previous { silence_seconds + 1 } else { 0 };
+            previous = progress;
+        }
     }
 
     /// Like `ModelRequest::read_workload`, for a command that nobody waits for.

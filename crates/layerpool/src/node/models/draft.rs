@@ -48,7 +48,8 @@ impl ShardSupply {
         cache: ModelCache,
     ) -> anyhow::Result<OpenedModel> {
         let (served, location) = (self.fetch_metadata_with_timeout(model).await?, source.to_owned());
-        tokio::task::spawn_blocking(move || check_draft_source(&served, &location, &cache)).await??;
+        let inspection = tokio::task::spawn_blocking(move || check_draft_source(&served, &location, &cache));
+        self.read_unless_stalled(inspection).await???;
         self.open_request(&ModelRequest { source: source.to_owned(), options: ModelOptions::default() }, None).await
     }
 

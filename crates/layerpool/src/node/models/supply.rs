@@ -85,10 +85,7 @@ impl ShardSupply {
             let keys = manifest.shards.iter().map(|shard| shard.key).collect();
             Ok((key, profile, store.add_source(manifest, &keys, Arc::new(file))?))
         });
-        let (key, profile, handle) = tokio::select! {
-            result = hash_source => result?,
-            error = self.watch_stalled_download() => return Err(error),
-        };
+        let (key, profile, handle) = self.read_unless_stalled(hash_source).await??;
         let is_unverified = self.verify_hub_files(&key.location).await == Some(FileVerdict::Unverified);
         self.record_unverified_model(&key.location, is_unverified.then_some(key.model));
         let workload = request.options.build_workload(key.model, profile.into(), inherited)?;

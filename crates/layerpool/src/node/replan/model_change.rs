@@ -159,7 +159,8 @@ impl PlanCommands {
 
     /// A hub model that the pool cannot hold is refused before its download.
     async fn open_source(&self, request: ModelRequest, inherited: Option<&Workload>) -> anyhow::Result<OpenedModel> {
-        let (Workload { model, profile, .. }, is_remote) = request.clone().read_workload().await?;
+        let (Workload { model, profile, .. }, is_remote) =
+            self.shards.read_unless_stalled(request.clone().read_workload()).await??;
         let workload = request.options.build_workload(model, profile, inherited)?;
         if is_remote && let Some(shortfall) = self.shards.find_download_shortfall(&workload).await {
             bail!("{}", shortfall.explanation);
