@@ -38,7 +38,7 @@ Status: fixed. What cannot be read has a marker.
 | How it showed | Fix |
 | --- | --- |
 | Nested fractions, a root's index and a fraction in tall brackets lost their structure | Operands are read recursively: `(1/2)/3`, `root(3, 8)`, `(a/b)^2`. Other stacked parts of an operand are marked as unread |
-| A fraction alone in its line, with other heights than TeX's, read as two lines | Mathematical letters or an inner formula prove it. Otherwise it has the geometry of a total, and both get `[fraction bar or rule]` |
+| A fraction alone in its line, with other heights than TeX's, read as two lines | Mathematical letters or an inner formula prove it. Otherwise it has the geometry of a total, and for both a note at the top of the page quotes the two lines. A marker between them separated a name from its title |
 | An index and an overline were lost, as in `an+1` and `0.3` | `a_(n+1)`, `0.overline(3)` |
 | Wavy and dashed strike-outs were not marked | Both count |
 | A day's large "12" beside its month read `12^March` | A raised word after a number is no exponent if it is capitalized or half its size |
@@ -48,6 +48,6 @@ Status: fixed. What cannot be read has a marker.
 
 The corpus undid three attempts: the marker of a bar followed every row of a ruled table, a rule above a margin note became an overline, and the logo of TeX became `T_(E)X`.
 
-**Cost.** Tables of Chromium and LibreOffice with narrow gaps get tabs where they had spaces, so a seed gives other text for them. A signature or a total above a rule of its own width gets the marker. Matrices and the limits of a displayed sum are read line by line.
+**Cost.** Tables of Chromium and LibreOffice with narrow gaps get tabs where they had spaces, so a seed gives other text for them. A signature or a total above a rule of its own width gets the note. Matrices and the limits of a displayed sum are read line by line.
 
 **Test.** `test_late_text_formulas_and_struck_text_keep_their_meaning`, `test_formulas_cells_and_icons_are_read_or_marked_as_chromium_shows_them` and the tests of vertical text, roots, fractions, labels, headings, late cells and a merged file in tests/clients/media/test_documents.py.

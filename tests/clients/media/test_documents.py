@@ -391,7 +391,7 @@ def test_marks_stay_with_their_labels_and_rules_make_no_formula(node, tmp_path):
             "Smoker ☑ Allergic ☐",
         ),
         (f"{dot.format('4px solid blue')} Accept<p>{dot.format('1px solid gray')} Decline", "◉ Accept ○ Decline"),
-        (total, "1200 [fraction bar or rule] 3400"),
+        (total, "[The line between “1200” and “3400” may be a fraction bar] 1200 3400"),
         (f"Pay <u style='{stripe}'>today</u>", "Pay today"),
         ("<span style='font-size: 48px; vertical-align: -16px'>W</span>hen", "When"),
     ]
@@ -464,7 +464,11 @@ def test_root_and_displayed_fraction_keep_their_operands(node):
 
 def test_displayed_fraction_with_other_heights_than_those_of_tex_is_marked(node):
     fraction = draw_text(200, 608, b"12") + b"200 603 13.4 0.4 re f " + draw_text(200, 592, b"2a")
-    assert extract_lines(node, build_pdf(fraction)) == ["12 [fraction bar or rule]", "2a"]
+    assert extract_lines(node, build_pdf(fraction)) == [
+        "[The line between “12” and “2a” may be a fraction bar]",
+        "12",
+        "2a",
+    ]
 
 
 def test_lines_of_one_character_without_leading_stay_apart(node):

@@ -143,7 +143,7 @@ impl GlyphCollector {
         join_accents(&mut glyphs);
         join_vertical_text(&mut glyphs);
         self.rules.mark_struck_text(&mut glyphs);
-        join_formulas(&mut glyphs, &self.bars);
+        notes.extend(join_formulas(&mut glyphs, &self.bars));
         join_scripts(&mut glyphs, &self.bars);
         for (bounds, annotation) in annotations {
             self.shapes.add_annotation(*bounds, annotation);

@@ -52,27 +52,27 @@ const MAX_NESTING_DEPTH: usize = 8;
 const MAX_OVERLINE_LETTER_COUNT: usize = 3;
 /// Only formulas have these letters.
 const MATHEMATICAL_LETTERS: RangeInclusive<char> = '\u{1d400}'..='\u{1d7ff}';
-/// Follows text that may be a numerator, or a line above a total or a title.
-const UNCERTAIN_BAR_MARKER: &str = " [fraction bar or rule]";
 
 /// Glyphs that a fraction or a root replaces, and its own glyph.
 type Formula = (Range<usize>, Glyph);
 
 enum Fraction {
     Certain(Formula),
-    /// Nothing but the positions of the bar and its operands suggests a formula.
-    Uncertain,
+    /// The texts above and below a bar, which may also be that of a total or a signature.
+    Uncertain([String; 2]),
 }
 
-/// Replaces each fraction and root with one glyph. `bars` are the page's thin horizontal lines.
-pub fn join_formulas(glyphs: &mut Vec<Glyph>, bars: &[Rect]) {
+/// Replaces each fraction and root with one glyph. `bars` are the page's thin horizontal lines. Returns a note for each uncertain fraction.
+pub fn join_formulas(glyphs: &mut Vec<Glyph>, bars: &[Rect]) -> Vec<String> {
     let bars = &sort_bars(bars.to_vec());
     join_nested_formulas(glyphs, bars, 0);
-    for index in 1..glyphs.len() {
-        if matches!(find_fraction(glyphs, index, bars, 0), Some(Fraction::Uncertain)) {
-            glyphs[index - 1].text += UNCERTAIN_BAR_MARKER;
+    let write_note = |index| match find_fraction(glyphs, index, bars, 0)? {
+        Fraction::Uncertain([above, below]) => {
+            Some(format!("[The line between “{above}” and “{below}” may be a fraction bar]"))
         }
-    }
+        Fraction::Certain(_) => None,
+    };
+    (1..glyphs.len()).filter_map(write_note).collect()
 }
 
 fn sort_bars(mut bars: Vec<Rect>) -> Vec<Rect> {
@@ -249,7 +249,8 @@ fn read_fraction(glyphs: &[Glyph], index: usize, bar: Rect, bars: &[Rect], depth
         || numerator.chars().chain(denominator.chars()).any(|letter| MATHEMATICAL_LETTERS.contains(&letter));
     if line_glyph.is_none() && !is_displayed && !is_formula {
         let is_underlined = top.baseline - height < MAX_UNDERLINE_DEPTH * top.font_size;
-        return (!is_underlined).then_some(Fraction::Uncertain);
+        return (!is_underlined)
+            .then(|| Fraction::Uncertain([start..index, index..end].map(|range| write_words(&glyphs[range], false))));
     }
     if denominator.chars().count() > 1 && !denominator.starts_with('(') && !denominator.chars().all(char::is_numeric) {
         denominator = format!("({denominator})");

@@ -154,6 +154,7 @@ impl<'a> PageReader<'a> {
         }
         if !has_readable_text(lines.iter().flatten()) {
             figures.clear();
+            notes.clear();
         }
         notes.push(layout::write_lines(lines, &figures, has_space_glyphs, self.names_typed_characters));
         Ok(notes.join("\n"))
