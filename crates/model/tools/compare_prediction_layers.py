@@ -15,7 +15,7 @@ from typing import Any
 import safetensors.torch
 import torch
 import transformers
-from compare_layers import replace_rows
+from compare_layers import LayerObserver, get_rows, measure_errors, replace_rows
 from compare_with_peers import (
     GLM5_NEXT,
     GLM_DSA,
@@ -172,6 +172,29 @@ def load_models(directory: Path) -> tuple[Any, Any]:
     return model, predictor
 
 
+def compute_states(model: Any, tokens: Any, outputs: list[Any]) -> tuple[Any, int]:
+    """Transformers' own last states, and how many rows of its layers were replaced with those of `outputs`.
+
+    A tie between two experts or positions would change the inputs of all later drafts. So a row is replaced if it
+    differs and Transformers' own scores tie in it, and for no other reason.
+    """
+    observer, replaced_counts = LayerObserver(tokens.shape[1], []), list[int]()
+
+    def resolve_ties(_module: Any, _inputs: Any, output: Any) -> Any:
+        own_rows, other_rows = get_rows(output), get_rows(replace_rows(output, outputs[len(replaced_counts)]))
+        errors = measure_errors(other_rows.flatten(2), own_rows.flatten(2))[0]
+        is_replaced = observer.take_ties() & (errors >= LOGIT_TOLERANCE)
+        own_rows[0, is_replaced] = other_rows[0, is_replaced]
+        replaced_counts.append(int(is_replaced.sum()))
+
+    hooks = [layer.register_forward_hook(resolve_ties) for layer in model.get_decoder().layers[:LAYER_COUNT]]
+    with observer:
+        states = model.model(tokens).last_hidden_state
+    for hook in hooks:
+        hook.remove()
+    return states, sum(replaced_counts)
+
+
 def compute_draft_logits(predictor: Any, states: Any, tokens: Any, draft_count: int) -> Any:
     """The logits of each draft after the model's `states`, if the earlier drafts are the following `tokens`."""
     for _ in range(draft_count):
@@ -213,12 +236,9 @@ def compare_case(model_type: str, directory: Path, converter_path: Path | None) 
     if "error" in answer:
         yield model_type, answer["error"]
         return
-    # One tie between two experts of the model would change the inputs of all later drafts. compare_layers.py checks those.
-    last_layer = model.get_decoder().layers[LAYER_COUNT - 1]
-    with last_layer.register_forward_hook(
-        lambda _module, _inputs, output: replace_rows(output, model_answer["outputs"][-1])
-    ):
-        states, actual = model.model(tokens).last_hidden_state, torch.tensor(answer["logits"])
+    states, tie_count = compute_states(model, tokens, model_answer["outputs"])
+    print(f"{model_type}: {tie_count} of {LAYER_COUNT * TOKEN_COUNT} rows follow layerpool after a tie")
+    actual = torch.tensor(answer["logits"])
     for positions in POSITION_RANGES:
         rows = [compute_draft_logits(predictor, states[:, : index + 1], tokens, DRAFT_COUNT) for index in positions]
         expected = torch.stack(rows)
