@@ -122,11 +122,11 @@ The same reader read the changed tests up to 8308ad18, the restorations named ab
 
 | Test | Was the old one wrong? | Verdict |
 | --- | --- | --- |
-| `long_answer_and_service_outlast_a_short_fault_during_any_change` (seed 1422) | Yes, by its author's trace: it sampled one instant, within the drain's own handover | **Slightly weaker.** No failure is allowed in the 30 s, as before. If all chains are then pending, the answer gets one load and a second more. Nothing checks that the change, and not the fault, causes that load |
-| `chain_alternates_between_wired_machines_and_isolated_wireless_clients` (seeds 900085, 1061) | Plausibly: no limit holds for every sequence of losses | **Its set-up was eased after a failure:** every node's view gets 15 s instead of 10. Service still needs 10 s, and the scenario's own assertions are unchanged |
+| `long_answer_and_service_outlast_a_short_fault_during_any_change` (seed 1422) | Yes, by its author's trace: it sampled one instant, within the drain's own handover | **Slightly weaker.** No failure is allowed in the 30 s, as before. If all chains are then pending, the answer gets one load and a second more. Nothing checks that the change, and not the fault, causes that load. **Since then,** it checks that, and a scenario without a fault [shows the former check wrong](bugs/simulator-seeds-outlast-limits.md) |
+| `chain_alternates_between_wired_machines_and_isolated_wireless_clients` (seeds 900085, 1061) | Plausibly: no limit holds for every sequence of losses | **Its set-up was eased after a failure:** every node's view gets 15 s instead of 10. Service still needs 10 s, and the scenario's own assertions are unchanged. **Since restored,** after [a fix](bugs/simulator-seeds-outlast-limits.md) |
 | `service_returns_within_ninety_seconds_of_a_fault_during_any_change` (seed 900228) | For that seed, yes: completing would fail the endless answer | Stricter than in 9a8a042d, and two seeds pass by a fix. The exemption remains where no listed chain with all slots is usable, with no expected failure |
-| The drafter scenario (H60) | No | Restored: all slots, a running answer and a takeover onto the drafter's machine. **Not in full:** it keeps six machines, and starts a new answer before the second fault |
-| Epochs in running_answers.rs and leader_changes.rs (H70) | No | Restored: an exact epoch, which is 2 after the set-up. The drain on four machines is back for the answer of three hours. The scenario of 25 minutes and interrupted_changes.rs were not restored |
+| The drafter scenario (H60) | No | Restored: all slots, a running answer and a takeover onto the drafter's machine. **Not in full:** it keeps six machines, and starts a new answer before the second fault. **Since then,** a second scenario keeps one answer throughout, and [found a delay](bugs/path-check-delays-takeover.md) |
+| Epochs in running_answers.rs and leader_changes.rs (H70) | No | Restored: an exact epoch, which is 2 after the set-up. The drain on four machines is back for the answer of three hours. The scenario of 25 minutes and interrupted_changes.rs were not restored. **Since then,** a scenario of 25 minutes has the former change of sessions and an exact epoch |
 | The draft model's gain; the laptop's speeds (H73) | No | The gain of 2.3 is restored. The speeds are fixed again, but **fitted to today's planner:** 1.9, 2.1 and 2.4 instead of 2.3 and 3.0 |
 | `wait_for_an_exited_stage_follows_the_age_of_its_answers`; the plan bound of an unreliable machine | The first never advanced the clock | Stricter |
 | `answer_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_at_most` | Yes, it asserted zero slots | As strict, with an expected failure for the promise |

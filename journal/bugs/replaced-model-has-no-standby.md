@@ -18,4 +18,4 @@ The new model's chain often has the memory that the standby needs. The planner i
 
 **Cost.** Freeing the memory takes a further plan and one reload of the new model.
 
-**Tests.** `answer_of_a_replaced_model_outlasts_a_pause` and `answer_of_a_replaced_model_outlasts_the_loss_of_any_stage` in the simulator.
+**Tests.** `answer_of_a_replaced_model_outlasts_a_pause` and `answer_of_a_replaced_model_outlasts_the_loss_of_any_stage` in the simulator; `answer_of_a_replaced_model_moves_to_its_standby`.

@@ -18,7 +18,7 @@ use crate::{
     state::State,
 };
 use layerpool_planner::{MemoryCheck, Workload, check_chain, is_over_budget};
-use layerpool_types::{ChainPhase, ContentHash, NodeId};
+use layerpool_types::{Chain, ChainPhase, ContentHash, NodeId};
 use placement::Capacity;
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -123,12 +123,17 @@ impl AddedModels {
             let is_invalid = |workload: &Arc<Workload>| {
                 check_chain(&workload.profile, &added.chain, MemoryCheck::LayersOnly).is_err()
             };
-            if workload.is_some_and(is_invalid) || !capacity.disk.try_pin_chain(&added.chain) {
+            // A loaded chain needs no disk. It drains, which releases its shards, once the default model may need the space.
+            let is_loaded = added.phase != ChainPhase::Pending && self.get_verdict(added).observation.is_linked;
+            let has_disk = capacity.disk.try_pin_chain(&added.chain)
+                || is_loaded && added.phase == ChainPhase::Active && !shares_loading_node(&step.draft, &added.chain);
+            if workload.is_some_and(is_invalid) || !has_disk && !is_loaded {
                 return false;
             }
             let options = workload.map(|workload| (workload.session_count, workload.context_tokens));
             let is_current = options == Some((added.chain.slot_count, added.chain.context_tokens))
                 && (added.phase != ChainPhase::Draining || Some(added.id) == newest_id)
+                && has_disk
                 && capacity.fits_chain(&added.chain);
             match added.phase {
                 ChainPhase::Pending if !is_current => return false,
@@ -215,6 +220,13 @@ impl AddedModels {
         placement.chains.push(AddedChain::new(chain));
         placement.chains.last()
     }
+}
+
+/// Whether a node of `chain` is also in a chain of the default model that has yet to load.
+fn shares_loading_node(state: &State, chain: &Chain) -> bool {
+    let loading = state.list_chains().filter(|(_, _, status)| status.is_pending() || status.is_broken());
+    let mut stages = loading.flat_map(|(_, other, _)| &other.stages);
+    stages.any(|stage| chain.stages.iter().any(|own| own.node == stage.node))
 }
 
 /// The models that are selected or still have a chain, in the order of their addition.

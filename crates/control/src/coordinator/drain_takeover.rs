@@ -1,6 +1,7 @@
-//! Gives the streams of a replaced model a standby, when their draining chain loses a stage.
+//! Gives the streams of a draining chain a standby: when the chain of a replaced model loses a stage, and when an owner
+//! has waited too long for memory.
 //!
-//! The planner has no workload for that model, and needs none: the streams' plan lists the standby with its memory. It
+//! The planner has no workload for a replaced model, and needs none: the streams' plan lists the standby with its memory. It
 //! enters service as a draining chain, so it takes no request, and no plan is added.
 
 use super::{
@@ -18,7 +19,7 @@ use crate::{
     view::is_chain_for,
 };
 use layerpool_planner::{compute_node_bytes, get_usable_bytes, is_over_budget, list_hops, sum_assigned_bytes};
-use layerpool_types::{Availability, Chain, ChainId, NodeId};
+use layerpool_types::{Availability, Chain, ChainId, NodeId, Stage};
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
@@ -44,11 +45,12 @@ pub(super) fn take_over_drains(step: &mut Step, health: &Health, verdicts: &mut 
         let (ChainState::Draining { start_ms, .. }, Some(verdict)) = (status.state, verdicts.get_verdict(&id)) else {
             continue;
         };
-        let needs_standby = verdict.is_faulty()
+        let is_lost = verdict.is_faulty()
             && verdict.observation.is_interrupted
             && state.get_served_workload().is_some_and(|served| !is_chain_for(chain, served))
-            && ends_streams(&state, id, verdict, &[])
             && (verdict.has_stream_report() || step.get_age(start_ms) < Timer::DrainTimeout.get_duration());
+        let needs_standby =
+            (is_lost || is_overdue(step, chain, status, verdict)) && ends_streams(&state, id, verdict, &[]);
         let Some(standby) = needs_standby.then(|| select_standby(step, health, (id, chain), verdict)).flatten() else {
             continue;
         };
@@ -88,12 +90,29 @@ pub(super) fn take_over_drains(step: &mut Step, health: &Health, verdicts: &mut 
     verdicts.reclamations = reclamations;
 }
 
+/// Whether the streams of a working, draining chain have kept an owner waiting for `Timer::OutgoingTimeout`.
+pub(super) fn is_overdue(step: &Step, chain: &Chain, status: &ChainStatus, verdict: &Verdict) -> bool {
+    let is_reclaimed = |stage: &Stage| {
+        step.members.get(&stage.node).is_some_and(|member| {
+            member.facts.availability == Availability::Draining
+                || is_over_budget(&chain.stages, stage.node, member.facts.budget_bytes)
+        })
+    };
+    let has_lasted = |start_ms| step.get_age(start_ms) >= Timer::OutgoingTimeout.get_duration();
+    matches!(status.state, ChainState::Draining { start_ms, .. } if has_lasted(start_ms))
+        && verdict.observation.is_linked
+        && verdict.observation.streams.is_some_and(|streams| streams.has_streams)
+        && chain.stages.iter().any(is_reclaimed)
+        // Otherwise the chain may still be reactivated.
+        && list_target_chains(&step.draft).any(|(_, _, status)| status.is_serving())
+}
+
 /// The best chain of the streams' plan that does without the faulty nodes and hops of `lost`.
 fn select_standby(step: &Step, health: &Health, (id, lost): (ChainId, &Chain), verdict: &Verdict) -> Option<Chain> {
-    let state = &step.draft;
+    let (state, is_working) = (&step.draft, verdict.observation.is_linked);
     let can_host = |chain: &Chain, node: &NodeId| {
         let is_willing = step.members.get(node).is_some_and(|member| {
-            let keeps_layers = verdict.observation.nodes.contains(node) && !member.facts.is_exiting;
+            let keeps_layers = !is_working && verdict.observation.nodes.contains(node) && !member.facts.is_exiting;
             !member.facts.availability.has_freed_memory()
                 && (member.facts.availability != Availability::Draining || keeps_layers)
                 && !is_over_budget(&chain.stages, *node, member.facts.budget_bytes)
@@ -109,6 +128,8 @@ fn select_standby(step: &Step, health: &Health, (id, lost): (ChainId, &Chain), v
     let standbys = listed.flat_map(|listing| listing.list_chains()).filter(|chain| {
         Some(chain.epoch) <= verdict.stream_epoch
             && !state.is_in_service(chain)
+            // Streams that can still advance take no risk.
+            && (!is_working || chain.slot_count >= lost.slot_count && has_stage_shards(step.members, chain))
             && chain.stages.iter().all(|stage| can_host(chain, &stage.node))
             && list_hops(&chain.stages)
                 .all(|(from, to)| !failed_paths.contains(&(from, to)) && !failed_paths.contains(&(to, from)))
@@ -148,7 +169,7 @@ fn fits_node(step: &Step, chains: &[&Chain], node: NodeId) -> bool {
 
 fn replace_chain(step: &mut Step, (lost_id, lost): (ChainId, &ChainStatus), standby: Chain, verdict: &Verdict) {
     let id = standby.compute_id();
-    tracing::info!("the draining chain {lost_id} has lost a stage, and its standby {id} finishes its answers");
+    tracing::info!("the standby {id} finishes the answers of the draining chain {lost_id}");
     let status = ChainStatus {
         state: lost.state,
         epoch: lost.epoch.max(id.epoch),

@@ -9,11 +9,12 @@
 //! | `Active`, `Outgoing` | `Draining` | Its successors serve, or need its memory and can continue no stream |
 //! | `Draining` | `Outgoing` | Its streams keep new requests waiting |
 //! | `Draining` | `Active` | No pending chain is ready for its memory, or its streams need a standby first |
-//! | A standby | `Draining` | A draining chain of a replaced model has lost a stage (`drain_takeover.rs`) |
+//! | A standby | `Draining` | The streams of a draining chain need it (`drain_takeover.rs`) |
 //! | Any | Removed | It is aborted or drained, or its streams move or have failed |
 
 use super::{
     Step,
+    drain_takeover::is_overdue,
     grace::{RepairCost, compute_remaining_grace},
     succession::{hand_over_chain, list_overlapping_chains, list_target_chains, remove_pending_chain, supersede_chain},
     timer::Timer,
@@ -266,7 +267,7 @@ fn advance_drain(
     if has_drain_ended(step, subject.verdict, start_ms, is_memory_needed && !has_serving_chain)
         || has_lost_streams(step, verdicts, subject) && !awaits_memory
         || continuation
-            .or(find_urgent_successor(&step.draft, verdicts, subject))
+            .or(find_urgent_successor(step, verdicts, subject))
             .is_some_and(|id| can_move_streams(&step.draft, subject, id))
     {
         let successors = pending_continuation.as_slice();
@@ -335,7 +336,13 @@ fn activate_other_context(state: &mut State, subject: &Subject) {
 }
 
 /// The serving successor of a chain whose streams should not finish on it: it has a slow stage, or a standby needs its memory.
-fn find_urgent_successor(state: &State, verdicts: &Verdicts, subject: &Subject) -> Option<ChainId> {
+/// Once an owner's wait is overdue, any serving chain of their plan counts.
+fn find_urgent_successor(step: &Step, verdicts: &Verdicts, subject: &Subject) -> Option<ChainId> {
+    let state = &step.draft;
+    if is_overdue(step, &subject.chain, &subject.status, subject.verdict) {
+        let serving = list_target_chains(state).filter(|(_, _, status)| status.is_serving());
+        return serving.map(|(id, ..)| id).find(|id| can_move_streams(state, subject, *id));
+    }
     let has_slow_stage = state.summary.get_row(&())?.slowdowns.iter().any(|(node, slowdown)| {
         slowdown.state == SlowdownState::Confirmed && subject.verdict.observation.nodes.contains(node)
     });

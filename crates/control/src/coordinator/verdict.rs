@@ -129,7 +129,9 @@ impl Verdicts {
                 // A pending chain has the other streams in its committed state. An intact chain has handed its own over.
                 let is_successor = status.predecessor == Some(*lost_id) || status.find_waiting_epoch().is_some();
                 let routers = if is_successor { lost.list_routers(step, health) } else { Vec::new() };
-                if !status.is_pending() && lost.observation.is_interrupted || !routers.is_empty() {
+                let is_draining_standby = is_successor && status.get_phase() == ChainPhase::Draining;
+                if !status.is_pending() && lost.observation.is_interrupted || is_draining_standby || !routers.is_empty()
+                {
                     let streams = MovingStreams { epoch, routers, loss_ms: step.clock_ms };
                     verdict.history.arrivals.push(Arrival::new(step.now, streams));
                 }

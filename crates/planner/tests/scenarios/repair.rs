@@ -207,6 +207,11 @@ fn three_intact_chains_are_rebuilt_for_a_slot_after_a_long_absence() {
     simulation.run_seconds(590);
     assert!(simulation.history.is_empty());
     simulation.run_seconds(40);
+    assert!(
+        simulation.list_stages().all(|stage| simulation.pool.nodes[&stage.node].is_present),
+        "{:?}",
+        simulation.error
+    );
     assert_eq!(simulation.count_slots(), 13, "{:?}", simulation.error);
 }
 

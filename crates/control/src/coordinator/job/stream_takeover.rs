@@ -77,7 +77,7 @@ impl PlanJob {
         has_stage_shards(&self.members, chain)
     }
 
-    /// Moves layers, with all slots, out of the memory that the standby of a replaced model needs.
+    /// Moves layers, with all slots, out of the memory that the standby of a draining chain needs.
     pub(super) fn plan_memory_release(
         &self,
         policy: &PolicyState,
@@ -105,7 +105,7 @@ impl PlanJob {
                 && change.added.iter().map(|layout| layout.slot_count).sum::<u32>() >= slot_count
         });
         for change in &mut changes {
-            change.reason = "the answers of the former model have lost a stage, and their standby needs memory".into();
+            change.reason = "the answers of a draining chain need the memory of their standby".into();
         }
         changes
     }

@@ -240,3 +240,28 @@ fn default_model_and_added_model_never_get_one_name() {
         assert!(delay_seconds == 0 || matches!(world.last_result, Some(Err(crate::ControlError::Refused(_)))));
     }
 }
+
+#[test]
+fn stream_outlasts_a_lack_of_disk_space_for_its_shards() {
+    for has_model_change in [false, true] {
+        // Both models run on machine 1.
+        let mut world = start_added_answer(&[30]);
+        let chain_id = find_serving_chain(&world);
+        let [default_bytes, added_bytes] = [0, ADDED_INDEX].map(|index| {
+            let profile = build_workload(index).profile;
+            layerpool_planner::sum_model_disk_bytes(&profile) + profile.metadata_bytes
+        });
+        // The disk holds both default models, or the added model has lost the source that it served from.
+        world.machines[1].disk_budget_bytes = default_bytes * (1 + u64::from(has_model_change)) + added_bytes / 2;
+        world.publish_facts(1);
+        if has_model_change {
+            world.select_workload(0, build_other_workload());
+        }
+        world.assert_throughout(STREAM_SECONDS - 10, |world| world.streams.failure_count == 0);
+        assert!(has_model_change || find_serving_chain(&world) == chain_id);
+        assert!(
+            !has_model_change
+                || world.checker.newest.get_served_workload().is_some_and(|served| **served == build_other_workload())
+        );
+    }
+}

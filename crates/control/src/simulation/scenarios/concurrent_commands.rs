@@ -246,7 +246,6 @@ fn answer_outlasts_a_freeze_of_its_first_stage_beside_a_change_of_context() {
 #[test]
 fn answer_whose_router_is_absent_outlasts_two_commands_however_new_the_router_or_the_leader() {
     assert_seeds_pass(24, |seed| {
-        // With the exit of the only stage, no later report names the router.
         let fleet = [vec![(0, WIRED_LINK); 7], vec![(12, WIRED_LINK); 3]].concat();
         let mut world = start_answer(seed, &fleet);
         let router = (1..7).find(|index| !world.list_voter_machines().contains(index)).unwrap();

@@ -279,7 +279,7 @@ fn new_requests_are_served_within_two_minutes_of_the_start_of_a_drain() {
 
 #[test]
 fn answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_again() {
-    // Five machines hold the old and the new chain of a drain together. Three hold only one chain.
+    // Five machines hold the chains of two contexts together. Three hold only one chain.
     for machine_count in [3, 5] {
         let mut world = World::start_serving(13, &vec![(4, WIRED_LINK); machine_count], false);
         (world.request_time, world.answer_start_time) = (Duration::from_secs(11_000), Some(world.now));
@@ -290,7 +290,7 @@ fn answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_
                 (0..machine_count).for_each(|index| world.install_model_files(index));
                 world.start_slow_change(build_other_workload());
             }
-            _ => world.set_availability(world.find_target(), Availability::Draining),
+            _ => world.select_workload(0, build_shorter_workload(1)),
         }
         world.ticks_per_shard = 1;
         world.run_seconds(90);

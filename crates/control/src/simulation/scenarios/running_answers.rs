@@ -281,18 +281,20 @@ fn quick_restarts_of_a_stage_fail_no_hop() {
 }
 
 #[test]
-fn drain_on_four_machines_lets_an_answer_of_three_hours_continue() {
-    // Four machines do not hold the old and the new chain together.
-    let mut world = World::start_serving(13, &WIRED_FLEET[..4], false);
-    (world.request_time, world.answer_start_time) = (Duration::from_secs(11_000), Some(world.now));
-    (0..4).for_each(|index| world.set_cpu_share(index, Some(1)));
-    world.run_seconds(5);
-    let target = world.find_target();
-    world.set_availability(target, Availability::Draining);
-    world.wait_until(90, |world| !world.list_stage_machines().contains(&target) && world.is_answer_running());
-    world.assert_throughout(10_700, |world| {
-        world.is_answer_running() && world.is_fully_serving() && world.get_epoch() == 2
-    });
+fn drain_lets_an_answer_of_three_hours_continue_on_other_machines() {
+    // Five machines hold the old and the new chain together, and four do not.
+    for machine_count in [4, 5] {
+        let mut world = World::start_serving(13, &WIRED_FLEET[..machine_count], false);
+        (world.request_time, world.answer_start_time) = (Duration::from_secs(11_000), Some(world.now));
+        (0..machine_count).for_each(|index| world.set_cpu_share(index, Some(1)));
+        world.run_seconds(5);
+        let target = world.find_target();
+        world.set_availability(target, Availability::Draining);
+        world.wait_until(90, |world| !world.list_stage_machines().contains(&target) && world.is_answer_running());
+        world.assert_throughout(10_700, |world| {
+            world.is_answer_running() && world.is_fully_serving() && world.get_epoch() == 2
+        });
+    }
 }
 
 #[test]

@@ -345,3 +345,31 @@ fn standby_takes_over_within_a_second_of_the_kill_of_the_only_stage() {
         Ok(())
     });
 }
+
+#[test]
+fn owner_gets_the_memory_of_a_long_answer_whose_successor_is_on_another_machine() {
+    for (is_drain, is_successor_listed) in [(false, false), (true, false), (true, true)] {
+        let fleet = [(0, WIRED_LINK), (12, WIRED_LINK), (12, WIRED_LINK), (12, WIRED_LINK)];
+        let mut world = World::new(1, &fleet, None);
+        (2..4).for_each(|index| world.set_availability(index, Availability::Paused));
+        (1..4).for_each(|index| world.install_model_files(index));
+        world.wait_until(10, World::has_recovered);
+        // The standby's machine is slow, so that the planner prefers one that joins later.
+        world.set_cpu_share(2, Some(10));
+        world.set_availability(2, Availability::Available);
+        world.run_seconds(15);
+        (world.request_time, world.answer_start_time) = (Duration::from_secs(10_000), Some(world.now));
+        world.run_seconds(1);
+        if !is_successor_listed {
+            world.set_availability(3, Availability::Available);
+        }
+        match is_drain {
+            true => world.set_availability(1, Availability::Draining),
+            false => world.machines[1].budget_bytes = 1,
+        }
+        world.publish_facts(1);
+        world.wait_until(75, |world| !world.list_stage_machines().contains(&1) && world.is_answer_running());
+        world.assert_throughout(120, |world| world.is_answer_running() && world.is_fully_serving());
+        assert_eq!(world.streams.move_count, 1, "{}", world.describe_plans());
+    }
+}

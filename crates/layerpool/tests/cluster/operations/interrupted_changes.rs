@@ -96,6 +96,41 @@ async fn restarted_stage_reloads_the_chain_of_a_replaced_model() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn answer_of_a_replaced_model_moves_to_its_standby() -> Result<()> {
+    let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:sparse,layers=12", 2, 32768);
+    let testbed = Testbed::create_uniform(4, BUDGET, Isolation::Loopback)?;
+    let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let is_covered = |status: &ClusterStatus| {
+        !status.coverage.is_empty() && status.coverage.iter().all(|loss| loss.slot_count > 0 && loss.missing_bytes == 0)
+    };
+    let status = cluster.wait_for_status("each loss has a standby", TIMEOUT, is_covered).await?;
+    let stage_index = find_chain_member(&cluster, &status)?;
+    let change = ["synthetic:micro,layers=4", "--context=512", "--sessions=1"];
+    let mut draining = DrainingCluster::change_during_answer(cluster, stage_index, 0, &change).await?;
+    draining
+        .cluster
+        .wait_for_status("the new model serves", TIMEOUT, |status| status.count_serving_slots() == 1)
+        .await?;
+    draining.cluster.nodes[stage_index].kill_process();
+    draining.wait_for_resumption().await?;
+    draining.wait_for_resumption().await?;
+    wait_until("the new model answers", TIMEOUT, async || super::check_answer(&draining.cluster.nodes[0]).await).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn answer_outlasts_a_freeze_of_the_first_stage_that_drains_for_another_context() -> Result<()> {
+    let mut draining = DrainingCluster::start_draining(&["--context=32704"]).await?;
+    let status = draining.cluster.nodes[0].endpoint.fetch_status().await?;
+    let index = draining.cluster.find_node(&status.chains[0].stages[0].node)?;
+    draining.cluster.nodes[index].pause_process()?;
+    tokio::time::sleep(std::time::Duration::from_secs(12)).await;
+    draining.cluster.nodes[index].resume_process()?;
+    draining.wait_for_resumption().await?;
+    draining.wait_for_resumption().await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restarted_stage_reopens_its_source_of_a_replaced_model() -> Result<()> {
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 512);
     let testbed = Testbed::create_uniform(2, "1 GB", Isolation::Loopback)?;
