@@ -33,7 +33,7 @@ type JobSender = std::sync::mpsc::Sender<(PlanJob, oneshot::Sender<PlanOutcome>)
 
 enum Completion {
     Write(Storage, Result<(), StorageError>),
-    Plan(PlanOutcome),
+    Plan(Box<PlanOutcome>),
     PathCheck(Hop, Result<(), HopError>),
     Hop(Hop, Result<LinkEstimate, HopError>),
 }
@@ -149,7 +149,8 @@ impl Driver {
             let (reply, outcome) = oneshot::channel();
             let jobs = self.planner_jobs[usize::from(job.is_pool_report())].get_or_insert_with(spawn_planner_thread);
             jobs.send((job, reply)).expect("the planner thread has panicked");
-            self.tasks.spawn(async { Completion::Plan(outcome.await.expect("the planner thread has panicked")) });
+            self.tasks
+                .spawn(async { Completion::Plan(outcome.await.expect("the planner thread has panicked").into()) });
         }
         for (from, to) in hops {
             let membership = self.membership.clone();
@@ -192,7 +193,7 @@ impl Driver {
                 self.node.handle_write_result(now, result.is_ok());
             }
             Completion::PathCheck(hop, result) => self.node.handle_path_check(hop, result),
-            Completion::Plan(outcome) => self.node.handle_plan_outcome(now, outcome),
+            Completion::Plan(outcome) => self.node.handle_plan_outcome(now, *outcome),
             Completion::Hop(hop, result) => self.node.handle_hop_result(now, hop, result),
         }
     }
