@@ -372,6 +372,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Failures and running streams were inferred from timers
 
+- [`drain` and `memory` waited for a long answer beside an idle standby](drain-awaits-disjoint-chain.md)
 - [An answer of a replaced model had no standby](replaced-model-has-no-standby.md)
 - [The exit of a chain's only machine was noticed after 6 s](sole-stage-exit-unnoticed.md)
 - [A check of the path to a frozen stage delayed its standby](path-check-delays-takeover.md)
@@ -543,6 +544,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Added models lacked what the default model has
 
+- [An added model's chain was removed with its streams when its shards no longer fitted the disk](added-chain-dropped-for-disk.md)
 - [`model add` waited for ever once the quorum was lost](added-model-loads-without-quorum.md)
 - [The default model took an added model's name](default-model-takes-added-name.md)
 - [The disk space for an added model was miscounted](added-model-disk-miscounted.md)
