@@ -575,6 +575,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A node built with MinGW fails its self-test](windows-self-test-fails.md)
 - [SmolVLM as GGUF reads no images](smolvlm-gguf-reads-no-images.md)
 - [Keys and machines that a removed machine admitted stay valid](removed-machine-keeps-its-keys.md)
+- [A removed machine's keys worked again](suspended-keys-return.md)
 - [After a restart, a stream of a model with a state recomputes more than 0.5 s of decoding](state-stream-recomputes-page.md)
 - [`layerpool chat` sends parts of the color codes of a paste](chat-prompt-keeps-color-codes.md)
 - [The PDF reader does not interpret drawings](pdf-drawings-not-read.md)

@@ -13,7 +13,7 @@ failed after 20 s and the node kept running.
 still admit it, and names the `remove` command that completes the removal. A first version exited with 0, and so confirmed a removal that
 was not committed. A machine that is not paused fails and keeps running.
 
-**Second fix** (J33). The running members, up to 16, store the departure with the changes of discarded histories. So they refuse the machine's link at once, unless it is a voter, and send the departure to the next leader.
+**Second fix** (J33). The running members, up to 16, store the departure with the changes of discarded histories. So they refuse the machine's link at once, also that of a voter, and send the departure to the next leader.
 The command still exits with 1, since nothing is committed, and takes up to 5 s longer.
 
 **What remains.** If no other member runs between the command and the machine's exit, the others receive exactly what they would from a machine that is switched off, and must keep that one.

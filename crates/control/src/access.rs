@@ -22,7 +22,8 @@ pub struct AccessView {
     pub cache_generation: u64,
     /// Revoked in `keys`, but not yet in the committed state.
     pub uncommitted_revocations: BTreeSet<KeyId>,
-    /// Not revoked in `keys`, but invalid because `layerpool remove` has expelled the node that created them.
+    /// Not revoked in `keys`, but invalid because `layerpool remove` has expelled the node that created them, or
+    /// because the node of a link has left without a commit.
     pub suspended_keys: BTreeSet<KeyId>,
 }
 

@@ -59,7 +59,7 @@ impl UnmergedChanges {
     /// Adds what `replaced` has and `adopted` lacks.
     pub fn collect_changes(&mut self, replaced: &State, adopted: &State) {
         for (id, record) in replaced.nodes.iter_rows().filter(|(id, record)| lacks_node(adopted, id, record)) {
-            if !self.removes_node(&id) {
+            if self.nodes.get(&id).is_none_or(|known| rank_record(record) >= rank_record(known)) {
                 self.nodes.insert(id, record.clone());
             }
         }
@@ -191,7 +191,12 @@ impl UnmergedChanges {
 }
 
 fn lacks_node(state: &State, id: &NodeId, record: &NodeRecord) -> bool {
-    state.nodes.get_row(id).is_none_or(|own| record.is_removed && !own.is_removed)
+    state.nodes.get_row(id).is_none_or(|own| rank_record(record) > rank_record(own))
+}
+
+/// A member may leave, and either may then be expelled, which also ends its keys.
+fn rank_record(record: &NodeRecord) -> (bool, bool) {
+    (record.is_removed, record.is_removed && !record.has_left())
 }
 
 fn lacks_selection(state: &State, revision: Revision) -> bool {
@@ -308,6 +313,21 @@ mod tests {
         };
         let (_, description) = describe_discarded_plans(&build_history(1), &build_history(2)).unwrap();
         assert!(description.starts_with("plan 2, with the `model set` of "), "{description}");
+    }
+
+    #[test]
+    fn expulsion_outranks_a_departure_in_either_history() {
+        let id = NodeId([1; 32]);
+        let [departed, expelled] = [crate::coordinator::LEFT_REASON, "removed"].map(|reason| {
+            let record = NodeRecord { is_removed: true, reason: reason.into(), ..NodeRecord::default() };
+            commit_change(&Entry::default(), |state| state.nodes.insert_row(id, record))
+        });
+        for (replaced, adopted) in [(&departed, &expelled), (&expelled, &departed)] {
+            let (mut changes, mut merged) = (UnmergedChanges::default(), State::clone(adopted));
+            changes.collect_changes(replaced, adopted);
+            changes.apply_to_state(&mut merged, 0, |secret| secret);
+            assert!(merged.is_removed(&id) && !merged.has_left(&id));
+        }
     }
 
     #[test]

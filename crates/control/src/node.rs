@@ -329,6 +329,9 @@ impl ControlNode {
             LocalStatus { leader, is_confirmed, is_confirmed_by_leader, is_starting, blocked_voter, exclusion };
         if self.published_view.replace(status) != Some(status) {
             let view = effects.view.insert(build_view(self.id, &self.build_enforced_state(), &self.members, status));
+            // The state keeps a departed voter until it is replaced.
+            let links = view.access.list_links().filter(|link| self.consensus.get_unmerged().removes_node(&link.node));
+            view.access.suspended_keys.extend(Vec::from_iter(links.map(|link| link.id)));
             view.access.uncommitted_revocations = self.consensus.get_unmerged().list_revocations();
             view.unmerged_models = self.consensus.get_unmerged().list_retained_models();
         }

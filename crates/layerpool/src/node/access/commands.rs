@@ -66,9 +66,9 @@ impl AccessManager {
     pub async fn revoke_key(&self, query: &str) -> anyhow::Result<String> {
         let mut name = String::new();
         let select_key = || {
-            let (id, key_name) = self.find_key(query)?;
+            let (ids, key_name) = self.find_keys(query)?;
             name = key_name;
-            Ok(vec![id])
+            Ok(ids)
         };
         let warning = self.revoke_keys(select_key).await?.map_or(String::new(), |text| format!("\nWarning: {text}."));
         Ok(format!("Revoked the key \"{name}\", and ended its requests.{warning}"))
@@ -136,8 +136,8 @@ impl AccessManager {
     }
 
     /// The id and the name of the valid key that matches `query`, or else of a revoked one, so that the command can be
-    /// repeated.
-    fn find_key(&self, query: &str) -> anyhow::Result<(KeyId, String)> {
+    /// repeated. The ids include the suspended matches, which could otherwise be restored.
+    fn find_keys(&self, query: &str) -> anyhow::Result<(Vec<KeyId>, String)> {
         let (lowercase_query, policy) = (query.trim().to_lowercase(), self.policy.borrow());
         let matches = policy.keys.iter().filter(|(_, key)| {
             key.name.to_lowercase() == lowercase_query
@@ -145,8 +145,10 @@ impl AccessManager {
         });
         let valid_count = matches.clone().filter(|(_, key)| !key.is_revoked).count();
         ensure!(valid_count <= 1, "\"{query}\" matches {valid_count} keys; pass an id from `layerpool keys list`");
+        let view = self.context.get_view();
+        let suspended_ids = matches.clone().map(|(id, _)| *id).filter(|id| view.access.suspended_keys.contains(id));
         let (id, key) = (matches.min_by_key(|(_, key)| key.is_revoked))
             .with_context(|| format!("no key has the name or id \"{query}\"; `layerpool keys list` lists them"))?;
-        Ok((*id, key.name.clone()))
+        Ok((suspended_ids.chain([*id]).collect(), key.name.clone()))
     }
 }

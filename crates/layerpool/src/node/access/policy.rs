@@ -89,9 +89,7 @@ impl PolicyInputs<'_> {
     fn describe_keys(&self, names: &DisplayNames) -> BTreeMap<KeyId, KeyStatus> {
         let keys = self.view.access.keys.iter().map(|(id, record)| {
             let (kind, name, is_exposed) = match &record.kind {
-                KeyKind::Personal { name } => {
-                    (KeyType::Personal, name.clone(), self.view.access.suspended_keys.contains(id))
-                }
+                KeyKind::Personal { name } => (KeyType::Personal, name.clone(), false),
                 // A removed machine still has its link's key on its disk.
                 KeyKind::Link { node, .. } => {
                     (KeyType::Link, format!("link of {}", names.get_name(node)), is_removed(&self.view, node))
@@ -107,7 +105,7 @@ impl PolicyInputs<'_> {
                     name,
                     kind,
                     created_unix_seconds: record.created_unix_seconds,
-                    is_revoked: record.is_revoked || is_exposed,
+                    is_revoked: record.is_revoked || is_exposed || self.view.access.suspended_keys.contains(id),
                     is_draining,
                 },
             )

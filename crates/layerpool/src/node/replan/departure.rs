@@ -86,7 +86,7 @@ impl PlanCommands {
         ensure!(
             !is_announced,
             "this machine has left, but no leader confirmed its removal. The running members have stored it, and commit \
-             it once the voters return. Delete {path}{warning}"
+             it once the voters return, or after `layerpool recover` if status then recommends that. Delete {path}{warning}"
         );
         ensure!(
             is_committed,

@@ -147,3 +147,37 @@ async fn command_that_leave_recommends_spares_another_machine_of_the_same_name()
     assert_eq!(voter.endpoint.fetch_status().await?.members.len(), 1);
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn suspended_key_that_is_revoked_or_replaced_is_not_restored() -> Result<()> {
+    let cluster = start_loopback_cluster(2).await?;
+    let [node, removed] = &cluster.nodes[..] else { unreachable!("there are two nodes") };
+    // The order of the ids must not matter.
+    for _ in 0..8 {
+        create_key(removed, "Ana")?;
+        removed.run_cli(&["keys", "revoke", "Ana"])?;
+    }
+    let old_keys = [create_key(removed, "Ana")?, create_key(removed, "Ben")?];
+    node.run_cli(&["remove", "--force", &removed.name])?;
+    node.run_cli(&["keys", "revoke", "Ana"])?;
+    let new_key = create_key(node, "ben")?;
+    node.run_cli(&["remove", &removed.name, "--keep-keys"])?;
+    for key in old_keys {
+        check_error_code(&attach_key(&node.endpoint, &key), Some("key_revoked")).await?;
+    }
+    check_error_code(&attach_key(&node.endpoint, &new_key), None).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn link_of_a_voter_that_leaves_without_a_quorum_ends_on_the_running_member() -> Result<()> {
+    let mut cluster = start_loopback_cluster(4).await?;
+    let status = cluster.wait_for_status("there are three voters", TIMEOUT, |status| status.voters.len() == 3).await?;
+    cluster.nodes.sort_by_key(|node| status.voters.contains(&node.name));
+    let [holder, departing, absent @ ..] = &mut cluster.nodes[..] else { unreachable!("there are four nodes") };
+    let link = attach_key(&holder.endpoint, share_on_loopback(departing)?.api_key.as_ref().unwrap());
+    wait_for_error_code(&link, None).await?;
+    absent.iter_mut().for_each(Node::kill_process);
+    departing.run_cli(&["pause"])?;
+    departing.run_cli(&["leave"]).expect_err("no leader can commit");
+    check_error_code(&link, Some("sharing_ended")).await
+}
