@@ -41,6 +41,8 @@ Status: fixed. What cannot be read has a marker.
 
 **Method.** About 300 files were compared with 910bf054 after each change: those of three testers, 120 installed manuals, and new ones for each case. Every difference in the small files was read, and a sample of those in the manuals. That undid one attempt: an icon beside a page's footer split the word "TeX", so a mark now never enters a word.
 
+Another tester then found a regression: dark text on a white area above a fill of its color was dropped, if that area was translucent, stroked or narrower than the glyph. Any paint between the two now keeps the text. Headings also went to other columns if one column was empty and another had none, so a heading must now be centered between its column's edges.
+
 **Cost.** Icons, logos and figures add markers, and squares and circles of diagrams can become symbols. A small scan whose transcript is ordinary text below it has a marker instead of that text, if the page has other text.
 
 **Test.** The tests of marks, covers, cells, indices, images, figures and backdrops in tests/clients/media/test_documents.py.

@@ -44,7 +44,7 @@ Status: fixed. What cannot be read has a marker.
 | A day's large "12" beside its month read `12^March` | A raised word after a number is no exponent if it is capitalized or half its size |
 | A small line chart read as ✓ | A stroked check mark has at most two straight lines |
 | Touching lines of one CJK character read as vertical text | A column must be one text object, or have another to its left. Of a producer whose text objects are unknown, three characters suffice |
-| Centered headings without borders left their columns | One heading for each column, between that column's neighbors, belongs to it |
+| Centered headings without borders left their columns | One heading for each column, centered between that column's edges, belongs to it |
 
 The corpus undid three attempts: the marker of a bar followed every row of a ruled table, a rule above a margin note became an overline, and the logo of TeX became `T_(E)X`.
 

@@ -559,8 +559,14 @@ def test_text_in_the_color_of_its_backdrop_is_not_read(node):
         b"90 690 100 30 re f ",
     ]:
         assert extract_lines(node, build_pdf(content + hidden + shown)) == ["Shown"], content
-    content = b"90 690 100 30 re f 0.9 g 95 695 80 20 re f 0 g "
-    assert extract_lines(node, build_pdf(content + draw_text(100, 700, b"Label") + shown)) == ["Label", "Shown"]
+    for backdrop in [
+        b"0.9 g 95 695 80 20 re f ",
+        b"1 g 102 695 26 20 re f ",
+        b"1 G 16 w 95 703 m 180 703 l S ",
+        b"q 92 692 m 188 692 l 92 760 l W n 1 g 90 690 100 30 re f Q ",
+    ]:
+        content = b"90 690 100 30 re f " + backdrop + b"0 g " + draw_text(100, 700, b"Label")
+        assert extract_lines(node, build_pdf(content + shown)) == ["Label", "Shown"], backdrop
 
 
 def test_formulas_cells_and_icons_are_read_or_marked_as_chromium_shows_them(node, tmp_path):
@@ -598,6 +604,8 @@ def test_formulas_cells_and_icons_are_read_or_marked_as_chromium_shows_them(node
         (f"<table><tr><td>Asthma<td>{off}<td>{on}</table><p>{off} I agree", "Asthma ☐ ☑ ☐ I agree"),
         (f"<table><tr><td>Poor<td>Good<tr><td>{off}<td>{on}</table>", "Poor Good ☐ ☑"),
         (f"<div style='columns: 2; gap: 12px'>{options}</div>", "Milk ☑ Nuts ☐ Eggs ☐ Soy ☑"),
+        ("<span style='font-size: 28px'>49</span><span style='vertical-align: -4px'>EUR</span>", "49EUR"),
+        ("<p style='font: 16px/1 Liberation Mono'>a <u>1234</u> b<br>c 5678 d", "a 1234 b c 5678 d"),
         ("<ul><li>Oak<ul><li>Ash</ul></ul><p style='border: 2px solid; border-radius: 9px'>Elm", "Oak Ash Elm"),
         ("<p style='opacity: .5; letter-spacing: .3em'>1204", SPACED_DIGITS_NOTE % "1 2 0 4" + " 1 2 0 4"),
     ]
@@ -611,6 +619,10 @@ def test_centered_headings_without_borders_keep_their_columns(node):
     cells += [(410, 680, b"9"), (72, 660, b"Ash"), (410, 660, b"40")]
     lines = extract_lines(node, build_pdf(b"".join(draw_text(*cell) for cell in cells)))
     assert lines == ["Item\tDebit\tCredit", "Oak\t7\t9", "Ash\t\t40"]
+    # The first column has no heading, and the last no value.
+    cells = [(250, 700, b"Debit"), (400, 700, b"Credit"), (72, 680, b"Oak"), (320, 680, b"7"), (72, 660, b"Ash")]
+    lines = extract_lines(node, build_pdf(b"".join(draw_text(*cell) for cell in [*cells, (320, 660, b"4")])))
+    assert lines[0] != "Debit\tCredit"
 
 
 def test_filled_squares_of_a_rating_are_read(node):

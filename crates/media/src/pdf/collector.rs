@@ -98,7 +98,7 @@ impl GlyphCollector {
     pub fn new(page_bounds: Option<Rect>) -> Self {
         let mut areas = PaintedAreas::new(page_bounds.unwrap_or(UNLIMITED_BOUNDS));
         if page_bounds.is_none() {
-            areas.add_backdrop(UNLIMITED_BOUNDS);
+            areas.add_backdrop(UNLIMITED_BOUNDS, false);
         }
         let (glyphs, indices_by_text, open_sequences, bars, rules, shapes, graphics) = Default::default();
         let (spaced_digits, has_page_sized_image, has_uncertain_cover) = Default::default();
@@ -180,10 +180,18 @@ impl GlyphCollector {
         }
         if !is_colorless && !glyph.is_blank() {
             // Its edges touch its neighbors.
-            self.areas.add_backdrop(bounds.inflate(-bounds.width() / 4.0, 0.0));
+            self.areas.add_backdrop(bounds.inflate(-bounds.width() / 4.0, 0.0), false);
         }
         indices.push(self.glyphs.len());
         self.glyphs.push(DrawnGlyph { glyph, bounds, is_hidden, is_colorless, is_invisible, is_below_image: false });
+    }
+
+    /// A white glyph, such as a disc, may be between a fill and text of its color.
+    fn matches_backdrop(&self, bounds: Rect, properties: &DrawProps) -> bool {
+        let is_white_below = |drawn: &DrawnGlyph| {
+            drawn.is_colorless && !drawn.glyph.is_blank() && drawn.bounds.contains(bounds.center())
+        };
+        self.areas.matches_backdrop(bounds, properties) && !self.glyphs.iter().any(is_white_below)
     }
 
     fn add_drawing(&mut self, bounds: Rect) {
@@ -242,8 +250,7 @@ impl Device<'_> for GlyphCollector {
         let may_match_backdrop = !has_own_colors && matches!(mode, DrawMode::Fill(_));
         let spacing = measure_letter_spacing(&glyphs);
         for glyph in glyphs {
-            if glyph.is_blank() || !may_match_backdrop || !self.areas.matches_backdrop(glyph.get_bounds(), &properties)
-            {
+            if glyph.is_blank() || !may_match_backdrop || !self.matches_backdrop(glyph.get_bounds(), &properties) {
                 self.add_glyph(
                     Glyph { right: glyph.right + spacing * glyph.font_size, ..glyph },
                     is_colorless,
@@ -339,7 +346,7 @@ impl Device<'_> for GlyphCollector {
         }
         self.shapes.add_unknown_shape(bounds);
         self.graphics.add_image(&image, shown_bounds, self.glyphs.len());
-        self.areas.add_backdrop(bounds);
+        self.areas.add_backdrop(bounds, false);
         self.add_drawing(bounds);
     }
 

@@ -122,6 +122,12 @@ fn add_overline(glyphs: &mut [Glyph], start: usize, bars: &[Rect], depth: usize)
         .into_iter()
         .flatten()
         .any(|index| glyphs.get(index..index + 2).is_some_and(is_adjacent));
+    let is_underlined = |glyph: &Glyph| {
+        (0.0..MAX_UNDERLINE_DEPTH * glyph.font_size).contains(&(glyph.baseline - bar.y0))
+            && glyph.left < bar.x1
+            && bar.x0 < glyph.right
+    };
+    (!glyphs.iter().any(is_underlined)).then_some(())?;
     let run = &mut glyphs[start..start + count];
     let is_plain = run.iter().all(|glyph| glyph.direction.x == 1.0 && glyph.text.chars().count() == 1);
     let letter_count = run.iter().filter(|glyph| glyph.text.starts_with(char::is_lowercase)).count();

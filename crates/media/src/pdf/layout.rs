@@ -11,6 +11,8 @@ use std::ops::{Range, RangeInclusive};
 const MAX_LINE_SPACING: f64 = 2.0;
 pub const MAX_ROW_SPACING: f64 = 4.0;
 const MAX_RULE_SHIFT: f64 = 0.2;
+/// Between the contents of two adjacent cells.
+const CELL_PADDINGS: RangeInclusive<f64> = -0.2..=2.5;
 const MAX_WORD_SPACING: f64 = 0.9;
 const MONOSPACE_WIDTHS: RangeInclusive<f64> = 0.45..=0.65;
 const MAX_WIDTH_ERROR: f64 = 0.02;
@@ -165,17 +167,21 @@ impl PageStyle {
     }
 
     /// As `find_columns`, if the first of `lines` has one heading for each column of the others. A centered heading need
-    /// not overlap its column, and is only between that column's neighbors.
+    /// not overlap its column.
     fn find_headed_columns<'a>(&self, lines: &'a [Line]) -> Option<Table<'a>> {
         let [first, second, ..] = lines else { return None };
         let mut headings = self.split_cells(first);
         (headings.len() > 1 && !headings.iter().any(Cell::is_number) && is_next_row(first, second)).then_some(())?;
         let (columns, mut rows) = self.find_columns(&lines[1..]);
-        let is_separated = |(headings, columns): (&[Cell], &[Range<f64>])| {
-            headings[0].extent.end < columns[1].start && columns[0].end < headings[1].extent.start
-        };
-        (columns.len() == headings.len() && headings.windows(2).zip(columns.windows(2)).all(is_separated))
-            .then_some(())?;
+        // Each column is as wide on both sides of its heading, and so must end where the next one starts.
+        let spans = Vec::from_iter(headings.iter().zip(&columns).map(|(Cell { extent, .. }, column)| {
+            let center = extent.start.midpoint(extent.end);
+            let half_width = (center - column.start.min(extent.start)).max(column.end - center);
+            center - half_width..center + half_width
+        }));
+        let is_adjacent =
+            |pair: &[Range<f64>]| CELL_PADDINGS.contains(&((pair[1].start - pair[0].end) / first[0].font_size));
+        (columns.len() == headings.len() && spans.windows(2).all(is_adjacent)).then_some(())?;
         headings.iter_mut().zip(&columns).for_each(|(heading, column)| heading.extent = column.clone());
         rows.insert(0, headings);
         Some((columns, rows))

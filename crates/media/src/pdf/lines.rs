@@ -174,7 +174,8 @@ fn split_script<'a>(base: &Glyph, glyphs: &'a [Glyph], side: f64) -> (&'a [Glyph
 }
 
 fn starts_index(base: &Glyph, next: &Glyph) -> bool {
-    base.text.ends_with(char::is_alphanumeric)
+    // A small word after a number is its unit.
+    base.text.ends_with(char::is_alphabetic)
         && next.text.starts_with(char::is_alphanumeric)
         && (MIN_SCRIPT_SIZE..MAX_SCRIPT_SIZE).contains(&(next.font_size / base.font_size))
         && measure_gap(base, next).x > MIN_EXPONENT_GAP

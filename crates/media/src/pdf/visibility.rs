@@ -79,6 +79,7 @@ struct Scope {
 
 struct Backdrop {
     bounds: Rect,
+    is_white: bool,
     /// Of an opaque fill.
     fill: Option<Box<(Cover, Color)>>,
 }
@@ -86,7 +87,7 @@ struct Backdrop {
 pub struct PaintedAreas {
     /// Innermost last. The first is the page.
     scopes: Vec<Scope>,
-    /// Everything that is not white, and the white fills, in the order in which they were drawn.
+    /// Everything that was painted, in the order in which they were drawn.
     backdrops: Vec<Backdrop>,
     /// The bounds of the opaque fills that are not white.
     fill_bounds: HashMap<Color, Vec<Rect>>,
@@ -134,9 +135,9 @@ impl PaintedAreas {
         self.get_scope().is_opaque
     }
 
-    pub fn add_backdrop(&mut self, bounds: Rect) {
+    pub fn add_backdrop(&mut self, bounds: Rect, is_white: bool) {
         if !self.is_clipped(bounds) {
-            self.backdrops.push(Backdrop { bounds: self.clip_bounds(bounds), fill: None });
+            self.backdrops.push(Backdrop { bounds: self.clip_bounds(bounds), is_white, fill: None });
         }
     }
 
@@ -150,43 +151,49 @@ impl PaintedAreas {
         cover: Option<Cover>,
     ) {
         let cover = cover.filter(|cover| cover.bounds.size().min_side() >= MIN_BACKDROP_SIZE);
+        let is_white = is_colorless(properties);
         match (cover.zip(get_color(properties)), mode) {
             (Some((cover, color)), DrawMode::Fill(_)) => {
                 if color != WHITE {
                     self.fill_bounds.entry(color).or_default().push(cover.bounds);
                 }
-                self.backdrops.push(Backdrop { bounds: cover.bounds, fill: Some(Box::new((cover, color))) });
+                self.backdrops.push(Backdrop {
+                    bounds: cover.bounds,
+                    is_white: color == WHITE,
+                    fill: Some(Box::new((cover, color))),
+                });
             }
-            _ if is_colorless(properties) => {}
             // A border is not behind the text within it.
             (_, DrawMode::Stroke(_)) if path.elements().len() <= MAX_COVER_ELEMENT_COUNT => {
-                path.segments()
-                    .for_each(|segment| self.add_backdrop(segment.bounding_box().inflate(half_width, half_width)));
+                path.segments().for_each(|segment| {
+                    self.add_backdrop(segment.bounding_box().inflate(half_width, half_width), is_white)
+                });
             }
-            _ => self.add_backdrop(path.bounding_box().inflate(half_width, half_width)),
+            _ => self.add_backdrop(path.bounding_box().inflate(half_width, half_width), is_white),
         }
     }
 
-    /// The backdrops that may overlap `area`, from the top down. Each has its color if it covers all of `area`.
-    fn iter_backdrops(&self, area: Rect) -> impl Iterator<Item = Option<Color>> {
+    /// The backdrops that may overlap `area`, from the top down: whether each is white, and its color if it covers `area`.
+    fn iter_backdrops(&self, area: Rect) -> impl Iterator<Item = (bool, Option<Color>)> {
         let backdrops = self.backdrops.iter().rev().filter(move |backdrop| backdrop.bounds.overlaps(area));
         backdrops.filter_map(move |backdrop| match backdrop.fill.as_deref() {
-            Some((cover, color)) if cover.contains_area(area) => Some(Some(*color)),
-            Some((cover, color)) if *color == WHITE || !cover.may_overlap_area(area) => None,
-            _ => Some(None),
+            Some((cover, color)) if cover.contains_area(area) => Some((backdrop.is_white, Some(*color))),
+            Some((cover, _)) if !cover.may_overlap_area(area) => None,
+            _ => Some((backdrop.is_white, None)),
         })
     }
 
     /// White text is read from a backdrop, and invisible text transcribes one, such as a scan.
     pub fn has_backdrop(&self, bounds: Rect) -> bool {
-        self.iter_backdrops(bounds).next().is_some_and(|color| color != Some(WHITE))
+        let mut backdrops = self.iter_backdrops(bounds);
+        backdrops.find(|&(is_white, color)| !is_white || color.is_some()).is_some_and(|(is_white, _)| !is_white)
     }
 
     /// Whether `properties` paint `bounds` with the color that it has already, unless that is white.
     pub fn matches_backdrop(&self, bounds: Rect, properties: &DrawProps) -> bool {
         let Some(color) = get_color(properties).filter(|_| self.is_opaque()) else { return false };
         self.fill_bounds.get(&color).is_some_and(|fills| fills.iter().any(|fill| fill.contains_rect(bounds)))
-            && self.iter_backdrops(bounds).next() == Some(Some(color))
+            && self.iter_backdrops(bounds).next() == Some((false, Some(color)))
     }
 
     pub fn get_page_area(&self) -> f64 {
