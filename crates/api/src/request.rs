@@ -118,6 +118,7 @@ impl Request {
             conversation_key: prompt.conversation_key,
             is_follow_up: prompt.is_follow_up,
             is_flex: self.is_flex,
+            was_accepted: false,
             resolved_name: Some(model.build_resolved_name(json)),
         };
         let allows_parallel_tool_calls = matches!(&self.input, Input::Chat(input) if input.allows_parallel_tool_calls);

@@ -87,6 +87,8 @@ pub struct GenerationRequest {
     pub is_follow_up: bool,
     /// It runs only while its chain has no session of another tier.
     pub is_flex: bool,
+    /// The request has lost its place in a queue to a change or an outage. If the next queue is full, it waits in its router.
+    pub was_accepted: bool,
     /// `None` for a request that did not come through the API.
     pub resolved_name: Option<ResolvedName>,
 }
@@ -107,6 +109,7 @@ impl GenerationRequest {
             conversation_key: 0,
             is_follow_up: false,
             is_flex: false,
+            was_accepted: false,
             resolved_name: None,
         }
     }

@@ -83,7 +83,8 @@ impl Resubmission {
             resolve_and_parse_body(&state, open_request, permit, self.body.clone(), model, validate_body).await?;
         RequestSize::new(&request, self.encoder_bytes + body_bytes)?.charge_request(&state, open_request)?;
         state.grammar_queue.clone().check_grammar(&request).await?;
-        let events = state.backend.start_generation(request.model.get_binding(), request.generation.clone());
+        let generation = layerpool_types::GenerationRequest { was_accepted: true, ..request.generation.clone() };
+        let events = state.backend.start_generation(request.model.get_binding(), generation);
         let attempt_count = self.attempt_count + 1;
         let resubmission = (attempt_count < MAX_RESUBMISSION_COUNT).then_some(Self { attempt_count, ..self });
         Ok(Submission { request, events, resubmission })

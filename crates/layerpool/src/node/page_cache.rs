@@ -42,7 +42,7 @@ pub struct PageCache {
     context: NodeContext,
     pub pages: Arc<PageService>,
     host: Arc<StageHost>,
-    router: Router,
+    pub router: Router,
 }
 
 impl PageCache {

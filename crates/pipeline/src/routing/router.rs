@@ -22,7 +22,7 @@ use layerpool_types::{ChainId, GenerationError, GenerationEvent, GenerationReque
 use relay::Relay;
 use std::{borrow::Cow, io, sync::Arc, time::Duration};
 use tokio::{
-    sync::{Semaphore, mpsc, watch},
+    sync::{Notify, Semaphore, mpsc, watch},
     time::{Instant, sleep, timeout, timeout_at},
 };
 
@@ -37,6 +37,8 @@ pub(crate) const LOADING_TIMEOUT: Duration = Duration::from_secs(45 * 60);
 const OFFER_GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// How often a queued request looks for a free slot on other chains.
 const QUEUE_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// Between the attempts of an accepted request to enter a full queue.
+const FULL_QUEUE_DELAY: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// A chain that would take a request on `connection`.
@@ -61,6 +63,7 @@ pub struct Router {
     retry_drafts: Arc<RetryDrafts>,
     open_streams: OpenStreams,
     name_resolver: NameResolver,
+    promotion: Arc<Notify>,
 }
 
 impl Router {
@@ -75,6 +78,7 @@ impl Router {
             permits: Arc::new(Semaphore::new(MAX_REQUEST_COUNT)),
             retry_drafts,
             name_resolver: NameResolver::default(),
+            promotion: Arc::default(),
         }
     }
 
@@ -163,6 +167,11 @@ impl Router {
         });
     }
 
+    /// Moves the flex requests that a chain has now to the ordinary tier, so that they end on a busy cluster too.
+    pub fn promote_flex_requests(&self) {
+        self.promotion.notify_waiters();
+    }
+
     /// Forgets the output of interrupted requests.
     pub fn clear_cache(&self) {
         self.retry_drafts.clear_entries();
@@ -178,7 +187,7 @@ impl Router {
         let _permit = self.permits.try_acquire().map_err(|_| GenerationError::QueueFull)?;
         let mut relay = self.create_relay(request, client);
         let (mut tables, mut has_reported_wait) = (self.table.clone(), false);
-        let arrival_time = Instant::now();
+        let mut arrival_time = Instant::now();
         let (mut loading_seen_at, mut outage_seen_at) = (arrival_time, arrival_time);
         loop {
             let Err(error) = self.run_attempt(model, &mut relay).await else { return Ok(()) };
@@ -188,9 +197,15 @@ impl Router {
             relay.stream.set_chain(None);
             relay.has_failed_attempt = true;
             if relay.chain.is_some() && is_outage(&error) {
+                relay.was_accepted = true;
                 relay.begin_outage().await;
             }
-            if !is_outage(&error) || relay.has_too_many_outages() {
+            if error == GenerationError::QueueFull && relay.was_accepted {
+                // A queue has no timeout.
+                relay.outage.send_replace(None);
+                sleep(FULL_QUEUE_DELAY).await;
+                (arrival_time, outage_seen_at) = (Instant::now(), Instant::now());
+            } else if !is_outage(&error) || relay.has_too_many_outages() {
                 return Err(error);
             }
             let table = tables.borrow_and_update().clone();
@@ -287,7 +302,19 @@ impl Router {
         relay: &mut Relay<'_>,
     ) -> Result<(), GenerationError> {
         loop {
+            let connect_for_promotion = async {
+                loop {
+                    self.promotion.notified().await;
+                    if let Some(connection) = self.reconnect_chain(chain).await {
+                        return connection;
+                    }
+                }
+            };
             let (next_chain, next_connection) = tokio::select! {
+                connection = connect_for_promotion, if relay.is_flex => {
+                    relay.is_flex = false;
+                    (chain, connection)
+                }
                 result = self.find_next_chain((model, chain), relay.request, relay.outage.subscribe()) => result?,
                 offer = self.find_free_slot((model, chain), relay.request, relay.queue_position.subscribe()) => (offer.chain, offer.connection),
                 offer = self.find_chain_with_room((model, chain), relay.request, relay.preemption.subscribe()) => (offer.chain, offer.connection),

@@ -44,7 +44,13 @@ impl Scheduler {
             self.suspend_stream(waiting, WaitReason::Resuming);
         } else {
             let (owner, arrival_time) = (get_owner(&waiting.request), waiting.stream.start_time);
+            let was_accepted = waiting.request.was_accepted;
             self.queue.push_item(owner, waiting, arrival_time);
+            // Its router tries again, whereas a request that it evicted would fail.
+            if was_accepted && self.find_excess_weight().is_some() {
+                self.queue.retain_items(|other| other.stream.id != id);
+                self.emit_event(id, GenerationEvent::Failed(GenerationError::QueueFull));
+            }
             while let Some(evicted) = self.evict_excess_request(owner) {
                 self.emit_event(evicted.stream.id, GenerationEvent::Failed(GenerationError::QueueFull));
             }
@@ -93,12 +99,18 @@ impl Scheduler {
 
     /// Removes a request of the user who has the most of what the queue has too much of.
     fn evict_excess_request(&mut self, newest_owner: (u64, CacheScope)) -> Option<WaitingRequest> {
+        let get_weight = self.find_excess_weight()?;
+        self.queue.evict_item(newest_owner, get_weight)
+    }
+
+    /// Measures what the queue has too much of.
+    fn find_excess_weight(&self) -> Option<fn(&WaitingRequest) -> usize> {
         let unstarted = self.suspended_requests.iter().filter(|waiting| !waiting.has_output());
         let unstarted_bytes: usize = unstarted.clone().map(WaitingRequest::count_bytes).sum();
         if unstarted.count() + self.queue.count_items() > QUEUE_CAPACITY {
-            self.queue.evict_item(newest_owner, |_| 1)
+            Some(|_| 1)
         } else if unstarted_bytes + self.queue.sum_weights(WaitingRequest::count_bytes) > QUEUE_CAPACITY_BYTES {
-            self.queue.evict_item(newest_owner, WaitingRequest::count_bytes)
+            Some(WaitingRequest::count_bytes)
         } else {
             None
         }

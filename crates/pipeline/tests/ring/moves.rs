@@ -203,6 +203,65 @@ async fn request_that_reaches_a_chain_late_precedes_later_requests_in_its_queue(
     assert_eq!(read_position(&mut first_events).await, 1);
 }
 
+/// Returns once the request is in a queue.
+async fn queue_request(cluster: &Cluster, request: &GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
+    let mut events = cluster.submit_request(3, request);
+    assert!(matches!(events.recv().await, Some(GenerationEvent::Queued { position: 1.. })));
+    events
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn accepted_request_waits_for_room_in_the_queue_of_the_next_chain_and_evicts_none() {
+    let mut random = ChaCha8Rng::seed_from_u64(9);
+    let mut cluster = Cluster::start_limited_nodes("llama", Some(0), &mut random).await;
+    let chains =
+        [0, 1].map(|index| Arc::new(Chain { slot_count: 1, ..Chain::clone(&cluster.build_chain(1, &[(index, 0)])) }));
+    let (request, mut streams, mut stages, mut guards) =
+        (make_request(&mut random, &[], 5, 1), Vec::new(), Vec::new(), Vec::new());
+    for (index, queued_count) in [(0, 1), (1, 128)] {
+        cluster.table.send_modify(|table| table.routes.clear());
+        stages.push(cluster.start_chain(&chains[index]));
+        stages[index][0].watch_status().wait_for(|status| status.is_linked).await.unwrap();
+        // The first request keeps the slot while the compute thread is blocked.
+        let ((guard, blocker), compute) = (std::sync::mpsc::channel::<()>(), cluster.compute_threads[index].clone());
+        guards.push(guard);
+        futures::FutureExt::now_or_never(compute.run_task(move |_| blocker.recv()));
+        streams.push(cluster.submit_request(3, &request));
+        streams.last_mut().unwrap().recv().await;
+        for _ in 0..queued_count {
+            streams.push(queue_request(&cluster, &request).await);
+        }
+    }
+    let outcomes = Vec::from_iter(streams.into_iter().map(|events| tokio::spawn(collect_outcome(events))));
+    stages[0][0].set_phase(ChainPhase::Draining);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    drop(guards);
+    let expected = cluster.generate_expected(&request);
+    for outcome in outcomes {
+        assert_eq!(outcome.await.unwrap().tokens, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promoted_flex_request_runs_beside_another_user() {
+    let mut random = ChaCha8Rng::seed_from_u64(10);
+    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
+    let stages = cluster.start_chain(&cluster.build_chain(1, &[(0, 0)]));
+    let mut status = stages[0].watch_status();
+    status.wait_for(|status| status.is_linked).await.unwrap();
+    let (guard, blocker) = std::sync::mpsc::channel::<()>();
+    futures::FutureExt::now_or_never(cluster.compute_threads[0].run_task(move |_| blocker.recv()));
+    let mut other_events = cluster.submit_request(3, &make_request(&mut random, &[], 5, 1));
+    other_events.recv().await;
+    let request = GenerationRequest { is_flex: true, user_key: 7, ..make_request(&mut random, &[], 5, 3) };
+    let events = queue_request(&cluster, &request).await;
+    cluster.routers[3].promote_flex_requests();
+    let start = status.wait_for(|status| status.load.running_count == 2);
+    tokio::time::timeout(Duration::from_secs(30), start).await.unwrap().unwrap();
+    drop(guard);
+    assert_eq!(collect_outcome(events).await.tokens, cluster.generate_expected(&request));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stream_fails_beside_a_chain_of_a_later_plan_or_of_another_history() {
     for (other_epoch, plan_epochs) in [(3, vec![2, 3]), (1, vec![1, 3])] {

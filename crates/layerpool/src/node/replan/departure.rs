@@ -143,6 +143,7 @@ impl PlanCommands {
         let block = self.requests.open_requests.block_admission();
         // The chains admit until then, since an open request may not have reached one yet.
         while self.requests.open_requests.count_unaborted_requests() > 0 {
+            self.page_cache.router.promote_flex_requests();
             sleep(POLL_INTERVAL).await;
         }
         let refusal = RequestRefusal { _block: block, context: self.context.clone() };

@@ -40,6 +40,9 @@ pub struct Relay<'a> {
     arrival_time: Instant,
     /// An attempt to submit the request has failed, or found no chain.
     pub has_failed_attempt: bool,
+    /// These two replace the request's fields in each submission.
+    pub was_accepted: bool,
+    pub is_flex: bool,
     /// The time of the latest submission that had no output, or went to another chain.
     submission_time: Instant,
     /// The chain that has accepted the request most recently.
@@ -72,6 +75,8 @@ impl<'a> Relay<'a> {
             stream,
             arrival_time: Instant::now(),
             has_failed_attempt: false,
+            was_accepted: request.was_accepted,
+            is_flex: request.is_flex,
             submission_time: Instant::now(),
             chain: None,
             plan_epoch: None,
@@ -107,11 +112,16 @@ impl<'a> Relay<'a> {
             draft_tokens: self.output.find_draft(),
             age: if keeps_position { self.arrival_time } else { self.submission_time }.elapsed(),
         };
+        let (was_accepted, is_flex) = (self.was_accepted, self.is_flex);
+        let request = match (was_accepted, is_flex) == (self.request.was_accepted, self.request.is_flex) {
+            true => Cow::Borrowed(self.request),
+            false => Cow::Owned(GenerationRequest { was_accepted, is_flex, ..self.request.clone() }),
+        };
         let message = RouterMessage::Submit {
             chain,
             stream_number: self.stream.number,
             plan_epoch: self.plan_epoch,
-            request: Cow::Borrowed(self.request),
+            request,
             earlier,
         };
         let (client, request, (tile_sender, tile_requests)) =
