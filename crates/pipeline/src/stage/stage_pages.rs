@@ -1,8 +1,10 @@
 //! Moves one stage's KV pages between its memory and the page store. The compute thread only copies bytes.
 //!
 //! The first stage never waits for a write, so it may reallocate a page that is still queued. Every allocation has a
-//! version, which a stage records before the work that overwrites the page. A copy of any other version is skipped.
+//! version, which a stage records before the work that overwrites the page. A copy of any other version needs
+//! a buffer of `queued_writes`.
 
+mod queued_writes;
 mod snapshots;
 mod writer;
 
@@ -23,6 +25,7 @@ use futures::{
 use layerpool_engine::{KvRowLayout, PageAccess, StageModel};
 use layerpool_page_store::{PageKey, PageReader, PageService, PageStore, SegmentLocations, WriteStamp};
 use layerpool_types::{Chain, ModelProfile, PAGE_TOKENS, Stage, StateAccess};
+use queued_writes::QueuedWrites;
 use snapshots::StageSnapshots;
 use std::{
     collections::HashMap,
@@ -39,9 +42,11 @@ use tokio::{
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
-/// The buffers of pages take this fraction of the stage's memory, and so do those of snapshots, out of the 3% of a budget that no plan assigns.
+/// The buffers of pages take this fraction of the stage's memory, and so do those of reallocated writes, out of the 3% of a budget that no plan assigns.
 const BUFFER_MEMORY_DIVISOR: u64 = 100;
 const MAX_BUFFER_BYTES: u64 = 128 << 20;
+/// For reallocated writes, however small the stage is.
+const MIN_WRITE_BUFFER_BYTES: usize = 2 << 20;
 /// Pages that a stage may buffer however small it is.
 const MIN_BUFFERED_PAGE_COUNT: usize = 2;
 const MAX_BATCH_COUNT: usize = 8;
@@ -89,6 +94,9 @@ struct PageMemory {
     /// One permit for each batch that is being restored.
     batch_permits: Semaphore,
     pending_import_count: AtomicU64,
+    queued_writes: QueuedWrites,
+    /// See `QueuedWrites::buffer_permits`. Pages and snapshots share them.
+    buffer_permits: Arc<Semaphore>,
 }
 
 impl StagePages {
@@ -106,7 +114,10 @@ impl StagePages {
         let total_count = buffer_bytes / (layers.len().max(1) * layer_bytes);
         let write_buffer_count = (total_count / 2).clamp(1, MAX_WRITE_BUFFER_COUNT);
         let buffered_count = total_count.saturating_sub(write_buffer_count).max(MIN_BUFFERED_PAGE_COUNT);
+        let buffer_permits = Arc::new(Semaphore::new(buffer_bytes.max(MIN_WRITE_BUFFER_BYTES)));
         let memory = Arc::new(PageMemory {
+            queued_writes: QueuedWrites::new(buffer_permits.clone()),
+            buffer_permits,
             service,
             compute,
             executor_id,
@@ -125,8 +136,7 @@ impl StagePages {
         let (layers, layer_bytes) =
             (profile.locate_snapshot_layers(stage.get_layers()), model.get_snapshot_part_bytes());
         let checkpoint_layer = memory.layers.clone().next().unwrap_or(layers.start);
-        let snapshots =
-            Arc::new(StageSnapshots::new(memory.clone(), layers, layer_bytes, chain.slot_count, buffer_bytes));
+        let snapshots = Arc::new(StageSnapshots::new(memory.clone(), layers, layer_bytes, chain.slot_count));
         Self {
             memory,
             writer,
@@ -165,10 +175,18 @@ impl StagePages {
     }
 
     pub fn start_lookup(&mut self, slot: u32, parent: PageKey, tokens: Vec<u32>) {
-        let (service, has_pages) = (self.memory.service.clone(), !self.memory.layers.is_empty());
+        let memory = self.memory.clone();
         // A first stage without KV learns what is stored only from the other stages' attempt to read it.
         let task = self.memory.service.spawn_task(async move {
-            if has_pages { service.count_stored_tokens(parent, &tokens).await } else { tokens.len() }
+            if memory.layers.is_empty() {
+                return tokens.len();
+            }
+            let keys = tokens.chunks_exact(PAGE_TOKENS as usize).scan(parent, |key, tokens| {
+                *key = key.derive_child(tokens);
+                Some(*key)
+            });
+            memory.queued_writes.wait_for_writes(&Vec::from_iter(keys)).await;
+            memory.service.count_stored_tokens(parent, &tokens).await
         });
         self.await_lookup(slot, task);
     }
@@ -224,7 +242,7 @@ impl StagePages {
     pub fn start_snapshot_lookup(&mut self, slot: u32, keys: Vec<PageKey>) {
         let (service, snapshots) = (self.memory.service.clone(), self.snapshots.clone());
         let task = self.memory.service.spawn_task(async move {
-            snapshots.wait_for_writes(&keys).await;
+            snapshots.queued_writes.wait_for_writes(&keys).await;
             service.find_pages(&keys).await
         });
         self.outcomes.push(Box::pin(async move {
@@ -257,10 +275,22 @@ impl PageMemory {
         vec![1; page_count * self.get_page_bytes()]
     }
 
-    fn record_allocation(&self, allocation: &PageAllocation) {
-        if let Some(version) = self.versions.get(allocation.page as usize) {
-            version.store(allocation.version, SeqCst);
+    fn record_allocation(self: &Arc<Self>, &PageAllocation { page, version }: &PageAllocation) {
+        let Some(current_version) = self.versions.get(page as usize) else { return };
+        // This comes first, so that a writer which sees the new version finds the buffer after one further access.
+        for write in self.queued_writes.list_writes((page, current_version.load(SeqCst))) {
+            let (memory, is_intact) = (self.clone(), self.has_incarnation(write.incarnation));
+            self.submit_access(move |model| {
+                let export = |bytes: &mut [u8]| is_intact && model.access_page(page, PageAccess::Export(bytes)).is_ok();
+                memory.queued_writes.buffer_write(&write, memory.get_page_bytes(), export);
+            });
         }
+        current_version.store(version, SeqCst);
+    }
+
+    /// Whether no work of a later incarnation has been submitted.
+    fn has_incarnation(&self, incarnation: Option<u64>) -> bool {
+        incarnation.is_none_or(|incarnation| incarnation == self.work_incarnation.load(SeqCst))
     }
 
     /// Runs on the compute thread, where no later work can start between the check and the copy.
@@ -288,6 +318,7 @@ impl PageMemory {
         if self.layers.is_empty() {
             return RestoreResult { slot, page_count: pages.len() as u32, ..RestoreResult::default() };
         }
+        self.queued_writes.wait_for_writes(&Vec::from_iter(pages.iter().map(|page| page.1))).await;
         let reader = PageReader::new(self.service.clone(), self.layers.clone(), self.layer_bytes)
             .with_optional_layer(self.prediction_layer);
         let batches: Vec<Vec<KeyedPage>> = pages.chunks(self.batch_page_count).map(Vec::from).collect();

@@ -37,13 +37,14 @@ async fn drafts_background_layers_and_follow_ups_equal_the_reference() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn snapshot_that_is_reallocated_before_its_write_is_stored() {
+async fn pages_and_snapshots_that_are_reallocated_before_their_writes_are_stored() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let mut cluster = Cluster::start_nodes("qwen35", &mut random).await;
-    let _stages = cluster.start_chain(&cluster.build_chain(1, &[(0, 0), (1, 4)]));
+    let chain = Chain { slot_count: 1, ..Chain::clone(&cluster.build_chain(1, &[(0, 0), (1, 4)])) };
+    let _stages = cluster.start_chain(&Arc::new(chain));
     let (disk_guard, blocker) = std::sync::mpsc::channel::<()>();
     let _task = cluster.page_services[1].spawn_task(async move { blocker.recv() });
-    // Each answer leaves one snapshot, and the chain has 16.
+    // Each answer leaves a snapshot and two pages, and the chain has 8 and 32.
     let mut histories = Vec::new();
     for _ in 0..20 {
         let request = make_request(&mut random, &[], 60, 8);
@@ -51,7 +52,7 @@ async fn snapshot_that_is_reallocated_before_its_write_is_stored() {
         histories.push(Vec::from_iter(request.prompt.into_iter().chain(outcome.tokens.iter().map(|token| token.id))));
     }
     drop(disk_guard);
-    let follow_up = make_request(&mut random, &histories[0], 5, 5);
+    let follow_up = make_request(&mut random, &histories[2], 5, 5);
     let outcome = collect_outcome(cluster.submit_request(0, &follow_up)).await;
     assert_eq!((outcome.cached_tokens, outcome.tokens), (64, cluster.generate_expected(&follow_up)));
 }

@@ -1,42 +1,31 @@
 //! Moves one stage's snapshots between its memory and the page store, a few layers at a time.
 //!
-//! Only confirmed snapshots are stored. The first stage never waits for a write, so it may reallocate a snapshot that is
-//! still queued. The stage then moves it to a buffer first, and skips the write if it has none left.
+//! Only confirmed snapshots are stored.
 
-use super::{PageMemory, RESTORE_GRACE_PERIOD};
+use super::{
+    PageMemory, RESTORE_GRACE_PERIOD,
+    queued_writes::{QueuedWrite, QueuedWrites},
+};
 use crate::ring::frame::{RestoreResult, SnapshotRestoreRequest, SnapshotStoreRequest};
 use layerpool_engine::{EngineError, StageModel};
-use layerpool_page_store::{PageKey, PageReader, PageStore, WriteStamp};
+use layerpool_page_store::{PageReader, PageStore, WriteStamp};
 use layerpool_types::{SnapshotAllocation, StateCapacity};
 use std::{
     ops::Range,
     sync::{
-        Arc, OnceLock, Weak,
+        Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
     },
-    time::{Duration, Instant, SystemTime},
+    time::{Instant, SystemTime},
 };
 use tokio::{
-    sync::{Mutex, OwnedSemaphorePermit, Semaphore},
+    sync::{Mutex, Semaphore},
     time::timeout,
 };
-use tokio_util::sync::CancellationToken;
 
 /// A file has at most this many bytes, or else one layer. The stage buffers one file for writing and two for reading.
 const MAX_FILE_BYTES: usize = 4 << 20;
 const MAX_READ_COUNT: usize = 2;
-/// For reallocated snapshots, however small the stage is.
-const MIN_BUFFER_BYTES: usize = 2 << 20;
-/// A lookup or a read waits this long for the queued writes of its snapshots.
-const QUEUED_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
-
-/// The write of a computed snapshot, until it has ended.
-struct QueuedWrite {
-    request: SnapshotStoreRequest,
-    /// The whole snapshot, once its memory has another version.
-    buffer: OnceLock<(Vec<u8>, OwnedSemaphorePermit)>,
-    end: CancellationToken,
-}
 
 pub(super) struct StageSnapshots {
     memory: Arc<PageMemory>,
@@ -45,9 +34,7 @@ pub(super) struct StageSnapshots {
     layer_bytes: usize,
     /// Only the compute thread uses them.
     versions: Vec<AtomicU64>,
-    queued_writes: parking_lot::Mutex<Vec<Weak<QueuedWrite>>>,
-    /// One for each `QueuedWrite::buffer`.
-    buffer_permits: Arc<Semaphore>,
+    pub queued_writes: QueuedWrites,
     /// One for each queued write. Behind a slow disk, further snapshots are not stored.
     write_permits: Arc<Semaphore>,
     write_lock: Mutex<()>,
@@ -55,18 +42,10 @@ pub(super) struct StageSnapshots {
 }
 
 impl StageSnapshots {
-    pub fn new(
-        memory: Arc<PageMemory>,
-        layers: Range<u32>,
-        layer_bytes: usize,
-        slot_count: u32,
-        buffer_bytes: usize,
-    ) -> Self {
+    pub fn new(memory: Arc<PageMemory>, layers: Range<u32>, layer_bytes: usize, slot_count: u32) -> Self {
         let snapshot_count = StateCapacity::from_slot_count(slot_count).snapshot_count as usize;
-        let buffer_count = buffer_bytes.max(MIN_BUFFER_BYTES) / (layers.len() * layer_bytes).max(1);
         Self {
-            queued_writes: Default::default(),
-            buffer_permits: Arc::new(Semaphore::new(buffer_count)),
+            queued_writes: QueuedWrites::new(memory.buffer_permits.clone()),
             memory,
             layers,
             layer_bytes,
@@ -82,44 +61,36 @@ impl StageSnapshots {
         let snapshots = self.clone();
         self.memory.submit_access(move |model| {
             let Some(current_version) = snapshots.versions.get(index as usize) else { return };
-            let previous = SnapshotAllocation { index, version: current_version.swap(version, SeqCst) };
-            for write in snapshots.list_queued_writes(|request| request.allocation == previous) {
-                let Ok(permit) = snapshots.buffer_permits.clone().try_acquire_owned() else { return };
-                let mut bytes = vec![0; snapshots.layers.len() * snapshots.layer_bytes];
-                if model.export_snapshot(index, 0, &mut bytes).is_ok() {
-                    _ = write.buffer.set((bytes, permit));
-                }
+            for write in snapshots.queued_writes.list_writes((index, current_version.swap(version, SeqCst))) {
+                let export = |bytes: &mut [u8]| model.export_snapshot(index, 0, bytes).is_ok();
+                snapshots.queued_writes.buffer_write(&write, snapshots.layers.len() * snapshots.layer_bytes, export);
             }
         });
-    }
-
-    fn list_queued_writes(&self, is_included: impl Fn(&SnapshotStoreRequest) -> bool) -> Vec<Arc<QueuedWrite>> {
-        let mut writes = self.queued_writes.lock();
-        writes.retain(|write| write.strong_count() > 0);
-        writes.iter().filter_map(Weak::upgrade).filter(|write| is_included(&write.request)).collect()
-    }
-
-    /// Returns after `QUEUED_WRITE_TIMEOUT` at the latest.
-    pub async fn wait_for_writes(&self, keys: &[PageKey]) {
-        let writes = self.list_queued_writes(|request| keys.contains(&request.key));
-        let ends = Vec::from_iter(writes.into_iter().map(|write| write.end.clone().cancelled_owned()));
-        _ = timeout(QUEUED_WRITE_TIMEOUT, futures::future::join_all(ends)).await;
     }
 
     pub fn start_write(self: &Arc<Self>, request: SnapshotStoreRequest) {
         let Ok(permit) = self.write_permits.clone().try_acquire_owned() else { return };
         let (snapshots, service) = (self.clone(), &self.memory.service);
         let stamp = WriteStamp { generation: request.cache_generation, used_at: SystemTime::now() };
-        let write = Arc::new(QueuedWrite { request, buffer: OnceLock::new(), end: CancellationToken::new() });
-        self.queued_writes.lock().extend(request.is_computed.then(|| Arc::downgrade(&write)));
+        let SnapshotAllocation { index, version } = request.allocation;
+        let write = request.is_computed.then(|| self.queued_writes.add_write(request.key, (index, version), None));
         let byte_count = usize::from(request.is_computed) * self.layers.len() * self.layer_bytes;
-        let guards = (permit, write.end.clone().drop_guard(), service.track_write(byte_count as u64));
-        drop(service.spawn_task(async move { (snapshots.write_snapshot(write, stamp).await, guards).0 }).detach());
+        let guards = (permit, service.track_write(byte_count as u64));
+        drop(
+            service
+                .spawn_task(async move { (snapshots.write_snapshot(request, write, stamp).await, guards).0 })
+                .detach(),
+        );
     }
 
     /// Returns `None` if the stage has stopped, or has reused the snapshot's memory without a buffer for it.
-    async fn write_snapshot(self: &Arc<Self>, write: Arc<QueuedWrite>, stamp: WriteStamp) -> Option<()> {
-        let SnapshotStoreRequest { allocation, key, is_computed, obsolete_key, .. } = write.request;
+    async fn write_snapshot(
+        self: &Arc<Self>,
+        request: SnapshotStoreRequest,
+        write: Option<Arc<QueuedWrite>>,
+        stamp: WriteStamp,
+    ) -> Option<()> {
+        let SnapshotStoreRequest { allocation, key, is_computed, obsolete_key, .. } = request;
         let (service, _guard) = (&self.memory.service, self.write_lock.lock().await);
         for (first_part, layers) in self.list_files() {
             let (byte_count, touched_layers) = (layers.len() * self.layer_bytes, layers.clone());
@@ -135,7 +106,7 @@ impl StageSnapshots {
                     model.export_snapshot(allocation.index, first_part, &mut bytes).map(|()| bytes)
                 };
                 let read_buffer =
-                    || Some(write.buffer.get()?.0[first_part * self.layer_bytes..][..byte_count].to_vec());
+                    || Some(write.as_ref()?.get_buffer()?[first_part * self.layer_bytes..][..byte_count].to_vec());
                 let mut bytes = self.access_current_snapshot(allocation, export_parts).await.or_else(read_buffer)?;
                 service.run_blocking(move |store| store.write_page(&key, layers, &mut bytes, stamp)).await?;
             }
@@ -158,7 +129,7 @@ impl StageSnapshots {
     /// Returns whether a layer came from another node. As with pages, the wait for the compute thread is not timed.
     async fn read_snapshot(self: &Arc<Self>, request: SnapshotRestoreRequest) -> Option<bool> {
         let (mut remaining_time, mut is_remote) = (request.timeout.saturating_add(RESTORE_GRACE_PERIOD), false);
-        self.wait_for_writes(&[request.key]).await;
+        self.queued_writes.wait_for_writes(&[request.key]).await;
         let _permit = self.read_permits.acquire().await;
         for (first_part, layers) in self.list_files() {
             let (reader, start_time) =

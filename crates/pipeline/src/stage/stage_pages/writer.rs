@@ -1,6 +1,6 @@
 //! Stores a stage's pages and segments as soon as it has computed them, and never waits for the disk.
 
-use super::PageMemory;
+use super::{PageMemory, queued_writes};
 use crate::ring::frame::{Fence, KeyedPage, StoreRequest, Work};
 use layerpool_engine::{PageAccess, StageModel};
 use layerpool_page_store::{PageKey, PageStore, QueuedWrite, WriteStamp};
@@ -8,7 +8,7 @@ use layerpool_types::PAGE_TOKENS;
 use parking_lot::Mutex;
 use std::{
     ops::Range,
-    sync::{Arc, atomic::Ordering::SeqCst},
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
@@ -43,6 +43,8 @@ struct PageWrite {
     incarnation: Option<u64>,
     /// One of `free_buffers` that holds the page.
     buffer: Option<Vec<u8>>,
+    /// Present for a computed page.
+    queued: Option<Arc<queued_writes::QueuedWrite>>,
 }
 
 impl PageWriter {
@@ -74,12 +76,13 @@ impl PageWriter {
     /// Call this on the compute thread, once `work` has passed all layers of the stage.
     /// It leaves one buffer for `store_pages`.
     pub fn store_work(&self, model: &mut StageModel, fence: Fence, work: &Work) {
-        let Some(mut batch) = work.store_request.as_deref().and_then(|request| self.build_batch(request)) else {
+        let Some(mut batch) =
+            work.store_request.as_deref().and_then(|request| self.build_batch(request, Some(fence.incarnation)))
+        else {
             return;
         };
         let is_enabled = self.memory.service.get_store().has_budget(self.memory.get_page_bytes() as u64);
         for write in &mut batch.writes {
-            write.incarnation = Some(fence.incarnation);
             let mut free_buffers = self.free_buffers.lock();
             let is_due = is_enabled && write.is_computed && free_buffers.len() > 1;
             write.buffer = free_buffers.pop_if(|buffer| is_due && self.export_page(model, write, buffer));
@@ -90,7 +93,7 @@ impl PageWriter {
     /// Every row of `request` must be confirmed. The next request may take its last page at once, so that page is
     /// copied ahead of any later command to the compute thread.
     pub fn store_pages(&self, request: &StoreRequest) {
-        let Some(mut batch) = self.build_batch(request) else { return };
+        let Some(mut batch) = self.build_batch(request, None) else { return };
         let is_enabled = self.memory.service.get_store().has_budget(self.memory.get_page_bytes() as u64);
         let is_due = |write: &PageWrite| is_enabled && write.is_computed && self.memory.is_current(&write.page.0);
         let (copies_last_page, writer) = (batch.writes.last().is_some_and(is_due), self.clone());
@@ -104,7 +107,7 @@ impl PageWriter {
         });
     }
 
-    fn build_batch(&self, request: &StoreRequest) -> Option<WriteBatch> {
+    fn build_batch(&self, request: &StoreRequest, incarnation: Option<u64>) -> Option<WriteBatch> {
         if self.memory.layers.is_empty() {
             return None;
         }
@@ -114,13 +117,18 @@ impl PageWriter {
         let pages = request.pages.iter().map(|&page| (page, None)).chain(segment);
         let writes = pages.zip(request.first_index..).map(|((page, rows), index)| {
             let used_at = now.checked_sub(request.session_age.saturating_add(PAGE_AGE_STEP * index)).unwrap_or(now);
+            let ((allocation, key), is_computed) = (page, index >= request.first_computed_index);
+            let add_write =
+                || self.memory.queued_writes.add_write(key, (allocation.page, allocation.version), incarnation);
+            let queued = (is_computed && rows.is_none()).then(add_write);
             PageWrite {
                 page,
                 rows,
                 stamp: WriteStamp { generation, used_at },
-                is_computed: index >= request.first_computed_index,
-                incarnation: None,
+                is_computed,
+                incarnation,
                 buffer: None,
+                queued,
             }
         });
         let (writes, service, page_bytes) =
@@ -135,7 +143,7 @@ impl PageWriter {
     }
 
     fn export_page(&self, model: &mut StageModel, write: &PageWrite, bytes: &mut [u8]) -> bool {
-        write.incarnation.is_none_or(|incarnation| incarnation == self.memory.work_incarnation.load(SeqCst))
+        self.memory.has_incarnation(write.incarnation)
             && self.memory.access_current_page(model, &write.page.0, PageAccess::Export(bytes))
     }
 
@@ -169,13 +177,20 @@ impl PageWriter {
             let (part, writer) = (Vec::from_iter(writes.drain(..writes.len().min(*batch_page_count))), self.clone());
             let export_pages = self.memory.submit_access(move |model| {
                 let pages = part.into_iter().zip(bytes.chunks_exact_mut(page_bytes));
-                let export_page = |(write, bytes)| writer.export_page(model, &write, bytes).then_some(write);
+                let export_page = |(write, bytes)| (writer.export_page(model, &write, bytes), write);
                 (Vec::from_iter(pages.map(export_page)), bytes, writer)
             });
             let (exported, mut exported_bytes, writer) = export_pages.await.ok()?;
+            if exported.iter().any(|(is_exported, write)| !is_exported && write.queued.is_some()) {
+                // The buffer of a reallocated page is filled before this access.
+                self.memory.submit_access(|_| ()).await.ok()?;
+            }
             let write_files = service.run_blocking(move |store| {
-                for (write, bytes) in exported.iter().zip(exported_bytes.chunks_exact_mut(page_bytes)) {
-                    write.iter().for_each(|write| writer.write_file(store, write, bytes));
+                for ((is_exported, write), bytes) in exported.iter().zip(exported_bytes.chunks_exact_mut(page_bytes)) {
+                    let buffer = write.queued.as_ref().and_then(|queued| queued.get_buffer()).filter(|_| !is_exported);
+                    if buffer.inspect(|buffer| bytes.copy_from_slice(buffer)).is_some() || *is_exported {
+                        writer.write_file(store, write, bytes);
+                    }
                 }
                 exported_bytes
             });
@@ -230,7 +245,15 @@ mod tests {
     fn create_write(rows: Range<usize>, incarnation: Option<u64>) -> PageWrite {
         let key = get_page_format(MODEL_HASH).derive_root_key(CacheScope::default()).derive_segment(&vec![0; rows.end]);
         let stamp = WriteStamp { generation: 0, used_at: SystemTime::now() };
-        PageWrite { page: (ALLOCATION, key), rows: Some(rows), stamp, is_computed: true, incarnation, buffer: None }
+        PageWrite {
+            page: (ALLOCATION, key),
+            rows: Some(rows),
+            stamp,
+            is_computed: true,
+            incarnation,
+            buffer: None,
+            queued: None,
+        }
     }
 
     #[tokio::test]
