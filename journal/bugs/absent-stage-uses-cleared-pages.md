@@ -9,9 +9,10 @@ Status: fixed for chains of several machines.
 **Cause.** That node still had the former generation, and its scheduler the pages. The later stages had deleted their files, but their memory is managed by the first.
 
 **Fix.** A later stage changes its part of the ring's cache digest at `cache clear`. When the ring links again, the first stage drops its idle pages, and cannot read them back.
+A model-run tester then found that the ring often survived a freeze of the command's 3 s (3 of 14). The command now waits 5.5 s for a silent member, which is longer than a link does.
 
 **Limit.** A machine that holds the whole model follows only when it learns of the command, as the manual says of absent machines.
 
-**Cost.** After the first broken link that follows the command, conversations are read from disk.
+**Cost.** After the first broken link that follows the command, conversations are read from disk. The command takes 2.5 s longer if a member has just died.
 
-**Test.** `first_stage_that_has_missed_cache_clear_drops_its_idle_pages_when_the_ring_links_again` in crates/pipeline.
+**Test.** `first_stage_that_has_missed_cache_clear_drops_its_idle_pages_when_the_ring_links_again` in crates/pipeline, and `cache_clear_outlasts_the_ring_of_a_frozen_member` in crates/layerpool.

@@ -17,3 +17,6 @@ was 124% too high for one session and 241% for six, so it says nothing about the
 | The laptop scenario became a sweep of 20 speeds | Kept. The old one fixed the threshold at one speed, which no document promises. The sweep still requires that a faster plan is refused for a lone session's sake, and adds that no gain over 5% is |
 
 **Test.** `recorded_runs_with_a_long_prompt_are_predicted_within_twenty_percent`, which is expected to fail. The first error needs real processes and minutes.
+
+**The slower run with `--draft`.** Six chats on the studio's 14 hosts gave 0.78, 0.88 and 1.04 of 574afca, with all hosts on one memory bus. By [that run's record](../loaded-chains.md), it is this error and no defect of drafting:
+the planner chose more stages, as for separate machines, and a trip computed for 580 to 675 ms instead of 445 to 500, while dropped works took 1 to 2% of the time. Separate machines gave 1.12 and 1.50. The policy has changed since, and the run was not repeated.

@@ -17,7 +17,7 @@ A flag in the session was rejected: a move or a restart of the first stage loses
 An answer that outlasts the command computes its whole conversation again after an outage. Its pages stay in memory, unreachable, until others replace them.
 
 **A regression.** A model-run tester found that a request to another node, sent just after the command, could get the former generation, and was then never cached (4 of 40).
-The command now waits up to 3 s until each running member has the generation. Its test is `request_to_a_slow_member_is_cached_once_cache_clear_has_returned`.
+The command now waits until each running member has the generation. Its test is `request_to_a_slow_member_is_cached_once_cache_clear_has_returned`.
 
 **A related miss.** One repeated prompt once had no cached tokens after `cache clear`, a change of `--sessions` and a handover (J8). It was not reproduced. A node that learns of the command late
 deletes what it has stored meanwhile, which would explain it. At 910bf054, 36 rounds of those commands on four nodes, with the prompt at each point between them and with `sparse` and `recurrent`, had no miss.

@@ -19,10 +19,17 @@ each session that may start has one reserved, and an unstored snapshot is evicte
 
 Among superseded snapshots, those that are being stored are now evicted last. A fast answer had overwritten the one at 1,024 tokens before the stages had copied it.
 
-**The last remainder.** A model-run tester saw 4 such follow-ups in 4,168 at 59ac47d4. The first stage allocated a snapshot's memory again while a stage's write of it was still queued, and the stage skipped the write.
-Counting the request to store it as a use did not help (3 in 1,657), and was dropped. Now a stage moves such a snapshot to a buffer before it is overwritten, and a lookup or read waits up to 1 s for a queued write.
-The buffers take up to 1% of the stage's memory, or 2 MiB, while they are in use. Behind a disk that is slower than that, a write is still skipped, as for pages.
-`snapshot_that_is_reallocated_before_its_write_is_stored` in crates/pipeline/tests/ring shows it on real stages. It replaces the expected failure, whose mock stages had no such buffers.
+**The last remainder.** A model-run tester saw 4 such follow-ups in 4,168 at 59ac47d4. The first stage can allocate memory again while a stage's write of it is still queued. The stage skipped that write, and a lookup could precede one that it kept.
+
+| Attempt | Follow-ups that computed over 71 tokens |
+| --- | --- |
+| Counting the request to store a snapshot as a use; dropped | 3 in 1,657 |
+| A buffer for a reallocated snapshot, and lookups that await its write | 6 in 15,590 |
+| The same for pages | 0 in 9,628 |
+
+Snapshots were the wrong guess: a trace showed that the previous turn's last KV pages were missing, which affects models without a state too.
+The buffers take up to 1% of the stage's memory, or 2 MiB, while they are in use, and a lookup or read waits up to 1 s. Behind a slower disk, or on cores that stall that long, the tokens are still computed again.
+`pages_and_snapshots_that_are_reallocated_before_their_writes_are_stored` in crates/pipeline/tests/ring shows it on real stages. It replaces the expected failure, whose mock stages had no such buffers.
 
 **Tests.** `follow_up_of_a_short_answer_continues_from_the_last_page_boundary`, `follow_ups_continue_from_the_last_page_boundary_while_all_states_are_in_use`,
  `follow_up_and_edit_of_a_fast_answer_continue_from_stored_snapshots` and `concurrent_requests_compute_a_cached_prefix_without_a_snapshot_once` in crates/pipeline/src/scheduler/tests/snapshots.rs.

@@ -22,8 +22,9 @@ const MIN_CONTEXT_COUNT: u64 = 96;
 /// Those that a long prompt or a long conversation leaves on disk.
 const SNAPSHOTS_PER_CONTEXT: u64 = 32;
 const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
-/// `cache clear` waits this long for the running members. A later one still follows the commit.
-const GENERATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// `cache clear` waits this long for the running members. A later one still follows the commit. This exceeds the silence
+/// that breaks a ring, after which a first stage drops its pages even if it has not learned of the command.
+const GENERATION_TIMEOUT: Duration = Duration::from_millis(5500);
 const GENERATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 pub struct PageDisk(pub Arc<PageStore>);

@@ -229,6 +229,19 @@ async fn prompt_after_cache_clear_stays_cached_through_a_change_of_sessions_and_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cache_clear_outlasts_the_ring_of_a_frozen_member() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    member.pause_process()?;
+    let start_time = std::time::Instant::now();
+    leader.run_cli(&["cache", "clear"])?;
+    // A stage ends a link that has been silent for this long.
+    assert!(start_time.elapsed() > Duration::from_millis(4500));
+    member.resume_process()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn request_to_a_slow_member_is_cached_once_cache_clear_has_returned() -> Result<()> {
     let mut cluster = start_loopback_cluster(3).await?;
     let status = cluster.wait_for_status("all vote", TIMEOUT, |status| status.voters.len() == 3).await?;
