@@ -152,3 +152,11 @@ Another model, which wrote none of these changes, read the changed tests of b6ba
 
 `refused_session_count_commits_no_plan` was changed after it failed in CI: it now waits for the spare's standby before it counts plans. A model that did not write that change read it, and found it as strict.
 It no longer covers a refusal while a machine is still joining, which it had met only by chance.
+
+## The stage simulation's background passes
+
+A model that did not write 6225e1e3 read it, with the pool's code that it calls.
+
+| Test | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| The stage simulation's seeds | Yes: a step ran for real time, so no seed replayed | As strict. Seeds and assertions are unchanged, and a node runs the same call as before. The simulation has one thread, and each call with no duration runs one task, so no clock remains on that path. **The count of 12 was chosen after the failure,** and the test of shared passes still relies on one of six seeds merging a pass, though now on every run alike. The replay test compares the runs' counters, not their events |

@@ -8,6 +8,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Scripted cases fail because they predate standby chains](cases-predate-standbys.md)
 - [The second checker skipped cache scopes for most requests](checker-skips-scopes.md)
 - [The checkers took the model from the plan that answered](checker-trusts-answering-plan.md)
+- [Two tests of capacity failed beside compilers](capacity-tests-time-out.md)
 - [No test paused a gateway before the model had a second copy](gateway-before-backups-untested.md)
 - [The case `corrupt-last-copy` failed in its set-up](last-copy-case-set-up.md)
 - [The accuracy bounds of attention were raised up to 40 times](loosened-attention-bounds.md)
@@ -392,6 +393,8 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Repeated connection resets ended streams that were advancing](streams-fail-after-resets.md)
 - [Embedding requests had timeouts of their own, and none on a hung thread](embedding-requests-wait-wrongly.md)
 - [The restart of the only voter delayed its streams by 3 s](only-voter-delays-resumption.md)
+- [A change failed accepted requests with `queue_full`](accepted-requests-overflow-next-queue.md)
+- [A waiting `flex` request blocked `leave` and Ctrl-C on its node](flex-request-blocks-exit.md)
 - [A draining chain did not await a stream whose end it had computed but not delivered](drain-drops-finished-stream.md)
 - [A draining chain took no request while a replanned successor fetched](drain-outlasts-successor.md)
 - [A stream on a draining chain did not survive a short outage](draining-stream-lost-in-outage.md)
