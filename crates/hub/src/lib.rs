@@ -321,7 +321,12 @@ impl Repository {
     ) -> Result<(ModelFile, Vec<&HubFile>)> {
         let is_present = |file: &&HubFile| !self.cache.omits_uncached_files || file.list_copies().next().is_some();
         let file_names = self.files.iter().filter(is_present).map(|file| file.listed.name.clone()).collect();
-        let file_set = FileSet { name: self.name.clone(), source_prefix: format!("hf:{}:", self.name), file_names };
+        let file_set = FileSet {
+            name: self.name.clone(),
+            source_prefix: format!("hf:{}:", self.name),
+            file_names,
+            has_one_model: true,
+        };
         let mut used_files = BTreeMap::new();
         let model = file_set.read_model(quantization, &mut |name| {
             let file = self.files.iter().find(|file| file.listed.name == name);

@@ -77,8 +77,13 @@ pub fn read_local_model(path: &Path, variant: Option<&LocalVariant>) -> Result<(
             file_names.retain(|name| name == projector_name || !is_projector(name));
         }
         let name = find_repository_name(&path).unwrap_or(name.into());
-        FileSet { name, source_prefix: path.join("").display().to_string(), file_names }
-            .read_model(file_name, &mut opener)?
+        FileSet {
+            name,
+            source_prefix: path.join("").display().to_string(),
+            file_names,
+            has_one_model: variant.is_some(),
+        }
+        .read_model(file_name, &mut opener)?
     } else {
         assemble_model(gguf::read_model(&name, &mut opener)?)?
     };
@@ -117,6 +122,8 @@ pub struct FileSet {
     /// This followed by a file name is the model source that selects that file.
     pub source_prefix: String,
     pub file_names: BTreeSet<String>,
+    /// An `mmproj` file that names no model is known to belong to the selected one, as in a repository.
+    pub has_one_model: bool,
 }
 
 impl FileSet {
@@ -127,9 +134,7 @@ impl FileSet {
                 Some(model) => return Ok(model),
                 None => safetensors::read_model(&self.name, &self.file_names, opener)?,
             },
-            Some(file_name) => {
-                gguf::add_tower(gguf::read_model(file_name, opener)?, file_name, &self.file_names, opener)?
-            }
+            Some(file_name) => gguf::add_tower(gguf::read_model(file_name, opener)?, file_name, self, opener)?,
         })
     }
 
@@ -217,7 +222,7 @@ mod tests {
         let splits = ["Q8_0/m-Q8_0-00001-of-00002.gguf", "Q8_0/m-Q8_0-00002-of-00002.gguf"];
         let variants = ["._m-Q4_K_M.gguf", "m-UD-Q4_K_M.gguf", "UD-Q8_0/m-UD-Q8_0.gguf", "m-UD-IQ1_S.gguf"];
         let file_names = names.into_iter().chain(splits).chain(variants).map(String::from).collect();
-        let file_set = FileSet { name: "a/b".into(), source_prefix: "hf:a/b:".into(), file_names };
+        let file_set = FileSet { name: "a/b".into(), source_prefix: "hf:a/b:".into(), file_names, has_one_model: true };
         let select = |quantization| file_set.select_gguf_file(quantization).map_err(|error| error.to_string());
         assert_eq!(select(Some("Q4_K_M")), Ok("m-Q4_K_M.gguf"));
         assert_eq!(select(Some("ud-q4_k_m")), Ok("m-UD-Q4_K_M.gguf"));

@@ -58,7 +58,7 @@ pub fn open_files(files: &Files) -> Result<ModelFile> {
         None => Err(crate::ModelError::attach_path(name)(std::io::ErrorKind::NotFound.into())),
     };
     let file_names = files.keys().cloned().collect();
-    crate::file_set::FileSet { name: "model".into(), source_prefix: String::new(), file_names }
+    crate::file_set::FileSet { name: "model".into(), source_prefix: String::new(), file_names, has_one_model: false }
         .read_model(None, &mut opener)
 }
 

@@ -3,7 +3,7 @@
 use super::read_file;
 use crate::Result;
 use crate::assembly::{StoredModel, StoredTensors};
-use crate::file_set::{FileOpener, is_gguf_model, is_projector};
+use crate::file_set::{FileOpener, FileSet, is_gguf_model, is_projector};
 use crate::properties::Properties;
 use crate::vision::{IDEFICS_BOUNDARY, IDEFICS_PROJECTOR, QWEN_PROJECTOR, StoredTower};
 use std::cmp::Reverse;
@@ -11,24 +11,30 @@ use std::collections::BTreeSet;
 
 /// The longest edge of an image, in tiles, for a file that omits it. Every published Idefics processor has this ratio.
 const DEFAULT_EDGE_TILE_COUNT: usize = 4;
-/// Parts of a projector's name that do not identify its model.
-const GENERIC_WORDS: [&str; 5] = ["mmproj", "model", "gguf", "vision", "projector"];
+/// Parts of a file's name that do not identify its model.
+const GENERIC_WORDS: [&str; 9] = ["mmproj", "model", "gguf", "vision", "projector", "of", "ud", "i1", "imatrix"];
+/// As in `00001-of-00002`.
+const SPLIT_DIGIT_COUNT: usize = 5;
 
-/// The words of the path `file_name`, up to the precision in each of its parts.
+/// The words of the path `file_name`, without its precision and its split.
 fn list_name_words(file_name: &str) -> BTreeSet<String> {
-    let is_precision = |word: &str| {
-        let digits = ["bf", "fp", "f", "iq", "q"].iter().find_map(|prefix| word.strip_prefix(prefix));
-        digits.is_some_and(|digits| digits.parse::<u8>().is_ok())
+    let is_type = |word: &str, prefixes: &[&str]| {
+        prefixes.iter().any(|prefix| word.strip_prefix(prefix).is_some_and(|digits| digits.parse::<u8>().is_ok()))
     };
+    let is_split = |word: &str| word.len() == SPLIT_DIGIT_COUNT && word.parse::<u32>().is_ok();
     let name = file_name.to_lowercase();
-    let words = name.split('/').flat_map(|part| {
-        part.split(|character: char| !character.is_alphanumeric()).take_while(|word| !is_precision(word))
-    });
-    words.filter(|word| !word.is_empty() && !GENERIC_WORDS.contains(word)).map(String::from).collect()
+    let parts = name.split(|character: char| !character.is_alphanumeric() && character != '_');
+    // A quantization such as `Q4_K_M` has several words.
+    let words = parts.flat_map(|part| part.split('_').take_while(|word| !is_type(word, &["q", "iq", "tq", "mxfp"])));
+    let is_name = |word: &&str| {
+        !word.is_empty() && !GENERIC_WORDS.contains(word) && !is_split(word) && !is_type(word, &["f", "bf", "fp"])
+    };
+    words.filter(is_name).map(String::from).collect()
 }
 
 /// The `mmproj` file of `model_name`. Models of one shape would accept each other's, so its path must not name another.
-fn select_projector<'a>(model_name: &str, file_names: &'a BTreeSet<String>) -> Option<&'a str> {
+fn select_projector<'a>(model_name: &str, file_set: &'a FileSet) -> Option<&'a str> {
+    let file_names = &file_set.file_names;
     let candidates = file_names.iter().filter(|name| is_projector(name));
     let candidates = Vec::from_iter(candidates.map(|name| (name.as_str(), list_name_words(name))));
     let model_words = list_name_words(model_name);
@@ -38,7 +44,13 @@ fn select_projector<'a>(model_name: &str, file_names: &'a BTreeSet<String>) -> O
     let is_only_choice = |words: &BTreeSet<String>| {
         candidates.iter().all(|(_, other)| other == words) && !other_models.iter().any(|other| words.is_subset(other))
     };
-    let matching = candidates.iter().filter(|(_, words)| words.is_subset(&model_words) || is_only_choice(words));
+    let is_unrelated = |other: &&BTreeSet<String>| !other.is_subset(&model_words) && !other.is_superset(&model_words);
+    let is_ambiguous = |words: &BTreeSet<String>| {
+        !file_set.has_one_model && other_models.iter().filter(is_unrelated).any(|other| words.is_subset(other))
+    };
+    let matching = candidates
+        .iter()
+        .filter(|(_, words)| words.is_subset(&model_words) && !is_ambiguous(words) || is_only_choice(words));
     // The published weights have 16 bits.
     let best = matching.min_by_key(|(name, words)| (Reverse(words.len()), !name.to_lowercase().contains("f16")));
     if best.is_none() && !candidates.is_empty() {
@@ -47,17 +59,17 @@ fn select_projector<'a>(model_name: &str, file_names: &'a BTreeSet<String>) -> O
     best.map(|(name, _)| *name)
 }
 
-/// Adds the tower, if the model in `file_name` can have one and `file_names` has its file with a supported projector.
+/// Adds the tower, if the model in `file_name` can have one and `file_set` has its file with a supported projector.
 pub fn add_tower(
     mut model: StoredModel,
     file_name: &str,
-    file_names: &BTreeSet<String>,
+    file_set: &FileSet,
     opener: FileOpener,
 ) -> Result<StoredModel> {
     // The text model of SmolVLM is a `llama`, and only its vocabulary tells that it reads images.
     let is_idefics = || model.vocabulary.contains_token(IDEFICS_BOUNDARY);
     if (model.architecture.is_multimodal || is_idefics())
-        && let Some(name) = select_projector(file_name, file_names)
+        && let Some(name) = select_projector(file_name, file_set)
     {
         let (file_properties, mut tensors) = read_file(name, opener(name)?)?;
         let projector: String = file_properties.get_optional("clip.projector_type")?.unwrap_or_default();

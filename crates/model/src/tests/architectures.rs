@@ -82,6 +82,9 @@ fn projector_of_smolvlm_is_applied_to_its_own_text_model() {
         ("Q4_K_M/B-Q4_K_M.gguf", Some("mmproj-model-f16.gguf"), &["B-Q8_0.gguf"]),
         ("tuned-Q4_K_M.gguf", Some("base.mmproj-Q8_0.gguf"), &["tuned-Q8_0.gguf"]),
         ("B-Q4_K_M.gguf", None, &["A-Q8_0.gguf", "mmproj-A-f16.gguf"]),
+        ("B-Q4_K_M.gguf", Some("mmproj-F16-B.gguf"), &["A-Q8_0.gguf", "mmproj-F16-A.gguf"]),
+        ("B-Q4_K_M.gguf", None, &["A-Q8_0.gguf", "mmproj-F16.gguf"]),
+        ("B-Q4_K_M.gguf", Some("mmproj-F16.gguf"), &["B-UD-IQ2_XS-00001-of-00002.gguf", "B-MXFP4_MOE.gguf"]),
     ] {
         // The other files are empty, so reading one fails.
         let mut directory = Files::from_iter(other_names.iter().map(|&name| (name.to_owned(), Vec::new())));
