@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** The Markdown parser knows no formulas, and drops the indentation of a paragraph's later lines.
 
-**Fix.** A list or quotation that starts after an open `\[`, `$$` or `\begin` in its paragraph is text. Outside lists and quotations, lines keep their indentation.
+**Fix.** A list or quotation that starts after an open `\[`, `$$` or `\begin` in its paragraph is text, if that delimiter starts its line. Without this condition a price such as "($$)" hid the next list. Outside lists and quotations, lines keep their indentation.
 
 **Test.** `displayed_formula_keeps_its_signs_and_unfenced_code_its_indentation` in crates/api/src/markdown/tests.rs.

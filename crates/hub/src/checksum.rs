@@ -6,7 +6,7 @@ use sha2::{Digest, Sha256};
 use std::io;
 
 /// Lowercase hexadecimal digits, whose count identifies the algorithm.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Checksum(String);
 
 const SHA256_DIGIT_COUNT: usize = 64;

@@ -66,18 +66,31 @@ impl HubFile {
         Checksum::parse_hex(&fs::read_to_string(self.get_state_path(extension)).ok()?)
     }
 
-    /// Streams the hub's file, and stores only its checksum.
+    /// Streams the hub's file, and stores its checksum once the local copy or a second stream has confirmed it.
     pub fn store_mirror_checksum(&self, counter: &ProgressCounter) -> Result<()> {
-        let (mut verifier, mut stream) =
-            (Verifier::new(None, self.listed.size), self.remote.open_stream(0..self.listed.size));
-        let result = for_each_piece(0..self.listed.size, |_, piece| {
-            stream.fill_buffer(piece, &|| counter.report_hub_wait())?;
-            verifier.add_bytes(piece);
-            counter.add_bytes(piece.len() as u64);
-            Ok(())
-        });
-        let checksum =
-            result.and_then(|()| verifier.verify_checksum()).map_err(ModelError::attach_path(&self.listed.name))?;
+        let compute_checksum = |read_piece: &mut dyn FnMut(u64, &mut [u8]) -> io::Result<()>| {
+            let mut verifier = Verifier::new(None, self.listed.size);
+            let result = for_each_piece(0..self.listed.size, |offset, piece| {
+                read_piece(offset, piece).map(|()| verifier.add_bytes(piece))
+            });
+            result.and_then(|()| verifier.verify_checksum()).map_err(ModelError::attach_path(&self.listed.name))
+        };
+        let stream_file = |is_counted: bool| {
+            let mut stream = self.remote.open_stream(0..self.listed.size);
+            compute_checksum(&mut |_, piece| {
+                counter.add_bytes(if is_counted { piece.len() as u64 } else { 0 });
+                stream.fill_buffer(piece, &|| counter.report_hub_wait())
+            })
+        };
+        let mut checksums = vec![stream_file(true)?];
+        if let Some(path) = self.list_copies().next() {
+            let (copy, _) = open_file(path)?;
+            checksums.push(compute_checksum(&mut |offset, piece| copy.read_at(offset, piece))?);
+        }
+        let checksum = if checksums.get(1) == checksums.first() { checksums[0].clone() } else { stream_file(false)? };
+        if !checksums.contains(&checksum) {
+            return Err(ModelError::Hub(format!("the hub has sent two different contents of {}", self.listed.name)));
+        }
         write_file_atomically(&self.get_state_path(MIRROR_CHECKSUM_EXTENSION), checksum.get_hex().as_bytes())
     }
 
@@ -171,6 +184,8 @@ impl HubFile {
         drop(file);
         let checksum = verifier.verify_checksum().or_else(|error| {
             fs::remove_file(&partial_path)?;
+            // The mirror may have repaired its file, so the next attempt compares the copy again.
+            _ = fs::remove_file(self.get_state_path(MIRROR_CHECKSUM_EXTENSION));
             Err(io::Error::other(format!("the download was deleted, because {error}")))
         })?;
         if self.listed.find_checksum().is_none() {

@@ -102,10 +102,16 @@ pub fn has_open_formula(before: &str) -> bool {
     let context = &before[before.ceil_char_boundary(before.len().saturating_sub(MAX_FORMULA_BYTES))..];
     // A formula has no empty line.
     let paragraph = ["\n\n", "\n\r\n"].iter().fold(context, |text, gap| text.rsplit(gap).next().unwrap_or(text));
-    paragraph.matches("$$").count() % 2 == 1
-        || [("\\[", "\\]"), ("\\begin{", "\\end{")]
-            .iter()
-            .any(|(opening, closing)| paragraph.rfind(opening) > paragraph.rfind(closing))
+    // Elsewhere in a line, an opening delimiter may be a price or quoted.
+    let starts_line =
+        |offset: usize| paragraph[..offset].rsplit('\n').next().is_some_and(|text| text.trim().is_empty());
+    let open_dollars = paragraph.rfind("$$").filter(|_| paragraph.matches("$$").count() % 2 == 1);
+    let find_open = |(opening, closing): (&str, &str)| {
+        paragraph.rfind(opening).filter(|&offset| Some(offset) > paragraph.rfind(closing))
+    };
+    let ends_line = |offset: usize| paragraph[offset..].lines().next().is_some_and(|text| text.trim_end() == "\\[");
+    let mut offsets = [("\\[", "\\]"), ("\\begin{", "\\end{")].into_iter().filter_map(find_open).chain(open_dollars);
+    offsets.any(|offset| starts_line(offset) || ends_line(offset))
 }
 
 /// Whether a leading `>` is part of an operator or a prompt, as in `>= 18` and `>>> print(1)`.

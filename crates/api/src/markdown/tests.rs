@@ -51,6 +51,8 @@ fn displayed_formula_keeps_its_signs_and_unfenced_code_its_indentation() {
         assert_eq!(text.replace('\n', ""), source.replace('\n', ""));
     }
     check_conversion("$$\nx\n$$\n- a\n- b", "$$\nx\n$$ul{li{a}li{b}}");
+    check_conversion("Inn ($$)\n- a\n- b", "Inn ($$)ul{li{a}li{b}}");
+    check_conversion("Use `\\begin{x}`\n- a\n- b", "Use code{\\begin{x}}ul{li{a}li{b}}");
     check_conversion("Price: $$\n\n- a\n- b", "Price: $$ul{li{a}li{b}}");
 }
 

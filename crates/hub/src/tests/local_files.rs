@@ -173,6 +173,17 @@ fn cached_file_without_a_checksum_is_compared_once_with_a_mirror_that_has_none()
 }
 
 #[test]
+fn one_damaged_transfer_from_a_mirror_does_not_reject_an_intact_file() {
+    let fixture = start_mirror_without_checksums();
+    write_plain_snapshot(&fixture, &fixture.files);
+    fixture.hub.lock_state().corrupt_byte = Some((FIRST_SPLIT.to_owned(), 2_000_000));
+    fixture.hub.lock_state().corrupts_once = true;
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    assert_eq!(fixture.hub.lock_state().corrupt_byte, None);
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+}
+
+#[test]
 fn partial_download_without_a_checksum_is_resumed_only_if_it_is_intact() {
     for is_damaged in [false, true] {
         let mut fixture = start_mirror_without_checksums();

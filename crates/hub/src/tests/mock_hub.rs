@@ -22,6 +22,8 @@ pub struct HubState {
     pub binds_signature_to_range: bool,
     /// The name of a file, and the offset of a byte whose lowest bit is inverted in responses.
     pub corrupt_byte: Option<(String, usize)>,
+    /// Only the first response with that byte has the error.
+    pub corrupts_once: bool,
     /// Like some mirrors, the hub then publishes checksums only as entity tags.
     pub omits_listed_checksums: bool,
     pub omits_listed_sizes: bool,
@@ -207,6 +209,7 @@ fn answer_storage_request(state: &mut HubState, request: &Request) -> Reply {
         && (first..=last).contains(offset)
     {
         body[offset - first] ^= 1;
+        state.corrupt_byte.take_if(|_| state.corrupts_once);
     }
     body.truncate(state.max_body_bytes.unwrap_or(usize::MAX));
     state.range_count += 1;
