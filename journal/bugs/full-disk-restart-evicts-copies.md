@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** The default budget is 90% of the free space plus what the node holds, so without free space it was below what the node held.
 
-**Fix.** It is at least the size of the stored shards.
+**Fix.** It is at least the size of the stored shards. That alone still dropped the added model, since the leader counts metadata by an upper bound, so 256 bytes are added.
 
-**Test.** `restart_on_a_full_disk_deletes_no_second_copy` in crates/layerpool/tests/cluster/disks/default_budget.rs.
+**Test.** `restart_on_a_full_disk_deletes_no_second_copy` and `added_model_serves_again_after_a_restart_on_a_full_disk` in crates/layerpool/tests/cluster/disks/default_budget.rs.

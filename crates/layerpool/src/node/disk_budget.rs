@@ -11,6 +11,8 @@ const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const MIN_GROWTH_DIVISOR: u64 = 8;
 /// The same in a small cluster, or while no plan fits.
 const FINE_GROWTH_DIVISOR: u64 = 1024;
+/// The leader counts each model's metadata by an upper bound, which is a few bytes above its file's size.
+const METADATA_MARGIN_BYTES: u64 = 256;
 
 /// The reserve of free space never displaces shards that are already stored. Blocks.
 pub fn measure_default_budget(store: &Store, pages: &PageStore) -> io::Result<u64> {
@@ -19,7 +21,7 @@ pub fn measure_default_budget(store: &Store, pages: &PageStore) -> io::Result<u6
     let directory = store.get_directory().ancestors().find(|path| path.exists()).unwrap_or(Path::new("."));
     let has_pages = is_same_file_system(directory, &store.get_directory().with_file_name("pages"));
     let used_bytes = shard_bytes + if has_pages { pages.get_status().stored_bytes } else { 0 };
-    Ok(layerpool_platform::get_default_disk_budget(directory, used_bytes)?.max(shard_bytes))
+    Ok(layerpool_platform::get_default_disk_budget(directory, used_bytes)?.max(shard_bytes + METADATA_MARGIN_BYTES))
 }
 
 fn is_same_file_system(first: &Path, second: &Path) -> bool {
@@ -46,7 +48,10 @@ pub async fn raise_default_budget(store: Store, pages: Arc<PageStore>, context: 
             let new_bytes = new_bytes.max(initial_bytes).max(store.get_used_bytes().min(budget_bytes));
             if new_bytes.abs_diff(budget_bytes) > budget_bytes / divisor {
                 store.set_disk_budget(new_bytes);
-                store.measure_capacity();
+                // A disk that has never refused a write must not be reported as full.
+                if new_bytes > budget_bytes || store.get_disk_budget().capacity_bytes.is_some() {
+                    store.measure_capacity();
+                }
             }
         };
         _ = tokio::task::spawn_blocking(update_budget).await;

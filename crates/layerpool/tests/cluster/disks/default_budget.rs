@@ -131,3 +131,28 @@ async fn budget_counts_no_pages_of_another_disk_and_no_space_that_is_gone_again(
     write_other_file()?;
     wait_for_budget(0..initial_bytes + 500_000).await.map(drop)
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn added_model_serves_again_after_a_restart_on_a_full_disk() -> Result<()> {
+    if skip_unless_root("added_model_serves_again_after_a_restart_on_a_full_disk") {
+        return Ok(());
+    }
+    let testbed = Testbed::create_uniform(2, "60 MB", Isolation::Loopback)?;
+    let mut cluster = Cluster::prepare_nodes(&testbed, &ClusterOptions::new(BINARY, "synthetic:micro", 1, 256), 0..2)?;
+    cluster.nodes[0].budget_bytes = 1_000_000;
+    let disk = Disk::mount_new_image(cluster.nodes[1].data_directory.parent().unwrap(), 64 << 20)?;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    cluster.nodes[0].run_cli(&["model", "add", "synthetic:sparse,layers=2", "--name=added", "--context=256"])?;
+    cluster.nodes[1].kill_process();
+    disk.fill_space()?;
+    cluster.nodes[1].start_process()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let (client, mut request) =
+        (ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT), create_single_turn_request(20, 4, 1));
+    request["model"] = "added".into();
+    wait_until("the added model answers", TIMEOUT, async || client.complete_request(request.clone()).await)
+        .await
+        .map(drop)
+}
