@@ -9,10 +9,12 @@ Status: fixed.
 
 **Fix.** Once a peer has accepted no connection for a second, each large message also goes to it in fragments of up to 1 MB in all. Repetitions fill the gaps. That covers commands, merges, reports and entries.
 
-The test then found a second fault. The new plan made the same machine the only stage, so no hop failed, and no other node's request reached the chain. A node that fails to connect now tells its peer so in a datagram. That one has two members dial back, twice, and then announces that it is blocked. The leader replaces a blocked first stage, and a blocked voter as before.
+The test then found a second fault. The new plan made the same machine the only stage, so no hop failed, and no other node's request reached the chain. A node that fails to connect now tells its peer so in a datagram. That one has up to four members dial back. If two of them try in each of two rounds, and no connection arrives, it announces that it is blocked. The leader replaces a blocked first stage, and a blocked voter as before.
+
+**A regression,** found by a model-run tester of this fix. Each report erased the record of accepted connections, including the dial-back's own. One laptop with an outbound firewall thus had healthy machines marked as blocked, and they lost layers and votes. The node now counts its connections, and any new one refutes the report. In a cluster of two, the two kinds of firewall remain indistinguishable.
 
 **Rejected.** A connection in the other direction, or only a handover: the first fails if the command's machine has a firewall too, and the second takes longer than a command's timeout.
 
 **Cost.** The first large message to such a peer takes a second longer. Two control messages, so wire version 12. A large message to a dead peer is also sent as datagrams.
 
-**Tests.** `leader_whose_firewall_starts_later_commits_large_commands`, which failed in `model set` without the fragments and in its request without the detection; fragments.rs.
+**Tests.** `leader_whose_firewall_starts_later_commits_large_commands`, which failed in `model set` without the fragments and in its request without the detection; `outbound_firewall_of_a_member_marks_no_other_as_blocked`; fragments.rs.

@@ -145,7 +145,7 @@ impl Network {
                 postcard::from_bytes(&self.reassembly_buffer.add_fragment(datagram.sender, fragment)?).ok()
             }
             Message::ConnectionFailed => {
-                self.transport.forget_accepted_connections();
+                self.transport.record_inbound_failure();
                 None
             }
             message => Some(message),

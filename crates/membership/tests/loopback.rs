@@ -144,7 +144,7 @@ async fn peer_without_the_address_of_a_node_does_not_report_it_as_blocked() {
     let nodes = [&local, &remote].map(|transport| start_membership(transport, MembershipConfig::default()));
     local.set_addresses(remote.get_node_id(), vec![remote.get_local_address()]);
     let result = nodes[0].test_reachability(remote.get_node_id()).await;
-    assert!(result.is_err() && remote.has_accepted_connection(), "{result:?}");
+    assert!(result.is_err() && remote.count_accepted_connections() > 0, "{result:?}");
 }
 
 #[tokio::test]

@@ -19,7 +19,7 @@ use parking_lot::{Mutex, RwLock};
 use socket2::{Domain, SockRef, Socket, Type};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 use std::{io, sync::Arc, sync::Weak};
 use tokio::net::{TcpListener, TcpSocket, TcpStream, UdpSocket};
@@ -75,7 +75,8 @@ struct State {
     tunnels: TunnelTable,
     is_lossy_path: RwLock<LossPredicate>,
     is_suspected_peer: RwLock<Box<dyn Fn(NodeId) -> bool + Send + Sync>>,
-    has_accepted_connection: AtomicBool,
+    accepted_connection_count: AtomicU64,
+    has_inbound_failure: AtomicBool,
     failures: Inbox<(NodeId, bool)>,
     incompatible_peers: Mutex<VecDeque<(IpAddr, Incompatibility, Instant)>>,
     unknown_sender_address: Mutex<Option<SocketAddr>>,
@@ -108,7 +109,8 @@ impl Transport {
             tunnels: TunnelTable::default(),
             is_lossy_path: RwLock::new(Box::new(|_, _| false)),
             is_suspected_peer: RwLock::new(Box::new(|_| false)),
-            has_accepted_connection: AtomicBool::new(false),
+            accepted_connection_count: AtomicU64::new(0),
+            has_inbound_failure: AtomicBool::new(false),
             failures: Inbox::default(),
             incompatible_peers: Mutex::default(),
             unknown_sender_address: Mutex::default(),
@@ -458,14 +460,19 @@ impl Transport {
         versions.iter().map(|(node, (version, _))| (*node, *version)).collect()
     }
 
-    /// Whether another member has connected to this node since it started, or since `forget_accepted_connections`.
-    pub fn has_accepted_connection(&self) -> bool {
-        self.state.has_accepted_connection.load(Ordering::Relaxed)
+    /// How often other members have connected to this node since it started.
+    pub fn count_accepted_connections(&self) -> u64 {
+        self.state.accepted_connection_count.load(Ordering::Relaxed)
     }
 
-    /// A member has failed to connect, so a firewall may have started.
-    pub fn forget_accepted_connections(&self) {
-        self.state.has_accepted_connection.store(false, Ordering::Relaxed);
+    /// A member has failed to connect to this node, so a firewall may have started on either.
+    pub fn record_inbound_failure(&self) {
+        self.state.has_inbound_failure.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether `record_inbound_failure` was called since the last call of this.
+    pub fn take_inbound_failure(&self) -> bool {
+        self.state.has_inbound_failure.swap(false, Ordering::Relaxed)
     }
 
     /// The unauthenticated source of the latest datagram that was refused for its token. If this node has missed a
@@ -704,7 +711,7 @@ async fn accept_connection(state: Arc<State>, socket: TcpStream, address: Socket
     match timeout(CONNECT_TIMEOUT, handshake).await.unwrap_or_else(|error| Err(error.into())) {
         Ok(Ok(connection)) => {
             state.record_connection(&connection, link.as_ref());
-            state.has_accepted_connection.fetch_or(connection.peer != state.node_id, Ordering::Relaxed);
+            state.accepted_connection_count.fetch_add(u64::from(connection.peer != state.node_id), Ordering::Relaxed);
             state.connections[connection.purpose.service as usize].push_item(connection);
         }
         Ok(Err(reason)) => state.record_incompatible_peer(address.ip(), reason),

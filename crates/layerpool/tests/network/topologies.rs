@@ -377,6 +377,30 @@ async fn leader_whose_firewall_starts_later_commits_large_commands() -> Result<(
 }
 
 #[tokio::test]
+async fn outbound_firewall_of_a_member_marks_no_other_as_blocked() -> Result<()> {
+    if skip_unless_root("outbound_firewall_of_a_member_marks_no_other_as_blocked") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 3])?;
+    let mut cluster = prepare_cluster(&testbed, 0..3)?;
+    cluster.nodes[2].budget_bytes = 1_000_000;
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    wait_for_answer(&mut cluster).await?;
+    let rule = "oifname eth0 tcp dport 7181 reject with tcp reset";
+    let script =
+        format!("table inet filter {{\n chain output {{\n type filter hook output priority 0\n {rule}\n }}\n }}");
+    testbed.get_network()?.get_namespace(2).run_nft(&script)?;
+    let _load = RunningLoad::start_users(&cluster.list_endpoints()[2..], &LoadOptions::new(4, 300), 512, 1);
+    for _ in 0..60 {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        let warnings = cluster.nodes[0].endpoint.fetch_status().await?.warnings.concat();
+        assert!(!warnings.contains("inbound connections to"), "{warnings}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn doctor_names_a_one_way_udp_filter_and_a_slow_link() -> Result<()> {
     if skip_unless_root("doctor_names_a_one_way_udp_filter_and_a_slow_link") {
         return Ok(());

@@ -50,6 +50,9 @@ const SMALL_CLUSTER_LATENCY_INTERVAL: Duration = Duration::from_secs(1);
 const LARGE_CLUSTER_LATENCY_INTERVAL: Duration = Duration::from_secs(20);
 const WIRED_PING_DURATION: Duration = Duration::from_millis(1);
 const DIAL_BACK_INTERVAL: Duration = Duration::from_secs(30);
+/// Reports of failed connections cause a round of this many dial-backs, at most this often while those succeed.
+const DIAL_BACK_PEER_COUNT: usize = 4;
+const RECHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Random ones of `peers`, fastest first.
 fn choose_peers(peers: &[(NodeId, u64)], peer_count: usize) -> Vec<(NodeId, u64)> {
@@ -114,8 +117,11 @@ pub(crate) struct AccessProber {
     /// When the round trip and the loss may be published again without a change of rate.
     next_latency_time: Instant,
     is_inbound_blocked: bool,
-    /// Connections have arrived since the last failed attempt, so the next failure may be a short disturbance.
-    was_reachable: bool,
+    /// At the last check. The next two fields describe the time since it changed.
+    accepted_connection_count: u64,
+    /// A member has reported a failed connection, or none has ever connected.
+    is_inbound_suspect: bool,
+    has_failed_dial_back: bool,
     next_dial_back_time: Instant,
     /// The last peer whose ping was too quick to have crossed Wi-Fi.
     wired_peer: Option<NodeId>,
@@ -130,7 +136,9 @@ impl AccessProber {
             states: BTreeMap::new(),
             published: AccessLink::default(),
             is_inbound_blocked: false,
-            was_reachable: false,
+            accepted_connection_count: 0,
+            is_inbound_suspect: false,
+            has_failed_dial_back: false,
             next_latency_time: Instant::now(),
             next_dial_back_time: Instant::now(),
             wired_peer: None,
@@ -220,9 +228,8 @@ impl AccessProber {
         }
     }
 
-    /// The fastest members with their rates, fastest first. They are at least two and an eighth of the cluster, so that
-    /// no member receives the probes of more than a few others.
-    fn list_fastest_members(&self) -> Vec<(NodeId, u64)> {
+    /// The other members that accept connections, with their rates.
+    fn list_callable_members(&self) -> Vec<(NodeId, u64)> {
         let driver = &self.prober.driver;
         let members = driver.members.borrow().clone();
         let is_candidate = |(node, member): &(&NodeId, &Member)| {
@@ -230,8 +237,13 @@ impl AccessProber {
                 && member.state == MemberState::Alive
                 && !member.link.is_inbound_blocked
         };
-        let mut peers: Vec<_> =
-            members.iter().filter(is_candidate).map(|(node, member)| (*node, get_link_rate(&member.link))).collect();
+        members.iter().filter(is_candidate).map(|(node, member)| (*node, get_link_rate(&member.link))).collect()
+    }
+
+    /// The fastest members with their rates, fastest first. They are at least two and an eighth of the cluster, so that
+    /// no member receives the probes of more than a few others.
+    fn list_fastest_members(&self) -> Vec<(NodeId, u64)> {
+        let mut peers = self.list_callable_members();
         peers.sort_by_key(|(_, rate)| std::cmp::Reverse(*rate));
         let min_rate = peers.iter().take((peers.len() / 8).max(2)).next_back().map_or(0, |(_, rate)| rate * 3 / 4);
         peers.retain(|(_, rate)| *rate >= min_rate);
@@ -462,24 +474,40 @@ impl AccessProber {
         Ok((rates, up.round_trip.min(down.round_trip), up.byte_count + down.byte_count))
     }
 
-    /// Inbound connections count as blocked while none has arrived, although a peer has tried. After a member has reported
-    /// a failure, only later connections count, and two attempts must fail.
+    /// Inbound connections count as blocked while none has arrived, although peers have tried. Once one has, that takes
+    /// two rounds of two peers, since a single one may have a firewall of its own, or a short disturbance.
     async fn check_inbound(&mut self) {
-        let transport = &self.prober.driver.transport;
-        if !transport.has_accepted_connection()
-            && self.published.uplink.is_some()
-            && Instant::now() >= self.next_dial_back_time
-        {
-            let peers = self.select_peers(2);
-            let calls = peers.iter().map(|(peer, _)| self.prober.call_peer::<bool>(*peer, Request::DialBack));
-            if futures::future::join_all(calls).await.iter().any(Result::is_ok)
-                && !std::mem::take(&mut self.was_reachable)
-            {
-                (self.is_inbound_blocked, self.next_dial_back_time) = (true, Instant::now() + DIAL_BACK_INTERVAL);
-            }
+        let prober = self.prober.clone();
+        let transport = &prober.driver.transport;
+        self.is_inbound_suspect |= transport.take_inbound_failure() || self.accepted_connection_count == 0;
+        self.apply_accepted_connections();
+        if !self.is_inbound_suspect || self.published.uplink.is_none() || Instant::now() < self.next_dial_back_time {
+            return;
         }
-        self.was_reachable |= transport.has_accepted_connection();
-        self.is_inbound_blocked &= !transport.has_accepted_connection();
+        let is_first_contact = self.accepted_connection_count == 0;
+        let peers = match is_first_contact {
+            true => self.select_peers(2),
+            false => choose_peers(&self.list_callable_members(), DIAL_BACK_PEER_COUNT),
+        };
+        let calls = peers.iter().map(|(peer, _)| prober.call_peer::<bool>(*peer, Request::DialBack));
+        let attempt_count = futures::future::join_all(calls).await.iter().filter(|result| result.is_ok()).count();
+        if attempt_count >= if is_first_contact { 1 } else { peers.len().clamp(1, 2) } {
+            self.is_inbound_blocked |= is_first_contact || std::mem::replace(&mut self.has_failed_dial_back, true);
+        }
+        self.apply_accepted_connections();
+        if self.is_inbound_blocked {
+            self.next_dial_back_time = Instant::now() + DIAL_BACK_INTERVAL;
+        } else if !is_first_contact && !self.has_failed_dial_back {
+            self.next_dial_back_time = Instant::now() + RECHECK_INTERVAL;
+        }
+    }
+
+    /// Any connection since the last call refutes a firewall.
+    fn apply_accepted_connections(&mut self) {
+        let count = self.prober.driver.transport.count_accepted_connections();
+        if std::mem::replace(&mut self.accepted_connection_count, count) != count {
+            (self.is_inbound_suspect, self.has_failed_dial_back, self.is_inbound_blocked) = (false, false, false);
+        }
     }
 
     /// Orders the interfaces by speed, and publishes the link of the fastest.
