@@ -373,6 +373,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Failures and running streams were inferred from timers
 
+- [Two draining chains on the same machines blocked new requests](two-draining-chains-block-requests.md)
 - [`drain` and `memory` waited for a long answer beside an idle standby](drain-awaits-disjoint-chain.md)
 - [An answer of a replaced model had no standby](replaced-model-has-no-standby.md)
 - [The exit of a chain's only machine was noticed after 6 s](sole-stage-exit-unnoticed.md)

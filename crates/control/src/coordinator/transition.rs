@@ -423,9 +423,13 @@ fn has_standby(state: &State, Subject { id, verdict, .. }: &Subject) -> bool {
 }
 
 /// Whether a draining chain has the served workload, no chain of the newest plan is active, and only pending chains
-/// share its nodes.
-fn can_reactivate(state: &State, Subject { id, chain, .. }: &Subject) -> bool {
-    let others = state.list_chains().filter(|(other, _, status)| other != id && !status.is_pending());
+/// share its nodes, or draining ones that run beside it.
+fn can_reactivate(state: &State, Subject { id, chain, verdict, .. }: &Subject) -> bool {
+    let runs_beside = |status: &ChainStatus| {
+        verdict.observation.is_linked && status.get_phase() == ChainPhase::Draining && status.outage_start_ms.is_none()
+    };
+    let others =
+        state.list_chains().filter(|(other, _, status)| other != id && !status.is_pending() && !runs_beside(status));
     state.get_served_workload().is_some_and(|served| is_chain_for(chain, served))
         && list_target_chains(state).all(|(_, _, status)| status.is_pending())
         && list_overlapping_chains(state, chain, &Vec::from_iter(others.map(|(id, _, _)| id))).is_empty()

@@ -143,6 +143,11 @@ fn answer_outlasts_the_loss_of_a_stage_that_its_draining_chain_shares_with_the_s
     run_short_fault(900_197).unwrap();
 }
 
+#[test]
+fn one_of_two_draining_chains_that_share_machines_is_reactivated() {
+    run_short_fault(1_000_375).unwrap();
+}
+
 /// Shows why `run_short_fault` cannot require a running answer at a fixed instant.
 #[test]
 fn drain_without_any_fault_suspends_its_answer_for_one_load_whenever_the_transfer_ends() {
