@@ -12,6 +12,7 @@ Status: fixed.
 The test then found a second fault. The new plan made the same machine the only stage, so no hop failed, and no other node's request reached the chain. A node that fails to connect now tells its peer so in a datagram. That one has up to four members dial back. If two of them try in each of two rounds, and no connection arrives, it announces that it is blocked. The leader replaces a blocked first stage, and a blocked voter as before.
 
 **A regression,** found by a model-run tester of this fix. Each report erased the record of accepted connections, including the dial-back's own. One laptop with an outbound firewall thus had healthy machines marked as blocked, and they lost layers and votes. The node now counts its connections, and any new one refutes the report. In a cluster of two, the two kinds of firewall remain indistinguishable.
+The test then failed once, probably because a router gives up before its connection times out, and so reported nothing. An attempt is now reported after 3 s.
 
 **Rejected.** A connection in the other direction, or only a handover: the first fails if the command's machine has a firewall too, and the second takes longer than a command's timeout.
 

@@ -29,6 +29,8 @@ use tokio::time::{sleep, timeout};
 
 /// Covers TCP and TLS, with two retransmissions of a lost SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// An attempt is reported as failed after this long, since its caller may give up before `CONNECT_TIMEOUT`.
+const FAILURE_REPORT_DELAY: Duration = Duration::from_secs(3);
 /// How long one path is tried alone before the next is tried beside it.
 const NEXT_PATH_DELAY: Duration = Duration::from_millis(300);
 /// The kernel repeats a lost SYN only after a second, so a second socket connects after this time.
@@ -252,17 +254,23 @@ impl Transport {
 
     /// Connects to `node`, which may be this one, over the best path that answers. Each path has a timeout of 5 s.
     pub async fn connect_to_node(&self, node: NodeId, service: Service) -> Result<Connection, ConnectError> {
-        self.connect_first_path(self.list_paths(node), Some(node), service)
-            .await
-            .unwrap_or(Err(ConnectError::NoAddress(node)))
-            .inspect_err(|error| {
-                if matches!(error, ConnectError::Io { .. }) {
-                    self.state.failures.push_item((node, error.is_refusal()));
-                }
-            })
+        let report_delay = async {
+            sleep(FAILURE_REPORT_DELAY).await;
+            self.state.failures.push_item((node, false));
+            std::future::pending().await
+        };
+        let result = tokio::select! {
+            result = self.connect_first_path(self.list_paths(node), Some(node), service) => result,
+            never = report_delay => never,
+        };
+        result.unwrap_or(Err(ConnectError::NoAddress(node))).inspect_err(|error| {
+            if matches!(error, ConnectError::Io { .. }) {
+                self.state.failures.push_item((node, error.is_refusal()));
+            }
+        })
     }
 
-    /// Yields each node that `connect_to_node` does not reach, and whether its machine has answered that nothing listens.
+    /// Yields each node that `connect_to_node` does not reach promptly, and whether its machine has answered that nothing listens.
     pub fn listen_for_failures(&self) -> mpsc::Receiver<(NodeId, bool)> {
         self.state.failures.take_receiver()
     }

@@ -370,7 +370,9 @@ async fn leader_whose_firewall_starts_later_commits_large_commands() -> Result<(
         }
         let output = sender.run_cli(&["model", "set", &format!("--context={context_tokens}")])?;
         assert_contains(&output, &format!("{context_tokens} tokens"));
-        wait_for_answer(&mut cluster).await?;
+        if let Err(error) = wait_for_answer(&mut cluster).await {
+            return Err(error.context(cluster.nodes[0].run_cli(&["status"])?));
+        }
         (0..4).try_for_each(|index| testbed.get_network()?.get_namespace(index).run_nft("flush ruleset"))?;
     }
     Ok(())
@@ -391,7 +393,7 @@ async fn outbound_firewall_of_a_member_marks_no_other_as_blocked() -> Result<()>
     let script =
         format!("table inet filter {{\n chain output {{\n type filter hook output priority 0\n {rule}\n }}\n }}");
     testbed.get_network()?.get_namespace(2).run_nft(&script)?;
-    let _load = RunningLoad::start_users(&cluster.list_endpoints()[2..], &LoadOptions::new(4, 300), 512, 1);
+    let _load = RunningLoad::start_users(&cluster.list_endpoints()[2..], &LoadOptions::new(48, 300), 512, 1);
     for _ in 0..60 {
         tokio::time::sleep(Duration::from_millis(500)).await;
         let warnings = cluster.nodes[0].endpoint.fetch_status().await?.warnings.concat();

@@ -479,8 +479,8 @@ impl AccessProber {
     async fn check_inbound(&mut self) {
         let prober = self.prober.clone();
         let transport = &prober.driver.transport;
-        self.is_inbound_suspect |= transport.take_inbound_failure() || self.accepted_connection_count == 0;
         self.apply_accepted_connections();
+        self.is_inbound_suspect |= transport.take_inbound_failure() || self.accepted_connection_count == 0;
         if !self.is_inbound_suspect || self.published.uplink.is_none() || Instant::now() < self.next_dial_back_time {
             return;
         }
