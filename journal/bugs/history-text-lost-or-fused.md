@@ -26,7 +26,7 @@ That escape also reached a prefill that closes the prompt's reasoning, which a t
 
 A later tester found that a record lost its `url` if its file was read, and that a result which is no string had its long numbers rounded. Both are kept (`result_keeps_its_digits_and_the_url_of_a_file_that_is_read`).
 
-That rule brought the loss back for an answer that shows such a block, as a model-run tester found. A marker that ends a line now closes the reasoning only if the generation prompt opens it and the text has no `<think>` of its own. That text then [stays in the prompt](continued-answer-loses-reasoning.md).
+That rule brought the loss back for an answer that shows such a block, as a model-run tester found. A marker that ends a line now closes the reasoning only if the prompt or the template keeps the text before it, thinking is not off, and the text has no `<think>` of its own. That text then [stays in the prompt](continued-answer-loses-reasoning.md).
 
 A record also lost the fields within its `source`, a second name, a second data field, and a `context` that is no string. It now keeps every field that was not read, at its position, also in the blocks of its source and beside audio (`document_in_a_result_keeps_the_other_fields_of_its_source`).
 

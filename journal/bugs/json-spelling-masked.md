@@ -41,11 +41,11 @@ A constant or a declared name can have `\uXXXX` and `\/`, since the decoder now 
 **Cost.** A model that insists on an invalid value fails where it got another one. SmolLM2, copying `8.5` under `maximum: 5` and `85` under `maximum: 1`, had returned 1.5 and 0.
 
 **Where zero is invalid.** A model-run tester found that SmolLM2's month `09` became 1 under `minimum: 1`, at 91%. Its first token is a lone `0`, which was no override. It is one now (`number_can_have_a_leading_zero_where_zero_is_invalid`). So is a digit after a valid integer: 150 under `maximum: 100` had become 15, and now fails.
-A first digit, a sign or an early end on which the model insists is still steered, since a weak model would otherwise fail every constant.
+A first digit, a sign, a fraction just beyond the bound or an early end on which the model insists is still steered, since a weak model would otherwise fail every constant.
 
 **Exponents of valid mantissas.** A number that is valid in a range can now take `e` whatever its logit, so `25e3` and `0.5e-2` no longer end as 25 and 0.5. At that letter, each exponent up to 99 is checked against the matcher as a plain decimal, and the mask allows only the valid ones (`valid_number_of_a_range_can_have_any_valid_exponent_whatever_its_logit`).
 
-**Remainder.** Below 75%, a mantissa outside the range and an integer's exponent are still masked. For the first, no fix is possible: under `maximum: 1`, the token `3` starts both the valid `3e-4` and the invalid `3`, and the mask must decide before the next token. Allowing it [turns 8.5 into 8.5e-7](bounded-number-changed.md), and masking it steers `3e-4`.
+**Remainder.** Below 75%, a mantissa outside the range, an integer's exponent and a leading zero are still masked. For the first and the last, no fix is possible: under `maximum: 1`, the token `3` starts both the valid `3e-4` and the invalid `3`, and the mask must decide before the next token. Allowing it [turns 8.5 into 8.5e-7](bounded-number-changed.md), and masking it steers `3e-4`.
 For the second, a mask could allow `1e3`, but a model that merely samples it would then give Go's and Rust's decoders an integer that they refuse. A constant has no escape after a `<` or a `[`.
 
-**Tests.** `valid_value_can_have_a_spelling_that_the_prompt_lacks` and `invalid_number_is_masked_or_fails_the_reply` in spellings.rs. `valid_spelling_is_allowed_whatever_its_logit` is the expected failure.
+**Tests.** `valid_value_can_have_a_spelling_that_the_prompt_lacks` and `invalid_number_is_masked_or_fails_the_reply` in spellings.rs. `valid_spelling_is_allowed_whatever_its_logit`, `number_can_have_a_leading_zero_whatever_its_logit` and `integer_can_have_an_exponent_whatever_its_logit` are the expected failures.

@@ -21,6 +21,8 @@ A later model-run tester found five more cases, at 910bf054:
 - Each argument was typed alone, so a top-level `anyOf` or `if` gave it the type of another branch. If the whole call is invalid, the other readings of its first six ambiguous arguments are tried.
 - `None` was null for GLM and MiniMax, whose templates write JSON. It is now a string there, where a string is valid.
 
+That fix at first made strings of Python's lists, also after DeepSeek's `string="false"`, and of an invalid array beside an `enum`. Another tester found both, and they are fixed.
+
 A random walk also found that a constant in quotes, which the mask allows, failed a call that the mask had not divided (`constant_can_have_quotes_in_a_call_that_no_mask_has_divided`).
 
 The tests of the five are `the_stated_type_applies_to_null_and_to_a_value_that_is_invalid_in_both_types`, `tagged_argument_has_the_type_that_another_argument_selects` and `none_is_a_string_unless_the_template_writes_null_as_python_does`.

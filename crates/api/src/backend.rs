@@ -98,6 +98,8 @@ pub struct ServedModel {
     pub context_tokens: u32,
     /// False for the default model.
     pub is_added: bool,
+    /// For the status.
+    pub warning: Option<String>,
     pub(crate) tokenizer: Arc<Tokenizer>,
     pub(crate) grammar_compiler: GrammarCompiler,
     pub(crate) sampling_defaults: SamplingDefaults,
@@ -128,6 +130,7 @@ impl ServedModel {
             name: metadata.header.name.clone(),
             context_tokens,
             is_added: false,
+            warning: metadata.describe_missing_file(),
             grammar_compiler: GrammarCompiler::new(tokenizer.clone()),
             sampling_defaults: metadata.sampling,
             vision: metadata.header.config.vision,

@@ -196,16 +196,17 @@ pub fn convert_text<'a>(
     let is_valid_string = accepts_value(&string);
     let is_listed = |value: &Value| alternatives.iter().filter_map(find_constants).any(|set| set.contains(value));
     let is_constant = is_valid_string && is_listed(&string);
-    // A model of any family may write a value as Python does where the schema expects no string.
-    let parse_python = || convert_python_literal(text).filter(|_| has_python_values || !is_valid_string);
+    // A model of any family may write a value as Python does, but `None` is also an ordinary word.
+    let parse_python =
+        || convert_python_literal(text).filter(|_| has_python_values || !is_valid_string || text != "None");
     let json = compact_json(text).or_else(parse_python).filter(|_| !is_constant);
     let Some(json) = json else { return (string.to_string(), is_valid_string) };
     let value = json.parse::<Value>().ok();
     let is_valid_json = value.as_ref().is_some_and(accepts_value);
     let is_untyped = is_valid_json && [Value::Null, true.into(), 0.5.into()].iter().all(accepts_value);
-    let has_string_type = alternatives.iter().any(|members| allows_type(members, &string));
+    let has_type = |example: &Value| alternatives.iter().any(|members| allows_type(members, example));
     let is_json = match value {
-        _ if !is_constrained && !is_valid_string => is_valid_json || !has_string_type,
+        _ if !is_constrained && !is_valid_string => value.as_ref().is_some_and(has_type) || !has_type(&string),
         // A client would read the number 3.10 as 3.1.
         Some(Value::Number(number)) if number.is_f64() && number.to_string() != text && is_valid_string => is_untyped,
         // The mask allows a constant in quotes.

@@ -60,14 +60,14 @@ pub fn move_calls_to_text(
     original: &Value,
     renderer: &Renderer,
     tokenizer: &Tokenizer,
-    is_block_open: bool,
+    may_close_block: bool,
 ) -> bool {
     let (parts, has_calls) =
         (split_unfinished_call(original, renderer, tokenizer), message["tool_calls"].get(0).is_some());
     if let Some([text, _]) = &parts {
         let text = if has_calls { text.trim_end() } else { text };
         let head = json!({"role": "assistant", "content": text, "reasoning_content": original["reasoning_content"]});
-        message["content"] = escape::escape_message(tokenizer, &head, Some(is_block_open))["content"].take();
+        message["content"] = escape::escape_message(tokenizer, &head, Some(may_close_block))["content"].take();
     }
     let separators = renderer.capabilities.block_separators.each_ref().map(|each| each.as_deref().unwrap_or("\n"));
     if has_calls {
@@ -154,8 +154,12 @@ impl ClosedReasoning {
         Some(reasoning)
     }
 
-    /// Appends it to `prompt`, which ends with the generation prompt.
+    /// Appends it to `prompt`, which ends with the generation prompt. With thinking off, it replaces the empty block.
     pub fn append_to_prompt(&self, prompt: &mut String) {
+        if let Some(head) = prompt.trim_end().strip_suffix(THINK_END) {
+            let line_feed = if head.ends_with('\n') { "\n" } else { "" };
+            *prompt = [head.trim_end().strip_suffix(THINK_START).unwrap_or(head), THINK_START, line_feed].concat();
+        }
         let is_open = prompt.trim_end().ends_with(THINK_START);
         let start = if is_open { "" } else { THINK_START };
         *prompt += &match self {
@@ -197,7 +201,9 @@ pub fn remove_continued_calls<'a>(input: &'a ChatInput, renderer: &Renderer) -> 
     }
     let remove_fragment = |message: &mut Value, calls: &Value| {
         let (text, fragment) = get_content(message).split_at(find_fragment(message)?);
-        let text = is_start_of_calls(fragment, calls, renderer).then(|| text.trim_end().to_owned())?;
+        // A lone bracket is more likely text.
+        let is_fragment = !matches!(fragment, "<" | "[") && is_start_of_calls(fragment, calls, renderer);
+        let text = is_fragment.then(|| text.trim_end().to_owned())?;
         message["content"] = text.into();
         Some(())
     };

@@ -39,11 +39,11 @@ static MARKED_NUMBER_PATTERN: LazyLock<Regex> = LazyLock::new(|| {
 });
 
 /// As `escape_value`, but a call's arguments in JSON text are escaped by what they decode to.
-/// `is_block_open` is `None` unless the output continues `message`, and then whether the generation prompt opens reasoning.
-pub fn escape_message(tokenizer: &Tokenizer, message: &Value, is_block_open: Option<bool>) -> Value {
+/// `may_close_block` is `None` unless the output continues `message`, and then whether its text can start with reasoning.
+pub fn escape_message(tokenizer: &Tokenizer, message: &Value, may_close_block: Option<bool>) -> Value {
     let mut escaped = escape_value(tokenizer, message.clone());
     if let Some(Value::String(content)) = escaped.get_mut("content").filter(|_| message["role"] == "assistant") {
-        escape_reasoning_markers(content, is_block_open.filter(|_| message["reasoning_content"].is_null()));
+        escape_reasoning_markers(content, may_close_block.filter(|_| message["reasoning_content"].is_null()));
     }
     for (index, call) in message["tool_calls"].as_array().into_iter().flatten().enumerate() {
         if let Some(json) = call["function"]["arguments"].as_str() {
@@ -62,13 +62,13 @@ pub fn escape_message(tokenizer: &Tokenizer, message: &Value, is_block_open: Opt
 }
 
 /// Templates take all text before an assistant's last `THINK_END` for reasoning, and omit it. Only a leading block is.
-/// In a continued message, so is a leading `THINK_END`, and if `is_block_open` the text up to one that ends a line.
-fn escape_reasoning_markers(content: &mut String, is_block_open: Option<bool>) {
+/// In a continued message, so is a leading `THINK_END`, and if `may_close_block` the text up to one that ends a line.
+fn escape_reasoning_markers(content: &mut String, may_close_block: Option<bool>) {
     let block_end = content.find(THINK_END).map_or(content.len(), |index| index + THINK_END.len());
     let (block, rest) = content.split_at(block_end);
     let ends_line = block.ends_with(THINK_END) && (rest.is_empty() || rest.starts_with(['\r', '\n']));
-    let closes_prompt = is_block_open
-        .is_some_and(|is_open| block.trim() == THINK_END || is_open && ends_line && !block.contains(THINK_START));
+    let closes_prompt = may_close_block
+        .is_some_and(|may_close| block.trim() == THINK_END || may_close && ends_line && !block.contains(THINK_START));
     let has_block = closes_prompt || content.trim_start().starts_with(THINK_START);
     let answer = content.split_off(if has_block { block_end } else { 0 });
     let escape_marker = |text: String, marker: &str| text.replace(marker, &marker.replace('<', &format_escape('<')));

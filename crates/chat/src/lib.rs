@@ -282,9 +282,11 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
     let escape = |value: &Value| escape::escape_value(tokenizer, value.clone());
     let original_messages = continuation::remove_continued_calls(input, renderer);
     let is_continued = |index: usize| input.continues_final_message && index + 1 == original_messages.len();
-    let is_block_open = renderer.opens_reasoning(input.enable_thinking.or(input.default_thinking));
+    let enable_thinking = input.enable_thinking.or(input.default_thinking);
+    let is_block_open = renderer.opens_reasoning(enable_thinking);
+    let may_close_block = is_block_open || enable_thinking != Some(false) && renderer.capabilities.renders_final_block;
     let escape_message = |(index, message): (usize, &Value)| {
-        escape::escape_message(tokenizer, message, is_continued(index).then_some(is_block_open))
+        escape::escape_message(tokenizer, message, is_continued(index).then_some(may_close_block))
     };
     let mut messages: Vec<Value> = original_messages.iter().enumerate().map(escape_message).collect();
     if let Some(images) = &input.images {
@@ -302,7 +304,7 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
             harmony_reply = continuation::write_harmony_reply(input, [message, original], renderer, tokenizer);
             messages.pop_if(|_| harmony_reply.is_some());
         } else {
-            follows_call = continuation::move_calls_to_text(message, original, renderer, tokenizer, is_block_open);
+            follows_call = continuation::move_calls_to_text(message, original, renderer, tokenizer, may_close_block);
         }
     }
     if let Some(message) = messages.last_mut().filter(|message| {
@@ -325,8 +327,7 @@ fn render_prompt(renderer: &Renderer, tokenizer: &Tokenizer, input: &ChatInput) 
         history::describe_response_schema(&mut messages, &escape(&response.schema));
     }
     // With thinking off, a template would close the block that is to be continued.
-    let has_own_block = reasoning_prefix.is_some() || closed_reasoning.is_some();
-    let enable_thinking = if has_own_block { Some(true) } else { input.enable_thinking.or(input.default_thinking) };
+    let enable_thinking = if reasoning_prefix.is_some() { Some(true) } else { enable_thinking };
     let [bos_text, eos_text] = tokenizer.get_boundary_texts().map(|text| escape::mark_control_tokens(tokenizer, &text));
     let mut variables = renderer::build_common_variables([&bos_text, &eos_text], input.unix_seconds, enable_thinking);
     variables.insert("add_generation_prompt".to_owned(), (!continues_answer).into());

@@ -56,8 +56,10 @@ impl ReplyValidator {
     }
 
     fn filter_character(&mut self, character: &str) -> String {
-        self.is_in_indentation = character == "\n" && !self.zero_filter.is_in_string()
-            || self.is_in_indentation && matches!(character, " " | "\t");
+        if self.zero_filter.is_in_string() && matches!(character, "\n" | "\t" | "\r") {
+            return character.escape_default().collect();
+        }
+        self.is_in_indentation = character == "\n" || self.is_in_indentation && matches!(character, " " | "\t");
         if self.is_in_indentation { String::new() } else { self.zero_filter.push_text(character, "") }
     }
 

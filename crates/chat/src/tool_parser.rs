@@ -2,7 +2,7 @@
 
 use super::argument_type::{convert_text, find_other_reading, join_arguments};
 use super::function_table::FunctionTable;
-use super::json_text::compact_json;
+use super::json_text::{compact_json, convert_python_literal};
 use super::leading_zeros::replace_leading_zeros;
 use super::output_parser::{OutputEvent, Progress};
 use super::scanner::{Mismatch, ScanResult};
@@ -227,7 +227,7 @@ impl ToolParser {
                 let (text, alternatives) =
                     (tags.strip_delimiters(text), function.list_argument_alternatives(argument_name, is_match));
                 let stated_json = match field {
-                    Field::RawJson => compact_json(text),
+                    Field::RawJson => compact_json(text).or_else(|| convert_python_literal(text)),
                     _ => tags.json_name_end.map(|_| Value::from(text).to_string()),
                 };
                 let is_valid =

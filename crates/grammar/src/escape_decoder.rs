@@ -17,9 +17,28 @@ const INVALID_ESCAPE: &[u8] = br"\q";
 const ESCAPED_RANGES: [RangeInclusive<u32>; 3] = [0x2F..=0x2F, 0x80..=0xD7FF, 0xE000..=0x10FFFF];
 /// Of which one follows every number in JSON or between tags.
 const NUMBER_ENDS: &[u8] = b",}]\n<";
-/// The tokens that models write unescaped in a JSON string, each with the escape of its first character.
-const RAW_WHITESPACE: [[&[u8]; 2]; 3] = [[b"\n", br"\n"], [b"\n\n", br"\n"], [b"\t", br"\t"]];
+/// The bytes that models write unescaped in a JSON string, each with its escape.
+const RAW_WHITESPACE: [(u8, &[u8]); 3] = [(b'\n', br"\n"), (b'\t', br"\t"), (b'\r', br"\r")];
+/// The Lark comment with which a grammar lets those override its mask.
+const RAW_WHITESPACE_COMMENT: &str = "// raw whitespace";
 const UNICODE_ESCAPE_BYTES: usize = 6;
+
+/// Lets a model that insists on an unescaped line break or tab write it in a JSON string of `grammar`. The reader of the
+/// output must escape it.
+pub fn allow_raw_whitespace(grammar: &mut String) {
+    grammar.extend([RAW_WHITESPACE_COMMENT, "\n"]);
+}
+
+pub fn is_raw_whitespace_allowed(grammar: &str) -> bool {
+    grammar.lines().any(|line| line == RAW_WHITESPACE_COMMENT)
+}
+
+/// `token` with the escapes of `RAW_WHITESPACE`. `None` unless it consists of those bytes and spaces, and has one.
+fn escape_whitespace(token: &[u8]) -> Option<Vec<u8>> {
+    let find_escape = |byte: &u8| RAW_WHITESPACE.iter().find(|(raw, _)| raw == byte).map(|&(_, escape)| escape);
+    let parts = token.iter().map(|byte| find_escape(byte).or((*byte == b' ').then_some(b" ")));
+    Some(parts.collect::<Option<Vec<_>>>()?.concat()).filter(|text| text != token)
+}
 
 /// The tokens of one vocabulary that the decoder needs.
 pub struct EscapeTokens {
@@ -29,6 +48,8 @@ pub struct EscapeTokens {
     /// Those that contain `\/` or `\u`, or that end with a backslash after the punctuation of JSON.
     escape_tokens: Vec<u32>,
     marker_tokens: Vec<u32>,
+    /// Each with the result of `escape_whitespace`.
+    whitespace_tokens: Vec<(u32, Vec<u8>)>,
 }
 
 impl EscapeTokens {
@@ -42,7 +63,9 @@ impl EscapeTokens {
         let escape_tokens = (0..trie.vocab_size() as u32).filter(has_escape).collect();
         let is_marker = |&id: &u32| str::from_utf8(trie.token(id)).is_ok_and(is_format_marker);
         let marker_tokens = (0..trie.vocab_size() as u32).filter(is_marker).collect();
-        Self { environment, byte_tokens, escape_tokens, marker_tokens }
+        let add_escapes = |id| Some((id, escape_whitespace(trie.token(id))?));
+        let whitespace_tokens = (0..trie.vocab_size() as u32).filter_map(add_escapes).collect();
+        Self { environment, byte_tokens, escape_tokens, marker_tokens, whitespace_tokens }
     }
 }
 
@@ -86,11 +109,12 @@ pub struct EscapeDecoder {
     tokens: Arc<EscapeTokens>,
     state: EscapeState,
     position: Position,
+    allows_raw_whitespace: bool,
 }
 
 impl EscapeDecoder {
-    pub fn new(matcher: Matcher, tokens: Arc<EscapeTokens>) -> Self {
-        Self { matcher, tokens, state: EscapeState::Outside, position: Position::BeforeValue }
+    pub fn new(matcher: Matcher, tokens: Arc<EscapeTokens>, allows_raw_whitespace: bool) -> Self {
+        Self { matcher, tokens, state: EscapeState::Outside, position: Position::BeforeValue, allows_raw_whitespace }
     }
 
     pub fn compute_mask(&mut self) -> Result<SimpleVob, GrammarError> {
@@ -116,21 +140,26 @@ impl EscapeDecoder {
         self.matcher.get_error().map_or(Ok(mask), |error| Err(convert_error(error)))
     }
 
-    /// Each of `RAW_WHITESPACE` that `mask` refuses in a JSON string, with the token that starts its escape. Without that
-    /// substitute, the next most likely token is often the closing quote.
-    pub fn list_escape_substitutes(&mut self, mask: &SimpleVob) -> Vec<(u32, u32)> {
-        let tokens = self.tokens.clone();
-        let trie = tokens.environment.tok_trie();
-        let find_substitute = |[text, escape]: [&[u8]; 2]| {
-            let id = trie.token_id(text).filter(|&id| !mask.is_allowed(id))?;
-            let mut starts = [escape, &escape[..1]].into_iter().filter_map(|start| trie.token_id(start));
-            let substitute_id = starts.find(|&id| mask.is_allowed(id))?;
-            (matches!(self.state, EscapeState::Outside)
-                && self.accepts_text(escape)
-                && !self.accepts_text(INVALID_ESCAPE))
-            .then_some((id, substitute_id))
-        };
-        RAW_WHITESPACE.into_iter().filter_map(find_substitute).collect()
+    /// In a JSON string, each token of raw whitespace with the token of its first escape, if there is one. Without that
+    /// substitute, the next most likely token is often the closing quote. Also returns those that can override `mask`.
+    pub fn list_whitespace_alternatives(&mut self, mask: &SimpleVob) -> (Vec<(u32, u32)>, Vec<u32>) {
+        let (tokens, mut substitutes, mut overrides) = (self.tokens.clone(), Vec::new(), Vec::new());
+        let whitespace_tokens = if self.is_in_json_string() { &tokens.whitespace_tokens[..] } else { &[] };
+        for (id, text) in whitespace_tokens.iter().filter(|&&(id, _)| !mask.is_allowed(id)) {
+            let escape = Some(&text[..2]).filter(|escape| escape[0] == b'\\');
+            let substitute_id = escape.and_then(|escape| tokens.environment.tok_trie().token_id(escape));
+            substitutes
+                .extend(substitute_id.filter(|&id| mask.is_allowed(id)).map(|substitute_id| (*id, substitute_id)));
+            overrides.extend((self.allows_raw_whitespace && self.accepts_text(text)).then_some(id));
+        }
+        (substitutes, overrides)
+    }
+
+    /// Whether the text ends outside an escape, in a JSON string that can have whitespace.
+    fn is_in_json_string(&mut self) -> bool {
+        matches!(self.state, EscapeState::Outside)
+            && RAW_WHITESPACE.into_iter().any(|(_, escape)| self.accepts_text(escape))
+            && !self.accepts_text(INVALID_ESCAPE)
     }
 
     pub fn accept_token(&mut self, id: u32) -> Result<(), GrammarError> {
@@ -139,6 +168,11 @@ impl EscapeDecoder {
         // llguidance stops where only a stop token can follow, and then refuses even that token.
         if self.matcher.is_stopped() && !self.matcher.is_error() && trie.eos_tokens().contains(&id) {
             return Ok(());
+        }
+        if let Some(text) = self.allows_raw_whitespace.then(|| escape_whitespace(trie.token(id))).flatten()
+            && self.is_in_json_string()
+        {
+            return self.accept_verbatim_text(&text);
         }
         let build_error = || convert_error(format!("token {id} cannot follow"));
         let (text, state) = self.decode_token(trie.token(id)).ok_or_else(build_error)?;

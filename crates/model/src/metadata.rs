@@ -8,7 +8,7 @@
 mod format_1;
 
 use crate::error::invalid;
-use crate::safetensors::{deepseek_v4, deepseek_v4_wording::WORDING_COMMENT};
+use crate::safetensors::{ENCODER_NAME, deepseek_v4, deepseek_v4_wording::WORDING_COMMENT};
 use crate::{EmbeddingSettings, ModelError, ModelHeader, Result, SamplingDefaults};
 use layerpool_tokenizer::{Alphabet, QWEN2_PATTERN, QWEN35_PATTERN, SpacePrefix, Vocabulary};
 use serde::{Deserialize, Serialize};
@@ -45,6 +45,17 @@ impl ModelMetadata {
         let mut bytes = [&MAGIC[..], &[FORMAT_VERSION]].concat();
         rmp_serde::encode::write_named(&mut bytes, self).expect("plain data always serializes");
         postcard::to_extend(&self.vocabulary.tables, bytes).expect("plain data always serializes")
+    }
+
+    /// Names the file without which the model's prompts differ from its publisher's.
+    pub fn describe_missing_file(&self) -> Option<String> {
+        (self.chat_template.as_deref() == Some(deepseek_v4::CHAT_TEMPLATE)).then(|| {
+            format!(
+                "{} was selected without its publisher's {ENCODER_NAME}, so its instructions for tools and \
+                 reasoning_effort have other words; put that file into its directory, and run `layerpool model set`",
+                self.header.name
+            )
+        })
     }
 
     /// Sets `ModelHeader::metadata_bytes`. The largest value has the longest encoding, which gives an upper bound.

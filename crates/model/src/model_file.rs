@@ -1,11 +1,9 @@
 //! An opened model.
 
 use crate::bytes::{Extent, FileRange, FileVersion};
-use crate::error::require;
 use crate::file_set::read_local_model;
 use crate::manifest::{KnownHashes, compute_manifest, hash_chunk, locate_chunks, read_or_compute_manifest};
 use crate::progress::map_in_parallel;
-use crate::safetensors::{ENCODER_NAME, deepseek_v4};
 use crate::{
     FormerDefaults, MetadataEncoding, ModelConfig, ModelHeader, ModelMetadata, ProgressCallback, Result, TensorInfo,
 };
@@ -140,18 +138,6 @@ impl ModelFile {
     fn decode_metadata(&self) -> Result<ModelMetadata> {
         let content = &self.shards[&ShardKey::Metadata];
         ModelMetadata::decode_stream(content.clone(), content.get_length() as usize)
-    }
-
-    /// Fails if the files lack a part of the model's prompts. A model that is already selected keeps serving without it.
-    pub fn check_selectable(&self) -> Result<()> {
-        let lacks_wording = self.header.config.compressed_attention.is_some()
-            && self.decode_metadata()?.chat_template.as_deref() == Some(deepseek_v4::CHAT_TEMPLATE);
-        require!(
-            !lacks_wording,
-            "the model's instructions for tools and reasoning_effort are in neither {ENCODER_NAME} nor \
-             chat_template.jinja; copy one of these files from its publisher"
-        );
-        Ok(())
     }
 
     pub fn get_header(&self) -> &ModelHeader {

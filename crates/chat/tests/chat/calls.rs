@@ -445,6 +445,8 @@ fn tagged_argument_has_a_type_of_its_schema() {
         (json!({"allOf": [{"enum": ["1", 2]}]}), "1", json!("1"), false),
         (json!({"type": ["integer", "null"]}), "None", Value::Null, false),
         (json!({"type": "string", "enum": ["3.9"]}), "3.10", json!("3.10"), false),
+        (json!({"anyOf": [list, string]}), "['a']", json!(["a"]), false),
+        (json!({"anyOf": [list, {"enum": ["all"]}]}), "[1]", json!([1]), false),
         (json!({"type": "STRING"}), "10115", json!("10115"), false),
         (json!({"type": "INTEGER"}), "10115", json!(10115), true),
         (string.clone(), "\"a\"", json!("\"a\""), false),

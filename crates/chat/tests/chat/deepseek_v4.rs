@@ -55,8 +55,9 @@ fn the_stated_type_applies_to_null_and_to_a_value_that_is_invalid_in_both_types(
         json!({"path": {"type": "string"}, "days": {"type": "integer"}, "version": {"enum": ["3.9"]}}),
         false,
     );
-    let output = write_block(&[("path", false, "null"), ("days", true, "1.5"), ("version", true, "3.10")]);
-    let expected = build_call(json!({"path": null, "days": "1.5", "version": "3.10"}));
+    let output =
+        write_block(&[("path", false, "null"), ("days", true, "1.5"), ("version", true, "3.10"), ("a", false, "None")]);
+    let expected = build_call(json!({"path": null, "days": "1.5", "version": "3.10", "a": null}));
     assert_eq!(parse_output(TEMPLATE, &input, &output), [expected]);
 }
 

@@ -202,6 +202,13 @@ fn fragment_of_a_continued_call_is_omitted_whatever_its_spelling() {
 }
 
 #[test]
+fn bracket_before_a_call_is_no_fragment() {
+    let mut message = build_call_message(&["f"], "{}");
+    message["content"] = "a\n<".into();
+    assert!(render_messages(PLAIN, vec![message]).unwrap().contains("a\n<\n<tool_call>"));
+}
+
+#[test]
 fn markers_of_a_continued_call_are_control_tokens() {
     let markers = ["<|tool_calls_section_begin|>", "<|tool_call_begin|>", "<|tool_call_argument_begin|>"];
     let (tokenizer, [start, call, arguments]) = (build_tokenizer(&markers, TokenKind::Control), markers);
@@ -397,6 +404,25 @@ fn continued_message_can_close_the_reasoning_of_the_prompt() {
     let prompt =
         render_template(&open_source, &continue_message(&input, build_message("assistant", "So\n</think>\nA")));
     assert_eq!(prompt.unwrap(), "[user]Q;[assistant]So\n</think>\nA");
+}
+
+#[test]
+fn closed_block_of_a_continued_message_does_not_turn_thinking_on() {
+    let source = "{{ 'Think.' if enable_thinking }}{% for m in messages %}{{ '<think></think>' if m.role == 'assistant' }}{{ m.content }}\
+        {% endfor %}{{ ('<think>\n' if enable_thinking else '<think>\n\n</think>\n\n') if add_generation_prompt }}";
+    let input = ChatInput { enable_thinking: Some(false), ..Default::default() };
+    for content in ["<think>\n\n</think>\n\n", "<think>\nSo\n</think>\n\nA"] {
+        let prompt = render_template(source, &continue_message(&input, build_message("assistant", content)));
+        assert_eq!(prompt.unwrap(), format!("Q{content}"));
+    }
+}
+
+#[test]
+fn template_that_opens_no_block_renders_the_reasoning_that_a_continued_message_closes() {
+    let content = "('<think>' ~ m.content.split('<think>')[-1] if '</think>' in m.content else m.content)";
+    let input = continue_message(&ChatInput::default(), build_message("assistant", "So\n</think>\nA"));
+    let prompt = render_template(&PLAIN.replace("m.content", content), &input).unwrap();
+    assert_eq!(prompt, "[user]Q;[assistant]<think>So\n</think>\nA");
 }
 
 #[test]

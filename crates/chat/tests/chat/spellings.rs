@@ -187,7 +187,9 @@ fn escape_gets_the_logit_of_a_line_feed_or_a_tab_in_a_string() {
     let grammar = ChatTemplate::new("", None).unwrap().encode_chat(&tokenizer, &input).unwrap().grammar.unwrap();
     for (text, byte, expected) in [
         ("[\"a", b'\n', Some(256)),
-        ("[\"<a", b'\t', Some(b'\\'.into())),
+        ("[\"<a", b'\n', Some(256)),
+        // The model could continue a lone backslash with any escape.
+        ("[\"a", b'\t', None),
         ("[\"a\\", b'\n', None),
         ("[\"a\"", b'\n', Some(b'\n'.into())),
     ] {
@@ -198,6 +200,15 @@ fn escape_gets_the_logit_of_a_line_feed_or_a_tab_in_a_string() {
         matcher.mask_logits(&mut logits).unwrap();
         assert_eq!(logits.iter().position(|&logit| logit == 1.0), expected, "{text}");
     }
+}
+
+#[test]
+fn raw_whitespace_on_which_a_model_insists_is_escaped_in_a_response() {
+    let schema = json!({"type": "array", "items": {"type": "string", "maxLength": 7}});
+    let input = ChatInput { response_schema: Some(ResponseSchema { schema, is_strict: true }), ..Default::default() };
+    let events = parse_preferred_output("", &input, "[\n  \"a\tb\r\n c\"]", 7.0);
+    assert_eq!(events, Some(vec![Text(r#"["a\tb\r\n c"]"#.into())]));
+    assert_eq!(parse_preferred_output("", &input, "[\"abcdefg\n\"]", 7.0), None);
 }
 
 #[test]
@@ -233,6 +244,26 @@ fn invalid_number_is_masked_or_fails_the_reply() {
             );
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug json-spelling-masked")]
+fn integer_can_have_an_exponent_whatever_its_logit() {
+    assert!(is_value_allowed(&json!({"type": "integer"}), "1e3"), "known bug json-spelling-masked");
+}
+
+#[test]
+#[should_panic(expected = "known bug json-spelling-masked")]
+fn number_can_have_a_leading_zero_whatever_its_logit() {
+    assert!(is_value_allowed(&json!({"type": "integer", "minimum": 1}), "09"), "known bug json-spelling-masked");
+}
+
+#[test]
+#[should_panic(expected = "known bug masked-whitespace-empties-json")]
+fn raw_tab_in_a_call_is_escaped_without_a_token_for_its_escape() {
+    let input = build_find_input(json!({"a": {"type": "string"}}), true);
+    let events = parse_preferred_output(MISTRAL_3, &input, "[TOOL_CALLS]find[ARGS]{\"a\": \"b\tc\"}", 7.0);
+    assert_eq!(events, Some(vec![build_call(json!({"a": "b\tc"}))]), "known bug masked-whitespace-empties-json");
 }
 
 #[test]

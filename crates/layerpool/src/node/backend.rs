@@ -124,7 +124,9 @@ impl Backend for Node {
     }
 
     fn get_status(&self) -> ClusterStatus {
-        self.status.build_status(&self.owner)
+        let mut status = self.status.build_status(&self.owner);
+        status.warnings.extend(self.get_model().ok().and_then(|model| model.warning.clone()));
+        status
     }
 
     fn find_plan(&self, epoch: u64) -> Option<PlanRecord> {

@@ -109,11 +109,17 @@ fn template_has_the_instructions_of_the_checkpoint() {
 }
 
 #[test]
-fn checkpoint_without_its_instructions_cannot_be_selected() {
-    let model = open_edited("deepseek4", |_, _| {}).unwrap();
-    model.check_selectable().unwrap();
-    let (mut metadata, mut opener) = (model.get_metadata().clone(), |_: &str| unreachable!("there is no file"));
-    metadata.chat_template = Some(crate::safetensors::read_encoder_template(&[].into(), &mut opener).unwrap());
-    let shards = [(layerpool_types::ShardKey::Metadata, Extent::from_bytes(metadata.encode_bytes()))];
-    assert_error(ModelFile::new(metadata, shards.into()).check_selectable(), crate::safetensors::ENCODER_NAME);
+fn checkpoint_without_its_instructions_names_the_missing_file() {
+    let mut metadata = open_edited("deepseek4", |_, _| {}).unwrap().get_metadata().clone();
+    assert_eq!(metadata.describe_missing_file(), None);
+    let template = crate::safetensors::read_encoder_template(&[].into(), &mut |_| unreachable!("there is no file"));
+    metadata.chat_template = template.ok();
+    assert!(metadata.describe_missing_file().unwrap().contains(crate::safetensors::ENCODER_NAME));
+}
+
+#[test]
+#[should_panic(expected = "known bug publisher-wording-differs")]
+fn checkpoint_without_its_instructions_does_not_get_other_words() {
+    let template = crate::safetensors::read_encoder_template(&[].into(), &mut |_| unreachable!("there is no file"));
+    assert!(!template.is_ok_and(|source| source.contains("To call tools")), "known bug publisher-wording-differs");
 }

@@ -76,7 +76,6 @@ impl ShardSupply {
         let replacement_guard = self.verify_unverified_models(&request.source).await;
         let (store, location) = (self.store.clone(), request.source.clone());
         let hash_source = self.read_source(request.source.parse()?, false, None, move |file, report_progress| {
-            file.check_selectable()?;
             let manifest = Arc::new(file.compute_manifest(report_progress)?);
             let location = file.get_exact_source().map_or(location, String::from);
             let key = SourceKey { location, model: manifest.compute_hash() };
