@@ -339,16 +339,30 @@ fn answer_outlasts_the_loss_of_a_stage_at_the_start_of_a_drain_of_another() {
     });
 }
 
-#[test]
-#[should_panic(expected = "known bug streams-fail-beside-two-commands")]
-fn answer_outlasts_the_loss_of_a_stage_after_the_drain_of_its_spare() {
+/// `withdraw_spare` is given the only spare on which the answer's plan covers the lost stage.
+fn lose_stage_after_its_spare(withdraw_spare: fn(&mut World, usize)) {
     let (mut world, target, spare) = start_answer_with_two_spares();
-    world.start_command(Command::Drain, spare);
+    withdraw_spare(&mut world, spare);
     world.run_seconds(60);
     world.kill_processes([target]);
     world.run_seconds(90);
     assert!(world.is_fully_serving());
     assert!(world.is_answer_running(), "known bug streams-fail-beside-two-commands");
+}
+
+#[test]
+#[should_panic(expected = "known bug streams-fail-beside-two-commands")]
+fn answer_outlasts_the_loss_of_a_stage_after_the_drain_of_its_spare() {
+    lose_stage_after_its_spare(|world, spare| world.start_command(Command::Drain, spare));
+}
+
+#[test]
+#[should_panic(expected = "known bug streams-fail-beside-two-commands")]
+fn answer_outlasts_the_loss_of_a_stage_after_its_spare_has_lowered_its_budget() {
+    lose_stage_after_its_spare(|world, spare| {
+        world.machines[spare].budget_bytes /= 4;
+        world.publish_facts(spare);
+    });
 }
 
 #[test]
