@@ -160,3 +160,7 @@ A model that did not write 6225e1e3 read it, with the pool's code that it calls.
 | Test | Was the old one wrong? | Verdict |
 | --- | --- | --- |
 | The stage simulation's seeds | Yes: a step ran for real time, so no seed replayed | As strict. Seeds and assertions are unchanged, and a node runs the same call as before. The simulation has one thread, and each call with no duration runs one task, so no clock remains on that path. **The count of 12 was chosen after the failure,** and the test of shared passes still relies on one of six seeds merging a pass, though now on every run alike. The replay test compares the runs' counters, not their events |
+
+**The laptop's speeds (H73)** cannot have their original values again. The test first failed when c0c44811 charged a departure with a takeover instead of a failed answer, which was intended.
+With the former charge restored for one run, the break-even speeds are 2.05 with shards and 2.25 without, against 2.0 and 2.19 today. The original assertion needs over 2.3 without shards,
+so that charge explains at most half of the shift. The rest was not traced; the wireless download rate has also changed since. Today's assertions imply the other three of the original four.
