@@ -10,6 +10,8 @@ Status: fixed. Digits whose spacing a file leaves ambiguous are marked.
 
 **Fix.** By positions, a gap of 0.21 em or more is letter spacing only if the run has space glyphs, or has three or more letters, no digit, and gaps under 0.3 em. Five glyphs that start with letters may have 0.35 em. `spacing.rs` adds what the operators say, as marked content that the interpreter passes on. Chromium and LibreOffice write every space as a glyph, so the median gap within one of their text objects is spacing. In files of programs that lay out text themselves, so is a `Tc` of 0.15 to 0.6 em on a string of three or more bytes.
 
+Cells without padding joined "4" and "1800" across a border of one pixel. A number that starts a text object 0.04 em or more after the previous one is now a word of its own, unless its neighbors have the same spacing.
+
 **The ambiguous case.** groff writes the list "1 2 3 4 5 6" as `2.5 0 (123456) ashow`, which is also how PostScript spaces one number. Ghostscript turns `ashow` into `Tc`, so one file stands for both texts. Other programs convert or merge such output, so an unknown producer counts as one of them. Those files are read as they look: a split keeps every digit apart, and a join would invent a number. Text in a form XObject is also judged by positions alone. In both cases, a note at the top of the page quotes each run of three or more evenly spaced digits, and says that it may be one number or several.
 
 **Cost.** Each page's operators are parsed once more.

@@ -10,6 +10,10 @@ Id: KB33, KB46 (the planner's parts). Status: open.
 memory bus, whereas the cost model takes them for separate machines. No run on separate machines has checked this. A later `predict-uniform` beside compilers and other clusters
 was 124% too high for one session and 241% for six, so it says nothing about the model; there too a token computed 46% longer among six. For the second, see [the guess](../real-size-predictions.md#first-tokens); a constant fitted to one run would fix only the test.
 
+**Why no code changed.** One node on an idle core, with one layer of `synthetic:studio`, took 112 s for 32,000 tokens, and `plan` had predicted 125 s from that node's own measurements: 11% too late, in one run. So the model meets its goal at that length with today's inputs.
+The recorded case has no such inputs. Its attention rate is converted from another kernel and head size, and its machines are gone, so only a fitted constant could pass it.
+For the first error, nodes would have to know that they share a memory bus, and measure it together. Only the testbed runs several on one machine.
+
 | Changed test, read by a model that wrote neither it nor the change | Verdict |
 | --- | --- |
 | The tolerance of 25% for that prompt | Loosened. It is 20% again, in a test that is expected to fail, and that really fails above 25% |

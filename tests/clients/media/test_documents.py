@@ -606,6 +606,8 @@ def test_formulas_cells_and_icons_are_read_or_marked_as_chromium_shows_them(node
         (f"<div style='columns: 2; gap: 12px'>{options}</div>", "Milk ☑ Nuts ☐ Eggs ☐ Soy ☑"),
         ("<span style='font-size: 28px'>49</span><span style='vertical-align: -4px'>EUR</span>", "49EUR"),
         ("<p style='font: 16px/1 Liberation Mono'>a <u>1234</u> b<br>c 5678 d", "a 1234 b c 5678 d"),
+        ("<table cellspacing=1 cellpadding=0><tr><td>4<td>1800</table>", "4 1800"),
+        ("<p style='letter-spacing: .06em'>12<b>34</b> and 5<i>6</i>7", "1234 and 567"),
         ("<ul><li>Oak<ul><li>Ash</ul></ul><p style='border: 2px solid; border-radius: 9px'>Elm", "Oak Ash Elm"),
         ("<p style='opacity: .5; letter-spacing: .3em'>1204", SPACED_DIGITS_NOTE % "1 2 0 4" + " 1 2 0 4"),
     ]

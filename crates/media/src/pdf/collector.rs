@@ -8,7 +8,9 @@ use super::graphics::{Figure, Graphics, SymbolNumbers};
 use super::marks::SmallShapes;
 use super::placement::insert_marks;
 use super::rules::Rules;
-use super::spacing::{SPACED_TEXT_TAG, UNCERTAIN_SPACING_TAG, list_spaced_digits, measure_median_spacing};
+use super::spacing::{
+    SPACED_TEXT_TAG, UNCERTAIN_SPACING_TAG, list_spaced_digits, measure_median_spacing, separate_numbers,
+};
 use super::visibility::{PaintedAreas, is_colorless};
 use hayro_interpret::font::{self, GlyphRun, PositionedGlyph};
 use hayro_interpret::hayro_cmap::{BfString, WritingMode};
@@ -142,6 +144,7 @@ impl GlyphCollector {
         let mut glyphs = Vec::from_iter(self.glyphs.into_iter().map(|drawn| drawn.glyph));
         join_accents(&mut glyphs);
         join_vertical_text(&mut glyphs);
+        separate_numbers(&mut glyphs);
         self.rules.mark_struck_text(&mut glyphs);
         notes.extend(join_formulas(&mut glyphs, &self.bars));
         join_scripts(&mut glyphs, &self.bars);

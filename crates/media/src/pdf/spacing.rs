@@ -13,8 +13,12 @@ pub const SPACED_TEXT_TAG: &str = "LayerpoolSpacedText";
 /// Of those in which a regular gap may be either.
 pub const UNCERTAIN_SPACING_TAG: &str = "LayerpoolUncertainSpacing";
 const MIN_SPACED_DIGIT_COUNT: usize = 3;
+/// How many glyphs on each side of a gap may show that it is letter spacing.
+const SPACING_SEARCH_COUNT: usize = 8;
 /// In font sizes.
 const MAX_GAP_DIFFERENCE: f64 = 0.08;
+/// Between two runs of one word, which only rounding separates.
+const MAX_RUN_GAP: f64 = 0.04;
 const LETTER_SPACINGS: RangeInclusive<f64> = 0.1..=1.05;
 /// A larger `Tc` may be the distance between the columns of a table.
 const CHARACTER_SPACINGS: RangeInclusive<f64> = 0.15..=0.6;
@@ -128,4 +132,30 @@ pub fn list_spaced_digits(glyphs: &[&Glyph]) -> Vec<String> {
     };
     let write_run = |run: &[&Glyph]| Vec::from_iter(run.iter().map(|glyph| glyph.text.as_str())).join(" ");
     glyphs.chunk_by(is_spaced).filter(is_uncertain).map(write_run).collect()
+}
+
+/// Adds a space before a number that starts a run slightly after the previous one, as in cells without padding.
+pub fn separate_numbers(glyphs: &mut Vec<Glyph>) {
+    let get_gap = |index: usize| measure_gap(&glyphs[index - 1], &glyphs[index]);
+    let is_in_run =
+        |index: usize| (1..glyphs.len()).contains(&index) && glyphs[index - 1].run_index == glyphs[index].run_index;
+    let starts_number = |&index: &usize| {
+        let (previous, next, gap) = (&glyphs[index - 1], &glyphs[index], get_gap(index));
+        let is_letter_spacing = |other: usize| is_in_run(other) && (get_gap(other).x - gap.x).abs() < MAX_RUN_GAP / 2.0;
+        previous.run_index.zip(next.run_index).is_some_and(|(left, right)| left != right)
+            && (MAX_RUN_GAP..=*KERNING_RANGE.end()).contains(&gap.x)
+            && gap.y.abs() < MAX_RUN_GAP
+            && previous.text.ends_with(|last: char| last.is_ascii_alphanumeric())
+            && next.text.starts_with(char::is_numeric)
+            && !(index.saturating_sub(SPACING_SEARCH_COUNT)..=index + SPACING_SEARCH_COUNT).any(is_letter_spacing)
+    };
+    for index in Vec::from_iter((1..glyphs.len()).rev().filter(starts_number)) {
+        let space = Glyph {
+            text: " ".into(),
+            left: glyphs[index - 1].right,
+            right: glyphs[index].left,
+            ..glyphs[index].clone()
+        };
+        glyphs.insert(index, space);
+    }
 }
