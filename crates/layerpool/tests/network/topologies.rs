@@ -358,7 +358,12 @@ async fn leader_whose_firewall_starts_later_commits_large_commands() -> Result<(
         return Ok(());
     }
     let testbed = create_testbed(&[CABLE; 4])?;
-    let mut cluster = start_cluster(&testbed, 0..4).await?;
+    let mut cluster = prepare_cluster(&testbed, 0..4)?;
+    cluster.start_creator().await?;
+    // No shard can be fetched through a firewall, which the next test shows.
+    cluster.nodes[1..].iter_mut().for_each(|node| node.role_arguments.push("--model=synthetic:micro".into()));
+    cluster.start_remaining_nodes()?;
+    wait_for_answer(&mut cluster).await?;
     // The second command runs on a machine that accepts no connection either.
     for (context_tokens, has_sender_firewall) in [(256, false), (128, true)] {
         let status = cluster.wait_for_status("a leader exists", TIMEOUT, |status| status.leader.is_some()).await?;
@@ -376,6 +381,30 @@ async fn leader_whose_firewall_starts_later_commits_large_commands() -> Result<(
         (0..4).try_for_each(|index| testbed.get_network()?.get_namespace(index).run_nft("flush ruleset"))?;
     }
     Ok(())
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug leader-behind-late-firewall")]
+async fn layers_leave_a_machine_whose_firewall_hides_their_only_copy() {
+    let start_and_block = async || {
+        let testbed = create_testbed(&[CABLE; 2])?;
+        let mut cluster = prepare_cluster(&testbed, 0..2)?;
+        cluster.nodes[0].budget_bytes = 100_000_000;
+        cluster.nodes[1].extra_arguments.push("--disk=1MB".into());
+        cluster.start_creator().await?;
+        cluster.wait_until_serving(TIMEOUT).await?;
+        cluster.start_remaining_nodes()?;
+        wait_for_answer(&mut cluster).await?;
+        add_input_rules(&testbed, 0, "iifname eth0 tcp flags syn / syn,ack drop")?;
+        let node = &mut cluster.nodes[1];
+        node.kill_process();
+        (node.extra_arguments, node.budget_bytes) = (vec!["--disk=1GB".into()], 100_000_000);
+        node.start_process()?;
+        anyhow::Ok(tokio::time::timeout(Duration::from_secs(45), wait_for_answer(&mut cluster)).await.is_ok())
+    };
+    let is_served = !skip_unless_root("layers_leave_a_machine_whose_firewall_hides_their_only_copy")
+        && start_and_block().await.unwrap();
+    assert!(is_served, "known bug leader-behind-late-firewall");
 }
 
 #[tokio::test]
