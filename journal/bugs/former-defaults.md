@@ -28,6 +28,7 @@ right for every model that Qwen publishes. The same holds for Granite's multipli
 **The files correct it.** A later release had stopped following the files, so the wrong default served also beside them: a two-layer `qwen3_moe` that 4ac58ba had selected gave the same wrong text on 910bf054.
 A member whose files have the model's weights now compares the stored configuration with theirs (`former_defaults.rs` in crates/model and in node/models). If the selection has no recorded source, and the two differ only in settings whose keys
 `config.json` omits, the model is treated like a damaged one: no node routes to it, and that member selects the files again with the same options. An edited value or template is no omitted key, so it still changes nothing.
+A single machine never stored the shard, and answered 503 after the first fix, as a model-run tester found. For the routing and Granite's multiplier, it now finds the former values by the shard's hash; for the other keys it still needs `model set`, which status names.
 That costs one reload without a transfer of weights, and the stored conversations. Until that member has started and compared its files, the stored value serves.
 
 **Status names the command.** Each member that has the files compares their settings with the stored ones, and names `model set` after a difference. That now includes a source that is not the member's copy.

@@ -32,6 +32,19 @@ impl FormerDefaults {
         }
     }
 
+    /// `config` with the first release's routing and attention scale.
+    pub fn apply_to_config(self, config: &mut ModelConfig) {
+        if let Some(experts) = &mut config.experts {
+            experts.normalizes_weights ^= self.normalization;
+            if self.weight_scale {
+                experts.weight_scale = 1.0;
+            }
+        }
+        if self.attention_scale {
+            config.attention_scale = (1.0 / (config.key_size as f64).sqrt()) as f32;
+        }
+    }
+
     /// Whether `stored` differs from `config`, and only in these settings.
     pub fn explains_difference(self, config: &ModelConfig, stored: &ModelConfig) -> bool {
         let mut former = config.clone();

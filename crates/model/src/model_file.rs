@@ -31,6 +31,13 @@ pub struct ModelFile {
     former_defaults: FormerDefaults,
 }
 
+fn find_encoding(metadata: &ModelMetadata, shard: &ShardManifest) -> Option<MetadataEncoding> {
+    metadata.list_encodings().find(|encoding| {
+        let chunks = encoding.bytes.chunks(shard.chunk_bytes.max(1) as usize);
+        chunks.map(ContentHash::hash_bytes).eq(shard.chunk_hashes.iter().copied())
+    })
+}
+
 impl ModelFile {
     pub fn new(metadata: ModelMetadata, shards: BTreeMap<ShardKey, Extent>) -> Self {
         Self {
@@ -177,9 +184,14 @@ impl ModelFile {
 
     /// This model's metadata in the format that has the content of `shard`.
     pub fn find_metadata_encoding(&self, shard: &ShardManifest) -> Option<MetadataEncoding> {
-        self.decode_metadata().ok()?.list_encodings().find(|encoding| {
-            let chunks = encoding.bytes.chunks(shard.chunk_bytes.max(1) as usize);
-            chunks.map(ContentHash::hash_bytes).eq(shard.chunk_hashes.iter().copied())
+        find_encoding(&self.decode_metadata().ok()?, shard)
+    }
+
+    /// Like `corrects_former_default`, from the hashes of the stored `shard` alone. It knows only some of the defaults.
+    pub fn has_former_metadata(&self, shard: &ShardManifest) -> bool {
+        self.decode_metadata().is_ok_and(|mut metadata| {
+            self.former_defaults.apply_to_config(&mut metadata.header.config);
+            metadata.header.config != self.header.config && find_encoding(&metadata, shard).is_some()
         })
     }
 

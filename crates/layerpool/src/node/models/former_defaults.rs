@@ -2,7 +2,7 @@
 
 use super::{ShardSupply, selection::SourceKey};
 use layerpool_control::{ControlView, ModelSelection};
-use layerpool_types::ContentHash;
+use layerpool_types::{ContentHash, ShardKey};
 use std::{sync::Arc, time::Duration};
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -32,6 +32,14 @@ impl ShardSupply {
     }
 
     async fn has_former_default(self: &Arc<Self>, key: &SourceKey) -> anyhow::Result<bool> {
+        // A machine that read the model from its files stored no metadata shard, so there may be none.
+        let manifest = self.fetch_manifest(key.model).await?;
+        let matches_hashes = move |file: layerpool_model::ModelFile, _: layerpool_model::ProgressCallback| {
+            Ok(manifest.get_shard(ShardKey::Metadata).is_some_and(|shard| file.has_former_metadata(shard)))
+        };
+        if self.read_source(key.location.parse()?, true, None, matches_hashes).await? {
+            return Ok(true);
+        }
         let stored = self.fetch_metadata(key.model).await?.header.config.clone();
         self.read_source(key.location.parse()?, true, None, move |file, _| Ok(file.corrects_former_default(&stored)))
             .await

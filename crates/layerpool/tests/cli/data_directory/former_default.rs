@@ -13,7 +13,7 @@ use std::{fs, path::Path};
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-1-former-default");
 
 /// `node-0` finds the files under `source_name` in the fixture.
-async fn start_cluster(source_name: &str) -> Result<(Cluster, Reference)> {
+async fn start_cluster(source_name: &str, has_stored_shards: bool) -> Result<(Cluster, Reference)> {
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), format!("{FIXTURE_DIRECTORY}/model"), 1, 256);
     let testbed = Testbed::create_uniform(2, "200 MB", Isolation::Loopback)?;
     let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..2)?;
@@ -25,13 +25,20 @@ async fn start_cluster(source_name: &str) -> Result<(Cluster, Reference)> {
         let (path, source) = (node.data_directory.join("settings.json"), format!("{FIXTURE_DIRECTORY}/{source_name}"));
         fs::write(&path, fs::read_to_string(&path)?.replace("MODEL_DIRECTORY", &source))?;
     }
+    if !has_stored_shards {
+        fs::remove_dir_all(cluster.nodes[1].data_directory.join("shards/shards"))?;
+    }
     cluster.start_remaining_nodes()?;
     Ok((cluster, Reference::start_processes(&testbed, &options, 1).await?))
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn former_default_is_corrected_from_the_files() -> Result<()> {
-    let (mut cluster, reference) = start_cluster("model").await?;
+    tokio::try_join!(check_correction(true), check_correction(false)).map(drop)
+}
+
+async fn check_correction(has_stored_shards: bool) -> Result<()> {
+    let (mut cluster, reference) = start_cluster("model", has_stored_shards).await?;
     let client = ChatClient::new(&cluster.nodes[1].endpoint, TIMEOUT);
     // Until `node-0` has compared its files, the cluster is that of the next test.
     let verify_answer = async || {
@@ -47,7 +54,7 @@ async fn former_default_is_corrected_from_the_files() -> Result<()> {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known bug former-defaults")]
 async fn former_default_gives_no_wrong_answer_without_the_files() {
-    let (cluster, reference) = start_cluster("deleted").await.unwrap();
+    let (cluster, reference) = start_cluster("deleted", true).await.unwrap();
     let client = ChatClient::new(&cluster.nodes[1].endpoint, TIMEOUT);
     let send_request = async || client.complete_request(create_single_turn_request(10, 40, 1)).await;
     if let Ok(record) = wait_until("the first answer", TIMEOUT, send_request).await {
