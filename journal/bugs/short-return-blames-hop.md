@@ -29,5 +29,7 @@ for a failed hop count from the latest return of a silent node, or from the star
 **The penalty's fix.** The leader cannot tell the two causes apart, but the node can: a frozen process misses its own timers. Its reports count those suspensions, and a new count voids its earlier signs of life.
 Deleting the whole record instead replaced the chain in 19 of 300 seeds, since gossip then had only 6 s from the start of the next freeze to suspect the node.
 
+A model-run tester then showed on real processes that three freezes also count as three breaks of the link, which its stage reports. The leader ignores that report for 20 s after a suspension of either end.
+
 **Tests.** `answers_outlast_two_freezes_with_a_short_return_between_them` and `answers_outlast_three_freezes_with_short_returns_between_them` in the simulator.
-`three_freezes_with_short_returns_between_them_give_no_hop_a_penalty` covers the penalty. The simulator has no hop that its own stage reports as degraded after three breaks in 20 s.
+`three_freezes_with_short_returns_between_them_give_no_hop_a_penalty` covers the penalty. The three breaks were checked only on real processes, since the simulated unstable hop also keeps breaking.

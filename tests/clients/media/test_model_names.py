@@ -120,6 +120,17 @@ def test_model_set_after_the_loss_of_a_whole_chain_serves_and_waits_until_its_ma
         node.run_command("remove", "node-1")
 
 
+def test_waiting_model_set_fails_once_a_later_one_serves(cluster):
+    node, stage, _ = cluster.start_nodes(["20MB", "400MB", "1MB"], "--model", "synthetic:sparse", *DEFAULT_MODEL[2:])
+    node.wait_for_voters(3)
+    with ThreadPoolExecutor() as executor, stage.freeze_process():
+        earlier = executor.submit(node.run_refused_command, "model", "set", FIRST_SOURCE)
+        wait_until(lambda: "the change is in force" in node.run_command("status"))
+        later = executor.submit(node.run_command, "model", "set", SECOND_SOURCE)
+        assert "replaced this change" in earlier.result()
+    later.result()
+
+
 @pytest.mark.parametrize("has_other_model", [False, True])
 def test_queued_request_for_a_removed_model_fails(cluster, has_other_model):
     [node] = cluster.start_nodes(["600MB"], *DEFAULT_MODEL, "--extra-sessions", 0)

@@ -58,6 +58,8 @@ struct NodeHealth {
     has_refused_connection: bool,
     /// When the node last answered after it had been silent.
     return_time: Option<Duration>,
+    /// When it last reported a suspension of its process.
+    suspension_time: Option<Duration>,
     exclusion: Option<Exclusion>,
     backoff: Option<Backoff>,
     /// The start id under which gossip reported the node alive at the previous step.
@@ -102,6 +104,11 @@ impl Health {
         node.has_refused_connection = false;
         let was_silent = node.ping.take().is_some_and(|ping| ping.has_timed_out(now, Timer::PingTimeout));
         node.return_time = was_silent.then_some(now).or(node.return_time);
+        let is_further_suspension =
+            |known: &Contact| known.start_id == start_id && suspension_count > known.suspension_count;
+        if node.contact.as_ref().is_some_and(is_further_suspension) {
+            node.suspension_time = Some(now);
+        }
         match &mut node.contact {
             Some(contact) if contact.start_id == start_id && sequence <= contact.sequence => {
                 (contact.time, contact.suspension_count) = (now, contact.suspension_count.max(suspension_count));
@@ -119,6 +126,13 @@ impl Health {
 
     pub fn handle_refused_connection(&mut self, id: NodeId) {
         self.nodes.entry(id).and_modify(|node| node.has_refused_connection = true);
+    }
+
+    pub fn has_recent_suspension(&self, now: Duration, id: &NodeId) -> bool {
+        self.nodes
+            .get(id)
+            .and_then(|node| node.suspension_time)
+            .is_some_and(|time| now < time + Timer::SuspensionPeriod)
     }
 
     pub fn has_refused_connection(&self, id: &NodeId) -> bool {

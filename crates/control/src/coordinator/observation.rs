@@ -42,6 +42,9 @@ impl Observation {
             }
             _ => None,
         }));
+        hop_faults.retain(|(from, to), fault| {
+            *fault != HopFault::Unstable || ![from, to].into_iter().any(|node| health.has_recent_suspension(now, node))
+        });
         // The links of a chain that has loaded are better evidence than checks of their paths.
         if status.is_pending() && !nodes.iter().all(is_loaded) {
             let failed = list_hops(&chain.stages).filter(|hop| paths.has_failed_repeatedly(*hop));

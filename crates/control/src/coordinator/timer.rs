@@ -88,6 +88,8 @@ define_timers! {
     LoadingHopTimeout = 10_000,
     /// Gossip suspects a stopped node within this time. One that it does not suspect is reached by other members.
     GossipSuspicionDelay = 6_000,
+    /// A stage counts its hop's breaks for this long, so a suspension of either end explains them until then.
+    SuspensionPeriod = 20_000,
     /// A hop's fault that returns within this time is the same fault.
     FaultRecurrencePeriod = 5_000,
     /// Failed paths, and the hops of a pending chain, are checked at this interval.

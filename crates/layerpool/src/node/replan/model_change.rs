@@ -34,6 +34,9 @@ impl PlanCommands {
         let (outcome, new_model) = result?;
         if let Some(workload) = new_model {
             confirm_default_model(&self.context, &workload).await?;
+            // That wait also ends once a later command's model serves.
+            let view = self.context.get_view();
+            ensure!(view.find_workload(workload.model).is_some(), "another `layerpool model set` replaced this change");
         }
         Ok(outcome)
     }
