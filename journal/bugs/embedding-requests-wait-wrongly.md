@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** These requests use the timeouts of generation. The model's node ends the connection once its compute thread has stalled, so the request continues elsewhere.
 
-**Cost.** None.
+**Cost.** While only the path between the client's node and the model's is cut, a request gets 503 after about 15 s instead of 45, as one for generation does.
 
 **Tests.** `request_without_a_chain_waits_as_long_as_one_for_generation` and `wait_for_a_stalled_thread_fails` in crates/pipeline.

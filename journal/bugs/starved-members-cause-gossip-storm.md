@@ -21,14 +21,15 @@ At any size, the timeout of a death grows by four times the delay of the last tw
 
 **Rejected.** Declaring no death while being accused: a member that only sends accuses all others for good, and would never be declared dead.
 
-**The first stall.** No timeout can tell it from a crash, but the member's kernel can: it accepts a TCP connection for a process that does not run. In a cluster of over 32, a node tries that before an accusation, and then waits 16 s.
-Lengthening the suspicion instead would make every member probe the suspect. A frozen process is thus declared dead after about 23 s instead of 8, and an exit or a power loss as before.
+**An attempt that was undone.** A member's kernel accepts a TCP connection for a process that does not run, which tells a stall from a crash. In 8edbbd45, a node of a cluster of over 32 tried that before an accusation, and then waited 16 s.
+A stall of 20 s then caused no death. But a frozen process looks the same, and page reads, shard downloads and routing without a leader all avoid a member only once it is suspect.
+A model-run tester measured pauses of 6 to 9.2 s at a takeover with 36 members, instead of 4.6 to 6 s, where 8 s are promised. Lengthening the suspicion instead would make every member probe the suspect; that was not built.
 
-**What remains.** A longer stall still lists the member as dead until it answers, since it equals a freeze. So does one of about 7 s in a cluster of up to 32. There the leader blames a hop after 6 s without a suspicion, and chains without a leader rely on gossip to leave a frozen stage, so the delay was not applied.
+**What remains.** A member's first long stall, and any stall beyond the longer timeouts, still lists it as dead until it answers.
 With 150 real nodes on each core there were [no false deaths](starved-relay-cuts-off-cell.md), but no chain served within 200 s.
 
 **Cost.** In a cluster of over 32, the crash of a slow member is known after about 40 s instead of 10, and so is any crash within 20 s of a healed partition. Repairs use the leader's own pings and do not
 wait for that. But the leader there takes 24 s instead of 6 to blame a hop whose far end answers only other members.
 
 **Tests.** `starved_members_stop_causing_deaths_and_gossip_and_a_crash_is_still_detected` and `member_that_receives_late_declares_no_death` in the gossip simulator.
-`first_long_stall_of_a_member_causes_no_death` was an expected failure, and `member_that_stays_frozen_is_declared_dead` bounds the delay. For the remainder, `first_long_stall_in_a_small_cluster_causes_no_death` is expected to fail.
+For the remainder, `first_long_stall_of_a_member_causes_no_death` is expected to fail.

@@ -17,9 +17,6 @@ const MAX_SYNC_PAUSE: Duration = Duration::from_secs(6);
 const MAX_SYNC_MESSAGE_BYTES: usize = 8 << 20;
 const MAX_INCOMING_SYNC_COUNT: usize = 32;
 const MAX_OUTGOING_SYNC_COUNT: usize = 3;
-const MAX_LISTENER_CHECK_COUNT: usize = 8;
-/// The accusation follows this soon.
-const LISTENER_TIMEOUT: Duration = Duration::from_millis(400);
 
 /// A member's answer to a gossip probe. The round trip is `None` if the first ping was lost.
 pub(crate) type PingSample = (NodeId, Option<Duration>);
@@ -36,7 +33,6 @@ pub(crate) struct Driver {
     deadline_changed: Notify,
     members_changed: Notify,
     sync_requests: mpsc::Sender<NodeId>,
-    listener_checks: mpsc::Sender<NodeId>,
     ping_samples: mpsc::Sender<PingSample>,
 }
 
@@ -59,7 +55,6 @@ impl Driver {
         transport.replace_replay_id(member.start_id);
         let swim = Swim::new(transport.get_clock().get_time(), transport.get_node_id(), member, rand::random());
         let (sync_requests, sync_receiver) = mpsc::channel(1);
-        let (listener_checks, check_receiver) = mpsc::channel(MAX_LISTENER_CHECK_COUNT);
         let driver = Arc::new(Self {
             transport,
             members: watch::Sender::new(swim.build_member_map().into()),
@@ -71,12 +66,10 @@ impl Driver {
             deadline_changed: Notify::new(),
             members_changed: Notify::new(),
             sync_requests,
-            listener_checks,
             ping_samples,
         });
         tasks.spawn(driver.clone().run_protocol());
         tasks.spawn(driver.clone().run_syncs(sync_receiver));
-        tasks.spawn(driver.clone().check_listeners(check_receiver));
         tasks.spawn(driver.clone().publish_members());
         tasks.spawn(driver.clone().remove_revoked_members());
         driver
@@ -126,7 +119,6 @@ impl Driver {
                 }
             }
             Output::Sync(peer) => drop(self.sync_requests.try_send(peer)),
-            Output::CheckListener(peer) => drop(self.listener_checks.try_send(peer)),
             Output::MemberChanged(node) => {
                 let addresses = swim.get_member(node).map(|member| member.addresses.to_vec());
                 self.transport.set_addresses(node, addresses.unwrap_or_default());
@@ -157,22 +149,6 @@ impl Driver {
                 }
                 () = self.transport.get_clock().sleep_until_time(deadline) => self.call_swim(Swim::handle_timeout),
                 () = self.deadline_changed.notified() => {}
-            }
-        }
-    }
-
-    async fn check_listeners(self: Arc<Self>, mut requests: mpsc::Receiver<NodeId>) {
-        let mut checks = JoinSet::new();
-        loop {
-            let transport = self.transport.clone();
-            tokio::select! {
-                Some(peer) = requests.recv(), if checks.len() < MAX_LISTENER_CHECK_COUNT => {
-                    checks.spawn(async move { (peer, timeout(LISTENER_TIMEOUT, transport.has_listener(peer)).await) });
-                }
-                Some(result) = checks.join_next() => if let Ok((peer, Ok(true))) = result {
-                    self.swim.lock().handle_listener(peer);
-                },
-                else => return,
             }
         }
     }

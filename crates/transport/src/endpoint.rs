@@ -396,12 +396,6 @@ impl Transport {
         }
     }
 
-    /// Whether the best path to `node` accepts a TCP connection, which the kernel does for a process that is not running.
-    pub async fn has_listener(&self, node: NodeId) -> bool {
-        let Some(path) = self.list_paths(node).into_iter().next() else { return false };
-        self.open_socket(&path).await.is_ok()
-    }
-
     async fn open_socket(&self, path: &Path) -> io::Result<TcpStream> {
         let socket = create_tcp_socket(path.destination)?;
         let listen_ip = self.state.local_address.ip();

@@ -7,8 +7,8 @@
 
 use super::message::{AccusationId, MessageKind};
 use super::table::Record;
-use super::{DeathEvidence, Output, Route, SLOW_MEMBER_FACTOR, Swim};
-use crate::{MemberState, SMALL_CLUSTER_SIZE};
+use super::{DeathEvidence, Output, Route, Swim};
+use crate::MemberState;
 use layerpool_transport::compute_next_tick;
 use layerpool_types::NodeId;
 use rand::{Rng, seq::IndexedRandom};
@@ -27,9 +27,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(400);
 const SUSPICION_RETRY_COUNT: u32 = 2;
 /// More than one lost ping explains, also at the retry interval of a slow member.
 const LATE_ANSWER_DELAY: Duration = Duration::from_millis(3600);
-/// A member whose kernel accepts connections has a process that may only be starved. In a large cluster it is accused this
-/// late, which is still before the leader would blame a hop to it.
-const LISTENER_ACCUSATION_DELAY: Duration = Duration::from_secs(16);
 const HELPER_COUNT: usize = 2;
 const MAX_PROBE_COUNT: usize = 96;
 const MAX_RELAY_COUNT: usize = 64;
@@ -54,7 +51,6 @@ struct Probe {
     start_time: Duration,
     retry_time: Duration,
     retry_count: u32,
-    has_listener: bool,
 }
 
 struct Suspicion {
@@ -148,11 +144,6 @@ impl Detector {
 impl Swim {
     pub(super) fn get_timeout_factor(&self, now: Duration, node: NodeId) -> u32 {
         self.overload.get_timeout_factor(now, node, self.count_live())
-    }
-
-    /// Answers `Output::CheckListener`, if the connection was accepted.
-    pub fn handle_listener(&mut self, node: NodeId) {
-        self.detector.probes.entry(node).and_modify(|probe| probe.has_listener = true);
     }
 
     /// Called for every new record of `node`.
@@ -281,7 +272,7 @@ impl Swim {
         if self.detector.probes.len() < MAX_PROBE_COUNT && !self.detector.probes.contains_key(&target) {
             let sequence = self.send_ping(target, Route::BestPath);
             let retry_time = now + RETRY_INTERVAL * self.get_timeout_factor(now, target);
-            let probe = Probe { sequence, start_time: now, retry_time, retry_count: 0, has_listener: false };
+            let probe = Probe { sequence, start_time: now, retry_time, retry_count: 0 };
             self.detector.probes.insert(target, probe);
         }
     }
@@ -293,12 +284,7 @@ impl Swim {
         };
         let (start_time, sequence, retry_count) = (probe.start_time, probe.sequence + 1, probe.retry_count);
         probe.retry_count += 1;
-        let is_suspect = self.detector.suspicions.contains_key(&target);
-        let awaits_process = probe.has_listener && !is_suspect && now < start_time + LISTENER_ACCUSATION_DELAY;
-        probe.retry_time = now + RETRY_INTERVAL * if awaits_process { SLOW_MEMBER_FACTOR } else { timeout_factor };
-        if retry_count + 1 == SUSPICION_RETRY_COUNT && !is_suspect && self.count_live() > SMALL_CLUSTER_SIZE {
-            self.outputs.push_back(Output::CheckListener(target));
-        }
+        probe.retry_time = now + RETRY_INTERVAL * timeout_factor;
         if retry_count == SUSPICION_RETRY_COUNT && self.detector.last_receive_time <= start_time {
             self.detector.raise_impairment();
         }
@@ -307,7 +293,7 @@ impl Swim {
             / 4
             + answer_delay * ANSWER_DELAY_FACTOR;
         match self.detector.suspicions.get(&target) {
-            None if retry_count >= SUSPICION_RETRY_COUNT * timeout_factor && !awaits_process => {
+            None if retry_count >= SUSPICION_RETRY_COUNT * timeout_factor => {
                 let accusation_id = self.rng.random();
                 self.merge_accusation(now, record.clone_with_state(MemberState::Suspect), accusation_id);
             }

@@ -53,8 +53,6 @@ pub enum Output {
     },
     /// Run a state exchange with this member.
     Sync(NodeId),
-    /// Open a TCP connection to this member, and call [`Swim::handle_listener`] if its kernel accepts that.
-    CheckListener(NodeId),
     /// [`Swim::get_member`] returns something else for this node.
     MemberChanged(NodeId),
     /// A member that was alive or suspect is now dead.

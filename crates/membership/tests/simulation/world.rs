@@ -197,12 +197,6 @@ impl World {
                 Output::MemberChanged(node) if self.get_member(index, get_index(node))?.state == MemberState::Dead => {
                     self.deaths.insert((index, get_index(node)));
                 }
-                Output::CheckListener(peer) => {
-                    let (own, other) = (&self.machines[index], &self.machines[get_index(peer)]);
-                    if other.swim.is_some() && other.side == own.side {
-                        self.machines[index].swim.as_mut()?.handle_listener(peer);
-                    }
-                }
                 Output::DuplicateDetected => panic!("node {index} took an earlier process for a duplicate"),
                 _ => {}
             }
