@@ -312,7 +312,7 @@ impl Router {
             };
             let (next_chain, next_connection) = tokio::select! {
                 connection = connect_for_promotion, if relay.is_flex => {
-                    relay.is_flex = false;
+                    (relay.is_flex, relay.was_accepted) = (false, true);
                     (chain, connection)
                 }
                 result = self.find_next_chain((model, chain), relay.request, relay.outage.subscribe()) => result?,
