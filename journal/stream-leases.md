@@ -18,7 +18,7 @@ Each fix had added a rule. Two failures were left that no rule could fix, since 
 
 The first stage grants a lease that names the router, and sends its list around the ring ahead of the stream's first work. So every
 stage has the lease before a token exists. While a connection vouches for a lease, it costs nothing. Otherwise the stage asks that one router
-each second. A denial or 3 s of refused connections end the lease, and so do 60 s of silence, the time for which a stream awaits a stage.
+each second. A denial or 3 s of refused connections to a suspected node end the lease, and so do 60 s of silence, the time for which a stream awaits a stage.
 The router's own timeouts end its streams, so no other node needs a copy of them.
 
 | Question | Chosen | Rejected |

@@ -13,7 +13,7 @@ Status: fixed. Known as J99.
 1. A hop with three breaks in 20 s counted as down. The repair put the same machines in another order, which the streams' plan did not list.
 2. With that fixed, two of three runs still failed. A reset also refuses new connections for a moment. A stage that asked the client's node about its stream took the refusal for an exit, and released the lease. The leader then saw no stream, and removed the chain.
 
-**Fix.** Such a hop is reported as `Unstable`, which makes the chain faulty but not interrupted. It is replaced as in a planned change: its answers finish there or move, and new ones belong to the new plan. A break during that change gets 10 s from the latest link. A refusal ends a lease only after 3 s.
+**Fix.** Such a hop is reported as `Unstable`, which makes the chain faulty but not interrupted. It is replaced as in a planned change: its answers finish there or move, and new ones belong to the new plan. A break during that change gets 10 s from the latest link. A refusal ends a lease only after 3 s, and only once gossip suspects that node: a model-run tester still lost answers to 5 s of resets.
 
 **Cost.** A new value in the stages' reports. A drain waits 3 s longer for the streams of a client's node that has exited.
 

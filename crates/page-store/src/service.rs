@@ -122,6 +122,11 @@ impl PageService {
         write
     }
 
+    /// Whether gossip lists `node` as alive.
+    pub fn is_live_peer(&self, node: NodeId) -> bool {
+        (self.estimate_link)(node).is_some()
+    }
+
     pub fn record_hits(&self, hits: CacheHits) {
         *self.hits.lock() += hits;
     }

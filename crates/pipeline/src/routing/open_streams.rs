@@ -62,14 +62,19 @@ impl Drop for OpenStream {
 }
 
 /// The streams of `router` that depend on `chain`. A machine that refuses connections for `MIN_REFUSAL_DURATION` has no
-/// process, and so none.
-pub async fn fetch_stream_numbers(transport: &Transport, router: NodeId, chain: ChainId) -> io::Result<Vec<u64>> {
+/// process, and so none, unless `is_alive` says that it still answers gossip.
+pub async fn fetch_stream_numbers(
+    transport: &Transport,
+    router: NodeId,
+    chain: ChainId,
+    is_alive: impl Fn() -> bool + Send + Sync,
+) -> io::Result<Vec<u64>> {
     let exchange = async {
         let start_time = Instant::now();
         let mut connection = loop {
             match transport.connect_to_node(router, Service::Leases).await {
                 Err(error) if !error.is_refusal() => return Err(error.into()),
-                Err(_) if start_time.elapsed() >= MIN_REFUSAL_DURATION => return Ok(Vec::new()),
+                Err(_) if start_time.elapsed() >= MIN_REFUSAL_DURATION && !is_alive() => return Ok(Vec::new()),
                 Err(_) => sleep(REFUSAL_RETRY_DELAY).await,
                 Ok(connection) => break connection,
             }
@@ -96,12 +101,13 @@ mod tests {
         let socket = tokio::net::TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         transports[0].set_addresses(router, vec![socket.local_addr().unwrap()]);
-        assert_eq!(fetch_stream_numbers(&transports[0], router, chain).await.unwrap(), [0; 0]);
+        fetch_stream_numbers(&transports[0], router, chain, || true).await.unwrap_err();
+        assert_eq!(fetch_stream_numbers(&transports[0], router, chain, || false).await.unwrap(), [0; 0]);
         let end_refusal = async {
             sleep(Duration::from_millis(500)).await;
             transports[0].set_addresses(router, vec![transports[1].get_local_address()]);
         };
-        let (numbers, ()) = tokio::join!(fetch_stream_numbers(&transports[0], router, chain), end_refusal);
+        let (numbers, ()) = tokio::join!(fetch_stream_numbers(&transports[0], router, chain, || false), end_refusal);
         assert_eq!(numbers.unwrap(), [stream.number]);
     }
 }

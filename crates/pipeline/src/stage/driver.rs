@@ -19,7 +19,6 @@ use crate::{
         frame::{Fence, Frame, PageMessage, Work},
         link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
     },
-    routing::open_streams::fetch_stream_numbers,
     scheduler::{ChainEstimate, DraftRun, Output, RequestId, TileId},
     stage::leases::LeaseQuery,
 };
@@ -209,10 +208,9 @@ impl StageDriver {
             }
             Action::Output(output) => self.deliver_output(output),
             Action::QueryRouter(query) => {
-                let (transport, chain, commands) =
-                    (self.host.transport.clone(), self.address.chain, self.commands.clone());
+                let (host, chain, commands) = (self.host.clone(), self.address.chain, self.commands.clone());
                 tokio::spawn(async move {
-                    if let Ok(numbers) = fetch_stream_numbers(&transport, query.router, chain).await {
+                    if let Ok(numbers) = host.query_router(query.router, chain).await {
                         _ = commands.send(StageCommand::AcceptLeaseReply(query, numbers));
                     }
                 });

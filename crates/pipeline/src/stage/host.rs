@@ -189,13 +189,16 @@ impl StageHost {
         let mut leases = LeaseTable::default();
         leases.adopt_leases(stored.leases, stored.update_time);
         let queries = leases.list_queries(Instant::now());
-        let replies =
-            join_all(queries.iter().map(|query| fetch_stream_numbers(&self.transport, query.router, chain))).await;
+        let replies = join_all(queries.iter().map(|query| self.query_router(query.router, chain))).await;
         for (query, reply) in queries.into_iter().zip(replies) {
             reply.iter().for_each(|numbers| leases.handle_reply(query, numbers));
         }
         leases.remove_expired_leases(Instant::now());
         leases.get_leases().len()
+    }
+
+    pub(super) async fn query_router(&self, router: NodeId, chain: ChainId) -> io::Result<Vec<u64>> {
+        fetch_stream_numbers(&self.transport, router, chain, || self.page_service.is_live_peer(router)).await
     }
 
     /// Runs stage `stage_index` of `chain`. It takes no request before `RunningStage::set_phase`.
