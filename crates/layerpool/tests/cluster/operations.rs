@@ -318,3 +318,19 @@ async fn check_idle_sleep_block(has_added_model: bool) -> Result<()> {
     let has_ended = async || (!fs::exists(&process_path)?).then_some(()).context("it is running");
     wait_until("the inhibitor ends", TIMEOUT, has_ended).await
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeated_freezes_of_a_stage_fail_no_path() -> Result<()> {
+    let (mut cluster, before) = start_cluster(2).await?;
+    // A stage reports its hop as unstable from the third break within 20 s.
+    for _ in 0..4 {
+        cluster.nodes[1].pause_process()?;
+        tokio::time::sleep(Duration::from_secs(7)).await;
+        cluster.nodes[1].resume_process()?;
+        tokio::time::sleep(Duration::from_millis(400)).await;
+        let warnings = cluster.nodes[0].endpoint.fetch_status().await?.warnings.concat();
+        assert!(!warnings.contains("the path between"), "{warnings}");
+    }
+    assert_eq!(cluster.wait_until_serving(TIMEOUT).await?.epoch, before.epoch);
+    Ok(())
+}
