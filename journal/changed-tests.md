@@ -164,3 +164,47 @@ A model that did not write 6225e1e3 read it, with the pool's code that it calls.
 **The laptop's speeds (H73)** cannot have their original values again. The test first failed when c0c44811 charged a departure with a takeover instead of a failed answer, which was intended.
 With the former charge restored for one run, the break-even speeds are 2.05 with shards and 2.25 without, against 2.0 and 2.19 today. The original assertion needs over 2.3 without shards,
 so that charge explains at most half of the shift. The rest was not traced; the wireless download rate has also changed since. Today's assertions imply the other three of the original four.
+
+## The fixes after 910bf054
+
+A model that wrote none of these changes read every test, checker and tool that lost a line up to 92e696c9, and the changes of the manual. It ran nothing. No CI file changed.
+
+| Test | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| The two tests of access/capacity.rs | For a preempted stream, yes: it has no event until the other ends | Requests and assertions are unchanged, and the `flex` stream must now complete. **The timeout was eased after a failure:** any stream's token restarts the 120 s, and nothing else limits one stream's silence. A stream that hangs still fails, once the others end. The second test's cause is inferred, and neither was run again beside the load |
+| `follow_ups_continue_from_the_last_page_boundary_if_the_stages_write_late` (expected failure) | Its mock lacks the buffers that are the fix | **Deleted, and its replacement is narrower:** real stages, but one follow-up after sequential requests, instead of 8 seeds of 150 requests with all states in use |
+| `chain_without_the_memory_of_its_tokenizer_may_not_serve` (expected failure) | Yes, it also refused chains within the overhead | **Deleted, and its replacement is weaker:** it checks the arithmetic. No test fails if a stage omits the check |
+| `tokenizer_of_a_node_without_layers_stays_within_the_overhead` | No | The same model and limit, and more steps. **It passes by a refusal:** the former test required the tokenizer on that budget |
+| `answer_of_three_hours_outlasts_a_change_...`, `reactivated_chain_serves_again_right_after_a_restart_of_all_voters` and the two tests of an answer that starts during a reactivation | Yes, they asserted a final drain for a context, or a drain that keeps the owner's memory | As strict for their new inputs. **Narrower:** a change of context on full machines no longer meets an answer of three hours, or a restart of all voters |
+| The simulator's streams and worker | They lacked the new moves | They follow the router. **Slightly easier:** machine 0 reports a refused connection at once for a dead first stage, also across a partition |
+| `answer_of_a_replaced_model_outlasts_a_pause` | No | It passes with its input, and the remainder is an expected failure. `run_commands` still exempts every pause after a replacement, without checking that memory is the cause |
+| Seeds 1422 and 900085; `restart-with-many-sessions`; the drain of three hours | No | Stricter or restored. Seed 1422 keeps a narrower exemption |
+| `leader_whose_firewall_starts_later_commits_large_commands` (new) | No, it found a bug | **Its set-up was eased after it had failed.** That bug is an expected failure, whose cause was not confirmed |
+| The five pytest cases of commands beside an unreachable machine; `refused_connection_does_not_confirm_an_added_name` | Yes, they asserted [a regression](bugs/added-model-name-from-stale-view.md) | As strict, except in time: the cases of a removal and of an embedding model check that the command waits only at its notice, after 5 s. The refusal came after 15 s |
+| `paused_node_leaves_while_the_only_voter_is_off` | Yes, a name could expel a namesake | It no longer checks the argument. A new test runs the printed command |
+| The expected failures for Ghostscript's digits, a displayed fraction and a check box of pixels | The first contradicted another test | **Rewritten, not made to pass:** they required the value, and now require a note or a marker. The text is compared exactly. A box's state is still not read |
+| The expected failure for a line chart; the other PDF expectations that gained markers | They asserted a silent omission | As strict. A plain total above a rule now gets the note of a fraction |
+| `model_that_thinks_with_the_instruct_template_...` (expected failure) | Yes, `true` is wrong for the published model | **Rewritten** to expect null. The published model's correct `false` became null too |
+| `cut_commentary_is_continued_in_its_channel` (expected failure) | Yes, a bare text has no channel | Rewritten as a round trip, with exact prompts. It depends on a marker in the client's text |
+| `invalid_number_is_masked_or_fails_the_reply`; the order of required properties; `None`; continued reasoning; a whole call beside a marker | Yes, they asserted bugs | As strict, with more cases |
+| `keyword_that_cannot_be_enforced_is_refused_only_if_strict`, `check_sampled_texts`, `every_text_that_the_grammar_admits_parses_to_exactly_its_calls` | They were too weak | Stricter. The exemptions of the last two remain |
+| `violation_of_a_keyword_that_no_mask_enforces_fails_the_reply` | One case's valid text was invalid | Stricter |
+| Expected failures that pass: anchors, `oneOf`, a document's source, three freezes, a voter beside another release, a frozen disk, an imported link, options on any member, a slow link | No | The same inputs or wider ones, and as strict or stricter |
+| Expected failures that remain: a removed machine's keys, a local client | No | As strict. The first accepts a suspended key |
+| Both campaigns' checkers; compare_prediction_layers.py | They were too weak | Stricter. The script prints how many rows follow a tie, and does not cap that number |
+| The others | No | Adapted to a field, a name or a signature |
+
+**Promises that became weaker.** A node can answer 503 for a tokenizer above 262,144 tokens. `/v1/models` can report null for thinking. Requests during a change of context get the shorter one.
+A restarted only voter can serve an older state for 3 s. An `enum` keeps the schema's order beyond 2,048 names. gpt-oss's cut commentary has a visible marker.
+
+**Remainders without a row in the README or an expected failure,** by the bug files and their authors' accounts, at that commit:
+
+- [PDFs](bugs/pdf-fixes-move-text.md): matrices, binomials and displayed limits are read line by line without a marker, and two close tables without borders keep shifted headings. A small scan's transcript is still lost, with a marker.
+- [Validation](bugs/lenient-schema-keyword-ignored.md): a value beyond the validator's depth or steps passes, although the manual says that every answer is validated.
+- [Follow-ups](bugs/state-models-recompute-answers.md) compute over 71 tokens again if a write takes over 1 s.
+- [A background copy](bugs/background-copy-fills-slow-link.md) is not slowed on a link above 100 Mbit/s.
+- [The late warning](bugs/failures-on-overloaded-cores.md) is still open in its file.
+- [A single machine with a former default](bugs/former-defaults.md) in some keys answers 503 until `model set`.
+- A hung drafter is not detected, and the notice of a waiting command stays in status after Ctrl-C.
+
+The README's row for 1,000 nodes has no expected failure. Every expected failure has a row.
