@@ -364,3 +364,34 @@ the tools of Kimi and DeepSeek V4, default embedding prompts, SmolVLM as GGUF, o
 a restart on a full disk deletes a tenth of the second copies; `share` can fail for its port and leave the link committed; a refused `up` has already migrated an old data directory; a spare's restart made a machine without layers copy all pages;
 a cut-off node answered embeddings only after 47 s; white text in a PDF's border is read; an object with over 64 optional properties can repeat a key; `layerpool chat MESSAGE` ignores piped input; `remove` of an unknown name without a quorum blames the quorum.
 The terminal tests leak `layerpool chat` processes where SIGHUP is ignored, since each inherits its terminal's master.
+
+## The fixes after 910bf054
+
+Six new testers, all models, wrote none of the code. The first three tested 910bf054 for 40 to 55 minutes each, and the others the fixes as they arrived, for 40 to 50. None saw an answer that differed from the reference.
+The kernel had no `netem`, so links had neither delay nor jitter.
+
+| Tester | Build | Ran | Found |
+| --- | --- | --- | --- |
+| The core, with a record of requests | 910bf054 | 94 rounds of commands and faults; about 13,000 comparisons with the model that each request named | Eight, with a model lost after a start beside an outdated member |
+| Clients | 910bf054 | 1,074 calls, 720 requests through SDKs, 388 constrained streams under faults, both pages | Ten, with numbers that a schema changed, and another model's projector |
+| Operation | 910bf054 | 273 random steps, 82 power cuts, 22 live upgrades, and starts after all four earlier releases | Ten, with two lost models: a restored only voter, and a deleted manifest |
+| The fixes of streams and pages | 43e80c55 to b03e6477 | About 4,000 requests under faults | Three, with a regression that undid the fix of J39 |
+| The fixes of plans and commands | 43e80c55 to b03e6477 | Six live upgrades, 1,494 comparisons | Four, of which one was a regression |
+| The fixes of formats, PDFs and sources | 43e80c55 to 507b21be | About 230 PDFs, 550 cuts, 3,383 random schemas | Seven, of which five were regressions |
+
+At 507b21be, the testers' scripts for the two firewalls, an added model on a full disk, a freeze during `cache clear` and an exit beside `flex` no longer show their bugs, in one run each.
+
+**No tester has tried to break** the commits after 507b21be; the fixes of streams, plans and commands after b03e6477; tunnels, an imported link after a merge, a refused `up` on an old directory, the request list after a change of voters, J26, the refusal of a large tokenizer, X17,
+an absent router beside a change of leader, the pause dialog, the hub cache's `trees/`, resumed downloads, second attempts under `minLength`, or objects with over 64 optional properties.
+
+| Long run | Build | Result |
+| --- | --- | --- |
+| The 167 scripts of the G bugs, on two shared cores | 910bf054 | 162 are absent, and G15 shows. G19, G43 and one of G62 end in their set-ups; adapted copies of the last two are absent. G4's error was a regression, a refused `model set` |
+| The scripts of G1 to G42, G54, G66 and G70 to G72 | 7afbd4ce | G4 is absent again, and G15 and G19 are unchanged. One script each of G39 and G42 ended at a new refusal, which was undone |
+| The 172 scripts of earlier fixed bugs | 910bf054 | 150 are absent. F43 and F70 show and twelve end in their set-ups, as at aaf55d4e. Seven more do so after intended changes (F10, F11, F16, F21, F27, F65), and a tester's adapted copies are absent; that of F27 no longer checks a superseded model. F79 once got no join code, which was not traced |
+| `soak` | 910bf054 | [Passes](bugs/soak-memory-growth.md) |
+| Control simulator, all 55 seeded scenarios | 910bf054; 7afbd4ce | 300 new seeds each pass. Of 400 further ones, seed 1000375 failed one scenario, which was fixed |
+
+**Leads:** `drain` and `leave` count skipped pages as copied; a path that fails every 30 s prevents new standbys; a stream might move to a chain of another context after two changes; a machine lost during the load of another context can leave no service;
+`pause --handover` refuses an added model's queued streams; a hub source of 574afca has no commit in the state; a pinned model can block `model set` after all machines were restored; an evicted reasoning item is dropped from `item_reference`;
+`model set SOURCE` drops `--placement` silently; a refused `remove --keep-keys` has already moved the keys; 18 checkpoints with a Metaspace step did not start; aaf55d4e does not refuse a newer data directory.

@@ -25,7 +25,7 @@ A model listed them, and each was checked against the code by reading. X1 and X5
 | Id | The two statements | What the code does | Decision |
 | --- | --- | --- | --- |
 | X1 | 30 MB beyond the budget; 35 MB on the leader of 1,000 nodes | It exceeded the promise | The promise stays. See [the scripted cases](bugs/scripted-cases-fail.md) |
-| X2 | No stream lacks a token for 120 s; the queue has no timeout, and a prefill takes 218 s | 120 s is the checker's limit for its own model and load | It cannot hold in general: a prompt's arithmetic alone can take longer. The guarantee names what does hold, a comment every 10 s |
+| X2 | No stream lacks a token for 120 s; the queue has no timeout, and a prefill takes 218 s | 120 s is the checker's limit for its own model and load | **The sentence was narrowed.** It cannot hold in general: a prompt's arithmetic alone can take longer, which a second model reader confirmed. The guarantee names what does hold: a comment after each 10 s of silence, and by that reader's reading of the code a timeout for each wait that a fault causes |
 | X3 | Recovery within 90 s; waits of 120 s | The 90 s start when the fault has ended, and the longer waits run only while it lasts | Both hold, and the guarantee says so. It again includes the transfer, which the checker always counted |
 | X5 | An epoch never names two plans; it can after a clock is set back | See [its file](bugs/recover-discards-commits.md) | The promise stays |
 | X13 | A stream runs only on chains that its plan listed; answers move to a planned change's chain | Only answers that started after the change's commit move. Earlier ones finish first | The stronger one holds. plans.md was wrong by omission |
