@@ -66,7 +66,8 @@ class Server:
                 assert select.select([process.stderr], [], [], TIMEOUT_SECONDS)[0]
                 notice = process.stderr.readline()
                 assert f"in force, but {absent_node.directory.name} cannot be reached" in notice and "Ctrl-C" in notice
-                assert process.poll() is None
+                with pytest.raises(subprocess.TimeoutExpired):
+                    process.wait(10)
                 yield process
                 assert process.wait(TIMEOUT_SECONDS) == 0
             finally:

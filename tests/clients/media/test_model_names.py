@@ -126,6 +126,7 @@ def test_waiting_model_set_fails_once_a_later_one_serves(cluster):
     with ThreadPoolExecutor() as executor, stage.freeze_process():
         earlier = executor.submit(node.run_refused_command, "model", "set", FIRST_SOURCE)
         wait_until(lambda: "the change is in force" in node.run_command("status"))
+        assert "Ctrl-C" not in node.run_command("status")
         later = executor.submit(node.run_command, "model", "set", SECOND_SOURCE)
         assert "replaced this change" in earlier.result()
     later.result()

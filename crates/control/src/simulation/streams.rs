@@ -1,6 +1,6 @@
 //! A model of running answers: the oldest stream of each chain, and a router that sees every commit at once.
 
-use super::world::World;
+use super::{machine::get_machine_index, world::World};
 use crate::{ChainView, chain_status::ChainState};
 use layerpool_types::{Chain, ChainId, ChainPhase, ModelKey, NodeId, StreamSummary};
 use std::time::Duration;
@@ -74,7 +74,12 @@ impl World {
         }
         let chains = self.streams.running.iter().filter_map(|stream| state.chains.get_row(&stream.chain_id));
         let first_nodes = chains.map(|chain| chain.stages[0].node);
-        for node in Vec::from_iter(first_nodes.filter(|node| self.find_process(*node).is_none())) {
+        let is_refused = |node: &NodeId| {
+            let index = get_machine_index(*node);
+            self.find_process(*node).is_none()
+                && [(0, index), (index, 0)].iter().all(|pair| !self.blocked_pairs.contains(pair))
+        };
+        for node in Vec::from_iter(first_nodes.filter(is_refused)) {
             self.call_process(0, |process, now| process.control.handle_refused_connection(now, node));
         }
         let chains = || state.list_chains().filter(|(_, _, status)| status.state != ChainState::Replaced);

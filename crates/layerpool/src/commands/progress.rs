@@ -65,17 +65,19 @@ pub async fn follow_remote_progress(client: &ApiClient) -> Infallible {
     let mut interval = Duration::from_secs(1);
     loop {
         tokio::time::sleep(interval).await;
-        let Ok(status) = client.fetch_status().await else { continue };
+        let Ok(mut status) = client.fetch_status().await else { continue };
         interval = get_poll_interval(&status);
-        if console::user_attended_stderr() {
-            display.show_status(&status);
-            continue;
-        }
-        interval *= 4;
-        for notice in status.warnings.into_iter().filter(|warning| warning.starts_with(WAIT_NOTICE_PREFIX)) {
+        for notice in status.warnings.extract_if(.., |warning| warning.starts_with(WAIT_NOTICE_PREFIX)) {
             if printed_notices.insert(notice.clone()) {
-                display.print_line(&format!("Warning: {}", sanitize_line(&notice)));
+                let notice = sanitize_line(&notice);
+                display.print_line(&format!(
+                    "Warning: {notice}. The command waits for that; Ctrl-C ends the wait and keeps the change"
+                ));
             }
+        }
+        match console::user_attended_stderr() {
+            true => display.show_status(&status),
+            false => interval *= 4,
         }
     }
 }

@@ -79,8 +79,7 @@ pub async fn wait_for_confirmation(
                 "`layerpool upgrade` has interrupted the command; {problem}"
             )));
         }
-        let text = format!("{problem}. The command waits for that; Ctrl-C ends the wait and keeps the change");
-        if notice.replace(context.wait_notices.add_notice(text)).is_none() {
+        if notice.replace(context.wait_notices.add_notice(problem.clone())).is_none() {
             tracing::warn!("a command about a model waits: {problem}");
         }
     }

@@ -400,7 +400,13 @@ async fn layers_leave_a_machine_whose_firewall_hides_their_only_copy() {
         node.kill_process();
         (node.extra_arguments, node.budget_bytes) = (vec!["--disk=1GB".into()], 100_000_000);
         node.start_process()?;
-        anyhow::Ok(tokio::time::timeout(Duration::from_secs(45), wait_for_answer(&mut cluster)).await.is_ok())
+        let result = tokio::time::timeout(Duration::from_secs(45), wait_for_answer(&mut cluster)).await;
+        if result.is_err() {
+            let status = cluster.nodes[0].run_cli(&["status"])?;
+            assert_contains(&status, "inbound connections to host-0 are blocked");
+            assert_contains(&status, "no present node has the model's shard");
+        }
+        anyhow::Ok(result.is_ok())
     };
     let is_served = !skip_unless_root("layers_leave_a_machine_whose_firewall_hides_their_only_copy")
         && start_and_block().await.unwrap();

@@ -5,7 +5,7 @@ use crate::{
     Workload,
     simulation::{
         WIRED_LINK, World, build_workload,
-        machine::SESSION_COUNT,
+        machine::{LAYER_COUNT, SESSION_COUNT},
         seeds::assert_seeds_pass,
         steps::{FAULTS, Fault, build_host_fleet, build_other_workload, build_shorter_workload},
     },
@@ -81,6 +81,7 @@ fn run_commands(seed: u64, owner_command: Command) -> Result<(), String> {
     let loss_time = world.run_until(Duration::from_secs(45), |world| world.streams.failure_count > 0)?;
     // The remaining machines do not hold both chains. `answer_of_a_replaced_model_outlasts_a_pause_without_spare_memory` has this case.
     let has_replaced_model = commands[1] == Command::Pause
+        && (host_count as u32 - 1) * layer_count < 2 * LAYER_COUNT
         && model_command != Command::SetSessions
         && world.checker.newest.get_served_workload().is_some_and(|served| **served != build_workload(0));
     if (loss_time.is_some() || !world.is_answer_running()) && !has_replaced_model {
