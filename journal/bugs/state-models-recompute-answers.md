@@ -29,7 +29,7 @@ Among superseded snapshots, those that are being stored are now evicted last. A 
 
 Snapshots were the wrong guess: a trace showed that the previous turn's last KV pages were missing, which affects models without a state too.
 The buffers take up to 1% of the stage's memory, or 2 MiB, while they are in use, and a lookup or read waits up to 1 s. Behind a slower disk, or on cores that stall that long, the tokens are still computed again.
-`pages_and_snapshots_that_are_reallocated_before_their_writes_are_stored` in crates/pipeline/tests/ring shows it on real stages. It replaces the expected failure, whose mock stages had no such buffers.
+`pages_and_snapshots_that_are_reallocated_before_their_writes_are_stored` in crates/pipeline/tests/ring shows it on real stages. The former expected failure, `follow_ups_continue_from_the_last_page_boundary_if_the_stages_write_late`, passes with mock stages that model those buffers.
 
 **Tests.** `follow_up_of_a_short_answer_continues_from_the_last_page_boundary`, `follow_ups_continue_from_the_last_page_boundary_while_all_states_are_in_use`,
  `follow_up_and_edit_of_a_fast_answer_continue_from_stored_snapshots` and `concurrent_requests_compute_a_cached_prefix_without_a_snapshot_once` in crates/pipeline/src/scheduler/tests/snapshots.rs.

@@ -107,6 +107,8 @@ struct MockChain {
     /// The equal stages that completions report. With one, no work is speculative but a retry's.
     stage_count: u64,
     pending_writes: VecDeque<StoreRequest>,
+    /// As on a real stage, neither a read nor a reallocation loses a queued write.
+    has_write_buffers: bool,
     pending_reads: VecDeque<Output>,
     /// A planted defect: a late write does not check that its page is still the same.
     accepts_stale_pages: bool,
@@ -138,6 +140,7 @@ impl MockChain {
             step_duration: storage::SEGMENT_INTERVAL / 8,
             stage_count: 1,
             pending_writes: VecDeque::new(),
+            has_write_buffers: false,
             pending_reads: VecDeque::new(),
             accepts_stale_pages: false,
             samples: BTreeMap::new(),
@@ -201,6 +204,13 @@ impl MockChain {
             }
             self.segments.retain(|key, _| !obsolete_segments.contains(key));
         }
+    }
+
+    fn reallocates_queued_write(&self, work: &Work) -> bool {
+        let mut pages = self.pending_writes.iter().flat_map(|request| &request.pages);
+        let mut snapshots = self.states.pending_writes.iter().map(|request| request.allocation.index);
+        pages.any(|(queued, _)| work.allocations.iter().any(|allocation| allocation.page == queued.page))
+            || snapshots.any(|index| work.state.snapshot_targets.iter().any(|target| target.allocation.index == index))
     }
 
     fn read_page(&self, key: PageKey) -> Option<MockPage> {
@@ -292,6 +302,9 @@ impl MockChain {
             self.write_pages();
         }
         if let Some(read) = self.pending_reads.pop_front_if(|_| is_idle || random.random_bool(0.3)) {
+            if self.has_write_buffers {
+                self.write_pages();
+            }
             self.answer_read(read);
             return true;
         }
@@ -299,6 +312,9 @@ impl MockChain {
             return false;
         };
         let (work, tokens) = queue.pop_front().unwrap();
+        if self.has_write_buffers && self.reallocates_queued_write(&work) {
+            self.write_pages();
+        }
         self.row_count += work.row_count;
         for allocation in &work.allocations {
             self.page_versions.insert(allocation.page, allocation.version);

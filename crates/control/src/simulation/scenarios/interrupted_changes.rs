@@ -280,12 +280,13 @@ fn new_requests_are_served_within_two_minutes_of_the_start_of_a_drain() {
 #[test]
 fn answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_again() {
     // Five machines hold the chains of two contexts together. Three hold only one chain.
-    for machine_count in [3, 5] {
+    for (machine_count, is_other_model) in [(3, true), (3, false), (5, false)] {
         let mut world = World::start_serving(13, &vec![(4, WIRED_LINK); machine_count], false);
         (world.request_time, world.answer_start_time) = (Duration::from_secs(11_000), Some(world.now));
         (0..machine_count).for_each(|index| world.set_cpu_share(index, Some(1)));
         world.run_seconds(5);
         match machine_count {
+            3 if !is_other_model => world.start_slow_change(build_shorter_workload(1)),
             3 => {
                 (0..machine_count).for_each(|index| world.install_model_files(index));
                 world.start_slow_change(build_other_workload());
@@ -296,6 +297,12 @@ fn answer_of_three_hours_outlasts_a_change_and_later_answers_do_not_postpone_it_
         world.run_seconds(90);
         world.assert_throughout(10_700, |world| world.is_first_chain_linked() && world.is_fully_serving());
         world.answer_start_time = Some(world.now);
+        if !is_other_model && machine_count == 3 {
+            world.wait_until(30, |world| {
+                world.streams.move_count > 0 && world.is_answer_running() && world.has_all_slots()
+            });
+            continue;
+        }
         world.wait_until(5, |world| world.has_phase(ChainPhase::Draining));
         world.assert_throughout(150, |world| world.has_phase(ChainPhase::Draining));
         world.wait_until(100, World::has_all_slots);
@@ -453,12 +460,16 @@ fn answer_that_starts_during_a_reactivation_blocks_requests_for_thirty_minutes_a
 
 #[test]
 fn reactivated_chain_serves_again_right_after_a_restart_of_all_voters() {
-    for host_count in [1, 3] {
+    for (host_count, is_other_model) in [(1, true), (3, true), (1, false), (3, false)] {
         let fleet = Vec::from_iter(
             [(0, WIRED_LINK)].into_iter().chain(vec![(12 / host_count, WIRED_LINK); host_count as usize]),
         );
         let mut world = World::start_serving(1, &fleet, false);
-        world.start_blocking_model_change();
+        if is_other_model {
+            world.start_blocking_model_change()
+        } else {
+            world.start_blocking_drain()
+        }
         world.wait_until(70, World::is_fully_serving);
         world.run_seconds(5);
         world.list_voter_machines().into_iter().for_each(|index| world.start_process(index));
@@ -467,6 +478,12 @@ fn reactivated_chain_serves_again_right_after_a_restart_of_all_voters() {
 
         // An answer that starts after the restart does not postpone the change again.
         world.answer_start_time = Some(world.now);
+        if !is_other_model {
+            world.wait_until(30, |world| {
+                world.streams.move_count > 0 && world.is_answer_running() && world.has_all_slots()
+            });
+            continue;
+        }
         world.wait_until(5, |world| world.has_phase(ChainPhase::Draining));
         world.assert_throughout(90, |world| world.has_phase(ChainPhase::Draining));
     }
