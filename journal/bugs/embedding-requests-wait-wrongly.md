@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** While only the path between the client's node and the model's is cut, a request gets 503 after about 15 s instead of 45, as one for generation does.
 
 **Tests.** `request_without_a_chain_waits_as_long_as_one_for_generation` and `wait_for_a_stalled_thread_fails` in crates/pipeline.
+
+A draft model on a hung thread was not detected either, which affected no answer. Its node now reports it as failed. Only the tester's script checks that.

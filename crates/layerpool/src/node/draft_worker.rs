@@ -3,6 +3,7 @@
 use super::{
     chain_worker::{is_corrupt_shard, run_at_lowest_priority},
     ledger::{Reservation, StageBytes},
+    stall::wait_for_stall_state,
     worker::Worker,
 };
 use anyhow::Context;
@@ -50,6 +51,7 @@ impl Worker {
             let error = tokio::select! {
                 Err(error) = self.run_assignment(&draft, page_count) => error,
                 _ = views.wait_for(|view| find_assignment(view, id) != assignment) => continue,
+                () = wait_for_stall_state(true, || self.host.is_stalled()) => anyhow::anyhow!("its computation has made no progress for 60 s"),
             };
             tracing::warn!("cannot run the draft model: {error:#}");
             if !is_corrupt_shard(&error) {
