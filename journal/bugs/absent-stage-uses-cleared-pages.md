@@ -11,7 +11,8 @@ Status: fixed for chains of several machines.
 **Fix.** A later stage changes its part of the ring's cache digest at `cache clear`. When the ring links again, the first stage drops its idle pages, and cannot read them back.
 A model-run tester then found that the ring often survived a freeze of the command's 3 s (3 of 14). The command now waits 5.5 s for a silent member, which is longer than a link does.
 
-**Limit.** A machine that holds the whole model follows only when it learns of the command, as the manual says of absent machines.
+**Limit.** A machine that holds the whole model follows only when it learns of the command, as the manual says of absent machines. The argument of [revocations](partitioned-node-accepts-revoked-key.md) applies.
+`partitioned_node_stops_using_a_cleared_cache_within_a_minute` is the expected failure.
 
 **Cost.** After the first broken link that follows the command, conversations are read from disk. The command takes 2.5 s longer if a member has just died.
 

@@ -1,6 +1,6 @@
 # A background copy takes most of a slow link
 
-Status: fixed.
+Status: fixed below 100 Mbit/s. Above it, `background_download_that_fills_a_link_of_200_megabits_is_detected` is an expected failure.
 
 **Found by** a model-run test, in which a copy took two thirds of a link that had fallen to 600 kbit/s.
 

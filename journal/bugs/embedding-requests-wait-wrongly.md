@@ -10,7 +10,8 @@ Status: fixed.
 
 **Fix.** These requests use the timeouts of generation. The model's node ends the connection once its compute thread has stalled, so the request continues elsewhere.
 
-**Cost.** While only the path between the client's node and the model's is cut, a request gets 503 after about 15 s instead of 45, as one for generation does.
+**Cost.** While only the path between the client's node and the model's is cut, a request gets 503 after 15 to 19 s instead of 45, as one for generation does. A tester's cut of 25 s, which 910bf054 outlasted, now fails it.
+An absent machine breaks the chain, so by the code a request still outlasts its absence of 30 s.
 
 **Tests.** `request_without_a_chain_waits_as_long_as_one_for_generation` and `wait_for_a_stalled_thread_fails` in crates/pipeline.
 

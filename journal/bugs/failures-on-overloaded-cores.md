@@ -1,6 +1,6 @@
 # Four checks failed on overloaded cores
 
-Id: KB13 and KB14 again, and two new ones. Status: the comment and the gap are documented limits. The fetch has a likely cause, and the warning is open.
+Id: KB13 and KB14 again, and two new ones. Status: the comment and the gap are documented limits. The fetch has a likely cause, and the warning is open and not reproduced. The case `slow-fetch` asserts it.
 
 **Found by** `testbed cases` and a model-run recorded history at 1229260, beside other long runs and compilers, with load averages of 40 to 136 on 32 cores. The load is a likely cause, not a shown one.
 

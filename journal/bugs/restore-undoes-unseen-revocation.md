@@ -22,4 +22,8 @@ although the revocation is in force. Two new control messages.
 **Tests.** `sole_voter_confirms_a_revocation_only_once_the_running_member_has_stored_it` in crates/layerpool/tests/cluster/access/finality.rs.
 `revocation_while_every_other_member_is_off_outlasts_a_restore` there is expected to fail.
 
+**A window of 3 s.** A restarted only voter that is a stage serves once all members that it knows have confirmed its state. If only a machine that joined after the backup has the revocation,
+the key works until that one connects. Waiting 3 s for unknown members closed that window, but made every restart in a pair miss its limit.
+`restored_only_voter_serves_no_revoked_key_before_a_newer_member_connects` is the expected failure.
+
 **Also open.** A model-run tester found that `share --stop` lacks the warning that `keys revoke` prints in this state. That has no test.

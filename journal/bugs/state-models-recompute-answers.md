@@ -1,6 +1,6 @@
 # Models with a state recomputed answers and common prefixes
 
-Status: fixed.
+Status: fixed unless a write is over 1 s late. For that, `follow_up_continues_from_pages_that_a_stalled_disk_has_not_written` is an expected failure.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G73.
 

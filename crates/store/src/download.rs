@@ -429,3 +429,15 @@ pub(crate) async fn run_while_alive<T>(
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "known bug background-copy-fills-slow-link")]
+    fn background_download_that_fills_a_link_of_200_megabits_is_detected() {
+        let burst = Burst { duration: Duration::from_secs(10), byte_count: 250_000_000 };
+        assert!(burst.fills_link(), "known bug background-copy-fills-slow-link");
+    }
+}

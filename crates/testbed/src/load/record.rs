@@ -66,6 +66,9 @@ pub struct RequestRecord {
     pub outage_notice_time: Option<f64>,
     /// The arrival of the first later `waiting` comment with another reason, which a working chain sends.
     pub resumption_notice_time: Option<f64>,
+    /// The arrival of each comment, including keep-alives. Not stored.
+    #[serde(skip)]
+    pub comment_times: Vec<f64>,
     /// The `chain` comments.
     #[serde(default)]
     pub chains: Vec<ChainUse>,
@@ -244,6 +247,7 @@ impl RequestRecord {
     }
 
     fn apply_comment(&mut self, comment: &str, time: f64) -> Result<()> {
+        self.comment_times.push(time);
         match comment.split_once(' ') {
             Some(("waiting", value)) if value.contains("stage-unavailable") => {
                 _ = self.outage_notice_time.get_or_insert(time)

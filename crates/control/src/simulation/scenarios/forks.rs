@@ -409,6 +409,44 @@ fn partitioned_node_stops_accepting_a_revoked_key_within_an_hour() {
 }
 
 #[test]
+#[should_panic(expected = "known bug absent-stage-uses-cleared-pages")]
+fn partitioned_node_stops_using_a_cleared_cache_within_a_minute() {
+    let mut world = start_cluster(1, 3);
+    isolate_machines(&mut world, &[2]);
+    world.run_seconds(10);
+    world.run_request(0, Request::ChangeAccess(AccessChange::RaiseCacheGeneration(1))).unwrap();
+    world.run_seconds(60);
+    let view = get_view(&world, 2);
+    assert!(!view.is_confirmed || view.access.cache_generation == 1, "known bug absent-stage-uses-cleared-pages");
+}
+
+#[test]
+#[should_panic(expected = "known bug restore-undoes-unseen-revocation")]
+fn restored_only_voter_serves_no_revoked_key_before_a_newer_member_connects() {
+    let mut world = World::new(1, &[(6, WIRED_LINK), (6, WIRED_LINK), (0, WIRED_LINK)], None);
+    world.kill_processes([2]);
+    world.run_seconds(25);
+    let voter = get_machine_index(world.checker.newest.header.leader.unwrap());
+    create_key(&mut world, voter, "ana");
+    world.run_seconds(2);
+    let disk_count = world.machines[voter].disks.len();
+    world.kill_processes([1 - voter]);
+    world.start_process(2);
+    world.wait_until(20, |world| accepts_key(get_view(world, 2), "ana"));
+    revoke_key(&mut world, voter, "ana");
+    world.run_seconds(1);
+    world.kill_processes([voter]);
+    world.machines[voter].disks.truncate(disk_count);
+    world.checker.expects_fork = true;
+    // Machine 2 would connect after 2 s, within the time for which the only voter waits before it leads.
+    isolate_machines(&mut world, &[2]);
+    (0..2).for_each(|index| world.start_process(index));
+    world.run_seconds(2);
+    let view = get_view(&world, voter);
+    assert!(!(view.is_confirmed && accepts_key(view, "ana")), "known bug restore-undoes-unseen-revocation");
+}
+
+#[test]
 fn partitioned_node_refuses_a_revoked_key_once_it_reconnects() {
     let mut world = revoke_key_behind_partition();
     world.blocked_pairs.clear();

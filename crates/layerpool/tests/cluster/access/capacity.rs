@@ -25,7 +25,7 @@ impl SharedTimeout {
         Self { client: ChatClient::new(endpoint, Duration::MAX), progress: Default::default() }
     }
 
-    /// Fails unless the request completes.
+    /// Fails unless the request completes, and has a token or a comment at least once in `TIMEOUT`.
     async fn complete_request(&self, request: serde_json::Value, mut on_text: impl FnMut()) -> Result<RequestRecord> {
         let answer = self.client.observe_request(request, |_| {
             self.progress.notify_waiters();
@@ -37,6 +37,10 @@ impl SharedTimeout {
             () = wait_for_silence => anyhow::bail!("no stream has had a token for {TIMEOUT:?}"),
         };
         anyhow::ensure!(record.outcome == Outcome::Completed, "a request ended with {:?}", record.outcome);
+        let mut times = [&[record.start_time][..], &record.chunk_times[..], &record.comment_times[..]].concat();
+        times.sort_by(f64::total_cmp);
+        let silence_seconds = times.windows(2).map(|pair| pair[1] - pair[0]).fold(0.0, f64::max);
+        anyhow::ensure!(silence_seconds < TIMEOUT.as_secs_f64(), "a stream was silent for {silence_seconds:.1} s");
         Ok(record)
     }
 }
