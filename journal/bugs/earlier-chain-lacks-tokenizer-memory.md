@@ -14,5 +14,5 @@ that needs more fails with a retryable error. Only the tokenizer was unlimited.
 **Fix.** A stage applies [the check of a node without layers](tokenizer-of-node-without-layers.md) before it loads. The overhead holds every supported model's tokenizer, so those chains keep serving. With a larger one, the stage
 refuses the chain and names the missing size.
 
-**Test.** `full_stage_without_a_reservation_lacks_only_what_exceeds_the_overhead` in crates/layerpool/src/node/tokenizer_memory.rs, which runs no node. It replaces an expected failure that required the planner to refuse every such chain,
+**Test.** `full_stage_without_a_reservation_lacks_only_what_exceeds_the_overhead` in crates/layerpool/src/node/tokenizer_memory.rs, which runs no node, so no test covers the stage's call of that check. It replaces an expected failure that required the planner to refuse every such chain,
 also one that stays within its budget and the overhead.

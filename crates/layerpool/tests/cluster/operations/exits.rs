@@ -113,11 +113,14 @@ async fn interrupt_of_a_needed_stage_finishes_other_streams_and_exits_under_load
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn paused_node_leaves_while_the_only_voter_is_off() -> Result<()> {
     let mut cluster = start_with_gateway().await?;
-    assert_eq!(cluster.nodes[0].endpoint.fetch_status().await?.voters, ["node-0"]);
+    let status = cluster.nodes[0].endpoint.fetch_status().await?;
+    assert_eq!(status.voters, ["node-0"]);
+    let member = status.members.iter().find(|member| member.name == "node-1").context("node-1 is no member")?;
+    let expected = format!("Run `layerpool remove {:.12} --keep-keys`", member.id);
     cluster.nodes[0].kill_process();
     let node = &mut cluster.nodes[1];
     node.run_cli(&["pause"])?;
-    assert!(format!("{:#}", node.run_cli(&["leave"]).unwrap_err()).contains("Run `layerpool remove "));
+    assert!(format!("{:#}", node.run_cli(&["leave"]).unwrap_err()).contains(&expected));
     node.wait_for_clean_exit(TIMEOUT).await
 }
 
