@@ -1,6 +1,6 @@
 # A chain of wire version 8 can serve above its budget
 
-Status: fixed.
+Status: partly fixed: the memory in use is bounded, but the chain still serves without the reservation.
 
 **Found by** a model-run upgrade from 574afca. Known as J28.
 
@@ -14,5 +14,5 @@ that needs more fails with a retryable error. Only the tokenizer was unlimited.
 **Fix.** A stage applies [the check of a node without layers](tokenizer-of-node-without-layers.md) before it loads. The overhead holds every supported model's tokenizer, so those chains keep serving. With a larger one, the stage
 refuses the chain and names the missing size.
 
-**Test.** `full_stage_without_a_reservation_lacks_only_what_exceeds_the_overhead` in crates/layerpool/src/node/tokenizer_memory.rs, which runs no node, so no test covers the stage's call of that check. It replaces an expected failure that required the planner to refuse every such chain,
-also one that stays within its budget and the overhead.
+**Test.** `full_stage_without_a_reservation_lacks_only_what_exceeds_the_overhead` in crates/layerpool/src/node/tokenizer_memory.rs, which runs no node, so no test covers the stage's call of that check.
+`chain_without_the_memory_of_its_tokenizer_may_not_serve` in crates/planner/tests/memory.rs is expected to fail.

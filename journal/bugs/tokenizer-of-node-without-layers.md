@@ -1,6 +1,6 @@
 # One tokenizer can exceed the budget of a node that has no stage of its model
 
-Status: fixed by the second attempt.
+Status: partly fixed: the node keeps its budget, but then serves no API for that model.
 
 **Found by** a model's reading of the code. Known as J27.
 
@@ -20,3 +20,4 @@ of its budget hold the rest, and frees it otherwise. Requests for that model the
 **Cost.** Such a node serves no API for that model until its budget is raised.
 
 **Test.** `tokenizer_of_a_node_without_layers_stays_within_the_overhead` in crates/layerpool/tests/cluster/model_sources.rs. As an expected failure it awaited the tokenizer; it now awaits the refusal, and also raises and lowers the budget.
+`node_without_layers_serves_a_huge_tokenizer_within_the_overhead` keeps the former requirement, and is expected to fail.

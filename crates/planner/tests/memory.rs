@@ -119,3 +119,13 @@ fn metadata_takes_disk_space_but_is_no_weight_shard() {
     assert_eq!(keys.map(|key| get_shard_resident_bytes(&profile, key)), [0, 100]);
     assert_eq!(sum_model_disk_bytes(&profile), 11_111 * 1280);
 }
+
+#[test]
+#[should_panic(expected = "known bug earlier-chain-lacks-tokenizer-memory")]
+fn chain_without_the_memory_of_its_tokenizer_may_not_serve() {
+    let (profile, mut chain) = (build_profile(), build_chain(0, [(0, 0..1), (1, 1..3)]));
+    assert_eq!(check_chain(&profile, &chain, MemoryCheck::LayersOnly), Ok(()));
+    chain.stages[0].memory.scratch_bytes -= profile.tokenizer_bytes;
+    let result = check_chain(&profile, &chain, MemoryCheck::LayersOnly);
+    assert!(result.is_err(), "known bug earlier-chain-lacks-tokenizer-memory");
+}

@@ -396,3 +396,17 @@ async fn tokenizer_of_a_node_without_layers_stays_within_the_overhead() -> Resul
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug tokenizer-of-node-without-layers")]
+async fn node_without_layers_serves_a_huge_tokenizer_within_the_overhead() {
+    let directory = tempfile::tempdir().unwrap();
+    write_model_with_vocabulary(directory.path(), 720_896).unwrap();
+    let (_testbed, mut cluster) = prepare_cluster(&directory.path().display().to_string(), 1, "1 MB").unwrap();
+    cluster.start_creator().await.unwrap();
+    cluster.wait_for_status("the model is read", TIMEOUT, |status| status.shortfall_bytes > 0).await.unwrap();
+    let result = tokio::time::timeout(Duration::from_secs(15), wait_for_tokenizer(&cluster)).await;
+    assert!(matches!(result, Ok(Ok(()))), "known bug tokenizer-of-node-without-layers: the model is not listed");
+    let anonymous_bytes = cluster.nodes[0].measure_resources().unwrap().anonymous_bytes;
+    assert!(anonymous_bytes <= cluster.nodes[0].budget_bytes + 30_000_000, "{anonymous_bytes} bytes");
+}
