@@ -1,6 +1,6 @@
 # Some cut calls were not continued, and a completed message was
 
-Status: fixed.
+Status: fixed, except for a fragment that a client joins with its own whole call and continues.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G37.
 
@@ -23,7 +23,7 @@ Withholding cut commentary was rejected, since a limit below its length would ne
 A call that follows a cut one in a later message completes it, so the protocols no longer merge the two first (`reply_that_is_cut_anywhere_after_its_first_call_is_continued_with_the_second`; `reply_that_is_cut_directly_after_a_call_is_continued` in crates/api/tests/http).
 An earlier tester's sweep cut a reply of Qwen3, DeepSeek, Mistral and gpt-oss at every token, in three protocols. Every continuation made the remaining calls.
 
-Within one message, a fragment beside whole calls starts a further call. The manual therefore asks to join parts, and to drop a fragment whose call has arrived.
+Within one message, a fragment beside whole calls starts a further call. One whose call has arrived is the same message, so no server can tell them apart, and the manual asks to drop it. `fragment_that_is_joined_with_its_whole_call_is_not_continued_again` is the expected failure.
 
 **Cost.** A client that does not continue cut commentary shows the marker. A final message with calls and no results gets the rest of that reply, which can be empty, instead of a new turn. With DeepSeek, Kimi and MiniMax, a limit just before a block's end marker returns its calls as text.
 

@@ -1,6 +1,6 @@
 # Output can violate an unsupported keyword of a schema that is not strict
 
-Status: fixed.
+Status: partly fixed. The validator accepts what lies below 64 levels or beyond its step limit, as in a long array of values from a large `enum`. Failing there would also fail valid answers that the mask has checked, and was not tried. `violation_below_64_levels_fails_the_reply` and `violation_beyond_the_step_limit_fails_the_reply` are the expected failures.
 
 **Found by** a model-run tester, at aaf55d4e. Known as H17.
 

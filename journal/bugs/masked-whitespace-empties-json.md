@@ -12,7 +12,7 @@ Status: fixed for indentation, and partly for raw whitespace in a string.
 
 **Failed attempt.** Where the vocabulary has no token for the escape, a lone backslash got that logit. A model-run tester found that SmolLM2 then wrote `\"` for a tab, up to `max_tokens`. The matcher knows only the tokens, so it cannot force the letter after such a backslash.
 
-**Remainder.** With such a vocabulary, a string can still end early in a call, or if the model is less sure. The parser of calls takes a raw line feed for a string that was never closed, and so finds the next call. `raw_tab_in_a_call_is_escaped_without_a_token_for_its_escape` is the expected failure.
+**Remainder.** With such a vocabulary, a string can still end early in a call, or if the model is less sure. The parser of calls takes a raw line feed for a string that was never closed, and so finds the next call. `raw_tab_in_a_call_is_escaped_without_a_token_for_its_escape` and `raw_tab_in_a_response_is_escaped_whatever_its_logit` are the expected failures.
 
 **Cost.** The removed whitespace counts as output tokens, and log-probabilities list it. A seed gives other text under a response format.
 

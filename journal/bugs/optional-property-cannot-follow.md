@@ -1,6 +1,6 @@
 # An optional property is lost if the model writes a later one first
 
-Id: s4-clients 8. Status: fixed. Known as G36, J11 and H10.
+Id: s4-clients 8. Status: fixed, except for the objects of an `enum` with more than 2,048 names (`very_large_enum_has_the_names_of_its_objects_in_any_order` is the expected failure). Known as G36, J11 and H10.
 
 **Found by** a model-run test of the clients, with SmolLM2-135M.
 

@@ -22,7 +22,7 @@ The search for BOS skips a template's comments.
 - It ignores `add_bos_token`. DeepSeek's models have `LlamaTokenizer` and no BOS in their post-processor, so their raw prompts would lose it. Transformers 4 and llama.cpp apply it.
 
 **Failed attempt.** Imitating the first was measured before it was written. In Transformers 5.27, SmolLM2-135M scored 40 passages of package descriptions with whitespace before a digit. The class's tokens were less likely than the file's in 36, by a median of 7.9 nats, so the file has the tokens of the training. Refusing the class would refuse SmolLM2.
-The expected failures are `gpt2_tokenizer_class_drops_the_steps_of_its_file_as_in_transformers_5` and `add_bos_token_is_ignored_as_in_transformers_5`.
+The expected failures are `gpt2_tokenizer_class_drops_the_steps_of_its_file_as_in_transformers_5`, its like for `LlamaTokenizer`, and `add_bos_token_is_ignored_as_in_transformers_5`.
 
 **Cost.** A model with such keys gets another hash and is reloaded; the others keep theirs.
 

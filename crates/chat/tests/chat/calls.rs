@@ -795,6 +795,14 @@ fn object_that_is_a_constant_has_its_names_in_any_order() {
 }
 
 #[test]
+#[should_panic(expected = "known bug optional-property-cannot-follow")]
+fn very_large_enum_has_the_names_of_its_objects_in_any_order() {
+    let constants: Value = (0..1025).map(|index| json!({"a": format!("a{index}"), "b": true})).collect();
+    let is_allowed = is_response_allowed(json!({"enum": constants}), r#"{"b": true, "a": "a1"}"#);
+    assert!(is_allowed, "known bug optional-property-cannot-follow");
+}
+
+#[test]
 fn undeclared_name_can_match_several_of_many_patterns() {
     let patterns: Value =
         ["a", "b", "c", "d", "e"].into_iter().zip(1..).map(|(name, bound)| (name, json!({"minimum": bound}))).collect();

@@ -422,3 +422,20 @@ fn declared_property_that_the_mask_cannot_record_is_not_returned_twice() {
         assert_eq!(matches!(events[..], [ToolCall { .. }]), is_valid, "{events:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug lenient-schema-keyword-ignored")]
+fn violation_below_64_levels_fails_the_reply() {
+    let input = build_lenient_input(json!({"uniqueItems": true, "items": {"$ref": "#"}}));
+    let events = parse_output("", &input, &["[".repeat(70), "]".repeat(70)].join("1,1"));
+    assert!(matches!(events[..], [_, InvalidAnswer(_)]), "known bug lenient-schema-keyword-ignored");
+}
+
+#[test]
+#[should_panic(expected = "known bug lenient-schema-keyword-ignored")]
+fn violation_beyond_the_step_limit_fails_the_reply() {
+    let items = json!({"enum": Vec::from_iter(0..500), "not": {"const": 1}});
+    let input = build_lenient_input(json!({"items": items}));
+    let events = parse_output("", &input, &format!("[{}1]", "0,".repeat(1000)));
+    assert!(matches!(events[..], [_, InvalidAnswer(_)]), "known bug lenient-schema-keyword-ignored");
+}

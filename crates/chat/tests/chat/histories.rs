@@ -443,3 +443,12 @@ fn continued_answer_keeps_its_reasoning() {
         assert_eq!(parse_output(&source, &continuation, " 3"), [Text(" 3".into())]);
     }
 }
+
+#[test]
+#[should_panic(expected = "known bug cut-call-not-continued")]
+fn fragment_that_is_joined_with_its_whole_call_is_not_continued_again() {
+    let mut message = build_call_message(&["find"], "{}");
+    message["content"] = "<tool_call>\n{\"name\": \"fi".into();
+    let prompt = render_template(PLAIN, &continue_message(&build_find_input(json!({}), false), message)).unwrap();
+    assert!(prompt.ends_with("</tool_call>"), "known bug cut-call-not-continued: {prompt}");
+}

@@ -260,6 +260,15 @@ fn number_can_have_a_leading_zero_whatever_its_logit() {
 
 #[test]
 #[should_panic(expected = "known bug masked-whitespace-empties-json")]
+fn raw_tab_in_a_response_is_escaped_whatever_its_logit() {
+    let response_schema = Some(ResponseSchema { schema: json!({"type": "string"}), is_strict: true });
+    let input = ChatInput { response_schema, ..Default::default() };
+    let events = parse_preferred_output("", &input, "\"a\tb\"", 1.0);
+    assert!(events.is_some(), "known bug masked-whitespace-empties-json");
+}
+
+#[test]
+#[should_panic(expected = "known bug masked-whitespace-empties-json")]
 fn raw_tab_in_a_call_is_escaped_without_a_token_for_its_escape() {
     let input = build_find_input(json!({"a": {"type": "string"}}), true);
     let events = parse_preferred_output(MISTRAL_3, &input, "[TOOL_CALLS]find[ARGS]{\"a\": \"b\tc\"}", 7.0);
@@ -423,4 +432,10 @@ fn number_of_the_prompt_can_be_copied_wherever_its_value_is_valid() {
         let input = ChatInput { response_schema, ..build_history(&[("user", "Try 3e-4, 1.5e2, 25e3 or 1e3.")]) };
         assert_eq!(parse_preferred_output(PLAIN, &input, number, 0.0).is_some(), expected, "{schema} {number}");
     }
+}
+
+#[test]
+#[should_panic(expected = "known bug json-spelling-masked")]
+fn constant_can_have_an_escape_after_an_angle_bracket() {
+    assert!(is_value_allowed(&json!({"enum": ["<ü", "<a"]}), r#""<\u00fc""#), "known bug json-spelling-masked");
 }

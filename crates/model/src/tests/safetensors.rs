@@ -345,6 +345,21 @@ fn gpt2_tokenizer_class_drops_the_steps_of_its_file_as_in_transformers_5() {
 
 #[test]
 #[should_panic(expected = "known bug tokenizer-settings-ignored")]
+fn llama_tokenizer_class_drops_the_steps_of_its_file_as_in_transformers_5() {
+    let tokenizer = json!({
+        "added_tokens": [{"id": 2, "content": "<s>", "special": true}],
+        "normalizer": {"normalizers": [
+            {"type": "Prepend", "prepend": "▁"}, {"type": "Replace", "pattern": {"String": " "}, "content": "▁"},
+        ]},
+        "model": {"vocab": {"▁": 0, "a": 1}, "merges": [], "byte_fallback": true},
+    });
+    let vocabulary = read_configured_vocabulary(&tokenizer, json!({"tokenizer_class": "LlamaTokenizer"})).unwrap();
+    let ids = Tokenizer::new(&vocabulary).unwrap().encode_prompt("a<s>a");
+    assert_eq!(ids, [0, 1, 2, 1], "known bug tokenizer-settings-ignored");
+}
+
+#[test]
+#[should_panic(expected = "known bug tokenizer-settings-ignored")]
 fn add_bos_token_is_ignored_as_in_transformers_5() {
     let config = json!({"tokenizer_class": "LlamaTokenizerFast", "add_bos_token": true});
     let vocabulary = open_special_tokens(config, json!({}), &["A"]).vocabulary;
