@@ -41,7 +41,7 @@ A constant or a declared name can have `\uXXXX` and `\/`, since the decoder now 
 **Cost.** A model that insists on an invalid value fails where it got another one. SmolLM2, copying `8.5` under `maximum: 5` and `85` under `maximum: 1`, had returned 1.5 and 0.
 
 **Where zero is invalid.** A model-run tester found that SmolLM2's month `09` became 1 under `minimum: 1`, at 91%. Its first token is a lone `0`, which was no override. It is one now (`number_can_have_a_leading_zero_where_zero_is_invalid`). So is a digit after a valid integer: 150 under `maximum: 100` had become 15, and now fails.
-A first digit, a sign, a fraction just beyond the bound or an early end on which the model insists is still steered, since a weak model would otherwise fail every constant.
+A first digit, a sign, a fraction just beyond the bound or an early end on which the model insists is still steered, since a weak model would otherwise fail every constant. So `100.5` under `maximum: 100` becomes `100.0`; `fraction_beyond_a_bound_on_which_a_model_insists_fails_the_reply` is the expected failure.
 
 **Exponents of valid mantissas.** A number that is valid in a range can now take `e` whatever its logit, so `25e3` and `0.5e-2` no longer end as 25 and 0.5. At that letter, each exponent up to 99 is checked against the matcher as a plain decimal, and the mask allows only the valid ones (`valid_number_of_a_range_can_have_any_valid_exponent_whatever_its_logit`).
 

@@ -20,6 +20,8 @@ The cluster's test had accepted either outcome for a schema that is not strict. 
 
 **Regressions, fixed.** A model-run tester found valid replies that failed: `\b` and `\<` in a pattern, `oneOf` below `not`, unique integers beyond 64 bits, and a tagged argument whose type only `patternProperties` states. The first two are now evaluated, the third counts as unknown, and the last has its type (`valid_reply_passes_the_validation`).
 
-**Cost.** Such a reply is lost, although its client might have accepted it. That includes every reply to a hand-written `oneOf` whose members overlap for all values. A stream has sent its text before the error.
+At first the overlap also failed a forced call of a tool that is not strict, such as `5` under integer-or-number, which a model-run tester found. Its client has asked for a call and not for that check, so there `oneOf` counts as `anyOf` (`forced_call_can_match_two_members_of_a_one_of_unless_its_tool_is_strict`).
+
+**Cost.** Such a reply is lost, although its client might have accepted it. That includes every answer to a hand-written `oneOf` whose members overlap for all values. A stream has sent its text before the error.
 
 **Tests.** `violation_of_a_keyword_that_no_mask_enforces_fails_the_reply` in crates/chat/tests/chat/constraints.rs, and `answer_that_violates_its_schema_is_an_error` in crates/api/tests/http. Also `answer_that_matches_two_members_of_a_one_of_fails_the_reply` and `dynamic_reference_has_the_target_of_its_outermost_scope`.

@@ -79,6 +79,6 @@ impl FunctionTable {
         };
         let (schema, schema_bytes) = function.is_constrained.then(|| self.parse_schema(name))?;
         let reason = format!("the arguments of a call of {name:?} do not match its schema: {arguments}");
-        Validator::is_certainly_invalid(arguments, &schema, schema_bytes).then_some(reason)
+        Validator::is_certainly_invalid(arguments, &schema, schema_bytes, !function.is_strict).then_some(reason)
     }
 }

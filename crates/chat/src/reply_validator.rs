@@ -73,7 +73,7 @@ impl ReplyValidator {
         if let Err(error) = serde_json::from_str::<IgnoredAny>(&self.answer) {
             return Some(OutputEvent::InvalidAnswer(format!("it is no JSON: {error}")));
         }
-        Validator::is_certainly_invalid(&self.answer, &schema_text.parse().ok()?, schema_text.len())
+        Validator::is_certainly_invalid(&self.answer, &schema_text.parse().ok()?, schema_text.len(), false)
             .then(|| OutputEvent::InvalidAnswer("it does not match the response schema".to_owned()))
     }
 }

@@ -39,6 +39,8 @@ pub struct Validator<'a> {
     is_exact: bool,
     /// The result for a pattern that cannot be checked, or for a schema beyond the limits.
     matches_if_unknown: Cell<bool>,
+    /// The value of `matches_if_unknown` under which a `oneOf` counts as `anyOf`. Below a negation it never does.
+    overlap_mode: Option<bool>,
     /// By pattern. `None` if it does not compile.
     regexes: RefCell<HashMap<&'a str, Option<Regex>>>,
     /// The addresses of the value's fields whose name its text repeats.
@@ -56,6 +58,7 @@ impl<'a> Validator<'a> {
             function,
             is_exact,
             matches_if_unknown: false.into(),
+            overlap_mode: Some(false),
             regexes: RefCell::default(),
             repeated_fields: HashSet::new(),
             results: RefCell::default(),
@@ -63,11 +66,13 @@ impl<'a> Validator<'a> {
     }
 
     /// Whether `json` violates `schema`, whose text has `schema_bytes`, or repeats a property that it declares.
-    pub fn is_certainly_invalid(json: &str, schema: &Value, schema_bytes: usize) -> bool {
+    /// If `allows_overlap`, it may match several members of a `oneOf`.
+    pub fn is_certainly_invalid(json: &str, schema: &Value, schema_bytes: usize, allows_overlap: bool) -> bool {
         let Some(value) = parse_saturating(json) else { return false };
         let (function, repeated_fields) =
             (FunctionSchema::new(schema, schema_bytes + json.len()), list_repeated_fields(json, &value));
-        !Validator { matches_if_unknown: true.into(), repeated_fields, ..Validator::new(&function, true) }
+        let overlap_mode = allows_overlap.then_some(true);
+        !Validator { matches_if_unknown: true.into(), overlap_mode, repeated_fields, ..Validator::new(&function, true) }
             .matches_schema(&value, schema, 0)
     }
 
@@ -127,7 +132,8 @@ impl<'a> Validator<'a> {
     /// Whether at most one member of the `oneOf` of `schema` matches. The normal form requires at least one.
     fn matches_one_member(&self, value: &Value, schema: &'a Value, depth: usize) -> bool {
         let members = schema["oneOf"].as_array().into_iter().flatten();
-        members.filter(|member| !self.differs_from_schema(value, member, depth)).nth(1).is_none()
+        self.overlap_mode == Some(self.matches_if_unknown.get())
+            || members.filter(|member| !self.differs_from_schema(value, member, depth)).nth(1).is_none()
     }
 
     /// Applies the `unevaluatedItems` or the `unevaluatedProperties` of `schema`.

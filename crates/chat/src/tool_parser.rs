@@ -250,7 +250,8 @@ impl ToolParser {
             };
             members.push((argument_name, json, other_json));
         }
-        let json = join_arguments(&members, |json| Validator::is_certainly_invalid(json, &schema, schema_bytes));
+        let json =
+            join_arguments(&members, |json| Validator::is_certainly_invalid(json, &schema, schema_bytes, !is_strict));
         let call = OutputEvent::ToolCall { name: name.to_owned(), arguments: json };
         match names.len() == arguments.len() {
             true => Ok(call),

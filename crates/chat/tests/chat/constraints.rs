@@ -319,7 +319,6 @@ fn violation_of_a_keyword_that_no_mask_enforces_fails_the_reply() {
         (json!({"type": "object", "propertyNames": {"maxLength": 1}}), r#"{"a":1}"#, r#"{"ab":1}"#),
         (json!({"type": "object", "dependentRequired": {"a": ["b"]}}), r#"{"b":1}"#, r#"{"a":1}"#),
         (json!({"type": "integer", "maximum": 5, "not": {"const": 3}}), "2", "2e1"),
-        (json!({"type": "number", "oneOf": [{"type": "integer"}, {"minimum": 0}]}), "0.5", "1"),
         (
             json!({"type": "object", "anyOf": [{"properties": {"a": {"const": 1}}}, {"patternProperties": {"^b": {}}}],
                 "if": {"required": ["b"]}, "then": {"properties": {"c": {}}}, "unevaluatedProperties": {"type": "null"}}),
@@ -380,6 +379,25 @@ fn answer_that_matches_two_members_of_a_one_of_fails_the_reply() {
         let [valid_text, invalid_text] = ["0.5", "1"].map(|leaf| ["[".repeat(depth), "]".repeat(depth)].join(leaf));
         assert_eq!(parse_allowed_output("", &input, &valid_text), [Text(valid_text)]);
         assert!(matches!(parse_allowed_output("", &input, &invalid_text)[..], [_, InvalidAnswer(_)]), "{depth}");
+    }
+}
+
+#[test]
+fn forced_call_can_match_two_members_of_a_one_of_unless_its_tool_is_strict() {
+    let schemas = [
+        (json!({"oneOf": [{"type": "integer"}, {"type": "number"}]}), "5", json!(5)),
+        (json!({"oneOf": [{"enum": ["auto"]}, {"type": "string"}]}), "auto", json!("auto")),
+    ];
+    for (schema, text, value) in schemas {
+        let json_call = format!("[TOOL_CALLS]find[ARGS]{{\"a\": {value}}}");
+        for (family, output) in [(GLM, write_tagged_call(GLM, &[("a", text)])), (MISTRAL_3, json_call)] {
+            let [input, strict_input] = [false, true].map(|is_strict| ChatInput {
+                tool_choice: ToolChoice::Required,
+                ..build_find_input(json!({"a": schema}), is_strict)
+            });
+            assert_eq!(parse_allowed_output(family, &input, &output), [build_call(json!({"a": value}))]);
+            assert!(matches!(parse_output(family, &strict_input, &output)[..], [InvalidCall(_)]), "{output}");
+        }
     }
 }
 

@@ -439,3 +439,12 @@ fn number_of_the_prompt_can_be_copied_wherever_its_value_is_valid() {
 fn constant_can_have_an_escape_after_an_angle_bracket() {
     assert!(is_value_allowed(&json!({"enum": ["<ü", "<a"]}), r#""<\u00fc""#), "known bug json-spelling-masked");
 }
+
+#[test]
+#[should_panic(expected = "known bug json-spelling-masked")]
+fn fraction_beyond_a_bound_on_which_a_model_insists_fails_the_reply() {
+    let schema = json!({"type": "number", "maximum": 100});
+    let input = ChatInput { response_schema: Some(ResponseSchema { schema, is_strict: true }), ..Default::default() };
+    let events = parse_preferred_output("", &input, "100.5", 20.0).unwrap_or_default();
+    assert!(matches!(events[..], [_, InvalidAnswer(_)]), "known bug json-spelling-masked");
+}
