@@ -35,7 +35,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [The chat page showed other text than the answer](answer-shown-with-other-text.md)
 - [The chat page showed a formula's minus signs as bullets](formula-signs-become-bullets.md)
 - [`layerpool chat` cut a line that was pasted during an answer](chat-cuts-pasted-line.md)
-- [`layerpool chat MESSAGE` ignored piped input](chat-ignores-piped-input.md)
+- [`layerpool chat MESSAGE` ignores piped input](chat-ignores-piped-input.md)
 - [After Ctrl-V, `layerpool chat` lost the later lines of a paste](prefix-key-cuts-paste.md)
 - [The chat page lost drafts](chat-drafts-lost.md)
 - [`layerpool chat` dropped the indentation of a paste's first line](chat-drops-indentation.md)

@@ -1,15 +1,11 @@
-# `layerpool chat MESSAGE` ignored piped input
+# `layerpool chat MESSAGE` ignores piped input
 
-Status: fixed.
+Status: as specified. An attempt to read that input was undone.
 
-**Found by** a model-run tester.
+**Found by** a model-run tester. `cat report.txt | layerpool chat Summarize` sends only "Summarize". No document had promised more, and the manual now says so.
 
-**How it showed.** `cat report.txt | layerpool chat Summarize` sent only "Summarize", and the model answered without the text.
+**The attempt.** Input that was no terminal preceded the message. `ssh` and test runners pass a pipe that they never write or close, so after 10 s without a byte the message was sent alone.
 
-**Cause.** With a message, standard input was not read.
+**Why it was undone.** It broke scripts that worked. The command consumed the input of a `while read` loop and of a piped script, an idle pipe cost 10 s, and a producer that was slower than that still lost its text.
 
-**Fix.** Input that is no terminal precedes the message. `ssh` and test runners pass a pipe that they never write or close, and their commands must not hang. So after 10 s without a byte the message is sent alone, with a notice, and input that starts during the answer ends the command with an error.
-
-**Cost.** Such a parent waits 10 s, and in a shell's `while read` loop the command takes the loop's input. `</dev/null` avoids both.
-
-**Tests.** `piped_input_precedes_the_message` and `idle_input_only_delays_the_message_and_late_input_is_an_error` in crates/layerpool/tests/cli/commands/chat.rs.
+**Test.** `message_leaves_standard_input_to_the_shell` in crates/layerpool/tests/cli/commands/chat.rs.

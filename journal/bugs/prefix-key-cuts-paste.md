@@ -1,6 +1,6 @@
 # After Ctrl-V, `layerpool chat` lost the later lines of a paste
 
-Status: fixed.
+Status: fixed for that case. Enter directly after two Escape keys sends nothing, and a pasted hyperlink (OSC 8) leaves a part of its escape sequence. The same tester saw those, no fix was attempted, and each has an expected failure.
 
 **Found by** a model-run tester, at 910bf054. It was a regression from [the relay of keys](chat-prompt-keeps-color-codes.md).
 

@@ -2,7 +2,6 @@
 
 #[cfg(unix)]
 mod editor_input;
-mod piped_input;
 mod type_ahead;
 
 use super::client::{ApiClient, ChatEvent, ClientOptions, ReplyError};
@@ -14,7 +13,6 @@ use editor_input::relay_line;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use layerpool_platform::{ResizeSignalGuard, TypeAheadMode, reset_interrupt_handler};
-use piped_input::prepend_piped_input;
 use rustyline::error::ReadlineError;
 use rustyline::{Behavior, Cmd, Config, DefaultEditor, KeyEvent};
 use serde_json::{Value, json};
@@ -41,7 +39,7 @@ const DEFAULT_TEMPERATURE: f64 = 0.7;
 pub struct ChatOptions {
     #[command(flatten)]
     client: ClientOptions,
-    /// Ask this, after any piped text, and exit. Without it, each line of input is one message
+    /// Ask this and exit. Without it, each line of input is one message
     message: Vec<String>,
     /// A system prompt
     #[arg(long, value_name = "TEXT")]
@@ -68,15 +66,11 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
     let client = options.client.build_client()?;
     // User and assistant messages alternate; the last one is the user's only after a failure. An answer that was
     // interrupted before its first word is empty.
-    let mut messages = Vec::<Value>::new();
+    let mut messages = Vec::new();
     let mut interrupts: Interrupts = stream::repeat(()).then(|()| tokio::signal::ctrl_c()).boxed();
     if !options.message.is_empty() {
-        let (text, late_input) = prepend_piped_input(options.message.join(" ")).await?;
-        let (messages, mut answer) = ([build_message("user", &text)], String::new());
-        return tokio::select! {
-            result = stream_answer(&client, &options, &messages, &mut answer, &mut interrupts) => result,
-            error = late_input => Err(error),
-        };
+        messages.push(build_message("user", &options.message.join(" ")));
+        return stream_answer(&client, &options, &messages, &mut String::new(), &mut interrupts).await;
     }
     let is_interactive = std::io::stdin().is_terminal();
     if is_interactive {
@@ -144,7 +138,7 @@ pub async fn run_chat(options: ChatOptions) -> anyhow::Result<()> {
                 messages.push(build_message("user", if text.contains('\n') { line } else { text }));
             }
         }
-        if messages.len().is_multiple_of(2) {
+        if messages.len() % 2 == 0 {
             continue;
         }
         let _resize_guard = ResizeSignalGuard::ignore_signal();

@@ -16,7 +16,7 @@ impl Drop for Process {
 fn create_command(home: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_layerpool"));
     command.args(arguments).current_dir(home).env_clear().envs(["HOME", "PATH"].map(|name| (name, home)));
-    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null());
+    command.stdout(Stdio::null()).stderr(Stdio::null());
     command
 }
 

@@ -159,21 +159,27 @@ fn expect_close(mut connection: TcpStream) {
 }
 
 #[test]
-fn piped_input_precedes_the_message() {
-    let script = r#"(sleep 1; printf '\xef\xbb\xbf  a\r\nb\r\n') | "$@" Explain"#;
-    Chat::start_with_script(true, Some(script)).start_answer(&["  a\nb\n\nExplain"], "A1");
-    for script in [r#": | "$@" Explain"#, r#""$@" Explain"#] {
-        Chat::start_with_script(true, Some(script)).start_answer(&["Explain"], "A1");
-    }
-    Chat::start_with_script(true, Some(r#"printf '\xff' | "$@" Explain"#)).wait_for_output("is not UTF-8");
+fn message_leaves_standard_input_to_the_shell() {
+    let script = r#"echo next | { "$@" Explain; read -r line; echo "read $line"; }"#;
+    let chat = Chat::start_with_script(true, Some(script));
+    finish_answer(chat.start_answer(&["Explain"], "A1"));
+    chat.wait_for_output("read next");
 }
 
 #[test]
-fn idle_input_only_delays_the_message_and_late_input_is_an_error() {
-    let mut chat = Chat::start_with_script(true, Some(r#"(read -r line; echo late) | "$@" Explain; echo "exit $?""#));
-    let _connection = chat.start_answer(&["Explain"], "A1");
-    chat.input.write_all(b"\n").unwrap();
-    chat.wait_for_output("exit 1");
+#[should_panic(expected = "known bug prefix-key-cuts-paste")]
+fn pasted_link_loses_its_escape_sequences() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("\x1b[200~\x1b]8;;https://example.invalid\x1b\\link\x1b]8;;\x1b\\\x1b[201~");
+    assert_eq!(chat.requests.recv_timeout(TIMEOUT).unwrap().0, ["link"], "known bug prefix-key-cuts-paste");
+}
+
+#[test]
+#[should_panic(expected = "known bug prefix-key-cuts-paste")]
+fn enter_after_two_escape_keys_sends_the_line() {
+    let mut chat = Chat::start_process(true);
+    chat.enter_line("Q1\x1b\x1b");
+    assert!(chat.requests.recv_timeout(TIMEOUT / 4).is_ok(), "known bug prefix-key-cuts-paste");
 }
 
 #[test]
