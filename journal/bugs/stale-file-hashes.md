@@ -24,12 +24,12 @@ a file whose status has not changed since the record was written.
 | Case | Reference |
 | --- | --- |
 | A Hugging Face cache without symbolic links, offline | Recent versions of its tools store the commit's checksums in `trees/COMMIT.json` |
-| Such a cache without that list, and a mirror without checksums | The mirror's bytes, which are streamed once and hashed. A model that was selected before is replaced if it differs |
+| Such a cache without that list, and a mirror without checksums | The mirror's bytes, which are streamed once and hashed. After a difference, a file that was not used before is refused |
 | A download from such a mirror that resumes after a power failure | A synced checkpoint with the length and the hash of the partial file. Later bytes are dropped, and a difference restarts the file |
 
-A model-run tester found a regression in the second case: one damaged transfer was stored as the checksum, and then rejected the intact file and every download. The checksum is now stored only if the copy or a second transfer has it too.
+A model-run tester found a regression in the second case: one damaged transfer was stored as the checksum, and then rejected the intact file and every download. A mirror whose own file was damaged also replaced an intact copy. The checksum is now stored only if the copy has it too, and a second transfer precedes any conflict. Nothing tells which side of a conflict is damaged, so neither replaces the other, and a copy that is in use stays, with a warning.
 
-**What remains** is a mirror whose own file is damaged, which also replaces an intact copy, and an older cache without links whose hub is unreachable. Then the damaged file is the only copy that the node can see, and equals an intact file of another fine-tune. Only a refusal of all such files would pass the test.
+**What remains** is a mirror whose own file is damaged, and an older cache without links whose hub is unreachable. Then the damaged file is the only copy that the node can see, and equals an intact file of another fine-tune. Only a refusal of all such files would pass the test.
 That would end first downloads from mirrors without checksums and the documented offline use, and the same bytes would then be named as a directory, which nothing verifies.
 
 **Cost.** A change of a file's owner or mode, or a new hard link, makes the next start hash the model again. A cached file without a checksum is read from its mirror once, and a partial download that an earlier release left from such a mirror starts again.

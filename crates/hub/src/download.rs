@@ -17,6 +17,8 @@ use std::path::{Path, PathBuf};
 /// Of the state files with the checksum of a download, and of a stream that was compared with a copy.
 const DOWNLOAD_CHECKSUM_EXTENSION: &str = "checksum";
 pub const MIRROR_CHECKSUM_EXTENSION: &str = "mirror-checksum";
+/// Of the state file with the version of a copy that differed from such a stream.
+const CONFLICT_EXTENSION: &str = "conflict";
 
 /// A length of a partial file, and the state of its `Verifier` there.
 type PartialCheckpoint = (u64, Vec<u8>);
@@ -66,7 +68,7 @@ impl HubFile {
         Checksum::parse_hex(&fs::read_to_string(self.get_state_path(extension)).ok()?)
     }
 
-    /// Streams the hub's file, and stores its checksum once the local copy or a second stream has confirmed it.
+    /// Streams the hub's file, and stores its checksum if the local copy has it too. Otherwise it records the conflict.
     pub fn store_mirror_checksum(&self, counter: &ProgressCounter) -> Result<()> {
         let compute_checksum = |read_piece: &mut dyn FnMut(u64, &mut [u8]) -> io::Result<()>| {
             let mut verifier = Verifier::new(None, self.listed.size);
@@ -82,16 +84,27 @@ impl HubFile {
                 stream.fill_buffer(piece, &|| counter.report_hub_wait())
             })
         };
-        let mut checksums = vec![stream_file(true)?];
-        if let Some(path) = self.list_copies().next() {
-            let (copy, _) = open_file(path)?;
-            checksums.push(compute_checksum(&mut |offset, piece| copy.read_at(offset, piece))?);
+        let Some(path) = self.list_copies().next() else { return Ok(()) };
+        let (copy, version) = open_file(path)?;
+        // The first stream also shows whether the hub is reachable, and may be damaged in transit.
+        let first_checksum = stream_file(true)?;
+        let checksum = compute_checksum(&mut |offset, piece| copy.read_at(offset, piece))?;
+        if checksum == first_checksum || checksum == stream_file(false)? {
+            return write_file_atomically(
+                &self.get_state_path(MIRROR_CHECKSUM_EXTENSION),
+                checksum.get_hex().as_bytes(),
+            );
         }
-        let checksum = if checksums.get(1) == checksums.first() { checksums[0].clone() } else { stream_file(false)? };
-        if !checksums.contains(&checksum) {
-            return Err(ModelError::Hub(format!("the hub has sent two different contents of {}", self.listed.name)));
-        }
-        write_file_atomically(&self.get_state_path(MIRROR_CHECKSUM_EXTENSION), checksum.get_hex().as_bytes())
+        tracing::warn!("{} differs from the hub's file, and neither has a checksum", path.display());
+        write_file_atomically(&self.get_state_path(CONFLICT_EXTENSION), format_record(&version, None).as_bytes())
+    }
+
+    /// The copy, if it has no checksum and differs from the hub's file. Either of them may be the damaged one.
+    pub fn find_conflicting_copy(&self) -> Option<&Path> {
+        let record = fs::read_to_string(self.get_state_path(CONFLICT_EXTENSION)).ok()?;
+        let is_recorded =
+            |path: &Path| open_file(path).is_ok_and(|(_, version)| record == format_record(&version, None));
+        self.list_copies().next().filter(|path| self.find_copy_checksum(path).is_none() && is_recorded(path))
     }
 
     fn record_verified_version(&self, version: &FileVersion) {

@@ -199,6 +199,15 @@ impl Repository {
         let version = ContentHash::hash_value(&(&self.name, &self.commit, listed_files));
 
         self.fetch_mirror_checksums(&files, progress);
+        // A copy that is in use stays, since the hub's file is not known to be better.
+        let mut new_files = files.iter().filter(|file| !file.has_unverified_copy());
+        if let Some(path) = new_files.find_map(|file| file.find_conflicting_copy()) {
+            return Err(ModelError::Hub(format!(
+                "{} differs from the hub's file, and no checksum tells which is damaged; delete it to use the hub's, \
+                 or name its directory as the model",
+                path.display()
+            )));
+        }
         let mut missing_files = files;
         missing_files.retain(|file| file.find_verified_copy().is_none());
         let present_files: Vec<_> =
@@ -241,6 +250,7 @@ impl Repository {
         let lacks_checksum = |file: &&HubFile| {
             file.listed.size > 0
                 && file.list_copies().next().is_some_and(|path| file.find_copy_checksum(path).is_none())
+                && !(file.has_unverified_copy() && file.find_conflicting_copy().is_some())
         };
         let files = Vec::from_iter(files.iter().copied().filter(lacks_checksum));
         if files.is_empty() || self.is_snapshot {

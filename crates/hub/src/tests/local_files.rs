@@ -153,22 +153,35 @@ fn start_mirror_without_checksums() -> Fixture {
 }
 
 #[test]
-fn cached_file_without_a_checksum_is_compared_once_with_a_mirror_that_has_none() {
+fn cached_file_that_differs_from_a_mirror_without_checksums_is_refused() {
+    let fixture = start_mirror_without_checksums();
+    let snapshot = write_plain_snapshot(&fixture, &damage_weights(&fixture.files));
+    assert_error(fixture.open_model("hf:owner/model"), "no checksum tells which is damaged");
+    fs::remove_file(snapshot.join(FIRST_SPLIT)).unwrap();
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    fixture.hub.lock_state().served_bytes = 0;
+    assert_weights(fixture.open_model("hf:owner/model"), 0);
+    assert_eq!(fixture.hub.lock_state().served_bytes, 0);
+}
+
+#[test]
+fn damaged_mirror_does_not_replace_a_cached_file() {
     for was_used_offline in [false, true] {
         let mut fixture = start_mirror_without_checksums();
-        write_plain_snapshot(&fixture, &damage_weights(&fixture.files));
-        let source = "hf:owner/model".parse().unwrap();
+        write_plain_snapshot(&fixture, &fixture.files);
+        fixture.hub.lock_state().corrupt_byte = Some((FIRST_SPLIT.to_owned(), 2_000_000));
         if was_used_offline {
             fixture.cache.is_offline = true;
-            fixture.open_model("hf:owner/model").unwrap();
+            assert_weights(fixture.open_model("hf:owner/model"), 0);
             fixture.cache.is_offline = false;
-            assert_eq!(crate::verify_cached_files(&source, &fixture.cache).unwrap(), Some(crate::FileVerdict::Damaged));
+            let verdict = crate::verify_cached_files(&"hf:owner/model".parse().unwrap(), &fixture.cache).unwrap();
+            assert_eq!(verdict, Some(crate::FileVerdict::Unverified));
+        } else {
+            assert_error(fixture.open_model("hf:owner/model"), "no checksum tells which is damaged");
+            fixture.hub.lock_state().corrupt_byte = None;
         }
         assert_weights(fixture.open_model("hf:owner/model"), 0);
-        fixture.hub.lock_state().served_bytes = 0;
-        assert_weights(fixture.open_model("hf:owner/model"), 0);
-        assert_eq!(crate::verify_cached_files(&source, &fixture.cache).unwrap(), Some(crate::FileVerdict::Verifiable));
-        assert_eq!(fixture.hub.lock_state().served_bytes, 0);
+        assert!(!fixture.get_cached_path(FIRST_SPLIT).exists());
     }
 }
 
