@@ -1,6 +1,6 @@
 # The first release's wrong defaults survive where the model file is gone
 
-Id: KB25, H11. Status: fixed where a machine has the files. Without them no fix is possible. The first corrections below were guesses, and [such a shard is now refused](../metadata-format.md).
+Id: KB25, H11. Status: partly fixed. Without the files no fix is possible, and a single machine corrects only some keys. The first corrections below were guesses, and [such a shard is now refused](../metadata-format.md).
 
 **Found by** a model-run reading of the journal.
 
@@ -34,6 +34,6 @@ That costs one reload without a transfer of weights, and the stored conversation
 **Status names the command.** Each member that has the files compares their settings with the stored ones, and names `model set` after a difference. That now includes a source that is not the member's copy.
 If no member has the files of a selection whose source was not recorded, status says that its settings cannot be checked. That also warns about models that were stored correctly.
 
-**Tests.** `former_default_is_corrected_from_the_files` in crates/layerpool/tests/cli/data_directory, on a directory that 4ac58ba wrote. Its neighbour without the files is an expected failure.
+**Tests.** `former_default_is_corrected_from_the_files` in crates/layerpool/tests/cli/data_directory, on a directory that 4ac58ba wrote. Its neighbours without the files, and with YaRN on one machine, are expected failures.
 `status_names_model_set_if_no_member_can_check_the_settings_of_an_earlier_release` and `status_names_model_set_for_a_source_that_lacks_what_is_expected_of_it` in node/models.
 `stored_former_default_is_served_and_does_not_match_the_files_that_omit_it` and its neighbours in crates/model/src/tests/metadata.rs.

@@ -1,6 +1,6 @@
 # The PDF reader did not interpret drawings
 
-Status: fixed. What cannot be read has a marker.
+Status: partly fixed. A check box of pixels has a marker and no state, and a small scan has a marker in place of a transcript that is ordinary text below it. An image in a tiling pattern and the selection of a printed list box have no marker. Each has an expected failure.
 
 **Found by** the author of earlier fixes, and a model-run tester. Known as the remainder of G32 and G33.
 

@@ -1,6 +1,6 @@
 # Fixes of the PDF reader moved and dropped text, and formulas changed their value
 
-Status: fixed. What cannot be read has a marker.
+Status: partly fixed. Matrices, binomials and displayed limits are read line by line without a marker, and the centered headings of two close tables without borders leave their columns. No fix of those was attempted. A fraction with the geometry of a total has only a note. Each has an expected failure.
 
 **Found by** a model-run tester, at 9a8a042d. The first six rows are regressions from the fixes of G30, G32 and G33.
 
@@ -46,8 +46,8 @@ Status: fixed. What cannot be read has a marker.
 | Touching lines of one CJK character read as vertical text | A column must be one text object, or have another to its left. Of a producer whose text objects are unknown, three characters suffice |
 | Centered headings without borders left their columns | One heading for each column, centered between that column's edges, belongs to it |
 
-The corpus undid three attempts: the marker of a bar followed every row of a ruled table, a rule above a margin note became an overline, and the logo of TeX became `T_(E)X`.
+The corpus undid three attempts: the marker of a bar followed every row of a ruled table, a rule above a margin note became an overline, and the logo of TeX became `T_(E)X`. It missed that a total below a rule of its width read `overline(4600)`, which a tester found: digits now have an overline only where they continue a number.
 
-**Cost.** Tables of Chromium and LibreOffice with narrow gaps get tabs where they had spaces, so a seed gives other text for them. A signature or a total above a rule of its own width gets the note. Matrices and the limits of a displayed sum are read line by line.
+**Cost.** Tables of Chromium and LibreOffice with narrow gaps get tabs where they had spaces, so a seed gives other text for them. A signature or a total above a rule of its own width gets the note.
 
 **Test.** `test_late_text_formulas_and_struck_text_keep_their_meaning`, `test_formulas_cells_and_icons_are_read_or_marked_as_chromium_shows_them` and the tests of vertical text, roots, fractions, labels, headings, late cells and a merged file in tests/clients/media/test_documents.py.

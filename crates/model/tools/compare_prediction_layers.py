@@ -35,6 +35,8 @@ from transformers.modeling_layers import MtpModel
 LAYER_COUNT = 4
 TOKEN_COUNT = 160
 DRAFT_COUNT = 3
+# 1% of a model's rows may follow layerpool.
+MAX_TIE_COUNT = LAYER_COUNT * TOKEN_COUNT // 100
 # The first positions show a key for position 0. The others cross the end of a page, and then exceed `index_topk`.
 POSITION_RANGES = [range(5), range(60, 65), range(150, 155)]
 # A list has an entry for the prediction layer too.
@@ -238,6 +240,7 @@ def compare_case(model_type: str, directory: Path, converter_path: Path | None) 
         return
     states, tie_count = compute_states(model, tokens, model_answer["outputs"])
     print(f"{model_type}: {tie_count} of {LAYER_COUNT * TOKEN_COUNT} rows follow layerpool after a tie")
+    yield f"{model_type} ties", None if tie_count <= MAX_TIE_COUNT else f"tie_count exceeds {MAX_TIE_COUNT}"
     actual = torch.tensor(answer["logits"])
     for positions in POSITION_RANGES:
         rows = [compute_draft_logits(predictor, states[:, : index + 1], tokens, DRAFT_COUNT) for index in positions]

@@ -632,6 +632,77 @@ def test_filled_squares_of_a_rating_are_read(node):
     assert extract_text(node, build_pdf(content)).count("■") == 2
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-fixes-move-text")
+def test_displayed_fraction_with_other_heights_than_those_of_tex_is_read(node):
+    fraction = draw_text(200, 608, b"12") + b"200 603 13.4 0.4 re f " + draw_text(200, 592, b"2a")
+    assert extract_lines(node, build_pdf(fraction)) == ["12/(2a)"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-fixes-move-text")
+@pytest.mark.parametrize(
+    "content",
+    [
+        draw_text(100, 696, b"\\(", 28)
+        + draw_text(110, 708, b"5")
+        + draw_text(110, 692, b"2")
+        + draw_text(118, 696, b"\\)", 28),
+        draw_text(103, 716, b"n", 8)
+        + draw_text(100, 696, b"S", 20)
+        + draw_text(100, 684, b"k=1", 8)
+        + draw_text(118, 700, b"k"),
+    ],
+    ids=["binomial or matrix", "limits"],
+)
+def test_stacked_formula_without_a_bar_is_one_line_or_is_marked(node, content):
+    lines = extract_lines(node, build_pdf(content))
+    assert len(lines) == 1 or any("[" in line for line in lines)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-fixes-move-text")
+def test_centered_headings_of_two_close_tables_keep_their_columns(node, tmp_path):
+    table = """<table width=100% cellpadding=3><tr><th>Date<th>Debit<th>Credit
+    <tr><td>1 May<td align=right>120.00<td align=right>{}<tr><td>2 May<td><td align=right>80.00
+    <tr><td>3 May<td align=right>5.00<td></table>"""
+    html = f"<!doctype html><body style='font-family: Arial'>{table.format('')}<br><br>{table.format('1.00')}"
+    assert extract_lines(node, print_pdf(tmp_path, html)).count("Date\tDebit\tCredit") == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
+def test_selection_of_a_printed_list_box_is_read(node, tmp_path):
+    box = "<div style='break-after: page'><select size=2><option {}>Oak<option {}>Ash</select></div>"
+    html = box.format("selected", "") + box.format("", "selected")
+    first, second = (page.split()[1:] for page in extract_text(node, print_pdf(tmp_path, html)).split("[Page ")[1:3])
+    assert first != second
+
+
+def test_total_below_a_rule_of_its_width_has_no_overline(node):
+    content = draw_text(90, 700, b"=") + b"100 710 26.7 0.4 re f " + draw_text(100, 700, b"4600")
+    assert extract_lines(node, build_pdf(content)) == ["= 4600"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
+def test_state_of_a_check_box_that_is_an_image_is_read(node):
+    rows = [b"0000000", b"0~~~~00", b"0~~~~00", b"00~~0~0", b"0~00~~0", b"0~~0~~0", b"0000000"]
+    pixels = b"".join(rows).replace(b"~", b"\xff")
+    image = b"q 12 0 0 12 72 698 cm BI /W 7 /H 7 /BPC 8 /CS /G ID %s EI Q " % pixels
+    assert extract_lines(node, build_pdf(draw_text(90, 700, b"Rush") + image)) == ["☑ Rush"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
+def test_image_in_a_tiling_pattern_is_marked(node):
+    image = b"q 300 0 0 100 0 0 cm BI /W 8 /H 8 /BPC 8 /CS /G ID %s EI Q" % bytes(range(48, 112))
+    entries = b"/PatternType 1/PaintType 1/TilingType 1/BBox[0 0 300 100]/XStep 300/YStep 100/Resources<<>>"
+    file = build_pdf(draw_text(72, 700, b"Photo") + b"/Pattern cs /P scn 0 500 300 100 re f")
+    file = add_objects(file.replace(b"/Font<<", b"/Pattern<</P 6 0 R>>/Font<<"), build_stream(image, entries))
+    assert extract_lines(node, file) == ["Photo", "[Unread image]"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
+def test_small_scan_beside_other_text_keeps_its_visible_transcript(node):
+    scan = b"q 40 0 0 20 70 695 cm BI /W 40 /H 20 /BPC 8 /CS /G ID %s EI Q " % (b"a" * 800)
+    assert "Scan" in extract_text(node, build_pdf(draw_text(72, 700, b"Scan") + scan + draw_text(72, 500, b"New")))
+
+
 def test_damaged_widths_of_a_font_are_refused(node):
     font = b"<</Type/Font/Subtype/Type1/BaseFont/Helvetica/FirstChar 48/LastChar 50/Widths[556 %s 556]>>"
     file = build_pdf(draw_text(72, 700, b"120")) + b"\n%%EOF"

@@ -122,6 +122,13 @@ fn add_overline(glyphs: &mut [Glyph], start: usize, bars: &[Rect], depth: usize)
         .into_iter()
         .flatten()
         .any(|index| glyphs.get(index..index + 2).is_some_and(is_adjacent));
+    // A line above a whole number is that of a total, unlike one above the last digits of a decimal.
+    let is_digit = |glyph: &Glyph| glyph.text.starts_with(char::is_numeric);
+    let continues_number = glyphs[..start].last().is_some_and(|previous| {
+        (is_digit(previous) || previous.text.starts_with(['.', ',']))
+            && measure_gap(previous, &glyphs[start]).x.abs() < MAX_OVERLINE_ERROR
+    });
+    (continues_number || depth > 0 || !glyphs[start..start + count].iter().any(is_digit)).then_some(())?;
     let is_underlined = |glyph: &Glyph| {
         (0.0..MAX_UNDERLINE_DEPTH * glyph.font_size).contains(&(glyph.baseline - bar.y0))
             && glyph.left < bar.x1

@@ -61,3 +61,22 @@ async fn former_default_gives_no_wrong_answer_without_the_files() {
         assert!(reference.verify_records(&[record]).await.is_ok(), "known bug former-defaults");
     }
 }
+
+/// One machine has selected the same weights with YaRN and without its `factor`, and has stored no shard.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug former-defaults")]
+async fn former_default_of_yarn_is_corrected_on_a_single_machine() {
+    let fixture_directory = format!("{FIXTURE_DIRECTORY}-yarn");
+    let mut cluster = super::prepare_cluster(&fixture_directory).unwrap();
+    let source = cluster.testbed.get_directory().join("model");
+    copy_directory(&Path::new(FIXTURE_DIRECTORY).join("model"), &source).unwrap();
+    fs::copy(format!("{fixture_directory}/config.json"), source.join("config.json")).unwrap();
+    let path = cluster.nodes[0].data_directory.join("settings.json");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("MODEL_DIRECTORY", source.to_str().unwrap())).unwrap();
+    cluster.start_remaining_nodes().unwrap();
+    let endpoint = &cluster.nodes[0].endpoint;
+    wait_until("the node has started", TIMEOUT, async || endpoint.fetch_status().await).await.unwrap();
+    let client = ChatClient::new(endpoint, TIMEOUT / 8);
+    let send_request = async || client.complete_request(create_single_turn_request(10, 8, 1)).await;
+    assert!(wait_until("the first answer", TIMEOUT / 8, send_request).await.is_ok(), "known bug former-defaults");
+}
