@@ -1,6 +1,6 @@
 # Embedding requests had timeouts of their own, and none on a hung thread
 
-Status: fixed.
+Status: fixed for loads and hung threads. The 45 s for a silent machine stay.
 
 **Found by** two model-run testers.
 
@@ -8,10 +8,10 @@ Status: fixed.
 
 **Cause.** One timeout of 45 s covered every outage, including a long load. Heartbeats counted as progress, and continued during a stall.
 
-**Fix.** These requests use the timeouts of generation. The model's node ends the connection once its compute thread has stalled, so the request continues elsewhere.
+**Fix.** Without a chain, these requests use the timeouts of generation. The model's node ends the connection once its compute thread has stalled, so the request continues elsewhere.
 
-**Cost.** While only the path between the client's node and the model's is cut, a request gets 503 after 15 to 19 s instead of 45, as one for generation does. A tester's cut of 25 s, which 910bf054 outlasted, now fails it.
-An absent machine breaks the chain, so by the code a request still outlasts its absence of 30 s.
+**A failed attempt** applied the 15 s also while the model's chain was listed and its machine silent. That failed a request during a cut of 25 s, which 910bf054 outlasted, and
+`test_request_survives_the_loss_of_the_models_node` in CI. Such a request waits 45 s again, which the manual now states. So a cut-off node that still lists the chain answers 503 after about 47 s, as before.
 
 **Tests.** `request_without_a_chain_waits_as_long_as_one_for_generation` and `wait_for_a_stalled_thread_fails` in crates/pipeline.
 

@@ -24,7 +24,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-/// How long the model's node waits for a client's node that neither sends nor reads.
+/// How long either node waits for the other without progress. It covers the detection of a silent node's loss.
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(45);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// Each message must leave within `OUTAGE_TIMEOUT`, also on a slow link.
@@ -131,7 +131,7 @@ pub async fn fetch_embeddings(
     sequences: &[Vec<u32>],
 ) -> Result<Vec<Vec<f32>>, GenerationError> {
     let (mut vectors, mut progress_time) = (Vec::new(), Instant::now());
-    let mut chain_awaited_at = progress_time;
+    let (mut chain_awaited_at, mut has_found_route) = (progress_time, false);
     loop {
         let route =
             tables.borrow_and_update().routes.iter().copied().find(|route| route.model.hash == name.binding.key.hash);
@@ -157,7 +157,10 @@ pub async fn fetch_embeddings(
         if table.loading_models.iter().any(|key| key.hash == model) {
             chain_awaited_at = Instant::now();
         }
-        let may_return = table.resumable_chains.iter().any(|chain| chain.may_return(model));
+        // A chain of one stage is listed as intact until the leader has detected the loss of its node.
+        has_found_route |= route.is_some();
+        let may_return = has_found_route && progress_time.elapsed() <= OUTAGE_TIMEOUT
+            || table.resumable_chains.iter().any(|chain| chain.may_return(model));
         if !may_return && progress_time.max(chain_awaited_at).elapsed() > UNAVAILABLE_TIMEOUT
             || progress_time.elapsed() > LOADING_TIMEOUT
         {
