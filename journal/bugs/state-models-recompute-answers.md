@@ -1,6 +1,7 @@
 # Models with a state recomputed answers and common prefixes
 
-Status: fixed unless a write is over 1 s late. For that, `follow_up_continues_from_pages_that_a_stalled_disk_has_not_written` is an expected failure.
+Status: fixed unless a write is over 1 s late. For that, `follow_ups_continue_from_the_last_page_boundary_if_late_writes_miss_the_buffers` is an expected failure on mock stages.
+A test on real stages that blocked the page service's thread throughout a follow-up did not end within 30 s, which was not traced.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G73.
 

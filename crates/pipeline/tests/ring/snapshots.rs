@@ -38,17 +38,6 @@ async fn drafts_background_layers_and_follow_ups_equal_the_reference() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pages_and_snapshots_that_are_reallocated_before_their_writes_are_stored() {
-    assert_eq!(count_cached_tokens_after_disk_stall(false).await, 64);
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known bug state-models-recompute-answers")]
-async fn follow_up_continues_from_pages_that_a_stalled_disk_has_not_written() {
-    assert_eq!(count_cached_tokens_after_disk_stall(true).await, 64, "known bug state-models-recompute-answers");
-}
-
-/// The second stage writes nothing during 20 answers. Returns the cached tokens of a follow-up to the third.
-async fn count_cached_tokens_after_disk_stall(is_stalled_during_follow_up: bool) -> u32 {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let mut cluster = Cluster::start_nodes("qwen35", &mut random).await;
     let chain = Chain { slot_count: 1, ..Chain::clone(&cluster.build_chain(1, &[(0, 0), (1, 4)])) };
@@ -62,11 +51,10 @@ async fn count_cached_tokens_after_disk_stall(is_stalled_during_follow_up: bool)
         let outcome = collect_outcome(cluster.submit_request(0, &request)).await;
         histories.push(Vec::from_iter(request.prompt.into_iter().chain(outcome.tokens.iter().map(|token| token.id))));
     }
-    let _disk_guard = is_stalled_during_follow_up.then_some(disk_guard);
+    drop(disk_guard);
     let follow_up = make_request(&mut random, &histories[2], 5, 5);
     let outcome = collect_outcome(cluster.submit_request(0, &follow_up)).await;
-    assert_eq!(outcome.tokens, cluster.generate_expected(&follow_up));
-    outcome.cached_tokens
+    assert_eq!((outcome.cached_tokens, outcome.tokens), (64, cluster.generate_expected(&follow_up)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -145,24 +145,36 @@ fn follow_up_of_a_short_answer_continues_from_the_last_page_boundary() {
 
 #[test]
 fn follow_ups_continue_from_the_last_page_boundary_while_all_states_are_in_use() {
-    check_follow_ups_with_all_states_in_use(20, 700, 1);
-    check_follow_ups_with_all_states_in_use(2, 2500, 1);
+    check_follow_ups_with_all_states_in_use(20, 700, 1, false);
+    check_follow_ups_with_all_states_in_use(2, 2500, 1, false);
 }
 
 #[test]
 fn follow_ups_continue_from_the_last_page_boundary_if_the_stages_write_late() {
-    check_follow_ups_with_all_states_in_use(2, 2500, 20);
+    check_follow_ups_with_all_states_in_use(2, 2500, 20, true);
+}
+
+#[test]
+#[should_panic(expected = "known bug state-models-recompute-answers")]
+fn follow_ups_continue_from_the_last_page_boundary_if_late_writes_miss_the_buffers() {
+    let result = std::panic::catch_unwind(|| check_follow_ups_with_all_states_in_use(2, 2500, 20, false));
+    assert!(result.is_ok(), "known bug state-models-recompute-answers");
 }
 
 /// The stages write their pages and snapshots once in `write_interval_steps`.
-fn check_follow_ups_with_all_states_in_use(stage_count: u64, max_history_tokens: usize, write_interval_steps: usize) {
+fn check_follow_ups_with_all_states_in_use(
+    stage_count: u64,
+    max_history_tokens: usize,
+    write_interval_steps: usize,
+    has_write_buffers: bool,
+) {
     let StateCapacity { state_count, snapshot_count } = StateCapacity::from_slot_count(2);
     let config = SchedulerConfig { slot_count: 2, max_session_count: state_count, snapshot_count, ..STATE_CONFIG };
     for seed in 0..8 {
         let (mut chain, mut random) = (MockChain::new(config), ChaCha8Rng::seed_from_u64(seed));
         (chain.stage_count, chain.step_duration) = (stage_count, Duration::from_micros(100));
         let (mut chats, mut next_id) = (vec![None::<(RequestId, Vec<u32>, usize)>; state_count as usize], 0);
-        chain.has_write_buffers = write_interval_steps > 1;
+        chain.has_write_buffers = has_write_buffers;
         let mut step_count = 0;
         while next_id < 150 {
             for (chat, index) in chats.iter_mut().zip(0..) {
