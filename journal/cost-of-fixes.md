@@ -52,3 +52,24 @@ Each run has 18 requests, which all equalled the reference. The last two rows ar
 | `micro` with a strict schema | 1.53, 1.86, 1.49 | 1.83, 2.36, 1.78 | 1.20 |
 
 The main number is unchanged within the noise. The p95 and both `micro` rows were slower in every pair; a token costs about 0.05 ms more, and 0.3 ms under a schema. No difference was traced to a fix.
+
+## From 910bf054 to 3f122c1b
+
+The same `testbed bench` command, with shaped links, on an otherwise idle 32-core AMD EPYC VM, alternating three times. Each run has 18 requests, which all equalled the reference.
+The last two rows are whole requests of 400 tokens to `layerpool reference --model synthetic:micro --threads 1`, with their prompts of 30 and 360 tokens. Each value is the median of seeds 1 to 5, after one untimed request.
+The schema is an array of at least 50 objects, each with a string of up to 12 characters, an integer from 0 to 1,000 and a boolean. The previous section did not record its schema, so the two sections' last rows are not comparable.
+
+| Measure | `910bf054` | `3f122c1b` | Ratio of the medians |
+| --- | --- | --- | --- |
+| Tokens/s per session | 15.5, 14.7, 15.5 | 14.8, 16.6, 16.2 | 1.05 |
+| Median time to the first token, s | 0.85, 0.91, 0.91 | 1.08, 0.86, 0.77 | 0.95 |
+| The same for follow-ups | 1.17, 1.20, 1.21 | 1.14, 1.04, 1.06 | 0.88 |
+| p95 time to the first token, s | 3.8, 4.3, 4.6 | 4.9, 4.9, 4.9 | 1.14 |
+| p99 gap, ms | 85, 85, 94 | 103, 84, 91 | 1.07 |
+| Start until serving, s | 32.5, 26.6, 30.7 | 32.1, 35.6, 25.4 | 1.05 |
+| `micro`, ms per token | 0.69, 0.66, 0.65 | 0.85, 0.73, 1.18 | 1.28 |
+| `micro` with a strict schema | 2.16, 2.86, 1.71 | 1.53, 2.24, 2.41 | 1.04 |
+
+The main number shows no loss. Its pairs give 0.96, 1.13 and 1.04, and the VM's memory bandwidth varied from 74 to 100 GB/s, so it shows no gain either.
+Follow-ups were faster in every pair. The p95 and `micro` without a schema were slower in every pair, as in the previous comparison. The p95 rests on 18 requests a run, and the extra cost of a `micro` token is uncertain: 0.07 to 0.53 ms, for equal answers.
+Under the schema the two commits' answers differ, and runs of one commit vary by more than half, so that row could hide a considerable change. No difference was traced to a fix.
