@@ -4,7 +4,7 @@ use super::checker::{Promise, Violation};
 use super::disk::{Disk, copy_directory, list_shard_files};
 use super::fleets::{LAYER_COUNT, Topology};
 use super::history::{Checkpoint, History, OutageKind, Recorder, get_host_name};
-use super::observer::observe_node;
+use super::observer::{observe_node, record_plans};
 use super::slots::count_required_slots;
 use super::verdict::Verdict;
 use crate::cluster::find_sibling_binary;
@@ -332,6 +332,9 @@ impl Harness {
         }
         self.stop_load().await;
         self.observers.shutdown().await;
+        // A plan can commit and serve after the observers' last poll.
+        let endpoints = self.cluster.list_endpoints();
+        futures::future::join_all(endpoints.iter().map(|endpoint| record_plans(endpoint, &self.recorder))).await;
         self.cluster.nodes.iter_mut().for_each(Node::kill_process);
         let history = std::mem::take(&mut *self.recorder.lock());
         let timeline_path = self.testbed.get_log_path("timeline");

@@ -23,21 +23,26 @@ pub async fn observe_node(endpoint: Endpoint, recorder: Recorder) {
         }
         previous = status.clone();
         recorder.lock().observations.push(Observation { time: get_unix_time(), host: endpoint.name.clone(), status });
-        let plans = endpoint.fetch_plans().await.unwrap_or_default();
-        let is_known = |epoch: u64| recorder.lock().listings.iter().any(|(known, _)| *known == epoch);
-        let epochs = plans.iter().rev().map(|plan| plan.epoch).enumerate();
-        let epochs = epochs.filter(|&(index, epoch)| index < LISTED_PLAN_COUNT || !is_known(epoch));
-        for (_, epoch) in Vec::from_iter(epochs) {
-            if let Ok(plan) = endpoint.fetch_json::<PlanRecord>(&format!("/cluster/plans/{epoch}")).await {
-                recorder.lock().listings.insert((epoch, plan.chains.into_iter().map(|chain| chain.id).collect()));
-            }
+        record_plans(&endpoint, &recorder).await;
+    }
+}
+
+/// Adds the plans that `endpoint` lists to the history.
+pub async fn record_plans(endpoint: &Endpoint, recorder: &Recorder) {
+    let plans = endpoint.fetch_plans().await.unwrap_or_default();
+    let is_known = |epoch: u64| recorder.lock().listings.iter().any(|(known, _)| *known == epoch);
+    let epochs = plans.iter().rev().map(|plan| plan.epoch).enumerate();
+    let epochs = epochs.filter(|&(index, epoch)| index < LISTED_PLAN_COUNT || !is_known(epoch));
+    for (_, epoch) in Vec::from_iter(epochs) {
+        if let Ok(plan) = endpoint.fetch_json::<PlanRecord>(&format!("/cluster/plans/{epoch}")).await {
+            recorder.lock().listings.insert((epoch, plan.chains.into_iter().map(|chain| chain.id).collect()));
         }
-        for mut plan in plans {
-            plan.chains.iter_mut().for_each(|chain| chain.state.clear());
-            let known_plans = &mut recorder.lock().plans;
-            if !known_plans.contains(&plan) {
-                known_plans.push(plan);
-            }
+    }
+    for mut plan in plans {
+        plan.chains.iter_mut().for_each(|chain| chain.state.clear());
+        let known_plans = &mut recorder.lock().plans;
+        if !known_plans.contains(&plan) {
+            known_plans.push(plan);
         }
     }
 }
