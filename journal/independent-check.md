@@ -395,3 +395,7 @@ an absent router beside a change of leader, the pause dialog, the hub cache's `t
 **Leads:** `drain` and `leave` count skipped pages as copied; a path that fails every 30 s prevents new standbys; a stream might move to a chain of another context after two changes; a machine lost during the load of another context can leave no service;
 `pause --handover` refuses an added model's queued streams; a hub source of 574afca has no commit in the state; a pinned model can block `model set` after all machines were restored; an evicted reasoning item is dropped from `item_reference`;
 `model set SOURCE` drops `--placement` silently; a refused `remove --keep-keys` has already moved the keys; 18 checkpoints with a Metaspace step did not start; aaf55d4e does not refuse a newer data directory.
+On a terminal, a slow command can print the notice of another one that waits (by reading).
+
+The first full run of CI found a regression of embeddings during the loss of their machine, whose repair undid the fix of a cut-off node's 47 s. The second failed by [a race in the testbed](bugs/last-plan-not-recorded.md).
+The detection of a hung drafter has no test, and was never run. **Not run:** 1,000 nodes, 1,000 faults, the `cases` outside CI, `durability`, 20,000 seeds, and 2,000 seeds of every scenario.

@@ -51,3 +51,5 @@ The corpus undid three attempts: the marker of a bar followed every row of a rul
 **Cost.** Tables of Chromium and LibreOffice with narrow gaps get tabs where they had spaces, so a seed gives other text for them. A signature or a total above a rule of its own width gets the note.
 
 **Test.** `test_late_text_formulas_and_struck_text_keep_their_meaning`, `test_formulas_cells_and_icons_are_read_or_marked_as_chromium_shows_them` and the tests of vertical text, roots, fractions, labels, headings, late cells and a merged file in tests/clients/media/test_documents.py.
+
+**Also open,** by a second reader, without an expected failure: the repair for totals drops a real overline above text with a digit that continues no number, such as a Miller index.

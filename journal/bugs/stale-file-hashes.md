@@ -37,3 +37,5 @@ That would end first downloads from mirrors without checksums and the documented
 **Tests.** `change_that_keeps_size_and_modification_time_is_noticed`,
 `record_of_an_earlier_release_covers_only_a_file_without_a_later_status_change` and
 `manifest_of_an_earlier_release_is_kept_only_if_samples_match` in crates/model/src/tests/local_files.rs. The three cases of the table are in crates/hub/src/tests/local_files.rs.
+
+**Also open,** by a second reader, without an expected failure: a damaged copy that was first used offline keeps serving after it is seen to differ from a mirror without checksums, since either may be the damaged one. Only the log says so.
