@@ -140,7 +140,12 @@ impl Checker<'_> {
         }
         for (epoch, chains) in self.chains.clone() {
             let slot_count: u32 = chains.values().map(|chain| chain.slot_count).sum();
-            self.check_promise(slot_count <= self.history.session_count, Promise::DurablePlan, || {
+            // A run that changes the model has chains on demand, with which one plan can exceed the sessions.
+            let plan = first_plans.get(&epoch).filter(|_| !self.history.models.is_empty());
+            let planned_chains = plan.iter().flat_map(|plan| &plan.chains).filter(|chain| chain.epoch == epoch);
+            let planned_slot_count: u32 = planned_chains.map(|chain| chain.slot_count).sum();
+            let max_slot_count = self.history.session_count.max(planned_slot_count);
+            self.check_promise(slot_count <= max_slot_count, Promise::DurablePlan, || {
                 format!("epoch {epoch} has {slot_count} slots in the chains {:?}", chains.keys())
             });
         }
