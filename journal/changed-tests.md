@@ -232,3 +232,5 @@ The removed requirements for the tokenizer's memory, a displayed fraction and a 
 
 The listed remainders now have rows and expected failures, except the late warning, which has only a row. The notice in status no longer mentions Ctrl-C. A hung drafter is reported, which no test checks.
 The row for 1,000 nodes still has no expected failure, nor has the damaged mirror in the row for files without checksums.
+
+**Weakened after a failure:** the limit on an epoch's slots in `faults --model-changes`. [Its file](bugs/checker-ignores-slot-demand.md) has the second reader's verdict.
