@@ -228,7 +228,7 @@ The removed requirements for the tokenizer's memory, a displayed fraction and a 
 - capacity.rs now limits each stream's silence to 120 s, but a comment counts, and the time after its last token or comment does not.
 - No test fails if a stage omits the check of the tokenizer's memory.
 - The set-up of `leader_whose_firewall_starts_later_commits_large_commands` stays eased, and seed 1422 keeps its exemption.
-- The rewritten tests of Ghostscript's digits, of thinking and of cut commentary, and the weaker promises, are unchanged. The README does not list those three.
+- The rewritten tests of Ghostscript's digits, of thinking and of cut commentary, and the weaker promises, are unchanged. The README lists the first two, without expected failures.
 
 The listed remainders now have rows and expected failures, except the late warning, which has only a row. The notice in status no longer mentions Ctrl-C. A hung drafter is reported, which no test checks.
 The row for 1,000 nodes still has no expected failure, nor has the damaged mirror in the row for files without checksums.

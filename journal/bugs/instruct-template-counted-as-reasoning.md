@@ -1,6 +1,6 @@
 # The first template of Qwen3-Instruct-2507 counted as a reasoning template
 
-Id: s3-clients, first minor find. Status: fixed. Known as J20 and H20. With this template the prompt is Transformers'. A request that turns thinking off bans the token `<think>` instead of closing a block, which serves both kinds of model, at the cost that an answer must spell that tag in pieces (`request_decides_whether_a_model_with_the_instruct_template_thinks`). Nothing in the files of the two kinds differs, so `/v1/models` reports `null` for both, where it had claimed `false` (`model_with_the_first_instruct_template_of_qwen3_has_unknown_thinking` in crates/api/tests/http). A client must allow that value. The sections below describe earlier designs.
+Id: s3-clients, first minor find. Status: partly fixed. Known as J20 and H20. With this template the prompt is Transformers'. A request that turns thinking off bans the token `<think>` instead of closing a block, which serves both kinds of model, at the cost that an answer must spell that tag in pieces (`request_decides_whether_a_model_with_the_instruct_template_thinks`). Nothing in the files of the two kinds differs, so `/v1/models` reports `null` for both, where it had claimed `false` (`model_with_the_first_instruct_template_of_qwen3_has_unknown_thinking` in crates/api/tests/http). A client must allow that value. The sections below describe earlier designs.
 
 Found by a model-run test of clients, which compared prompts with Transformers' for published templates.
 
@@ -27,3 +27,5 @@ empty block. The owner is now ignored, and so is a name with "no", "non", "not" 
 
 **Tests.** `qwen3_template_without_a_switch_or_an_open_block_does_not_think` and `negation_or_owner_in_a_model_name_does_not_imply_thinking` in
 crates/model/tests/chat/prompts.rs.
+
+**Remainder.** Thinking is reported as null instead of its true value; no expected failure requires that value.

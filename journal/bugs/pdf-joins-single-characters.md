@@ -1,6 +1,6 @@
 # The PDF reader joined words of one character, and then split spaced words
 
-Status: fixed. Digits whose spacing a file leaves ambiguous are marked.
+Status: partly fixed. Digits whose spacing a file leaves ambiguous are marked.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G31.
 
@@ -17,3 +17,5 @@ Cells without padding joined "4" and "1800" across a border of one pixel. A numb
 **Cost.** Each page's operators are parsed once more.
 
 **Test.** The case "word gaps" of `test_text_is_read_as_it_is_drawn`, and the tests of spaced digits, of letter spacing and of Ghostscript in tests/clients/media/test_documents.py.
+
+**Remainder.** The digits still read as separate numbers, with a note; no expected failure requires the value.
