@@ -72,16 +72,24 @@ struct Checker<'a> {
     /// Every chain that any node has reported as committed, by epoch.
     chains: BTreeMap<u64, BTreeMap<Placement<'a>, &'a ChainStatus>>,
     chains_by_id: BTreeMap<&'a str, &'a ChainStatus>,
+    /// The epoch and placement of each chain in a plan's entry, or in a status with another state than `draining`.
+    target_chains: BTreeSet<(u64, Placement<'a>)>,
     violations: BTreeSet<Violation>,
 }
 
 pub fn check_history(history: &History) -> Vec<Violation> {
-    let mut checker =
-        Checker { history, chains: BTreeMap::new(), chains_by_id: BTreeMap::new(), violations: BTreeSet::new() };
+    let mut checker = Checker {
+        history,
+        chains: BTreeMap::new(),
+        chains_by_id: BTreeMap::new(),
+        target_chains: BTreeSet::new(),
+        violations: BTreeSet::new(),
+    };
     let statuses = history.observations.iter().map(|observation| &observation.status);
     let reported_chains = statuses.flat_map(|status| status.chains.iter().chain(&status.pending_chains));
     for chain in reported_chains.chain(history.plans.iter().flat_map(|plan| &plan.chains)) {
         checker.chains.entry(chain.epoch).or_default().insert(get_placement(chain), chain);
+        checker.target_chains.extend((chain.state != "draining").then(|| (chain.epoch, get_placement(chain))));
         let first = *checker.chains_by_id.entry(&chain.id).or_insert(chain);
         checker.check_promise(get_placement(first) == get_placement(chain), Promise::DurablePlan, || {
             format!("chain {} is both {} and {}", chain.id, first.describe_placement(), chain.describe_placement())
@@ -118,6 +126,10 @@ impl Checker<'_> {
         }
     }
 
+    fn is_listed(&self, epoch: u64, chain_id: &str) -> bool {
+        self.history.listings.iter().any(|(other_epoch, ids)| *other_epoch == epoch && ids.contains(chain_id))
+    }
+
     /// An epoch that stands for two plans means that the first was lost.
     fn check_epochs(&mut self) {
         let mut first_plans = BTreeMap::new();
@@ -139,13 +151,12 @@ impl Checker<'_> {
             });
         }
         for (epoch, chains) in self.chains.clone() {
-            let slot_count: u32 = chains.values().map(|chain| chain.slot_count).sum();
-            // A run that changes the model has chains on demand, with which one plan can exceed the sessions.
-            let plan = first_plans.get(&epoch).filter(|_| !self.history.models.is_empty());
-            let planned_chains = plan.iter().flat_map(|plan| &plan.chains).filter(|chain| chain.epoch == epoch);
-            let planned_slot_count: u32 = planned_chains.map(|chain| chain.slot_count).sum();
-            let max_slot_count = self.history.session_count.max(planned_slot_count);
-            self.check_promise(slot_count <= max_slot_count, Promise::DurablePlan, || {
+            // A listed standby that finishes the answers of a draining chain has that chain's epoch, and takes no request.
+            let is_counted = |chain: &&&ChainStatus| {
+                self.target_chains.contains(&(epoch, get_placement(chain))) || !self.is_listed(epoch, &chain.id)
+            };
+            let slot_count: u32 = chains.values().filter(is_counted).map(|chain| chain.slot_count).sum();
+            self.check_promise(slot_count <= self.history.session_count, Promise::DurablePlan, || {
                 format!("epoch {epoch} has {slot_count} slots in the chains {:?}", chains.keys())
             });
         }
@@ -277,7 +288,7 @@ impl Checker<'_> {
                 .split_once('-')
                 .and_then(|(first_epoch, _)| first_epoch.parse().ok())
                 .is_some_and(|first_epoch: u64| first_epoch <= epoch)
-                && self.history.listings.iter().any(|(other_epoch, ids)| *other_epoch == epoch && ids.contains(id));
+                && self.is_listed(epoch, id);
             let chain = self.chains_by_id.get(id.as_str()).copied();
             self.check_promise(is_listed && chain.is_some(), Promise::SingleEpoch, || {
                 format!("{} ran on chain {id}, which plan {epoch} did not list", describe_request(record))
@@ -413,6 +424,24 @@ mod tests {
             }
             let promises = Vec::from_iter(check_history(&history).iter().map(|violation| violation.promise));
             assert_eq!(promises, Vec::from_iter((!is_valid).then_some(Promise::NamedModel)), "{commands:?}");
+        }
+    }
+
+    #[test]
+    fn only_a_listed_standby_that_drains_may_exceed_the_sessions_of_its_epoch() {
+        for (id, states, is_valid) in [
+            ("1-b", &["draining"][..], true),
+            ("1-b", &["serving"], false),
+            ("1-b", &["loading", "draining"], false),
+            ("2-unlisted", &["draining"], false),
+        ] {
+            let mut history = build_valid_history();
+            let mut chain = ChainStatus { id: id.into(), ..history.observations[0].status.chains[0].clone() };
+            (chain.stages[0].node, chain.stages[1].node) = ("b".into(), "a".into());
+            let chains = states.iter().map(|state| ChainStatus { state: state.to_string(), ..chain.clone() });
+            history.observations[0].status.chains.extend(chains);
+            let promises = Vec::from_iter(check_history(&history).iter().map(|violation| violation.promise));
+            assert_eq!(promises, Vec::from_iter((!is_valid).then_some(Promise::DurablePlan)), "{id} {states:?}");
         }
     }
 
