@@ -11,7 +11,7 @@ run_step() {
 }
 
 # Usage: run_in_parallel FUNCTION...
-# Prints each step's output when it has ended.
+# Prints each step's output, that of the failed steps last.
 run_in_parallel() {
     local step failed_steps=()
     local -A process_ids
@@ -21,7 +21,13 @@ run_in_parallel() {
         process_ids[$step]=$!
     done
     for step in "$@"; do
-        wait "${process_ids[$step]}" || failed_steps+=("$step")
+        if wait "${process_ids[$step]}"; then
+            cat "$log_directory/$step.log"
+        else
+            failed_steps+=("$step")
+        fi
+    done
+    for step in "${failed_steps[@]}"; do
         cat "$log_directory/$step.log"
     done
     if ((${#failed_steps[@]} > 0)); then
