@@ -233,6 +233,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A prompt or a response differed from what its protocol means
 
+- [An `item_reference` to missing reasoning was ignored](referenced-reasoning-dropped.md)
 - [Anthropic's `oversized_image` was ignored](oversized-image-option-ignored.md)
 - [A prompt depended on the free memory of the node that received it](prompt-depends-on-free-memory.md)
 - [A PDF with a damaged object stream gave other text](pdf-object-streams-unchecked.md)

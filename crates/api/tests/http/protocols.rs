@@ -125,6 +125,35 @@ async fn item_reference_resolves_unless_the_response_was_not_to_be_stored() {
 }
 
 #[tokio::test]
+async fn referenced_reasoning_reaches_the_prompt_or_is_refused() {
+    let (backend, jobs) = crate::ScriptedBackend::create_with_metadata(|metadata| {
+        metadata.chat_template = Some(
+            "{# <think></think> #}{% for m in messages %}{{ m.reasoning_content }}{{ m.content }}{% endfor %}".into(),
+        )
+    });
+    let mut fixture = Fixture::start_with_backend(backend, jobs, None).await;
+    for stores in [true, false] {
+        let body = json!({"input": "Q", "store": stores});
+        let response = fixture.request_answer(RESPONSES_PATH, body, "<think>earlier</think>A").await;
+        let item = read_json(response).await["output"][0].take();
+        assert_eq!(item["type"], "reasoning");
+        let mut body = json!({"input": [
+            {"role": "user", "content": "Q"},
+            {"type": "item_reference", "id": item["id"]},
+            {"type": "function_call", "call_id": "a", "name": "find", "arguments": "{}"},
+            {"type": "function_call_output", "call_id": "a", "output": "R"},
+        ]});
+        if stores {
+            assert!(fixture.start_job(RESPONSES_PATH, body).await.0.get_prompt_text().contains("earlier"));
+        } else {
+            // The item is resolved first. This parameter makes the request fail even if that succeeds.
+            body["max_output_tokens"] = "invalid".into();
+            assert_eq!(post_json(&fixture, RESPONSES_PATH, &body).await["error"]["code"], "item_not_found");
+        }
+    }
+}
+
+#[tokio::test]
 async fn item_reference_resolves_only_in_its_cache_scope() {
     let mut fixture = Fixture::start_server(None).await;
     for label in ["user", "safety_identifier", "cache_salt"] {

@@ -13,7 +13,7 @@ use crate::item_cache::ItemCache;
 use crate::request::{ParameterNames, Request};
 use layerpool_chat::has_unfinished_call;
 use layerpool_types::CacheScope;
-use response::{REASONING_ID_PREFIX, ResponseEncoder};
+use response::ResponseEncoder;
 use serde_json::{Value, json};
 use std::collections::HashSet;
 use tools::ToolList;
@@ -128,7 +128,6 @@ impl Responses {
             }
             match self.item_cache.get_item(scope, &id) {
                 Some(cached_item) => add_item(Fields::new(item.build_path("id"), cached_item)?),
-                None if id.starts_with(REASONING_ID_PREFIX) => Ok(()),
                 None => {
                     let reason = format!("this node does not have the item {id:?}; set store to false, so that the client sends whole items");
                     Err(ApiError { code: "item_not_found", ..item.build_error("id", reason) })

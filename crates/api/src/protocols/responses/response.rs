@@ -11,8 +11,6 @@ use crate::protocols::fields::Fields;
 use layerpool_types::CacheScope;
 use serde_json::{Value, json};
 
-pub const REASONING_ID_PREFIX: &str = "rs";
-
 /// An event's name without the prefix `response.`, and its fields.
 type Event = (&'static str, Value);
 
@@ -237,7 +235,7 @@ impl ResponseEncoder {
 
 fn build_item_id(completion: &Completion, index: usize, kind: &BlockKind) -> String {
     let prefix = match kind {
-        BlockKind::Reasoning => REASONING_ID_PREFIX,
+        BlockKind::Reasoning => "rs",
         BlockKind::Text => "msg",
         BlockKind::ToolCall { .. } => "fc",
     };
