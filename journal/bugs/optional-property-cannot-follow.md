@@ -13,7 +13,7 @@ The optional arguments of a constrained call behave alike.
 With 2 and 3 properties, SmolLM2 then copied both. With 6, the schema had 150 KB and exceeded the worker's limits after one token. 400 tools with 3 properties
 each exceeded the 256 KiB of schemas. Expanding only small objects would leave the bug in all others, and break the order that the manual promises.
 
-**Fix.** crates/chat/src/json_rules.rs writes the rules for objects and arrays, and leaves the scalars to llguidance. A parametric rule records the properties that have come, in 64 bits. A call's arguments have any order, in JSON and between tags. In a response, required properties keep the schema's order, on which clients rely to make a model reason first, and optional ones can come anywhere. With more than 64 properties, required ones keep their order in a call too, and the state cannot record the last optional ones. A reply that repeats one had passed, and its client kept only one value; it now fails (`declared_property_that_the_mask_cannot_record_is_not_returned_twice`).
+**Fix.** crates/chat/src/json_rules.rs writes the rules for objects and arrays, and leaves the scalars to llguidance. A parametric rule records the properties that have come, in 64 bits. A call's arguments have any order, in JSON and between tags. In a response, required properties keep the schema's order, on which clients rely to make a model reason first, and optional ones can come anywhere. With more than 64 properties, the state cannot record the last optional ones, and [more than 64 required ones](required-arguments-swapped.md) keep their order in a call too. A reply that repeats one had passed, and its client kept only one value; it now fails (`declared_property_that_the_mask_cannot_record_is_not_returned_twice`).
 600 answers and calls of a synthetic model under random schemas were all valid for the Python package `jsonschema`.
 
 The rules also cover `patternProperties`, `minProperties`, `maxProperties` and `prefixItems`. An undeclared name has a terminal for each set of patterns that it can match (crates/chat/src/search_patterns.rs), and the top 16 bits of the state count the properties that are not required. A first version counted in a rule of its own, with which valid objects were masked; the count now changes on entry to the property's rule.

@@ -35,7 +35,7 @@ pub struct MemberOrder {
 }
 
 impl MemberOrder {
-    /// The required members keep their order if `keeps_required_order`, or if the state has too few bits. An optional
+    /// The required members keep their order if `keeps_required_order`, or if the state has too few bits for them. An optional
     /// member for which no bit is left can repeat.
     pub fn new(occurrences: &[Occurrence], keeps_required_order: bool) -> Self {
         Self::from_low_bits(occurrences, keeps_required_order, u64::BITS)
@@ -43,10 +43,8 @@ impl MemberOrder {
 
     /// As `new`, with only the lowest `bit_count` bits of the state.
     pub fn from_low_bits(occurrences: &[Occurrence], keeps_required_order: bool, bit_count: u32) -> Self {
-        let count_members = |expected| occurrences.iter().filter(|&&occurrence| occurrence == expected).count() as u64;
-        let required_count = count_members(Occurrence::Required);
-        let has_counter =
-            keeps_required_order || required_count + count_members(Occurrence::Optional) > bit_count.into();
+        let required_count = occurrences.iter().filter(|&&each| each == Occurrence::Required).count() as u64;
+        let has_counter = keeps_required_order || required_count > bit_count.into();
         let (required_bit_count, complete_value) = match has_counter {
             true => (u64::BITS - required_count.leading_zeros(), required_count),
             false => (required_count as u32, build_mask(required_count as u32)),

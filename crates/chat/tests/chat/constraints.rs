@@ -212,6 +212,25 @@ fn object_with_more_properties_than_state_bits_has_all_required_ones() {
 }
 
 #[test]
+fn required_arguments_have_any_order_beside_many_optional_ones() {
+    let names = Vec::from_iter((0..70).map(|index| format!("p{index}")));
+    let mut input = build_find_input(names.iter().map(|name| (name, json!({"type": "integer"}))).collect(), true);
+    for required_count in [2, 64] {
+        input.tools[0]["function"]["parameters"]["required"] = names[..required_count].into();
+        let arguments = Vec::from_iter(names.iter().rev().map(|name| (name.as_str(), "1")));
+        let object: Value = arguments.iter().map(|&(name, _)| (name, 1)).collect();
+        for (family, output) in
+            [(GLM, write_tagged_call(GLM, &arguments)), (MISTRAL_3, format!("[TOOL_CALLS]find[ARGS]{object}"))]
+        {
+            assert_eq!(parse_allowed_output(family, &input, &output), [build_call(object.clone())]);
+        }
+        assert!(!is_output_allowed(GLM, &input, &write_tagged_call(GLM, &arguments[..69])));
+        let repeating_output = write_tagged_call(GLM, &[&arguments[..1], &arguments].concat());
+        assert!(matches!(parse_output(GLM, &input, &repeating_output)[..], [InvalidCall(_)]));
+    }
+}
+
+#[test]
 fn recursive_and_combined_schemas_allow_any_order_and_no_invalid_value() {
     let mut input = build_find_input(json!({}), true);
     input.tools[0]["function"]["parameters"] = json!({"$ref": "#/$defs/node", "$defs": {
