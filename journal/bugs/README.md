@@ -195,6 +195,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A call or a schema was constrained and parsed by different rules
 
+- [`format: date-time` let a model write fraction digits until the context was full](time-format-loops.md)
 - [Beside many optional properties, two required arguments swapped their values](required-arguments-swapped.md)
 - [An invalid strict call in unclosed reasoning fails instead of being steered](call-in-reasoning-not-steered.md)
 - [A strict tool made gpt-oss call a function that it had not chosen](strict-tool-invents-call.md)
