@@ -1,6 +1,6 @@
 # Output can violate an unsupported keyword of a schema that is not strict
 
-Status: partly fixed. The validator accepts what lies below 64 levels or beyond its step limit, as in a long array of values from a large `enum`. Failing there would also fail valid answers that the mask has checked, and was not tried. `violation_below_64_levels_fails_the_reply` and `violation_beyond_the_step_limit_fails_the_reply` are the expected failures.
+Status: partly fixed. The validator accepts what lies below 64 levels or beyond its step limit, as in an array of 10,000 values from an `enum` of 10,000. Any bound on its stack and its time leaves such answers. Failing them would also fail valid ones that the mask has checked, and was not tried. `violation_below_64_levels_fails_the_reply` and `violation_beyond_the_step_limit_fails_the_reply` are the expected failures.
 
 **Found by** a model-run tester, at aaf55d4e. Known as H17.
 
@@ -15,6 +15,8 @@ The validator also requires that only one member of a `oneOf` matches, and appli
 The JSON Schema Test Suite, without its formats and remote references, has 3,244 cases for drafts 7, 2019-09 and 2020-12. Among those whose schema compiles, five were judged wrongly. Four had a count such as `minContains: 2.0`, which is fixed. In the fifth, draft 7 ignores the keywords beside a `$ref`, which the mask and the validator both apply.
 
 The cluster's test had accepted either outcome for a schema that is not strict. Once it compared the outcome with the answer's validity, it failed: one number beyond the range of a float, such as `133e318`, made the parser give up, and the whole answer pass (`number_beyond_the_range_of_a_float_does_not_disable_the_validation`).
+
+**Large enums.** Each value cost a step for every constant of its `enum`, so 1,000 values from 500 constants exhausted the steps, and a later violation passed. A comparison with a constant is far cheaper than the check of a schema, so 64 of them are now one step (`long_array_of_values_from_a_large_enum_is_validated`). The expected failure has larger sizes since.
 
 **Rejected.** The `jsonschema` crate has no option that bounds its steps or its depth, and this check runs in the node on a client's schema.
 

@@ -32,6 +32,8 @@ pub struct FunctionSchema<'a> {
     /// For the names that `parameters` lacks. `None` unless the schema expects such names.
     pub additional_parameter: Option<Parameter<'a>>,
     remaining_step_count: Cell<usize>,
+    /// How many constants of an `enum` cost one step.
+    pub constants_per_step: usize,
 }
 
 #[derive(Default)]
@@ -47,8 +49,14 @@ impl<'a> FunctionSchema<'a> {
     /// `byte_count` is the length of the schema and of the values to check, and bounds the time of all methods.
     pub fn new(root: &'a Value, byte_count: usize) -> Self {
         let remaining_step_count = Cell::new(MIN_STEP_COUNT + byte_count * STEPS_PER_BYTE);
-        let schema =
-            Self { root, objects: None, parameters: IndexMap::new(), additional_parameter: None, remaining_step_count };
+        let schema = Self {
+            root,
+            objects: None,
+            parameters: IndexMap::new(),
+            additional_parameter: None,
+            remaining_step_count,
+            constants_per_step: 1,
+        };
         let (objects, mut parameters) = (schema.list_alternatives(&[root]), IndexMap::<&str, Parameter>::new());
         let mut required_names: Option<HashSet<&str>> = None;
         let mut additional_parameter: Option<Parameter> = None;
@@ -164,8 +172,10 @@ impl<'a> FunctionSchema<'a> {
     /// A member costs a step for each entry that a user of the result may visit.
     fn intersect_unions(&self, left: &[Alternative<'a>], right: &[Alternative<'a>]) -> Option<Vec<Alternative<'a>>> {
         let count_entries = |member: &&Value| {
-            let lengths = ["enum", "required"].map(|keyword| member[keyword].as_array().map_or(0, Vec::len));
-            1 + lengths.iter().sum::<usize>()
+            let [constant_count, required_count] =
+                ["enum", "required"].map(|keyword| member[keyword].as_array().map_or(0, Vec::len));
+            1 + constant_count / self.constants_per_step
+                + required_count
                 + member["properties"].as_object().map_or(0, Map::len)
                 + member["pattern"].as_str().map_or(0, str::len)
         };

@@ -30,6 +30,8 @@ const UNMASKED_STRING_KEYWORD_COUNT: usize = 4;
 const MAX_BACKTRACK_COUNT: usize = 100_000;
 /// Bounds the memory of `Validator::results`.
 const MAX_RESULT_COUNT: usize = 16_384;
+/// A reply's value is only compared with each constant, which is this many times faster than checking a schema.
+const COMPARISONS_PER_STEP: usize = 64;
 /// Relative. Most decimal divisors are no exact `f64`.
 const QUOTIENT_TOLERANCE: f64 = 4.0 * f64::EPSILON;
 
@@ -69,8 +71,9 @@ impl<'a> Validator<'a> {
     /// If `allows_overlap`, it may match several members of a `oneOf`.
     pub fn is_certainly_invalid(json: &str, schema: &Value, schema_bytes: usize, allows_overlap: bool) -> bool {
         let Some(value) = parse_saturating(json) else { return false };
-        let (function, repeated_fields) =
+        let (mut function, repeated_fields) =
             (FunctionSchema::new(schema, schema_bytes + json.len()), list_repeated_fields(json, &value));
+        function.constants_per_step = COMPARISONS_PER_STEP;
         let overlap_mode = allows_overlap.then_some(true);
         !Validator { matches_if_unknown: true.into(), overlap_mode, repeated_fields, ..Validator::new(&function, true) }
             .matches_schema(&value, schema, 0)

@@ -468,11 +468,24 @@ fn violation_below_64_levels_fails_the_reply() {
     assert!(matches!(events[..], [_, InvalidAnswer(_)]), "known bug lenient-schema-keyword-ignored");
 }
 
+/// Whether an array of `item_count` zeros and `last_item` fails under an `enum` of `constant_count` integers and a `not` of 1.
+fn is_long_array_invalid(constant_count: usize, item_count: usize, last_item: usize) -> bool {
+    let items = json!({"enum": Vec::from_iter(0..constant_count), "not": {"const": 1}});
+    let input = build_lenient_input(json!({"items": items}));
+    let events = parse_output("", &input, &format!("[{}{last_item}]", "0,".repeat(item_count)));
+    matches!(events[..], [_, InvalidAnswer(_)])
+}
+
+#[test]
+fn long_array_of_values_from_a_large_enum_is_validated() {
+    for (constant_count, item_count) in [(500, 1000), (1000, 10_000), (10_000, 1000)] {
+        assert!(is_long_array_invalid(constant_count, item_count, 1), "{constant_count} constants");
+        assert!(!is_long_array_invalid(constant_count, item_count, constant_count - 1), "{constant_count} constants");
+    }
+}
+
 #[test]
 #[should_panic(expected = "known bug lenient-schema-keyword-ignored")]
 fn violation_beyond_the_step_limit_fails_the_reply() {
-    let items = json!({"enum": Vec::from_iter(0..500), "not": {"const": 1}});
-    let input = build_lenient_input(json!({"items": items}));
-    let events = parse_output("", &input, &format!("[{}1]", "0,".repeat(1000)));
-    assert!(matches!(events[..], [_, InvalidAnswer(_)]), "known bug lenient-schema-keyword-ignored");
+    assert!(is_long_array_invalid(10_000, 10_000, 1), "known bug lenient-schema-keyword-ignored");
 }
