@@ -195,7 +195,13 @@ impl HubFile {
         })?;
         file.sync_all()?;
         drop(file);
-        let checksum = verifier.verify_checksum().or_else(|error| {
+        let result = verifier.verify_checksum();
+        if let Some(error) = result.as_ref().err().filter(|_| stored_bytes > 0) {
+            tracing::warn!("the resumed download of {} starts again, because {error}", self.listed.name);
+            fs::remove_file(&partial_path)?;
+            return self.complete_partial_file(counter);
+        }
+        let checksum = result.or_else(|error| {
             fs::remove_file(&partial_path)?;
             // The mirror may have repaired its file, so the next attempt compares the copy again.
             _ = fs::remove_file(self.get_state_path(MIRROR_CHECKSUM_EXTENSION));

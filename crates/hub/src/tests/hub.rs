@@ -130,6 +130,22 @@ fn corrupt_download_is_deleted() {
 }
 
 #[test]
+fn resumed_download_that_fails_its_checksum_starts_again_once() {
+    for is_hub_damaged in [false, true] {
+        let fixture = Fixture::start_with_splits();
+        // As after a power failure.
+        let bytes = [&fixture.files[FIRST_SPLIT][..1_000_000], &[0; 100_000]].concat();
+        let partial_path = fixture.get_cached_path(&format!("{FIRST_SPLIT}.partial"));
+        layerpool_model::cache_file::write_file_atomically(&partial_path, &bytes).unwrap();
+        fixture.hub.lock_state().corrupt_byte = is_hub_damaged.then(|| (FIRST_SPLIT.to_owned(), 2_000_000));
+        match is_hub_damaged {
+            true => assert_error(fixture.open_model("hf:owner/model"), "differs from the hub's file list"),
+            false => assert_weights(fixture.open_model("hf:owner/model"), 0),
+        }
+    }
+}
+
+#[test]
 fn model_above_the_limit_is_read_on_demand_across_expired_urls() {
     let mut fixture = Fixture::start_with_splits();
     fixture.cache.download_limit_bytes = fixture.count_file_bytes() as u64 - 1;
