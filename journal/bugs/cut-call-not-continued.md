@@ -1,6 +1,6 @@
 # Some cut calls were not continued, and a completed message was
 
-Status: fixed, except for a fragment that a client joins with its own whole call and continues.
+Status: partly fixed. A fragment that a client joins with its own whole call is continued again, and gpt-oss's cut commentary has a visible marker.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G37.
 
@@ -18,6 +18,7 @@ A model-run tester found three remainders, which are fixed:
 
 **Commentary.** gpt-oss's commentary reaches the client as text, so a continuation took it for an answer and continued the `final` channel, where no call is made. A node keeps no state, so only the text can carry the channel. If the request has tools, a text that is cut in or after commentary now ends with `<|cut_commentary|>`. The continuation reopens that channel, and no prompt has the marker (`cut_commentary_is_continued_in_its_channel`).
 Withholding cut commentary was rejected, since a limit below its length would never advance. So was returning it as reasoning, which takes it from the answer.
+Without the marker, cut commentary and a cut answer are the same message, so one of them is continued in the wrong channel. `cut_commentary_has_only_the_text_of_the_model` is the expected failure.
 
 **After a whole call.** Such a message started a new turn, without a result. Its prompt now ends after the call, also if the start of the next marker follows. In the formats whose block has several calls, a block that is cut before its end marker is text, so that the model can still add to it.
 A call that follows a cut one in a later message completes it, so the protocols no longer merge the two first (`reply_that_is_cut_anywhere_after_its_first_call_is_continued_with_the_second`; `reply_that_is_cut_directly_after_a_call_is_continued` in crates/api/tests/http).

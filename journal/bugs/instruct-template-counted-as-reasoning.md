@@ -25,7 +25,6 @@ empty block. The owner is now ignored, and so is a name with "no", "non", "not" 
 
 **Check.** Of the 118 published templates that `trl` 1.21 has, only this one changed in its flags or in the prompt of a first question.
 
-**Tests.** `qwen3_template_without_a_switch_or_an_open_block_does_not_think` and `negation_or_owner_in_a_model_name_does_not_imply_thinking` in
-crates/model/tests/chat/prompts.rs.
+**Test.** `qwen3_template_without_a_switch_or_an_open_block_does_not_think` in crates/chat/tests/chat/prompts.rs.
 
-**Remainder.** Thinking is reported as null instead of its true value; no expected failure requires that value.
+**Remainder.** Thinking is reported as null instead of its true value. Only the name could tell, which failed twice above. `published_instruct_model_of_qwen3_reports_that_it_does_not_think` is the expected failure.

@@ -48,4 +48,6 @@ A first digit, a sign, a fraction just beyond the bound or an early end on which
 **Remainder.** Below 75%, a mantissa outside the range, an integer's exponent and a leading zero are still masked. For the first and the last, no fix is possible: under `maximum: 1`, the token `3` starts both the valid `3e-4` and the invalid `3`, and the mask must decide before the next token. Allowing it [turns 8.5 into 8.5e-7](bounded-number-changed.md), and masking it steers `3e-4`.
 For the second, a mask could allow `1e3`, but a model that merely samples it would then give Go's and Rust's decoders an integer that they refuse. A constant has no escape after a `<` or a `[`.
 
+**Failed attempt.** The decoder kept its position in a string at those two characters unless the text was free. The constants then had their escapes, but two random walks failed. In a quoted argument of DeepSeek V4, `</\uff5cDSML` was decoded into a closing tag that the mask accepted and the parser did not, so the call became text. It was undone.
+
 **Tests.** `valid_value_can_have_a_spelling_that_the_prompt_lacks` and `invalid_number_is_masked_or_fails_the_reply` in spellings.rs. `valid_spelling_is_allowed_whatever_its_logit`, `number_can_have_a_leading_zero_whatever_its_logit`, `constant_can_have_an_escape_after_an_angle_bracket` and `integer_can_have_an_exponent_whatever_its_logit` are the expected failures.

@@ -18,4 +18,4 @@ Cells without padding joined "4" and "1800" across a border of one pixel. A numb
 
 **Test.** The case "word gaps" of `test_text_is_read_as_it_is_drawn`, and the tests of spaced digits, of letter spacing and of Ghostscript in tests/clients/media/test_documents.py.
 
-**Remainder.** The digits still read as separate numbers, with a note; no expected failure requires the value.
+**Remainder.** The digits still read as separate numbers, with a note. `test_number_that_ghostscript_spaces_keeps_its_value` is the expected failure. It cannot pass together with the test of the list, whose file has the same operators.

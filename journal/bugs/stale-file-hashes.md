@@ -1,6 +1,6 @@
 # A replaced model file kept the former file's hashes
 
-Id: KB21. Status: partly fixed. Damage cannot be detected in a file that has no checksum and no second copy within reach. `damaged_file_without_a_checksum_is_refused_offline` is an expected failure.
+Id: KB21. Status: partly fixed. Damage cannot be detected in a file that has no checksum and no second copy within reach. The expected failures are `damaged_file_without_a_checksum_is_refused_offline`, `damaged_file_of_a_mirror_without_checksums_does_not_serve` and `damaged_copy_that_was_used_offline_does_not_serve_beside_an_intact_mirror`.
 
 **Found by** a model-run reading of the documents.
 
@@ -34,8 +34,6 @@ That would end first downloads from mirrors without checksums and the documented
 
 **Cost.** A change of a file's owner or mode, or a new hard link, makes the next start hash the model again. A cached file without a checksum is read from its mirror once, and a partial download that an earlier release left from such a mirror starts again.
 
-**Tests.** `change_that_keeps_size_and_modification_time_is_noticed`,
-`record_of_an_earlier_release_covers_only_a_file_without_a_later_status_change` and
-`manifest_of_an_earlier_release_is_kept_only_if_samples_match` in crates/model/src/tests/local_files.rs. The three cases of the table are in crates/hub/src/tests/local_files.rs.
+**Tests.** `change_that_keeps_size_and_modification_time_is_noticed` and the three cases of the table are in crates/hub/src/tests/local_files.rs.
 
-**Also open,** by a second reader, without an expected failure: a damaged copy that was first used offline keeps serving after it is seen to differ from a mirror without checksums, since either may be the damaged one. Only the log says so.
+**Also open.** A damaged copy that was first used offline keeps serving after it is seen to differ from a mirror without checksums, and only the log says so. The node sees the same two files if the mirror has the damaged one. Replacing the copy was the first fix, and let a damaged mirror replace intact weights.

@@ -340,6 +340,12 @@ def test_digits_that_ghostscript_spaces_stay_apart_and_are_marked(node):
     assert extract_lines(node, file) == [SPACED_DIGITS_NOTE % "1 2 3 4 5 6", "1 2 3 4 5 6", "7 8 9"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-joins-single-characters")
+def test_number_that_ghostscript_spaces_keeps_its_value(node):
+    file = set_producer(build_pdf(b"3 Tc " + draw_text(72, 700, b"120450")), b"GPL Ghostscript 10.00.0")
+    assert extract_lines(node, file)[-1] == "120450"
+
+
 def test_letter_spacing_and_drawn_marks_are_read_as_chromium_shows_them(node, tmp_path):
     html = """<p style="letter-spacing: 0.3em">Code AB12 9981</p>
     <table cellspacing=0 cellpadding=2><tr><td>1<td>2<td>3<tr><td>4<td>5<td>6</table>

@@ -214,17 +214,27 @@ async fn reply_that_is_cut_directly_after_a_call_is_continued() {
     }
 }
 
-#[tokio::test]
-async fn model_with_the_first_instruct_template_of_qwen3_has_unknown_thinking() {
+/// `supports_thinking` and `thinks_by_default` of a model with the first template of Qwen3-Instruct-2507.
+async fn fetch_thinking_flags(model_name: &str) -> [Option<Value>; 2] {
     let (backend, jobs) = crate::ScriptedBackend::create_with_metadata(|metadata| {
+        metadata.header.name = model_name.into();
         metadata.chat_template = Some("{% set last_query_index = 0 %}{# <think></think> #}a".into())
     });
     let fixture = Fixture::start_with_backend(backend, jobs, None).await;
     let models = read_json(fixture.build_request(Method::GET, "/v1/models").send().await.unwrap()).await;
-    assert_eq!(
-        ["supports_thinking", "thinks_by_default"].map(|key| models["data"][0].get(key)),
-        [Some(&Value::Null); 2]
-    );
+    ["supports_thinking", "thinks_by_default"].map(|key| models["data"][0].get(key).cloned())
+}
+
+#[tokio::test]
+async fn model_with_the_first_instruct_template_of_qwen3_has_unknown_thinking() {
+    assert_eq!(fetch_thinking_flags("fine-tune").await, [Some(Value::Null), Some(Value::Null)]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known bug instruct-template-counted-as-reasoning")]
+async fn published_instruct_model_of_qwen3_reports_that_it_does_not_think() {
+    let flags = fetch_thinking_flags("Qwen/Qwen3-235B-A22B-Instruct-2507").await;
+    assert_eq!(flags, [Some(json!(false)), Some(json!(false))], "known bug instruct-template-counted-as-reasoning");
 }
 
 #[tokio::test]

@@ -452,3 +452,11 @@ fn fragment_that_is_joined_with_its_whole_call_is_not_continued_again() {
     let prompt = render_template(PLAIN, &continue_message(&build_find_input(json!({}), false), message)).unwrap();
     assert!(prompt.ends_with("</tool_call>"), "known bug cut-call-not-continued: {prompt}");
 }
+
+#[test]
+#[should_panic(expected = "known bug cut-call-not-continued")]
+fn cut_commentary_has_only_the_text_of_the_model() {
+    let input = ChatInput { enable_thinking: None, ..build_find_input(json!({}), false) };
+    let output = format!("{ANALYSIS}So{NEXT}<|channel|>commentary<|message|>Now");
+    assert_eq!(build_cut_message(HARMONY, &input, &output)["content"], "Now", "known bug cut-call-not-continued");
+}

@@ -231,6 +231,31 @@ fn damaged_file_without_a_checksum_is_refused_offline() {
     assert!(fixture.open_model("hf:owner/model").is_err(), "known bug stale-file-hashes");
 }
 
+fn is_refused_or_intact(model: Result<ModelFile>) -> bool {
+    let expected_manifest = compute_manifest(&build_spec(0).open_model().unwrap());
+    model.ok().is_none_or(|model| compute_manifest(&model) == expected_manifest)
+}
+
+#[test]
+#[should_panic(expected = "known bug stale-file-hashes")]
+fn damaged_file_of_a_mirror_without_checksums_does_not_serve() {
+    let fixture = start_mirror_without_checksums();
+    fixture.hub.lock_state().corrupt_byte = Some((FIRST_SPLIT.to_owned(), 2_000_000));
+    assert!(is_refused_or_intact(fixture.open_model("hf:owner/model")), "known bug stale-file-hashes");
+}
+
+#[test]
+#[should_panic(expected = "known bug stale-file-hashes")]
+fn damaged_copy_that_was_used_offline_does_not_serve_beside_an_intact_mirror() {
+    let mut fixture = start_mirror_without_checksums();
+    write_plain_snapshot(&fixture, &damage_weights(&fixture.files));
+    fixture.cache.is_offline = true;
+    compute_manifest(&fixture.open_model("hf:owner/model").unwrap());
+    fixture.cache.is_offline = false;
+    crate::verify_cached_files(&"hf:owner/model".parse().unwrap(), &fixture.cache).unwrap();
+    assert!(is_refused_or_intact(fixture.open_model("hf:owner/model")), "known bug stale-file-hashes");
+}
+
 #[test]
 fn first_use_without_the_hub_pins_the_commit() {
     let mut fixture = Fixture::start_with_splits();
