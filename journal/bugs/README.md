@@ -108,6 +108,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Downloads and cached files were trusted, or not retried
 
+- [An incomplete Hugging Face snapshot was selected during a short outage of the hub](partial-snapshot-selected.md)
 - [After a power failure during a download, `up` exited](damaged-partial-download-ends-node.md)
 - [A short outage of the hub ended an `up` with `--draft`](draft-hub-outage-ends-node.md)
 - [An unsupported `mmproj` file prevented serving the text model](projector-file-refuses-text-model.md)

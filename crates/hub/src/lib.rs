@@ -52,6 +52,9 @@ const RELAY_OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A cached file stays usable while its mirror is down.
 const COMPARISON_OUTAGE_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// How long the first use of a cached checkpoint waits for settings that only the hub has.
+const SETTINGS_OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
+
 /// A transfer that found the disk full resumes with this much free space.
 const MIN_RESUME_BYTES: u64 = 1 << 20;
 
@@ -98,6 +101,8 @@ struct Repository {
     commit_path: Option<PathBuf>,
     /// `files` are those of the Hugging Face cache, because the hub sent no list.
     is_snapshot: bool,
+    /// `files` have a checkpoint, but not every JSON file and template that the cache's file list has beside it.
+    lacks_settings: bool,
     files: Vec<HubFile>,
     /// The parent of the downloads and verification records of all commits.
     directory: PathBuf,
@@ -105,14 +110,18 @@ struct Repository {
 }
 
 impl Repository {
-    /// Waits through an outage of the hub only if the Hugging Face cache lacks the model.
+    /// Waits through an outage of the hub only if the Hugging Face cache lacks the model, or at its first use a setting.
     pub fn locate_model(
         cache: &ModelCache,
         name: &str,
         revision: Option<&str>,
         quantization: Option<&str>,
     ) -> Result<Self> {
-        let repository = Self::pin_revision(cache, name, revision, Duration::ZERO)?;
+        let mut repository = Self::pin_revision(cache, name, revision, Duration::ZERO)?;
+        if repository.commit_path.is_some() && repository.lacks_settings {
+            let timeout = SETTINGS_OUTAGE_TIMEOUT.min(cache.hub_outage_timeout);
+            repository = Self::pin_revision(cache, name, revision, timeout)?;
+        }
         if repository.is_snapshot && repository.read_unverified_model(quantization).is_err() {
             return Self::pin_revision(cache, name, revision, cache.hub_outage_timeout);
         }
@@ -141,6 +150,13 @@ impl Repository {
         let commit = listing.commit;
         let tree_checksums =
             hugging_face_directory.as_ref().map(|directory| hugging_face::read_tree_checksums(directory, &commit));
+        let is_absent_setting = |name: &String| {
+            (name.ends_with(".json") || name.ends_with(".jinja"))
+                && !name.contains('/')
+                && listing.files.iter().all(|file| file.name != *name)
+        };
+        let lacks_settings = listing.files.iter().any(|file| file.name.ends_with(".safetensors"))
+            && tree_checksums.iter().flat_map(BTreeMap::keys).any(is_absent_setting);
         let build_file = |(index, listed): (usize, ListedFile)| HubFile {
             index,
             remote: RemoteFile::new(client.clone(), name, &commit, &listed),
@@ -160,6 +176,7 @@ impl Repository {
             commit,
             commit_path,
             is_snapshot,
+            lacks_settings,
             files,
             directory,
             cache: cache.clone(),

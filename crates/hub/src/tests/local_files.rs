@@ -129,17 +129,67 @@ fn file_that_was_used_without_a_checksum_is_verified_once_the_hub_has_one() {
     }
 }
 
+/// Lists all of the fixture's files for the commit of `snapshot`, as recent versions of `hf download` do.
+fn write_file_list(fixture: &Fixture, snapshot: &Path) {
+    let entries = fixture.files.iter().map(|(name, bytes)| {
+        let key = if name.ends_with(".json") { "blob_id" } else { "lfs_sha256" };
+        let mut entry = serde_json::json!({"blob_id": "0".repeat(40)});
+        entry[key] = compute_checksum(name, bytes).into();
+        (name.clone(), entry)
+    });
+    let tree = serde_json::json!({"format_version": 1, "files": serde_json::Map::from_iter(entries)});
+    write_files(&snapshot.join("../.."), &[("trees/aa.json".to_owned(), tree.to_string().into_bytes())].into());
+}
+
+/// The Hugging Face cache has a checkpoint without `omitted_name`, and a file list that names it.
+fn start_with_partial_snapshot(omitted_name: &str) -> Fixture {
+    let fixture = Fixture::start_hub(build_directory());
+    let mut files = fixture.files.clone();
+    files.remove(omitted_name);
+    write_file_list(&fixture, &write_snapshot(&fixture, "aa", &files));
+    fixture
+}
+
+fn has_stop_token_of_generation_config(model: &ModelFile) -> bool {
+    model.get_metadata().vocabulary.options.stop_tokens.contains(&3)
+}
+
+#[test]
+fn first_use_awaits_the_hub_only_for_a_listed_setting_that_the_cache_lacks() {
+    for (omitted_name, expected_failure_count) in [("generation_config.json", 0), ("", 2)] {
+        let fixture = start_with_partial_snapshot(omitted_name);
+        fixture.hub.lock_state().failures = vec![503; 3];
+        assert!(has_stop_token_of_generation_config(&fixture.open_model("hf:owner/model").unwrap()));
+        assert_eq!(fixture.hub.lock_state().failures.len(), expected_failure_count);
+    }
+}
+
+#[test]
+fn later_use_of_a_partial_snapshot_does_not_await_the_hub() {
+    let mut fixture = start_with_partial_snapshot("generation_config.json");
+    fixture.cache.is_offline = true;
+    fixture.open_model("hf:owner/model").unwrap();
+    fixture.cache.is_offline = false;
+    fixture.hub.lock_state().failures = vec![503; 3];
+    fixture.open_model("hf:owner/model").unwrap();
+    assert_eq!(fixture.hub.lock_state().failures.len(), 2);
+}
+
+#[test]
+#[should_panic(expected = "known bug partial-snapshot-selected")]
+fn partial_snapshot_does_not_serve_offline_without_its_settings() {
+    let mut fixture = start_with_partial_snapshot("generation_config.json");
+    fixture.cache.is_offline = true;
+    let model = fixture.open_model("hf:owner/model").ok();
+    assert!(model.as_ref().is_none_or(has_stop_token_of_generation_config), "known bug partial-snapshot-selected");
+}
+
 #[test]
 fn file_list_of_the_hugging_face_cache_verifies_its_files_offline() {
     for is_damaged in [false, true] {
         let mut fixture = Fixture::start_with_splits();
         let files = if is_damaged { damage_weights(&fixture.files) } else { fixture.files.clone() };
-        let directory = write_plain_snapshot(&fixture, &files).join("../..");
-        let entries = fixture.files.iter().map(|(name, bytes)| {
-            (name.clone(), serde_json::json!({"blob_id": "0".repeat(40), "lfs_sha256": compute_checksum(name, bytes)}))
-        });
-        let tree = serde_json::json!({"format_version": 1, "files": serde_json::Map::from_iter(entries)});
-        write_files(&directory, &[("trees/aa.json".to_owned(), tree.to_string().into_bytes())].into());
+        write_file_list(&fixture, &write_plain_snapshot(&fixture, &files));
         fixture.cache.is_offline = true;
         assert_eq!(fixture.open_model("hf:owner/model").is_err(), is_damaged);
     }
