@@ -1,6 +1,6 @@
 # After Ctrl-V, `layerpool chat` lost the later lines of a paste
 
-Status: fixed for that case. Enter directly after two Escape keys sends nothing, and a pasted hyperlink (OSC 8) leaves a part of its escape sequence. The same tester saw those, no fix was attempted, and each has an expected failure.
+Status: fixed.
 
 **Found by** a model-run tester, at 910bf054. It was a regression from [the relay of keys](chat-prompt-keeps-color-codes.md).
 
@@ -10,4 +10,11 @@ Status: fixed for that case. Enter directly after two Escape keys sends nothing,
 
 **Fix.** The relay gives a pending prefix key an argument without effect before it passes the marker.
 
-**Test.** `prefix_key_before_a_paste_is_ignored` in crates/layerpool/tests/cli/commands/chat.rs. Those tests also left their processes running, since each inherited the master of its own terminal. It is now closed at `exec`.
+**Two more finds** of that tester:
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A pasted hyperlink (OSC 8) left its target in the message | Only the sequence's first two bytes were dropped | The sequence is removed at its terminator. Without one in its line, its text stays |
+| Enter directly after two Escape keys sent nothing | The editor takes a third key as their argument | The relay gives them one without effect, before Enter, Ctrl-C or a paste |
+
+**Tests.** `prefix_key_before_a_paste_is_ignored`, `pasted_link_loses_its_escape_sequences` and `enter_after_two_escape_keys_sends_the_line` in crates/layerpool/tests/cli/commands/chat.rs. Those tests also left their processes running, since each inherited the master of its own terminal. It is now closed at `exec`.

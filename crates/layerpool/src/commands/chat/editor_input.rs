@@ -37,10 +37,11 @@ pub fn relay_line<T>(read_line: impl FnOnce() -> T) -> io::Result<(T, Vec<u8>)> 
 
 fn relay_keys(terminal: &PseudoTerminal) -> io::Result<Vec<u8>> {
     let (mut unsent, mut sent_suffix, mut paste) = (VecDeque::new(), Vec::new(), None::<TypeAhead>);
-    let mut pending_prefix = None;
+    let (mut pending_prefix, mut follows_two_escapes) = (None, false);
     while let Some(keys) = terminal.read_keys(ESCAPE_TIMEOUT)? {
         // The editor has then taken it for the key Escape.
         pending_prefix.take_if(|prefix| keys.is_empty() && *prefix == ESCAPE);
+        follows_two_escapes &= !keys.is_empty();
         unsent.extend(keys);
         let mut batch = Vec::new();
         while let Some(byte) = unsent.pop_front() {
@@ -56,6 +57,11 @@ fn relay_keys(terminal: &PseudoTerminal) -> io::Result<Vec<u8>> {
             if let Some(prefix) = pending_prefix.take_if(|_| starts_paste) {
                 batch.extend(if QUOTING_KEYS.contains(&prefix) { QUOTE_CANCELLATION } else { &[CONTROL_G] });
             }
+            // After two Escape keys, the editor takes a third key for their argument.
+            if follows_two_escapes && (starts_paste || LINE_END_KEYS.contains(&byte)) {
+                batch.push(CONTROL_G);
+            }
+            follows_two_escapes = pending_prefix == Some(ESCAPE) && byte == ESCAPE;
             let is_argument = pending_prefix.is_some();
             pending_prefix = Some(byte).filter(|byte| !is_argument && PREFIX_KEYS.contains(byte));
             batch.push(byte);

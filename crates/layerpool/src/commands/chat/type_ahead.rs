@@ -13,6 +13,7 @@ const PASTE_TIMEOUT: Duration = Duration::from_secs(2);
 pub const ESCAPE: u8 = 0x1b;
 pub const PASTE_START: &[u8] = b"\x1b[200~";
 pub const PASTE_END: &[u8] = b"\x1b[201~";
+const BELL: u8 = 0x07;
 const CONTROL_D: u8 = 0x04;
 const CONTROL_H: u8 = 0x08;
 const CONTROL_U: u8 = 0x15;
@@ -32,6 +33,9 @@ pub struct TypeAhead {
     /// An incomplete escape sequence.
     sequence: Vec<u8>,
     is_pasting: bool,
+    /// The offset in `line` of a pasted operating system command (OSC), such as the target of a hyperlink. It is removed
+    /// at its terminator, and stays text without one.
+    command_offset: Option<usize>,
     previous_byte: u8,
     last_input_time: Option<Instant>,
 }
@@ -43,7 +47,7 @@ impl TypeAhead {
         let last_input_time = self.last_input_time.filter(|_| bytes.is_empty()).unwrap_or(now);
         let timeout = if self.is_pasting { PASTE_TIMEOUT } else { ESCAPE_TIMEOUT };
         if now - last_input_time >= timeout {
-            (self.sequence, self.is_pasting) = (Vec::new(), false);
+            (self.sequence, self.is_pasting, self.command_offset) = (Vec::new(), false, None);
         }
         self.last_input_time = Some(last_input_time);
     }
@@ -70,7 +74,12 @@ impl TypeAhead {
             b'\r' if previous_byte == b'\n' => {}
             ESCAPE => self.sequence = vec![ESCAPE],
             _ if !self.sequence.is_empty() => self.extend_sequence(byte),
-            _ if self.is_pasting => bytes.push(if byte == b'\r' { b'\n' } else { byte }),
+            BELL if self.command_offset.is_some() => self.remove_command(),
+            b'\r' | b'\n' if self.is_pasting => {
+                self.command_offset = None;
+                bytes.push(b'\n');
+            }
+            _ if self.is_pasting => bytes.push(byte),
             b'\r' | b'\n' => self.append_line(b""),
             CONTROL_D if bytes.is_empty() => self.append_line(b"/quit"),
             CONTROL_H | DELETE => {
@@ -87,11 +96,19 @@ impl TypeAhead {
         self.sequence.push(byte);
         match &self.sequence[..] {
             [ESCAPE, b'[' | b'O'] | [ESCAPE, b'[', .., b' '..=b'?'] => return,
+            [ESCAPE, b'\\'] if self.command_offset.is_some() => self.remove_command(),
             PASTE_START => self.is_pasting = true,
             PASTE_END => self.is_pasting = false,
             _ => self.line.needs_editor |= !self.is_pasting,
         }
+        self.command_offset = (self.is_pasting && self.sequence == [ESCAPE, b']']).then_some(self.line.bytes.len());
         self.sequence.clear();
+    }
+
+    fn remove_command(&mut self) {
+        if let Some(offset) = self.command_offset.take() {
+            self.line.bytes.truncate(offset);
+        }
     }
 }
 

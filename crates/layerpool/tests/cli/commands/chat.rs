@@ -167,19 +167,24 @@ fn message_leaves_standard_input_to_the_shell() {
 }
 
 #[test]
-#[should_panic(expected = "known bug prefix-key-cuts-paste")]
 fn pasted_link_loses_its_escape_sequences() {
-    let mut chat = Chat::start_process(true);
-    chat.enter_line("\x1b[200~\x1b]8;;https://example.invalid\x1b\\link\x1b]8;;\x1b\\\x1b[201~");
-    assert_eq!(chat.requests.recv_timeout(TIMEOUT).unwrap().0, ["link"], "known bug prefix-key-cuts-paste");
+    for (paste, expected) in [
+        ("\x1b]8;;https://example.invalid\x1b\\link\x1b]8;;\x1b\\", "link"),
+        ("a \x1b]8;;file:///b\x07\x1b[1mb\x1b[0m\x1b]8;;\x07 c", "a b c"),
+        // The text of a sequence without a terminator stays.
+        ("a\x1b]b\rc\x1b\\d\x1b]e\x1b[1mf\x1b\\g\x1b]h", "ab\ncdefgh"),
+    ] {
+        let mut chat = Chat::start_process(true);
+        chat.enter_line(&format!("\x1b[200~{paste}\x1b[201~"));
+        assert_eq!(chat.requests.recv_timeout(TIMEOUT).unwrap().0, [expected]);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known bug prefix-key-cuts-paste")]
 fn enter_after_two_escape_keys_sends_the_line() {
     let mut chat = Chat::start_process(true);
     chat.enter_line("Q1\x1b\x1b");
-    assert!(chat.requests.recv_timeout(TIMEOUT / 4).is_ok(), "known bug prefix-key-cuts-paste");
+    chat.start_answer(&["Q1"], "A1");
 }
 
 #[test]
@@ -305,7 +310,7 @@ fn paste_that_follows_enter_in_two_parts_is_sent_whole() {
 
 #[test]
 fn prefix_key_before_a_paste_is_ignored() {
-    for prefix in ["\x16", "\x1b", "\x18", "\x1d"] {
+    for prefix in ["\x16", "\x1b", "\x1b\x1b", "\x18", "\x1d"] {
         let mut chat = Chat::start_process(true);
         chat.enter_line(&format!("Q{prefix}\x1b[200~a\rb\x1b[201~"));
         chat.start_answer(&["Qa\nb"], "A1");
