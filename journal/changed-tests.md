@@ -234,3 +234,11 @@ The listed remainders now have rows and expected failures, except the late warni
 The row for 1,000 nodes still has no expected failure, nor has the damaged mirror in the row for files without checksums.
 
 **Weakened after a failure:** the limit on an epoch's slots in `faults --model-changes`. [Its file](bugs/checker-ignores-slot-demand.md) has the second reader's verdict.
+
+**Expected failures of formats that a fix made pass.** Those of a pasted hyperlink, of two Escape keys and of an image in a pattern are ordinary tests, with more cases. Three others were replaced by a passing test with their input or its like, and by an expected failure for what remains:
+
+| Test | The expected failure now has |
+| --- | --- |
+| `violation_beyond_the_step_limit_fails_the_reply` | 10,000 constants and 10,000 values, instead of 500 and 1,000 |
+| `test_stacked_formula_without_a_bar_is_one_line_or_is_marked` | The same inputs. It requires one line, and no longer accepts a note |
+| `test_centered_headings_of_two_close_tables_keep_their_columns` | Two tables with different headings. Both cases also check the values |

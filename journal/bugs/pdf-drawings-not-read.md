@@ -1,6 +1,6 @@
 # The PDF reader did not interpret drawings
 
-Status: partly fixed. A check box of pixels has a marker and no state, and a small scan has a marker in place of a transcript that is ordinary text below it. An image in a tiling pattern and the selection of a printed list box have no marker. Each has an expected failure.
+Status: partly fixed. A check box of pixels has a marker and no state, and a small scan has a marker in place of a transcript that is ordinary text below it. Both need image recognition: a scan differs only in its pixels from a picture that hides the text. The selection of a printed list box has no marker, like [other shading](pdf-layout-not-read.md). Each has an expected failure.
 
 **Found by** the author of earlier fixes, and a model-run tester. Known as the remainder of G32 and G33.
 
@@ -42,6 +42,9 @@ Status: partly fixed. A check box of pixels has a marker and no state, and a sma
 **Method.** About 300 files were compared with 910bf054 after each change: those of three testers, 120 installed manuals, and new ones for each case. Every difference in the small files was read, and a sample of those in the manuals. That undid one attempt: an icon beside a page's footer split the word "TeX", so a mark now never enters a word.
 
 Another tester then found a regression: dark text on a white area above a fill of its color was dropped, if that area was translucent, stroked or narrower than the glyph. Any paint between the two now keeps the text. Headings also went to other columns if one column was empty and another had none, so a heading must now be centered between its column's edges.
+
+**Patterns and blending.** An image in a tiling pattern, as Chromium writes an SVG pattern or a repeated background, had no marker. A fill whose tile is larger than a symbol now counts as an image with transparency. Counting it as an opaque one also marked three of six gradients behind text, so a background with text above it has no marker unless it fills half of the page (`test_image_in_a_tiling_pattern_is_marked`).
+A model-run tester found that white text with `mix-blend-mode: difference`, which shows as black, was dropped. Only the glyph's own blend mode was read, and now also its group's (`test_white_text_that_inverts_its_backdrop_is_read`).
 
 **Cost.** Icons, logos and figures add markers, and squares and circles of diagrams can become symbols. A small scan whose transcript is ordinary text below it has a marker instead of that text, if the page has other text.
 

@@ -1,6 +1,6 @@
 # Fixes of the PDF reader moved and dropped text, and formulas changed their value
 
-Status: partly fixed. Matrices, binomials and displayed limits are read line by line without a marker, and the centered headings of two close tables without borders leave their columns. No fix of those was attempted. A fraction with the geometry of a total has only a note. Each has an expected failure.
+Status: partly fixed. Matrices, binomials and displayed limits are read line by line, most with a note. An overline above a whole number is dropped, and the centered headings of two close tables without borders leave their columns unless both have the same ones. A fraction with the geometry of a total has only a note. Each has an expected failure.
 
 **Found by** a model-run tester, at 9a8a042d. The first six rows are regressions from the fixes of G30, G32 and G33.
 
@@ -52,4 +52,11 @@ The corpus undid three attempts: the marker of a bar followed every row of a rul
 
 **Test.** `test_late_text_formulas_and_struck_text_keep_their_meaning`, `test_formulas_cells_and_icons_are_read_or_marked_as_chromium_shows_them` and the tests of vertical text, roots, fractions, labels, headings, late cells and a merged file in tests/clients/media/test_documents.py.
 
-**Also open,** by a second reader, without an expected failure: the repair for totals drops a real overline above text with a digit that continues no number, such as a Miller index.
+**A fifth round** took the remainders. 92 installed files, most of them manuals of TeX Live, and 60 of a tester were compared with abf0dd45, and only the intended lines changed.
+
+| How it showed | Fix | Remainder |
+| --- | --- | --- |
+| The repair for totals dropped the overline of the Miller index `[1̄10]` | A digit that another one follows keeps it too | Above a whole number, as in `[1̄ 1 0]`, it has the geometry of a total |
+| Rows in tall brackets, and the limits of `∑` or `∏`, were separate lines without a marker | The page gets a note | Their rows are not joined, which was not attempted. Other operators and brackets get no note |
+
+The tests are `test_digit_beside_another_keeps_its_overline` and `test_stacked_formula_without_a_bar_has_a_note`.

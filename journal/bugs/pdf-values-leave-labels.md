@@ -1,6 +1,6 @@
 # Values in a PDF left their sentence, label or column
 
-Status: fixed. [Drawings and wrapped cells](pdf-drawings-not-read.md) and [this fix's regressions](pdf-fixes-move-text.md) have files of their own.
+Status: partly fixed; see the remainders. [Drawings and wrapped cells](pdf-drawings-not-read.md) and [this fix's regressions](pdf-fixes-move-text.md) have files of their own.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G32.
 
@@ -12,6 +12,16 @@ Status: fixed. [Drawings and wrapped cells](pdf-drawings-not-read.md) and [this 
 
 **Failed attempt.** The first version took every short line for a label, and any first row for headings. A model-run tester showed that it interleaved narrow columns and two addresses, reordered formulas, and fused debits with credits on a page without headings. Blocks are now classified by their lines.
 
-**Cost.** None. Three or more values in words still follow their labels, unless those end with a colon.
+**Headings,** of which a model-run tester found the first two at abf0dd45:
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| In a ruled table, a centered heading of two lines left later values under no heading | A wrapped row needed text that overlaps the next row's | The columns between the rules count too |
+| After a heading with `colspan`, each value read as that of the next heading | That row was written as prose | A heading belongs to the first column between its rules |
+| The centered headings of two close tables without borders left their columns | The second table's headings counted as values of the first | A line that repeats the headings ends the table. [Different headings remain](pdf-fixes-move-text.md) |
+
+Their tests are `test_centered_heading_of_two_lines_stays_above_its_values`, `test_headings_after_a_merged_one_stay_above_their_values` and `test_centered_headings_of_two_close_tables_keep_their_columns`.
+
+**Remainders.** Three or more values in words that are drawn after all labels still follow them, unless those end with a colon. Two addresses side by side have the same operators, and the failed attempt interleaved them. Prices with `float: right` are drawn before their labels and precede them; no fix of that was attempted. `test_three_values_in_words_stay_beside_labels_without_a_colon` and `test_floated_prices_stay_beside_their_labels` are the expected failures.
 
 **Test.** `test_text_is_read_as_it_is_drawn`, `test_text_is_read_as_chromium_shows_it` and `test_columns_of_prose_stay_apart` in tests/clients/media/test_documents.py.

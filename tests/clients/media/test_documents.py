@@ -659,18 +659,42 @@ def test_displayed_fraction_with_other_heights_than_those_of_tex_is_read(node):
     ],
     ids=["binomial or matrix", "limits"],
 )
-def test_stacked_formula_without_a_bar_is_one_line_or_is_marked(node, content):
-    lines = extract_lines(node, build_pdf(content))
-    assert len(lines) == 1 or any("[" in line for line in lines)
+def test_stacked_formula_without_a_bar_is_one_line(node, content):
+    assert len([line for line in extract_lines(node, build_pdf(content)) if "read line by line" not in line]) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-fixes-move-text")
-def test_centered_headings_of_two_close_tables_keep_their_columns(node, tmp_path):
-    table = """<table width=100% cellpadding=3><tr><th>Date<th>Debit<th>Credit
+def test_stacked_formula_without_a_bar_has_a_note(node, tmp_path):
+    binomial = "<math display=block><mo>(</mo><mfrac linethickness=0><mn>5</mn><mn>2</mn></mfrac><mo>)</mo></math>"
+    limits = "<math display=block><munderover><mo>∑</mo><mn>1</mn><mn>9</mn></munderover><mi>k</mi></math>"
+    prose = "<p style='columns: 2; width: 300px'>one (two three four five six seven eight nine) ∑ ten (x<sup>2</sup>)"
+    cases = [
+        (binomial * 2, ["[A formula with a matrix or a binomial coefficient after “(” is read line by line]"]),
+        (limits, ["[A formula with limits after “∑” is read line by line]"]),
+        (prose, []),
+    ]
+    html = "<meta charset=utf-8>" + "".join(f"<div style='break-after: page'>{case}</div>" for case, _ in cases)
+    pages = extract_text(node, print_pdf(tmp_path, html)).split("[Page ")[1:]
+    notes = [[line for line in page.splitlines() if line.startswith("[A formula")] for page in pages]
+    assert notes == [expected for _, expected in cases]
+
+
+@pytest.mark.parametrize(
+    "second_heading",
+    [
+        "Debit",
+        pytest.param(
+            "Fee", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-fixes-move-text")
+        ),
+    ],
+)
+def test_centered_headings_of_two_close_tables_keep_their_columns(node, tmp_path, second_heading):
+    table = """<table width=100% cellpadding=3><tr><th>Date<th>{}<th>Credit
     <tr><td>1 May<td align=right>120.00<td align=right>{}<tr><td>2 May<td><td align=right>80.00
     <tr><td>3 May<td align=right>5.00<td></table>"""
-    html = f"<!doctype html><body style='font-family: Arial'>{table.format('')}<br><br>{table.format('1.00')}"
-    assert extract_lines(node, print_pdf(tmp_path, html)).count("Date\tDebit\tCredit") == 2
+    tables = f"{table.format('Debit', '')}<br><br>{table.format(second_heading, '1.00')}"
+    lines = extract_lines(node, print_pdf(tmp_path, f"<!doctype html><body style='font-family: Arial'>{tables}"))
+    assert lines[:4] == ["Date\tDebit\tCredit", "1 May\t120.00", "2 May\t\t80.00", "3 May\t5.00"]
+    assert lines[4:6] == [f"Date\t{second_heading}\tCredit", "1 May\t120.00\t1.00"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
@@ -684,6 +708,28 @@ def test_selection_of_a_printed_list_box_is_read(node, tmp_path):
 def test_total_below_a_rule_of_its_width_has_no_overline(node):
     content = draw_text(90, 700, b"=") + b"100 710 26.7 0.4 re f " + draw_text(100, 700, b"4600")
     assert extract_lines(node, build_pdf(content)) == ["= 4600"]
+    footnote = draw_text(126.7, 704, b"2", 8)
+    assert extract_lines(node, build_pdf(content + footnote)) == ["= 4600^2"]
+
+
+def draw_overlined_digits(prefix, digits, overlined_indices, suffix):
+    """`prefix` must have the width of a bracket."""
+    bars = (b"%.2f 710 6.67 0.4 re f " % (103.34 + 6.672 * index) for index in overlined_indices)
+    return build_pdf(b"".join(bars) + draw_text(100, 700, prefix + digits + suffix))
+
+
+def test_digit_beside_another_keeps_its_overline(node):
+    for indices, expected in [
+        ([0], "[overline(1)10]"),
+        ([1], "[1overline(1)0]"),
+        ([0, 1, 2], "[overline(1)overline(1)overline(0)]"),
+    ]:
+        assert extract_lines(node, draw_overlined_digits(b"[", b"110", indices, b"]")) == [expected]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-fixes-move-text")
+def test_whole_number_keeps_its_overline(node):
+    assert extract_lines(node, draw_overlined_digits(b"[", b"1", [0], b" 1 0]")) == ["[overline(1) 1 0]"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
@@ -694,13 +740,14 @@ def test_state_of_a_check_box_that_is_an_image_is_read(node):
     assert extract_lines(node, build_pdf(draw_text(90, 700, b"Rush") + image)) == ["☑ Rush"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
 def test_image_in_a_tiling_pattern_is_marked(node):
     image = b"q 300 0 0 100 0 0 cm BI /W 8 /H 8 /BPC 8 /CS /G ID %s EI Q" % bytes(range(48, 112))
     entries = b"/PatternType 1/PaintType 1/TilingType 1/BBox[0 0 300 100]/XStep 300/YStep 100/Resources<<>>"
     file = build_pdf(draw_text(72, 700, b"Photo") + b"/Pattern cs /P scn 0 500 300 100 re f")
     file = add_objects(file.replace(b"/Font<<", b"/Pattern<</P 6 0 R>>/Font<<"), build_stream(image, entries))
     assert extract_lines(node, file) == ["Photo", "[Unread image]"]
+    texture = file.replace(b"BBox[0 0 300 100]/XStep 300/YStep 100", b"BBox[0 0 8 8]/XStep 8/YStep 8")
+    assert extract_lines(node, texture) == ["Photo"]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-drawings-not-read")
@@ -804,3 +851,64 @@ def test_only_attachments_may_exceed_the_limit_on_text(node):
     for part in [{"type": "text", "text": "x" * 5_000_000}, build_file_part(file * 4)]:
         with pytest.raises(openai.APIStatusError, match="413 - the request body is larger than"):
             generate_chat_answer(node, part)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-values-leave-labels")
+def test_three_values_in_words_stay_beside_labels_without_a_colon(node):
+    columns = [(72, [b"Wood", b"Color", b"Room"]), (200, [b"Oak", b"Red", b"Hall"])]
+    content = b"".join(draw_text(x, 700 - 20 * row, text) for x, texts in columns for row, text in enumerate(texts))
+    assert [line.split() for line in extract_lines(node, build_pdf(content))] == [
+        ["Wood", "Oak"],
+        ["Color", "Red"],
+        ["Room", "Hall"],
+    ]
+
+
+def build_ruled_table(*rows):
+    style = "<style>table {border-collapse: collapse; width: 100%} td, th {border: 1px solid; padding: 4px}</style>"
+    return f"{style}<table>{''.join(f'<tr>{row}' for row in rows)}</table>"
+
+
+def test_centered_heading_of_two_lines_stays_above_its_values(node, tmp_path):
+    rows = ["<td>Chair<td>120<td>4<td>480", "<td>Lamp<td>80<td>2<td>160"]
+    html = build_ruled_table("<th>Item<th>Unit price<br>(EUR)<th>Qty<th>Total", *rows)
+    expected = ["Item\tUnit price (EUR)\tQty\tTotal", "Chair\t120\t4\t480", "Lamp\t80\t2\t160"]
+    assert extract_lines(node, print_pdf(tmp_path, html)) == expected
+
+
+def test_headings_after_a_merged_one_stay_above_their_values(node, tmp_path):
+    rows = ["<td>A<td>1<td>2<td>3<td>4", "<td>B<td>5<td>6<td>7<td>8"]
+    html = build_ruled_table("<th>Room<th colspan=2>Ana<th>Ben<th>Cy", *rows)
+    expected = ["Room\tAna\t\tBen\tCy", "A\t1\t2\t3\t4", "B\t5\t6\t7\t8"]
+    assert extract_lines(node, print_pdf(tmp_path, html)) == expected
+
+
+def test_white_text_that_inverts_its_backdrop_is_read(node, tmp_path):
+    texts = "<h1 style='mix-blend-mode: difference'>Fee 700</h1><h1 style='opacity: .9'>Hidden</h1>"
+    style = "<style>h1 {color: white; print-color-adjust: exact}</style>"
+    html = f"{style}<div style='background: white'>{texts}</div><p>Body"
+    assert sorted(extract_lines(node, print_pdf(tmp_path, html))) == ["Body", "Fee 700"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-values-leave-labels")
+def test_floated_prices_stay_beside_their_labels(node, tmp_path):
+    prices = [("Logo", "2,400"), ("Cards", "900"), ("Photos", ""), ("Website", "5,000")]
+    html = "".join(f"<p>{name}<span style='float: right'>{price}</span></p>" for name, price in prices)
+    assert ["Website", "5,000"] in [line.split() for line in extract_lines(node, print_pdf(tmp_path, html))]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-layout-not-read")
+@pytest.mark.parametrize(
+    "variants",
+    [
+        [
+            build_ruled_table("<th>Task<th>Jan<th>Feb", f"<td>Design{cells}")
+            for cells in ["<td bgcolor=blue><td>", "<td><td bgcolor=blue>"]
+        ],
+        ["<ul><li>Not included:<ul><li>Fonts</ul><li>Website</ul>", "<ul><li>Not included:<ul><li>Fonts<li>Website"],
+    ],
+    ids=["shaded cell", "nested list"],
+)
+def test_pages_whose_layouts_mean_different_things_have_different_texts(node, tmp_path, variants):
+    first, second = (extract_lines(node, print_pdf(tmp_path, html)) for html in variants)
+    assert first != second

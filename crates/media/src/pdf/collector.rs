@@ -2,7 +2,7 @@
 
 use super::annotations::decode_text_string;
 use super::clusters::{join_accents, join_vertical_text};
-use super::formulas::{join_formulas, join_scripts};
+use super::formulas::{join_formulas, join_scripts, list_stack_notes};
 use super::glyphs::{Glyph, LETTER_HEIGHT};
 use super::graphics::{Figure, Graphics, SymbolNumbers};
 use super::marks::SmallShapes;
@@ -148,6 +148,7 @@ impl GlyphCollector {
         self.rules.mark_struck_text(&mut glyphs);
         notes.extend(join_formulas(&mut glyphs, &self.bars));
         join_scripts(&mut glyphs, &self.bars);
+        notes.extend(list_stack_notes(&glyphs));
         for (bounds, annotation) in annotations {
             self.shapes.add_annotation(*bounds, annotation);
             self.graphics.add_annotation(*bounds, annotation);
@@ -249,7 +250,8 @@ impl Device<'_> for GlyphCollector {
         // The glyphs of a Type 3 font can have colors of their own.
         let has_own_colors = run.glyphs().first().is_some_and(|glyph| matches!(**glyph, font::Glyph::Type3(_)));
         let is_invisible = matches!(mode, DrawMode::Invisible);
-        let is_colorless = is_invisible || !has_own_colors && is_colorless(&properties);
+        let is_colorless =
+            is_invisible || !has_own_colors && !self.areas.inverts_backdrop() && is_colorless(&properties);
         let may_match_backdrop = !has_own_colors && matches!(mode, DrawMode::Fill(_));
         let spacing = measure_letter_spacing(&glyphs);
         for glyph in glyphs {
@@ -362,7 +364,7 @@ impl Device<'_> for GlyphCollector {
     }
 
     fn push_transparency_group(&mut self, opacity: f32, mask: Option<SoftMask<'_>>, mode: BlendMode, _: bool, _: bool) {
-        self.areas.push_group(opacity == 1.0 && mask.is_none() && mode == BlendMode::Normal);
+        self.areas.push_group(opacity == 1.0 && mask.is_none(), mode);
     }
 
     fn pop_transparency_group(&mut self) {

@@ -3,6 +3,7 @@
 use super::glyphs::Glyph;
 use super::lines::{MAX_BASELINE_SHIFT, MAX_SCRIPT_SIZE, MIN_SCRIPT_SIZE, measure_gap, write_words};
 use hayro_interpret::kurbo::Rect;
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 /// Distances in font sizes.
@@ -47,9 +48,13 @@ const INDEX_DEPTH: f64 = 0.38;
 /// Between the glyphs of one script.
 const MAX_SCRIPT_SPACING: f64 = 0.3;
 const MAX_SCRIPT_GLYPH_COUNT: usize = 16;
+/// Between the baselines of two rows of a matrix.
+const MIN_ROW_DISTANCE: f64 = 0.7;
+const MAX_MATRIX_GLYPH_COUNT: usize = 256;
 const MAX_NESTING_DEPTH: usize = 8;
 /// A line above more lowercase letters is an ornament.
 const MAX_OVERLINE_LETTER_COUNT: usize = 3;
+const OVERLINE_START: &str = "overline(";
 /// Only formulas have these letters.
 const MATHEMATICAL_LETTERS: RangeInclusive<char> = '\u{1d400}'..='\u{1d7ff}';
 
@@ -73,6 +78,38 @@ pub fn join_formulas(glyphs: &mut Vec<Glyph>, bars: &[Rect]) -> Vec<String> {
         Fraction::Certain(_) => None,
     };
     (1..glyphs.len()).filter_map(write_note).collect()
+}
+
+/// The notes for matrices, binomial coefficients and operators with limits, whose rows become separate lines.
+pub fn list_stack_notes(glyphs: &[Glyph]) -> BTreeSet<String> {
+    let notes = (0..glyphs.len()).filter_map(|index| {
+        let (glyph, following) = (&glyphs[index], &glyphs[index + 1..]);
+        let kind = match glyph.text.as_str() {
+            "(" | "[" | "⎝" | "⎣" if encloses_rows(glyph, following) => "a matrix or a binomial coefficient",
+            "∑" | "∏" if following.first().is_some_and(|next| is_lower_limit(glyph, next)) => "limits",
+            _ => return None,
+        };
+        Some(format!("[A formula with {kind} after “{}” is read line by line]", glyph.text))
+    });
+    notes.collect()
+}
+
+/// Whether the leading `glyphs` form several rows between `opening` and a bracket at its height.
+fn encloses_rows(opening: &Glyph, glyphs: &[Glyph]) -> bool {
+    let is_closing =
+        |glyph: &Glyph| [")", "]", "⎠", "⎦"].contains(&glyph.text.as_str()) && glyph.baseline == opening.baseline;
+    let Some(count) = glyphs.iter().take(MAX_MATRIX_GLYPH_COUNT).position(is_closing) else { return false };
+    let starts_row =
+        |pair: &[Glyph]| pair[1].left < pair[0].right && measure_gap(&pair[0], &pair[1]).y < -MIN_ROW_DISTANCE;
+    glyphs[..count].iter().all(|glyph| (opening.left..=glyphs[count].right).contains(&glyph.left))
+        && glyphs[..count].windows(2).any(starts_row)
+}
+
+fn is_lower_limit(operator: &Glyph, next: &Glyph) -> bool {
+    let offset = measure_gap(operator, next);
+    next.font_size < MAX_SCRIPT_SIZE * operator.font_size
+        && next.left < operator.left.midpoint(operator.right)
+        && (-MAX_SIGN_HEIGHT..0.0).contains(&offset.y)
 }
 
 fn sort_bars(mut bars: Vec<Rect>) -> Vec<Rect> {
@@ -122,13 +159,19 @@ fn add_overline(glyphs: &mut [Glyph], start: usize, bars: &[Rect], depth: usize)
         .into_iter()
         .flatten()
         .any(|index| glyphs.get(index..index + 2).is_some_and(is_adjacent));
-    // A line above a whole number is that of a total, unlike one above the last digits of a decimal.
-    let is_digit = |glyph: &Glyph| glyph.text.starts_with(char::is_numeric);
+    // A line above a whole number is that of a total, unlike one above a part of a decimal or of a Miller index.
+    let is_digit = |glyph: &Glyph| glyph.text.trim_start_matches(OVERLINE_START).starts_with(char::is_numeric);
     let continues_number = glyphs[..start].last().is_some_and(|previous| {
         (is_digit(previous) || previous.text.starts_with(['.', ',']))
             && measure_gap(previous, &glyphs[start]).x.abs() < MAX_OVERLINE_ERROR
     });
-    (continues_number || depth > 0 || !glyphs[start..start + count].iter().any(is_digit)).then_some(())?;
+    let precedes_digit = glyphs.get(start + count).is_some_and(|next| {
+        is_digit(next)
+            && next.baseline == baseline
+            && measure_gap(&glyphs[start + count - 1], next).x.abs() < MAX_OVERLINE_ERROR
+    });
+    (continues_number || precedes_digit || depth > 0 || !glyphs[start..start + count].iter().any(is_digit))
+        .then_some(())?;
     let is_underlined = |glyph: &Glyph| {
         (0.0..MAX_UNDERLINE_DEPTH * glyph.font_size).contains(&(glyph.baseline - bar.y0))
             && glyph.left < bar.x1
@@ -139,7 +182,7 @@ fn add_overline(glyphs: &mut [Glyph], start: usize, bars: &[Rect], depth: usize)
     let is_plain = run.iter().all(|glyph| glyph.direction.x == 1.0 && glyph.text.chars().count() == 1);
     let letter_count = run.iter().filter(|glyph| glyph.text.starts_with(char::is_lowercase)).count();
     (is_plain && letter_count <= MAX_OVERLINE_LETTER_COUNT && (is_in_line || depth > 0)).then(|| {
-        run[0].text.insert_str(0, "overline(");
+        run[0].text.insert_str(0, OVERLINE_START);
         run[count - 1].text.push(')');
     })
 }

@@ -7,7 +7,8 @@ use super::placement::{Mark, is_beside_text};
 use super::visibility::{PaintedAreas, is_colorless};
 use hayro_interpret::hayro_syntax::object::{Dict, Name};
 use hayro_interpret::kurbo::{BezPath, ParamCurve, PathEl, Point, Rect, Shape, segments};
-use hayro_interpret::{CacheKey, DrawMode, DrawProps, Image};
+use hayro_interpret::pattern::Pattern;
+use hayro_interpret::{CacheKey, DrawMode, DrawProps, Image, Paint};
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -111,6 +112,7 @@ impl Graphics {
         let bounds = areas.clip_bounds(path.bounding_box());
         let size = bounds.size();
         let kind = match path.subpaths().all(is_line_or_box) {
+            true if is_picture_fill(&properties.paint, mode, bounds) => Kind::MaskedImage,
             false => Kind::Drawing,
             true if (MIN_BOX_SIZE..=MAX_BOX_SIZE).contains(&size.max_side())
                 && size.min_side() >= MIN_BOX_ASPECT * size.max_side() =>
@@ -300,6 +302,15 @@ fn merge_graphic(groups: &mut Vec<Graphic>, mut graphic: Graphic, max_gap: f64) 
         graphic = Graphic { bounds, kind, fingerprint: hasher.finish(), draw_index: other.draw_index };
     }
     groups.push(graphic);
+}
+
+/// Whether `bounds` are filled with a tile that is larger than a symbol, unlike that of a texture or a hatching.
+fn is_picture_fill(paint: &Paint, mode: &DrawMode, bounds: Rect) -> bool {
+    let (Paint::Pattern(pattern), DrawMode::Fill(_) | DrawMode::FillAndStroke(..)) = (paint, mode) else {
+        return false;
+    };
+    let Pattern::Tiling(tile) = &**pattern else { return false };
+    [bounds, tile.matrix.transform_rect_bbox(tile.bbox)].iter().all(|area| area.size().min_side() > MAX_SYMBOL_SIZE)
 }
 
 /// Whether the subpath `elements` is thin, or follows the edges of its bounds, as rules and backgrounds do.

@@ -187,13 +187,43 @@ impl PageStyle {
         Some((columns, rows))
     }
 
+    /// As `find_columns`, if the rules around a cell of the first of `lines` enclose several columns of the others. That
+    /// cell belongs to the first of them.
+    fn find_spanned_columns<'a>(&self, lines: &'a [Line]) -> Option<Table<'a>> {
+        let [first, second, ..] = lines else { return None };
+        let mut headings = self.split_cells(first);
+        let spans: Vec<_> = headings.iter().map(|cell| cell.glyphs[0].ruled_extent.clone()).collect::<Option<_>>()?;
+        (spans.len() > 1 && spans.is_sorted_by(|left, right| left.end <= right.start) && is_next_row(first, second))
+            .then_some(())?;
+        let (columns, mut rows) = self.find_columns(&lines[1..]);
+        let mut has_merged_cell = false;
+        for (heading, span) in headings.iter_mut().zip(spans) {
+            let mut own_columns = columns.iter().filter(|column| span.start <= column.start && column.end <= span.end);
+            heading.extent = own_columns.next()?.clone();
+            has_merged_cell |= own_columns.next().is_some();
+        }
+        rows.insert(0, headings);
+        has_merged_cell.then_some((columns, rows))
+    }
+
     /// The leading `lines` whose cells form columns, if at least two of them have several cells.
     fn write_table(&self, lines: &[Line]) -> Option<Vec<String>> {
         let (mut columns, mut rows) = self.find_columns(lines);
         let is_aligned = rows.len() > 1 && columns.len() == rows[0].len();
-        if !is_aligned
-            && let Some(table) =
-                self.find_headed_columns(lines).filter(|table| table.1.len() >= rows.len().max(MIN_HEADED_ROW_COUNT))
+        let find_table = |lines, row_count: usize| {
+            self.find_headed_columns(lines).filter(|table| table.1.len() >= row_count.max(MIN_HEADED_ROW_COUNT))
+        };
+        // A line that repeats the headings starts another table.
+        let repeats_headings =
+            |line: &Line| line.iter().map(|glyph| &glyph.text).eq(lines[0].iter().map(|glyph| &glyph.text));
+        let find_first_table = || {
+            let row_count = 1 + lines[1..].iter().position(repeats_headings)?;
+            find_table(&lines[..row_count], row_count)
+        };
+        if !is_aligned && let Some(table) = find_table(lines, rows.len()).or_else(find_first_table) {
+            (columns, rows) = table;
+        } else if rows.len() == 1
+            && let Some(table) = self.find_spanned_columns(lines)
         {
             (columns, rows) = table;
         }

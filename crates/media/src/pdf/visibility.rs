@@ -75,6 +75,8 @@ struct Scope {
     bounds: Rect,
     /// An opaque fill covers all of itself that is inside `bounds`.
     is_opaque: bool,
+    /// White paint inverts what is below it.
+    inverts_backdrop: bool,
 }
 
 struct Backdrop {
@@ -96,7 +98,7 @@ pub struct PaintedAreas {
 impl PaintedAreas {
     pub fn new(page_bounds: Rect) -> Self {
         Self {
-            scopes: vec![Scope { bounds: page_bounds, is_opaque: true }],
+            scopes: vec![Scope { bounds: page_bounds, is_opaque: true, inverts_backdrop: false }],
             backdrops: Vec::new(),
             fill_bounds: HashMap::new(),
         }
@@ -107,14 +109,20 @@ impl PaintedAreas {
     }
 
     pub fn push_clip(&mut self, path: &BezPath) {
-        let Scope { bounds, is_opaque } = self.get_scope();
-        let bounds = bounds.intersect(path.bounding_box());
-        self.scopes.push(Scope { bounds, is_opaque: is_opaque && is_rectangle(path) });
+        let scope = self.get_scope();
+        let bounds = scope.bounds.intersect(path.bounding_box());
+        self.scopes.push(Scope { bounds, is_opaque: scope.is_opaque && is_rectangle(path), ..scope });
     }
 
-    pub fn push_group(&mut self, is_opaque: bool) {
+    pub fn push_group(&mut self, is_opaque: bool, mode: BlendMode) {
         let scope = self.get_scope();
-        self.scopes.push(Scope { is_opaque: scope.is_opaque && is_opaque, ..scope });
+        let is_opaque = scope.is_opaque && is_opaque && mode == BlendMode::Normal;
+        let inverts_backdrop = scope.inverts_backdrop || matches!(mode, BlendMode::Difference | BlendMode::Exclusion);
+        self.scopes.push(Scope { is_opaque, inverts_backdrop, ..scope });
+    }
+
+    pub fn inverts_backdrop(&self) -> bool {
+        self.get_scope().inverts_backdrop
     }
 
     pub fn pop_scope(&mut self) {

@@ -232,13 +232,24 @@ fn is_wrapped_row(row: &[Block]) -> bool {
 
 /// Whether `lower` is the next row of the table of `upper`: they share a column, and no cell spans two of the other's.
 fn are_neighbors(upper: &[Block], lower: &[Block]) -> bool {
-    let count_most_overlaps = |blocks: &[Block], others: &[Block]| {
-        blocks.iter().map(|block| others.iter().filter(|other| has_overlap(&block.extent, &other.extent)).count()).max()
+    let count_most_overlaps = |extents: &[Range<f64>], others: &[Range<f64>]| {
+        extents.iter().map(|extent| others.iter().filter(|other| has_overlap(extent, other)).count()).max()
+    };
+    let shares_columns = |get_extent: fn(&Block) -> Option<Range<f64>>| {
+        let [upper, lower] = [upper, lower].map(|row| row.iter().map(get_extent).collect::<Option<Vec<_>>>());
+        upper.zip(lower).is_some_and(|(upper, lower)| {
+            [count_most_overlaps(&upper, &lower), count_most_overlaps(&lower, &upper)] == [Some(1); 2]
+        })
+    };
+    // A centered heading need not overlap the values between its rules. Adjacent columns share a rule.
+    let get_ruled_extent = |block: &Block| {
+        let extent = block.fragments[0].cell.glyphs[0].ruled_extent.as_ref()?;
+        Some(extent.start.next_up()..extent.end.next_down())
     };
     upper.len().min(lower.len()) > 1
         && (0.0..=MAX_ROW_SPACING)
             .contains(&((measure_span(upper).1 - measure_span(lower).0) / upper[0].get_font_size()))
-        && [count_most_overlaps(upper, lower), count_most_overlaps(lower, upper)] == [Some(1); 2]
+        && (shares_columns(|block| Some(block.extent.clone())) || shares_columns(get_ruled_extent))
 }
 
 pub fn join_row(row: &[Block], page: &PageStyle) -> Line {
