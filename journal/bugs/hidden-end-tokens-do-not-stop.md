@@ -14,7 +14,18 @@ They are not stored, so no hash changes, and a cluster whose model file is gone 
 
 **Regression.** The metadata did not record the file format, so SmolLM2-135M stopped at `<reponame>` under a logit bias. A checkpoint with an undeclared separator or padding token now has the option `continues_at_separators`. Its output shows those tokens, since hiding them would join two files. The former shards are incomplete encodings of the new one, so a selected model keeps serving and status names `model set`.
 
-**Kept differences.** In both formats, generation stops at undeclared ends of a turn or a text, such as `<|im_end|>`, since a chat would otherwise run on into an invented turn. That would be a wrong answer for every checkpoint that omits one, so no change was tried. `ignore_eos` continues. A token with such a text that is not a control token is shown and does not stop. The keys `tokenizer.ggml.fim_*_token_id` are not read.
+**Kept differences.** In both formats, generation stops at undeclared ends of a turn or a text, such as `<|im_end|>`, since a chat would otherwise run on into an invented turn. `ignore_eos` continues. A token with such a text that is not a control token is shown and does not stop. The keys `tokenizer.ggml.fim_*_token_id` are not read.
+
+**Failed attempt.** The reader of checkpoints kept only the declared stop tokens and those whose text a chat template has. SmolLM2-135M-Instruct then ran on real nodes at temperature 0, with and without that change:
+
+| Checkpoint and request | Without it | With it |
+| --- | --- | --- |
+| As published; four chats and five raw prompts | It never wrote `<\|endoftext\|>` | The same texts |
+| As published; a bias of 14 or 20 for `<\|endoftext\|>` | Four of four answers stopped | Three ran to `max_tokens`, on hidden tokens |
+| It declares only `<\|endoftext\|>`, as a base model does | Both answers stopped at `<\|im_end\|>` | The same, so they still differ from Transformers |
+| The same, and its template builds `<\|im_end\|>` from two strings, so that only declared tokens stop | Both stopped | Both went on with an invented question of the user |
+
+So the rule improved no answer, and wherever it matches Transformers on the end of a turn, the chat is wrong. It also changes the stored stop tokens, and so the hashes of selected models. It was not kept.
 
 **Cost.** With a GGUF file, a completion that is meant to span several files ends at the first separator, unless it sets `ignore_eos`. Qwen's, Kimi's and SmolLM2's checkpoints get another hash, so their `model set` computes the stored conversations again.
 

@@ -24,6 +24,8 @@ The search for BOS skips a template's comments.
 **Failed attempt.** Imitating the first was measured before it was written. In Transformers 5.27, SmolLM2-135M scored 40 passages of package descriptions with whitespace before a digit. The class's tokens were less likely than the file's in 36, by a median of 7.9 nats, so the file has the tokens of the training. Refusing the class would refuse SmolLM2.
 The expected failures are `gpt2_tokenizer_class_drops_the_steps_of_its_file_as_in_transformers_5`, its like for `LlamaTokenizer`, and `add_bos_token_is_ignored_as_in_transformers_5`.
 
+**Metaspace.** A tester's checkpoints with this step did not start. A node refuses the `prepend_scheme` values `always` and `never`, and quotes the step; `first` serves. The refusal is right for `always`, which unlike a `Prepend` step adds no space to a text that has one. Neither is supported.
+
 **Cost.** A model with such keys gets another hash and is reloaded; the others keep theirs.
 
 **Tests.** `tokenizer_configuration_gives_the_ids_of_transformers` and `qwen_tokenizer_class_replaces_the_normalizer_and_the_pre_tokenizer`
