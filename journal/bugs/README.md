@@ -503,6 +503,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [An abandoned `model add` blocked `upgrade` while the hub was down](stalled-command-blocks-upgrade.md)
 - [`upgrade` left an added model's machine on another wire version](upgrade-omits-added-model.md)
 - [Status named one source problem of each node, and a layer that no model had](status-shows-one-source-problem.md)
+- [`model set SOURCE` ended a forced placement silently](model-set-ends-placement.md)
 - [Remainders of status and of `model set`](operator-remainders.md)
 - [`indispensable_nodes` was empty while a node had the only copy](last-copy-not-indispensable.md)
 - [`layerpool upgrade` ended nodes that could not start again](upgrade-ends-unstartable-node.md)

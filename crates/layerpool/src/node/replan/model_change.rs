@@ -111,6 +111,11 @@ impl PlanCommands {
             result => result?,
         }
         let outcome = self.wait_for_selection(&selection, is_provisional, &earlier_view).await?;
+        let had_placement = earlier_view.requested_workload.as_ref().is_some_and(|old| old.forced_placement.is_some());
+        let outcome = match had_placement && workload.forced_placement.is_none() {
+            true => format!("{outcome} The earlier --placement no longer applies, so the planner chooses the stages."),
+            false => outcome,
+        };
         let had_draft = earlier_view.model.as_ref().is_some_and(|model| model.get_current().draft.is_some());
         let outcome = match wait_for_drafter(&self.context).await {
             Some(description) => format!("{outcome} Draft model: {description}."),

@@ -383,6 +383,20 @@ async fn edit_of_the_metadata_keeps_the_placement_and_moves_no_weights() -> Resu
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn model_set_reports_that_a_source_ends_a_forced_placement() -> Result<()> {
+    let (mut cluster, _) = prepare_file_cluster(1)?;
+    let placement = cluster.testbed.write_placement([("node-0", 4)])?;
+    cluster.nodes[0].role_arguments.push(placement);
+    start_serving(&mut cluster).await?;
+    let source = cluster.options.model.as_str();
+    for (argument, is_reported) in [("--sessions=1", false), (source, true), (source, false)] {
+        let output = cluster.nodes[0].run_cli(&["model", "set", argument])?;
+        assert_eq!(output.contains("--placement no longer applies"), is_reported, "{argument}: {output}");
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn superseded_source_does_not_return_when_its_hash_changes() -> Result<()> {
     let (mut cluster, path) = prepare_file_cluster(2)?;
     start_serving(&mut cluster).await?;
