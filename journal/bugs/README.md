@@ -6,6 +6,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 - [Three tests with a real model were made easier](agent-tests-loosened.md)
 - [Scripted cases fail because they predate standby chains](cases-predate-standbys.md)
+- [The checker counted the standby of a draining chain as a second plan](checker-ignores-slot-demand.md)
 - [The second checker skipped cache scopes for most requests](checker-skips-scopes.md)
 - [The checkers took the model from the plan that answered](checker-trusts-answering-plan.md)
 - [Two tests of capacity failed beside compilers](capacity-tests-time-out.md)

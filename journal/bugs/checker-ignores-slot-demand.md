@@ -1,17 +1,20 @@
-# The checker took a plan with slots on demand for two plans
+# The checker counted the standby of a draining chain as a second plan
 
-Status: open. The check was weakened after it had failed, and the cause is only inferred. The failed run's logs were not kept, and it was not reproduced.
+Status: fixed, in the check. The failed run's logs were not kept, so the cause comes from the code and the simulator.
 
 **Found by** CI: `faults --model-changes` once reported that epoch 8 had 16 slots in four chains, with 12 sessions. Every node listed the same entry for that epoch, and no answer differed.
 
-**Cause, from the code.** The check finds two plans under one epoch by their slots' sum, which it limited to the sessions. That campaign makes requests queue, and the demand outlasts a `model set` that raises the sessions, so one plan can have more.
+**Cause.** The check finds two plans under one epoch by the slots of all chains that status has ever shown with it. The campaign's third fault follows a change from three replicas of four slots to another model.
+If it hits a replica that still finishes answers, `drain_takeover.rs` replaces that one by its standby. This needs no plan, so the standby has the replica's epoch, and the check counted both.
+In the simulator, a pause of a draining chain's stage shows two chains with all slots under one epoch, one after the other.
 
-**Change.** In that campaign, the limit is the larger of the sessions and the slots in the epoch's own entry. A chain of that epoch beyond its entry still fails, so another cause would show again.
+**Why it was not demand.** A first plan has exactly the sessions, in at most three chains for 12. A repair or an improvement adds no slot beyond them, and an expansion needs a measured mean of over 12 requests. The campaign has five users.
+`retained_slot_count` only delays the release of chains that exist, and a change of model replaces all of those.
 
-**Weaker in one respect.** That campaign no longer fails if a single plan exceeds the sessions without any demand. The others still do.
+**Failed attempt.** The limit was first raised to the slots in the epoch's own entry. That allowed a plan with too many slots, and would still have failed here, since no entry has the standby.
 
-**Second reader,** a model: the old limit is wrong for that campaign, and the new one is weaker. Its five users cannot demand 16 slots, so the cause is either the retention of four earlier chains, or a planner that really allocated too much.
+**Fix.** The limit is the sessions in every campaign. The sum omits only a chain that its epoch's plan lists, that no entry has, and that status has only shown as draining.
 
-**To do.** Repeat the campaign with its logs and the old limit, and then limit each plan to the demand that the run has shown.
+**Cost.** None.
 
-**Test.** None.
+**Test.** `only_a_listed_standby_that_drains_may_exceed_the_sessions_of_its_epoch`.

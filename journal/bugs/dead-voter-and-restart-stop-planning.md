@@ -16,6 +16,11 @@ loses a committed entry. The only other way out is to let no entry commit withou
 So three voters tolerate an old disk or this outage, not both, unless something outside the disk proves its age.
 The project promises the former. Five voters tolerate both, since the three others intersect every quorum.
 
+**A graceful restart** could prove the disk's age to B. A would stop acknowledging, store a random token with its last write, and give it to B, which keeps it in memory and accepts it once.
+A copy of that disk cannot use it again, since every start of one of three voters asks B. This was judged on paper and not attempted. It needs two messages, a stored field and a shutdown that ends
+consensus before that write. It must also be invalidated by each change of voters and each `recover`, and a mistake there loses a commit. Random schedules have [missed such a race](../consensus.md#old-disks) before.
+It would not help after a crash or a power cut, nor if B restarts too.
+
 **Fix.** None. `recover` is the operator's statement that the risk is acceptable.
 
 **Test.** `two_of_three_voters_elect_a_leader_after_one_has_restarted` is expected to fail.
