@@ -1,5 +1,6 @@
 //! Faults while a change of plan fetches or drains, with tight memory and slow transfers.
 
+use super::demand::build_long_workload;
 use crate::Workload;
 use crate::simulation::{
     WIRED_LINK, World, build_workload,
@@ -524,6 +525,30 @@ fn answer_that_starts_during_a_reactivation_moves_to_the_chain_of_another_contex
         assert_eq!(world.streams.failure_count, 0);
         Ok(())
     });
+}
+
+#[test]
+#[should_panic(expected = "known bug moved-answers-confirm-context")]
+fn former_context_serves_after_a_loss_while_moved_answers_wait_for_a_longer_one() {
+    // Two of the machines hold one session of the former context, and none of the longer one.
+    let mut world =
+        World::start_serving(1, &[(0, WIRED_LINK), (5, WIRED_LINK), (5, WIRED_LINK), (5, WIRED_LINK)], true);
+    (0..world.machines.len()).for_each(|index| world.install_model_files(index));
+    (world.request_time, world.answer_start_time) = (Duration::from_secs(1500), Some(world.now));
+    world.load_time = Duration::from_secs(8);
+    world.run_seconds(12);
+    let request = world.start_model_command(0, build_long_workload(1), true);
+    world.run_request(0, request).unwrap();
+    world.wait_until(10, |world| world.has_phase(ChainPhase::Draining));
+    world.wait_until(70, World::is_fully_serving);
+    world.run_seconds(5);
+    world.answer_start_time = Some(world.now);
+    world.wait_until(5, |world| !world.has_phase(ChainPhase::Active));
+    world.kill_processes([world.find_target()]);
+    let delay = world.run_until(Duration::from_secs(150), |world| world.count_serving_slots() > 0).unwrap();
+    world.select_workload(0, Workload { session_count: 1, ..build_workload(0) });
+    world.wait_until(90, World::has_all_slots);
+    assert!(delay.is_some(), "known bug moved-answers-confirm-context");
 }
 
 #[test]
