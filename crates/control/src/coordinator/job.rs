@@ -15,7 +15,7 @@ use super::{
     succession::Replacement,
 };
 use crate::{
-    members::{Members, is_alive},
+    members::{Members, is_alive, is_reachable},
     state::State,
     view::is_chain_for,
 };
@@ -384,7 +384,13 @@ impl PlanJob {
                 format!("{error} without the draining {names}: {remedy} (`layerpool resume` cancels a drain)")
             }
             _ if !helpful_nodes.is_empty() => {
-                format!("{error}: switch on or resume {}", self.state.join_node_names(&helpful_nodes))
+                let is_blocked = |id: &&NodeId| is_alive(&self.members, id) && !is_reachable(&self.members, id);
+                let (blocked_nodes, absent_nodes): (Vec<NodeId>, Vec<_>) = helpful_nodes.iter().partition(is_blocked);
+                let remedies = [("switch on or resume", absent_nodes), ("check the firewall of", blocked_nodes)]
+                    .into_iter()
+                    .filter(|(_, nodes)| !nodes.is_empty())
+                    .map(|(action, nodes)| format!("{action} {}", self.state.join_node_names(&nodes)));
+                format!("{error}: {}", Vec::from_iter(remedies).join(", or "))
             }
             PlacementError::Disk { .. } => format!("{error}: raise --disk"),
             _ => error.to_string(),

@@ -332,6 +332,40 @@ async fn node_that_can_only_dial_out_is_named_and_the_rest_serve() -> Result<()>
 }
 
 #[tokio::test]
+async fn model_that_only_a_machine_behind_a_firewall_has_replaces_none() -> Result<()> {
+    if skip_unless_root("model_that_only_a_machine_behind_a_firewall_has_replaces_none") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 3])?;
+    add_input_rules(&testbed, 2, "iifname eth0 ct state new drop")?;
+    let mut cluster = prepare_cluster(&testbed, 0..3)?;
+    cluster.nodes.iter_mut().for_each(|node| node.budget_bytes = 100_000_000);
+    cluster.start_creator().await?;
+    cluster.start_remaining_nodes()?;
+    let is_named =
+        |status: &ClusterStatus| status.warnings.concat().contains("inbound connections to host-2 are blocked");
+    cluster.wait_for_status("the blocked direction is named", TIMEOUT, is_named).await?;
+    wait_for_answer(&mut cluster).await?;
+    let add_model = |index: usize, source: &str, name: &str| {
+        let context = if index == 0 { "--context=128" } else { "--context=64" };
+        let result = cluster.nodes[index].run_cli(&["model", "add", source, "--name", name, context]);
+        result.unwrap_or_else(|error| format!("{error:#}"))
+    };
+    let [old_source, new_source] = ["synthetic:micro,layers=4", "synthetic:micro,layers=5"];
+    assert_contains(&add_model(0, old_source, "extra"), "Added extra");
+    assert_contains(
+        &add_model(2, new_source, "extra"),
+        "nothing was changed, because no machine can fetch it from host-2",
+    );
+    let error = cluster.nodes[2].run_cli(&["model", "set", new_source]).err().context("model set succeeded")?;
+    assert_contains(&format!("{error:#}"), "check the firewall of host-2");
+    assert_contains(&add_model(2, new_source, "other"), "waiting, because no machine can fetch it from host-2");
+    // The other machines have these weights.
+    assert_contains(&add_model(2, old_source, "extra"), "serving on");
+    Ok(())
+}
+
+#[tokio::test]
 async fn node_whose_firewall_starts_later_still_learns_new_plans() -> Result<()> {
     if skip_unless_root("node_whose_firewall_starts_later_still_learns_new_plans") {
         return Ok(());

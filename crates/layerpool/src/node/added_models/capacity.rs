@@ -1,7 +1,7 @@
-//! Refuses a `model add` that would replace a placed model by one for which the cluster has no room.
+//! Refuses a `model add` that would replace a placed model by one for which the cluster has no room, or that it cannot fetch.
 
 use crate::node::context::NodeContext;
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use layerpool_control::{AddedModelView, ChainView, ControlView, RetainedModel, Workload};
 use layerpool_membership::MemberState;
 use layerpool_planner::{Vacancy, get_usable_bytes, place_added_model, sum_shard_disk_bytes};
@@ -18,10 +18,14 @@ pub fn check_replacement(
     if *replaced.workload == *workload || !replaced.chains.iter().any(is_kept) {
         return Ok(());
     }
+    if let Some(problem) = super::status::describe_blocked_source(context, workload, Some(context.get_id())) {
+        bail!("nothing was changed, because {problem}");
+    }
     let members = context.get_members();
     let available_members = members.iter().filter(|(id, member)| {
         view.nodes.get(id).is_some_and(|record| !record.is_removed)
             && member.state != MemberState::Dead
+            && !member.link.is_inbound_blocked
             && member.facts.availability == Availability::Available
     });
     let mut vacancies = BTreeMap::from_iter(available_members.map(|(&node, member)| {

@@ -5,7 +5,7 @@ use layerpool_api::{AddedModelStatus, ClusterState};
 use layerpool_control::{AddedModelView, ControlView, Workload};
 use layerpool_membership::MemberState;
 use layerpool_planner::{compute_stage_memory, get_required_budget_bytes, list_weight_shards, sum_model_disk_bytes};
-use layerpool_types::{ChainPhase, format_size};
+use layerpool_types::{ChainPhase, NodeId, ShardKey, format_size};
 
 const MISSING_WEIGHTS_PROBLEM: &str = "no running machine has its weights: run `layerpool model add` again";
 
@@ -71,7 +71,30 @@ pub(super) fn describe_problem(context: &NodeContext, model: &AddedModelView) ->
     if !has_weights(context, workload) {
         return Some(MISSING_WEIGHTS_PROBLEM.into());
     }
-    Some(describe_shortfall(workload))
+    describe_blocked_source(context, workload, None).or_else(|| Some(describe_shortfall(workload)))
+}
+
+/// Names a machine behind a firewall if only such machines have a shard of `workload`. `source_node` has all shards,
+/// which its gossip may not show yet.
+pub(super) fn describe_blocked_source(
+    context: &NodeContext,
+    workload: &Workload,
+    source_node: Option<NodeId>,
+) -> Option<String> {
+    let members = context.get_members();
+    let node = list_weight_shards(&workload.profile).chain([ShardKey::Metadata]).find_map(|key| {
+        let mut holders = members.iter().filter(|(id, member)| {
+            member.state != MemberState::Dead
+                && (source_node == Some(**id) || member.facts.can_send_shard(workload.model, key))
+        });
+        let (node, _) = holders.clone().next()?;
+        holders.all(|(_, member)| member.link.is_inbound_blocked).then_some(node)
+    })?;
+    let name = DisplayNames::new(&context.get_view(), &members).get_name(node);
+    Some(format!(
+        "no machine can fetch it from {name}, whose inbound connections are blocked: check the firewall there, or run \
+         `layerpool model add` on another machine"
+    ))
 }
 
 pub(super) fn describe_shortfall(Workload { profile, session_count, context_tokens, .. }: &Workload) -> String {
