@@ -43,7 +43,7 @@ impl AddedModels {
         let mut capacity = Capacity::new(step, health);
         // Existing chains go before new ones, and earlier models before later ones.
         for (_, model, placement) in &mut models {
-            self.advance_phases(step, placement);
+            self.advance_phases(step, health, placement);
             self.reserve_chains(step, &mut capacity, model.find_workload(), placement);
         }
         let has_pending_chain =
@@ -76,13 +76,19 @@ impl AddedModels {
     }
 
     /// Records outages and failures, activates the chains that have linked, and removes those that cannot.
-    fn advance_phases(&self, step: &Step, AddedPlacement { chains, failures }: &mut AddedPlacement) {
-        failures.retain(|_, (time_ms, _)| step.get_age(*time_ms) < Timer::AddedModelExclusion.get_duration());
+    fn advance_phases(&self, step: &Step, health: &Health, AddedPlacement { chains, failures }: &mut AddedPlacement) {
+        let find_facts = |node: &NodeId| step.members.get(node).map(|member| &member.facts);
+        let has_freed_memory =
+            |node: &NodeId| find_facts(node).is_some_and(|facts| facts.availability.has_freed_memory());
+        // A node's report of a pause can precede its gossip.
+        failures.retain(|node, (time_ms, _)| {
+            step.get_age(*time_ms) < Timer::AddedModelExclusion.get_duration()
+                && !has_freed_memory(node)
+                && !health.has_resumed(node)
+        });
         chains.retain_mut(|added| {
             let verdict = self.get_verdict(added);
             let (observation, is_pending) = (&verdict.observation, added.phase == ChainPhase::Pending);
-            let find_facts = |node: &NodeId| step.members.get(node).map(|member| &member.facts);
-            let has_freed_memory = |node| find_facts(node).is_some_and(|facts| facts.availability.has_freed_memory());
             // A declaration already keeps the model off its node, and only for as long as it lasts.
             let is_declared = |node| {
                 has_freed_memory(node)

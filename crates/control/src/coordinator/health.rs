@@ -67,6 +67,8 @@ struct NodeHealth {
     availability: Availability,
     /// The start id and `NodeFacts::resume_count` at the previous step.
     resume_id: Option<(u64, u64)>,
+    /// Whether the current step is the first to see a resume.
+    has_resumed: bool,
 }
 
 #[derive(Default)]
@@ -139,6 +141,10 @@ impl Health {
         self.nodes.get(id).is_some_and(|node| node.has_refused_connection)
     }
 
+    pub fn has_resumed(&self, id: &NodeId) -> bool {
+        self.nodes.get(id).is_some_and(|node| node.has_resumed)
+    }
+
     /// Repeats pings, and records a penalty for each death, restart and memory shortage that gossip shows.
     /// A resume clears it.
     pub fn update_nodes(&mut self, step: &mut Step) {
@@ -154,7 +160,9 @@ impl Health {
                 step.update_policy(|policy, clock_ms| policy.record_node_failure(*id, clock_ms));
             }
             let resume_id = (member.start_id, member.facts.resume_count);
-            if node.resume_id.replace(resume_id).is_some_and(|known| known != resume_id) && resume_id.1 > 0 {
+            node.has_resumed =
+                node.resume_id.replace(resume_id).is_some_and(|known| known != resume_id) && resume_id.1 > 0;
+            if node.has_resumed {
                 step.update_policy(|policy, _| policy.clear_penalties(*id));
             }
             (node.live_start_id, node.availability) = (live_start_id, availability);

@@ -9,7 +9,7 @@ use crate::{
     },
 };
 use layerpool_types::{Availability, ChainId, ChainPhase, DraftModel};
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 /// It needs the memory of three layers of model 0.
 const ADDED_INDEX: u8 = 6;
@@ -263,5 +263,26 @@ fn stream_outlasts_a_lack_of_disk_space_for_its_shards() {
             !has_model_change
                 || world.checker.newest.get_served_workload().is_some_and(|served| **served == build_other_workload())
         );
+    }
+}
+
+#[test]
+fn model_returns_after_a_pause_whose_report_precedes_its_gossip() {
+    // After a short pause, gossip may only show the resume.
+    for is_pause_published in [true, false] {
+        let mut world = start_added_answer(&[12, 4]);
+        world.machines[2].availability = Availability::Paused;
+        world.wait_until(2, |world| list_added_machines(world).is_empty());
+        if is_pause_published {
+            world.publish_facts(2);
+            world.run_seconds(2);
+            world.set_availability(2, Availability::Available);
+        } else {
+            world.machines[2].availability = Availability::Available;
+            world.call_process(2, |process, now| {
+                process.swim.update_local_member(now, |member| Arc::make_mut(&mut member.facts).resume_count += 1)
+            });
+        }
+        world.wait_until(5, |world| find_serving_chain(world).is_some());
     }
 }
