@@ -396,6 +396,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [GLM-5.3-Flash's prediction layer broke its chain without any fault](prediction-layer-breaks-chain.md)
 - [A blocked drain asked to switch on the draining machine](blocked-drain-names-itself.md)
 - [A change committed at the moment of a stage's return, and failed its streams](change-commits-at-stage-return.md)
+- [An idle replica that was replaced no longer protected the answers of another](idle-replica-leaves-listing.md)
 - [One long answer blocked new requests during a change](drain-blocks-new-requests.md)
 - [Repeated connection resets ended streams that were advancing](streams-fail-after-resets.md)
 - [Embedding requests had timeouts of their own, and none on a hung thread](embedding-requests-wait-wrongly.md)

@@ -245,7 +245,19 @@ pub(super) fn hand_over_chain(state: &mut State, id: ChainId, oldest_epoch: Opti
     }
     // Streams that already wait for a successor have no lease on a replaced chain.
     let is_replaced = state.statuses.get_row(&id).is_some_and(|status| status.state == ChainState::Replaced);
-    state.remove_chain(&id, is_replaced || oldest_epoch.is_some());
+    state.remove_chain(&id, is_replaced || oldest_epoch.is_some() || has_replica(state, id));
+}
+
+/// Whether the chain `id` has served beside another, whose streams may need it or its standbys.
+fn has_replica(state: &State, id: ChainId) -> bool {
+    let Some((chain, status)) = state.chains.get_row(&id).zip(state.statuses.get_row(&id)) else { return false };
+    let is_replica = |(other_id, other, other_status): (ChainId, &Arc<Chain>, &Arc<ChainStatus>)| {
+        other_id != id
+            && !other_status.is_pending()
+            && other_status.predecessor != Some(id)
+            && other.can_exchange_streams(chain)
+    };
+    !status.is_pending() && state.list_chains().any(is_replica)
 }
 
 #[cfg(test)]

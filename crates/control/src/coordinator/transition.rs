@@ -21,7 +21,7 @@ use super::{
     verdict::{Verdict, Verdicts},
 };
 use crate::{
-    SlowdownState,
+    ListingView, SlowdownState,
     chain_status::{ChainState, ChainStatus},
     state::State,
     view::is_chain_for,
@@ -413,11 +413,15 @@ pub(super) fn ends_streams(state: &State, id: ChainId, verdict: &Verdict, exclud
     })
 }
 
-/// Whether the plan of the streams of `subject` lists a standby without its silent and refusing nodes.
-fn has_standby(state: &State, Subject { id, verdict, .. }: &Subject) -> bool {
+/// Whether the plan of the streams of `subject` lists a standby, or a former chain, without its silent and refusing nodes.
+fn has_standby(state: &State, Subject { id, chain, verdict, .. }: &Subject) -> bool {
     let is_lost = |node| verdict.observation.silent_nodes.contains(&node) || verdict.refusals.contains_key(&node);
-    let listings = state.iter_open_listings().filter(|listing| listing.chain_id == *id);
-    listings.flat_map(|listing| listing.list_standbys()).any(|standby| {
+    let list_standbys = |listing: ListingView| match listing.chain_id == *id {
+        true => listing.list_standbys(),
+        false if listing.is_current() || !listing.chain.can_exchange_streams(chain) => Vec::new(),
+        false => Vec::from_iter(listing.list_chains().into_iter().filter(|other| !state.is_in_service(other))),
+    };
+    state.iter_open_listings().flat_map(list_standbys).any(|standby| {
         Some(standby.epoch) <= verdict.stream_epoch && !standby.stages.iter().any(|stage| is_lost(stage.node))
     })
 }

@@ -22,6 +22,8 @@ pub struct Streams {
     pub running: Vec<Stream>,
     /// The chains of added models that have a stream. It cannot move, so it fails with its chain.
     pub added_chain_ids: Vec<ChainId>,
+    /// The chains whose drain ends at once, whatever `World::request_time` is.
+    pub idle_chain_ids: Vec<ChainId>,
     /// The node that has the clients of `running`. Its streams move only while machine 0 can reach it.
     pub router: Option<NodeId>,
     is_router_absent: bool,

@@ -195,7 +195,8 @@ impl World {
         if chain.phase == ChainPhase::Draining && !task.is_empty_standby {
             task.idle_time.get_or_insert(now + request_time);
         }
-        let has_requests = !task.is_empty_standby && task.idle_time.is_none_or(|time| now < time);
+        let is_idle = chain.phase == ChainPhase::Draining && self.streams.idle_chain_ids.contains(&chain.id);
+        let has_requests = !task.is_empty_standby && !is_idle && task.idle_time.is_none_or(|time| now < time);
         if id == first_node {
             task.streams = Some(self.streams.summarize_chain(chain, !has_requests));
         } else if down_hops.is_empty() {

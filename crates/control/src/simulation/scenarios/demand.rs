@@ -4,10 +4,12 @@ use crate::{
     Workload,
     simulation::{
         WIRED_LINK, World, build_workload,
-        steps::{Fault, build_host_fleet},
+        seeds::assert_seeds_pass,
+        steps::{FAULTS, Fault, build_host_fleet},
     },
 };
-use layerpool_types::Availability;
+use layerpool_planner::ForcedStage;
+use layerpool_types::{Availability, ChainPhase};
 use std::time::Duration;
 
 /// One session fills a chain. It gains too little from more than three stages to replan for them.
@@ -108,4 +110,40 @@ fn machine_that_keeps_failing_returns_sooner_while_requests_queue() {
         let seconds = world.wait_until(max_seconds, World::is_fully_serving).as_secs();
         assert!(seconds >= min_seconds, "the slots returned after {seconds} s, expected at least {min_seconds} s");
     }
+}
+
+#[test]
+fn answer_on_an_added_chain_outlasts_a_loss_after_the_idle_first_chain_was_replaced() {
+    assert_seeds_pass(45, |seed| {
+        let mut world = start_expanded(seed, 6, 2);
+        let [first_id, added_id] = world.list_chain_ids()[..] else { panic!("{}", world.describe_plans()) };
+        let stages = world.list_stage_machines();
+        (0..world.machines.len()).for_each(|index| world.install_model_files(index));
+        (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
+        world.run_seconds(1);
+        world.streams.running.retain(|stream| stream.chain_id == added_id);
+        (world.streams.idle_chain_ids, world.request_count) = (vec![first_id], 0);
+        world.run_seconds(5);
+        // The first chain is released, or both get a successor: on all machines, or on those of the first.
+        if seed % 3 == 0 {
+            world.set_availability(stages[0], Availability::Draining);
+        } else {
+            world.select_workload(0, build_long_workload(2));
+            world.run_seconds(5);
+            let build_stage = |index| ForcedStage { node: format!("node-{index}"), layer_count: 4 };
+            let forced_placement = (seed % 3 == 2).then(|| stages[..3].iter().rev().map(build_stage).collect());
+            world.select_workload(0, Workload { forced_placement, ..build_long_workload(1) });
+        }
+        world.wait_until(30, |world| !world.list_chain_ids().contains(&first_id));
+        world.set_availability(stages[0], Availability::Available);
+        world.run_seconds(15);
+        assert_eq!(world.has_phase(ChainPhase::Draining), seed % 3 == 2);
+        let target = stages[3 + seed as usize / 15 % 3];
+        match FAULTS.get(seed as usize % 5) {
+            Some(fault) => world.start_fault(*fault, target),
+            None => world.set_availability(target, Availability::Paused),
+        }
+        world.wait_until(30, |world| world.streams.move_count > 0 && world.is_answer_running());
+        Ok(())
+    });
 }
