@@ -155,6 +155,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A TLS link served TLS 1.2, and named `localhost`](tls-link-version-and-name.md)
 - [`approve` sent a join code that a removal had replaced](approve-sends-replaced-code.md)
 - [Two simultaneous removals took a shard's last copies](concurrent-removals.md)
+- [A refused `remove --keep-keys` kept the keys through a later removal](refused-removal-moves-keys.md)
 - [Commands reported a failure and took effect, and two keys got one name](failed-key-command-takes-effect.md)
 - [`leave` reported an outcome that was not the committed one](leave-confirmed-before-commit.md)
 - [`leave` failed every stream of the machine's share link](leave-ends-link-streams.md)

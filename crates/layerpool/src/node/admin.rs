@@ -45,14 +45,14 @@ pub async fn remove_member(
     context.control.synchronize_view().await.context("no machine was removed")?;
     let (id, name) = find_member(context, query.trim())?;
     ensure!(id != context.get_id(), "{name} is this machine; use `layerpool leave`");
-    if keeps_keys {
-        created_keys::keep_keys(context, id).await.context("no machine was removed")?;
-    }
     let is_repeated = is_removed(&context.get_view(), &id);
     let loss = describe_shard_loss(context, id).filter(|_| is_forced && !is_repeated);
     if is_forced || is_repeated {
+        if keeps_keys {
+            created_keys::keep_keys(context, id).await.context("no machine was removed")?;
+        }
         context.control.remove_node(id).await?;
-    } else if let Some(loss) = remove_unless_needed(context, exchange, id).await? {
+    } else if let Some(loss) = remove_unless_needed(context, exchange, id, keeps_keys).await? {
         bail!(
             "{name} was not removed: {loss}. Run `layerpool drain` on it first, or `layerpool model set SOURCE` \
                  on another machine that has the model; `--force` removes it regardless"
@@ -82,9 +82,10 @@ pub async fn remove_unless_needed(
     context: &NodeContext,
     exchange: &ShardExchange,
     id: NodeId,
+    keeps_keys: bool,
 ) -> Result<Option<String>, ControlError> {
     context.control.synchronize_view().await?;
-    let mut check = DepartureCheck::new(exchange, id);
+    let (mut check, mut kept_keys) = (DepartureCheck::new(exchange, id), Vec::new());
     let result = loop {
         let view = context.get_view();
         if let Some(loss) = check.verify_shard_loss(context, &view).await {
@@ -95,6 +96,13 @@ pub async fn remove_unless_needed(
         }
         if context.get_view().removal_key != view.removal_key {
             continue;
+        }
+        // This precedes the removal, whose commit would end the keys' requests.
+        if keeps_keys {
+            match created_keys::keep_keys(context, id).await {
+                Ok(keys) => kept_keys.extend(keys),
+                Err(error) => break Err(error),
+            }
         }
         match context.control.remove_checked_node(id, view.removal_key).await {
             Err(error @ ControlError::Refused(_)) => {
@@ -108,6 +116,7 @@ pub async fn remove_unless_needed(
         }
     };
     check.cancel_departure().await;
+    created_keys::set_origin(context, &kept_keys, id).await?;
     result
 }
 

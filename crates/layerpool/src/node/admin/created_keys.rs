@@ -7,8 +7,8 @@ use layerpool_types::{KeyId, KeyKind, KeyOrigin, KeyRecord, NodeId};
 use std::collections::BTreeSet;
 
 /// Makes this node the origin of the keys of `node`, which ends their suspension. A key whose name has a
-/// successor is revoked instead.
-pub async fn keep_keys(context: &NodeContext, node: NodeId) -> Result<(), ControlError> {
+/// successor is revoked instead. Returns the keys whose origin has changed.
+pub async fn keep_keys(context: &NodeContext, node: NodeId) -> Result<Vec<KeyId>, ControlError> {
     let view = context.get_view();
     let valid_keys =
         view.access.keys.iter().filter(|(id, key)| !key.is_revoked && !view.access.suspended_keys.contains(id));
@@ -19,12 +19,21 @@ pub async fn keep_keys(context: &NodeContext, node: NodeId) -> Result<(), Contro
     };
     let (replaced_keys, kept_keys): (Vec<_>, Vec<_>) = list_keys(&view, node).partition(has_successor);
     context.control.revoke_keys(replaced_keys.iter().map(|(id, _)| *id).collect()).await?;
+    let kept_ids = Vec::from_iter(kept_keys.into_iter().map(|(id, _)| id));
+    set_origin(context, &kept_ids, context.get_id()).await?;
+    Ok(kept_ids)
+}
+
+/// Records `node` as the origin of the keys `ids`. A revoked key stays revoked.
+pub async fn set_origin(context: &NodeContext, ids: &[KeyId], node: NodeId) -> Result<(), ControlError> {
+    let view = context.get_view();
+    let keys = ids.iter().filter_map(|id| Some((*id, &**view.access.keys.get(id)?)));
     let store_key = |(id, record): (KeyId, &KeyRecord)| {
         // Only a record with a later time replaces another.
-        let (origin, created_unix_seconds) = (KeyOrigin::Node(context.get_id()), record.created_unix_seconds + 1);
+        let (origin, created_unix_seconds) = (KeyOrigin::Node(node), record.created_unix_seconds + 1);
         context.control.store_key(id, KeyRecord { origin, created_unix_seconds, ..record.clone() })
     };
-    try_join_all(Vec::from_iter(kept_keys.into_iter().map(store_key))).await.map(drop)
+    try_join_all(Vec::from_iter(keys.map(store_key))).await.map(drop)
 }
 
 /// A line for the reply to `remove`. Empty if the removed `node` has no keys.

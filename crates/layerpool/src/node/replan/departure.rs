@@ -110,7 +110,9 @@ impl PlanCommands {
     async fn commit_removal(&self) -> anyhow::Result<bool> {
         if !self.owner.is_paused() {
             // A successor may have been lost or removed since the drain.
-            return match remove_unless_needed(&self.context, &self.shards.exchange, self.context.get_id()).await? {
+            return match remove_unless_needed(&self.context, &self.shards.exchange, self.context.get_id(), false)
+                .await?
+            {
                 Some(loss) => bail!("this machine has not left, since {loss} (to leave regardless, pause first)"),
                 None => Ok(true),
             };

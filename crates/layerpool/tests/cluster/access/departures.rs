@@ -101,6 +101,47 @@ async fn keys_of_a_removed_machine_stop_working_unless_they_are_kept() -> Result
     Ok(())
 }
 
+/// Removes all holders of the model at once with `--keep-keys`, so that at least one command is refused.
+async fn check_keys_after_refused_removal(holder_count: usize) -> Result<()> {
+    let mut cluster = prepare_cluster(holder_count + 1, Isolation::Loopback)?;
+    cluster.nodes[holder_count].budget_bytes = 1_000_000;
+    cluster.nodes[holder_count].extra_arguments.push("--disk=1MB".into());
+    cluster.start_creator().await?;
+    cluster.nodes[1..holder_count]
+        .iter_mut()
+        .for_each(|node| node.role_arguments.push("--model=synthetic:micro".into()));
+    cluster.start_remaining_nodes()?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    let (node, holders) = cluster.nodes.split_last().context("the cluster has no node")?;
+    let keys = holders.iter().map(|holder| create_key(holder, &holder.name)).collect::<Result<Vec<_>>>()?;
+    let results = std::thread::scope(|scope| {
+        let threads =
+            holders.iter().map(|holder| scope.spawn(|| node.run_cli(&["remove", &holder.name, "--keep-keys"])));
+        Vec::from_iter(Vec::from_iter(threads).into_iter().map(|thread| thread.join().unwrap()))
+    });
+    assert!(results.iter().any(Result::is_err), "{results:?}");
+    for ((holder, key), result) in holders.iter().zip(keys).zip(results) {
+        let endpoint = attach_key(&node.endpoint, &key);
+        check_error_code(&endpoint, None).await?;
+        if let Err(error) = result {
+            assert!(error.to_string().contains("was not removed"), "{error}");
+            node.run_cli(&["remove", &holder.name, "--force"])?;
+            check_error_code(&endpoint, Some("key_revoked")).await?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refused_removal_keeps_no_keys() -> Result<()> {
+    check_keys_after_refused_removal(1).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn removal_that_is_refused_after_a_concurrent_one_keeps_no_keys() -> Result<()> {
+    check_keys_after_refused_removal(2).await
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[should_panic(expected = "known bug removed-machine-keeps-its-keys")]
 async fn removal_also_expels_the_machines_that_the_machine_invited() {
