@@ -26,6 +26,7 @@ pub fn is_proxy_socket(_client: SocketAddr, _server: SocketAddr, _accept_time: I
 mod linux {
     use crate::tcp_sockets::{TcpSocket, list_connections, list_listeners};
     use std::collections::HashSet;
+    use std::os::unix::fs::MetadataExt;
     use std::path::{Path, PathBuf};
     use std::sync::{Mutex, PoisonError};
     use std::time::{Duration, Instant};
@@ -39,18 +40,39 @@ mod linux {
     /// The most time between a proxy's receipt of a request and its connection to this node.
     const MAX_RELAY_DELAY: Duration = Duration::from_secs(10);
 
-    /// The start of the latest `list_relay_inodes`, and its result.
-    static RELAY_INODES: Mutex<Option<(Instant, HashSet<u32>)>> = Mutex::new(None);
+    /// The start of the latest `list_relays`, and its result.
+    static RELAYS: Mutex<Option<(Instant, Relays)>> = Mutex::new(None);
+
+    #[derive(Default)]
+    struct Relays {
+        /// The sockets of all relays, or none unless one of them has a connection with another machine.
+        inodes: HashSet<u32>,
+        /// The account and the control group of each relay that may not be inspected.
+        hidden_owners: HashSet<(u32, u64)>,
+    }
 
     /// One scan covers all connections that were accepted before it.
     pub fn is_relay_socket(client: &TcpSocket, accept_time: Instant) -> bool {
-        let mut scan = RELAY_INODES.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut scan = RELAYS.lock().unwrap_or_else(PoisonError::into_inner);
         scan.take_if(|(start_time, _)| *start_time < accept_time);
-        scan.get_or_insert_with(|| (Instant::now(), list_relay_inodes())).1.contains(&client.inode)
+        let relays = &scan.get_or_insert_with(|| (Instant::now(), list_relays())).1;
+        if relays.inodes.contains(&client.inode) {
+            return true;
+        }
+        let may_be_relay = client.cgroup_id.is_some_and(|id| relays.hidden_owners.contains(&(client.user_id, id)));
+        drop(scan);
+        may_be_relay && list_connections().iter().any(|socket| may_be_origin(socket, client, accept_time))
     }
 
-    /// The sockets of all relays, or none unless one of them has a connection with another machine.
-    fn list_relay_inodes() -> HashSet<u32> {
+    /// Whether a request of `client` may have arrived on `socket`, if the processes of both cannot be inspected.
+    fn may_be_origin(socket: &TcpSocket, client: &TcpSocket, accept_time: Instant) -> bool {
+        is_remote(socket)
+            && (socket.user_id, socket.cgroup_id) == (client.user_id, client.cgroup_id)
+            && socket.receive_idle_time <= accept_time.elapsed() + MAX_RELAY_DELAY
+    }
+
+    /// Empty unless another program has a connection with another machine.
+    fn list_relays() -> Relays {
         let mut connections = list_connections();
         connections.retain(is_remote);
         if !connections.is_empty() {
@@ -58,14 +80,35 @@ mod linux {
             connections.retain(|socket| !own_inodes.contains(&socket.inode));
         }
         if connections.is_empty() {
-            return HashSet::new();
+            return Relays::default();
         }
         let is_relay = |directory: &PathBuf| {
             std::fs::read_to_string(directory.join("comm")).is_ok_and(|name| RELAY_NAMES.contains(&name.trim_end()))
         };
-        let directories = list_process_directories().filter(is_relay);
-        let inodes = HashSet::from_iter(directories.flat_map(|directory| list_socket_inodes(&directory)));
-        if connections.iter().any(|socket| inodes.contains(&socket.inode)) { inodes } else { HashSet::new() }
+        let directories = Vec::from_iter(list_process_directories().filter(is_relay));
+        let mut inodes = HashSet::from_iter(directories.iter().flat_map(|directory| list_socket_inodes(directory)));
+        if !connections.iter().any(|socket| inodes.contains(&socket.inode)) {
+            inodes.clear();
+        }
+        Relays {
+            inodes,
+            hidden_owners: directories.iter().filter_map(|directory| find_hidden_owner(directory)).collect(),
+        }
+    }
+
+    /// The account and the id of the control group of a process in this network namespace that may not be inspected.
+    fn find_hidden_owner(process_directory: &Path) -> Option<(u32, u64)> {
+        let error = std::fs::read_link(process_directory.join("exe")).err();
+        error.filter(|error| error.kind() == std::io::ErrorKind::PermissionDenied)?;
+        // Unlike `ns/net`, this file is readable, and each namespace has its own.
+        let find_namespace = |directory: &Path| Some(std::fs::metadata(directory.join("net/dev")).ok()?.ino());
+        find_namespace(process_directory).filter(|id| Some(*id) == find_namespace(Path::new("/proc/self")))?;
+        let groups = std::fs::read_to_string(process_directory.join("cgroup")).ok()?;
+        let path = groups.lines().find_map(|line| line.strip_prefix("0::"))?;
+        // The id is the inode of the group's directory. The first root exists only beside hierarchies of version 1.
+        let roots = ["/sys/fs/cgroup/unified", "/sys/fs/cgroup"];
+        let group = roots.iter().find_map(|root| std::fs::metadata(format!("{root}{path}")).ok())?;
+        Some((std::fs::metadata(process_directory).ok()?.uid(), group.ino()))
     }
 
     fn is_remote(socket: &TcpSocket) -> bool {
@@ -101,8 +144,7 @@ mod linux {
             }
             accepted.retain(|socket| !inodes.contains(&socket.inode));
         }
-        let max_idle_time = accept_time.elapsed() + MAX_RELAY_DELAY;
-        accepted.iter().any(|socket| socket.cgroup_id == client.cgroup_id && socket.receive_idle_time <= max_idle_time)
+        accepted.iter().any(|socket| may_be_origin(socket, client, accept_time))
     }
 
     fn list_process_directories() -> impl Iterator<Item = PathBuf> {

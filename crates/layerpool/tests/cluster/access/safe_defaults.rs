@@ -102,7 +102,12 @@ async fn client_of_an_ssh_tunnel_needs_a_key() -> Result<()> {
     }
     let testbed = Testbed::create_uniform(2, "1 GB", Isolation::Namespaces)?;
     let options = ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro", 1, 512);
-    let cluster = start_nodes(Cluster::prepare_nodes(&testbed, &options, 0..1)?).await?;
+    check_ssh_tunnel(&start_nodes(Cluster::prepare_nodes(&testbed, &options, 0..1)?).await?)?;
+    check_ssh_tunnel(&start_beside_hidden_server().await?.0)
+}
+
+fn check_ssh_tunnel(cluster: &Cluster) -> Result<()> {
+    let testbed = &cluster.testbed;
     let (node, remote_address) = (&cluster.nodes[0], (Network::get_address(1, 0), 2222).into());
     let socket = testbed.create_endpoint(1, remote_address).create_socket()?;
     socket.bind(remote_address)?;
