@@ -3,6 +3,7 @@
 use super::client::ClientOptions;
 use super::terminal::{sanitize_text, write_output};
 use super::values::{parse_duration, parse_words};
+use crate::node::name_confirmation::format_notice_prefix;
 use layerpool_api::AdminCommand;
 use layerpool_types::parse_budget;
 
@@ -98,14 +99,16 @@ pub async fn run_admin_subcommand(subcommand: AdminSubcommand) -> anyhow::Result
 /// Shows the cluster's progress while the command runs, and prints the reply.
 pub async fn send_command(options: &ClientOptions, command: &AdminCommand) -> anyhow::Result<()> {
     let client = options.build_client()?;
-    let is_model_command = matches!(
-        command,
-        AdminCommand::SetModel { .. } | AdminCommand::AddModel { .. } | AdminCommand::RemoveModel { .. }
-    );
-    let shows_status = is_model_command || console::user_attended_stderr();
+    let notice_prefix = match command {
+        AdminCommand::SetModel { source, .. } => Some(format_notice_prefix("set", source.as_deref())),
+        AdminCommand::AddModel { source, .. } => Some(format_notice_prefix("add", Some(source))),
+        AdminCommand::RemoveModel { name } => Some(format_notice_prefix("remove", Some(name))),
+        _ => None,
+    };
+    let shows_status = notice_prefix.is_some() || console::user_attended_stderr();
     let message = tokio::select! {
         message = client.run_command(command) => message?,
-        never = super::progress::follow_remote_progress(&client), if shows_status => match never {},
+        never = super::progress::follow_remote_progress(&client, notice_prefix.as_deref()), if shows_status => match never {},
     };
     write_output(&format!("{}\n", sanitize_text(message.trim_end())));
     Ok(())

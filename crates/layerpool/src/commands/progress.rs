@@ -3,7 +3,7 @@
 use super::client::ApiClient;
 use super::status::format_summary;
 use super::terminal::{sanitize_line, write_notice};
-use crate::node::{models::convert_progress, name_confirmation::WAIT_NOTICE_PREFIX};
+use crate::node::models::convert_progress;
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 use layerpool_api::{ClusterStatus, Progress};
 use layerpool_model::ProgressCallback;
@@ -59,20 +59,19 @@ pub fn get_poll_interval(status: &ClusterStatus) -> Duration {
 }
 
 /// Shows the progress of the node behind `client` on a terminal, after a delay that quick commands never reach.
-/// Otherwise it only says why a committed change waits.
-pub async fn follow_remote_progress(client: &ApiClient) -> Infallible {
+/// Otherwise it only prints the warnings with `notice_prefix`, which say why this command's committed change waits.
+pub async fn follow_remote_progress(client: &ApiClient, notice_prefix: Option<&str>) -> Infallible {
     let (mut display, mut printed_notices) = (ProgressDisplay::default(), BTreeSet::new());
     let mut interval = Duration::from_secs(1);
     loop {
         tokio::time::sleep(interval).await;
         let Ok(mut status) = client.fetch_status().await else { continue };
         interval = get_poll_interval(&status);
-        for notice in status.warnings.extract_if(.., |warning| warning.starts_with(WAIT_NOTICE_PREFIX)) {
+        let is_own_notice = |warning: &mut String| notice_prefix.is_some_and(|prefix| warning.starts_with(prefix));
+        for notice in status.warnings.extract_if(.., is_own_notice) {
             if printed_notices.insert(notice.clone()) {
                 let notice = sanitize_line(&notice);
-                display.print_line(&format!(
-                    "Warning: {notice}. The command waits for that; Ctrl-C ends the wait and keeps the change"
-                ));
+                display.print_line(&format!("Warning: {notice}. Ctrl-C ends the wait and keeps the change"));
             }
         }
         match console::user_attended_stderr() {

@@ -18,8 +18,6 @@ use std::{
 };
 use tokio::time::{Instant, sleep, timeout};
 
-/// The CLI prints the warnings that start with this, also without a terminal.
-pub const WAIT_NOTICE_PREFIX: &str = "the change is in force, but";
 const NOTICE_DELAY: Duration = Duration::from_secs(5);
 /// For the queries to all nodes together.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(15);
@@ -55,12 +53,19 @@ impl WaitNotices {
     }
 }
 
+/// The start of the notices of `layerpool model SUBCOMMAND ARGUMENT`, by which the CLI recognizes its own.
+pub fn format_notice_prefix(subcommand: &str, argument: Option<&str>) -> String {
+    let argument = argument.map_or(String::new(), |argument| format!(" {argument}"));
+    format!("`layerpool model {subcommand}{argument}` waits: ")
+}
+
 /// Waits until no chain for which `is_affected` holds can answer for `name` from another state than this node's.
 ///
 /// The change is committed, so it can neither be refused nor be reported as complete, and the wait has no timeout. It
 /// ends early once `is_replaced`, and fails only if an upgrade waits for it.
 pub async fn wait_for_confirmation(
     context: &NodeContext,
+    notice_prefix: &str,
     name: ModelNameHash,
     is_affected: impl Fn(&ChainSummary) -> bool,
     is_replaced: impl Fn(&ControlView) -> bool,
@@ -70,8 +75,8 @@ pub async fn wait_for_confirmation(
         && let Err(node_names) = confirm_chains(context, name, &is_affected).await
     {
         let problem = format!(
-            "{WAIT_NOTICE_PREFIX} {node_names} cannot be reached and could keep answering with the former model: \
-             reconnect each, or run `layerpool remove` for it"
+            "the change is in force, but {node_names} cannot be reached and could keep answering with the former \
+             model: reconnect each, or run `layerpool remove` for it"
         );
         let own_phase = context.get_members().get(&context.get_id()).and_then(|member| member.facts.upgrade.phase);
         if own_phase == Some(UpgradePhase::Requested) {
@@ -79,7 +84,7 @@ pub async fn wait_for_confirmation(
                 "`layerpool upgrade` has interrupted the command; {problem}"
             )));
         }
-        if notice.replace(context.wait_notices.add_notice(problem.clone())).is_none() {
+        if notice.replace(context.wait_notices.add_notice(format!("{notice_prefix}{problem}"))).is_none() {
             tracing::warn!("a command about a model waits: {problem}");
         }
     }
@@ -139,11 +144,15 @@ pub fn describe_retired_chains(context: &NodeContext, view: &ControlView) -> Opt
 }
 
 /// Waits until no chain of another default model admits requests, if `workload` has begun to serve.
-pub async fn confirm_default_model(context: &NodeContext, workload: &Workload) -> Result<(), ControlError> {
+pub async fn confirm_default_model(
+    context: &NodeContext,
+    notice_prefix: &str,
+    workload: &Workload,
+) -> Result<(), ControlError> {
     let name = ModelNameHash::new(&workload.profile.name);
     let serves_other_model = |view: &ControlView| view.workload.as_ref().is_none_or(|own| own.model != workload.model);
     let has_other_model = |chain: &ChainSummary| chain.added_name.is_none() && chain.model.hash != workload.model;
-    wait_for_confirmation(context, name, has_other_model, serves_other_model).await
+    wait_for_confirmation(context, notice_prefix, name, has_other_model, serves_other_model).await
 }
 
 fn list_chains(view: &ControlView) -> impl Iterator<Item = ChainSummary> {

@@ -2,8 +2,12 @@
 
 use super::{AddedModels, capacity::check_replacement, running_commands::RunningCommand, status::describe_model};
 use crate::node::{
-    context::NodeContext, defaults::resolve_cache_directory, model_names::get_workload_key, models::ModelRequest,
-    name_confirmation::wait_for_confirmation, names::DisplayNames,
+    context::NodeContext,
+    defaults::resolve_cache_directory,
+    model_names::get_workload_key,
+    models::ModelRequest,
+    name_confirmation::{format_notice_prefix, wait_for_confirmation},
+    names::DisplayNames,
 };
 use anyhow::{Context, bail, ensure};
 use layerpool_api::ClusterState;
@@ -49,7 +53,8 @@ impl AddedModels {
         let opened = self.worker.shards.open_request(&request, view.workload.as_deref()).await;
         let opened = opened.with_context(|| format!("cannot open {}", request.source))?;
         let selection = (opened.workload.clone().into(), opened.source.clone());
-        commit_selection(context, command, &start, &name, Some(selection)).await?;
+        let notice_prefix = format_notice_prefix("add", Some(&request.source));
+        commit_selection(context, command, &start, &notice_prefix, &name, Some(selection)).await?;
         let mut placement_time = Instant::now();
         loop {
             let view = context.get_view();
@@ -71,7 +76,8 @@ impl AddedModels {
         let start = CommandStart::synchronize_view(context).await.context("the model was not removed")?;
         let model = (start.view.find_added_model(name))
             .with_context(|| format!("no added model has the name {name:?}; see `layerpool model list`"))?;
-        commit_selection(context, command, &start, &model.name, None).await?;
+        commit_selection(context, command, &start, &format_notice_prefix("remove", Some(name)), &model.name, None)
+            .await?;
         Ok(format!("Removed {}.", model.name))
     }
 }
@@ -125,6 +131,7 @@ async fn commit_selection(
     context: &NodeContext,
     command: RunningCommand<'_>,
     start: &CommandStart,
+    notice_prefix: &str,
     name: &str,
     selection: Option<(Arc<Workload>, SelectedSource)>,
 ) -> anyhow::Result<()> {
@@ -158,6 +165,6 @@ async fn commit_selection(
     drop(command);
     let is_replaced = |view: &ControlView| find_revision(view, name_hash) != Some(start.revision);
     ensure!(!is_replaced(&context.get_view()), "another command has removed or replaced {name}");
-    wait_for_confirmation(context, name_hash, is_affected, is_replaced).await?;
+    wait_for_confirmation(context, notice_prefix, name_hash, is_affected, is_replaced).await?;
     Ok(())
 }

@@ -5,7 +5,7 @@ use crate::node::{
     admin::is_model_lost,
     draft_status::wait_for_drafter,
     models::{ModelOptions, ModelRequest, OpenedModel},
-    name_confirmation::confirm_default_model,
+    name_confirmation::{confirm_default_model, format_notice_prefix},
 };
 use anyhow::{Context, bail, ensure};
 use layerpool_control::{ControlError, ControlView, ModelSelection, SelectedSource, SelectionChange, Workload};
@@ -27,13 +27,14 @@ impl PlanCommands {
             id = ids.last().map_or(0, |last| last + 1);
             ids.insert(id);
         });
+        let notice_prefix = format_notice_prefix("set", source.as_deref());
         let result = self.run_change(id, source, options).await;
         self.model_changes.send_modify(|ids| _ = ids.remove(&id));
         self.shards.reconcile_sources();
         // No other change waits for this step, which lasts as long as a machine is absent.
         let (outcome, new_model) = result?;
         if let Some(workload) = new_model {
-            confirm_default_model(&self.context, &workload).await?;
+            confirm_default_model(&self.context, &notice_prefix, &workload).await?;
             // That wait also ends once a later command's model serves.
             let view = self.context.get_view();
             ensure!(view.find_workload(workload.model).is_some(), "another `layerpool model set` replaced this change");

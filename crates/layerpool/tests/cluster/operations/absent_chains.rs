@@ -43,6 +43,29 @@ async fn refused_connection_does_not_confirm_an_added_name() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn command_does_not_print_the_notice_of_another_that_waits() -> Result<()> {
+    let (mut cluster, _) = start_voters(BINARY.as_ref(), [1_000_000, 165_000_000, 1_000_000]).await?;
+    cluster.nodes[1].pause_process()?;
+    let node = &cluster.nodes[0];
+    let start_addition = |source: &str| {
+        let mut command = tokio::process::Command::from(node.create_cli_command(&["model", "add", source]));
+        let mut process = command.stderr(Stdio::piped()).kill_on_drop(true).spawn()?;
+        let lines = BufReader::new(process.stderr.take().context("no standard error")?).lines();
+        anyhow::Ok((process, lines))
+    };
+    let (_waiting_process, mut lines) = start_addition("synthetic:micro,layers=2")?;
+    let notice = tokio::time::timeout(TIMEOUT, lines.next_line()).await??.context("the command has ended")?;
+    assert!(notice.contains("Ctrl-C ends the wait and keeps the change"), "{notice}");
+    // Opening a named pipe blocks, so this command commits nothing.
+    let path = node.host_directory.join("slow.gguf");
+    assert!(Command::new("mkfifo").arg(&path).status()?.success());
+    let (_slow_process, mut lines) = start_addition(&path.display().to_string())?;
+    let line = tokio::time::timeout(Duration::from_secs(8), lines.next_line()).await;
+    assert!(line.is_err(), "{line:?}");
+    Ok(())
+}
+
 /// Starts `synthetic:sparse`, which needs 150 MB, and waits for three voters.
 async fn start_voters(binary: &Path, budgets: [u64; 3]) -> Result<(Cluster, ClusterStatus)> {
     let options = ClusterOptions::new(binary, "synthetic:sparse", 1, 256);
