@@ -77,28 +77,32 @@ async fn start_server(
     state.item_cache.follow_cache_generation(state.policy.clone());
     let exposure = if listen.ip().is_loopback() && !requires_key { Exposure::Loopback } else { Exposure::Network };
     let router = build_router(&state, exposure, Some(Sharing::start_service(state.clone()).await.build_router()));
-    let listener = bind_socket(listen)
-        .and_then(|socket| Listener::serve_socket(socket, exposure, router, None, &state.connections, &state.shutdown));
-    let server = ApiServer { listener: listener.inspect_err(|_| state.shutdown.cancel())?, state };
-    let state = &server.state;
-    let address = server.get_address().to_string();
-    // A node whose disk is full must still restart and serve.
-    if let Err(error) = state.files.write_value(ADDRESS_FILE_NAME, &address) {
-        tracing::warn!("commands need --api {address}, since the address cannot be stored: {error}");
+    let listener = bind_socket(listen).and_then(|socket| {
+        // This precedes the first response, after which a client may run a command that reads the file.
+        let address = replace_wildcard(socket.local_addr()?).to_string();
+        // A node whose disk is full must still restart and serve.
+        if let Err(error) = state.files.write_value(ADDRESS_FILE_NAME, &address) {
+            tracing::warn!("commands need --api {address}, since the address cannot be stored: {error}");
+        }
+        Listener::serve_socket(socket, exposure, router, None, &state.connections, &state.shutdown)
+    });
+    Ok(ApiServer { listener: listener.inspect_err(|_| state.shutdown.cancel())?, state })
+}
+
+/// Returns `address` with loopback in place of a wildcard.
+fn replace_wildcard(mut address: SocketAddr) -> SocketAddr {
+    match address.ip() {
+        IpAddr::V4(Ipv4Addr::UNSPECIFIED) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
+        IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
+        _ => {}
     }
-    Ok(server)
+    address
 }
 
 impl ApiServer {
     /// The address at which this machine reaches the API: the bound one, with loopback in place of a wildcard.
     pub fn get_address(&self) -> SocketAddr {
-        let mut address = self.listener.address;
-        match address.ip() {
-            IpAddr::V4(Ipv4Addr::UNSPECIFIED) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
-            IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
-            _ => {}
-        }
-        address
+        replace_wildcard(self.listener.address)
     }
 
     /// The key that clients need, or `None` on loopback.

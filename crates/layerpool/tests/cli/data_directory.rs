@@ -39,6 +39,30 @@ fn prepare_cluster(fixture_directory: &str) -> Result<Cluster> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn command_succeeds_once_the_api_answers_although_the_address_file_is_slow() -> Result<()> {
+    let mut cluster = prepare_cluster(FIXTURE_DIRECTORY)?;
+    let node = &mut cluster.nodes[0];
+    // The node reads the file before it writes it, and reading a named pipe blocks until a writer has closed it.
+    let path = node.data_directory.join(layerpool_api::ADDRESS_FILE_NAME);
+    _ = fs::remove_file(&path);
+    run_to_completion(Command::new("mkfifo").arg(&path))?;
+    node.start_process()?;
+    let open_pipe = async || Ok(tokio::net::unix::pipe::OpenOptions::new().open_sender(&path)?);
+    let pipe = wait_until("the node reads the file", TIMEOUT, open_pipe).await?;
+    fs::remove_file(&path)?;
+    let close_pipe = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        drop(pipe);
+    };
+    let run_command = async {
+        node.wait_for_api(TIMEOUT).await?;
+        node.run_cli(&["invite"])
+    };
+    tokio::join!(close_pipe, run_command).1?.parse::<layerpool_transport::JoinCode>()?;
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn first_release_directory_serves_its_plan() -> Result<()> {
     let mut cluster = prepare_cluster(FIXTURE_DIRECTORY)?;
     cluster.start_remaining_nodes()?;
