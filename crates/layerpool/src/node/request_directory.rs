@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 use tokio::{
-    sync::watch,
-    time::{Instant, sleep, sleep_until, timeout},
+    sync::{broadcast, watch},
+    time::{Instant, interval, sleep, sleep_until, timeout},
 };
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -30,6 +30,7 @@ const MIN_CACHE_TIME: Duration = Duration::from_millis(500);
 /// Limits the collector to 200 queries a second, even if every node has a viewer.
 const CACHE_TIME_PER_MEMBER: Duration = Duration::from_millis(5);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(2);
+const CANCELLATION_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_MESSAGE_BYTES: usize = 4 << 20;
 const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
 
@@ -39,6 +40,15 @@ pub type RequestsByNode = BTreeMap<NodeId, Vec<RequestSummary>>;
 struct ClusterRequests {
     requests: RequestsByNode,
     used_page_count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Datagram {
+    Report(Report),
+    /// Replaces `Query::Cancel` for a node that accepts no connection.
+    Cancel(u64),
+    /// With whether the request was open.
+    CancelReply(u64, bool),
 }
 
 /// One datagram with a part of the sender's requests.
@@ -70,6 +80,8 @@ pub struct RequestDirectory {
     context: NodeContext,
     chain_reports: watch::Receiver<WorkerReport>,
     collected: Mutex<CollectedReports>,
+    /// The fields of each `Datagram::CancelReply`.
+    cancel_replies: broadcast::Sender<(u64, bool)>,
     /// Since when this node has been the collector.
     collection_start: Mutex<Option<Instant>>,
     /// Locked during a fetch, so that concurrent viewers share it.
@@ -79,8 +91,16 @@ pub struct RequestDirectory {
 impl RequestDirectory {
     pub fn start_service(context: NodeContext, chain_reports: watch::Receiver<WorkerReport>) -> Arc<Self> {
         let (open_requests, collected, collection_start, cached_list) = Default::default();
-        let directory =
-            Arc::new(Self { open_requests, context, chain_reports, collected, collection_start, cached_list });
+        let cancel_replies = broadcast::Sender::new(MAX_CONCURRENT_QUERY_COUNT);
+        let directory = Arc::new(Self {
+            open_requests,
+            context,
+            chain_reports,
+            collected,
+            cancel_replies,
+            collection_start,
+            cached_list,
+        });
         persist_usage(directory.open_requests.key_usage.clone(), directory.context.data_directory.get_path());
         tokio::spawn(directory.clone().send_reports());
         tokio::spawn(directory.clone().serve_peers());
@@ -139,11 +159,45 @@ impl RequestDirectory {
         if !self.open_requests.cancel_request(id) {
             let list = self.list_peer_requests().await.context("cannot list the other machines' requests")?;
             let entry = list.into_iter().find(|(_, summaries)| summaries.iter().any(|summary| summary.id == id));
-            let was_open = self.send_query(entry.with_context(describe_unknown)?.0, Query::Cancel(id)).await;
-            let was_open: bool = was_open.context("cannot reach the request's machine")?;
+            let node = entry.with_context(describe_unknown)?.0;
+            let was_open: bool = match self.send_query(node, Query::Cancel(id)).await {
+                Ok(was_open) => was_open,
+                Err(error) => (timeout(QUERY_TIMEOUT, self.send_cancel_datagrams(node, id)).await)
+                    .map_err(|_| error.context("cannot reach the request's machine"))?,
+            };
             ensure!(was_open, describe_unknown());
         }
         Ok(format!("Cancelled request {id:016x}."))
+    }
+
+    /// Repeats the cancellation of request `id` until `node` replies whether it was open.
+    async fn send_cancel_datagrams(&self, node: NodeId, id: u64) -> bool {
+        let (mut replies, mut retries) = (self.cancel_replies.subscribe(), interval(CANCELLATION_RETRY_INTERVAL));
+        loop {
+            tokio::select! {
+                _ = retries.tick() => self.send_datagram(node, &Datagram::Cancel(id)),
+                reply = replies.recv() => match reply {
+                    Ok((reply_id, was_open)) if reply_id == id => return was_open,
+                    _ => {}
+                },
+            }
+        }
+    }
+
+    fn send_datagram(&self, node: NodeId, datagram: &Datagram) {
+        let bytes = postcard::to_stdvec(datagram).expect("plain data always serializes");
+        self.context.transport.send_datagram(node, Service::RequestList, &bytes);
+    }
+
+    fn handle_datagram(&self, sender: NodeId, bytes: &[u8]) {
+        match postcard::from_bytes(bytes) {
+            Ok(Datagram::Report(report)) => self.collected.lock().handle_report(sender, report),
+            Ok(Datagram::Cancel(id)) => {
+                self.send_datagram(sender, &Datagram::CancelReply(id, self.open_requests.cancel_request(id)));
+            }
+            Ok(Datagram::CancelReply(id, was_open)) => _ = self.cancel_replies.send((id, was_open)),
+            Err(_) => {}
+        }
     }
 
     /// The first live voter, or else the first live member, so that nodes agree on it without a quorum.
@@ -200,9 +254,8 @@ impl RequestDirectory {
                 let used_page_count = self.count_used_pages(&self.chain_reports.borrow());
                 has_requests = !summaries.is_empty() || used_page_count > 0;
                 if collector != self.context.get_id() {
-                    encode_reports(&summaries, used_page_count).for_each(|bytes| {
-                        self.context.transport.send_datagram(collector, Service::RequestList, &bytes)
-                    });
+                    build_reports(&summaries, used_page_count)
+                        .for_each(|report| self.send_datagram(collector, &Datagram::Report(report)));
                 }
                 sleep(REPORT_INTERVAL).await;
             }
@@ -214,7 +267,7 @@ impl RequestDirectory {
         let mut connections = self.context.transport.listen_for_service(Service::RequestList);
         loop {
             tokio::select! {
-                Some(datagram) = datagrams.recv() => self.collected.lock().handle_report(datagram.sender, &datagram.payload),
+                Some(datagram) = datagrams.recv() => self.handle_datagram(datagram.sender, &datagram.payload),
                 Some(connection) = connections.recv() => {
                     tokio::spawn(timeout(QUERY_TIMEOUT, self.clone().answer_query(connection)));
                 }
@@ -251,23 +304,22 @@ impl RequestDirectory {
 }
 
 /// Yields at least one datagram, so that the collector learns of the last request's end.
-fn encode_reports(summaries: &[RequestSummary], used_page_count: u32) -> impl Iterator<Item = Vec<u8>> {
+fn build_reports(summaries: &[RequestSummary], used_page_count: u32) -> impl Iterator<Item = Report> {
     let mut parts = summaries.chunks(SUMMARIES_PER_REPORT);
     let part_count = parts.len().max(1);
-    (0..part_count).map(move |part_index| {
-        let report =
-            Report { part_index, part_count, used_page_count, summaries: parts.next().unwrap_or_default().to_vec() };
-        postcard::to_stdvec(&report).expect("plain data always serializes")
+    (0..part_count).map(move |part_index| Report {
+        part_index,
+        part_count,
+        used_page_count,
+        summaries: parts.next().unwrap_or_default().to_vec(),
     })
 }
 
 impl CollectedReports {
-    fn handle_report(&mut self, sender: NodeId, bytes: &[u8]) {
-        if let Ok(report) = postcard::from_bytes::<Report>(bytes) {
-            let parts = self.0.entry(sender).or_default();
-            parts.retain(|&part_index, _| part_index < report.part_count);
-            parts.insert(report.part_index, (Instant::now(), report));
-        }
+    fn handle_report(&mut self, sender: NodeId, report: Report) {
+        let parts = self.0.entry(sender).or_default();
+        parts.retain(|&part_index, _| part_index < report.part_count);
+        parts.insert(report.part_index, (Instant::now(), report));
     }
 
     fn list_requests(&mut self) -> RequestsByNode {
@@ -310,9 +362,11 @@ mod tests {
         let (node, summaries) = (NodeId([1; 32]), Vec::from_iter((0..20).map(build_largest_summary)));
         let mut collected = CollectedReports::default();
         let mut send_reports = |summaries, delivered_count| {
-            for bytes in encode_reports(summaries, u32::MAX).take(delivered_count) {
+            for report in build_reports(summaries, u32::MAX).take(delivered_count) {
+                let bytes = postcard::to_stdvec(&Datagram::Report(report)).unwrap();
                 assert!(bytes.len() <= MAX_DATAGRAM_PAYLOAD_BYTES);
-                collected.handle_report(node, &bytes);
+                let Ok(Datagram::Report(report)) = postcard::from_bytes(&bytes) else { panic!("it is no report") };
+                collected.handle_report(node, report);
             }
             assert_eq!(collected.list_requests()[&node], summaries);
         };

@@ -235,3 +235,26 @@ async fn each_name_gets_a_key_and_is_printed_as_text() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn request_of_a_member_that_accepts_no_connection_can_be_cancelled() -> Result<()> {
+    if layerpool_testbed::skip_unless_root("request_of_a_member_that_accepts_no_connection_can_be_cancelled") {
+        return Ok(());
+    }
+    let mut cluster = prepare_cluster(2, Isolation::Namespaces)?;
+    cluster.nodes[1].budget_bytes = 1_000_000;
+    cluster.testbed.get_network()?.get_namespace(1).run_nft(
+        "table inet filter {\n chain input {\n type filter hook input priority 0\n iifname eth0 ct state new drop\n }\n }",
+    )?;
+    let cluster = start_nodes(cluster).await?;
+    wait_until("the member is served", TIMEOUT, async || request_answer(&cluster.nodes[1].endpoint).await).await?;
+    wait_for_requests(&cluster.nodes[0].endpoint, |list| list.requests.is_empty()).await?;
+    let mut requests = start_long_requests(&cluster.nodes[1].endpoint, 1);
+    wait_for_requests(&cluster.nodes[0].endpoint, |list| list.running_count == 1).await?;
+    let status = cluster.nodes[0].run_cli(&["status"])?;
+    let id = status.lines().filter_map(|line| line.get(..16)).find(|id| u64::from_str_radix(id, 16).is_ok());
+    cluster.nodes[0].run_cli(&["cancel", id.context(status.clone())?])?;
+    let outcome = requests.join_next().await.context("no request runs")??.outcome;
+    assert!(matches!(&outcome, Outcome::ErrorEvent(message) if message.contains("cancelled")), "{outcome:?}");
+    Ok(())
+}
