@@ -500,6 +500,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 ## A command raced with another, or reported the wrong state
 
 - [A command printed the notice of another that waited](command-prints-other-notice.md)
+- [An `up --model` that is refused after its start keeps its other options](late-refusal-keeps-options.md)
 - [`cancel` could not end the request of a member that accepts no connection](cancel-behind-firewall.md)
 - [A command found no node although its API answered](command-precedes-address-file.md)
 - [A removal took the only copy of a model that was added meanwhile](removal-beside-model-add.md)

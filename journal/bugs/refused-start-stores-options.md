@@ -1,6 +1,6 @@
 # A refused `up` stored its options
 
-Status: fixed. Known as G16.
+Status: fixed for a refusal before the node runs. [A later one](late-refusal-keeps-options.md) still keeps the options. Known as G16.
 
 **Found by** a model-run tester of the operator's tools.
 

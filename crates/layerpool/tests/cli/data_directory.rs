@@ -63,6 +63,24 @@ async fn command_succeeds_once_the_api_answers_although_the_address_file_is_slow
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug late-refusal-keeps-options")]
+async fn start_whose_model_has_an_added_name_keeps_no_option() {
+    let fetch_budget_after_refusal = async || {
+        let mut cluster = prepare_cluster(FIXTURE_DIRECTORY)?;
+        cluster.start_remaining_nodes()?;
+        cluster.wait_until_serving(TIMEOUT).await?;
+        let node = &mut cluster.nodes[0];
+        node.run_cli(&["model", "add", "synthetic:micro,layers=2", "--name=synthetic-sparse"])?;
+        node.kill_process();
+        let error = node.run_cli(&["up", "--model=synthetic:sparse,layers=2", "--memory=300MB"]).unwrap_err();
+        assert!(error.to_string().contains("an added model has the name"), "{error}");
+        let settings: Value = serde_json::from_slice(&fs::read(node.data_directory.join("settings.json"))?)?;
+        anyhow::Ok(settings["memory_bytes"].as_u64().expect("the settings have a budget"))
+    };
+    assert_eq!(fetch_budget_after_refusal().await.unwrap(), 200_000_000, "known bug late-refusal-keeps-options");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn first_release_directory_serves_its_plan() -> Result<()> {
     let mut cluster = prepare_cluster(FIXTURE_DIRECTORY)?;
     cluster.start_remaining_nodes()?;
