@@ -13,4 +13,20 @@ The leader of 200 nodes then exceeded its budget by 13 MB under load, in a debug
 
 **Cost.** Threads can wait for each other's allocations, which was not timed.
 
-**Test.** `testbed scale`, of which CI runs 100 nodes.
+## With 1,000 nodes
+
+At abf0dd45 the leader exceeded its budget by 24.3 MB when idle, 29.7 MB during power losses, and 36.8 MB after 100 nodes had died with the former leader. Other nodes reached 12.3, 15.8 and 20.3 MB.
+The causes come from a heap profile of the first leader of 150 nodes, and from a counting allocator around the planner with 1,000.
+
+| Memory | Measured | Change |
+| --- | --- | --- |
+| Replies to nodes that fetch the state: up to 64 at once, each kept until its peer closes | 1.0 MB of rows and 1.0 MB of transfers with 150 nodes. The rows grow with the nodes, so about 7 MB with 1,000, plus their encodings | At most 20 replies above 32 kB at once, each freed when it is written |
+| The report on the pool | 1.0 MB for the pool, and for each of two further copies | They are made only if they differ |
+| A search for improvements | 3.6 MB, with copies of its indexes | The copies share them |
+| The status of the node's own display, kept between its polls | About 1 MB, scaled from 150 nodes | It is freed at once |
+
+The two planner threads together can still take about 10 MB. The gains were not measured with 1,000 nodes, and no decision of the planner changes.
+
+**Cost.** A node whose large reply is dropped repeats its fetch after a timeout, as it did beyond 64 transfers.
+
+**Tests.** `testbed scale`, of which CI runs 100 nodes, and `burst_of_fetches_holds_few_large_replies_and_blocks_no_small_one` in crates/control/src/network.rs.

@@ -25,6 +25,10 @@ const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Beyond these limits a message is dropped, and the protocol repeats it.
 const MAX_TRANSFER_COUNT: usize = 64;
 const MAX_PEER_TRANSFER_COUNT: usize = 3;
+/// Of the replies to a `Fetch` above `MAX_SMALL_REPLY_BYTES`, each of which takes up to 0.5 MB with 1,000 nodes. It covers
+/// a node's children in the tree of announcements.
+const MAX_LARGE_REPLY_COUNT: usize = 20;
+const MAX_SMALL_REPLY_BYTES: usize = 32 << 10;
 /// A large reply needs a connection to this node, which a firewall may block. So after this many fetches without a
 /// reply, this node opens the connection itself.
 const DATAGRAM_FETCH_COUNT: u32 = 2;
@@ -46,6 +50,8 @@ pub struct Network {
     fetch_connection: Option<Connection>,
     /// Each transfer in progress holds a clone of its peer's counter.
     peer_transfers: BTreeMap<NodeId, Arc<()>>,
+    /// Each large reply in progress holds a clone.
+    large_reply_counter: Arc<()>,
     /// The transport forgets a node's addresses at its removal, after the first message about that.
     removed_addresses: BTreeMap<NodeId, Vec<SocketAddr>>,
     /// For each peer, the first attempt to connect since the last one that succeeded.
@@ -63,6 +69,7 @@ impl Network {
             outgoing: JoinSet::new(),
             fetch_connection: None,
             peer_transfers: BTreeMap::new(),
+            large_reply_counter: Arc::default(),
             removed_addresses: BTreeMap::new(),
             attempt_times: Arc::default(),
             reassembly_buffer: ReassemblyBuffer::default(),
@@ -98,6 +105,12 @@ impl Network {
         if self.outgoing.len() >= MAX_TRANSFER_COUNT || Arc::strong_count(counter) > MAX_PEER_TRANSFER_COUNT {
             return;
         }
+        let is_large_reply = is_fetch_reply
+            && postcard::experimental::serialized_size(&message).is_ok_and(|size| size > MAX_SMALL_REPLY_BYTES);
+        if is_large_reply && Arc::strong_count(&self.large_reply_counter) > MAX_LARGE_REPLY_COUNT {
+            return;
+        }
+        let reply_counter = is_large_reply.then(|| self.large_reply_counter.clone());
         let (transport, counter, attempt_times) = (self.transport.clone(), counter.clone(), self.attempt_times.clone());
         let transfer = async move {
             let _counter = counter;
@@ -111,6 +124,7 @@ impl Network {
                 }
             };
             write_message(&mut connection, &message).await?;
+            drop((message, reply_counter));
             // The transfer counts against the limits until the peer replies or, usually, closes its end.
             read_transfer(connection).await
         };
@@ -188,4 +202,37 @@ impl Network {
 async fn read_transfer(mut connection: Connection) -> io::Result<(Connection, Message)> {
     let message = read_message(&mut connection, MAX_MESSAGE_BYTES).await?;
     Ok((connection, message))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::state::{Entry, State, Version};
+    use layerpool_transport::testing::create_loopback_cluster;
+
+    fn build_reply(byte_count: usize) -> Message {
+        let mut draft = State::default();
+        draft.update_summary(|summary| summary.problem = "x".repeat(byte_count));
+        let entry = Entry::default().build_successor(draft, 1);
+        Message::FetchReply {
+            start_id: 0,
+            version: entry.version,
+            delta: Some(entry.compute_delta(Version::default())),
+        }
+    }
+
+    #[tokio::test]
+    async fn burst_of_fetches_holds_few_large_replies_and_blocks_no_small_one() {
+        let transports = create_loopback_cluster(41).await;
+        let mut network = Network::new(transports[0].clone());
+        for peer in &transports[1..] {
+            network.send_message(peer.get_node_id(), build_reply(100_000));
+        }
+        assert_eq!(network.outgoing.len(), 20);
+        network.send_message(transports[40].get_node_id(), build_reply(10_000));
+        assert_eq!(network.outgoing.len(), 21);
+        network.outgoing.shutdown().await;
+        network.send_message(transports[40].get_node_id(), build_reply(100_000));
+        assert_eq!(network.outgoing.len(), 1);
+    }
 }

@@ -20,8 +20,7 @@ pub fn assign_backups(inputs: Inputs) -> BTreeMap<NodeId, ShardSet> {
         return BTreeMap::new();
     }
     // A stage announces its shards only some time after it has loaded them.
-    let mut pool = inputs.pool.clone();
-    pool.add_chain_shards(inputs.chains);
+    let pool = inputs.pool.include_chain_shards(inputs.chains);
     let (state, inputs) = (PolicyState::default(), Inputs { pool: &pool, ..inputs });
     let context = Context::new(&state, 0, inputs);
     let (members, wireless_spares) = (inputs.list_members(), list_wireless_spares(inputs));

@@ -8,6 +8,7 @@ use layerpool_types::{Availability, Chain, ComputeSpeed, LinkEstimate, NodeId, S
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
 };
 
 /// Prefers shards that are already on disk where speed is nearly equal.
@@ -42,7 +43,7 @@ pub(crate) struct Context<'a> {
     node_penalty_limit: f64,
     hop_penalty_limit: f64,
     /// Each node's shards in the current chains of these weights. They stay on its disk during a change.
-    assigned_shards: BTreeMap<NodeId, ShardSet>,
+    assigned_shards: Arc<BTreeMap<NodeId, ShardSet>>,
     contested_nodes: BTreeSet<NodeId>,
 }
 
@@ -96,7 +97,7 @@ impl<'a> Context<'a> {
             now_ms,
             node_penalty_limit: f64::INFINITY,
             hop_penalty_limit: f64::INFINITY,
-            assigned_shards,
+            assigned_shards: assigned_shards.into(),
             contested_nodes,
         }
     }

@@ -6,6 +6,7 @@ use layerpool_types::{
 };
 use serde::{Deserialize, Serialize};
 use std::{
+    borrow::Cow,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
@@ -111,6 +112,21 @@ impl Pool {
         let mut pool = Self { nodes, hops, ..Self::default() };
         pool.correct_access_links();
         pool.average_similar_speeds();
+        pool
+    }
+
+    /// The pool after `add_chain_shards`. It is copied only if a shard is missing, since 1,000 nodes take 1 MB.
+    pub(crate) fn include_chain_shards(&self, chains: &[CurrentChain]) -> Cow<'_, Self> {
+        let has_shards = |CurrentChain { chain, .. }: &CurrentChain| {
+            chain.stages.iter().all(|stage| {
+                let mut keys = stage.list_shards(chain.get_layer_count());
+                self.nodes.get(&stage.node).is_none_or(|node| keys.all(|key| node.shards.contains(&key)))
+            })
+        };
+        let mut pool = Cow::Borrowed(self);
+        if !chains.iter().all(has_shards) {
+            pool.to_mut().add_chain_shards(chains);
+        }
         pool
     }
 

@@ -2,7 +2,10 @@
 
 use crate::{Hop, Pool, PoolNode, cost::WIRELESS_RATE_FRACTION};
 use layerpool_types::{LinkEstimate, NodeId};
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// Assumed for an access link until it is measured: poor Wi-Fi.
 const PRIOR: LinkEstimate =
@@ -101,13 +104,13 @@ pub(crate) struct Links<'a> {
     /// What slow measured hops have crossed, without their access links.
     bottlenecks: Vec<LinkEstimate>,
     /// For each node, the ascending indexes of the bottlenecks on whose sending side it is, and on whose receiving side.
-    sides: BTreeMap<NodeId, [Vec<usize>; 2]>,
+    sides: Arc<BTreeMap<NodeId, [Vec<usize>; 2]>>,
 }
 
 impl<'a> Links<'a> {
     /// Ignores measurements taken before `oldest_ms`.
     pub fn new(pool: &'a Pool, oldest_ms: u64) -> Self {
-        Self { pool, oldest_ms, bottlenecks: Vec::new(), sides: BTreeMap::new() }
+        Self { pool, oldest_ms, bottlenecks: Vec::new(), sides: Arc::default() }
     }
 
     /// Extends each slow measurement to all pairs across the same bottleneck, such as a thin uplink between two
@@ -134,7 +137,8 @@ impl<'a> Links<'a> {
             if sources.is_disjoint(&destinations) {
                 for (side_index, nodes) in [sources, destinations].into_iter().enumerate() {
                     for node in nodes {
-                        self.sides.entry(node).or_default()[side_index].push(self.bottlenecks.len());
+                        Arc::make_mut(&mut self.sides).entry(node).or_default()[side_index]
+                            .push(self.bottlenecks.len());
                     }
                 }
                 self.bottlenecks.push(bottleneck);

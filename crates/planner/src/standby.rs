@@ -84,8 +84,7 @@ pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet
         return vec![Vec::new(); indexes.len()];
     }
     // By the time of a loss, pending chains have fetched their shards.
-    let (state, mut pool) = (PolicyState::default(), inputs.pool.clone());
-    pool.add_chain_shards(inputs.chains);
+    let (state, pool) = (PolicyState::default(), inputs.pool.include_chain_shards(inputs.chains));
     let mut context = Context::new(&state, 0, Inputs { pool: &pool, ..inputs }).with_hypothetical_failure();
     let (members, wireless_spares) = (inputs.list_members(), list_wireless_spares(inputs));
     let mut spares = context.list_hosts(|id| !members.contains(&id));

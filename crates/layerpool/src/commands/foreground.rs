@@ -97,6 +97,8 @@ async fn show_progress(backend: &dyn Backend, server: &ApiServer) -> Infallible 
         }
         let is_loading = !status.pending_chains.is_empty() || status.local.progress.is_some();
         let is_idle = has_served && status.state == ClusterState::Serving && !is_loading;
-        tokio::time::sleep(get_poll_interval(&status) + if is_idle { IDLE_POLL_DELAY } else { Duration::ZERO }).await;
+        let interval = get_poll_interval(&status) + if is_idle { IDLE_POLL_DELAY } else { Duration::ZERO };
+        drop(status);
+        tokio::time::sleep(interval).await;
     }
 }

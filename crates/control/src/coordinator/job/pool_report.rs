@@ -99,6 +99,9 @@ impl PlanJob {
             other_model_bytes.entry(id).and_modify(|total| *total -= byte_count);
         }
         let assign_free_disk = || {
+            if other_model_bytes.is_empty() {
+                return assign_backups(inputs);
+            }
             let mut pool = inputs.pool.clone();
             charge_disks(&mut pool, &other_model_bytes);
             assign_backups(Inputs { pool: &pool, ..inputs })
