@@ -1,6 +1,6 @@
 # Four checks failed on overloaded cores
 
-Id: KB13 and KB14 again, and two new ones. Status: the comment and the gap are documented limits. The fetch has a likely cause, and the warning is open and not reproduced. The case `slow-fetch` asserts it.
+Id: KB13 and KB14 again, and two new ones. Status: the comment and the gap are documented limits. The fetch has a likely cause. The warning is open, with two causes that have expected failures in the simulator.
 
 **Found by** `testbed cases` and a model-run recorded history at 1229260, beside other long runs and compilers, with load averages of 40 to 136 on 32 cores. The load is a likely cause, not a shown one.
 
@@ -37,3 +37,13 @@ whenever a node's link became measured. A restarted stage that reloads before th
 
 **The late warning did not recur** in 21 runs: five with three to six threads a core, twelve at once on two cores, and four with the slow node at nice 19 beside four threads a core. The path was named after 11.2 to 17.0 s.
 Gossip declared the slow node dead seven times in one such run, and a path is neither checked nor first published while an end is dead. So a node that stays dead until the deadline would explain it, but none did.
+
+**The simulator shows two causes of that symptom.** A freeze of up to 4 s stands for the load. One machine was frozen at a random time within 8 s of the fault, and in about one run of eight a path was not named within 100 s.
+The repair was committed in each. Which cause the real run met is unknown.
+
+| Frozen | Cause | Expected failure |
+| --- | --- | --- |
+| The leader, before it has published the paths | Suspects and unpublished failures are only in its memory. The next leader has no chain with those hops, so it checks none | `paths_of_a_stage_that_cannot_fetch_are_published_after_a_change_of_leader` |
+| A third machine, when the stage becomes a suspect | A silent peer is left out of the suspect's checks, and the repair ends the suspicion | `path_of_a_stage_that_cannot_fetch_is_published_although_its_other_end_was_frozen` |
+
+No fix was attempted. Plans wait for a suspect's checks, so further checks would change the timing of repairs, for the sake of a warning. `layerpool doctor` also tests the paths of the machine on which it runs.

@@ -12,6 +12,6 @@ Status: partly fixed. Known as H52, H57 and J54.
 
 | Open | Cause | Test |
 | --- | --- | --- |
-| [A failed path was not named within 30 s](failures-on-overloaded-cores.md) | Not traced | The scripted case `slow-fetch` asserts it. It did not recur in 21 runs |
+| [A failed path was not named within 30 s](failures-on-overloaded-cores.md) | A change of leader, or a silent peer, loses the check | Two expected failures in the simulator |
 
 ZFS's cache has been [checked only with a mock](networks-without-a-cluster.md).

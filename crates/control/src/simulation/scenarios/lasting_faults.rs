@@ -3,7 +3,7 @@
 use crate::simulation::{
     machine::{WIRED_LINK, WIRELESS_LINK, build_workload, get_machine_index},
     seeds::assert_seeds_pass,
-    steps::WIRED_FLEET,
+    steps::{Fault, WIRED_FLEET},
     world::World,
 };
 use layerpool_types::Availability;
@@ -128,20 +128,57 @@ fn stage_that_drops_large_packets_is_replaced_by_one_plan_within_thirty_seconds(
     });
 }
 
+/// Returns the world and the index of the stage whose paths have just failed.
+fn fail_paths_of_fetching_stage(seed: u64) -> (World, usize) {
+    let mut world = World::new(seed, &WIRED_FLEET, None);
+    world.ticks_per_shard = u32::MAX;
+    world.wait_until(10, |world| world.get_epoch() == 1);
+    world.run_seconds(1 + seed % 10);
+    let targets = Vec::from_iter(world.list_stage_machines().into_iter().filter(|index| *index != 0));
+    let index = targets[seed as usize % targets.len()];
+    // The simulated worker refuses a fetch only for a full disk, and the real one also for a failed path.
+    (world.machines[index].drops_large_packets, world.machines[index].is_disk_full) = (true, true);
+    (world, index)
+}
+
+fn has_all_failed_paths(world: &World) -> bool {
+    world.checker.newest.list_failed_paths().count() == WIRED_FLEET.len() - 1
+}
+
 #[test]
 fn every_path_of_a_stage_that_cannot_fetch_is_published() {
     assert_seeds_pass(10, |seed| {
-        let mut world = World::new(seed, &WIRED_FLEET, None);
-        world.ticks_per_shard = u32::MAX;
-        world.wait_until(10, |world| world.get_epoch() == 1);
-        world.run_seconds(1 + seed % 10);
-        let targets = Vec::from_iter(world.list_stage_machines().into_iter().filter(|index| *index != 0));
-        let target = &mut world.machines[targets[seed as usize % targets.len()]];
-        // The simulated worker refuses a fetch only for a full disk, and the real one also for a failed path.
-        (target.drops_large_packets, target.is_disk_full) = (true, true);
-        world.wait_until(30, |world| world.checker.newest.list_failed_paths().count() == WIRED_FLEET.len() - 1);
+        fail_paths_of_fetching_stage(seed).0.wait_until(30, has_all_failed_paths);
         Ok(())
     });
+}
+
+/// Freezes the leader, or else a third machine, for 3 s from `delay` after the paths of a stage have failed.
+fn check_paths_beside_freeze(freezes_leader: bool, delay: Duration) {
+    for seed in 0..20 {
+        let (mut world, target) = fail_paths_of_fetching_stage(seed);
+        world.run_for(delay).unwrap();
+        let leader = world.get_leader_index();
+        let is_selected = |index: &usize| *index != target && (*index == leader) == freezes_leader;
+        let frozen = (0..WIRED_FLEET.len()).find(is_selected).unwrap();
+        world.start_fault(Fault::Freeze, frozen);
+        world.run_seconds(3);
+        world.end_fault(frozen);
+        let time = world.run_until(Duration::from_secs(30), has_all_failed_paths).unwrap();
+        assert!(time.is_some(), "known bug failures-on-overloaded-cores: seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known bug failures-on-overloaded-cores")]
+fn paths_of_a_stage_that_cannot_fetch_are_published_after_a_change_of_leader() {
+    check_paths_beside_freeze(true, Duration::from_secs(2));
+}
+
+#[test]
+#[should_panic(expected = "known bug failures-on-overloaded-cores")]
+fn path_of_a_stage_that_cannot_fetch_is_published_although_its_other_end_was_frozen() {
+    check_paths_beside_freeze(false, Duration::ZERO);
 }
 
 #[test]
