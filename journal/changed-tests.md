@@ -242,3 +242,14 @@ The row for 1,000 nodes still has no expected failure, nor has the damaged mirro
 | `violation_beyond_the_step_limit_fails_the_reply` | 10,000 constants and 10,000 values, instead of 500 and 1,000 |
 | `test_stacked_formula_without_a_bar_is_one_line_or_is_marked` | The same inputs. It requires one line, and no longer accepts a note |
 | `test_centered_headings_of_two_close_tables_keep_their_columns` | Two tables with different headings. Both cases also check the values |
+
+## The firewall test and the exemption of `run_commands`
+
+These entries are their author's, a model's. No input, limit or assertion was removed.
+
+| Test | Change |
+| --- | --- |
+| `layers_move_from_second_copies_once_the_firewall_of_the_leader_starts` (new) | It has the original set-up of `leader_whose_firewall_starts_later_commits_large_commands`, in which only the creator has the model, and waits for the second copies. The round with two firewalls keeps a source on each machine, since those can hide both copies of a shard, which is a known bug |
+| `run_commands` | Its exemption now applies only to a pause after a change of context that already served, with the answer still running. It had also covered another model, and a change that took effect after the pause. The exempt case is the known bug of a replaced chain without spare memory |
+| `answer_outlasts_any_pause_beside_a_model_command_with_memory_for_both_chains` (new) | The same scenario on three fleets to which the exemption cannot apply |
+| `every_path_of_a_stage_that_cannot_fetch_is_published` | Unchanged, but its set-up is shared with two expected failures |

@@ -14,7 +14,7 @@ The test then found a second fault. The new plan made the same machine the only 
 **A regression,** found by a model-run tester of this fix. Each report erased the record of accepted connections, including the dial-back's own. One laptop with an outbound firewall thus had healthy machines marked as blocked, and they lost layers and votes. The node now counts its connections, and any new one refutes the report. In a cluster of two, the two kinds of firewall remain indistinguishable.
 The test then failed once, probably because a router gives up before its connection times out, and so reported nothing. An attempt is now reported after 3 s.
 
-**What remains.** Shards are fetched over a connection to their holder. The test failed 2 of 17 runs because the firewall began before the second copies were complete, so each of its machines now has the model. Status names the machine and its firewall. Sending shards in the other direction was not attempted.
+**What remains.** Shards are fetched over a connection to their holder. The test failed 2 of 17 runs because the firewall began before the second copies were complete, so each of its machines now has the model. `layers_move_from_second_copies_once_the_firewall_of_the_leader_starts` awaits those copies instead. Status names the machine and its firewall. Sending shards in the other direction was not attempted.
 
 **Rejected.** A connection in the other direction, or only a handover: the first fails if the command's machine has a firewall too, and the second takes longer than a command's timeout.
 

@@ -1,6 +1,7 @@
 //! Networks that break similar tools, in namespaces. Times are printed, and the timeouts are far above them.
 
 use anyhow::{Context, Result, ensure};
+use layerpool_testbed::faults::list_shard_files;
 use layerpool_testbed::load::{ChatClient, LoadOptions, Outcome, RunningLoad, create_single_turn_request};
 use layerpool_testbed::status::ClusterStatus;
 use layerpool_testbed::{
@@ -8,7 +9,7 @@ use layerpool_testbed::{
 };
 use layerpool_transport::ClusterCredentials;
 use std::time::{Duration, Instant};
-use std::{fs::File, io::Write, process::Stdio, sync::Arc};
+use std::{collections::BTreeSet, fs::File, io::Write, process::Stdio, sync::Arc};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -386,6 +387,46 @@ async fn node_whose_firewall_starts_later_still_learns_new_plans() -> Result<()>
     wait_for_answer(&mut cluster).await.map(drop)
 }
 
+/// Changes the context while the leader, and with `has_sender_firewall` the command's machine, accept no connection.
+async fn set_context_behind_firewalls(
+    testbed: &Testbed,
+    cluster: &mut Cluster,
+    context_tokens: u32,
+    has_sender_firewall: bool,
+) -> Result<()> {
+    let status = cluster.wait_for_status("a leader exists", TIMEOUT, |status| status.leader.is_some()).await?;
+    let leader = cluster.nodes.iter().find(|node| Some(&node.name) == status.leader.as_ref()).context("no leader")?;
+    let sender = cluster.nodes.iter().rfind(|node| node.name != leader.name).context("no other node")?;
+    for node in [leader].into_iter().chain(has_sender_firewall.then_some(sender)) {
+        add_input_rules(testbed, node.host_index, "iifname eth0 tcp flags syn / syn,ack drop")?;
+    }
+    let output = sender.run_cli(&["model", "set", &format!("--context={context_tokens}")])?;
+    assert_contains(&output, &format!("{context_tokens} tokens"));
+    if let Err(error) = wait_for_answer(cluster).await {
+        return Err(error.context(cluster.nodes[0].run_cli(&["status"])?));
+    }
+    (0..4).try_for_each(|index| testbed.get_network()?.get_namespace(index).run_nft("flush ruleset"))
+}
+
+#[tokio::test]
+async fn layers_move_from_second_copies_once_the_firewall_of_the_leader_starts() -> Result<()> {
+    if skip_unless_root("layers_move_from_second_copies_once_the_firewall_of_the_leader_starts") {
+        return Ok(());
+    }
+    let testbed = create_testbed(&[CABLE; 4])?;
+    let mut cluster = start_cluster(&testbed, 0..4).await?;
+    let model = cluster.nodes[0].endpoint.fetch_status().await?.model.context("no model is selected")?;
+    wait_until("each of the creator's shards has a second copy", TIMEOUT, async || {
+        let paths = cluster.nodes[1..].iter().flat_map(|node| list_shard_files(&node.data_directory));
+        let shard_count = BTreeSet::from_iter(paths.filter_map(|path| Some(path.file_name()?.to_owned()))).len();
+        // The embedding, the head and the metadata are shards too.
+        ensure!(shard_count == model.layer_count as usize + 3, "the other nodes have {shard_count} shards");
+        Ok(())
+    })
+    .await?;
+    set_context_behind_firewalls(&testbed, &mut cluster, 256, false).await
+}
+
 #[tokio::test]
 async fn leader_whose_firewall_starts_later_commits_large_commands() -> Result<()> {
     if skip_unless_root("leader_whose_firewall_starts_later_commits_large_commands") {
@@ -394,27 +435,12 @@ async fn leader_whose_firewall_starts_later_commits_large_commands() -> Result<(
     let testbed = create_testbed(&[CABLE; 4])?;
     let mut cluster = prepare_cluster(&testbed, 0..4)?;
     cluster.start_creator().await?;
-    // No shard can be fetched through a firewall, which the next test shows.
+    // Two firewalls can hide both copies of a shard, and the next test shows that none is fetched through one.
     cluster.nodes[1..].iter_mut().for_each(|node| node.role_arguments.push("--model=synthetic:micro".into()));
     cluster.start_remaining_nodes()?;
     wait_for_answer(&mut cluster).await?;
-    // The second command runs on a machine that accepts no connection either.
-    for (context_tokens, has_sender_firewall) in [(256, false), (128, true)] {
-        let status = cluster.wait_for_status("a leader exists", TIMEOUT, |status| status.leader.is_some()).await?;
-        let leader =
-            cluster.nodes.iter().find(|node| Some(&node.name) == status.leader.as_ref()).context("no leader")?;
-        let sender = cluster.nodes.iter().rfind(|node| node.name != leader.name).context("no other node")?;
-        for node in [leader].into_iter().chain(has_sender_firewall.then_some(sender)) {
-            add_input_rules(&testbed, node.host_index, "iifname eth0 tcp flags syn / syn,ack drop")?;
-        }
-        let output = sender.run_cli(&["model", "set", &format!("--context={context_tokens}")])?;
-        assert_contains(&output, &format!("{context_tokens} tokens"));
-        if let Err(error) = wait_for_answer(&mut cluster).await {
-            return Err(error.context(cluster.nodes[0].run_cli(&["status"])?));
-        }
-        (0..4).try_for_each(|index| testbed.get_network()?.get_namespace(index).run_nft("flush ruleset"))?;
-    }
-    Ok(())
+    set_context_behind_firewalls(&testbed, &mut cluster, 256, false).await?;
+    set_context_behind_firewalls(&testbed, &mut cluster, 128, true).await
 }
 
 #[tokio::test]

@@ -47,10 +47,15 @@ impl World {
     }
 }
 
-fn run_commands(seed: u64, owner_command: Command) -> Result<(), String> {
+/// The number of hosts and the layers of each. Without any one host, they hold the model once, and not twice.
+const SMALL_FLEETS: [(usize, u32); 4] = [(4, 4), (5, 4), (3, 6), (2, 12)];
+/// These then hold it twice.
+const LARGE_FLEETS: [(usize, u32); 3] = [(4, 12), (6, 6), (8, 4)];
+
+fn run_commands(seed: u64, owner_command: Command, fleets: &[(usize, u32)]) -> Result<(), String> {
     let random = &mut ChaCha8Rng::seed_from_u64(!seed);
-    // Machine 0 has the model files and no memory. The others hold the model without any one of them.
-    let (host_count, layer_count) = *[(4, 4), (5, 4), (3, 6), (2, 12)].choose(random).unwrap();
+    // Machine 0 has the model files and no memory.
+    let (host_count, layer_count) = *fleets.choose(random).unwrap();
     let mut fleet = vec![(layer_count, WIRED_LINK); host_count + 1];
     fleet[0].0 = 0;
     let mut world = World::start_serving(seed, &fleet, true);
@@ -71,6 +76,11 @@ fn run_commands(seed: u64, owner_command: Command) -> Result<(), String> {
     commands.rotate_left(seed as usize / 3 % 2);
     world.start_command(commands[0], index);
     world.run_for(delay)?;
+    // The remaining machines do not hold both chains. `answer_of_a_replaced_model_outlasts_a_pause_without_spare_memory` has this case.
+    let has_replaced_model = commands == [Command::SetContext, Command::Pause]
+        && (host_count as u32 - 1) * layer_count < 2 * LAYER_COUNT
+        && world.streams.failure_count == 0
+        && world.checker.newest.get_served_workload().is_some_and(|served| **served != build_workload(0));
     let is_still_stage = world.list_stage_machines().contains(&index);
     if commands[1] != Command::Memory || is_still_stage {
         world.start_command(commands[1], index);
@@ -79,11 +89,6 @@ fn run_commands(seed: u64, owner_command: Command) -> Result<(), String> {
         format!("{failure} after {commands:?} on machine {index}, {delay:?} apart\n{}", world.describe_plans())
     };
     let loss_time = world.run_until(Duration::from_secs(45), |world| world.streams.failure_count > 0)?;
-    // The remaining machines do not hold both chains. `answer_of_a_replaced_model_outlasts_a_pause_without_spare_memory` has this case.
-    let has_replaced_model = commands[1] == Command::Pause
-        && (host_count as u32 - 1) * layer_count < 2 * LAYER_COUNT
-        && model_command != Command::SetSessions
-        && world.checker.newest.get_served_workload().is_some_and(|served| **served != build_workload(0));
     if (loss_time.is_some() || !world.is_answer_running()) && !has_replaced_model {
         return Err(describe_failure(&world, "the answer does not run"));
     }
@@ -138,17 +143,22 @@ fn answer_outlasts_a_short_fault_among_three_commands() {
 
 #[test]
 fn answer_outlasts_a_drain_beside_a_model_command() {
-    assert_seeds_pass(60, |seed| run_commands(seed, Command::Drain));
+    assert_seeds_pass(60, |seed| run_commands(seed, Command::Drain, &SMALL_FLEETS));
 }
 
 #[test]
 fn answer_outlasts_a_lower_budget_beside_a_model_command() {
-    assert_seeds_pass(60, |seed| run_commands(seed, Command::Memory));
+    assert_seeds_pass(60, |seed| run_commands(seed, Command::Memory, &SMALL_FLEETS));
 }
 
 #[test]
 fn answer_outlasts_a_pause_beside_a_model_command() {
-    assert_seeds_pass(60, |seed| run_commands(seed, Command::Pause));
+    assert_seeds_pass(60, |seed| run_commands(seed, Command::Pause, &SMALL_FLEETS));
+}
+
+#[test]
+fn answer_outlasts_any_pause_beside_a_model_command_with_memory_for_both_chains() {
+    assert_seeds_pass(60, |seed| run_commands(seed, Command::Pause, &LARGE_FLEETS));
 }
 
 /// Returns once the model of `command` serves beside the chain of a running answer, with the machines of that chain.
