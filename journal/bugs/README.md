@@ -9,6 +9,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [The checker counted the standby of a draining chain as a second plan](checker-ignores-slot-demand.md)
 - [The second checker skipped cache scopes for most requests](checker-skips-scopes.md)
 - [The checkers took the model from the plan that answered](checker-trusts-answering-plan.md)
+- [The testbed missed a plan that served just before a run ended](last-plan-not-recorded.md)
 - [Two tests of capacity failed beside compilers](capacity-tests-time-out.md)
 - [No test paused a gateway before the model had a second copy](gateway-before-backups-untested.md)
 - [The case `corrupt-last-copy` failed in its set-up](last-copy-case-set-up.md)
@@ -22,6 +23,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [`testbed scale` aborted after a quick repair](scale-check-precedes-death.md)
 - [`testbed scale` ended at a refused status request](scale-run-queries-stopped-node.md)
 - [Five seeds of the simulator outlasted their scenarios' limits](simulator-seeds-outlast-limits.md)
+- [A seed of the stage simulation did not replay](stage-simulation-reads-real-time.md)
 - [The stage-failure cases allow 38 s for the error](stage-failure-error-limit.md)
 - [Nine mutants of the prefix cache survived](surviving-cache-mutants.md)
 

@@ -1,6 +1,6 @@
 # Added models' tokenizers took a stage beyond its budget
 
-Status: fixed. A single tokenizer is still [never refused](tokenizer-of-node-without-layers.md).
+Status: fixed. [A single tokenizer that does not fit](tokenizer-of-node-without-layers.md) has a file of its own.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G50.
 

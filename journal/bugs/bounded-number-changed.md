@@ -1,6 +1,6 @@
 # A bound on a number changed values that had an exponent or a trailing zero
 
-Id: s4-clients 5. Status: partly fixed. [A later fix](json-spelling-masked.md#other-numbers-and-constants) has narrowed the remainder below.
+Id: s4-clients 5. Status: partly fixed. [A later fix](json-spelling-masked.md#other-numbers-and-constants) has narrowed the remainder below, and its file has the known issue and the expected failures.
 
 **Found by** a model-run test of the clients. With `minimum: 0`, SmolLM2 copied `1e-05` as `1.0` and `6.02e23` as `6.02`.
 With `exclusiveMinimum: 0`, `0.50` became `0.50000000000000001`.

@@ -1,6 +1,6 @@
 # After an upgrade without the hub, a cached model did not open
 
-Id: s3-break-api-1 (a regression). Status: the fix below was removed, since it let a hub's reply change the metadata. Such a file now opens once the hub has supplied the map.
+Id: s3-break-api-1 (a regression). Status: fixed by [serving the cached weights](offline-upgrade-serves-nothing.md). The fix below and its test were removed, since it let a hub's reply change the metadata.
 
 **Found by** a model-run test of recent changes to the API and the model reader.
 

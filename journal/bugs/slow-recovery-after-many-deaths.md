@@ -1,6 +1,6 @@
 # All slots took 74.8 s to return after 100 deaths
 
-Id: KB30. Status: open; traced, and within the promised 90 s.
+Id: KB30. Status: open as a missed target; traced. A later run, on a disk that filled up, took the whole promised 90 s.
 
 **Found by** a model-run `testbed scale`. Earlier runs took 29 to 48 s.
 

@@ -23,4 +23,4 @@ a pair in which both machines can hold the model, so such a pair now keeps its v
 
 **Cost.** Epochs skip, as after any recovery.
 
-**Tests.** `sole_voter_that_cannot_write_hands_over_to_a_member`, `vote_returns_to_the_sole_stage_once_it_can_write`.
+**Tests.** `sole_voter_that_cannot_write_keeps_its_vote_until_a_member_recovers`, `vote_returns_to_the_sole_stage_once_it_can_write`.

@@ -1,6 +1,6 @@
 # A sole voter on an old disk repeated epochs and lost keys
 
-Id: F15 (KB2), and the lead on one-phase commits. Status: fixed, except for the fork itself, which cannot be prevented.
+Id: F15 (KB2), and the lead on one-phase commits. Status: fixed, except for [the fork itself](recover-discards-commits.md), which cannot be prevented.
 
 Found by a model-run test of the control plane, after it had been a documented limit.
 

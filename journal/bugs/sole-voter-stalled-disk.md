@@ -13,7 +13,7 @@ said that none was needed.
 
 **Cost.** A disk that is that slow once moves the vote, and epochs skip.
 
-**Test.** `sole_voter_with_a_stalled_disk_hands_over_to_a_member`.
+**Test.** `member_can_recover_beside_a_sole_voter_with_a_stalled_disk`, and the expected failure `pair_commits_although_the_disk_of_its_voter_has_stalled`.
 
 **Why a voter that still runs cannot give its vote away.** Suppose that it does, without a write, and that the other machine then commits. The voter loses power, and starts while the other is off or cut off.
 Its disk and its messages are the same as after a plain power cut at the moment when the disk stalled. In that case it must lead alone, or no pair would work with one machine off. So it leads in both, and its plans are discarded at the merge, which breaks the promise that a committed plan survives a restart.
