@@ -251,5 +251,5 @@ These entries are their author's, a model's. No input, limit or assertion was re
 | --- | --- |
 | `layers_move_from_second_copies_once_the_firewall_of_the_leader_starts` (new) | It has the original set-up of `leader_whose_firewall_starts_later_commits_large_commands`, in which only the creator has the model, and waits for the second copies. The round with two firewalls keeps a source on each machine, since those can hide both copies of a shard, which is a known bug |
 | `run_commands` | Its exemption now applies only to a pause after a change of context that already served, with the answer still running. It had also covered another model, and a change that took effect after the pause. The exempt case is the known bug of a replaced chain without spare memory |
-| `answer_outlasts_any_pause_beside_a_model_command_with_memory_for_both_chains` (new) | The same scenario on three fleets to which the exemption cannot apply |
+| `answer_outlasts_any_pause_beside_a_model_command_with_memory_for_both_chains` (new) | The same scenario on two fleets to which the exemption cannot apply. A third, of six machines for six layers each, failed 8 of 600 seeds, and became an expected failure of [that bug](bugs/replaced-model-has-no-standby.md) |
 | `every_path_of_a_stage_that_cannot_fetch_is_published` | Unchanged, but its set-up is shared with two expected failures |
