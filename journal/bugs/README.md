@@ -145,6 +145,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 ## Links and revocations had several authorities
 
 - [`remove` of a machine that had left kept the join code valid](remove-after-leave-keeps-join-code.md)
+- [The only voter left with the only copy of a revocation](sole-voter-leaves-with-revocation.md)
 - [`leave` succeeded although only one disk had it](leave-confirmed-on-one-disk.md)
 - [`remove` of an unknown name without a quorum blamed the quorum](remove-unknown-name-blames-quorum.md)
 - [The `remove` that `leave` recommended expelled another machine of the same name](recommended-remove-expels-namesake.md)

@@ -2,7 +2,7 @@
 
 use super::{POLL_INTERVAL, PlanCommands};
 use crate::node::{
-    access::announce_departure,
+    access::{SecondCopy, announce_departure, wait_for_second_copy},
     admin::{describe_shard_loss, format_id, format_loss_warning, remove_unless_needed},
     context::NodeContext,
 };
@@ -61,6 +61,7 @@ impl PlanCommands {
         self.context.control.revoke_keys(revoked_ids).await.context(
             "this machine has not left, since it may be the only one that knows of a revocation; start the voters first",
         )?;
+        self.check_revocation_copy().await?;
         let id = self.context.get_id();
         let loss = describe_shard_loss(&self.context, id);
         let was_removed = self.context.get_view().is_removed;
@@ -103,6 +104,23 @@ impl PlanCommands {
         Ok(format!(
             "This machine has left the cluster. Delete {path} to free its disk space, or to join again.{warning}"
         ))
+    }
+
+    /// Fails if this node would leave without a commit, and may have the only disk with a committed revocation or removal.
+    async fn check_revocation_copy(&self) -> anyhow::Result<()> {
+        let view = self.context.get_view();
+        let has_revocation = view.access.keys.values().any(|record| record.is_revoked)
+            || view.nodes.values().any(|record| record.is_removed);
+        let is_sole_voter = view.voters.iter().eq([&self.context.get_id()]);
+        if has_revocation && is_sole_voter && self.owner.is_paused() {
+            ensure!(
+                wait_for_second_copy(&self.context).await.is_ok_and(|copy| copy != SecondCopy::MembersOff),
+                "this machine has not left, since it is the only voter and the others may lack a revocation or a removal; \
+                 start another member first. If all are gone for good, stop the node and delete {}",
+                self.context.data_directory.get_path().display()
+            );
+        }
+        Ok(())
     }
 
     /// Returns whether a leader has committed this node's removal. Only a paused node leaves without that, or with the

@@ -95,6 +95,23 @@ async fn machine_does_not_leave_with_an_uncommitted_revocation() -> Result<()> {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn only_voter_does_not_leave_with_the_only_copy_of_a_revocation() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    let endpoint = attach_key(&member.endpoint, &create_key(member, "Ana")?);
+    member.kill_process();
+    wait_until("the key is revoked", TIMEOUT, async || leader.run_cli(&["keys", "revoke", "Ana"])).await?;
+    leader.run_cli(&["pause"])?;
+    let message = leader.run_cli(&["leave"]).expect_err("only one disk has the revocation").to_string();
+    assert!(message.contains("has not left"), "{message}");
+    member.start_process()?;
+    wait_for_error_code(&endpoint, Some("key_revoked")).await?;
+    wait_until("the machine has left", TIMEOUT, async || leader.run_cli(&["leave"])).await?;
+    wait_for_error_code(&endpoint, Some("key_revoked")).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replaced_key_file_revokes_the_former_key_of_the_link() -> Result<()> {
     let mut cluster = start_loopback_cluster(2).await?;
     let [node, other] = cluster.nodes.get_disjoint_mut([0, 1])?;
