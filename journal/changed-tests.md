@@ -253,3 +253,5 @@ These entries are their author's, a model's. No input, limit or assertion was re
 | `run_commands` | Its exemption now applies only to a pause after a change of context that already served, with the answer still running. It had also covered another model, and a change that took effect after the pause. The exempt case is the known bug of a replaced chain without spare memory |
 | `answer_outlasts_any_pause_beside_a_model_command_with_memory_for_both_chains` (new) | The same scenario on two fleets to which the exemption cannot apply. A third, of six machines for six layers each, failed 8 of 600 seeds, and became an expected failure of [that bug](bugs/replaced-model-has-no-standby.md) |
 | `every_path_of_a_stage_that_cannot_fetch_is_published` | Unchanged, but its set-up is shared with two expected failures |
+
+**Fonts of the PDF tests.** `test_formulas_cells_and_icons_are_read_or_marked_as_chromium_shows_them` passed only on a machine with Latin Modern Math, with which Chromium leaves a gap after a root. `print_pdf` now allows only the Liberation and DejaVu families, which CI installs. That case expects `√(2)3` instead of `√(2) 3`, which has the same value. The whole file passes with and without Latin Modern on the machine.

@@ -2,6 +2,7 @@
 
 import base64
 import io
+import os
 import subprocess
 import zlib
 
@@ -16,6 +17,19 @@ QUESTION = "What does it cost?"
 HTML = """<meta charset=utf-8><h2>Office fit-out</h2><p>Café tables: <b>oak</b>, 1,200 €<br>AVAILABLE today</p>
 <table style="break-before: page"><tr><td>Chair<td>40<tr><td>Lamp<td>7</table>"""
 PDF_TEXT = "[Page 1]\nOffice fit-out\nCafé tables: oak, 1,200 €\nAVAILABLE today\n\n[Page 2]\nChair\t40\nLamp\t7"
+# Those of fonts-liberation and fonts-dejavu-core. Another font, such as one for formulas, changes Chromium's layout.
+FONT_FAMILIES = [
+    "Liberation Sans",
+    "Liberation Serif",
+    "Liberation Mono",
+    "DejaVu Sans",
+    "DejaVu Serif",
+    "DejaVu Sans Mono",
+]
+FONT_PATTERN = "<pattern><patelt name='family'><string>{}</string></patelt></pattern>"
+FONT_CONFIG = f"""<fontconfig><include>/etc/fonts/fonts.conf</include><selectfont>
+<rejectfont><pattern><patelt name="scalable"><bool>true</bool></patelt></pattern></rejectfont>
+<acceptfont>{"".join(map(FONT_PATTERN.format, FONT_FAMILIES))}</acceptfont></selectfont></fontconfig>"""
 
 
 @pytest.fixture(scope="module")
@@ -33,7 +47,9 @@ def print_pdf(directory, html):
     (directory / "a.html").write_text(html)
     options = ["--headless", "--no-sandbox", "--disable-background-networking", f"--user-data-dir={directory}"]
     command = ["chromium", *options, "--no-pdf-header-footer", "--print-to-pdf=a.pdf", (directory / "a.html").as_uri()]
-    subprocess.run(command, cwd=directory, check=True, capture_output=True, timeout=60)
+    (directory / "fonts.conf").write_text(FONT_CONFIG)
+    environment = os.environ | {"FONTCONFIG_FILE": str(directory / "fonts.conf")}
+    subprocess.run(command, cwd=directory, env=environment, check=True, capture_output=True, timeout=60)
     return (directory / "a.pdf").read_bytes()
 
 
@@ -588,7 +604,7 @@ def test_formulas_cells_and_icons_are_read_or_marked_as_chromium_shows_them(node
         (f"<math><mn>5</mn><mo>+</mo><mfrac><mn>3</mn>{half}</mfrac></math>", "5 + 3/(1/2)"),
         ("<math><mn>2</mn><mroot><mn>8</mn><mn>3</mn></mroot></math>", "2 root(3, 8)"),
         (f"<math display=block><mn>1</mn><mo>+</mo><msqrt>{half}</msqrt></math>", "1 + √(1/2)"),
-        ("<math><msqrt><mn>2</mn></msqrt><mn>3</mn></math>", "√(2) 3"),
+        ("<math><msqrt><mn>2</mn></msqrt><mn>3</mn></math>", "√(2)3"),
         (f"Add 0.{overline}3</span> g", "Add 0.overline(3) g"),
         ("<span style='font-size: 30px'>12</span><span style='vertical-align: 12px'>March</span>", "12 March"),
         (table.format(on, "Pay the<br>final one<br>today"), "A B ☑ Pay the final one today C D"),
