@@ -9,6 +9,7 @@ Status: partly fixed. Offline, or after an outage of over a minute, the snapshot
 **Cause.** The hub was awaited only if the cached files did not open as a model, and those files are optional.
 
 **Fix.** If the cache's file list names a JSON file or a template that a cached checkpoint lacks, the first use waits up to a minute for the hub.
+Another model-run tester found that it waited only after an HTTP status, and now it also does for a refused or closed connection (`first_use_of_a_partial_snapshot_awaits_a_hub_that_closes_its_connections`).
 
 **Not tried.** Refusing such a snapshot would end the offline use of caches that serve today, also of models that are selected already. Transformers opens them offline too. A cache without a file list does not show what it lacks.
 

@@ -40,6 +40,7 @@ use parking_lot::Mutex;
 use pin::{PinnedListing, RevisionPin};
 use relay::{CursorPool, RelayedFile};
 use remote_file::RemoteFile;
+use retry::FailureKind;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
@@ -117,24 +118,27 @@ impl Repository {
         revision: Option<&str>,
         quantization: Option<&str>,
     ) -> Result<Self> {
-        let mut repository = Self::pin_revision(cache, name, revision, Duration::ZERO)?;
+        let mut repository = Self::pin_revision(cache, HubClient::new(cache)?, name, revision, Duration::ZERO)?;
         if repository.commit_path.is_some() && repository.lacks_settings {
             let timeout = SETTINGS_OUTAGE_TIMEOUT.min(cache.hub_outage_timeout);
-            repository = Self::pin_revision(cache, name, revision, timeout)?;
+            let mut client = HubClient::new(cache)?;
+            client.listing_failure_kind = FailureKind::OUTAGE;
+            repository = Self::pin_revision(cache, client, name, revision, timeout)?;
         }
         if repository.is_snapshot && repository.read_unverified_model(quantization).is_err() {
-            return Self::pin_revision(cache, name, revision, cache.hub_outage_timeout);
+            return Self::pin_revision(cache, HubClient::new(cache)?, name, revision, cache.hub_outage_timeout);
         }
         Ok(repository)
     }
 
     fn pin_revision(
         cache: &ModelCache,
+        client: HubClient,
         name: &str,
         revision: Option<&str>,
         snapshot_timeout: Duration,
     ) -> Result<Self> {
-        let (client, revision) = (Arc::new(HubClient::new(cache)?), revision.unwrap_or("main"));
+        let (client, revision) = (Arc::new(client), revision.unwrap_or("main"));
         let directory = cache.directory.join("hub").join(name);
         let hugging_face_directory =
             cache.hugging_face_directory.as_ref().map(|cache| get_repository_directory(cache, name));

@@ -165,6 +165,18 @@ fn first_use_awaits_the_hub_only_for_a_listed_setting_that_the_cache_lacks() {
 }
 
 #[test]
+fn first_use_of_a_partial_snapshot_awaits_a_hub_that_closes_its_connections() {
+    let mut fixture = start_with_partial_snapshot("generation_config.json");
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    fixture.cache.hub_endpoint = format!("http://{}", listener.local_addr().unwrap());
+    fixture.cache.hub_outage_timeout = std::time::Duration::from_secs(5);
+    std::thread::spawn(move || listener.incoming().for_each(drop));
+    let start_time = std::time::Instant::now();
+    fixture.open_model("hf:owner/model").unwrap();
+    assert!(start_time.elapsed() >= fixture.cache.hub_outage_timeout);
+}
+
+#[test]
 fn later_use_of_a_partial_snapshot_does_not_await_the_hub() {
     let mut fixture = start_with_partial_snapshot("generation_config.json");
     fixture.cache.is_offline = true;
