@@ -364,6 +364,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 ## Stored pages were lost, shared or misnamed
 
 - [A request that ran during `cache clear` left its conversation in the cache](running-request-outlasts-cache-clear.md)
+- [`drain` and `leave` counted skipped pages as copied](drain-counts-skipped-pages.md)
 - [Models with a state recomputed answers and common prefixes](state-models-recompute-answers.md)
 - [A first stage that was absent during `cache clear` used its pages once more](absent-stage-uses-cleared-pages.md)
 - [Status called a standby ready while it got no pages](standby-ready-behind-stalled-disk.md)

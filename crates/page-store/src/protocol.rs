@@ -30,10 +30,11 @@ pub(crate) enum Request {
     Find(Vec<PageName>),
     /// Answered by a `Vec<Option<Authenticator>>`, followed by the ciphertext of each layer that has one.
     Read { name: PageName, layers: Vec<u32>, layer_bytes: usize },
-    /// Answered by a `Listing` of the changes since this connection's previous listing, which the sender has copied.
+    /// Answered by a `Listing` of the changes since this connection's previous listing, which the sender has handled.
     ListChanges { format_tag: FormatTag, layers: BTreeSet<u32>, purpose: CopyPurpose },
     /// Answered by `true` once the store has changed since this connection's previous listing, or by `false` before `IO_TIMEOUT`.
-    AwaitChange,
+    /// `is_complete` is false if the sender has skipped a listed file, or a listing was truncated.
+    AwaitChange { is_complete: bool },
     /// Answered by a `Listing` of all segments that have one of `layers`.
     ListSegments { format_tag: FormatTag, layers: BTreeSet<u32> },
 }

@@ -255,7 +255,7 @@ impl PageService {
             is_first_listing = false;
             sleep_until(poll_time).await;
             let wait_for_change = async {
-                while !client.send_request::<bool>(&Request::AwaitChange).await? {}
+                while !client.send_request::<bool>(&Request::AwaitChange { is_complete }).await? {}
                 io::Result::Ok(())
             };
             // A source that falls silent has either no answer left, or no path to this node.

@@ -9,14 +9,12 @@ use crate::{
     },
 };
 use layerpool_transport::{Connection, read_message, write_message};
+use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,
     convert::Infallible,
     io,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
-    },
+    sync::{Arc, Weak},
     time::Duration,
 };
 use tokio::{io::AsyncWriteExt, time::timeout};
@@ -26,9 +24,16 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// An idle follower exchanges one message in this time.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
 
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CopyProgress {
+    /// The revision of the index up to which the node has copied or skipped each file.
+    revision: u64,
+    has_skipped_files: bool,
+}
+
 impl PageService {
     pub(crate) async fn serve_connection(self: Arc<Self>, mut connection: Connection) -> io::Result<Infallible> {
-        let (mut listed_revision, mut copied_revision) = (0, None::<Arc<AtomicU64>>);
+        let (mut listed_revision, mut progress) = (0, None::<Arc<Mutex<CopyProgress>>>);
         loop {
             let (generation, request): (u64, Request) =
                 timeout(IDLE_TIMEOUT, read_message(&mut connection, MAX_MESSAGE_BYTES)).await??;
@@ -45,8 +50,11 @@ impl PageService {
                     Request::ListSegments { format_tag, layers } => {
                         write_message(&mut connection, &self.store.list_segments(format_tag, &layers)).await
                     }
-                    Request::AwaitChange => {
-                        copied_revision.iter().for_each(|revision| revision.store(listed_revision, Relaxed));
+                    Request::AwaitChange { is_complete } => {
+                        if let Some(progress) = &progress {
+                            *progress.lock() =
+                                CopyProgress { revision: listed_revision, has_skipped_files: !is_complete };
+                        }
                         let mut revisions = self.store.lock_index().watch_revision();
                         let change = revisions.wait_for(|&revision| revision != listed_revision);
                         let has_changed = timeout(CHANGE_TIMEOUT, change).await.is_ok();
@@ -54,9 +62,7 @@ impl PageService {
                     }
                     Request::ListChanges { format_tag, layers, purpose } => {
                         if purpose == CopyPurpose::Serving {
-                            copied_revision
-                                .get_or_insert_with(|| self.register_successor())
-                                .store(listed_revision, Relaxed);
+                            progress.get_or_insert_with(|| self.register_successor());
                         }
                         let listing = list_changes(&self.store, format_tag, &layers, &mut listed_revision);
                         write_message(&mut connection, &listing).await
@@ -67,20 +73,26 @@ impl PageService {
         }
     }
 
-    /// Waits until the nodes that now serve this node's layers have copied the pages that it has at this call.
-    pub async fn wait_until_copied(&self) {
-        let Some(revision) = self.run_blocking(|store| store.lock_index().get_revision()).await else { return };
-        let is_behind = |copied: Arc<AtomicU64>| copied.load(Relaxed) < revision;
-        while self.successor_revisions.lock().iter().filter_map(|copied| copied.upgrade()).any(is_behind) {
+    /// Waits until the nodes that now serve this node's layers have copied or skipped the pages that it has at this
+    /// call. Returns whether they have skipped none.
+    pub async fn wait_until_copied(&self) -> bool {
+        let Some(revision) = self.run_blocking(|store| store.lock_index().get_revision()).await else { return false };
+        loop {
+            let successors = Vec::from_iter(
+                self.successors.lock().iter().filter_map(Weak::upgrade).map(|progress| *progress.lock()),
+            );
+            if successors.iter().all(|progress| progress.revision >= revision) {
+                return successors.iter().all(|progress| !progress.has_skipped_files);
+            }
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     }
 
-    fn register_successor(&self) -> Arc<AtomicU64> {
-        let (revision, mut revisions) = (Arc::default(), self.successor_revisions.lock());
-        revisions.retain(|other| other.strong_count() > 0);
-        revisions.push(Arc::downgrade(&revision));
-        revision
+    fn register_successor(&self) -> Arc<Mutex<CopyProgress>> {
+        let (progress, mut successors) = (Arc::default(), self.successors.lock());
+        successors.retain(|other| other.strong_count() > 0);
+        successors.push(Arc::downgrade(&progress));
+        progress
     }
 
     async fn send_layers(

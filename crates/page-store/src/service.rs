@@ -4,6 +4,7 @@ use crate::{
     MissingBytes, PageStore,
     protocol::{PeerClient, Request},
     replication::Follower,
+    server::CopyProgress,
 };
 use layerpool_transport::{Service, Transport};
 use layerpool_types::{CacheHits, CacheStatus, LinkEstimate, NodeId};
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
     io,
-    sync::{Arc, Weak, atomic::AtomicU64},
+    sync::{Arc, Weak},
     time::{Duration, SystemTime},
 };
 use tokio::{
@@ -56,8 +57,8 @@ pub struct PageService {
     pub(crate) followers: Mutex<Vec<(Arc<Follower>, AbortOnDropHandle<()>)>>,
     /// When the replaced stages of each node stopped; `None` while they run.
     pub(crate) drain_end_times: Mutex<BTreeMap<NodeId, Option<Instant>>>,
-    /// For each connected node that serves layers of this store, the revision of the index that it has copied.
-    pub(crate) successor_revisions: Mutex<Vec<Weak<AtomicU64>>>,
+    /// For each connected node that serves layers of this store.
+    pub(crate) successors: Mutex<Vec<Weak<Mutex<CopyProgress>>>>,
 }
 
 impl PageService {
@@ -89,7 +90,7 @@ impl PageService {
             copy_permits: [Semaphore::new(1), Semaphore::new(1)],
             followers: Mutex::default(),
             drain_end_times: Mutex::default(),
-            successor_revisions: Mutex::default(),
+            successors: Mutex::default(),
         });
         runtime.spawn(service.clone().maintain_store());
         let server = service.clone();

@@ -291,6 +291,19 @@ async fn backup_copies_a_page_again_after_its_write_has_failed() {
 }
 
 #[tokio::test]
+async fn skipped_page_does_not_count_as_copied() {
+    let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
+    let services = [0, 1].map(|index| disks[index].start_service(&transports[index]));
+    disks[0].write_page(&derive_key(0), 0..4, 0);
+    disks[1].store.set_budget(FILE_BYTES);
+    services[1].set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Serving), (0..4).collect())].into());
+    wait_until(|| disks[1].has_page(0)).await;
+    assert!(services[0].wait_until_copied().await);
+    disks[0].write_page(&derive_key(1), 0..4, 100);
+    assert!(!services[0].wait_until_copied().await && !disks[1].has_page(1));
+}
+
+#[tokio::test]
 async fn node_with_a_full_disk_finds_and_reads_pages_on_earlier_holders() {
     let (transports, disks) = (create_loopback_cluster(3).await, [(); 3].map(|()| Disk::create_empty()));
     let services = [0, 1, 2].map(|index| disks[index].start_service(&transports[index]));

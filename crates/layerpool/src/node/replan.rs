@@ -29,6 +29,8 @@ const PROBLEM_TIMEOUT: Duration = Duration::from_secs(10);
 const PLAN_TIMEOUT: Duration = Duration::from_secs(40);
 /// How long a drained node waits for its successors to copy its KV pages, of which the most recent move first.
 const PAGE_COPY_TIMEOUT: Duration = Duration::from_secs(120);
+const UNCOPIED_PAGES_WARNING: &str = "\nWarning: the other machines have not stored all of this one's cached \
+    conversations. They compute the rest again once it is off.";
 
 pub struct PlanCommands {
     context: NodeContext,
@@ -69,13 +71,14 @@ impl PlanCommands {
     /// A drain that is not possible yet stays in force, and takes place when a machine with room arrives.
     pub(super) async fn drain_node(&self) -> anyhow::Result<String> {
         let is_cancelled = self.owner.start_drain();
-        self.wait_until_drained(&is_cancelled).await?;
+        let warning = self.wait_until_drained(&is_cancelled).await?;
         ensure!(!is_cancelled(), "`layerpool resume` cancelled the drain");
-        Ok("Drained. This machine holds no layers.".to_owned())
+        Ok(format!("Drained. This machine holds no layers.{warning}"))
     }
 
-    /// Returns once other nodes have this one's layers and KV pages, or once `is_cancelled`.
-    async fn wait_until_drained(&self, is_cancelled: impl Fn() -> bool) -> anyhow::Result<()> {
+    /// Returns once other nodes have this one's layers and KV pages, or once `is_cancelled`. The result is
+    /// `UNCOPIED_PAGES_WARNING` or empty.
+    async fn wait_until_drained(&self, is_cancelled: impl Fn() -> bool) -> anyhow::Result<&'static str> {
         ensure!(
             !(self.context.is_only_member() && self.owner.has_own_layers()),
             "the cluster has no other machine to take this one's layers"
@@ -89,11 +92,11 @@ impl PlanCommands {
         )
         .await
         .context("the other machines cannot take this one's added models now")?;
-        tokio::select! {
-            _ = tokio::time::timeout(PAGE_COPY_TIMEOUT, self.page_cache.pages.wait_until_copied()) => {}
-            () = wait_for_cancellation(&is_cancelled) => {}
-        }
-        Ok(())
+        let is_copied = tokio::select! {
+            result = tokio::time::timeout(PAGE_COPY_TIMEOUT, self.page_cache.pages.wait_until_copied()) => result == Ok(true),
+            () = wait_for_cancellation(&is_cancelled) => false,
+        };
+        Ok(if is_copied { "" } else { UNCOPIED_PAGES_WARNING })
     }
 
     /// The view in which the added models that have a stage here take the place of the default model.

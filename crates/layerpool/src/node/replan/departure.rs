@@ -54,7 +54,8 @@ impl PlanCommands {
         let _guard = self.leave_lock.lock().await;
         ensure!(!self.departure.initialized(), "this machine's node is exiting");
         let result = self.wait_until_drained(&is_cancelled).await;
-        result.context("cannot leave without stopping service (to leave regardless, pause first)")?;
+        let page_warning =
+            result.context("cannot leave without stopping service (to leave regardless, pause first)")?;
         // The removal ends this node's connections, so its requests finish first.
         let block = self.finish_requests_unless_cancelled(&is_cancelled).await?;
         let revoked_ids = Vec::from_iter(self.context.get_view().access.uncommitted_revocations.iter().copied());
@@ -67,7 +68,7 @@ impl PlanCommands {
         let was_removed = self.context.get_view().is_removed;
         let is_committed = self.owner.run_departure(self.commit_removal()).await?;
         // Another holder may have been removed meanwhile.
-        let mut warning = format_loss_warning(loss.or_else(|| describe_shard_loss(&self.context, id)));
+        let mut warning = format_loss_warning(loss.or_else(|| describe_shard_loss(&self.context, id))) + page_warning;
         let is_own_link = |record: &KeyRecord| matches!(record.kind, KeyKind::Link { node, .. } if node == id);
         let has_link =
             self.context.get_view().access.keys.values().any(|record| !record.is_revoked && is_own_link(record));

@@ -236,3 +236,34 @@ async fn stage_with_the_only_copy_is_indispensable_from_its_first_answer() -> Re
     assert_eq!(status["indispensable_nodes"], serde_json::json!(["node-0"]));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn drain_and_leave_warn_only_if_the_successor_has_skipped_pages() -> Result<()> {
+    for is_writable in [true, false] {
+        let testbed = Testbed::create_uniform(2, "200 MB", Isolation::Loopback)?;
+        let options = ClusterOptions::new(BINARY, "synthetic:micro,layers=4", 1, 512);
+        let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..2)?;
+        cluster.start_creator().await?;
+        let successor = cluster.nodes.remove(1);
+        cluster.wait_until_serving(TIMEOUT).await?;
+        let client = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT);
+        client.complete_request(create_single_turn_request(200, 1, 1)).await?;
+        if !is_writable {
+            // A file in place of the generation's directory makes each write of a page fail.
+            fs::create_dir_all(successor.data_directory.join("pages"))?;
+            fs::write(successor.data_directory.join("pages/0"), "")?;
+        }
+        cluster.nodes.push(successor);
+        cluster.start_remaining_nodes()?;
+        wait_for_all_shards(&cluster.nodes[1]).await?;
+        let check_command = |command| {
+            let output = cluster.nodes[0].run_cli(&[command])?;
+            ensure!(output.contains("have not stored all") != is_writable, "{command}: {output}");
+            Ok(())
+        };
+        // So small a model may load before the successor has asked for pages.
+        wait_until("drain reports the copy", TIMEOUT, async || check_command("drain")).await?;
+        check_command("leave")?;
+    }
+    Ok(())
+}

@@ -1,0 +1,17 @@
+# `drain` and `leave` counted skipped pages as copied
+
+Status: fixed.
+
+**Found by** a model's reading of the code.
+
+**How it showed.** If the machine that took the layers could not store their pages, both commands succeeded without a word of that. After `leave`, those conversations were computed again.
+
+**Cause.** A successor acknowledged a listing once it had handled each file, whether it had stored or skipped it. The command also dropped the result of its two minutes' wait.
+
+**Fix.** The acknowledgement says whether a file was skipped or a listing truncated. Both commands then warn, and also after their timeout.
+
+**Rejected.** Waiting for skipped pages would delay every drain and Ctrl-C by two minutes beside a successor with a small disk, which never gets room. Pages may be computed again, so the commands still succeed.
+
+**Cost.** One byte more in a message of the unreleased wire version 12.
+
+**Tests.** `drain_and_leave_warn_only_if_the_successor_has_skipped_pages` in crates/layerpool/tests/cluster/disks/copies.rs, and `skipped_page_does_not_count_as_copied` in crates/page-store/tests/store.rs.
