@@ -565,6 +565,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Added models lacked what the default model has
 
+- [A command that took an added model's memory failed its queued streams](displaced-model-fails-queued-streams.md)
 - [An added model's chain was removed with its streams when its shards no longer fitted the disk](added-chain-dropped-for-disk.md)
 - [`model add` behind a firewall replaced a serving model by one that nobody could fetch](added-model-behind-firewall.md)
 - [`model add` waited for ever once the quorum was lost](added-model-loads-without-quorum.md)

@@ -11,6 +11,7 @@ from test_embeddings import NAME, SENTENCE, download_model
 
 ADDED_SOURCE = "synthetic:micro,layers=95"
 ANSWER_TOKENS = 700
+QUEUED_STREAM_COUNT = 8
 
 
 @pytest.fixture
@@ -25,6 +26,12 @@ def nodes(tmp_path):
         yield node, host
 
 
+def limit_host_memory(node, host):
+    """The default model then fits the host only without the added one."""
+    members = node.fetch_json("/cluster/status")["members"]
+    host.run_command("memory", str(sum(member["assigned_bytes"] for member in members) * 9 // 10))
+
+
 def assert_stream_completes(node, run_event):
     expected_text = create_chat(node, "small", max_tokens=ANSWER_TOKENS).choices[0].message.content
     stream = create_chat(node, "small", max_tokens=ANSWER_TOKENS, stream=True)
@@ -37,10 +44,24 @@ def assert_stream_completes(node, run_event):
 def test_command_that_ends_the_chain_lets_its_stream_finish(nodes, command):
     node, host = nodes
     if command == "drain":
-        # The default model then fits the host only without the added one.
-        members = node.fetch_json("/cluster/status")["members"]
-        host.run_command("memory", str(sum(member["assigned_bytes"] for member in members) * 9 // 10))
+        limit_host_memory(node, host)
     assert_stream_completes(node, lambda: node.run_command(*command.split()))
+
+
+def test_handover_that_takes_the_models_memory_lets_its_queued_streams_finish(nodes):
+    def read_finish_reason(stream):
+        return [*stream][-1].choices[0].finish_reason
+
+    node, host = nodes
+    limit_host_memory(node, host)
+    with ThreadPoolExecutor(QUEUED_STREAM_COUNT) as executor:
+        # Each call returns once its request is in the chain's queue or has started.
+        options = {"max_tokens": ANSWER_TOKENS, "stream": True}
+        streams = [create_chat(node, "small", seed=seed, **options) for seed in range(QUEUED_STREAM_COUNT)]
+        finish_reasons = executor.map(read_finish_reason, streams)
+        assert "Paused" in node.run_command("pause", "--handover")
+        assert list(finish_reasons) == ["length"] * QUEUED_STREAM_COUNT
+    node.wait_for_added_model("waiting")
 
 
 def test_stream_outlasts_a_freeze_of_its_machine(nodes):

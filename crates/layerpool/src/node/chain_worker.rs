@@ -304,7 +304,7 @@ impl ChainWorker {
         let mut views = self.worker.context.control.watch_view();
         let (mut speed_ticks, mut speed_percent) =
             (self.worker.context.transport.get_clock().create_interval(SPEED_SAMPLE_INTERVAL), None);
-        let mut load = ChainUsage::default();
+        let (mut load, mut stage_phase, mut next_phase) = (ChainUsage::default(), None, None);
         self.phases.mark_changed();
         views.mark_changed();
         loop {
@@ -329,7 +329,7 @@ impl ChainWorker {
                 }
                 result = self.phases.changed() => {
                     result?;
-                    stages.iter().for_each(|(_, stage)| stage.set_phase(*self.phases.borrow()));
+                    next_phase = Some(*self.phases.borrow());
                 }
                 _ = speed_ticks.tick() => (speed_percent, load) = (self.sample_speed(stages), stages[0].1.watch_status().borrow().load),
                 (result, ..) = select_all(statuses.iter_mut().map(|status| status.changed().boxed())) => result?,
@@ -337,6 +337,16 @@ impl ChainWorker {
             }
             let current: Vec<_> =
                 stages.iter().zip(&statuses).map(|((index, _), status)| (*index, *status.borrow())).collect();
+            // A draining stage returns its queue to the routers, which would find no other chain.
+            let keeps_queue = (stage_phase, next_phase) == (Some(ChainPhase::Active), Some(ChainPhase::Draining))
+                && current
+                    .iter()
+                    .any(|(index, status)| *index == 0 && status.streams.is_some_and(|each| each.has_streams))
+                && self.is_displaced();
+            if let Some(phase) = next_phase.take_if(|_| !keeps_queue) {
+                stage_phase = Some(phase);
+                stages.iter().for_each(|(_, stage)| stage.set_phase(phase));
+            }
             let get_next_node = |index: usize| self.chain.stages[(index + 1) % self.chain.stages.len()].node;
             self.publish_report(ChainReport::Loaded {
                 is_linked: current.iter().all(|(_, status)| status.is_linked),
@@ -348,6 +358,15 @@ impl ChainWorker {
                 load,
             });
         }
+    }
+
+    /// Whether this chain belongs to an added model that is still selected, and whose chains all drain.
+    fn is_displaced(&self) -> bool {
+        self.worker.context.get_view().added_models.iter().any(|model| {
+            (model.workload.model, model.workload.context_tokens) == (self.chain.model, self.chain.context_tokens)
+                && model.chains.iter().any(|chain| chain.id == self.id)
+                && model.chains.iter().all(|chain| chain.phase == ChainPhase::Draining)
+        })
     }
 
     fn sample_speed(&self, stages: &[(usize, RunningStage)]) -> Option<u16> {
