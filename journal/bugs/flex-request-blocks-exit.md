@@ -12,4 +12,4 @@ Status: fixed. A remainder of G55.
 
 **Cost.** Those requests then compete with chats.
 
-**Test.** `promoted_flex_request_runs_beside_another_user` in crates/pipeline/tests/ring.
+**Test.** `promoted_flex_request_runs_beside_another_user` and `promoted_flex_request_outlasts_its_eviction_from_a_full_queue` in crates/pipeline/tests/ring.

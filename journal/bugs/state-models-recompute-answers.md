@@ -1,7 +1,8 @@
 # Models with a state recomputed answers and common prefixes
 
 Status: fixed unless a write is over 1 s late. For that, `follow_ups_continue_from_the_last_page_boundary_if_late_writes_miss_the_buffers` is an expected failure on mock stages.
-A test on real stages that blocked the page service's thread throughout a follow-up did not end within 30 s, which was not traced.
+A test on real stages that blocked the page service's thread throughout a follow-up did not end within 30 s. That thread runs the timeouts of reads, and never waits for the disk, so the test did not model a stalled disk.
+`follow_up_is_recomputed_while_all_disk_threads_of_a_stage_are_blocked` in crates/pipeline/tests/ring does, and passes without a change.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G73.
 

@@ -263,6 +263,36 @@ async fn promoted_flex_request_runs_beside_another_user() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn promoted_flex_request_outlasts_its_eviction_from_a_full_queue() {
+    let mut random = ChaCha8Rng::seed_from_u64(11);
+    let mut cluster = Cluster::start_limited_nodes("llama", Some(0), &mut random).await;
+    let chain = Arc::new(Chain { slot_count: 1, ..Chain::clone(&cluster.build_chain(1, &[(0, 0)])) });
+    let stages = cluster.start_chain(&chain);
+    let mut status = stages[0].watch_status();
+    status.wait_for(|status| status.is_linked).await.unwrap();
+    let (guard, blocker) = std::sync::mpsc::channel::<()>();
+    futures::FutureExt::now_or_never(cluster.compute_threads[0].run_task(move |_| blocker.recv()));
+    let request = make_request(&mut random, &[], 5, 1);
+    let mut streams = vec![cluster.submit_request(3, &request)];
+    streams[0].recv().await;
+    for _ in 0..127 {
+        streams.push(queue_request(&cluster, &request).await);
+    }
+    streams.push(queue_request(&cluster, &GenerationRequest { is_flex: true, ..request.clone() }).await);
+    cluster.routers[3].promote_flex_requests();
+    // The count omits flex requests.
+    let promotion = status.wait_for(|status| status.load.queued_count == 128);
+    tokio::time::timeout(Duration::from_secs(30), promotion).await.unwrap().unwrap();
+    // Another user's request evicts the newest of the full queue, which is the promoted one.
+    streams.push(queue_request(&cluster, &GenerationRequest { user_key: 7, ..request.clone() }).await);
+    drop(guard);
+    let expected = cluster.generate_expected(&request);
+    for outcome in futures::future::join_all(streams.into_iter().map(collect_outcome)).await {
+        assert_eq!(outcome.tokens, expected, "{:?}", outcome.end);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stream_fails_beside_a_chain_of_a_later_plan_or_of_another_history() {
     for (other_epoch, plan_epochs) in [(3, vec![2, 3]), (1, vec![1, 3])] {
         let mut random = ChaCha8Rng::seed_from_u64(3);

@@ -58,6 +58,36 @@ async fn pages_and_snapshots_that_are_reallocated_before_their_writes_are_stored
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn follow_up_is_recomputed_while_all_disk_threads_of_a_stage_are_blocked() {
+    for stalled_index in [0, 1] {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut cluster = Cluster::start_nodes("qwen35", &mut random).await;
+        let chain = cluster.build_chain(1, &[(0, 0), (1, 4)]);
+        let stages = cluster.start_chain(&chain);
+        let request = make_request(&mut random, &[], 100, 1);
+        collect_outcome(cluster.submit_request(0, &request)).await;
+        let key = cluster.wait_until_stored(&chain, &request.prompt[..64]).await;
+        cluster.wait_for_layers(&chain, key.derive_snapshot(), ModelProfile::locate_snapshot_layers).await;
+        drop(stages);
+        // The service has fewer disk threads than this, so no later operation starts.
+        let block_thread = |_| {
+            let (guard, blocker) = std::sync::mpsc::channel::<()>();
+            let service = cluster.page_services[stalled_index].clone();
+            tokio::spawn(async move { service.run_blocking(move |_| blocker.recv()).await });
+            guard
+        };
+        let _guards = Vec::from_iter((0..64).map(block_thread));
+        let service = &cluster.page_services[stalled_index];
+        while tokio::time::timeout(Duration::from_secs(1), service.run_blocking(|_| ())).await.is_ok() {}
+        let _stages = [0, 1].map(|stage_index| cluster.start_stage(&chain, stage_index));
+        let follow_up = make_request(&mut random, &request.prompt, 5, 5);
+        let outcome = collect_outcome(cluster.submit_request(0, &follow_up)).await;
+        assert!(outcome.wait_reasons.contains(&WaitReason::ReadingPages));
+        assert_eq!((outcome.cached_tokens, outcome.tokens), (0, cluster.generate_expected(&follow_up)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn stored_snapshots_serve_restarted_stages_and_other_cuts() {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let mut cluster = Cluster::start_nodes("qwen35moe", &mut random).await;
