@@ -14,5 +14,6 @@ that needs more fails with a retryable error. Only the tokenizer was unlimited.
 **Fix.** A stage applies [the check of a node without layers](tokenizer-of-node-without-layers.md) before it loads. The overhead holds every supported model's tokenizer, so those chains keep serving. With a larger one, the stage
 refuses the chain and names the missing size.
 
-**Test.** `full_stage_without_a_reservation_lacks_only_what_exceeds_the_overhead` in crates/layerpool/src/node/tokenizer_memory.rs, which runs no node, so no test covers the stage's call of that check.
+**Test.** `full_stage_without_a_reservation_lacks_only_what_exceeds_the_overhead` in crates/layerpool/src/node/tokenizer_memory.rs.
+`stage_without_a_reservation_refuses_its_chain_until_the_tokenizer_fits` in crates/layerpool/tests/cluster/model_sources.rs starts a node on such a chain, which 574afca planned.
 `chain_without_the_memory_of_its_tokenizer_may_not_serve` in crates/planner/tests/memory.rs is expected to fail.

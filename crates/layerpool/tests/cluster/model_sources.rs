@@ -410,3 +410,36 @@ async fn node_without_layers_serves_a_huge_tokenizer_within_the_overhead() {
     let anonymous_bytes = cluster.nodes[0].measure_resources().unwrap().anonymous_bytes;
     assert!(anonymous_bytes <= cluster.nodes[0].budget_bytes + 30_000_000, "{anonymous_bytes} bytes");
 }
+
+/// In the fixture, the release with wire version 8 has planned this model in 135.8 MB, without its tokenizer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stage_without_a_reservation_refuses_its_chain_until_the_tokenizer_fits() -> Result<()> {
+    let directory = tempfile::tempdir()?;
+    // The directory's name is part of the model's metadata.
+    let source = directory.path().join("vocabulary").display().to_string();
+    fs::create_dir(&source)?;
+    write_model_with_vocabulary(source.as_ref(), 720_896)?;
+    let (_testbed, mut cluster) = prepare_cluster(&source, 1, "142 MB")?;
+    let node = &mut cluster.nodes[0];
+    let fixture_path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/data-directory-4-vocabulary/.");
+    fs::create_dir_all(&node.data_directory)?;
+    layerpool_testbed::run_to_completion(
+        std::process::Command::new("cp").args(["-R", fixture_path]).arg(&node.data_directory),
+    )?;
+    let settings_path = node.data_directory.join("settings.json");
+    fs::write(&settings_path, fs::read_to_string(&settings_path)?.replace("MODEL_DIRECTORY", &source))?;
+    node.role_arguments.clear();
+    node.start_process()?;
+    let has_refused = async || {
+        let log = node.read_log()?;
+        let is_refusal =
+            |line: &str| line.contains("cannot load this node's layers") && line.contains("for the tokenizer");
+        anyhow::ensure!(log.lines().any(is_refusal), "{log}");
+        Ok(())
+    };
+    layerpool_testbed::wait_until("the stage refuses its chain", TIMEOUT / 3, has_refused).await?;
+    node.wait_for_api(TIMEOUT).await?;
+    node.run_cli(&["memory", "400MB"])?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    wait_for_tokenizer(&cluster).await
+}
