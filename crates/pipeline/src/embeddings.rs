@@ -175,7 +175,7 @@ mod tests {
     use super::*;
     use crate::Route;
     use layerpool_transport::testing::create_loopback_cluster;
-    use layerpool_types::{ContentHash, ModelBinding, ModelKey, ModelNameHash};
+    use layerpool_types::{ContentHash, ModelBinding, ModelKey, ModelNameHash, NodeId};
     use tokio::io::AsyncWriteExt;
 
     #[tokio::test]
@@ -190,6 +190,25 @@ mod tests {
             fetch_embeddings(&transports[0], table.subscribe(), name, 0, &[vec![1]]).await.unwrap_err();
             assert_eq!(start_time.elapsed().as_secs(), expected.as_secs());
         }
+    }
+
+    #[tokio::test]
+    #[should_panic(expected = "known bug embedding-requests-wait-wrongly")]
+    async fn request_that_reaches_no_listed_chain_waits_as_long_as_one_for_generation() {
+        let (transports, key) =
+            (create_loopback_cluster(1).await, ModelKey { hash: ContentHash([1; 32]), context_tokens: 8 });
+        let (chain, first_node) = (ChainId { epoch: 1, hash: key.hash }, NodeId([2; 32]));
+        let routes = vec![Route { chain, model: key, first_node, is_broken: false }];
+        let table = watch::Sender::new(RoutingTable { routes, ..RoutingTable::default() });
+        let name = ResolvedName { name: ModelNameHash::new("encoder"), binding: ModelBinding { key, is_added: true } };
+        tokio::time::pause();
+        let start_time = Instant::now();
+        fetch_embeddings(&transports[0], table.subscribe(), name, 0, &[vec![1]]).await.unwrap_err();
+        let duration = start_time.elapsed();
+        assert!(
+            duration <= UNAVAILABLE_TIMEOUT + SILENCE_TIMEOUT,
+            "known bug embedding-requests-wait-wrongly: the request failed after {duration:?}"
+        );
     }
 
     #[tokio::test]

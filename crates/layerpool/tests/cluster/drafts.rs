@@ -17,6 +17,14 @@ fn create_options() -> ClusterOptions {
     ClusterOptions::new(env!("CARGO_BIN_EXE_layerpool"), "synthetic:micro,layers=12", 2, 1024)
 }
 
+/// The first three of its four nodes have the stages.
+async fn start_drafting_cluster() -> Result<Cluster> {
+    let (testbed, mut options) = (Testbed::create_uniform(4, "200 MB", Isolation::Loopback)?, create_options());
+    let stages = Vec::from_iter((0..3).map(|index| (format!("node-{index}"), 4)));
+    options.creator_arguments.extend([testbed.write_placement(stages)?, format!("--draft={DRAFT_MODEL}")]);
+    Cluster::start_on_all_hosts(&testbed, &options).await
+}
+
 fn fetch_status(cluster: &Cluster) -> Result<Value> {
     Ok(serde_json::from_str(&cluster.nodes[0].run_cli(&["status", "--json"])?)?)
 }
@@ -47,10 +55,7 @@ async fn run_until_drafted(cluster: &Cluster, is_drafter: impl Fn(&Value) -> boo
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn draft_model_is_lost_replaced_and_removed_beside_one_chain_with_exact_output() -> Result<()> {
-    let (testbed, mut options) = (Testbed::create_uniform(4, "200 MB", Isolation::Loopback)?, create_options());
-    let stages = Vec::from_iter((0..3).map(|index| (format!("node-{index}"), 4)));
-    options.creator_arguments.extend([testbed.write_placement(stages)?, format!("--draft={DRAFT_MODEL}")]);
-    let mut cluster = Cluster::start_on_all_hosts(&testbed, &options).await?;
+    let mut cluster = start_drafting_cluster().await?;
     let chain_id = cluster.wait_until_serving(TIMEOUT).await?.chains[0].id.clone();
     let mut records = run_until_drafted(&cluster, |node| node == "node-3").await?;
 
@@ -67,7 +72,7 @@ async fn draft_model_is_lost_replaced_and_removed_beside_one_chain_with_exact_ou
     let directory = tempfile::tempdir()?;
     let path = directory.path().join("other.gguf").display().to_string();
     let arguments = ["model", "synth", "micro,layers=1", "--output", &path];
-    assert!(std::process::Command::new(&options.binary).args(arguments).output()?.status.success());
+    assert!(std::process::Command::new(&cluster.options.binary).args(arguments).output()?.status.success());
     let (mut bytes, token_texts) = (std::fs::read(&path)?, b"a\x01\0\0\0\0\0\0\0b");
     let offset = bytes.windows(token_texts.len()).position(|window| window == token_texts).unwrap();
     bytes.swap(offset, offset + token_texts.len() - 1);
@@ -76,5 +81,46 @@ async fn draft_model_is_lost_replaced_and_removed_beside_one_chain_with_exact_ou
     assert!(error.contains(&format!("cannot draft with {path}: its vocabulary differs")), "{error}");
 
     assert!(records.iter().flat_map(|record| &record.chains).all(|chain| chain.id == chain_id));
-    Reference::start_processes(&testbed, &create_options(), 2).await?.verify_records(&records).await
+    Reference::start_processes(&cluster.testbed, &create_options(), 2).await?.verify_records(&records).await
+}
+
+/// Stops the thread `compute` of the child process `process_id`, and no other, until the result is dropped.
+#[cfg(target_os = "linux")]
+fn stop_compute_thread(process_id: u32) -> Result<std::sync::mpsc::Sender<()>> {
+    use nix::{sys::ptrace, unistd::Pid};
+    let mut paths = std::fs::read_dir(format!("/proc/{process_id}/task"))?.flatten().map(|entry| entry.path());
+    let path = paths.find(|path| std::fs::read(path.join("comm")).is_ok_and(|name| name == b"compute\n")).unwrap();
+    let thread_id = Pid::from_raw(path.file_name().unwrap().to_string_lossy().parse()?);
+    // A running thread may hold a lock that the others need.
+    while !std::fs::read_to_string(path.join("status"))?.contains("State:\tS") {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let ((guard, blocker), (result_sender, result)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel());
+    // The end of the tracing thread detaches it.
+    std::thread::spawn(move || {
+        _ = result_sender
+            .send(ptrace::seize(thread_id, ptrace::Options::empty()).and_then(|()| ptrace::interrupt(thread_id)));
+        _ = blocker.recv();
+    });
+    result.recv()??;
+    Ok(guard)
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn draft_model_on_a_hung_compute_thread_moves() -> Result<()> {
+    let mut cluster = start_drafting_cluster().await?;
+    cluster.wait_until_serving(TIMEOUT).await?;
+    run_until_drafted(&cluster, |node| node == "node-3").await?;
+    let _guard = stop_compute_thread(cluster.nodes[3].get_process()?.get_id())?;
+    // The timeout starts with the next command to that thread.
+    let client = ChatClient::new(&cluster.nodes[0].endpoint, TIMEOUT);
+    let has_failed = async || {
+        assert_eq!(client.record_request(create_single_turn_request(150, 100, 1)).await.outcome, Outcome::Completed);
+        let log = cluster.nodes[3].read_log()?;
+        anyhow::ensure!(log.contains("cannot run the draft model: its computation has made no progress"), "{log}");
+        Ok(())
+    };
+    layerpool_testbed::wait_until("the drafter fails", TIMEOUT, has_failed).await?;
+    run_until_drafted(&cluster, |node| node != "node-3").await.map(drop)
 }
