@@ -25,6 +25,16 @@ Beside 20 busy processes on one core, a process got these shares in one run each
 
 So no priority that an unprivileged thread can have reaches 6% there, and a higher one takes more from the owner during loading. A session of its own applies to the whole process. A script that had started the node could then no longer end it with Ctrl-C or a signal to its group.
 
+**A failed attempt** called `setsid` at the start of `up`. A debug build served `synthetic:micro` on one core beside 20 busy loops of the starting session, twice for 10 s each. Nice 0 was set from outside:
+
+| | Nice 5 | Nice 0 | `setsid` |
+| --- | --- | --- | --- |
+| Chunks of the stream | 52, 57 | 154, 163 | 780, 670 |
+| The node's share of its and the loops' CPU time | 2.1%, 2.1% | 5.1%, 4.8% | 24%, 26% |
+
+It ends the starvation, but the whole node then took a quarter of the owner's core. The throttle does not cover its other threads, and their part was not measured. The node also left its process group, so neither Ctrl-C nor a signal to that group would reach it.
+And the call fails in a group's leader, which every command of an interactive shell is. It was not kept.
+
 **Cost.** Compute no longer has the lowest priority. What the throttle does not cover, namely loading, a job's first 250 ms and the rest of a running step, can take a quarter of a core from a program
 in the node's session. One run each on three cores, with three compute threads, gave these shares of the loops' CPU time, and in parentheses the tokens in 6 s:
 
