@@ -9,7 +9,7 @@ use super::{
     health::Health,
     paths::Paths,
     timer::Timer,
-    transition::{has_drain_ended, is_outage_final},
+    transition::{can_reactivate_any_chain, has_drain_ended, is_outage_final},
     verdict::{Verdict, Verdicts},
 };
 use crate::{
@@ -167,12 +167,13 @@ impl AddedModels {
     ) -> bool {
         let (verdict, state) = (self.get_verdict(added), &step.draft);
         let blocked_nodes = capacity.list_overflowing_nodes(&added.chain);
-        let has_serving_chain = state.statuses.iter_rows().any(|(_, status)| status.is_serving());
+        let can_serve = state.statuses.iter_rows().any(|(_, status)| status.is_serving())
+            || can_reactivate_any_chain(state, default_verdicts);
         let delays_service = state.list_chains().any(|(id, chain, status)| {
             let is_loaded =
                 |node| default_verdicts.get_verdict(&id).is_some_and(|verdict| verdict.observation.is_loaded(node));
             let is_urgent = match status.is_pending() {
-                true => status.is_pending_repair() || !has_serving_chain,
+                true => status.is_pending_repair() || !can_serve,
                 false => status.is_broken(),
             };
             is_urgent && chain.stages.iter().any(|stage| blocked_nodes.contains(&stage.node) && !is_loaded(&stage.node))

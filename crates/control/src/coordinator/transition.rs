@@ -8,7 +8,7 @@
 //! | `Active` | `Outgoing` | Its successor needs its memory, and can continue only the streams of newer plans |
 //! | `Active`, `Outgoing` | `Draining` | Its successors serve, or need its memory and can continue no stream |
 //! | `Draining` | `Outgoing` | Its streams keep new requests waiting |
-//! | `Draining` | `Active` | No pending chain is ready for its memory, or its streams need a standby first |
+//! | `Draining` | `Active` | No pending chain is ready for its memory, one waits for an added model, or its streams need a standby first |
 //! | A standby | `Draining` | The streams of a draining chain need it (`drain_takeover.rs`) |
 //! | Any | Removed | It is aborted or drained, or its streams move or have failed |
 
@@ -47,6 +47,13 @@ impl Subject<'_> {
         self.verdict.observation.streams.filter(|_| self.verdict.observation.is_linked)
     }
 
+    fn awaits_any_node(&self, nodes: &BTreeSet<NodeId>) -> bool {
+        self.chain
+            .stages
+            .iter()
+            .any(|stage| nodes.contains(&stage.node) && !self.verdict.observation.is_loaded(&stage.node))
+    }
+
     fn holds_any_node(&self, nodes: &BTreeSet<NodeId>) -> bool {
         self.chain.stages.iter().any(|stage| nodes.contains(&stage.node))
     }
@@ -82,7 +89,7 @@ pub(super) fn advance_chains(
         let is_memory_needed = subject.holds_any_node(&waiting_nodes);
         match subject.status.state {
             ChainState::Draining { start_ms, is_final } => {
-                advance_drain(step, verdicts, &subject, (start_ms, is_final), is_memory_needed);
+                advance_drain(step, verdicts, &subject, (start_ms, is_final), is_memory_needed, blocked_nodes);
             }
             _ => advance_superseded_chain(step, verdicts, &subject, is_memory_needed),
         }
@@ -256,6 +263,7 @@ fn advance_drain(
     subject: &Subject,
     (start_ms, is_final): (u64, bool),
     is_memory_needed: bool,
+    blocked_nodes: &BTreeSet<NodeId>,
 ) {
     let drain_age = step.get_age(start_ms);
     let has_lasted = |timer: Timer| drain_age >= timer.get_duration();
@@ -292,7 +300,8 @@ fn advance_drain(
     });
     let lacks_successor = has_lasted(Timer::FetchReactivationDelay)
         && pending.iter().all(|other| step.now >= other.verdict.fetched_time + Timer::FetchReactivationDelay);
-    if blocks_requests || lacks_successor {
+    let awaits_added_model = !is_memory_needed && pending.iter().any(|other| other.awaits_any_node(blocked_nodes));
+    if blocks_requests || lacks_successor || awaits_added_model {
         let epoch = subject.status.epoch;
         tracing::info!("a draining chain of plan {epoch} takes requests again, since its successor cannot load yet");
         step.draft.statuses.update_row(subject.id, |status| status.state = ChainState::Active);
@@ -424,6 +433,12 @@ fn has_standby(state: &State, Subject { id, chain, verdict, .. }: &Subject) -> b
     state.iter_open_listings().flat_map(list_standbys).any(|standby| {
         Some(standby.epoch) <= verdict.stream_epoch && !standby.stages.iter().any(|stage| is_lost(stage.node))
     })
+}
+
+/// Whether a draining chain can take requests again while its successor waits.
+pub(super) fn can_reactivate_any_chain(state: &State, verdicts: &Verdicts) -> bool {
+    let draining = list_subjects(state, verdicts, |status| status.get_phase() == ChainPhase::Draining);
+    draining.iter().any(|subject| subject.verdict.observation.is_linked && can_reactivate(state, subject))
 }
 
 /// Whether a draining chain has the served workload, no chain of the newest plan is active, and only pending chains

@@ -5,7 +5,7 @@ use crate::{
     simulation::{
         WIRED_LINK, World, build_workload,
         machine::{compute_budget_bytes, get_machine_index},
-        steps::{FAULTS, Fault, build_other_workload},
+        steps::{FAULTS, Fault, build_other_workload, build_shorter_workload},
     },
 };
 use layerpool_types::{Availability, ChainId, ChainPhase, DraftModel};
@@ -285,4 +285,42 @@ fn model_returns_after_a_pause_whose_report_precedes_its_gossip() {
         }
         world.wait_until(5, |world| find_serving_chain(world).is_some());
     }
+}
+
+/// Starts a change of context on machine 1, whose chain then drains for `drain_seconds`.
+fn start_default_drain(drain_seconds: u64) -> World {
+    let mut world = start_added_answer(&[12, 12]);
+    world.set_cpu_share(2, Some(1));
+    (world.request_time, world.answer_start_time) = (Duration::from_secs(drain_seconds), Some(world.now));
+    world.run_seconds(2);
+    world.select_workload(0, build_shorter_workload(1));
+    world.wait_until(10, |world| world.has_phase(ChainPhase::Draining));
+    world.run_seconds(1);
+    assert_eq!(world.list_phase_machines(ChainPhase::Pending), [1]);
+    world.request_time = Duration::from_secs(STREAM_SECONDS);
+    world
+}
+
+#[test]
+fn draining_default_chain_serves_again_while_a_second_command_waits_for_the_answer() {
+    let mut world = start_default_drain(40);
+    world.set_availability(1, Availability::Draining);
+    world.wait_until(10, |world| world.list_phase_machines(ChainPhase::Pending) == [2]);
+    world.wait_until(2, World::is_fully_serving);
+    assert_eq!(world.streams.failure_count, 0);
+    world.answer_start_time = None;
+    assert_answer_completes(&mut world);
+    world.wait_until(30, |world| world.has_all_slots() && world.list_stage_machines() == [2]);
+}
+
+#[test]
+#[should_panic(expected = "known bug second-command-ends-added-stream")]
+fn answer_outlasts_a_second_command_after_the_former_default_chain_has_ended() {
+    let mut world = start_default_drain(5);
+    world.load_time = Duration::from_secs(30);
+    world.wait_until(10, |world| !world.has_phase(ChainPhase::Draining));
+    world.set_availability(1, Availability::Draining);
+    world.wait_until(10, |world| world.list_phase_machines(ChainPhase::Pending) == [2]);
+    world.run_seconds(5);
+    assert!(!world.streams.added_chain_ids.is_empty(), "known bug second-command-ends-added-stream");
 }
