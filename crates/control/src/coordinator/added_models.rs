@@ -173,8 +173,9 @@ impl AddedModels {
             let is_loaded =
                 |node| default_verdicts.get_verdict(&id).is_some_and(|verdict| verdict.observation.is_loaded(node));
             let is_urgent = match status.is_pending() {
-                true => status.is_pending_repair() || !can_serve,
-                false => status.is_broken(),
+                true => status.is_pending_repair() || status.find_waiting_epoch().is_some() || !can_serve,
+                // The standby of a draining chain starts in an outage.
+                false => status.outage_start_ms.is_some(),
             };
             is_urgent && chain.stages.iter().any(|stage| blocked_nodes.contains(&stage.node) && !is_loaded(&stage.node))
         });

@@ -66,7 +66,7 @@ pub(super) fn take_over_drains(step: &mut Step, health: &Health, verdicts: &mut 
         let is_repairing = has_faulty_target || targets.iter().any(|(_, _, status)| status.is_pending_repair());
         let fault_age = step.now - verdict.fault_time.unwrap_or(step.now);
         let awaits_repair = has_faulty_target && fault_age < Timer::StandbyCommitTimeout.get_duration();
-        let full_nodes = list_full_nodes(step, id, &standby);
+        let full_nodes = list_full_nodes(step, id, &standby, &[]);
         if full_nodes.is_empty() && !awaits_repair {
             replace_chain(step, (id, status), standby, verdict);
             continue;
@@ -74,7 +74,7 @@ pub(super) fn take_over_drains(step: &mut Step, health: &Health, verdicts: &mut 
         let start_time = verdicts.reclamations.start_times.get(&id).copied().filter(|_| !is_repairing);
         let start_time = *reclamations.start_times.entry(id).or_insert(start_time.unwrap_or(step.now));
         let target_chains = Vec::from_iter(targets.iter().map(|(_, chain, _)| &***chain).chain([&standby]));
-        let is_planned = full_nodes.iter().all(|node| fits_node(step, &target_chains, *node));
+        let is_planned = full_nodes.iter().all(|node| fits_node(step, &target_chains, &[], *node));
         let may_wait = match has_faulty_target {
             true => awaits_repair,
             false => is_planned || step.now < start_time + Timer::ReclamationTimeout,
@@ -129,19 +129,30 @@ fn select_standby(step: &Step, health: &Health, (id, lost): (ChainId, &Chain), v
         Some(chain.epoch) <= verdict.stream_epoch
             && !state.is_in_service(chain)
             // Streams that can still advance take no risk.
-            && (!is_working || chain.slot_count >= lost.slot_count && has_stage_shards(step.members, chain))
+            && (!is_working
+                || chain.slot_count >= lost.slot_count
+                    && has_stage_shards(step.members, chain)
+                    && !displaces_added_model(step, id, chain))
             && chain.stages.iter().all(|stage| can_host(chain, &stage.node))
             && list_hops(&chain.stages)
                 .all(|(from, to)| !failed_paths.contains(&(from, to)) && !failed_paths.contains(&(to, from)))
     });
     standbys.min_by_key(|chain| {
-        let full_node_count = list_full_nodes(step, id, chain).len();
-        (full_node_count, !has_stage_shards(step.members, chain), Reverse(chain.slot_count))
+        let full_node_count = list_full_nodes(step, id, chain, &[]).len();
+        let lacks_shards = !has_stage_shards(step.members, chain);
+        (full_node_count, lacks_shards, Reverse(chain.slot_count), displaces_added_model(step, id, chain))
     })
 }
 
+/// Whether `standby` does not fit beside the stage of an added model, in place of the chain `lost_id`.
+fn displaces_added_model(step: &Step, lost_id: ChainId, standby: &Chain) -> bool {
+    let added_stages = Vec::from_iter(step.draft.iter_added_chains().flat_map(|added| &added.chain.stages));
+    let full_nodes = list_full_nodes(step, lost_id, standby, &added_stages);
+    added_stages.iter().any(|stage| full_nodes.contains(&stage.node))
+}
+
 /// The nodes on which `standby` does not fit in place of the chain `lost_id`, now or once the pending chains have loaded.
-fn list_full_nodes(step: &Step, lost_id: ChainId, standby: &Chain) -> BTreeSet<NodeId> {
+fn list_full_nodes(step: &Step, lost_id: ChainId, standby: &Chain, added_stages: &[&Stage]) -> BTreeSet<NodeId> {
     let list_chains = |is_included: fn(&ChainStatus) -> bool| {
         let others = step.draft.list_chains().filter(|(id, _, status)| *id != lost_id && is_included(status));
         Vec::from_iter(others.map(|(_, chain, _)| &**chain).chain([standby]))
@@ -152,19 +163,21 @@ fn list_full_nodes(step: &Step, lost_id: ChainId, standby: &Chain) -> BTreeSet<N
         status.is_target()
             && (!status.is_pending() || status.is_pending_repair() || status.find_waiting_epoch().is_some())
     });
-    let is_full = |node: &NodeId| !fits_node(step, &loaded, *node) || !fits_node(step, &awaited, *node);
+    let is_full =
+        |node: &NodeId| [&loaded, &awaited].iter().any(|chains| !fits_node(step, chains, added_stages, *node));
     standby.stages.iter().map(|stage| stage.node).filter(is_full).collect()
 }
 
-/// Whether the member `node` can run all of `chains`. After a change of context, they share their weights.
-fn fits_node(step: &Step, chains: &[&Chain], node: NodeId) -> bool {
+/// Whether the member `node` can run `chains` and `added_stages`. After a change of context, the former share their weights.
+fn fits_node(step: &Step, chains: &[&Chain], added_stages: &[&Stage], node: NodeId) -> bool {
     let workload =
         step.draft.get_served_workload().filter(|served| chains.last().is_some_and(|last| last.model == served.model));
     let byte_count = match workload {
         Some(workload) => compute_node_bytes(&workload.profile, chains, node),
         None => sum_assigned_bytes(chains.iter().flat_map(|chain| &chain.stages), node),
     };
-    byte_count <= get_usable_bytes(step.members[&node].facts.budget_bytes)
+    byte_count + sum_assigned_bytes(added_stages.iter().copied(), node)
+        <= get_usable_bytes(step.members[&node].facts.budget_bytes)
 }
 
 fn replace_chain(step: &mut Step, (lost_id, lost): (ChainId, &ChainStatus), standby: Chain, verdict: &Verdict) {

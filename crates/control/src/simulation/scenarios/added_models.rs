@@ -8,6 +8,7 @@ use crate::{
         steps::{FAULTS, Fault, build_other_workload, build_shorter_workload},
     },
 };
+use layerpool_planner::ForcedStage;
 use layerpool_types::{Availability, ChainId, ChainPhase, DraftModel};
 use std::{sync::Arc, time::Duration};
 
@@ -323,4 +324,42 @@ fn answer_outlasts_a_second_command_after_the_former_default_chain_has_ended() {
     world.wait_until(10, |world| world.list_phase_machines(ChainPhase::Pending) == [2]);
     world.run_seconds(5);
     assert!(!world.streams.added_chain_ids.is_empty(), "known bug second-command-ends-added-stream");
+}
+
+/// Returns once `workload` serves on machine 3, while an answer finishes on machine 1. Its standby needs the memory that
+/// the added model has on machine 2.
+fn replace_default_chain(workload: Workload) -> World {
+    let mut world = start_added_answer(&[12, 12, 0]);
+    (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
+    world.run_seconds(2);
+    world.machines[3].budget_bytes = compute_budget_bytes(12);
+    world.install_model_files(3);
+    let forced_placement = Some(vec![ForcedStage { node: "node-3".into(), layer_count: 12 }]);
+    world.select_workload(0, Workload { forced_placement, ..workload });
+    world.wait_until(30, |world| world.list_phase_machines(ChainPhase::Draining) == [1]);
+    world.wait_until(5, |world| world.list_phase_machines(ChainPhase::Active) == [3]);
+    assert_eq!(list_added_machines(&world), [2]);
+    world
+}
+
+#[test]
+fn drain_moves_no_working_answer_to_a_standby_that_needs_the_memory_of_an_added_model() {
+    let mut world = replace_default_chain(build_other_workload());
+    world.set_availability(1, Availability::Draining);
+    world.assert_throughout(200, World::is_answer_running);
+}
+
+#[test]
+fn standby_of_a_lost_draining_chain_takes_the_memory_of_an_added_model() {
+    for workload in [build_other_workload(), build_workload(0)] {
+        let mut world = replace_default_chain(workload);
+        world.start_fault(Fault::Kill, 1);
+        world.wait_until(20, |world| {
+            world
+                .streams
+                .running
+                .iter()
+                .any(|stream| world.streams.move_count > 0 && world.is_chain_linked(stream.chain_id))
+        });
+    }
 }
