@@ -80,9 +80,11 @@ impl AddedModels {
         let find_facts = |node: &NodeId| step.members.get(node).map(|member| &member.facts);
         let has_freed_memory =
             |node: &NodeId| find_facts(node).is_some_and(|facts| facts.availability.has_freed_memory());
+        // An attempt can outlast the exclusion, and the next one must not return to a machine that has failed before it.
+        let is_loading = chains.iter().any(|added| added.phase == ChainPhase::Pending);
         // A node's report of a pause can precede its gossip.
         failures.retain(|node, (time_ms, _)| {
-            step.get_age(*time_ms) < Timer::AddedModelExclusion.get_duration()
+            (is_loading || step.get_age(*time_ms) < Timer::AddedModelExclusion.get_duration())
                 && !has_freed_memory(node)
                 && !health.has_resumed(node)
         });

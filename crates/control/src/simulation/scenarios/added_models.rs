@@ -363,3 +363,20 @@ fn standby_of_a_lost_draining_chain_takes_the_memory_of_an_added_model() {
         });
     }
 }
+
+#[test]
+fn stalled_transfers_try_each_machine_before_any_again() {
+    let mut world = start_added_answer(&[12, 4, 4, 4]);
+    // The default model then gains nothing from these machines.
+    (2..5).for_each(|index| world.set_cpu_share(index, Some(1)));
+    (world.request_time, world.ticks_per_shard) = (Duration::ZERO, u32::MAX);
+    set_added_model(&mut world, Some(build_workload(ADDED_INDEX + 1)));
+    world.run_seconds(10);
+    let mut machines = Vec::new();
+    for _ in 0..3 {
+        machines.extend(list_added_machines(&world));
+        world.run_seconds(122);
+    }
+    machines.sort();
+    assert_eq!(machines, [2, 3, 4]);
+}
