@@ -591,6 +591,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [A second command ended an added model's stream](second-command-ends-added-stream.md)
 - [The standby of a draining chain could not load beside an added model](standby-awaits-added-model.md)
 - [An added model alternated between two stalled disks](added-model-alternates-between-stalled-disks.md)
+- [A second command ended the wait for a cut-off chain with exit status 0](second-command-skips-confirmation.md)
 - [An added model answered 503 although it could serve](added-model-refuses-requests.md)
 - [A removed machine kept its memory, and an added model's machine could sleep](removed-machine-keeps-memory.md)
 - [A request got 503 as `model set` took effect, or waited a minute for a paused machine](request-refused-during-model-set.md)

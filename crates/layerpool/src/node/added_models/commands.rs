@@ -164,7 +164,7 @@ async fn commit_selection(
     context.control.change_selection(SelectionChange::SetAddedModel(model.into())).await?;
     drop(command);
     let is_replaced = |view: &ControlView| find_revision(view, name_hash) != Some(start.revision);
-    ensure!(!is_replaced(&context.get_view()), "another command has removed or replaced {name}");
     wait_for_confirmation(context, notice_prefix, name_hash, is_affected, is_replaced).await?;
+    ensure!(!is_replaced(&context.get_view()), "another command has removed or replaced {name}");
     Ok(())
 }

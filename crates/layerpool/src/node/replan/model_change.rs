@@ -96,10 +96,8 @@ impl PlanCommands {
             describe_refusal(&workload)
         );
         capacity_result.with_context(|| describe_refusal(&workload))?;
-        // No chain serves before the first activation, and new options leave every name its model.
-        let view = self.context.get_view();
-        let selects_model = view.active_epoch > 0
-            && (opened.is_some() || view.workload.as_ref().is_some_and(|served| served.model != workload.model));
+        // No chain serves before the first activation. Afterwards, even new options may follow an unconfirmed change.
+        let has_served = self.context.get_view().active_epoch > 0;
         // A change that started later takes precedence, even if its source takes longer to read.
         self.model_changes.subscribe().wait_for(|ids| ids.last() == Some(&id)).await?;
 
@@ -123,7 +121,7 @@ impl PlanCommands {
             None if had_draft => format!("{outcome} It has no draft model."),
             None => outcome,
         };
-        Ok((outcome, selects_model.then_some(workload)))
+        Ok((outcome, has_served.then_some(workload)))
     }
 
     /// Waits until `selection` serves. A provisional one that cannot is withdrawn. `earlier_view` precedes its commit.

@@ -3,7 +3,7 @@
 use super::{TIMEOUT, check_answer};
 use anyhow::{Context, Result};
 use layerpool_testbed::{
-    Cluster, ClusterOptions, Isolation, Testbed, skip_unless_root, status::ClusterStatus, wait_until,
+    Cluster, ClusterOptions, Isolation, Node, Testbed, skip_unless_root, status::ClusterStatus, wait_until,
 };
 use std::{
     io,
@@ -63,6 +63,42 @@ async fn command_does_not_print_the_notice_of_another_that_waits() -> Result<()>
     let (_slow_process, mut lines) = start_addition(&path.display().to_string())?;
     let line = tokio::time::timeout(Duration::from_secs(8), lines.next_line()).await;
     assert!(line.is_err(), "{line:?}");
+    Ok(())
+}
+
+/// Starts a command, and returns it once it has printed that it waits for an absent machine.
+async fn start_waiting_command(node: &Node, arguments: &[&str]) -> Result<tokio::process::Child> {
+    let mut command = tokio::process::Command::from(node.create_cli_command(arguments));
+    let mut process = command.stderr(Stdio::piped()).kill_on_drop(true).spawn()?;
+    let mut lines = BufReader::new(process.stderr.as_mut().context("no standard error")?).lines();
+    let notice = tokio::time::timeout(TIMEOUT, lines.next_line()).await??;
+    assert!(notice.as_ref().is_some_and(|text| text.contains("cannot be reached")), "{arguments:?}: {notice:?}");
+    Ok(process)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn model_add_that_is_replaced_while_it_awaits_an_absent_chain_fails() -> Result<()> {
+    let (mut cluster, _) = start_voters(BINARY.as_ref(), [1_000_000, 165_000_000, 1_000_000]).await?;
+    cluster.nodes[1].pause_process()?;
+    let arguments = ["model", "add", "synthetic:micro,layers=2"];
+    let first = start_waiting_command(&cluster.nodes[0], &arguments).await?;
+    let _second = start_waiting_command(&cluster.nodes[2], &arguments).await?;
+    let output = tokio::time::timeout(TIMEOUT, first.wait_with_output()).await??;
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && error.contains("another command has removed or replaced"), "{output:?}");
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn change_of_options_awaits_an_absent_chain_of_the_former_model() -> Result<()> {
+    let (mut cluster, _) = start_voters(BINARY.as_ref(), [1_000_000, 165_000_000, 1_000_000]).await?;
+    cluster.nodes[1].pause_process()?;
+    cluster.nodes[2].run_cli(&["memory", "100MB"])?;
+    drop(start_waiting_command(&cluster.nodes[0], &["model", "set", "synthetic:micro"]).await?);
+    let command = start_waiting_command(&cluster.nodes[2], &["model", "set", "--context=128"]).await?;
+    cluster.nodes[1].resume_process()?;
+    let output = tokio::time::timeout(TIMEOUT, command.wait_with_output()).await??;
+    assert!(output.status.success(), "{output:?}");
     Ok(())
 }
 
