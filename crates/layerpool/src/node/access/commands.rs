@@ -26,10 +26,16 @@ impl AccessManager {
         self.commit_revocations().await.context("no key was created")?;
         let (kind, origin) = (KeyKind::Personal { name: name.into() }, KeyOrigin::Node(self.context.get_id()));
         let record = KeyRecord { kind, created_unix_seconds: get_unix_seconds(), is_revoked: false, origin };
-        let result = self.context.control.store_key(id, record).await;
+        // The revocation of an unknown key counts as a `share --stop`, so it is avoided if no leader answers at all.
+        let mut result = self.context.control.synchronize_view().await;
+        if result.is_ok() {
+            result = self.context.control.store_key(id, record).await;
+            if let Err(ControlError::Unavailable(_)) = result {
+                // A later commit would block the name with a key that nobody has.
+                self.context.control.enforce_revocations(vec![id]).await?;
+            }
+        }
         if let Err(ControlError::Unavailable(_)) = result {
-            // A later commit would block the name with a key that nobody has.
-            self.context.control.enforce_revocations(vec![id]).await?;
             bail!(ControlError::Unavailable("no key was created, since no leader with a quorum answered".into()));
         }
         result?;

@@ -194,6 +194,24 @@ async fn uncommitted_link_and_change_of_model_take_effect_after_the_migration() 
     ChatClient::new(&link, TIMEOUT).complete_request(create_single_turn_request(20, 4, 1)).await.map(drop)
 }
 
+/// `node-1` stays off, since its link has a fixed address.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn uncommitted_link_outlasts_a_key_creation_that_finds_no_leader() -> Result<()> {
+    let mut cluster = prepare_three_nodes(FIXTURE_DIRECTORY)?;
+    let [owner, _, member] = &mut cluster.nodes[..] else { unreachable!("there are three nodes") };
+    let address = Testbed::allocate_loopback_address();
+    fs::write(owner.data_directory.join("share-address"), address.to_string())?;
+    member.start_process()?;
+    member.wait_for_api(TIMEOUT).await?;
+    let message = member.run_cli(&["keys", "create", "Dana"]).expect_err("no quorum runs").to_string();
+    assert!(message.contains("no key was created"), "{message}");
+    wait_until("a node leads", TIMEOUT, async || member.run_cli(&["recover"])).await?;
+    member.run_cli(&["keys", "create", "Dana"])?;
+    owner.start_process()?;
+    let link = Endpoint { address, api_key: Some(read_fixture("node-0/api-key")?), ..owner.endpoint.clone() };
+    wait_until("the link serves", TIMEOUT, async || link.fetch_status().await.map(drop)).await
+}
+
 /// In `data-directory-1-pair`, the first release's `node-0` is the only voter, and `node-1` has shared a link.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn link_of_the_first_release_does_not_outlast_a_stop_that_its_machine_has_missed() -> Result<()> {
