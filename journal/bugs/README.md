@@ -601,6 +601,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 - [A PDF's shaded cells and the levels of its lists are not read](pdf-layout-not-read.md)
 - [A loss during the load of a longer context does not bring back the former one](moved-answers-confirm-context.md)
+- [`drain` waits for long answers while a change of model is pending](drain-awaits-answers-during-model-set.md)
 - [Scripted fault cases fail outside CI](scripted-cases-fail.md)
 - [A node built with MinGW fails its self-test](windows-self-test-fails.md)
 - [SmolVLM as GGUF reads no images](smolvlm-gguf-reads-no-images.md)

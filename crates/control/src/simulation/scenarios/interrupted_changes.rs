@@ -552,6 +552,21 @@ fn former_context_serves_after_a_loss_while_moved_answers_wait_for_a_longer_one(
 }
 
 #[test]
+#[should_panic(expected = "known bug drain-awaits-answers-during-model-set")]
+fn drain_moves_long_answers_to_a_standby_during_a_change_of_model() {
+    let mut world = World::start_with_copies(1, 4);
+    let target = world.find_target();
+    world.start_blocking_model_change();
+    world.wait_until(70, World::is_fully_serving);
+    world.set_availability(target, Availability::Draining);
+    assert!(has_usable_standby(&world));
+    let is_drained = |world: &World| !world.list_stage_machines().contains(&target);
+    let delay = world.run_until(Duration::from_secs(150), is_drained).unwrap();
+    assert!(world.is_answer_running());
+    assert!(delay.is_some(), "known bug drain-awaits-answers-during-model-set");
+}
+
+#[test]
 fn answer_of_25_minutes_outlasts_a_change_of_sessions_and_a_restart_with_one_plan() {
     assert_seeds_pass(12, |seed| {
         let mut world = World::start_with_copies(seed, 3);
