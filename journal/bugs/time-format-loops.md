@@ -8,8 +8,10 @@ Status: fixed.
 
 **Cause.** The format requires an offset, so the closing quote was masked. The model then preferred a digit to the offset each time, and the pattern had no bound.
 
-**Fix.** A fraction of a second has at most 9 digits, and a number in a `duration` at most 20, as other numbers do.
+**Fix.** A fraction of a second has at most 24 digits, and a number in a `duration` at most 20, as other numbers do.
 
-**Cost.** A time cannot be more precise than a nanosecond.
+**Regression, fixed.** The first bound was 9 digits. A model-run tester had SmolLM2 copy a time with 12, and the tenth was masked, so it wrote another UTC offset.
+
+**Cost.** A model that loops writes 24 zeros, which parsers with a limit of nanoseconds refuse.
 
 **Test.** `model_cannot_repeat_the_digits_of_a_time_without_end` in crates/chat/tests/chat/spellings.rs.

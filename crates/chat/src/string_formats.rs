@@ -9,8 +9,8 @@ const DATE: &str = concat!(
     r"((0[1-9]|1[0-2])-(0[1-9]|1\d|2[0-8])|(0[13-9]|1[0-2])-(29|30)|(0[13578]|1[02])-31)",
     r"|(\d\d(0[48]|[2468][048]|[13579][26])|(0[48]|[2468][048]|[13579][26])00)-02-29",
 );
-/// The digits of times and durations are bounded, so that a model cannot loop. Some parsers refuse more than nanoseconds.
-const TIME: &str = r"([01]\d|2[0-3]):[0-5]\d:([0-5]\d|60)(\.\d{1,9})?([Zz]|[+-]([01]\d|2[0-3]):[0-5]\d)";
+/// The digits of times and durations are bounded, so that a model cannot loop. No clock or printed float has more.
+const TIME: &str = r"([01]\d|2[0-3]):[0-5]\d:([0-5]\d|60)(\.\d{1,24})?([Zz]|[+-]([01]\d|2[0-3]):[0-5]\d)";
 const DATE_DURATION: &str = r"(\d+Y(\d+M(\d+D)?)?|\d+M(\d+D)?|\d+D)";
 const TIME_DURATION: &str = r"(T(\d+H(\d+M(\d+S)?)?|\d+M(\d+S)?|\d+S))";
 const HEX_DIGIT: &str = "[0-9A-Fa-f]";

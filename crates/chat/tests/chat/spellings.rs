@@ -419,7 +419,7 @@ fn february_29_needs_a_leap_year() {
 #[test]
 fn model_cannot_repeat_the_digits_of_a_time_without_end() {
     for (name, pattern, max_count) in
-        [("time", "08:15:00.@Z", 9), ("date-time", "2027-02-08T08:15:00.@+01:00", 9), ("duration", "P1DT@S", 20)]
+        [("time", "08:15:00.@Z", 24), ("date-time", "2027-02-08T08:15:00.@+01:00", 24), ("duration", "P1DT@S", 20)]
     {
         for digit_count in [1, max_count, max_count + 1] {
             let text = json!(pattern.replace('@', &"1".repeat(digit_count))).to_string();
