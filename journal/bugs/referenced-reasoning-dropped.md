@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** Every missing item gets 400 `item_not_found`, which names the remedy.
 
+Another model-run tester followed that remedy, `store: false`, and Vercel's SDK then dropped every reasoning item, since none had `encrypted_content`. An item that is not stored now has a constant there, which a node does not read.
+
 **Cost.** Such a tool loop fails after a restart unless `store` is false, as a conversation with an earlier answer already did.
 
 **Test.** `referenced_reasoning_reaches_the_prompt_or_is_refused` in crates/api/tests/http/protocols.rs.

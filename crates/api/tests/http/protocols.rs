@@ -137,6 +137,8 @@ async fn referenced_reasoning_reaches_the_prompt_or_is_refused() {
         let response = fixture.request_answer(RESPONSES_PATH, body, "<think>earlier</think>A").await;
         let item = read_json(response).await["output"][0].take();
         assert_eq!(item["type"], "reasoning");
+        // Without it, Vercel's SDK does not send an item that is not stored.
+        assert_eq!(item["encrypted_content"].is_string(), !stores);
         let mut body = json!({"input": [
             {"role": "user", "content": "Q"},
             {"type": "item_reference", "id": item["id"]},
@@ -146,6 +148,9 @@ async fn referenced_reasoning_reaches_the_prompt_or_is_refused() {
         if stores {
             assert!(fixture.start_job(RESPONSES_PATH, body).await.0.get_prompt_text().contains("earlier"));
         } else {
+            let mut whole_body = body.clone();
+            whole_body["input"][1] = item;
+            assert!(fixture.start_job(RESPONSES_PATH, whole_body).await.0.get_prompt_text().contains("earlier"));
             // The item is resolved first. This parameter makes the request fail even if that succeeds.
             body["max_output_tokens"] = "invalid".into();
             assert_eq!(post_json(&fixture, RESPONSES_PATH, &body).await["error"]["code"], "item_not_found");

@@ -187,6 +187,10 @@ impl ResponseEncoder {
                 json!({"type": "function_call", "call_id": id, "name": name, "arguments": text})
             }
         };
+        if matches!(kind, BlockKind::Reasoning) && self.item_cache.is_none() {
+            // Vercel's SDK drops an item that is not stored and lacks this field. The summary has the whole text.
+            item["encrypted_content"] = "unused".into();
+        }
         if let Some(namespace) = namespace {
             item["namespace"] = namespace.into();
         }
