@@ -11,6 +11,8 @@ Status: partly fixed. Offline, or after an outage of over a minute, the snapshot
 **Fix.** If the cache's file list names a JSON file or a template that a cached checkpoint lacks, the first use waits up to a minute for the hub.
 Another model-run tester found that it waited only after an HTTP status, and now it also does for a refused or closed connection (`first_use_of_a_partial_snapshot_awaits_a_hub_that_closes_its_connections`).
 
+The first tester also emptied a cached template, as a power failure can. Offline it failed its checksum, but was then "downloaded" with the size on disk, which needs no request. Such a download is now compared with the file list too (`file_list_of_the_hugging_face_cache_rejects_an_emptied_file_offline`).
+
 **Not tried.** Refusing such a snapshot would end the offline use of caches that serve today, also of models that are selected already. Transformers opens them offline too. A cache without a file list does not show what it lacks.
 
 **Cost.** With an unreachable hub and without `HF_HUB_OFFLINE`, that first use takes a minute longer, also if the missing file is unused.

@@ -88,6 +88,9 @@ impl HubFile {
             if checksum.is_none() {
                 tracing::warn!("the hub publishes no checksum for {}, so it cannot be verified", self.listed.name);
             }
+        } else if checksum.is_none() {
+            // The size may be that of a cached file that a power failure has emptied.
+            checksum = self.tree_checksum.clone();
         }
         Ok(Verifier::new(checksum, self.listed.size))
     }

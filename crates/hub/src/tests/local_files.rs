@@ -132,7 +132,7 @@ fn file_that_was_used_without_a_checksum_is_verified_once_the_hub_has_one() {
 /// Lists all of the fixture's files for the commit of `snapshot`, as recent versions of `hf download` do.
 fn write_file_list(fixture: &Fixture, snapshot: &Path) {
     let entries = fixture.files.iter().map(|(name, bytes)| {
-        let key = if name.ends_with(".json") { "blob_id" } else { "lfs_sha256" };
+        let key = if name.ends_with(".json") || name.ends_with(".jinja") { "blob_id" } else { "lfs_sha256" };
         let mut entry = serde_json::json!({"blob_id": "0".repeat(40)});
         entry[key] = compute_checksum(name, bytes).into();
         (name.clone(), entry)
@@ -204,6 +204,19 @@ fn file_list_of_the_hugging_face_cache_verifies_its_files_offline() {
         write_file_list(&fixture, &write_plain_snapshot(&fixture, &files));
         fixture.cache.is_offline = true;
         assert_eq!(fixture.open_model("hf:owner/model").is_err(), is_damaged);
+    }
+}
+
+#[test]
+fn file_list_of_the_hugging_face_cache_rejects_an_emptied_file_offline() {
+    for template in ["", "T"] {
+        let mut files = build_directory();
+        files.insert("chat_template.jinja".into(), template.into());
+        let mut fixture = Fixture::start_hub(files.clone());
+        files.insert("chat_template.jinja".into(), Vec::new());
+        write_file_list(&fixture, &write_plain_snapshot(&fixture, &files));
+        fixture.cache.is_offline = true;
+        assert_eq!(fixture.open_model("hf:owner/model").is_ok(), template.is_empty());
     }
 }
 
