@@ -255,3 +255,5 @@ These entries are their author's, a model's. No input, limit or assertion was re
 | `every_path_of_a_stage_that_cannot_fetch_is_published` | Unchanged, but its set-up is shared with two expected failures |
 
 **Fonts of the PDF tests.** `test_formulas_cells_and_icons_are_read_or_marked_as_chromium_shows_them` passed only on a machine with Latin Modern Math, with which Chromium leaves a gap after a root. `print_pdf` now allows only the Liberation and DejaVu families, which CI installs. That case expects `√(2)3` instead of `√(2) 3`, which has the same value. The whole file passes with and without Latin Modern on the machine.
+
+**Undone fixes of formats.** `test_white_text_that_inverts_its_backdrop_is_read` became an expected failure when its fix was undone. `model_cannot_repeat_the_digits_of_a_time_without_end` has the bound of 24 digits that replaced 9.

@@ -599,6 +599,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Open, and not grouped
 
+- [A comment on a hidden layer of a PDF is read](pdf-comment-on-hidden-layer.md)
 - [A PDF's shaded cells and the levels of its lists are not read](pdf-layout-not-read.md)
 - [A loss during the load of a longer context does not bring back the former one](moved-answers-confirm-context.md)
 - [`drain` waits for long answers while a change of model is pending](drain-awaits-answers-during-model-set.md)

@@ -1,6 +1,6 @@
 # The PDF reader did not interpret drawings
 
-Status: partly fixed. A check box of pixels has a marker and no state, and a small scan has a marker in place of a transcript that is ordinary text below it. Both need image recognition: a scan differs only in its pixels from a picture that hides the text. The selection of a printed list box has no marker, like [other shading](pdf-layout-not-read.md). Each has an expected failure.
+Status: partly fixed. A check box of pixels has a marker and no state, and a small scan has a marker in place of a transcript that is ordinary text below it. Both need image recognition: a scan differs only in its pixels from a picture that hides the text. The selection of a printed list box has no marker, like [other shading](pdf-layout-not-read.md). White text that inverts its backdrop is dropped. Each has an expected failure.
 
 **Found by** the author of earlier fixes, and a model-run tester. Known as the remainder of G32 and G33.
 
@@ -44,7 +44,7 @@ Status: partly fixed. A check box of pixels has a marker and no state, and a sma
 Another tester then found a regression: dark text on a white area above a fill of its color was dropped, if that area was translucent, stroked or narrower than the glyph. Any paint between the two now keeps the text. Headings also went to other columns if one column was empty and another had none, so a heading must now be centered between its column's edges.
 
 **Patterns and blending.** An image in a tiling pattern, as Chromium writes an SVG pattern or a repeated background, had no marker. A fill whose tile is larger than a symbol now counts as an image with transparency. Counting it as an opaque one also marked three of six gradients behind text, so a background with text above it has no marker unless it fills half of the page (`test_image_in_a_tiling_pattern_is_marked`).
-A model-run tester found that white text with `mix-blend-mode: difference`, which shows as black, was dropped. Only the glyph's own blend mode was read, and now also its group's (`test_white_text_that_inverts_its_backdrop_is_read`).
+A model-run tester found that white text with `mix-blend-mode: difference`, which shows as black, is dropped. Reading all white text of such a group was undone: another tester showed that it also read transparent text, and white text without paint from outside the group below it (`test_invisible_text_in_a_blended_group_is_omitted`). `test_white_text_that_inverts_its_backdrop_is_read` is the expected failure.
 
 **Cost.** Icons, logos and figures add markers, and squares and circles of diagrams can become symbols. A small scan whose transcript is ordinary text below it has a marker instead of that text, if the page has other text.
 

@@ -250,8 +250,7 @@ impl Device<'_> for GlyphCollector {
         // The glyphs of a Type 3 font can have colors of their own.
         let has_own_colors = run.glyphs().first().is_some_and(|glyph| matches!(**glyph, font::Glyph::Type3(_)));
         let is_invisible = matches!(mode, DrawMode::Invisible);
-        let is_colorless =
-            is_invisible || !has_own_colors && !self.areas.inverts_backdrop() && is_colorless(&properties);
+        let is_colorless = is_invisible || !has_own_colors && is_colorless(&properties);
         let may_match_backdrop = !has_own_colors && matches!(mode, DrawMode::Fill(_));
         let spacing = measure_letter_spacing(&glyphs);
         for glyph in glyphs {
@@ -364,7 +363,7 @@ impl Device<'_> for GlyphCollector {
     }
 
     fn push_transparency_group(&mut self, opacity: f32, mask: Option<SoftMask<'_>>, mode: BlendMode, _: bool, _: bool) {
-        self.areas.push_group(opacity == 1.0 && mask.is_none(), mode);
+        self.areas.push_group(opacity == 1.0 && mask.is_none() && mode == BlendMode::Normal);
     }
 
     fn pop_transparency_group(&mut self) {

@@ -75,8 +75,6 @@ struct Scope {
     bounds: Rect,
     /// An opaque fill covers all of itself that is inside `bounds`.
     is_opaque: bool,
-    /// White paint inverts what is below it.
-    inverts_backdrop: bool,
 }
 
 struct Backdrop {
@@ -98,7 +96,7 @@ pub struct PaintedAreas {
 impl PaintedAreas {
     pub fn new(page_bounds: Rect) -> Self {
         Self {
-            scopes: vec![Scope { bounds: page_bounds, is_opaque: true, inverts_backdrop: false }],
+            scopes: vec![Scope { bounds: page_bounds, is_opaque: true }],
             backdrops: Vec::new(),
             fill_bounds: HashMap::new(),
         }
@@ -109,20 +107,14 @@ impl PaintedAreas {
     }
 
     pub fn push_clip(&mut self, path: &BezPath) {
-        let scope = self.get_scope();
-        let bounds = scope.bounds.intersect(path.bounding_box());
-        self.scopes.push(Scope { bounds, is_opaque: scope.is_opaque && is_rectangle(path), ..scope });
+        let Scope { bounds, is_opaque } = self.get_scope();
+        let bounds = bounds.intersect(path.bounding_box());
+        self.scopes.push(Scope { bounds, is_opaque: is_opaque && is_rectangle(path) });
     }
 
-    pub fn push_group(&mut self, is_opaque: bool, mode: BlendMode) {
+    pub fn push_group(&mut self, is_opaque: bool) {
         let scope = self.get_scope();
-        let is_opaque = scope.is_opaque && is_opaque && mode == BlendMode::Normal;
-        let inverts_backdrop = scope.inverts_backdrop || matches!(mode, BlendMode::Difference | BlendMode::Exclusion);
-        self.scopes.push(Scope { is_opaque, inverts_backdrop, ..scope });
-    }
-
-    pub fn inverts_backdrop(&self) -> bool {
-        self.get_scope().inverts_backdrop
+        self.scopes.push(Scope { is_opaque: scope.is_opaque && is_opaque, ..scope });
     }
 
     pub fn pop_scope(&mut self) {
