@@ -899,6 +899,26 @@ def test_headings_after_a_merged_one_stay_above_their_values(node, tmp_path):
     assert extract_lines(node, print_pdf(tmp_path, html)) == expected
 
 
+def test_years_and_a_heading_without_values_keep_their_columns(node, tmp_path):
+    years = build_ruled_table(
+        "<th>Item<th>2026<th>2027", "<td>Chair<td align=right>120<td align=right>140", "<td>Lamp<td><td align=right>90"
+    )
+    expected = ["Item\t2026\t2027", "Chair\t120\t140", "Lamp\t\t90"]
+    assert extract_lines(node, print_pdf(tmp_path, years)) == expected
+    rows = ["<td>A<td>11<td>12<td><td>13", "<td>B<td>21<td>22<td><td>23"]
+    html = build_ruled_table("<th>Room<th colspan=2>Ana<th>Ben<th>Cy", *rows)
+    expected = ["Room\tAna\t\tBen\tCy", "A\t11\t12\t\t13", "B\t21\t22\t\t23"]
+    assert extract_lines(node, print_pdf(tmp_path, html)) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-values-leave-labels")
+def test_second_row_of_headings_stays_above_its_values(node, tmp_path):
+    headings = ["<th rowspan=2>Room<th colspan=2>Ana<th colspan=2>Ben", "<th>Plan<th>Real<th>Min<th>Max"]
+    html = build_ruled_table(*headings, "<td>A<td>11<td>12<td>13<td>14", "<td>B<td>15<td>16<td>17<td>18")
+    lines = extract_lines(node, print_pdf(tmp_path, html + "<style>td + td {text-align: right}</style>"))
+    assert lines[-3:-1] == ["\tPlan\tReal\tMin\tMax", "A\t11\t12\t13\t14"]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known bug pdf-comment-on-hidden-layer")
 def test_comment_on_a_hidden_layer_is_omitted(node):
     comment = b"<</Subtype/Text/Contents(Draft)/OC 6 0 R/Rect[200 697 250 712]>>"

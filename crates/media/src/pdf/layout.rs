@@ -21,6 +21,8 @@ const MAX_UNIT_LETTER_COUNT: usize = 3;
 const MAX_COLUMN_COUNT: usize = 64;
 /// Of a table whose headings do not overlap its columns.
 const MIN_HEADED_ROW_COUNT: usize = 3;
+/// Below a heading that may be merged.
+const MAX_PROBED_ROW_COUNT: usize = 8;
 const MAX_INDENTATION: usize = 80;
 
 /// Otherwise only gaps separate words, as in TeX's output.
@@ -106,6 +108,18 @@ pub struct Cell<'a> {
 }
 
 impl Cell<'_> {
+    /// Whether it is centered between vertical rules, and no other rule divides that column in `later_lines`.
+    fn heads_ruled_column(&self, later_lines: &[Line]) -> bool {
+        let Some(rules) = &self.glyphs[0].ruled_extent else { return false };
+        let tolerance = MAX_RULE_SHIFT * self.glyphs[0].font_size;
+        let is_inner = |edge: f64| (rules.start + tolerance..rules.end - tolerance).contains(&edge);
+        let later_glyphs = later_lines.iter().take(MAX_PROBED_ROW_COUNT).flatten();
+        (rules.start.midpoint(rules.end) - self.extent.start.midpoint(self.extent.end)).abs() < tolerance
+            && !later_glyphs
+                .filter_map(|glyph| glyph.ruled_extent.as_ref())
+                .any(|other| is_inner(other.start) || is_inner(other.end))
+    }
+
     /// It may have a unit, or be a dash that stands for zero.
     pub fn is_number(&self) -> bool {
         let count_glyphs = |is_counted: fn(char) -> bool| {
@@ -150,7 +164,10 @@ impl PageStyle {
     /// The columns that the cells of the leading `lines` form, and those cells.
     fn find_columns<'a>(&self, lines: &'a [Line]) -> Table<'a> {
         let (mut columns, mut rows) = (Vec::new(), Vec::new());
-        let headings = self.split_cells(&lines[0]).into_iter().filter(|cell| !cell.is_number());
+        let headings = self
+            .split_cells(&lines[0])
+            .into_iter()
+            .filter(|cell| !cell.is_number() || cell.heads_ruled_column(&lines[1..]));
         let mut ruled_columns = Vec::from_iter(headings.filter_map(|cell| cell.glyphs[0].ruled_extent.clone()));
         for (index, line) in lines.iter().enumerate() {
             let mut cells = self.split_cells(line);
@@ -195,9 +212,13 @@ impl PageStyle {
         let spans: Vec<_> = headings.iter().map(|cell| cell.glyphs[0].ruled_extent.clone()).collect::<Option<_>>()?;
         (spans.len() > 1 && spans.is_sorted_by(|left, right| left.end <= right.start) && is_next_row(first, second))
             .then_some(())?;
-        let (columns, mut rows) = self.find_columns(&lines[1..]);
+        let (mut columns, mut rows) = self.find_columns(&lines[1..]);
         let mut has_merged_cell = false;
         for (heading, span) in headings.iter_mut().zip(spans) {
+            // A heading may have no values.
+            if !columns.iter().any(|column| has_overlap(column, &span)) {
+                columns.insert(columns.partition_point(|column| column.start < span.start), heading.extent.clone());
+            }
             let mut own_columns = columns.iter().filter(|column| span.start <= column.start && column.end <= span.end);
             heading.extent = own_columns.next()?.clone();
             has_merged_cell |= own_columns.next().is_some();
