@@ -324,6 +324,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A full, slow or damaged disk was mishandled
 
+- [The default model's plans alternated between two stalled disks](plans-alternate-between-stalled-disks.md)
 - [The default disk budget rose beyond the disk, or not at all](default-budget-counts-unwritten-bytes.md)
 - [`leave` relied on a holder whose manifest file was gone](manifest-file-not-restored.md)
 - [A restored sole voter deleted the last copies of the selected model](restored-voter-evicts-model.md)

@@ -221,6 +221,12 @@ impl Health {
         *backoff = Some(Backoff { failure_count, delay, reason, failure_time: now });
     }
 
+    /// The nodes on which a plan last failed for `reason`, and none has activated since.
+    pub fn list_failed_nodes(&self, reason: &str) -> Vec<NodeId> {
+        let has_failed = |node: &NodeHealth| node.backoff.as_ref().is_some_and(|backoff| backoff.reason == reason);
+        self.nodes.iter().filter(|(_, node)| has_failed(node)).map(|(id, _)| *id).collect()
+    }
+
     pub fn record_activation(&mut self, id: NodeId) {
         self.nodes.entry(id).or_default().backoff = None;
     }

@@ -66,6 +66,9 @@ define_timers! {
     OwnHopTimeout = 40_000,
     /// A node that refused or stalled for a reason that its declared budgets do not show gets no layers for this long.
     RefusalExclusion = 30_000,
+    /// The same for a node whose last plan stalled, when a later one stalls elsewhere. It is shorter, so that without
+    /// other nodes they take turns.
+    EarlierStallExclusion = 15_000,
     /// Cluster clock. The same for one added model, whose failure excludes the node for no other model.
     AddedModelExclusion = 60_000,
     /// The delay of a plan that names a node on which the last two have failed.

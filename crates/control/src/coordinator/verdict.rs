@@ -416,6 +416,12 @@ impl Verdict {
                 health.exclude_node(step, *node, Timer::RefusalExclusion, Some(id), STALL_REASON.into());
                 step.update_policy(|policy, clock_ms| policy.record_node_failure(*node, clock_ms));
             }
+            // This attempt has outlasted their exclusions, and the next one should try other nodes first.
+            for node in health.list_failed_nodes(STALL_REASON) {
+                if !health.is_excluded(&node) && !observation.nodes.contains(&node) {
+                    health.exclude_node(step, node, Timer::EarlierStallExclusion, None, STALL_REASON.into());
+                }
+            }
         }
     }
 }

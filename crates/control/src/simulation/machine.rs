@@ -113,6 +113,8 @@ pub struct Machine {
     /// Every control state that was synced, oldest first.
     pub disks: Vec<DurableState>,
     pub is_disk_full: bool,
+    /// Its fetches of shards neither advance nor fail.
+    pub is_fetch_stalled: bool,
     /// Added to each write of the control state.
     pub write_delay: Duration,
     /// Only messages that fit one datagram reach or leave the machine.
@@ -148,6 +150,7 @@ impl Machine {
             link,
             disks: Vec::new(),
             is_disk_full: false,
+            is_fetch_stalled: false,
             write_delay: Duration::ZERO,
             drops_large_packets: false,
             shards: BTreeMap::new(),

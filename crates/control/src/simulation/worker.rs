@@ -137,7 +137,8 @@ impl World {
         let has_source = |key: &&ShardKey| {
             (0..self.machines.len()).any(|holder| has_shard(holder, **key) && self.can_connect(index, holder))
         };
-        let is_due = !self.machines[index].is_disk_full && self.tick_count.is_multiple_of(self.ticks_per_shard);
+        let is_due = !(self.machines[index].is_disk_full || self.machines[index].is_fetch_stalled)
+            && self.tick_count.is_multiple_of(self.ticks_per_shard);
         if let Some(key) = missing.iter().filter(|_| is_due).find(has_source) {
             self.machines[index].shards.entry(model).or_default().insert(*key);
             self.transfer_count += 1;

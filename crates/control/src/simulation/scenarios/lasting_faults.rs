@@ -300,3 +300,40 @@ fn full_disk_of_a_sole_voter_leaves_no_commit_to_the_other_members_disk() {
     world.start_process(0);
     world.wait_until(150, World::has_all_slots);
 }
+
+/// The machines 1 and 2 each hold the model, and their fetches stall. Returns during the second plan, which has only
+/// machine 2, since the first has stalled on machine 1. The further machines are small and slow.
+fn start_second_stalled_plan(seed: u64, small_machine_count: usize) -> World {
+    let layer_counts = [0, 12, 12].into_iter().chain(std::iter::repeat_n(5, small_machine_count));
+    let mut world = World::new(seed, &Vec::from_iter(layer_counts.map(|count| (count, WIRED_LINK))), None);
+    let machine_count = world.machines.len();
+    (1..3).for_each(|index| world.machines[index].is_fetch_stalled = true);
+    (2..machine_count).for_each(|index| world.set_availability(index, Availability::Paused));
+    world.run_seconds(100);
+    assert_eq!(world.list_stage_machines(), [1]);
+    world.set_availability(2, Availability::Available);
+    world.wait_until(40, |world| world.list_stage_machines() == [2]);
+    for index in 3..machine_count {
+        world.set_cpu_share(index, Some(10));
+        world.set_availability(index, Availability::Available);
+    }
+    world
+}
+
+#[test]
+fn plan_after_two_stalls_avoids_both_machines() {
+    assert_seeds_pass(5, |seed| {
+        start_second_stalled_plan(seed, 3).wait_until(135, World::is_fully_serving);
+        Ok(())
+    });
+}
+
+#[test]
+fn plan_after_two_stalls_returns_to_the_first_machine_without_another() {
+    assert_seeds_pass(5, |seed| {
+        let mut world = start_second_stalled_plan(seed, 0);
+        world.machines[1].is_fetch_stalled = false;
+        world.wait_until(150, World::is_fully_serving);
+        Ok(())
+    });
+}
