@@ -40,7 +40,7 @@ impl AddedModels {
         if models.is_empty() {
             return;
         }
-        let mut capacity = Capacity::new(step, health);
+        let mut capacity = Capacity::new(step, health, &default_verdicts.reclamations.added_model_bytes);
         // Existing chains go before new ones, and earlier models before later ones.
         for (_, model, placement) in &mut models {
             self.advance_phases(step, health, placement);

@@ -35,6 +35,8 @@ pub(super) struct Reclamations {
     pub reserved_bytes: BTreeMap<NodeId, u64>,
     /// The nodes on which they are not free yet.
     pub full_nodes: BTreeSet<NodeId>,
+    /// Added models drain to free these bytes, and only then do the streams of a working chain move.
+    pub added_model_bytes: BTreeMap<NodeId, u64>,
     /// The draining chains that stay in service, since the memory may soon be free.
     pub waiting_chain_ids: BTreeSet<ChainId>,
 }
@@ -67,7 +69,12 @@ pub(super) fn take_over_drains(step: &mut Step, health: &Health, verdicts: &mut 
         let fault_age = step.now - verdict.fault_time.unwrap_or(step.now);
         let awaits_repair = has_faulty_target && fault_age < Timer::StandbyCommitTimeout.get_duration();
         let full_nodes = list_full_nodes(step, id, &standby, &[]);
-        if full_nodes.is_empty() && !awaits_repair {
+        if verdict.observation.is_linked && displaces_added_model(step, id, &standby) {
+            for stage in standby.stages.iter().filter(|_| full_nodes.is_empty() && !has_faulty_target) {
+                *reclamations.added_model_bytes.entry(stage.node).or_default() += stage.memory.get_total_bytes();
+            }
+            continue;
+        } else if full_nodes.is_empty() && !awaits_repair {
             replace_chain(step, (id, status), standby, verdict);
             continue;
         }
@@ -131,8 +138,7 @@ fn select_standby(step: &Step, health: &Health, (id, lost): (ChainId, &Chain), v
             // Streams that can still advance take no risk.
             && (!is_working
                 || chain.slot_count >= lost.slot_count
-                    && has_stage_shards(step.members, chain)
-                    && !displaces_added_model(step, id, chain))
+                    && has_stage_shards(step.members, chain))
             && chain.stages.iter().all(|stage| can_host(chain, &stage.node))
             && list_hops(&chain.stages)
                 .all(|(from, to)| !failed_paths.contains(&(from, to)) && !failed_paths.contains(&(to, from)))
@@ -140,7 +146,8 @@ fn select_standby(step: &Step, health: &Health, (id, lost): (ChainId, &Chain), v
     standbys.min_by_key(|chain| {
         let full_node_count = list_full_nodes(step, id, chain, &[]).len();
         let lacks_shards = !has_stage_shards(step.members, chain);
-        (full_node_count, lacks_shards, Reverse(chain.slot_count), displaces_added_model(step, id, chain))
+        let is_displacing = displaces_added_model(step, id, chain);
+        (is_working && is_displacing, full_node_count, lacks_shards, Reverse(chain.slot_count), is_displacing)
     })
 }
 

@@ -30,7 +30,8 @@ pub(super) struct Capacity<'a> {
 }
 
 impl<'a> Capacity<'a> {
-    pub fn new(step: &'a Step<'a>, health: &Health) -> Self {
+    /// `reserved_bytes` are for a standby of the default model that is about to enter service.
+    pub fn new(step: &'a Step<'a>, health: &Health, reserved_bytes: &BTreeMap<NodeId, u64>) -> Self {
         let (state, mut stored_shards) = (&step.draft, list_stored_shards(&step.draft));
         let mut disk = PinnedDisk::new(state, step.members);
         state.drafters.iter_rows().for_each(|(node, drafter)| _ = disk.try_pin_drafter(node, drafter.model));
@@ -46,10 +47,11 @@ impl<'a> Capacity<'a> {
                 .map_or(0, |(workload, keys)| sum_shard_disk_bytes(&workload.profile, keys));
             let chain_bytes = default_nodes.contains(&node).then(|| compute_default_bytes(state, node, usable_bytes));
             let drafter_bytes = state.drafters.get_row(&node).map_or(0, |drafter| drafter.memory.get_total_bytes());
+            let standby_bytes = reserved_bytes.get(&node).copied().unwrap_or(0);
             let free_disk_bytes = disk.find_free_bytes(node).unwrap_or(u64::MAX);
             let vacancy = Vacancy {
                 node,
-                memory_bytes: usable_bytes.saturating_sub(chain_bytes.unwrap_or(0) + drafter_bytes),
+                memory_bytes: usable_bytes.saturating_sub(chain_bytes.unwrap_or(0) + drafter_bytes + standby_bytes),
                 disk_bytes: facts.disk_budget_bytes.saturating_sub(stored_bytes).min(free_disk_bytes),
                 runs_default_model: chain_bytes.is_some() || drafter_bytes > 0,
                 bytes_per_second: facts.compute_available_speed().map_or(0, |speed| speed.read_bytes_per_second),

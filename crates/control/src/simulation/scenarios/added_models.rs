@@ -350,6 +350,19 @@ fn drain_moves_no_working_answer_to_a_standby_that_needs_the_memory_of_an_added_
 }
 
 #[test]
+fn drain_moves_answers_to_a_standby_once_the_added_model_has_finished_its_own() {
+    for added_seconds in [0, 100] {
+        let mut world = replace_default_chain(build_other_workload());
+        world.request_time = Duration::from_secs(added_seconds);
+        world.set_availability(1, Availability::Draining);
+        world.assert_throughout(55 + added_seconds, World::is_answer_running);
+        world.wait_until(10, |world| !world.list_stage_machines().contains(&1));
+        world.request_time = Duration::from_secs(600);
+        world.wait_until(5, |world| world.streams.move_count == 1 && world.is_answer_running());
+    }
+}
+
+#[test]
 fn standby_of_a_lost_draining_chain_takes_the_memory_of_an_added_model() {
     for workload in [build_other_workload(), build_workload(0)] {
         let mut world = replace_default_chain(workload);
