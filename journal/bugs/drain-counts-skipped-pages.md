@@ -10,8 +10,10 @@ Status: fixed.
 
 **Fix.** The acknowledgement says whether a file was skipped or a listing truncated. Both commands then warn, and also after their timeout.
 
+A model-run tester of that fix froze the successor's disk. Its idle connection was closed just before the timeout, and an absent successor counted as complete. One whose last connection ended during a copy now causes the warning too.
+
 **Rejected.** Waiting for skipped pages would delay every drain and Ctrl-C by two minutes beside a successor with a small disk, which never gets room. Pages may be computed again, so the commands still succeed.
 
-**Cost.** One byte more in a message of the unreleased wire version 12.
+**Cost.** One byte more in a message of the unreleased wire version 12. A successor whose plan was aborted during a copy causes a needless warning, until it connects again or the source restarts.
 
-**Tests.** `drain_and_leave_warn_only_if_the_successor_has_skipped_pages` in crates/layerpool/tests/cluster/disks/copies.rs, and `skipped_page_does_not_count_as_copied` in crates/page-store/tests/store.rs.
+**Tests.** `drain_and_leave_warn_only_if_the_successor_has_skipped_pages` in crates/layerpool/tests/cluster/disks/copies.rs, and `skipped_page_does_not_count_as_copied` and `pages_do_not_count_as_copied_if_the_successor_disconnects_during_a_copy` in crates/page-store/tests/store.rs.

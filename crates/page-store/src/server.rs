@@ -9,14 +9,9 @@ use crate::{
     },
 };
 use layerpool_transport::{Connection, read_message, write_message};
+use layerpool_types::NodeId;
 use parking_lot::Mutex;
-use std::{
-    collections::BTreeSet,
-    convert::Infallible,
-    io,
-    sync::{Arc, Weak},
-    time::Duration,
-};
+use std::{collections::BTreeSet, convert::Infallible, io, sync::Arc, time::Duration};
 use tokio::{io::AsyncWriteExt, time::timeout};
 
 /// Above the pause of a slow link between two reads.
@@ -29,6 +24,8 @@ pub(crate) struct CopyProgress {
     /// The revision of the index up to which the node has copied or skipped each file.
     revision: u64,
     has_skipped_files: bool,
+    /// It has not acknowledged its latest listing.
+    is_copying: bool,
 }
 
 impl PageService {
@@ -52,8 +49,11 @@ impl PageService {
                     }
                     Request::AwaitChange { is_complete } => {
                         if let Some(progress) = &progress {
-                            *progress.lock() =
-                                CopyProgress { revision: listed_revision, has_skipped_files: !is_complete };
+                            *progress.lock() = CopyProgress {
+                                revision: listed_revision,
+                                has_skipped_files: !is_complete,
+                                is_copying: false,
+                            };
                         }
                         let mut revisions = self.store.lock_index().watch_revision();
                         let change = revisions.wait_for(|&revision| revision != listed_revision);
@@ -62,7 +62,10 @@ impl PageService {
                     }
                     Request::ListChanges { format_tag, layers, purpose } => {
                         if purpose == CopyPurpose::Serving {
-                            progress.get_or_insert_with(|| self.register_successor());
+                            progress
+                                .get_or_insert_with(|| self.register_successor(connection.get_peer()))
+                                .lock()
+                                .is_copying = true;
                         }
                         let listing = list_changes(&self.store, format_tag, &layers, &mut listed_revision);
                         write_message(&mut connection, &listing).await
@@ -74,24 +77,27 @@ impl PageService {
     }
 
     /// Waits until the nodes that now serve this node's layers have copied or skipped the pages that it has at this
-    /// call. Returns whether they have skipped none.
+    /// call. Returns false if one has skipped a page, or its last connection has ended during a copy.
     pub async fn wait_until_copied(&self) -> bool {
         let Some(revision) = self.run_blocking(|store| store.lock_index().get_revision()).await else { return false };
         loop {
-            let successors = Vec::from_iter(
-                self.successors.lock().iter().filter_map(Weak::upgrade).map(|progress| *progress.lock()),
-            );
-            if successors.iter().all(|progress| progress.revision >= revision) {
-                return successors.iter().all(|progress| !progress.has_skipped_files);
+            let (mut is_pending, mut is_complete) = (false, true);
+            for entry in self.successors.lock().values() {
+                let (progress, is_connected) = (*entry.lock(), Arc::strong_count(entry) > 1);
+                is_pending |= is_connected && progress.revision < revision;
+                is_complete &= if is_connected { !progress.has_skipped_files } else { !progress.is_copying };
+            }
+            if !is_pending {
+                return is_complete;
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
         }
     }
 
-    fn register_successor(&self) -> Arc<Mutex<CopyProgress>> {
-        let (progress, mut successors) = (Arc::default(), self.successors.lock());
-        successors.retain(|other| other.strong_count() > 0);
-        successors.push(Arc::downgrade(&progress));
+    /// Replaces the entry of an earlier connection of `node`.
+    fn register_successor(&self, node: NodeId) -> Arc<Mutex<CopyProgress>> {
+        let progress = Arc::<Mutex<CopyProgress>>::default();
+        self.successors.lock().insert(node, progress.clone());
         progress
     }
 

@@ -57,8 +57,8 @@ pub struct PageService {
     pub(crate) followers: Mutex<Vec<(Arc<Follower>, AbortOnDropHandle<()>)>>,
     /// When the replaced stages of each node stopped; `None` while they run.
     pub(crate) drain_end_times: Mutex<BTreeMap<NodeId, Option<Instant>>>,
-    /// For each connected node that serves layers of this store.
-    pub(crate) successors: Mutex<Vec<Weak<Mutex<CopyProgress>>>>,
+    /// For each node that has served layers of this store. An open connection holds a second reference.
+    pub(crate) successors: Mutex<BTreeMap<NodeId, Arc<Mutex<CopyProgress>>>>,
 }
 
 impl PageService {

@@ -304,6 +304,19 @@ async fn skipped_page_does_not_count_as_copied() {
 }
 
 #[tokio::test]
+async fn pages_do_not_count_as_copied_if_the_successor_disconnects_during_a_copy() {
+    let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
+    let source = disks[0].start_service(&transports[0]);
+    // At this rate, the pages take minutes.
+    let successor = disks[1].start_service_at_rate(&transports[1], 1_000_000);
+    (0..2000).for_each(|token| disks[0].write_page(&derive_key(token), 0..4, 0));
+    successor.set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Serving), (0..4).collect())].into());
+    wait_until(|| disks[1].store.get_status().stored_bytes > 0).await;
+    successor.set_sources(FORMAT, PageSources::new());
+    assert!(!source.wait_until_copied().await);
+}
+
+#[tokio::test]
 async fn node_with_a_full_disk_finds_and_reads_pages_on_earlier_holders() {
     let (transports, disks) = (create_loopback_cluster(3).await, [(); 3].map(|()| Disk::create_empty()));
     let services = [0, 1, 2].map(|index| disks[index].start_service(&transports[index]));
