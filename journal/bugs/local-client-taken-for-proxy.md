@@ -13,7 +13,7 @@ Status: partly fixed. A regression of [the check for proxies](plain-http.md).
 **Second fix.** The kernel also reports when each socket last received data. A proxy receives a request before it relays it, so a remote connection no longer counts if it has been idle since 10 s before
 the client's connection began. That covers keep-alive connections and open web sockets.
 
-**What remains.** A busy server or `ssh` in the client's own group, such as one in the same terminal, still has that effect. Nothing that the node may read tells the two from a proxy, and admitting them would admit that proxy's clients.
+**What remains.** A busy server in the client's own group, such as one in the same terminal, still has that effect. So has any download there beside an idle `ssh`, as a model-run tester showed. That also hit clients that the node can inspect, which are now exempt. Nothing that the node may read tells the two from a proxy, and admitting them would admit that proxy's clients.
 
 **Cost.** A proxy of another account whose listener systemd has opened is not recognized, unless it has a service's account. Nor is one that holds a request for over 10 s before it connects.
 

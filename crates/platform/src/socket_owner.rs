@@ -61,7 +61,9 @@ mod linux {
         }
         let may_be_relay = client.cgroup_id.is_some_and(|id| relays.hidden_owners.contains(&(client.user_id, id)));
         drop(scan);
-        may_be_relay && list_connections().iter().any(|socket| may_be_origin(socket, client, accept_time))
+        may_be_relay
+            && list_connections().iter().any(|socket| may_be_origin(socket, client, accept_time))
+            && !list_process_directories().any(|directory| list_socket_inodes(&directory).contains(&client.inode))
     }
 
     /// Whether a request of `client` may have arrived on `socket`, if the processes of both cannot be inspected.

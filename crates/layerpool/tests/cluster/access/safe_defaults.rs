@@ -124,6 +124,10 @@ fn check_ssh_tunnel(cluster: &Cluster) -> Result<()> {
         let status_code = run_to_completion(testbed.create_command(0, program).args(["-c", &script]))?;
         assert_eq!(status_code.trim(), expected, "{name}");
     }
+    // Either node can inspect this client, which runs beside an idle relay.
+    let mut command = testbed.create_command(0, node.host_directory.join("ssh"));
+    command.args(["-c", "setpriv --bounding-set=-sys_ptrace /bin/bash -c \"$0\"; true", &script]);
+    assert_eq!(run_to_completion(&mut command)?.trim(), "200");
     Ok(())
 }
 
