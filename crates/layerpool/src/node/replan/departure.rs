@@ -113,7 +113,7 @@ impl PlanCommands {
         let has_revocation = view.access.keys.values().any(|record| record.is_revoked)
             || view.nodes.values().any(|record| record.is_removed);
         let is_sole_voter = view.voters.iter().eq([&self.context.get_id()]);
-        if has_revocation && is_sole_voter && self.owner.is_paused() {
+        if has_revocation && is_sole_voter && !view.is_removed && self.owner.is_paused() {
             ensure!(
                 wait_for_second_copy(&self.context).await.is_ok_and(|copy| copy != SecondCopy::MembersOff),
                 "this machine has not left, since it is the only voter and the others may lack a revocation or a removal; \

@@ -112,6 +112,45 @@ async fn only_voter_does_not_leave_with_the_only_copy_of_a_revocation() -> Resul
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn former_only_voter_leaves_after_its_removal() -> Result<()> {
+    let mut cluster = start_loopback_cluster(2).await?;
+    let indices = find_pair_roles(&cluster).await?;
+    let [leader, member] = cluster.nodes.get_disjoint_mut(indices)?;
+    create_key(leader, "Ana")?;
+    leader.run_cli(&["keys", "revoke", "Ana"])?;
+    leader.run_cli(&["pause"])?;
+    leader.kill_process();
+    wait_until("the member leads", TIMEOUT, async || member.run_cli(&["recover"])).await?;
+    member.run_cli(&["remove", "--force", &leader.name])?;
+    leader.start_process()?;
+    let is_removed = async || {
+        let status = leader.endpoint.fetch_status().await?;
+        ensure!(status.explanation.contains("was removed"), "{}", status.explanation);
+        Ok(())
+    };
+    wait_until("the machine knows of its removal", TIMEOUT, is_removed).await?;
+    leader.run_cli(&["leave"]).map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known bug sole-voter-leaves-with-revocation")]
+async fn voter_of_three_does_not_leave_with_the_last_copy_of_a_revocation() {
+    let run_departure = async || {
+        let mut cluster = start_loopback_cluster(3).await?;
+        cluster.wait_for_status("there are three voters", TIMEOUT, |status| status.voters.len() == 3).await?;
+        let [absent, lost, departing] = &mut cluster.nodes[..] else { unreachable!("there are three nodes") };
+        create_key(departing, "Ana")?;
+        absent.kill_process();
+        wait_until("the key is revoked", TIMEOUT, async || departing.run_cli(&["keys", "revoke", "Ana"])).await?;
+        lost.kill_process();
+        departing.run_cli(&["pause"])?;
+        anyhow::Ok(departing.run_cli(&["leave"]).expect_err("no other member runs").to_string())
+    };
+    let message = run_departure().await.unwrap();
+    assert!(message.contains("has not left"), "known bug sole-voter-leaves-with-revocation: {message}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn replaced_key_file_revokes_the_former_key_of_the_link() -> Result<()> {
     let mut cluster = start_loopback_cluster(2).await?;
     let [node, other] = cluster.nodes.get_disjoint_mut([0, 1])?;
