@@ -478,6 +478,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Gossip, names and connections failed under load or behind a filter
 
+- [A restarted node was taken for one behind a firewall](restarted-node-taken-for-firewalled.md)
 - [A leader behind a new firewall committed no large command](leader-behind-late-firewall.md)
 - [A background copy takes most of a slow link](background-copy-fills-slow-link.md)
 - [A spare's restart moved its backups to another machine](spare-restart-moves-backups.md)

@@ -61,6 +61,12 @@ fn choose_peers(peers: &[(NodeId, u64)], peer_count: usize) -> Vec<(NodeId, u64)
     peers
 }
 
+/// Zero if any peer has connected. Its reply can arrive before this node has completed that handshake and counted it.
+fn count_failed_dial_backs(replies: &[io::Result<bool>]) -> usize {
+    let has_connection = replies.iter().any(|reply| matches!(reply, Ok(true)));
+    replies.iter().filter(|reply| reply.is_ok() && !has_connection).count()
+}
+
 /// Bytes sent and received within one tick, or since the start.
 #[derive(Clone, Copy, Default)]
 struct ForegroundTraffic {
@@ -490,8 +496,8 @@ impl AccessProber {
             false => choose_peers(&self.list_callable_members(), DIAL_BACK_PEER_COUNT),
         };
         let calls = peers.iter().map(|(peer, _)| prober.call_peer::<bool>(*peer, Request::DialBack));
-        let attempt_count = futures::future::join_all(calls).await.iter().filter(|result| result.is_ok()).count();
-        if attempt_count >= if is_first_contact { 1 } else { peers.len().clamp(1, 2) } {
+        let failure_count = count_failed_dial_backs(&futures::future::join_all(calls).await);
+        if failure_count >= if is_first_contact { 1 } else { peers.len().clamp(1, 2) } {
             self.is_inbound_blocked |= is_first_contact || std::mem::replace(&mut self.has_failed_dial_back, true);
         }
         self.apply_accepted_connections();
@@ -538,5 +544,17 @@ impl AccessProber {
             self.published = link;
             driver.update_local_member(|member| member.link = link);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn successful_dial_back_refutes_a_firewall_before_its_connection_is_counted() {
+        assert_eq!(count_failed_dial_backs(&[Ok(true)]), 0);
+        assert_eq!(count_failed_dial_backs(&[Ok(false), Ok(true)]), 0);
+        assert_eq!(count_failed_dial_backs(&[Ok(false), Err(io::ErrorKind::TimedOut.into()), Ok(false)]), 2);
     }
 }
