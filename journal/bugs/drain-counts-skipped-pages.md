@@ -1,6 +1,6 @@
 # `drain` and `leave` counted skipped pages as copied
 
-Status: fixed.
+Status: partly fixed: a successor that has not connected yet is neither awaited nor reported.
 
 **Found by** a model's reading of the code.
 
@@ -11,6 +11,9 @@ Status: fixed.
 **Fix.** The acknowledgement says whether a file was skipped or a listing truncated. Both commands then warn, and also after their timeout.
 
 A model-run tester of that fix froze the successor's disk. Its idle connection was closed just before the timeout, and an absent successor counted as complete. One whose last connection ended during a copy now causes the warning too.
+
+**The remainder,** found by another model-run tester. A paused node is drained at once, so a `leave` within about 3 s of `pause` finds no successor, and exits without a warning. No fix was attempted.
+`pages_do_not_count_as_copied_before_a_successor_has_connected` in crates/page-store/tests/store.rs is expected to fail.
 
 **Rejected.** Waiting for skipped pages would delay every drain and Ctrl-C by two minutes beside a successor with a small disk, which never gets room. Pages may be computed again, so the commands still succeed.
 

@@ -317,6 +317,14 @@ async fn pages_do_not_count_as_copied_if_the_successor_disconnects_during_a_copy
 }
 
 #[tokio::test]
+#[should_panic(expected = "known bug drain-counts-skipped-pages")]
+async fn pages_do_not_count_as_copied_before_a_successor_has_connected() {
+    let (transports, disk) = (create_loopback_cluster(1).await, Disk::create_empty());
+    disk.write_page(&derive_key(0), 0..4, 0);
+    assert!(!disk.start_service(&transports[0]).wait_until_copied().await, "known bug drain-counts-skipped-pages");
+}
+
+#[tokio::test]
 async fn node_with_a_full_disk_finds_and_reads_pages_on_earlier_holders() {
     let (transports, disks) = (create_loopback_cluster(3).await, [(); 3].map(|()| Disk::create_empty()));
     let services = [0, 1, 2].map(|index| disks[index].start_service(&transports[index]));
