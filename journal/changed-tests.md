@@ -257,3 +257,30 @@ These entries are their author's, a model's. No input, limit or assertion was re
 **Fonts of the PDF tests.** `test_formulas_cells_and_icons_are_read_or_marked_as_chromium_shows_them` passed only on a machine with Latin Modern Math, with which Chromium leaves a gap after a root. `print_pdf` now allows only the Liberation and DejaVu families, which CI installs. That case expects `√(2)3` instead of `√(2) 3`, which has the same value. The whole file passes with and without Latin Modern on the machine.
 
 **Undone fixes of formats.** `test_white_text_that_inverts_its_backdrop_is_read` became an expected failure when its fix was undone. `model_cannot_repeat_the_digits_of_a_time_without_end` has the bound of 24 digits that replaced 9.
+
+## The second reading from abf0dd45 to 41a18c75
+
+A model that wrote none of these changes read every test, check and CI script that lost or changed a line, the new tests, and the changes to the manual. It ran nothing.
+
+| Test | Was the old one wrong? | Verdict |
+| --- | --- | --- |
+| The limit on an epoch's slots | Yes, by the code; the failed run was not reproduced | Stricter than a8d6ffb2, since no plan may exceed the sessions. **Weaker than 910bf054 in one case:** a listed chain that was only seen draining is not counted, in any campaign and whatever its slots. The comparisons of an epoch's entries and listings remain |
+| `test_formulas_cells_and_icons_...`; `print_pdf` | Yes, it depended on the machine's fonts | As exact. No test now prints with a font for formulas |
+| `test_white_text_that_inverts_its_backdrop_is_read`; the digits of a time | They tested fixes that were undone or widened | Both are new since abf0dd45, so nothing of that commit is lost |
+| The expected failures of the step limit, of stacked formulas and of close tables | Fixes made them pass | As strict or stricter. Each former input is still checked |
+| The pasted hyperlink, two Escape keys, the image in a pattern, `client_of_an_ssh_tunnel_needs_a_key`, `run_commands` | They were expected failures, or too weak | Stricter. `run_commands` keeps a narrower exemption |
+| The test of a late firewall; shared set-ups of drafts, failed paths, file lists and thinking; the collector's reports | No | The same assertions. The original set-up of the first returns for one firewall, after a wait for second copies |
+| .ci | No | Fonts, backtraces and the order of logs. Each failure still fails the run |
+
+Each new expected failure asserts the promise, and each new test asserts something. `command_does_not_print_the_notice_of_another_that_waits` also passes if its second command has not started within 8 s.
+
+**Tests that may fail on a loaded machine,** by reading only:
+
+- `removal_that_is_refused_after_a_concurrent_one_keeps_no_keys` removes two of three nodes at once, and retries nothing. An election gives "no machine was removed", and it accepts only "was not removed".
+- `model_that_only_a_machine_behind_a_firewall_has_replaces_none` needs "serving on" from a command that waits 5 s for a placement.
+- `draft_model_on_a_hung_compute_thread_moves` needs ptrace, and can stop the thread after it has woken and taken a lock.
+
+**Weaker promises.** A paused sole voter cannot leave alone after any revocation or removal. A reference to missing reasoning gets 400. Times and durations have bounded digits. `Metaspace` has a stated limit, which the code already had.
+The changelog limits "a refused `up` changes no setting" to a refusal before the node runs. docs/cli.md keeps the whole promise, and the README lists the violation, as it does for the streams of added models and the warning of `leave`.
+
+**A lead.** `wait_until_copied` ignores `has_skipped_files` once that successor has disconnected, so `leave` would then not warn. The README's rows for 1,000 nodes and for clusters that failed to form have no expected failure.
