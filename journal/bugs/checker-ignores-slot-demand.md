@@ -1,6 +1,6 @@
 # The checker counted the standby of a draining chain as a second plan
 
-Status: fixed, in the check. The failed run's logs were not kept, so the cause comes from the code and the simulator.
+Status: fixed, in the check.
 
 **Found by** CI: `faults --model-changes` once reported that epoch 8 had 16 slots in four chains, with 12 sessions. Every node listed the same entry for that epoch, and no answer differed.
 
@@ -8,10 +8,13 @@ Status: fixed, in the check. The failed run's logs were not kept, so the cause c
 If it hits a replica that still finishes answers, `drain_takeover.rs` replaces that one by its standby. This needs no plan, so the standby has the replica's epoch, and the check counted both.
 In the simulator, a pause of a draining chain's stage shows two chains with all slots under one epoch, one after the other.
 
+**Reproduced** at abf0dd45 in 2 of about 12 runs of that campaign on shared cores. In both histories, the fourth chain was listed by that epoch, was in no entry, and was only ever draining.
+The backtrace equals that of the CI run that refused abf0dd45, whose message was cut off. With the new check, all later runs passed.
+
 **Why it was not demand.** A first plan has exactly the sessions, in at most three chains for 12. A repair or an improvement adds no slot beyond them, and an expansion needs a measured mean of over 12 requests. The campaign has five users.
 `retained_slot_count` only delays the release of chains that exist, and a change of model replaces all of those.
 
-**Failed attempt.** The limit was first raised to the slots in the epoch's own entry. That allowed a plan with too many slots, and would still have failed here, since no entry has the standby.
+**Failed attempt.** The limit was first raised to the slots in the epoch's own entry. That allowed a plan with too many slots, and still failed on both histories, since no entry has the standby.
 
 **Fix.** The limit is the sessions in every campaign. The sum omits only a chain that its epoch's plan lists, that no entry has, and that status has only shown as draining.
 

@@ -353,17 +353,32 @@ async fn model_that_only_a_machine_behind_a_firewall_has_replaces_none() -> Resu
         result.unwrap_or_else(|error| format!("{error:#}"))
     };
     let [old_source, new_source] = ["synthetic:micro,layers=4", "synthetic:micro,layers=5"];
+    // Each command waits only a few seconds for gossip and the leader.
+    let wait_for_listing = async |expected: &str| {
+        wait_until(expected, TIMEOUT, async || {
+            let listing = cluster.nodes[2].run_cli(&["model", "list"])?;
+            ensure!(listing.contains(expected), "the models are {listing}");
+            Ok(())
+        })
+        .await
+    };
     assert_contains(&add_model(0, old_source, "extra"), "Added extra");
+    wait_for_listing("128 tokens): serving on").await?;
     assert_contains(
         &add_model(2, new_source, "extra"),
         "nothing was changed, because no machine can fetch it from host-2",
     );
-    let error = cluster.nodes[2].run_cli(&["model", "set", new_source]).err().context("model set succeeded")?;
-    assert_contains(&format!("{error:#}"), "check the firewall of host-2");
-    assert_contains(&add_model(2, new_source, "other"), "waiting, because no machine can fetch it from host-2");
+    wait_until("model set names the firewall", TIMEOUT, async || {
+        let error = cluster.nodes[2].run_cli(&["model", "set", new_source]).expect_err("model set succeeded");
+        ensure!(format!("{error:#}").contains("check the firewall of host-2"), "{error:#}");
+        Ok(())
+    })
+    .await?;
+    assert_contains(&add_model(2, new_source, "other"), "Added other");
+    wait_for_listing("waiting, because no machine can fetch it from host-2").await?;
     // The other machines have these weights.
-    assert_contains(&add_model(2, old_source, "extra"), "serving on");
-    Ok(())
+    assert_contains(&add_model(2, old_source, "extra"), "Added extra");
+    wait_for_listing("64 tokens): serving on").await
 }
 
 #[tokio::test]

@@ -92,8 +92,11 @@ async fn model_add_that_is_replaced_while_it_awaits_an_absent_chain_fails() -> R
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn change_of_options_awaits_an_absent_chain_of_the_former_model() -> Result<()> {
     let (mut cluster, _) = start_voters(BINARY.as_ref(), [1_000_000, 165_000_000, 1_000_000]).await?;
-    cluster.nodes[1].pause_process()?;
     cluster.nodes[2].run_cli(&["memory", "100MB"])?;
+    let has_budget =
+        |status: &ClusterStatus| status.members.iter().filter(|member| member.budget_bytes > 50_000_000).count() == 2;
+    cluster.wait_for_status("the new budget is known", TIMEOUT, has_budget).await?;
+    cluster.nodes[1].pause_process()?;
     drop(start_waiting_command(&cluster.nodes[0], &["model", "set", "synthetic:micro"]).await?);
     let command = start_waiting_command(&cluster.nodes[2], &["model", "set", "--context=128"]).await?;
     cluster.nodes[1].resume_process()?;
