@@ -12,28 +12,38 @@ use layerpool_transport::{Connection, read_message, write_message};
 use layerpool_types::NodeId;
 use parking_lot::Mutex;
 use std::{collections::BTreeSet, convert::Infallible, io, sync::Arc, time::Duration};
-use tokio::{io::AsyncWriteExt, time::timeout};
+use tokio::{
+    io::AsyncWriteExt,
+    time::{Instant, timeout},
+};
 
 /// Above the pause of a slow link between two reads.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// An idle follower exchanges one message in this time.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
+/// Far above the second for which a follower that has copied a listing sleeps before it acknowledges that.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct CopyProgress {
     /// The revision of the index up to which the node has copied or skipped each file.
     revision: u64,
     has_skipped_files: bool,
-    /// It has not acknowledged its latest listing.
+    /// Its latest listing has been unacknowledged for over `ACKNOWLEDGEMENT_DELAY`.
     is_copying: bool,
 }
 
 impl PageService {
     pub(crate) async fn serve_connection(self: Arc<Self>, mut connection: Connection) -> io::Result<Infallible> {
         let (mut listed_revision, mut progress) = (0, None::<Arc<Mutex<CopyProgress>>>);
+        // Present until the listing is acknowledged.
+        let mut listed_at = None::<Instant>;
         loop {
-            let (generation, request): (u64, Request) =
-                timeout(IDLE_TIMEOUT, read_message(&mut connection, MAX_MESSAGE_BYTES)).await??;
+            let message = timeout(IDLE_TIMEOUT, read_message(&mut connection, MAX_MESSAGE_BYTES)).await;
+            if let Some(progress) = &progress {
+                progress.lock().is_copying = listed_at.is_some_and(|time| time.elapsed() > ACKNOWLEDGEMENT_DELAY);
+            }
+            let (generation, request): (u64, Request) = message??;
             if generation != self.store.get_generation() && !matches!(request, Request::GetStatus) {
                 return Err(io::Error::other(format!("the peer's cache generation {generation} differs")));
             }
@@ -48,6 +58,7 @@ impl PageService {
                         write_message(&mut connection, &self.store.list_segments(format_tag, &layers)).await
                     }
                     Request::AwaitChange { is_complete } => {
+                        listed_at = None;
                         if let Some(progress) = &progress {
                             *progress.lock() = CopyProgress {
                                 revision: listed_revision,
@@ -62,10 +73,8 @@ impl PageService {
                     }
                     Request::ListChanges { format_tag, layers, purpose } => {
                         if purpose == CopyPurpose::Serving {
-                            progress
-                                .get_or_insert_with(|| self.register_successor(connection.get_peer()))
-                                .lock()
-                                .is_copying = true;
+                            progress.get_or_insert_with(|| self.register_successor(connection.get_peer()));
+                            listed_at = Some(Instant::now());
                         }
                         let listing = list_changes(&self.store, format_tag, &layers, &mut listed_revision);
                         write_message(&mut connection, &listing).await

@@ -312,8 +312,21 @@ async fn pages_do_not_count_as_copied_if_the_successor_disconnects_during_a_copy
     (0..2000).for_each(|token| disks[0].write_page(&derive_key(token), 0..4, 0));
     successor.set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Serving), (0..4).collect())].into());
     wait_until(|| disks[1].store.get_status().stored_bytes > 0).await;
+    // A disconnection within 10 s of a listing counts as an ordinary end.
+    tokio::time::sleep(Duration::from_secs(11)).await;
     successor.set_sources(FORMAT, PageSources::new());
     assert!(!source.wait_until_copied().await);
+}
+
+#[tokio::test]
+async fn pages_count_as_copied_if_the_successor_disconnects_directly_after_its_copy() {
+    let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
+    let services = [0, 1].map(|index| disks[index].start_service(&transports[index]));
+    disks[0].write_page(&derive_key(0), 0..4, 0);
+    services[1].set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Serving), (0..4).collect())].into());
+    wait_until(|| disks[1].has_page(0)).await;
+    services[1].set_sources(FORMAT, PageSources::new());
+    assert!(services[0].wait_until_copied().await);
 }
 
 #[tokio::test]
