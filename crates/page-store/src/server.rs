@@ -86,15 +86,19 @@ impl PageService {
     }
 
     /// Waits until the nodes that now serve this node's layers have copied or skipped the pages that it has at this
-    /// call. Returns false if one has skipped a page, or its last connection has ended during a copy.
+    /// call. Returns false if one has skipped a page, or is alive and its last connection has ended during a copy.
     pub async fn wait_until_copied(&self) -> bool {
         let Some(revision) = self.run_blocking(|store| store.lock_index().get_revision()).await else { return false };
         loop {
             let (mut is_pending, mut is_complete) = (false, true);
-            for entry in self.successors.lock().values() {
+            for (&node, entry) in self.successors.lock().iter() {
                 let (progress, is_connected) = (*entry.lock(), Arc::strong_count(entry) > 1);
                 is_pending |= is_connected && progress.revision < revision;
-                is_complete &= if is_connected { !progress.has_skipped_files } else { !progress.is_copying };
+                is_complete &= if is_connected {
+                    !progress.has_skipped_files
+                } else {
+                    !(progress.is_copying && self.is_live_peer(node))
+                };
             }
             if !is_pending {
                 return is_complete;

@@ -306,7 +306,14 @@ async fn skipped_page_does_not_count_as_copied() {
 #[tokio::test]
 async fn pages_do_not_count_as_copied_if_the_successor_disconnects_during_a_copy() {
     let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
-    let source = disks[0].start_service(&transports[0]);
+    let link = Arc::new(std::sync::Mutex::new(Some(LinkEstimate {
+        bits_per_second: 1 << 33,
+        round_trip_microseconds: 1,
+        loss_per_million: 0,
+    })));
+    let source_link = link.clone();
+    let estimate_link = Box::new(move |_| *source_link.lock().unwrap());
+    let source = PageService::start_service(disks[0].store.clone(), transports[0].clone(), estimate_link).unwrap();
     // At this rate, the pages take minutes.
     let successor = disks[1].start_service_at_rate(&transports[1], 1_000_000);
     (0..2000).for_each(|token| disks[0].write_page(&derive_key(token), 0..4, 0));
@@ -316,6 +323,9 @@ async fn pages_do_not_count_as_copied_if_the_successor_disconnects_during_a_copy
     tokio::time::sleep(Duration::from_secs(11)).await;
     successor.set_sources(FORMAT, PageSources::new());
     assert!(!source.wait_until_copied().await);
+    // A dead or removed node is no successor.
+    *link.lock().unwrap() = None;
+    assert!(source.wait_until_copied().await);
 }
 
 #[tokio::test]
