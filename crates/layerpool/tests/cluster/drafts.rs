@@ -87,19 +87,30 @@ async fn draft_model_is_lost_replaced_and_removed_beside_one_chain_with_exact_ou
 /// Stops the thread `compute` of the child process `process_id`, and no other, until the result is dropped.
 #[cfg(target_os = "linux")]
 fn stop_compute_thread(process_id: u32) -> Result<std::sync::mpsc::Sender<()>> {
-    use nix::{sys::ptrace, unistd::Pid};
+    use nix::{
+        sys::{ptrace, wait},
+        unistd::Pid,
+    };
     let mut paths = std::fs::read_dir(format!("/proc/{process_id}/task"))?.flatten().map(|entry| entry.path());
     let path = paths.find(|path| std::fs::read(path.join("comm")).is_ok_and(|name| name == b"compute\n")).unwrap();
     let thread_id = Pid::from_raw(path.file_name().unwrap().to_string_lossy().parse()?);
-    // A running thread may hold a lock that the others need.
-    while !std::fs::read_to_string(path.join("status"))?.contains("State:\tS") {
-        std::thread::sleep(Duration::from_millis(10));
-    }
+    let stop_thread = move || {
+        ptrace::seize(thread_id, ptrace::Options::empty())?;
+        loop {
+            ptrace::interrupt(thread_id)?;
+            wait::waitpid(thread_id, Some(wait::WaitPidFlag::__WALL))?;
+            // Unless it waits for a command, it may hold a lock that the other threads need.
+            if std::fs::read_to_string(path.join("syscall"))?.starts_with(&format!("{} ", nix::libc::SYS_futex)) {
+                return anyhow::Ok(());
+            }
+            ptrace::cont(thread_id, None)?;
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    };
     let ((guard, blocker), (result_sender, result)) = (std::sync::mpsc::channel(), std::sync::mpsc::channel());
     // The end of the tracing thread detaches it.
     std::thread::spawn(move || {
-        _ = result_sender
-            .send(ptrace::seize(thread_id, ptrace::Options::empty()).and_then(|()| ptrace::interrupt(thread_id)));
+        _ = result_sender.send(stop_thread());
         _ = blocker.recv();
     });
     result.recv()??;
@@ -109,6 +120,9 @@ fn stop_compute_thread(process_id: u32) -> Result<std::sync::mpsc::Sender<()>> {
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn draft_model_on_a_hung_compute_thread_moves() -> Result<()> {
+    if layerpool_testbed::skip_unless_root("draft_model_on_a_hung_compute_thread_moves") {
+        return Ok(());
+    }
     let mut cluster = start_drafting_cluster().await?;
     cluster.wait_until_serving(TIMEOUT).await?;
     run_until_drafted(&cluster, |node| node == "node-3").await?;
