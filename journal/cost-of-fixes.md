@@ -73,3 +73,23 @@ The schema is an array of at least 50 objects, each with a string of up to 12 ch
 The main number shows no loss. Its pairs give 0.96, 1.13 and 1.04, and the VM's memory bandwidth varied from 74 to 100 GB/s, so it shows no gain either.
 Follow-ups were faster in every pair. The p95 and `micro` without a schema were slower in every pair, as in the previous comparison. The p95 rests on 18 requests a run, and the extra cost of a `micro` token is uncertain: 0.07 to 0.53 ms, for equal answers.
 Under the schema the two commits' answers differ, and runs of one commit vary by more than half, so that row could hide a considerable change. No difference was traced to a fix.
+
+## From abf0dd45 to 41a18c75
+
+The same `testbed bench` command, with shaped links, on an otherwise idle 32-core AMD EPYC VM, alternating three times without a warm-up run. Each run has 18 requests, which all equalled the reference.
+The `micro` rows follow the previous section's method, with prompts of 30 and 360 tokens. The message is `List items.`, with `ignore_eos` or with that schema, whose required properties are `name`, `count` and `active`.
+The previous section did not record its message or property names, so its requests may differ from these. The two commits gave equal `micro` answers, also under the schema.
+
+| Measure | `abf0dd45` | `41a18c75` | Ratio of the medians |
+| --- | --- | --- | --- |
+| Tokens/s per session | 16.2, 17.8, 16.2 | 18.5, 16.4, 18.3 | 1.13 |
+| Median time to the first token, s | 0.83, 0.77, 0.89 | 0.72, 0.92, 0.87 | 1.04 |
+| The same for follow-ups | 1.30, 0.98, 1.00 | 1.03, 1.15, 1.08 | 1.08 |
+| p95 time to the first token, s | 4.1, 3.9, 5.1 | 3.7, 4.3, 3.7 | 0.91 |
+| p99 gap, ms | 85, 72, 79 | 74, 87, 76 | 0.96 |
+| Start until serving, s | 37.4, 26.1, 24.9 | 25.8, 31.1, 27.8 | 1.07 |
+| `micro`, ms per token | 0.84, 0.69, 0.62 | 0.67, 0.62, 0.65 | 0.94 |
+| `micro` with a strict schema | 1.75, 1.83, 1.59 | 1.44, 1.62, 1.85 | 0.93 |
+
+The main number shows no loss. Its median is above the range of `abf0dd45`, but its pairs give 1.14, 0.92 and 1.13, and the VM's memory bandwidth varied from 87 to 107 GB/s, so a gain is not established.
+In every row the two commits' ranges overlap, and neither commit was slower in all three pairs. The runs of `abf0dd45` alone differ by 10% or more in each row, so a smaller cost could be hidden. No difference was traced to a fix.
