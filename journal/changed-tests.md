@@ -284,3 +284,7 @@ Each new expected failure asserts the promise, and each new test asserts somethi
 The changelog limits "a refused `up` changes no setting" to a refusal before the node runs. docs/cli.md keeps the whole promise, and the README lists the violation, as it does for the streams of added models and the warning of `leave`.
 
 **A lead.** `wait_until_copied` ignores `has_skipped_files` once that successor has disconnected, so `leave` would then not warn. The README's rows for 1,000 nodes and for clusters that failed to form have no expected failure.
+
+**After that reading.** The violation of an epoch's slots was [reproduced twice](bugs/checker-ignores-slot-demand.md), with exactly the chain that the check now omits.
+The test of the firewall's `model add`, and one of a change of options, now wait for their states. The drafter's test checks its thread again after the stop, and is skipped without root. Those three changes had no second reader.
+Their author kept the test of concurrent removals, since its other message needs 20 s without a leader.

@@ -399,3 +399,68 @@ On a terminal, a slow command can print the notice of another one that waits (by
 
 The first full run of CI found a regression of embeddings during the loss of their machine, whose repair undid the fix of a cut-off node's 47 s. The second failed by [a race in the testbed](bugs/last-plan-not-recorded.md).
 The detection of a hung drafter has no test, and was never run. **Not run:** 1,000 nodes, 1,000 faults, the `cases` outside CI, `durability`, 20,000 seeds, and 2,000 seeds of every scenario.
+
+## The fixes after abf0dd45
+
+Six new testers, all models, wrote none of the code. The first three tested abf0dd45 for about 50 minutes each, and the others the fixes as they arrived, for 30. Their cores were overloaded, and most builds of the fixes were optimized debug builds.
+
+| Tester | Ran | Found |
+| --- | --- | --- |
+| The core, with a record of requests | About 400 commands, 135 faults and 4,800 comparisons with the model that each request named | Six, of which two were regressions since 910bf054: [a command that succeeded while the former model answered](bugs/second-command-skips-confirmation.md), and [failed answers after `drain`](bugs/standby-awaits-added-model.md) |
+| Clients | 1,300 constrained values, 588 histories, 26 scenarios of a mirror, both pages | Six, with swapped arguments, an incomplete snapshot and PDF tables |
+| Operation | 193 random commands on faulty disks, and upgrades from five releases | Nine: three of access, three outages and a lost link among them |
+| The fixes of formats, PDFs and sources | 13,300 random tables, 91 calls, about 20 faults of a hub | Five, of which two were regressions. Of 5,000 hard tables, 320 read better than at abf0dd45, and ten with merged headings read worse |
+| The fixes of plans and queues | 270 commands, 39 faults, 1,423 comparisons | Three, of which two were regressions |
+| The fixes of keys and commands | About 70 scenarios | Five, of which three were regressions |
+
+The first tester gave its checker 200 s more for a recovery while a planned chain is pending, after one run had exceeded 90 s in that state.
+
+**No tester has tried to break** b266835b, the two last repairs of the warning about uncopied pages, the notice about `--placement`, or the planner's shared indexes.
+Of the fixes that no tester had tried before, the hung drafter and the promoted `flex` request now have tests; X17, J26 and the stream and plan fixes after b03e6477 were covered only by the random loads.
+
+**CI's fault steps** were repeated 142 times on the builds from abf0dd45 to 8db4659c, with up to five at once on the same eight cores. Two runs showed [a wrong check](bugs/checker-ignores-slot-demand.md).
+`standby-after-leader-kill --preset recurrent` exceeded its gap of 8 s in 3 of 30 runs, with 8.1 to 13.4 s. The time went into loading and recomputing, on cores that the other clusters filled; one node reported 28% of its planned speed. No other cause was found, and none is excluded.
+
+**Leads:** waiting requests get `model_changed` at the ninth change; `model set` chose busy machines beside four idle ones; one second of resets failed 7 of 10 streams of a displaced added model;
+the leader plans an added model on a stalled machine again just after it has moved; a node with a frozen disk times out on requests for a new added model; after `recover` a pair took 36 s to serve;
+`leave` does not warn if a successor that skipped pages has disconnected; a checksum in the hub cache's `trees/` is not applied to a mirror without checksums; an overprinted varnish hides a PDF's text; rotated headings and drop caps leave their positions;
+Typst's `(1 + r/12)^n` loses its exponent's position; the pause dialog can miss a stream that has just begun; `administrator_sees_cancels_and_revokes_from_another_node` timed out once in 103 runs on overloaded cores.
+
+### Long runs
+
+All ran at once on the release build of f88d43b1, so no core was idle. The run with 1,000 nodes had the machine to itself.
+
+| Run | Result |
+| --- | --- |
+| CI | Passes at 41a18c75 and at f88d43b1, in one run each. It includes an installation outside the checkout |
+| `layerpool demo` | All 12 answers equal the reference. It ran from the built binary, and not in a fresh clone |
+| Upgrades from 4ac58ba, c50e309, 574afca, aaf55d4e and 910bf054, the last two live, from debug builds | All 292 checks of members, keys, revocations, links, models, the plan, shards and the browser's conversations pass |
+| The first tester's record of requests, seed 21 | 26 commands, 9 faults, 260 comparisons and 262 embedding responses; no violation. One follow-up beside a pause had no cached tokens |
+| `faults --draft`, seeds from 74000 | **200 faults, not 1,000,** in ten clusters with 12,977 requests; no violation. Five more clusters were stopped without a verdict |
+| The same with `--during-changes`, seeds from 75000 | One cluster passed six faults, and two were stopped without a verdict |
+| The 48 `cases` outside CI, without the soak | 45 pass. **`repeated-lids`, `short-power-loss` and `throttled-stage` [fail](bugs/scripted-cases-fail.md)** |
+| The 167 scripts of the G bugs | 160 are absent, and G15 shows. G19, G43 and one of G62 end in their set-ups, as before. On shared cores, G1 and G3 got no chains on demand, and one of G78 was too slow, the first and the last repeatedly; on idle cores G1 and G78 are absent, and G3 was at its second run |
+| The 172 scripts of earlier fixed bugs | 149 are absent. F43 and F70 show, and 19 end in their set-ups, as before. One script of F64 showed a transfer of the whole model, and one of F72 timed out; both were absent in a second run, and neither was traced |
+| `durability`, with a scaled model | The follow-ups after an eviction and after restarts were cached. The run's context was then too short for its prompt, so no other scenario ran |
+| `scale` with 1,000 nodes | [Its results](bugs/leader-keeps-free-heap.md#with-1000-nodes) |
+
+**Not run:** the soak, 20,000 new seeds of the simulator, 2,000 of each scenario, and six chats on the studio through a `model set`, which last passed at bfacf07e. The simulator's code changed after its last campaign, and has since run only its default seeds and some of single scenarios.
+
+### What is open
+
+The README's known issues describe each of these. The ids were mapped from its rows by a model, and not checked one by one.
+
+| Area | Open, or open in part |
+| --- | --- |
+| Chains, copies and commands | G15 and G16; J70 and J71; H5, H13 to H15 and H25 |
+| Formats, tokenizers and PDFs | G24, G30 to G33, G36, G37 and G39; J10 to J14, J16, J18 to J21, J72 to J74, J85 and J86; H3, H9 to H12, H16 to H18, H20 and H22 |
+| Access and memory | G45 and G50; J24, J26 to J29, J32, J33, J75 and J76; H6, H7, H27 and H34 |
+| Outages | G61 and G62; J38, J39, J46, J51, J54, J55, J57, J58, J60, J64, J65, J79 to J81, J84 and J88; H31, H38 to H40, H44 to H47 and H54 |
+| Refusals and tests | G73; H65, H71 and H73 |
+
+G15, J12, J13, J55 and H31 are argued to have no fix. These wrong answers and losses still have a fix left to try:
+
+- PDFs: nested lists, shaded cells, list boxes, floated prices, comments on hidden layers, the rows of a matrix, close tables and merged cells.
+- Schemas: `100.5` under `maximum: 100`, answers beyond the validator's limits, escapes after `[`, raw tabs in calls, and an `enum` with over 2,048 names.
+- Sources: an incomplete snapshot without the hub, and a mirror without checksums.
+- Commands: two of three voters that leave with the only copies of a revocation, and a `keys create` that loses its quorum beside an imported link.

@@ -8,8 +8,10 @@ Status: fixed, in the check.
 If it hits a replica that still finishes answers, `drain_takeover.rs` replaces that one by its standby. This needs no plan, so the standby has the replica's epoch, and the check counted both.
 In the simulator, a pause of a draining chain's stage shows two chains with all slots under one epoch, one after the other.
 
-**Reproduced** at abf0dd45 in 2 of about 12 runs of that campaign on shared cores. In both histories, the fourth chain was listed by that epoch, was in no entry, and was only ever draining.
-The backtrace equals that of the CI run that refused abf0dd45, whose message was cut off. With the new check, all later runs passed.
+**Reproduced** at abf0dd45 in 2 of 11 runs of that campaign on shared cores. In both histories, the fourth chain was listed by that epoch, was in no entry, and was only ever draining.
+With the new check, 21 of 21 runs passed.
+A later CI run of abf0dd45 failed among the fault steps, and its message was cut off. This is the likely cause, but no proof: it was the only failure in 41 repetitions of those steps with that commit.
+CI now prints failed steps last, and without the backtrace.
 
 **Why it was not demand.** A first plan has exactly the sessions, in at most three chains for 12. A repair or an improvement adds no slot beyond them, and an expansion needs a measured mean of over 12 requests. The campaign has five users.
 `retained_slot_count` only delays the release of chains that exist, and a change of model replaces all of those.

@@ -11,7 +11,7 @@ Status: partly fixed: a successor that has not connected yet is neither awaited 
 **Fix.** The acknowledgement says whether a file was skipped or a listing truncated. Both commands then warn, and also after their timeout.
 
 A model-run tester of that fix froze the successor's disk. Its idle connection was closed just before the timeout, and an absent successor counted as complete. One whose last connection ended during a copy now causes the warning too.
-That change first made 5 of 9 healthy drains warn, since a follower often ends in the second between a copy and its acknowledgement. A listing now counts only after 10 s, so a reset within those is not reported.
+That change first made 5 of 9 healthy drains warn, since a follower often ends in the second between a copy and its acknowledgement. A listing now counts only after 10 s, so a reset within those is not reported. Nor are the skipped pages of a successor that has disconnected.
 `pages_count_as_copied_if_the_successor_disconnects_directly_after_its_copy` shows that regression. A successor that had died during a copy also made every later `leave` warn. Only live ones count now.
 
 **The remainder,** found by another model-run tester. A paused node is drained at once, so a `leave` within about 3 s of `pause` finds no successor, and exits without a warning. No fix was attempted.

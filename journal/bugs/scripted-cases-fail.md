@@ -1,6 +1,6 @@
 # Scripted fault cases fail outside CI
 
-Status: partly fixed. The slow machine among 1,000 nodes, which [cannot be told from the others on shared cores](../thousand-nodes.md#the-slow-machine), was not run again.
+Status: partly fixed. Three cases fail, and the slow machine among 1,000 nodes [cannot be told from the others on shared cores](../thousand-nodes.md#the-slow-machine).
 
 **Found by** model-run checks of aaf55d4e.
 
@@ -20,3 +20,11 @@ Status: partly fixed. The slow machine among 1,000 nodes, which [cannot be told 
 **The other cases after 9a8a042d,** with development builds. `short-restart` passed, and `repeated-lids` did after [a fix of status](wireless-takeover-too-slow.md). So did the rest, mostly in one run.
 Those runs left out `busy-stage-owner`, `throttled-stage`, `faults-during-model-set` and `faults-during-memory`, the soak, and six cases that CI runs.
 `faults --during-changes` with 25 faults passed on `wireless` with seed 42005 in 22 minutes, and on `pair` with 42007 in 19. The earlier command was not recorded, so those topologies are inferred from the default order.
+
+**At f88d43b1,** on a busy machine, 45 of the 48 cases outside CI passed. The others were not repeated, and have neither a fix nor an expected failure.
+
+| Case | Cores | Failure |
+| --- | --- | --- |
+| `repeated-lids` | 3 | All streams moved, but one waited 8.10 s, against 8 s. Not traced |
+| `short-power-loss` | 3 | A stream resumed 5.38 s after the stage's return, against 3 s. Half a second after that return, the leader committed a standby with three of six slots, and all six were back 6 s later |
+| `throttled-stage` | 4 | Status did not name the stage within 20 s. Not traced |
