@@ -442,7 +442,7 @@ All ran at once on the release build of f88d43b1, so no core was idle. The run w
 | The 167 scripts of the G bugs | 160 are absent, and G15 shows. G19, G43 and one of G62 end in their set-ups, as before. On shared cores, G1 and G3 got no chains on demand, and one of G78 was too slow, the first and the last repeatedly; on idle cores G1 and G78 are absent, and G3 was at its second run |
 | The 172 scripts of earlier fixed bugs | 149 are absent. F43 and F70 show, and 19 end in their set-ups, as before. One script of F64 showed a transfer of the whole model, and one of F72 timed out; both were absent in a second run, and neither was traced |
 | `durability`, with a scaled model | The follow-ups after an eviction and after restarts were cached. The run's context was then too short for its prompt, so no other scenario ran |
-| `scale` with 1,000 nodes | [Its results](bugs/leader-keeps-free-heap.md#with-1000-nodes) |
+| `scale --phases idle,few-power-losses,mass-death` with 1,000 nodes | Every answer equals the reference, and the cluster recovers. **It fails by [the leader's memory](bugs/leader-keeps-free-heap.md#with-1000-nodes).** The other phases were not run |
 
 **Not run:** the soak, 20,000 new seeds of the simulator, 2,000 of each scenario, and six chats on the studio through a `model set`, which last passed at bfacf07e. The simulator's code changed after its last campaign, and has since run only its default seeds and some of single scenarios.
 

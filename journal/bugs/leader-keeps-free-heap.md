@@ -1,6 +1,6 @@
 # The leader of 1,000 nodes exceeded its budget by 35 MB
 
-Status: open until a run with 1,000 nodes confirms the fix, which holds at 200.
+Status: open. Two attempts have not brought the leader of 1,000 nodes within the limit. No expected failure exists, since 100 nodes stay within it.
 
 **Found by** `testbed scale`, which only printed the figure. Known as J24, H34 and J29.
 
@@ -25,7 +25,11 @@ The causes come from a heap profile of the first leader of 150 nodes, and from a
 | A search for improvements | 3.6 MB, with copies of its indexes | The copies share them |
 | The status of the node's own display, kept between its polls | About 1 MB, scaled from 150 nodes | It is freed at once |
 
-The two planner threads together can still take about 10 MB. The gains were not measured with 1,000 nodes, and no decision of the planner changes.
+The two planner threads together can still take about 10 MB. No decision of the planner changes.
+
+**These changes did not help.** At f88d43b1, on an idle machine with the data on a tmpfs, the leader exceeded its budget by 24.4, 28.6 and 38.4 MB in the same three phases, and other nodes by 11.6, 25.0 and 26.2 MB.
+All 11,776 requests equalled the reference, and no live node was evicted. The 100 nodes that returned served after 26.3 s, and the last listing of a dead member ended after 43.1 s, which was not traced.
+The run at abf0dd45 had filled its disk, so the two are not strictly comparable.
 
 **Cost.** A node whose large reply is dropped repeats its fetch after a timeout, as it did beyond 64 transfers.
 
