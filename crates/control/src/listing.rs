@@ -183,13 +183,7 @@ mod tests {
     use proptest::{collection::vec, prelude::*};
 
     fn build_layout(nodes: Vec<u8>) -> ChainLayout {
-        let build_stage = |node| Stage {
-            node: NodeId([node; 32]),
-            first_layer: 0,
-            layer_count: 1,
-            memory: StageMemory::default(),
-            has_prediction_layer: false,
-        };
+        let build_stage = |node| Stage::new(NodeId([node; 32]), 0, 1, StageMemory::default());
         ChainLayout { slot_count: nodes.len() as u32, stages: nodes.into_iter().map(build_stage).collect() }
     }
 

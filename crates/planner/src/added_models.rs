@@ -45,7 +45,7 @@ pub fn place_added_model(
 fn fit_stage(workload: &Workload, vacancy: &Vacancy, first_layer: u32, layer_count: u32) -> Option<Stage> {
     let (profile, layers) = (&workload.profile, first_layer..first_layer + layer_count);
     let memory = compute_stage_memory(profile, layers, workload.session_count, workload.context_tokens);
-    let stage = Stage { node: vacancy.node, first_layer, layer_count, memory, has_prediction_layer: false };
+    let stage = Stage::new(vacancy.node, first_layer, layer_count, memory);
     let fits = memory.get_total_bytes() <= vacancy.memory_bytes
         && sum_shard_disk_bytes(profile, stage.list_shards(profile.layers.len() as u32)) <= vacancy.disk_bytes;
     fits.then_some(stage)

@@ -207,12 +207,13 @@ impl<'a> Context<'a> {
                 _ => merged.push((node, layers)),
             }
         }
-        let build_stage = |(node, layers): (NodeId, Range<u32>)| Stage {
-            node,
-            first_layer: layers.start,
-            layer_count: layers.end - layers.start,
-            memory: compute_stage_memory(&self.workload.profile, layers, slot_count, self.workload.context_tokens),
-            has_prediction_layer: false,
+        let build_stage = |(node, layers): (NodeId, Range<u32>)| {
+            Stage::new(
+                node,
+                layers.start,
+                layers.end - layers.start,
+                compute_stage_memory(&self.workload.profile, layers, slot_count, self.workload.context_tokens),
+            )
         };
         let layout = ChainLayout { slot_count, stages: merged.into_iter().map(build_stage).collect() };
         self.add_prediction_layer(&layout).unwrap_or(layout)

@@ -145,7 +145,7 @@ impl Case {
         let memory =
             compute_stage_memory(profile, first_layer..first_layer + layer_count, *session_count, *context_tokens);
         let is_fitting = memory.get_total_bytes() <= get_usable_bytes(self.pool.nodes[&node].budget_bytes);
-        is_fitting.then_some(Stage { node, first_layer, layer_count, memory, has_prediction_layer: false })
+        is_fitting.then_some(Stage::new(node, first_layer, layer_count, memory))
     }
 
     fn predict_speed(&self, stages: &[Stage]) -> f64 {

@@ -18,7 +18,7 @@ fn resolve_layout(context: &Context, forced: &[ForcedStage]) -> Result<ChainLayo
         ));
     }
     let (mut ranges, mut layer) = (Vec::new(), 0);
-    for ForcedStage { node: name, layer_count } in forced {
+    for ForcedStage { node: name, layer_count, .. } in forced {
         let has_exact_match = context.pool.nodes.values().any(|node| node.name == *name);
         let is_match = |other: &str| other == name || (!has_exact_match && other.to_lowercase() == name.to_lowercase());
         let named = context.pool.nodes.iter().filter(|(_, node)| is_match(&node.name) && node.can_hold_layers());

@@ -2,7 +2,7 @@
 
 use layerpool_types::{
     Availability, Chain, ChainPhase, ComputeSpeed, ContentHash, DraftModel, LinkEstimate, ModelProfile, NodeFacts,
-    NodeId, ShardSet, TrafficTotals,
+    NodeId, ShardSet, Share, TrafficTotals,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -34,6 +34,16 @@ pub struct ForcedStage {
     /// A node's name.
     pub node: String,
     pub layer_count: u32,
+    /// The members of a group follow each other, and have equal `layer_count`.
+    #[serde(default)]
+    pub share: Share,
+}
+
+impl ForcedStage {
+    /// A stage without a group.
+    pub fn new(node: String, layer_count: u32) -> Self {
+        Self { node, layer_count, share: Share::WHOLE }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

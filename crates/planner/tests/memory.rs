@@ -31,12 +31,13 @@ fn build_profile() -> ModelProfile {
 
 /// `placement` lists (node index, layers).
 fn build_chain(model_byte: u8, placement: [(usize, Range<u32>); 2]) -> Chain {
-    let stages = placement.map(|(node_index, layers)| Stage {
-        node: NODES[node_index],
-        first_layer: layers.start,
-        layer_count: layers.len() as u32,
-        memory: compute_stage_memory(&build_profile(), layers, 2, 64),
-        has_prediction_layer: false,
+    let stages = placement.map(|(node_index, layers)| {
+        Stage::new(
+            NODES[node_index],
+            layers.start,
+            layers.len() as u32,
+            compute_stage_memory(&build_profile(), layers, 2, 64),
+        )
     });
     Chain { epoch: 1, model: ContentHash([model_byte; 32]), slot_count: 2, context_tokens: 64, stages: stages.into() }
 }

@@ -56,7 +56,7 @@ pub struct LayoutOptions {
 
 fn parse_stage(text: &str) -> Result<ForcedStage> {
     let (name, layer_count) = text.split_once('=').ok_or(anyhow::anyhow!("expected NAME=LAYERS"))?;
-    Ok(ForcedStage { node: name.to_owned(), layer_count: layer_count.parse()? })
+    Ok(ForcedStage::new(name.to_owned(), layer_count.parse()?))
 }
 
 pub struct StageHost {

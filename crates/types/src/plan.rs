@@ -1,6 +1,6 @@
 //! Chains: immutable assignments of every layer to nodes.
 
-use crate::{ContentHash, NodeId, PAGE_TOKENS, ShardKey};
+use crate::{ContentHash, NodeId, PAGE_TOKENS, ShardKey, Share};
 use serde::{Deserialize, Serialize};
 use std::{fmt, ops::Range};
 
@@ -18,6 +18,17 @@ impl StageMemory {
     }
 }
 
+/// How a stage that reads experts from its disk divides its weights.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExpertPaging {
+    /// The part of `StageMemory::weight_bytes` that is loaded before the stage serves. The rest caches experts.
+    pub pinned_bytes: u64,
+    /// The expert bytes that exceed that cache.
+    pub on_disk_bytes: u64,
+}
+
+/// One node's part of a chain. Consecutive stages with equal layers are the members of a group, and compute each of
+/// those layers together.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stage {
     pub node: NodeId,
@@ -28,17 +39,39 @@ pub struct Stage {
     /// Only in a last stage, which then holds the embedding too.
     #[serde(default)]
     pub has_prediction_layer: bool,
+    /// The shares of a group's members partition the whole, in the order of the stages.
+    #[serde(default)]
+    pub share: Share,
+    /// `None` if the stage loads all of its weights before it serves.
+    #[serde(default)]
+    pub expert_paging: Option<ExpertPaging>,
 }
 
 impl Stage {
+    /// A stage that has whole layers in memory, and no prediction layer.
+    pub fn new(node: NodeId, first_layer: u32, layer_count: u32, memory: StageMemory) -> Self {
+        let share = Share::WHOLE;
+        Self { node, first_layer, layer_count, memory, has_prediction_layer: false, share, expert_paging: None }
+    }
+
+    /// Whether this is its chain's first stage, which embeds the tokens.
+    pub fn is_first(&self) -> bool {
+        self.first_layer == 0 && self.share.is_first()
+    }
+
+    /// Whether this is the last stage of a chain of `model_layer_count` layers, which samples.
+    pub fn is_last(&self, model_layer_count: u32) -> bool {
+        self.get_layers().end == model_layer_count && self.share.is_last()
+    }
+
     pub fn get_layers(&self) -> Range<u32> {
         self.first_layer..self.first_layer + self.layer_count
     }
 
     /// The weight shards of this stage in a model of `model_layer_count` layers.
     pub fn list_shards(&self, model_layer_count: u32) -> impl Iterator<Item = ShardKey> + use<> {
-        let embedding = (self.first_layer == 0 || self.has_prediction_layer).then_some(ShardKey::Embedding);
-        let head = (self.get_layers().end == model_layer_count).then_some(ShardKey::Head);
+        let embedding = (self.is_first() || self.has_prediction_layer).then_some(ShardKey::Embedding);
+        let head = self.is_last(model_layer_count).then_some(ShardKey::Head);
         let prediction = self.has_prediction_layer.then_some(ShardKey::Prediction);
         embedding.into_iter().chain(self.get_layers().map(ShardKey::Layer)).chain(head).chain(prediction)
     }
@@ -88,6 +121,13 @@ impl Chain {
 
     pub fn get_layer_count(&self) -> u32 {
         self.stages.last().map_or(0, |stage| stage.get_layers().end)
+    }
+
+    /// The indexes of the stages that compute the layers of `stage_index`, which is one of them.
+    pub fn locate_group(&self, stage_index: usize) -> Range<usize> {
+        let first_layer = self.stages[stage_index].first_layer;
+        self.stages.partition_point(|stage| stage.first_layer < first_layer)
+            ..self.stages.partition_point(|stage| stage.first_layer <= first_layer)
     }
 
     /// Sessions that may run at once. Those beyond `slot_count` use pages that the others leave free.

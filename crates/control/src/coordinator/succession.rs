@@ -269,13 +269,7 @@ mod tests {
 
     /// Commits one chain on `nodes` in place of `replaced`.
     fn commit_chain(step: &mut Step, nodes: [u8; 2], replaced: &[ChainId]) -> ChainId {
-        let build_stage = |(node, first_layer)| Stage {
-            node: NodeId([node; 32]),
-            first_layer,
-            layer_count: 1,
-            memory: StageMemory::default(),
-            has_prediction_layer: false,
-        };
+        let build_stage = |(node, first_layer)| Stage::new(NodeId([node; 32]), first_layer, 1, StageMemory::default());
         let added = vec![ChainLayout { slot_count: 1, stages: nodes.into_iter().zip(0..).map(build_stage).collect() }];
         let replacement =
             Replacement { replaced: replaced.to_vec(), added, standbys: vec![Vec::new()], ..Replacement::default() };

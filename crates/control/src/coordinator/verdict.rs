@@ -444,13 +444,7 @@ mod tests {
     fn stall_timeout_grows_with_the_size_of_a_layer() {
         let compute_seconds = |layer_bytes: u64| {
             let memory = StageMemory { weight_bytes: 10 * layer_bytes, ..StageMemory::default() };
-            let stages = vec![Stage {
-                node: NodeId([0; 32]),
-                first_layer: 0,
-                layer_count: 10,
-                memory,
-                has_prediction_layer: false,
-            }];
+            let stages = vec![Stage::new(NodeId([0; 32]), 0, 10, memory)];
             compute_stall_timeout(&ChainLayout { slot_count: 1, stages }.into_chain(1, &build_workload(0))).as_secs()
         };
         assert_eq!([44_000_000, 4_400_000_000].map(compute_seconds), [120, 472]);

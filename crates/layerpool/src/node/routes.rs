@@ -110,13 +110,7 @@ mod tests {
     use layerpool_types::{ContentHash, NodeFacts, StageMemory};
 
     fn build_view(node: NodeId, phase: ChainPhase, is_broken: bool) -> ControlView {
-        let stages = vec![Stage {
-            node,
-            first_layer: 0,
-            layer_count: 1,
-            memory: StageMemory::default(),
-            has_prediction_layer: false,
-        }];
+        let stages = vec![Stage::new(node, 0, 1, StageMemory::default())];
         let chain = Chain { epoch: 1, model: ContentHash([0; 32]), slot_count: 1, context_tokens: 64, stages };
         let (id, chain) = (chain.compute_id(), chain.into());
         let chains = vec![ChainView {

@@ -71,7 +71,7 @@ mod tests {
             let profile = ModelProfile { layers, metadata_bytes, tokenizer_bytes, ..ModelProfile::default() };
             let mut memory = compute_stage_memory(&profile, 0..1, 1, 64);
             memory.scratch_bytes -= if is_reserved { 0 } else { tokenizer_bytes };
-            let stage = Stage { node, first_layer: 0, layer_count: 1, memory, has_prediction_layer: false };
+            let stage = Stage::new(node, 0, 1, memory);
             let chain = Chain { epoch: 1, model, slot_count: 1, context_tokens: 64, stages: vec![stage] };
             assert_eq!(count_missing_bytes(&[&chain], node, memory.get_total_bytes(), (model, &profile)), expected);
         }

@@ -116,11 +116,8 @@ impl<'a> World<'a> {
         let cuts =
             Vec::from_iter((0..=layer_count).filter(|layer| layer % layer_count == 0 || random.random_bool(0.7)));
         let stages = cuts.windows(2).map(|cut| Stage {
-            node: NodeId([cut[0] as u8; 32]),
-            first_layer: cut[0],
-            layer_count: cut[1] - cut[0],
-            memory: StageMemory::default(),
             has_prediction_layer: cut[1] == layer_count && fixture.profile.prediction.is_some(),
+            ..Stage::new(NodeId([cut[0] as u8; 32]), cut[0], cut[1] - cut[0], StageMemory::default())
         });
         let (model, slot_count) = (ContentHash([1; 32]), random.random_range(1..=3));
         let chain =

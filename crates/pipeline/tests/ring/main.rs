@@ -119,11 +119,13 @@ impl Cluster {
     fn build_chain(&self, epoch: u64, placement: &[(usize, u32)]) -> Arc<Chain> {
         let end_layers = placement.iter().skip(1).map(|&(_, first_layer)| first_layer).chain([LAYER_COUNT]);
         let stages = placement.iter().zip(end_layers).map(|(&(node_index, first_layer), end_layer)| Stage {
-            node: self.transports[node_index].get_node_id(),
-            first_layer,
-            layer_count: end_layer - first_layer,
-            memory: StageMemory::default(),
             has_prediction_layer: end_layer == LAYER_COUNT && self.profile.prediction.is_some(),
+            ..Stage::new(
+                self.transports[node_index].get_node_id(),
+                first_layer,
+                end_layer - first_layer,
+                StageMemory::default(),
+            )
         });
         let stages = stages.collect();
         Arc::new(Chain { epoch, model: MODEL_HASH, slot_count: 3, context_tokens: CONTEXT_TOKENS, stages })

@@ -18,7 +18,7 @@ fn build_pool(machines: &[&str], layer_count: u32, session_count: u32) -> (Simul
 
 fn build_stage(simulation: &Simulation, node_index: usize, first_layer: u32, layer_count: u32) -> Stage {
     let memory = compute_stage_memory(&simulation.workload.profile, first_layer..first_layer + layer_count, 2, 4096);
-    Stage { node: build_node_id(node_index), first_layer, layer_count, memory, has_prediction_layer: false }
+    Stage::new(build_node_id(node_index), first_layer, layer_count, memory)
 }
 
 fn assign_drafters(simulation: &Simulation, current: &DrafterAssignments) -> DrafterAssignments {

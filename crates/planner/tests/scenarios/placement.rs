@@ -67,7 +67,7 @@ fn laptops_that_gain_a_little_at_full_load_stay_out_because_they_slow_a_lone_ses
         simulation.run_until_active();
         let speed = simulation.predict_speed();
         let stages = [("wired-0", 40), ("wired-1", 40), ("laptop-0", 16)];
-        let stages = stages.map(|(node, layer_count)| ForcedStage { node: node.to_owned(), layer_count });
+        let stages = stages.map(|(node, layer_count)| ForcedStage::new(node.to_owned(), layer_count));
         simulation.workload.forced_placement = Some(stages.into());
         simulation.run_seconds(3);
         simulation.predict_speed() / speed
@@ -198,7 +198,7 @@ fn small_disks_and_a_missing_source_are_named() {
 fn a_forced_placement_is_followed_within_the_budgets() {
     let mut simulation = build_simulation(&["node 2 3 50 CABLE"]);
     let mut force_placement = |stages: &[(&str, u32)]| {
-        let stages = stages.iter().map(|&(node, layer_count)| ForcedStage { node: node.to_owned(), layer_count });
+        let stages = stages.iter().map(|&(node, layer_count)| ForcedStage::new(node.to_owned(), layer_count));
         simulation.workload.forced_placement = Some(stages.collect());
         simulation.run_seconds(3);
         (simulation.error.as_ref().map_or(String::new(), ToString::to_string), simulation.list_used_names().join(" "))

@@ -30,7 +30,7 @@ fn build_recorded_chain(stages: &[[u32; 4]], mean_position: f64) -> Simulation {
              links = [{{ to = 'core', rate = '1300 Mbit/s', delay_ms = 1.25 }}]\n[machine.speed]\n\
              read_gb_per_second = {read}\nmatrix_gop_per_second = {matrix}\nattention_gop_per_second = {attention}\n"
         );
-        forced_stages.push(ForcedStage { node: format!("node{index}"), layer_count });
+        forced_stages.push(ForcedStage::new(format!("node{index}"), layer_count));
     }
     let layer_count: u32 = stages.iter().map(|stage| stage[0]).sum();
     let workload = build_workload(&format!("studio,layers={layer_count}"), 6, 32_768);

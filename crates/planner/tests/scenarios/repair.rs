@@ -26,7 +26,7 @@ fn build_chain(simulation: &Simulation, slot_count: u32, [first, second]: [usize
             slot_count,
             simulation.workload.context_tokens,
         );
-        Stage { node: build_node_id(index), first_layer, layer_count: 48, memory, has_prediction_layer: false }
+        Stage::new(build_node_id(index), first_layer, 48, memory)
     });
     let chain = ChainLayout { slot_count, stages: stages.into() }.into_chain(1, &simulation.workload);
     CurrentChain::new(chain, ChainPhase::Active)

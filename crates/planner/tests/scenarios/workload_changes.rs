@@ -80,12 +80,13 @@ fn every_entry_point_accepts_foreign_and_invalid_chains() {
 fn check_refuses_each_kind_of_invalid_chain() {
     let workload = build_workload("micro,layers=24", 2, 768);
     let build_chain = |ranges: &[(u32, u32)]| {
-        let build_stage = |&(first_layer, end): &(u32, u32)| Stage {
-            node: build_node_id(0),
-            first_layer,
-            layer_count: end - first_layer,
-            memory: compute_stage_memory(&workload.profile, first_layer..end.min(24), 2, 768),
-            has_prediction_layer: false,
+        let build_stage = |&(first_layer, end): &(u32, u32)| {
+            Stage::new(
+                build_node_id(0),
+                first_layer,
+                end - first_layer,
+                compute_stage_memory(&workload.profile, first_layer..end.min(24), 2, 768),
+            )
         };
         ChainLayout { slot_count: 2, stages: ranges.iter().map(build_stage).collect() }.into_chain(1, &workload)
     };

@@ -334,7 +334,7 @@ fn replace_default_chain(workload: Workload) -> World {
     world.run_seconds(2);
     world.machines[3].budget_bytes = compute_budget_bytes(12);
     world.install_model_files(3);
-    let forced_placement = Some(vec![ForcedStage { node: "node-3".into(), layer_count: 12 }]);
+    let forced_placement = Some(vec![ForcedStage::new("node-3".into(), 12)]);
     world.select_workload(0, Workload { forced_placement, ..workload });
     world.wait_until(30, |world| world.list_phase_machines(ChainPhase::Draining) == [1]);
     world.wait_until(5, |world| world.list_phase_machines(ChainPhase::Active) == [3]);

@@ -130,7 +130,7 @@ fn answer_on_an_added_chain_outlasts_a_loss_after_the_idle_first_chain_was_repla
         } else {
             world.select_workload(0, build_long_workload(2));
             world.run_seconds(5);
-            let build_stage = |index| ForcedStage { node: format!("node-{index}"), layer_count: 4 };
+            let build_stage = |index| ForcedStage::new(format!("node-{index}"), 4);
             let forced_placement = (seed % 3 == 2).then(|| stages[..3].iter().rev().map(build_stage).collect());
             world.select_workload(0, Workload { forced_placement, ..build_long_workload(1) });
         }

@@ -277,7 +277,7 @@ fn answer_continues_on_its_standby_after_a_change_of_sessions() {
 
 #[test]
 fn chain_with_an_answer_is_not_replaced_by_an_equal_one() {
-    let forced_stages = ["node-1", "node-2"].map(|node| ForcedStage { node: node.into(), layer_count: 6 });
+    let forced_stages = ["node-1", "node-2"].map(|node| ForcedStage::new(node.into(), 6));
     let mut world = World::start_serving(1, &[(0, WIRED_LINK), (12, WIRED_LINK), (12, WIRED_LINK)], true);
     world.select_workload(0, Workload { forced_placement: Some(forced_stages.into()), ..build_workload(0) });
     world.run_seconds(30);

@@ -110,8 +110,7 @@ fn convert_model(state: &released::State) -> Option<ModelState> {
 }
 
 fn convert_workload(workload: &released::Workload) -> Workload {
-    let convert_stage =
-        |stage: &released::ForcedStage| ForcedStage { node: stage.node.clone(), layer_count: stage.layer_count };
+    let convert_stage = |stage: &released::ForcedStage| ForcedStage::new(stage.node.clone(), stage.layer_count);
     Workload {
         model: workload.model,
         profile: Arc::new(convert_profile(&workload.profile)),
@@ -174,13 +173,7 @@ fn convert_chain(chain: &released::Chain) -> Chain {
 
 fn convert_stage(stage: &released::Stage) -> Stage {
     let released::Stage { node, first_layer, layer_count, weight_bytes, cache_bytes, scratch_bytes } = *stage;
-    Stage {
-        node,
-        first_layer,
-        layer_count,
-        memory: StageMemory { weight_bytes, cache_bytes, scratch_bytes },
-        has_prediction_layer: false,
-    }
+    Stage::new(node, first_layer, layer_count, StageMemory { weight_bytes, cache_bytes, scratch_bytes })
 }
 
 fn convert_status(state: &released::State, epoch: u64, status: &released::ChainStatus) -> ChainStatus {

@@ -138,11 +138,8 @@ fn predict_serving_chains(workload: &Workload, pool: &mut Pool, status: &Cluster
             }
             let (first_layer, layer_count) = (stage.first_layer, stage.layer_count);
             stages.push(Stage {
-                node,
-                first_layer,
-                layer_count,
-                memory: Default::default(),
                 has_prediction_layer: stage.has_prediction_layer,
+                ..Stage::new(node, first_layer, layer_count, Default::default())
             });
         }
         layouts.push(ChainLayout { slot_count: chain.slot_count, stages });

@@ -202,13 +202,7 @@ mod tests {
         let (model, profile, [departing, other]) =
             (ContentHash([1; 32]), Arc::default(), [1, 2].map(|byte| NodeId([byte; 32])));
         let retained = RetainedModel { hash: model, profile, source: None, is_default: true };
-        let build_stage = |node, first_layer| Stage {
-            node,
-            first_layer,
-            layer_count: 1,
-            memory: Default::default(),
-            has_prediction_layer: false,
-        };
+        let build_stage = |node, first_layer| Stage::new(node, first_layer, 1, Default::default());
         let stages = vec![build_stage(departing, 0), build_stage(other, 1)];
         let chain = Arc::new(Chain { epoch: 1, model, slot_count: 1, context_tokens: 64, stages });
         let (id, phase) = (chain.compute_id(), ChainPhase::Active);

@@ -223,13 +223,7 @@ mod tests {
         let model = StageModel::new(file.get_header(), 0..2, shards, 1).unwrap();
         let (store, transport) = (PageStore::open_directory(directory), create_loopback_cluster(1).await.remove(0));
         store.set_budget(u64::MAX);
-        let stage = Stage {
-            node: transport.get_node_id(),
-            first_layer: 0,
-            layer_count: 2,
-            memory: StageMemory::default(),
-            has_prediction_layer: false,
-        };
+        let stage = Stage::new(transport.get_node_id(), 0, 2, StageMemory::default());
         let chain = Chain { epoch: 1, model: MODEL_HASH, slot_count: 1, context_tokens: 64, stages: vec![stage] };
         let service = PageService::start_service(Arc::new(store), transport, Box::new(|_| None)).unwrap();
         let profile = layerpool_engine::build_profile(file.get_header()).unwrap();
