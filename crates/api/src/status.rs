@@ -145,6 +145,9 @@ pub struct StageStatus {
     pub state: StageState,
     pub first_layer: u32,
     pub layer_count: u32,
+    /// The part of each of these layers that the node computes. Consecutive stages with equal layers are a group.
+    #[serde(default)]
+    pub share: layerpool_types::Share,
     #[serde(default)]
     pub has_prediction_layer: bool,
     pub weight_bytes: u64,

@@ -49,6 +49,18 @@ for (const [deviceName, options] of DEVICES) {
   }, options);
 }
 
+testPage("the members of a group are one stage, and each shows its share", async (page) => {
+  const status = await nodes[0].fetchState();
+  const [chain] = status.chains;
+  const buildStage = (node, first_layer, start, end) => ({ ...chain.stages[0], node, first_layer, layer_count: 4, share: { start, end } });
+  chain.stages = [buildStage("a", 0, 0, 10080), buildStage("b", 0, 10080, 40320), buildStage("c", 4, 0, 40320)];
+  await page.route("**/cluster/status", (route) => route.fulfill({ json: status }));
+  await page.goto(getKeylessLink());
+  await page.locator(".chain-title").getByText("2 stages").waitFor();
+  assert.deepEqual(await page.locator(".stage strong + p").allTextContents(), ["25% of layers 0–3", "75% of layers 0–3", "Layers 4–7"]);
+  assert.deepEqual(await page.locator(".layers span").allTextContents(), ["4 layers", "4 layers"]);
+});
+
 testPage("dashboard stays small and keeps keyboard focus at 1,000 nodes", async (page) => {
   const status = await nodes[0].fetchState();
   const [[member], [chain]] = [status.members, status.chains];

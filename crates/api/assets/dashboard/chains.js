@@ -57,9 +57,10 @@ function createChainButton(chain, index) {
  * @returns {HTMLElement}
  */
 function createChain(chain) {
-  const description = `Epoch ${chain.epoch} · ${formatCount(chain.stages.length, "stage")} · ${formatCount(chain.slot_count, "session slot")}`;
+  const groups = listGroups(chain);
+  const description = `Epoch ${chain.epoch} · ${formatCount(groups.length, "stage")} · ${formatCount(chain.slot_count, "session slot")}`;
   const title = createElement("p", "chain-title muted", createBadge(chain.state), description);
-  const flow = createElement("ol", "flow", chain.stages.map(createStage));
+  const flow = createElement("ol", "flow", groups.map(createGroup));
   return createElement("div", "chain", title, createLayerBar(chain), flow);
 }
 
@@ -68,42 +69,66 @@ function createChain(chain) {
  * @returns {HTMLElement}
  */
 function createLayerBar(chain) {
-  const layerCount = chain.stages.reduce((sum, stage) => sum + stage.layer_count, 0);
-  const segments = chain.stages.map((stage, index) => {
-    const label = stage.layer_count >= MIN_LABELLED_FRACTION * layerCount && `${stage.layer_count} layers`;
-    const segment = setHue(createElement("span", stage.state, label), index);
-    segment.style.flexGrow = String(stage.layer_count);
-    segment.title = `${stage.node}: ${stage.layer_count} layers`;
+  const groups = listGroups(chain);
+  const layerCount = groups.reduce((sum, [first]) => sum + first.layer_count, 0);
+  const segments = groups.map((members, index) => {
+    const [{ layer_count }] = members;
+    const label = layer_count >= MIN_LABELLED_FRACTION * layerCount && `${layer_count} layers`;
+    const { state } = members.find((member) => !["serving", "idle"].includes(member.state)) ?? members[0];
+    const segment = setHue(createElement("span", state, label), index);
+    segment.style.flexGrow = String(layer_count);
+    segment.title = `${members.map(({ node }) => node).join(", ")}: ${layer_count} layers`;
     return segment;
   });
   return Object.assign(createElement("span", "layers", segments), { ariaHidden: "true" });
 }
 
 /**
+ * @param {Chain} chain
+ * @returns {Stage[][]} The members that compute each range of layers together. A machine with whole layers is a group of one.
+ */
+function listGroups({ stages }) {
+  const startIndexes = [...stages.keys()].filter((index) => stages[index].share.start === 0);
+  return startIndexes.map((start, index) => stages.slice(start, startIndexes[index + 1]));
+}
+
+/**
  * @param {Stage} stage
- * @param {number} index
- * @param {Stage[]} stages
+ * @param {Stage[]} members The group of `stage`.
  * @returns {HTMLElement}
  */
-function createStage(stage, index, stages) {
-  const card = createElement(
+function createStage(stage, members) {
+  const percent = Math.round((100 * (stage.share.end - stage.share.start)) / members[members.length - 1].share.end);
+  const layers = `${stage.first_layer}–${stage.first_layer + stage.layer_count - 1}`;
+  return createElement(
     "div",
     `stage ${stage.state}`,
     createElement("strong", "", stage.node),
-    createElement("p", "muted", `Layers ${stage.first_layer}–${stage.first_layer + stage.layer_count - 1}`),
+    createElement("p", "muted", members.length > 1 ? `${percent}% of layers ${layers}` : `Layers ${layers}`),
     stage.has_prediction_layer && createElement("p", "muted", "Prediction layer"),
     stage.state === "serving" && createElement("p", "muted", formatQuantity(stage.weight_bytes, "B")),
     stage.state !== "serving" && (stage.progress ? createProgress(stage.progress) : createBadge(stage.state)),
   );
+}
+
+/**
+ * @param {Stage[]} members
+ * @param {number} index
+ * @param {Stage[][]} groups
+ * @returns {HTMLElement}
+ */
+function createGroup(members, index, groups) {
+  const cards = createElement("div", "group", members.map((stage) => createStage(stage, members)));
+  const { link } = members[members.length - 1];
   const hop = createElement(
     "div",
     "hop",
-    stage.link ? formatQuantity(stage.link.bits_per_second, "bit/s") : "not",
+    link ? formatQuantity(link.bits_per_second, "bit/s") : "not",
     createElement("i"),
-    stage.link ? formatDuration(stage.link.round_trip_microseconds / 1e6) : "measured",
+    link ? formatDuration(link.round_trip_microseconds / 1e6) : "measured",
   );
-  hop.title = `To ${stages[(index + 1) % stages.length].node}`;
-  return createElement("li", "", setHue(card, index), stages.length > 1 && hop);
+  hop.title = `To ${groups[(index + 1) % groups.length][0].node}`;
+  return createElement("li", "", setHue(cards, index), groups.length > 1 && hop);
 }
 
 /**

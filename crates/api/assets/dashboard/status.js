@@ -7,7 +7,7 @@ import { formatQuantity } from "../format.js";
  * @typedef {{bits_per_second: number, round_trip_microseconds: number}} Link
  * @typedef {{activity: string, done_bytes: number, total_bytes: number}} Progress
  * @typedef {{weight_bytes: number, cache_bytes: number, scratch_bytes: number}} Memory
- * @typedef {Memory & {node: string, state: string, first_layer: number, layer_count: number, has_prediction_layer: boolean, link: ?Link, progress: ?Progress}} Stage
+ * @typedef {Memory & {node: string, state: string, first_layer: number, layer_count: number, share: {start: number, end: number}, has_prediction_layer: boolean, link: ?Link, progress: ?Progress}} Stage
  * @typedef {{epoch: number, state: string, slot_count: number, stages: Stage[]}} Chain
  * @typedef {{epoch: number, unix_seconds: number, reason: string}} Plan
  *

@@ -137,8 +137,9 @@ fn format_chain(chain: &ChainStatus) -> String {
         let progress = stage.progress.as_ref().map(|progress| {
             format!("{} {}%", progress.activity, progress.done_bytes * 100 / progress.total_bytes.max(1))
         });
+        let layers = format_layers(stage.first_layer, stage.layer_count, stage.has_prediction_layer);
         [
-            format_layers(stage.first_layer, stage.layer_count, stage.has_prediction_layer),
+            if stage.share.is_whole() { layers } else { format!("{} of {layers}", stage.share) },
             stage.node.clone(),
             format_size(stage.weight_bytes),
             format_size(stage.cache_bytes),
@@ -192,6 +193,17 @@ fn get_variant_name(variant: impl Serialize) -> String {
 mod tests {
     use super::*;
     use layerpool_api::StageStatus;
+    use layerpool_types::Share;
+
+    #[test]
+    fn only_members_of_a_group_show_their_share() {
+        let build_stage = |first_layer, share| StageStatus { first_layer, layer_count: 4, share, ..Default::default() };
+        let members = Share::divide_whole(&[1.0, 3.0]).into_iter().map(|share| build_stage(0, share));
+        let stages = members.chain([build_stage(4, Share::WHOLE)]).collect();
+        let text = format_chain(&ChainStatus { stages, ..Default::default() });
+        let first_cells = Vec::from_iter(text.lines().skip(3).filter_map(|line| line.trim().split("  ").next()));
+        assert_eq!(first_cells, ["25% of 0-3", "75% of 0-3", "4-7"], "{text}");
+    }
 
     #[test]
     fn large_cluster_lists_only_this_machine_and_failures() {

@@ -158,7 +158,7 @@ impl PageCache {
                 (CopyPurpose::Serving, self.list_earlier_holders(view, &members, model, layer))
             } else if view.backup_shards.contains(&ShardKey::Layer(layer)) {
                 let covered = covered_chains.iter().filter(|(_, layers)| !has_replicas || layers.contains(&layer));
-                (CopyPurpose::Backup, covered.filter_map(|(chain, _)| find_layer_node(chain, layer)).collect())
+                (CopyPurpose::Backup, covered.flat_map(|(chain, _)| list_layer_nodes(chain, layer)).collect())
             } else {
                 continue;
             };
@@ -211,7 +211,7 @@ impl PageCache {
         let active_chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active);
         let has_replicas = active_chains.clone().count() > 1;
         let replicas: BTreeSet<_> =
-            active_chains.filter(|_| has_replicas).filter_map(|chain| find_layer_node(&chain.chain, layer)).collect();
+            active_chains.filter(|_| has_replicas).flat_map(|chain| list_layer_nodes(&chain.chain, layer)).collect();
         let is_candidate = |node: &NodeId| {
             let own_id = self.context.get_id();
             // A path that drops large packets answers a lookup, and then stalls the read.
@@ -234,8 +234,10 @@ impl PageCache {
             .chain(recorded.filter(|chain| !has_replicas || is_related(chain)))
             .filter(|chain| chain.model == model);
         let mut holders = BTreeSet::new();
-        for node in chains.filter_map(|chain| find_layer_node(chain, layer)).filter(is_candidate) {
-            if holders.insert(node) && holders.len() == MAX_SOURCE_COUNT {
+        for chain in chains {
+            // Each member of a group has a part of every page, so `MAX_SOURCE_COUNT` never divides a group.
+            holders.extend(list_layer_nodes(chain, layer).filter(is_candidate));
+            if holders.len() >= MAX_SOURCE_COUNT {
                 break;
             }
         }
@@ -251,6 +253,6 @@ impl PageCache {
     }
 }
 
-fn find_layer_node(chain: &Chain, layer: u32) -> Option<NodeId> {
-    chain.stages.iter().find(|stage| stage.get_layers().contains(&layer)).map(|stage| stage.node)
+fn list_layer_nodes(chain: &Chain, layer: u32) -> impl Iterator<Item = NodeId> {
+    chain.stages.iter().filter(move |stage| stage.get_layers().contains(&layer)).map(|stage| stage.node)
 }

@@ -275,6 +275,7 @@ fn describe_chain(chain: &Chain, state: api::ChainState, names: &DisplayNames) -
         first_layer: stage.first_layer,
         has_prediction_layer: stage.has_prediction_layer,
         layer_count: stage.layer_count,
+        share: stage.share,
         weight_bytes: stage.memory.weight_bytes,
         cache_bytes: stage.memory.cache_bytes,
         scratch_bytes: stage.memory.scratch_bytes,

@@ -139,14 +139,17 @@ fn predict_serving_chains(workload: &Workload, pool: &mut Pool, status: &Cluster
             let (first_layer, layer_count) = (stage.first_layer, stage.layer_count);
             stages.push(Stage {
                 has_prediction_layer: stage.has_prediction_layer,
+                share: stage.share,
                 ..Stage::new(node, first_layer, layer_count, Default::default())
             });
         }
         layouts.push(ChainLayout { slot_count: chain.slot_count, stages });
     }
     let profile = &workload.profile;
-    let is_complete =
-        |layout: &ChainLayout| layout.stages.iter().flat_map(Stage::get_layers).eq(0..profile.layers.len() as u32);
+    let is_complete = |layout: &ChainLayout| {
+        let first_members = layout.stages.iter().filter(|stage| stage.share.is_first());
+        first_members.flat_map(Stage::get_layers).eq(0..profile.layers.len() as u32)
+    };
     let is_same_model = status.model.as_ref()?.name == profile.name && layouts.iter().all(is_complete);
     (is_same_model && !layouts.is_empty()).then(|| Prediction::from_layouts(workload, pool, &layouts))
 }
