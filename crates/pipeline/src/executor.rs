@@ -23,7 +23,7 @@ pub use sampling::SAMPLES_REJECTED_WORKS;
 pub use selection::{Batch, BatchLimits, RowCapacity, Step};
 pub use speculative_time::SpeculativeTimes;
 
-use crate::ring::frame::{Audit, Fence, Frame, SessionSetup, Verdict, Work};
+use crate::ring::frame::{Audit, Fence, Frame, MemberMessage, SessionSetup, Verdict, Work};
 use layerpool_engine::{ComputePool, EngineError, OwnedSegment, Segment, StageModel};
 use layerpool_types::Chain;
 use parking_lot::Mutex;
@@ -58,7 +58,6 @@ pub struct Submission {
 }
 
 /// What a stage's protocol asks of its executor, in order.
-#[expect(clippy::large_enum_variant, reason = "nearly all commands carry work")]
 pub enum ExecutorCommand {
     /// Forgets every session, and adopts the fence.
     Reset(Option<Fence>),
@@ -67,6 +66,13 @@ pub enum ExecutorCommand {
     ApplyVerdict(Verdict),
     /// `Frame::Flush` for a slot.
     Flush(u32),
+    /// From the member of this stage's group at `stage_index` of the chain.
+    #[allow(dead_code)]
+    Receive {
+        stage_index: usize,
+        message: MemberMessage,
+        received_at: Instant,
+    },
 }
 
 /// An executor's clock and outputs, which a simulation replaces. Frames bypass the stage's protocol to save a wake-up.
@@ -78,6 +84,9 @@ pub trait ExecutorContext: Send + Sync {
     }
     /// To the next stage.
     fn send_frame(&self, frame: Frame);
+    /// To the member of this stage's group at `stage_index` of the chain.
+    #[allow(dead_code)]
+    fn send_to_member(&self, _stage_index: usize, _message: MemberMessage) {}
     /// `work` has passed all layers of the stage.
     fn store_work(&self, model: &mut StageModel, fence: Fence, work: &Work);
     fn report_violation(&self, fence: Fence, reason: String);
@@ -188,6 +197,7 @@ impl Executor {
                 self.context.record_speculative_times(self.queue.take_speculative_times());
             }
             ExecutorCommand::Flush(slot) => self.start_flush(slot),
+            ExecutorCommand::Receive { .. } => {}
         }
     }
 

@@ -4,6 +4,7 @@ use crate::{
     scheduler::{DraftCosts, DraftRun},
     stage::leases::Leases,
 };
+use bytes::Bytes;
 use layerpool_page_store::PageKey;
 use layerpool_types::{ChainId, SampledToken, SamplingParameters, SnapshotAllocation, StateAccess};
 use serde::{Deserialize, Serialize};
@@ -87,6 +88,18 @@ impl Frame {
             _ => &[],
         }
     }
+}
+
+/// From one member of a group to another. Delivery is reliable, and ordered for each sender and value of `is_bulk`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(dead_code)]
+pub struct MemberMessage {
+    pub fence: Fence,
+    /// Whether other messages may overtake this one.
+    pub is_bulk: bool,
+    /// Only executors read it. The link carries it beside the encoding of the message.
+    #[serde(skip)]
+    pub payload: Bytes,
 }
 
 /// Orders the works of one slot. Each work of a branch continues the previous one, which was in flight at its issue.
