@@ -135,8 +135,14 @@ fn list_draft_logits(model: &ModelFile, tokens: &[u32], draft_count: usize) -> a
     let (header, pool) = (model.get_header(), &mut ComputePool::new(1, Isa::detect_best())?);
     let (shards, page_count) =
         (load_all_shards(model, pool)?, (tokens.len() as u32).div_ceil(layerpool_types::PAGE_TOKENS));
-    let mut stage = StageModel::new(header, 0..header.config.layer_count as u32, shards.clone(), page_count)?
-        .with_prediction_layer(&shards, 1)?;
+    let mut stage = StageModel::new(
+        header,
+        0..header.config.layer_count as u32,
+        layerpool_types::Share::WHOLE,
+        shards.clone(),
+        page_count,
+    )?
+    .with_prediction_layer(&shards, 1)?;
     let (page_table, mut previous_row, mut results) = (&Vec::from_iter(0..page_count), None, Vec::new());
     for (start_position, window) in (0..).zip(tokens.windows(1 + draft_count)) {
         let mut row = vec![0.0; stage.get_row_width()];
@@ -180,9 +186,14 @@ fn visit_layer_outputs(
 ) -> anyhow::Result<()> {
     let (header, pool) = (model.get_header(), &mut ComputePool::new(1, Isa::detect_best())?);
     let page_count = (tokens.len() as u32).div_ceil(layerpool_types::PAGE_TOKENS);
-    let mut stage =
-        StageModel::new(header, 0..header.config.layer_count as u32, load_all_shards(model, pool)?, page_count)?
-            .with_slots(1)?;
+    let mut stage = StageModel::new(
+        header,
+        0..header.config.layer_count as u32,
+        layerpool_types::Share::WHOLE,
+        load_all_shards(model, pool)?,
+        page_count,
+    )?
+    .with_slots(1)?;
     let (page_table, activations) = (&Vec::from_iter(0..page_count), &mut vec![0.0; stage.get_row_width()]);
     for (start_position, &token) in (0..).zip(tokens) {
         stage.embed_tokens(&[token], activations)?;

@@ -7,7 +7,7 @@ use clap::Parser;
 use layerpool_engine::{ComputePool, Isa, Sampler, Segment, StageModel, build_profile, load_shard, measure_speed};
 use layerpool_hub::{ModelCache, ModelSource, open_model};
 use layerpool_roofline::{ColdMemory, OperandType, ThreadGroup, run_arithmetic_loop};
-use layerpool_types::{ComputeSpeed, ModelProfile, PAGE_TOKENS, SamplingParameters, ShardKey, StateAccess};
+use layerpool_types::{ComputeSpeed, ModelProfile, PAGE_TOKENS, SamplingParameters, ShardKey, Share, StateAccess};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use std::hint::black_box;
@@ -192,11 +192,12 @@ fn main() -> Result<()> {
         .collect();
     let page_count = cases.iter().map(|case| case.session_count * case.count_session_pages()).max().unwrap_or(1) as u32;
     let keys = header.shards.keys().filter(|&&key| has_head || key != ShardKey::Head);
-    let shards = keys.map(|&key| load_shard(header, key, options.kernels, &mut model.open_shard(key)).map(Into::into));
+    let shards = keys
+        .map(|&key| load_shard(header, key, Share::WHOLE, options.kernels, &mut model.open_shard(key)).map(Into::into));
     let shards = shards.collect::<Result<_, _>>()?;
     let slot_count = options.sessions.iter().max().map_or(1, |&count| count as u32);
-    let mut stage =
-        StageModel::new(header, 0..profile.layers.len() as u32, shards, page_count)?.with_slots(slot_count)?;
+    let mut stage = StageModel::new(header, 0..profile.layers.len() as u32, Share::WHOLE, shards, page_count)?
+        .with_slots(slot_count)?;
     // Every page gets real keys and values.
     let first_page = Case { session_count: 1, row_count: PAGE_TOKENS as usize, depth: 0, has_head };
     first_page.run_batch(&mut stage, &mut ComputePool::new(options.threads[0], options.kernels)?, random)?;

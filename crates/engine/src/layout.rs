@@ -2,9 +2,11 @@
 
 use crate::EngineError;
 use crate::arena::ALIGNMENT_BYTES;
+use crate::slices::{LayerSlices, TensorSlices};
 use layerpool_kernels::MatrixShape;
 use layerpool_model::{ModelHeader, TensorInfo};
-use layerpool_types::ShardKey;
+use layerpool_types::{ShardKey, Share};
+use std::ops::Range;
 
 /// A layer's matrices in the order of their use, so that a pass reads ascending addresses. Vectors precede them,
 /// except for the experts' biases and the table of each token's experts, of which a row reads few.
@@ -78,7 +80,7 @@ impl Vector {
     }
 }
 
-/// `count` packed matrices of one shape, one after another: one for each expert or head, or just one.
+/// `count` packed matrices of one shape, one after another: one for each term or head, or just one.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Matrix {
     pub offset: usize,
@@ -99,6 +101,14 @@ impl Matrix {
         let part = MatrixShape::new(shape.get_tensor_type(), shape.get_row_count() / count, shape.get_column_count())?;
         assert_eq!(count * part.get_packed_bytes(), shape.get_packed_bytes());
         Ok(Self::new(offset, part, count))
+    }
+
+    /// In a stack of column slices, the held terms of one output or down matrix are packed as one matrix, which this
+    /// returns. `stack_range` is from `BlockSlices::get_stack_range`. `None` if it is empty.
+    pub fn join_terms(&self, stack_range: Range<usize>) -> Option<Self> {
+        let column_count = stack_range.len() * self.shape.get_column_count();
+        let shape = MatrixShape::new(self.shape.get_tensor_type(), self.shape.get_row_count(), column_count).ok()?;
+        Some(Self::new(self.offset + stack_range.start * self.shape.get_packed_bytes(), shape, 1))
     }
 
     /// `group` counts through all matrices of the stack.
@@ -124,14 +134,19 @@ pub(crate) enum Storage {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct ShardLayout {
     pub key: ShardKey,
-    /// In the order of the shard's bytes.
+    /// Empty if the shard is no layer.
+    pub slices: LayerSlices,
+    /// The parts that `slices` selects, with their own shapes and sizes, in the order of the shard's bytes.
     pub tensors: Vec<(TensorInfo, Storage)>,
     pub byte_count: usize,
 }
 
 impl ShardLayout {
-    pub fn new(header: &ModelHeader, key: ShardKey) -> Result<Self, EngineError> {
-        let mut tensors: Vec<_> = header.get_tensors(key).iter().map(|info| (info.clone(), Storage::Table)).collect();
+    /// `share` applies only to the shard of a layer.
+    pub fn new(header: &ModelHeader, key: ShardKey, share: Share) -> Result<Self, EngineError> {
+        let slices = LayerSlices::new(header, key, share);
+        let select_part = |info| TensorSlices::new(&slices, info).describe_part().map(|part| (part, Storage::Table));
+        let mut tensors: Vec<_> = header.get_tensors(key).iter().filter_map(select_part).collect();
         if tensors.is_empty() {
             return Err(EngineError::InvalidArgument(format!("model {} has no weight shard {key:?}", header.name)));
         }
@@ -169,10 +184,10 @@ impl ShardLayout {
                 up.group_stride = gate.group_stride;
             }
         }
-        Ok(Self { key, tensors, byte_count: offset })
+        Ok(Self { key, slices, tensors, byte_count: offset })
     }
 
-    fn find_storage(&self, name: &str) -> Option<Storage> {
+    pub fn find_storage(&self, name: &str) -> Option<Storage> {
         self.tensors.iter().find(|(info, _)| info.name == name).map(|(_, storage)| *storage)
     }
 
@@ -202,15 +217,5 @@ impl ShardLayout {
             if let Storage::Matrix(matrix) = storage { Some(matrix.offset) } else { None }
         };
         self.tensors.iter().filter_map(get_offset).min().unwrap_or(0)
-    }
-
-    /// The size of the buffer through which the shard is read.
-    pub fn count_read_buffer_bytes(&self) -> usize {
-        let sizes = self.tensors.iter().map(|(info, storage)| match storage {
-            Storage::Vector(_) => info.byte_count as usize,
-            Storage::Matrix(matrix) => matrix.shape.get_source_row_bytes() * layerpool_kernels::GROUP_ROWS,
-            Storage::Table => 0,
-        });
-        sizes.max().unwrap_or(0)
     }
 }

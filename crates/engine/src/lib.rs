@@ -19,6 +19,7 @@ mod reference;
 mod rows;
 mod sampler;
 mod shard;
+mod slices;
 mod speed;
 mod stage;
 mod state_cache;

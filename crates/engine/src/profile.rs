@@ -6,13 +6,14 @@ use crate::head::Head;
 use crate::kv_cache::KvGeometry;
 use crate::layer::Layer;
 use crate::layout::{ShardLayout, Storage};
+use crate::shard::count_read_buffer_bytes;
 use crate::stage::PredictionWeights;
 use crate::state_cache::measure_state;
 use crate::workspace::WorkspaceSize;
 use crate::{EngineError, sampler};
 use layerpool_grammar::count_grammar_worker_bytes;
 use layerpool_model::{CacheKind, INDEXED_POOL_SIZE, ModelConfig, ModelHeader};
-use layerpool_types::{INTERLEAVED_ROWS, ModelProfile, PAGE_TOKENS, SelectionProfile, ShardKey, ShardProfile};
+use layerpool_types::{INTERLEAVED_ROWS, ModelProfile, PAGE_TOKENS, SelectionProfile, ShardKey, ShardProfile, Share};
 
 /// `ModelProfile::scratch_bytes` covers this many calls of `load_shard` at a time.
 pub const MAX_CONCURRENT_LOAD_COUNT: usize = 4;
@@ -82,21 +83,25 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
     }
     let config = &header.config;
     let geometry = KvGeometry::from_config(config)?;
-    let head_layout = ShardLayout::new(header, ShardKey::Head)?;
-    let (mut sizes, mut read_buffer_bytes) = (WorkspaceSizes::new(header), head_layout.count_read_buffer_bytes());
+    let head_layout = ShardLayout::new(header, ShardKey::Head, Share::WHOLE)?;
+    let (mut sizes, mut read_buffer_bytes) =
+        (WorkspaceSizes::new(header), count_read_buffer_bytes(header, &head_layout));
     let mut layers = Vec::new();
     for layer_index in 0..config.layer_count as u32 {
-        let layout = ShardLayout::new(header, ShardKey::Layer(layer_index))?;
+        let layout = ShardLayout::new(header, ShardKey::Layer(layer_index), Share::WHOLE)?;
         let layer = Layer::new(config, &layout)?;
         sizes.include_layer(&layer, config, &geometry);
-        read_buffer_bytes = read_buffer_bytes.max(layout.count_read_buffer_bytes());
+        read_buffer_bytes = read_buffer_bytes.max(count_read_buffer_bytes(header, &layout));
         let profile = add_state_costs(profile_weights(header, &layout), config, layer_index as usize);
         layers.push(add_attention_costs(profile, config, &geometry, layer.cache_kind));
     }
-    let prediction =
-        header.shards.contains_key(&ShardKey::Prediction).then(|| ShardLayout::new(header, ShardKey::Prediction));
+    let prediction = header
+        .shards
+        .contains_key(&ShardKey::Prediction)
+        .then(|| ShardLayout::new(header, ShardKey::Prediction, Share::WHOLE));
     let prediction = prediction.transpose()?;
-    read_buffer_bytes = read_buffer_bytes.max(prediction.as_ref().map_or(0, ShardLayout::count_read_buffer_bytes));
+    read_buffer_bytes =
+        read_buffer_bytes.max(prediction.as_ref().map_or(0, |layout| count_read_buffer_bytes(header, layout)));
     let row_table_bytes = sizes.0.iter().map(|size| size.count_row_table_bytes(config)).sum();
     let buffer_bytes = [row_table_bytes, MAX_CONCURRENT_LOAD_COUNT * read_buffer_bytes];
     let scratch_bytes = sizes.0.iter().map(|size| size.arena_bytes).chain(buffer_bytes).map(count_resident_bytes).sum();
@@ -116,7 +121,7 @@ pub fn build_profile(header: &ModelHeader) -> Result<ModelProfile, EngineError> 
     let head_arena_bytes = sizes.0[0].arena_bytes - arena_bytes;
     let profile = ModelProfile {
         name: header.name.clone(),
-        embedding: profile_weights(header, &ShardLayout::new(header, ShardKey::Embedding)?),
+        embedding: profile_weights(header, &ShardLayout::new(header, ShardKey::Embedding, Share::WHOLE)?),
         layers,
         head: profile_weights(header, &head_layout),
         prediction,

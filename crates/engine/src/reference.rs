@@ -4,7 +4,9 @@ use crate::error::ensure_argument;
 use crate::{ComputePool, EngineError, LoadedShard, Segment, StageModel, load_shard};
 use layerpool_kernels::Isa;
 use layerpool_model::ModelFile;
-use layerpool_types::{FinishReason, GenerationError, GenerationEvent, GenerationRequest, PAGE_TOKENS, ShardKey};
+use layerpool_types::{
+    FinishReason, GenerationError, GenerationEvent, GenerationRequest, PAGE_TOKENS, ShardKey, Share,
+};
 use parking_lot::Mutex;
 use std::sync::Arc;
 
@@ -31,7 +33,7 @@ fn load_shards(
     let keys: Vec<ShardKey> = header.shards.keys().copied().filter(is_included).collect();
     let shards = Mutex::new(Vec::new());
     pool.run_tasks(keys.len(), &|index| {
-        let shard = load_shard(header, keys[index], isa, &mut model.open_shard(keys[index]));
+        let shard = load_shard(header, keys[index], Share::WHOLE, isa, &mut model.open_shard(keys[index]));
         shards.lock().push(shard.map(Arc::new));
     });
     shards.into_inner().into_iter().collect()
@@ -48,7 +50,7 @@ impl Reference {
         let mut pool = ComputePool::new(thread_count, isa)?;
         let page_count = context_tokens.div_ceil(PAGE_TOKENS);
         let shards = load_shards(model, &mut pool, |&key| key != ShardKey::Prediction)?;
-        let stage = StageModel::new(header, 0..header.config.layer_count as u32, shards, page_count)?
+        let stage = StageModel::new(header, 0..header.config.layer_count as u32, Share::WHOLE, shards, page_count)?
             .with_vocabulary(&model.get_metadata().vocabulary)?;
         Ok(Self { pool, stage, context_tokens, page_table: (0..page_count).collect(), activations: Vec::new() })
     }

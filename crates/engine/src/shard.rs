@@ -4,10 +4,10 @@ use crate::EngineError;
 use crate::arena::{allocate_buffer, reserve_buffer};
 use crate::encoder::{text::TextLayers, vision::VisionTower};
 use crate::layout::{ShardLayout, Storage};
-use layerpool_kernels::{GROUP_ROWS, Isa};
+use layerpool_kernels::{GROUP_ROWS, Isa, MatrixShape};
 use layerpool_model::ModelHeader;
 use layerpool_platform::HugePageBuffer;
-use layerpool_types::ShardKey;
+use layerpool_types::{ShardKey, Share};
 use parking_lot::Mutex;
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -27,16 +27,20 @@ impl LoadedShard {
     }
 }
 
-/// Reads `reader` to its end, holding one group of matrix rows at a time besides the result.
+/// Reads the whole shard from `reader`, one group of matrix rows at a time, and keeps what `share` computes with.
+/// `share` applies only to the shard of a layer.
 pub fn load_shard(
     header: &ModelHeader,
     key: ShardKey,
+    share: Share,
     isa: Isa,
     reader: &mut dyn Read,
 ) -> Result<LoadedShard, EngineError> {
-    let layout = ShardLayout::new(header, key)?;
+    let layout = ShardLayout::new(header, key, share)?;
     let mut weights = allocate_buffer(layout.byte_count)?;
-    read_tensors(&layout, isa, reader, &mut weights).map_err(|source| EngineError::ShardRead { key, source })?;
+    let selection = layout.slices.select_bytes(header.get_tensors(key));
+    read_tensors(header, &layout, isa, &mut selection.filter_reader(reader), &mut weights)
+        .map_err(|source| EngineError::ShardRead { key, source })?;
     let tower = VisionTower::find_in_shard(&header.config, &layout)?.map(Arc::new);
     let text_bytes = TextLayers::find_in_shard(&header.config, &layout)?.map(|layers| layers.count_workspace_bytes());
     let workspace =
@@ -44,8 +48,25 @@ pub fn load_shard(
     Ok(LoadedShard { layout, weights, tower, encoder_workspace: Mutex::new(workspace) })
 }
 
-fn read_tensors(layout: &ShardLayout, isa: Isa, reader: &mut dyn Read, weights: &mut [u8]) -> io::Result<()> {
-    let mut buffer = vec![0; layout.count_read_buffer_bytes()];
+/// The size of the buffer through which the shard of `layout` is read.
+pub(crate) fn count_read_buffer_bytes(header: &ModelHeader, layout: &ShardLayout) -> usize {
+    let sizes = header.get_tensors(layout.key).iter().map(|info| match layout.find_storage(&info.name) {
+        Some(Storage::Vector(_)) => info.byte_count as usize,
+        Some(Storage::Matrix(_)) => GROUP_ROWS * info.byte_count as usize / info.shape[1..].iter().product::<usize>(),
+        Some(Storage::Table) | None => 0,
+    });
+    sizes.max().unwrap_or(0)
+}
+
+/// `reader` has only the bytes that the layout's slices select.
+fn read_tensors(
+    header: &ModelHeader,
+    layout: &ShardLayout,
+    isa: Isa,
+    reader: &mut dyn Read,
+    weights: &mut [u8],
+) -> io::Result<()> {
+    let mut buffer = vec![0; count_read_buffer_bytes(header, layout)];
     for (info, storage) in &layout.tensors {
         match storage {
             Storage::Table => reader.read_exact(&mut weights[..info.byte_count as usize])?,
@@ -55,21 +76,49 @@ fn read_tensors(layout: &ShardLayout, isa: Isa, reader: &mut dyn Read, weights: 
                 let destination = &mut weights[vector.offset..][..vector.length * size_of::<f32>()];
                 info.tensor_type.dequantize_row(source, bytemuck::cast_slice_mut(destination));
             }
-            Storage::Matrix(matrix) => {
-                let shape = matrix.shape;
-                let first_rows = (0..shape.get_row_count()).step_by(GROUP_ROWS).cycle();
-                for (group_index, first_row) in (0..matrix.count * shape.get_group_count()).zip(first_rows) {
-                    let row_count = GROUP_ROWS.min(shape.get_row_count() - first_row);
-                    let source = &mut buffer[..row_count * shape.get_source_row_bytes()];
-                    reader.read_exact(source)?;
-                    let group = &mut weights[matrix.get_group_offset(group_index)..][..shape.get_group_bytes()];
-                    shape.pack_group(isa, source, group);
+            Storage::Matrix(matrix) => match layout.slices.find_column_slices(&info.name) {
+                Some(slices) => {
+                    let parts = (0..slices.matrix_count).map(|index| matrix.join_terms(slices.get_stack_range(index)));
+                    for part in parts.flatten() {
+                        read_matrix(
+                            isa,
+                            reader,
+                            &mut buffer,
+                            part.shape,
+                            |group| part.get_group_offset(group),
+                            weights,
+                        )?;
+                    }
                 }
-            }
+                None => {
+                    for first_group in (0..matrix.count).map(|index| index * matrix.shape.get_group_count()) {
+                        let get_offset = |group| matrix.get_group_offset(first_group + group);
+                        read_matrix(isa, reader, &mut buffer, matrix.shape, get_offset, weights)?;
+                    }
+                }
+            },
         }
     }
     match io::copy(&mut reader.take(1), &mut io::sink())? {
         0 => Ok(()),
         _ => Err(io::Error::new(io::ErrorKind::InvalidData, "the shard is longer than its tensors")),
     }
+}
+
+/// Packs one matrix of `shape`, whose groups lie at `get_offset`.
+fn read_matrix(
+    isa: Isa,
+    reader: &mut dyn Read,
+    buffer: &mut [u8],
+    shape: MatrixShape,
+    get_offset: impl Fn(usize) -> usize,
+    weights: &mut [u8],
+) -> io::Result<()> {
+    for group in 0..shape.get_group_count() {
+        let row_count = GROUP_ROWS.min(shape.get_row_count() - group * GROUP_ROWS);
+        let source = &mut buffer[..row_count * shape.get_source_row_bytes()];
+        reader.read_exact(source)?;
+        shape.pack_group(isa, source, &mut weights[get_offset(group)..][..shape.get_group_bytes()]);
+    }
+    Ok(())
 }

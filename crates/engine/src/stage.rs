@@ -23,7 +23,7 @@ use background::BackgroundLayer;
 use layerpool_grammar::GrammarCompiler;
 use layerpool_model::{ModelConfig, ModelHeader};
 use layerpool_tokenizer::{Tokenizer, Vocabulary};
-use layerpool_types::{SamplingParameters, ShardKey, StateCapacity};
+use layerpool_types::{SamplingParameters, ShardKey, Share, StateCapacity};
 use parking_lot::Mutex;
 use prediction::PredictionLayer;
 use std::ops::Range;
@@ -45,18 +45,21 @@ pub struct StageModel {
 }
 
 impl StageModel {
-    /// Reserves `page_count` KV pages for each layer of `layer_range`. `shards` has those layers in any order, and
-    /// the embedding and the head if `embed_tokens` and `compute_logits` will be called.
+    /// Reserves `page_count` KV pages for each layer of `layer_range`. `shards` has `share` of those layers in
+    /// any order, and the embedding and the head if `embed_tokens` and `compute_logits` will be called.
     pub fn new(
         header: &ModelHeader,
         layer_range: Range<u32>,
+        share: Share,
         shards: Vec<Arc<LoadedShard>>,
         page_count: u32,
     ) -> Result<Self, EngineError> {
         ensure_argument!(page_count > 0, "page_count is 0; expected at least 1");
         let config = header.config.clone();
-        for shard in &shards {
-            if shard.layout != ShardLayout::new(header, shard.get_key())? {
+        // A node may hold other layers under other shares.
+        let is_used = |key| !matches!(key, ShardKey::Layer(layer) if !layer_range.contains(&layer));
+        for shard in shards.iter().filter(|shard| is_used(shard.get_key())) {
+            if shard.layout != ShardLayout::new(header, shard.get_key(), share)? {
                 return Err(EngineError::MissingShard(shard.get_key()));
             }
         }

@@ -7,7 +7,7 @@
 use crate::error::ensure_argument;
 use crate::{ComputePool, EngineError, Segment, StageModel, load_shard};
 use layerpool_model::ModelFile;
-use layerpool_types::{GenerationRequest, ModelProfile, PAGE_TOKENS, SampledToken, ShardKey};
+use layerpool_types::{GenerationRequest, ModelProfile, PAGE_TOKENS, SampledToken, ShardKey, Share};
 use std::sync::Arc;
 
 pub struct RecordedAnswer {
@@ -193,9 +193,9 @@ impl StreamingReference<'_> {
     /// A stage that holds only the shard `key`.
     fn load_stage(&self, key: ShardKey, page_count: u32) -> Result<StageModel, EngineError> {
         let header = self.model.get_header();
-        let shard = load_shard(header, key, self.pool.get_isa(), &mut self.model.open_shard(key))?;
+        let shard = load_shard(header, key, Share::WHOLE, self.pool.get_isa(), &mut self.model.open_shard(key))?;
         let layers = if let ShardKey::Layer(layer) = key { layer..layer + 1 } else { 0..0 };
-        StageModel::new(header, layers, vec![Arc::new(shard)], page_count)
+        StageModel::new(header, layers, Share::WHOLE, vec![Arc::new(shard)], page_count)
     }
 }
 

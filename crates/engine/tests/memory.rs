@@ -3,7 +3,7 @@
 
 use layerpool_engine::{ComputePool, Isa, Sampler, Segment, StageModel, build_profile, load_all_shards};
 use layerpool_model::SyntheticSpec;
-use layerpool_types::{PAGE_TOKENS, SamplingParameters};
+use layerpool_types::{PAGE_TOKENS, SamplingParameters, Share};
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -59,7 +59,7 @@ fn a_stage_stays_within_its_profile_and_runs_without_allocating() {
 
         let initial_bytes = read_anonymous_bytes();
         let shards = load_all_shards(&model, &mut pool).unwrap();
-        let mut stage = StageModel::new(header, layers.clone(), shards, PAGE_COUNT).unwrap();
+        let mut stage = StageModel::new(header, layers.clone(), Share::WHOLE, shards, PAGE_COUNT).unwrap();
         let allocation_count = ALLOCATOR.0.load(Ordering::Relaxed);
         stage.embed_tokens(&tokens, &mut activations).unwrap();
         let segment = Segment {

@@ -2,7 +2,7 @@
 
 use layerpool_engine::{ComputePool, Isa, Reference, Segment, StageModel, load_shard};
 use layerpool_model::{ModelFile, Preset, SyntheticSpec};
-use layerpool_types::{GenerationEvent, GenerationRequest, SamplingParameters, ShardKey};
+use layerpool_types::{GenerationEvent, GenerationRequest, SamplingParameters, ShardKey, Share};
 use std::collections::BTreeSet;
 use std::io::Read;
 use std::sync::Arc;
@@ -77,8 +77,8 @@ fn run_layer(
         .open_shard(key)
         .take(header.count_shard_bytes(key) - zero_bytes)
         .chain(std::io::repeat(0).take(zero_bytes));
-    let shard = Arc::new(load_shard(header, key, pool.get_isa(), &mut reader).unwrap());
-    let mut stage = StageModel::new(header, layer..layer + 1, vec![shard], 16).unwrap();
+    let shard = Arc::new(load_shard(header, key, Share::WHOLE, pool.get_isa(), &mut reader).unwrap());
+    let mut stage = StageModel::new(header, layer..layer + 1, Share::WHOLE, vec![shard], 16).unwrap();
     let page_table = Vec::from_iter(0..16);
     for session in sessions {
         for (index, activations) in session.chunks_mut(16 * header.config.hidden_size).enumerate() {
@@ -112,9 +112,15 @@ fn check_scale_and_routing(spec: &SyntheticSpec, token_count: usize) {
     let model = spec.open_model().unwrap();
     let mut reference = Reference::load_model(&model, 1024, THREAD_COUNT, Isa::detect_best()).unwrap();
     let mut pool = ComputePool::new(THREAD_COUNT, Isa::detect_best()).unwrap();
-    let embedding =
-        load_shard(model.get_header(), ShardKey::Embedding, pool.get_isa(), &mut model.open_shard(ShardKey::Embedding));
-    let embedder = StageModel::new(model.get_header(), 0..0, vec![Arc::new(embedding.unwrap())], 1).unwrap();
+    let embedding = load_shard(
+        model.get_header(),
+        ShardKey::Embedding,
+        Share::WHOLE,
+        pool.get_isa(),
+        &mut model.open_shard(ShardKey::Embedding),
+    );
+    let embedder =
+        StageModel::new(model.get_header(), 0..0, Share::WHOLE, vec![Arc::new(embedding.unwrap())], 1).unwrap();
     let mut sessions = vec![vec![0.0; token_count * spec.hidden_size]; SESSION_COUNT];
     for (index, session) in sessions.iter_mut().enumerate() {
         embedder

@@ -1,5 +1,6 @@
 //! Identifiers and plain data that several crates exchange. Nothing here performs I/O.
 
+mod byte_selection;
 mod chunk_cost;
 mod counters;
 mod draft;
@@ -18,6 +19,7 @@ mod size;
 mod state;
 mod traffic;
 
+pub use byte_selection::*;
 pub use chunk_cost::*;
 pub use counters::*;
 pub use draft::*;

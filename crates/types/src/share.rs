@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::ops::Range;
 
 /// The interval `start..end` of `0..Share::UNIT_COUNT`. The engine maps it to each block's terms, so the members of a
 /// group compute every term once if their intervals partition the whole.
@@ -45,6 +46,22 @@ impl Share {
 
     pub fn is_last(self) -> bool {
         self.end == Self::UNIT_COUNT
+    }
+
+    /// The share's part of `0..count`. The parts of shares that partition the whole partition `0..count`.
+    pub fn select_range(self, count: usize) -> Range<usize> {
+        let unit_count = u64::from(Self::UNIT_COUNT);
+        let scale_unit = |unit: u16| ((u64::from(unit) * count as u64 + unit_count / 2) / unit_count) as usize;
+        scale_unit(self.start)..scale_unit(self.end)
+    }
+
+    /// Whether the share has the blocks of `layer` that only one member can compute. Those of consecutive layers
+    /// spread over the members in proportion to their shares.
+    pub fn has_undivided_block(self, layer: u32) -> bool {
+        /// `UNIT_COUNT` divided by the golden ratio.
+        const LAYER_STRIDE: u64 = 24_919;
+        let unit = (u64::from(layer) * LAYER_STRIDE % u64::from(Self::UNIT_COUNT)) as u16;
+        (self.start..self.end).contains(&unit)
     }
 
     pub fn get_fraction(self) -> f64 {

@@ -11,7 +11,7 @@ use crate::profile::profile_weights;
 use crate::{EngineError, LoadedShard};
 use layerpool_kernels::{add_scaled, compute_dot_product};
 use layerpool_model::{ModelConfig, ModelHeader};
-use layerpool_types::{ModelProfile, ShardKey};
+use layerpool_types::{ModelProfile, ShardKey, Share};
 use std::sync::Arc;
 
 /// A query waits for one batch of each other request, so batches are no larger than a few steps.
@@ -48,13 +48,13 @@ impl TextLayers {
 
 /// `None` for a model that generates text.
 pub(crate) fn build_encoder_profile(header: &ModelHeader) -> Result<Option<ModelProfile>, EngineError> {
-    let head_layout = ShardLayout::new(header, ShardKey::Head)?;
+    let head_layout = ShardLayout::new(header, ShardKey::Head, Share::WHOLE)?;
     let Some(layers) = TextLayers::find_in_shard(&header.config, &head_layout)? else { return Ok(None) };
     let mut head = profile_weights(header, &head_layout);
     head.resident_bytes += count_resident_bytes(layers.count_workspace_bytes());
     Ok(Some(ModelProfile {
         name: header.name.clone(),
-        embedding: profile_weights(header, &ShardLayout::new(header, ShardKey::Embedding)?),
+        embedding: profile_weights(header, &ShardLayout::new(header, ShardKey::Embedding, Share::WHOLE)?),
         head,
         metadata_bytes: header.metadata_bytes,
         context_limit: header.config.context_limit,

@@ -11,7 +11,7 @@ use crate::{EngineError, LoadedShard};
 use layerpool_kernels::{Isa, RopeStyle, add_scaled, apply_gelu, apply_rope, fill_rope_table};
 use layerpool_model::{ModelConfig, ModelHeader, VisionConfig};
 use layerpool_types::{
-    GridSize, MAX_OPEN_TILE_COUNT, ModelProfile, PAGE_TOKENS, PIXEL_BYTES, ShardKey, TILE_END_COUNT,
+    GridSize, MAX_OPEN_TILE_COUNT, ModelProfile, PAGE_TOKENS, PIXEL_BYTES, ShardKey, Share, TILE_END_COUNT,
 };
 use std::sync::Arc;
 
@@ -70,7 +70,9 @@ impl VisionTower {
 
 /// Adds what images need beside the tower's weights. Any node may have to decode one, as it may have to tokenize.
 pub(crate) fn add_image_memory(header: &ModelHeader, mut profile: ModelProfile) -> Result<ModelProfile, EngineError> {
-    if let Some(tower) = VisionTower::find_in_shard(&header.config, &ShardLayout::new(header, ShardKey::Embedding)?)? {
+    if let Some(tower) =
+        VisionTower::find_in_shard(&header.config, &ShardLayout::new(header, ShardKey::Embedding, Share::WHOLE)?)?
+    {
         let (pixel_count, token_edge) = (tower.config.count_max_tile_pixels(), tower.config.get_token_edge());
         let row_count = MAX_OPEN_TILE_COUNT * pixel_count / token_edge.pow(2) + TILE_END_COUNT * PAGE_TOKENS as usize;
         let row_bytes = row_count * header.config.hidden_size * size_of::<f32>();

@@ -8,7 +8,9 @@ use layerpool_engine::{
 };
 use layerpool_kernels::TensorType;
 use layerpool_model::{LatentShape, ModelFile, Preset, SyntheticSpec};
-use layerpool_types::{FinishReason, GenerationEvent, GenerationRequest, INTERLEAVED_ROWS, PAGE_TOKENS, ShardKey};
+use layerpool_types::{
+    FinishReason, GenerationEvent, GenerationRequest, INTERLEAVED_ROWS, PAGE_TOKENS, ShardKey, Share,
+};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -29,7 +31,7 @@ impl Fixture {
     }
 
     fn create_stage(&self, layers: Range<u32>, page_count: u32) -> StageModel {
-        StageModel::new(self.model.get_header(), layers, self.shards.clone(), page_count).unwrap()
+        StageModel::new(self.model.get_header(), layers, Share::WHOLE, self.shards.clone(), page_count).unwrap()
     }
 
     fn get_layer_count(&self) -> u32 {
@@ -389,11 +391,17 @@ fn invalid_arguments_are_errors() {
     assert!(stage.copy_page(0, 8).is_err());
 
     let (header, key) = (fixture.model.get_header(), ShardKey::Layer(0));
-    assert!(matches!(StageModel::new(header, 0..1, vec![], 1), Err(EngineError::MissingShard(ShardKey::Layer(0)))));
+    assert!(matches!(
+        StageModel::new(header, 0..1, Share::WHOLE, vec![], 1),
+        Err(EngineError::MissingShard(ShardKey::Layer(0)))
+    ));
     let byte_count = header.count_shard_bytes(key);
     for length in [byte_count - 1, byte_count + 1] {
         let mut reader = fixture.model.open_shard(key).chain(&[0][..]).take(length);
-        assert!(matches!(load_shard(header, key, Isa::Scalar, &mut reader), Err(EngineError::ShardRead { .. })));
+        assert!(matches!(
+            load_shard(header, key, Share::WHOLE, Isa::Scalar, &mut reader),
+            Err(EngineError::ShardRead { .. })
+        ));
     }
 }
 
@@ -404,7 +412,7 @@ fn latent_norms_ignore_the_configured_epsilon() {
     let [usual_change, change] = [1e-6, 100.0].map(|norm_epsilon| {
         let mut header = fixture.model.get_header().clone();
         (header.config.norm_epsilon, header.config.latent_norm_epsilon) = (norm_epsilon, Some(1e-6));
-        let mut stage = StageModel::new(&header, 0..1, fixture.shards.clone(), 1).unwrap();
+        let mut stage = StageModel::new(&header, 0..1, Share::WHOLE, fixture.shards.clone(), 1).unwrap();
         let input = embed_tokens(&stage, &[7]);
         let mut output = input.clone();
         let segment =

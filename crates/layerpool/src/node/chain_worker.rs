@@ -21,7 +21,7 @@ use layerpool_store::Priority;
 use layerpool_tokenizer::Vocabulary;
 use layerpool_types::{
     Availability, Chain, ChainId, ChainPhase, ChainReport, ChainUsage, ContentHash, MIN_PATH_BITS_PER_SECOND,
-    ModelProfile, ShardKey, ShardSet, StreamSummary, format_size,
+    ModelProfile, ShardKey, ShardSet, Share, StreamSummary, format_size,
 };
 use std::{
     convert::Infallible,
@@ -159,7 +159,7 @@ impl ChainWorker {
             let (has_prediction_layer, session_count) =
                 (stage.has_prediction_layer, self.chain.get_max_session_count());
             let resources = run_at_lowest_priority(move || {
-                let mut model = StageModel::new(&header, layers, shards.clone(), page_count)?
+                let mut model = StageModel::new(&header, layers, Share::WHOLE, shards.clone(), page_count)?
                     .with_slots(slot_count)?
                     .with_vocabulary(&vocabulary)?;
                 if has_prediction_layer {
@@ -404,7 +404,7 @@ impl Worker {
                 let mut weights = shard.weights.lock();
                 if weights.is_none() {
                     let mut reader = worker.shards.open_shard_for_load(model, shard.key, cancellation)?;
-                    *weights = Some(Arc::new(load_shard(&header, shard.key, worker.isa, &mut reader)?));
+                    *weights = Some(Arc::new(load_shard(&header, shard.key, Share::WHOLE, worker.isa, &mut reader)?));
                 }
                 weights.clone().context("the shard was loaded")
             })

@@ -13,7 +13,9 @@ use layerpool_model::ModelHeader;
 use layerpool_pipeline::StageResources;
 use layerpool_planner::{compute_drafter_memory, get_usable_bytes};
 use layerpool_store::Priority;
-use layerpool_types::{ChainPhase, ContentHash, DraftModel, DrafterOutcome, ModelProfile, NodeId, ShardKey, ShardSet};
+use layerpool_types::{
+    ChainPhase, ContentHash, DraftModel, DrafterOutcome, ModelProfile, NodeId, ShardKey, ShardSet, Share,
+};
 use std::{
     convert::Infallible,
     sync::{
@@ -120,7 +122,8 @@ impl Worker {
         let (header, reservation) = (header.clone(), Arc::new(reservation));
         let shards = self.load_shards(model, &header, &reservation, |_| {}).await?;
         let resources = run_at_lowest_priority(move || {
-            let model = StageModel::new(&header, 0..header.config.layer_count as u32, shards, page_count)?;
+            let model =
+                StageModel::new(&header, 0..header.config.layer_count as u32, Share::WHOLE, shards, page_count)?;
             Ok(StageResources { model, reservation })
         });
         let drafter = self.host.drafts.start_drafter((model, profile), page_count, resources.await?);

@@ -64,8 +64,14 @@ mod tests {
     fn step_of_any_duration_is_stalled_only_while_it_completes_no_task() {
         let mut pool = ComputePool::new(1, Isa::detect_best()).unwrap();
         let file = SyntheticSpec::build_small("llama").open_model().unwrap();
-        let mut model =
-            StageModel::new(file.get_header(), 0..2, load_all_shards(&file, &mut pool).unwrap(), 1).unwrap();
+        let mut model = StageModel::new(
+            file.get_header(),
+            0..2,
+            layerpool_types::Share::WHOLE,
+            load_all_shards(&file, &mut pool).unwrap(),
+            1,
+        )
+        .unwrap();
         let (detector, start_time) = (StallDetector::new(pool.get_task_counter()), Instant::now());
         let mut complete_tasks = || {
             let activations = &mut vec![0.0; model.get_row_width()];

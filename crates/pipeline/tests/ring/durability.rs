@@ -249,7 +249,9 @@ async fn partial_page_on_disk_holds_nothing_of_the_scope_that_used_its_memory_be
         }
         collect_outcome(cluster.submit_request(0, &request)).await;
         let key = cluster.wait_until_stored(&chain, &request.prompt).await;
-        let model = StageModel::new(cluster.model.get_header(), 0..1, cluster.shards.clone(), 1).unwrap();
+        let model =
+            StageModel::new(cluster.model.get_header(), 0..1, layerpool_types::Share::WHOLE, cluster.shards.clone(), 1)
+                .unwrap();
         let mut bytes = vec![0; model.get_layer_page_bytes()];
         assert!(cluster.page_services[0].get_store().read_page(&key, 0..1, &mut bytes).is_empty());
         stored_pages.push(bytes);

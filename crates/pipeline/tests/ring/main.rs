@@ -137,7 +137,9 @@ impl Cluster {
 
     fn start_stage(&self, chain: &Arc<Chain>, stage_index: usize) -> RunningStage {
         let (header, stage) = (self.model.get_header(), &chain.stages[stage_index]);
-        let model = StageModel::new(header, stage.get_layers(), self.shards.clone(), chain.get_page_count()).unwrap();
+        let model =
+            StageModel::new(header, stage.get_layers(), stage.share, self.shards.clone(), chain.get_page_count())
+                .unwrap();
         let model = model.with_slots(chain.slot_count).unwrap();
         let mut model = model.with_vocabulary(&self.model.get_metadata().vocabulary).unwrap();
         if stage.has_prediction_layer {

@@ -68,7 +68,14 @@ async fn chains_with_and_without_the_layer_read_each_others_pages() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn drafts_start_at_any_unverified_row_of_a_layer_with_pools() {
     let cluster = start_cluster("glm5-next", &mut ChaCha8Rng::seed_from_u64(0)).await;
-    let model = StageModel::new(cluster.model.get_header(), 0..LAYER_COUNT, cluster.shards.clone(), 2).unwrap();
+    let model = StageModel::new(
+        cluster.model.get_header(),
+        0..LAYER_COUNT,
+        layerpool_types::Share::WHOLE,
+        cluster.shards.clone(),
+        2,
+    )
+    .unwrap();
     let mut model = model.with_prediction_layer(&cluster.shards, 1).unwrap();
     let (mut pool, row) = (ComputePool::new(1, Isa::detect_best()).unwrap(), vec![0.5; model.get_row_width()]);
     // A retry's chunk of one token and 32 drafts, and speculative works that leave the last layer together.
@@ -95,7 +102,9 @@ async fn failing_prediction_layer_costs_only_its_drafts() {
     stages.pop();
     // This model lacks the layer, so each use of it fails.
     let (header, layers) = (cluster.model.get_header(), chain.stages[1].get_layers());
-    let model = StageModel::new(header, layers, cluster.shards.clone(), chain.get_page_count()).unwrap();
+    let model =
+        StageModel::new(header, layers, layerpool_types::Share::WHOLE, cluster.shards.clone(), chain.get_page_count())
+            .unwrap();
     let resources = StageResources { model: model.with_slots(chain.slot_count).unwrap(), reservation: Arc::new(()) };
     let mut profile = cluster.profile.clone();
     profile.prediction = None;

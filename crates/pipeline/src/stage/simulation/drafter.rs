@@ -12,7 +12,7 @@ use crate::{
 };
 use layerpool_engine::{ComputePool, StageModel};
 use layerpool_model::SyntheticSpec;
-use layerpool_types::{ContentHash, GenerationEvent, GenerationRequest};
+use layerpool_types::{ContentHash, GenerationEvent, GenerationRequest, Share};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::collections::{BTreeMap, VecDeque};
@@ -30,7 +30,9 @@ impl Drafter {
     /// It has the weights of the served model.
     fn new(fixture: &Fixture, page_count: u32) -> Self {
         let layers = 0..fixture.profile.layers.len() as u32;
-        let model = StageModel::new(fixture.model.get_header(), layers, fixture.shards.clone(), page_count).unwrap();
+        let model =
+            StageModel::new(fixture.model.get_header(), layers, Share::WHOLE, fixture.shards.clone(), page_count)
+                .unwrap();
         let scheduler = DraftScheduler::new(&fixture.profile, crate::get_page_format(ContentHash([2; 32])), page_count);
         let mut executor = DraftExecutor::new(
             StageResources { model, reservation: std::sync::Arc::new(()) },

@@ -18,7 +18,7 @@ use crate::{
 };
 use layerpool_engine::{ComputePool, PageAccess, StageModel};
 use layerpool_page_store::PageKey;
-use layerpool_types::{Chain, ChainPhase};
+use layerpool_types::{Chain, ChainPhase, Share};
 use parking_lot::Mutex;
 use rand::Rng;
 use std::{
@@ -88,7 +88,8 @@ impl Machine {
         let mut protocol = StageProtocol::new(stage_config, now);
         protocol.handle_phase(ChainPhase::Active);
         let (header, layers) = (fixture.model.get_header(), chain.stages[stage_index].get_layers());
-        let mut model = StageModel::new(header, layers, fixture.shards.clone(), chain.get_page_count()).unwrap();
+        let mut model =
+            StageModel::new(header, layers, Share::WHOLE, fixture.shards.clone(), chain.get_page_count()).unwrap();
         if chain.stages[stage_index].has_prediction_layer {
             model = model.with_prediction_layer(&fixture.shards, chain.get_max_session_count()).unwrap();
         }

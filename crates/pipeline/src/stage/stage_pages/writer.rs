@@ -220,7 +220,7 @@ mod tests {
     async fn start_pages(directory: &std::path::Path) -> (StagePages, StageModel) {
         let file = SyntheticSpec::build_small("llama").open_model().unwrap();
         let shards = load_all_shards(&file, &mut ComputePool::new(1, Isa::detect_best()).unwrap()).unwrap();
-        let model = StageModel::new(file.get_header(), 0..2, shards, 1).unwrap();
+        let model = StageModel::new(file.get_header(), 0..2, layerpool_types::Share::WHOLE, shards, 1).unwrap();
         let (store, transport) = (PageStore::open_directory(directory), create_loopback_cluster(1).await.remove(0));
         store.set_budget(u64::MAX);
         let stage = Stage::new(transport.get_node_id(), 0, 2, StageMemory::default());

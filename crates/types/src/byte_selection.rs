@@ -1,0 +1,74 @@
+//! The bytes of a shard that one member of a group needs.
+
+use std::io::{self, Read};
+use std::ops::Range;
+
+/// `run_count` ranges of `run_bytes` each, which start `stride_bytes` apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StridedRange {
+    pub offset: u64,
+    pub run_bytes: u64,
+    pub stride_bytes: u64,
+    pub run_count: u64,
+}
+
+/// Disjoint parts of `total_bytes` bytes, in ascending order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ByteSelection {
+    pub ranges: Vec<StridedRange>,
+    pub total_bytes: u64,
+}
+
+impl ByteSelection {
+    /// Appends `run_count` rows of `stride_bytes` each, of which `selected` is selected.
+    pub fn append_rows(&mut self, run_count: u64, stride_bytes: u64, selected: Range<u64>) {
+        let (offset, run_bytes) = (self.total_bytes + selected.start, selected.end - selected.start);
+        self.total_bytes += run_count * stride_bytes;
+        if run_bytes == stride_bytes {
+            let run_bytes = run_count * run_bytes;
+            self.ranges.push(StridedRange { offset, run_bytes, stride_bytes: run_bytes, run_count: 1 });
+        } else if run_bytes > 0 {
+            self.ranges.push(StridedRange { offset, run_bytes, stride_bytes, run_count });
+        }
+    }
+
+    pub fn count_selected_bytes(&self) -> u64 {
+        self.ranges.iter().map(|range| range.run_count * range.run_bytes).sum()
+    }
+
+    pub fn list_runs(&self) -> impl Iterator<Item = Range<u64>> + Send {
+        self.ranges.iter().flat_map(|range| {
+            let starts = (0..range.run_count).map(|index| range.offset + index * range.stride_bytes);
+            starts.map(|start| start..start + range.run_bytes)
+        })
+    }
+
+    /// Reads all of `reader`, and passes on the selected bytes and any beyond `total_bytes`.
+    pub fn filter_reader(&self, reader: impl Read) -> impl Read {
+        let runs = self.list_runs().chain(std::iter::once(self.total_bytes..u64::MAX));
+        SelectionReader { reader: io::BufReader::new(reader), runs, run: 0..0 }
+    }
+}
+
+struct SelectionReader<R, I> {
+    reader: R,
+    runs: I,
+    /// The rest of the current run. `reader` is at its start.
+    run: Range<u64>,
+}
+
+impl<R: Read, I: Iterator<Item = Range<u64>>> Read for SelectionReader<R, I> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.run.is_empty() {
+            let Some(run) = self.runs.next() else { return Ok(0) };
+            let skipped_bytes = run.start - self.run.end;
+            if io::copy(&mut self.reader.by_ref().take(skipped_bytes), &mut io::sink())? < skipped_bytes {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            self.run = run;
+        }
+        let byte_count = self.reader.by_ref().take(self.run.end - self.run.start).read(buffer)?;
+        self.run.start += byte_count as u64;
+        Ok(byte_count)
+    }
+}
