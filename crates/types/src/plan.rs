@@ -130,6 +130,11 @@ impl Chain {
             ..self.stages.partition_point(|stage| stage.first_layer <= first_layer)
     }
 
+    /// The indexes of the other members of the group of `stage_index`.
+    pub fn list_peer_members(&self, stage_index: usize) -> impl Iterator<Item = usize> + use<> {
+        self.locate_group(stage_index).filter(move |&index| index != stage_index)
+    }
+
     /// Sessions that may run at once. Those beyond `slot_count` use pages that the others leave free.
     pub fn get_max_session_count(&self) -> u32 {
         count_max_sessions(self.slot_count)

@@ -217,6 +217,7 @@ impl StageHost {
         let config = StageConfig {
             address,
             stage_count,
+            peer_members: chain.list_peer_members(stage_index).collect(),
             scheduler: if stage_index == 0 { scheduler.apply_options(self.scheduler_options) } else { scheduler },
             stored_leases: self.lease_file.get_leases(address.chain).map(|stored| stored.leases).unwrap_or_default(),
             seed: rand::random(),

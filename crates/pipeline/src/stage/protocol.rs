@@ -9,6 +9,9 @@
 //! can be lost only on another link that fails, whose receiver then sends its own. Should work get lost in any other
 //! way, an `Audit` of it comes back without finding it, which also ends the incarnation.
 //!
+//! The members of a group also keep links to each other, which end an incarnation like those of the ring. A member holds
+//! `Begin` back while the link from another is closed, so a chain that is linked has all of its links.
+//!
 //! Confirmed pages outlast an incarnation, unless `Begin` returns with another `CacheIdentity` than before.
 
 mod streams;
@@ -34,7 +37,7 @@ use crate::{
 use layerpool_types::{ChainPhase, DrafterKind, GenerationEvent, StreamSummary};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::{Duration, Instant},
 };
 
@@ -87,6 +90,8 @@ pub enum PageOutcome {
 pub struct StageConfig {
     pub address: StageAddress,
     pub stage_count: usize,
+    /// The stage indexes of the other members of its group.
+    pub peer_members: Vec<usize>,
     /// Only the first stage runs a scheduler.
     pub scheduler: SchedulerConfig,
     pub stored_leases: Leases,
@@ -97,6 +102,8 @@ pub struct StageConfig {
 pub struct StageProtocol {
     address: StageAddress,
     is_last: bool,
+    /// The members whose link into this stage is not open.
+    unlinked_members: BTreeSet<usize>,
     /// Present at the first stage.
     requests: Option<RequestTable>,
     /// The plan to which a request belongs if it gets its first token now.
@@ -129,6 +136,7 @@ impl StageProtocol {
         Self {
             address: config.address,
             is_last: config.address.stage_index + 1 == config.stage_count,
+            unlinked_members: config.peer_members.into_iter().collect(),
             requests: is_first.then(|| RequestTable::new(config.address.chain, config.scheduler)),
             plan_epoch: config.address.chain.epoch,
             has_outdated_requests: false,
@@ -280,6 +288,22 @@ impl StageProtocol {
         }
     }
 
+    /// The link from the member `stage_index` has opened, or has ended with `result`'s reason. Either may lose messages.
+    pub fn handle_member_link(&mut self, stage_index: usize, result: Result<(), String>, now: Instant) {
+        let link = format!("the link from stage {stage_index} into stage {}", self.address.stage_index);
+        let reason = match result {
+            Ok(()) => {
+                self.unlinked_members.remove(&stage_index);
+                format!("{link} was reopened")
+            }
+            Err(reason) => {
+                self.unlinked_members.insert(stage_index);
+                format!("{link} failed: {reason}")
+            }
+        };
+        self.handle_break(reason, now);
+    }
+
     /// The stage has refused work or a completion of the incarnation `fence`, so its pages may be wrong.
     pub fn handle_violation(&mut self, fence: Fence, reason: String, now: Instant) {
         tracing::error!(?fence, reason, "a stage refused a frame");
@@ -381,6 +405,9 @@ impl StageProtocol {
     fn begin_incarnation(&mut self, fence: Fence, previous: CacheIdentity, mut leases: Leases, now: Instant) {
         if self.cache_identity.scheduler_id != previous.scheduler_id {
             self.cache_identity = CacheIdentity { digest: self.random.random(), ..previous };
+        }
+        if !self.unlinked_members.is_empty() {
+            return self.set_fence(None, now);
         }
         self.set_fence(Some(fence), now);
         if self.requests.is_none() {

@@ -40,6 +40,7 @@ impl TestRing {
         let config = StageConfig {
             address: StageAddress { chain: CHAIN, stage_index },
             stage_count: self.stored_leases.len(),
+            peer_members: Vec::new(),
             scheduler: CONFIG,
             stored_leases: self.stored_leases[stage_index].clone(),
             seed: rand::random(),
@@ -269,5 +270,19 @@ fn first_stage_that_has_missed_cache_clear_drops_its_idle_pages_when_the_ring_li
         ring.perform_actions();
         let estimate = ring.stages[0].build_estimate(scope, &[1; 6], 0, ring.now).unwrap();
         assert_eq!(estimate.uncached_tokens, expected_uncached_count);
+    }
+}
+
+#[test]
+fn chain_is_linked_only_while_the_links_between_members_are_open() {
+    for (stage_index, peer_index) in [(0, 2), (2, 0)] {
+        let mut ring = TestRing::new(3, &[Active]);
+        for result in [Err("a reset".to_owned()), Ok(())] {
+            ring.stages[stage_index].handle_member_link(peer_index, result.clone(), ring.now);
+            ring.perform_actions();
+            ring.stages[1].handle_break("another reset".into(), ring.now);
+            ring.perform_actions();
+            assert_eq!(ring.stages[0].get_status().is_linked, result.is_ok());
+        }
     }
 }

@@ -81,6 +81,7 @@ impl Machine {
         let stage_config = StageConfig {
             address: StageAddress { chain: chain.compute_id(), stage_index },
             stage_count: chain.stages.len(),
+            peer_members: chain.list_peer_members(stage_index).collect(),
             scheduler: SchedulerConfig { first_page_version: random.random(), ..config },
             stored_leases: stored_leases.clone(),
             seed: random.random(),
