@@ -69,7 +69,7 @@ fn list_streams() -> Vec<Vec<u8>> {
     let leases =
         Leases::from([(StreamId { router: NodeId([2; 32]), number: 3 }, Lease { plan_epoch: 1, is_early: true })]);
     let mut stream = Vec::new();
-    let fragment = LinkMessage::Fragment(Cow::Borrowed(serde_bytes::Bytes::new(&[0; MAX_ACTIVATION_BYTES])));
+    let fragment = <LinkMessage>::Fragment(Cow::Borrowed(serde_bytes::Bytes::new(&[0; MAX_ACTIVATION_BYTES])));
     RUNTIME.block_on(layerpool_transport::write_message(&mut stream, &fragment)).unwrap();
     for frame in [
         Frame::Work(fence, work, Vec::new()),

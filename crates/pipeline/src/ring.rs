@@ -7,4 +7,5 @@ pub mod heartbeat;
 pub mod hop_health;
 pub mod link;
 mod loss_detector;
+pub mod member_link;
 pub mod resequencer;

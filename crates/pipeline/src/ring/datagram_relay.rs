@@ -7,7 +7,7 @@
 use crate::ring::{
     erasure::{Assembly, Piece, split_message},
     frame::Frame,
-    link::{StageAddress, decode_activations, encode_activations},
+    link::{StageAddress, decode_payload, encode_payload},
     loss_detector::LossDetector,
 };
 use futures::StreamExt;
@@ -161,7 +161,7 @@ impl DatagramRelay {
     fn send_pieces(&mut self, outgoing: OutgoingFrame) {
         let frame_id = self.next_frame_id;
         self.next_frame_id += 1;
-        let message = (outgoing.address, &outgoing.frame, encode_activations(outgoing.frame.get_activations()));
+        let message = (outgoing.address, &outgoing.frame, encode_payload(outgoing.frame.get_activations()));
         let Some(pieces) = postcard::to_stdvec(&message).ok().and_then(split_message) else {
             // The draft rows of a wide model can exceed the size limit.
             _ = outgoing.fallback.send(outgoing.frame);
@@ -196,7 +196,7 @@ impl DatagramRelay {
                     return None;
                 }
                 if let Frame::Work(_, _, activations) = &mut frame {
-                    decode_activations(activations, bytes, bytes.len()).ok()?;
+                    decode_payload(activations, bytes, bytes.len()).ok()?;
                 }
                 Some((
                     address,

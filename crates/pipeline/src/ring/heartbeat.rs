@@ -20,7 +20,7 @@ pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(4500);
 pub const SUSPECT_SILENCE_TIMEOUT: Duration = Duration::from_millis(2200);
 
 /// Above any link message, and above a prompt of a million tokens.
-const MAX_MESSAGE_BYTES: usize = 4 << 20;
+pub const MAX_MESSAGE_BYTES: usize = 4 << 20;
 
 /// Fails with `TimedOut` if `operation` takes longer than `timeout`.
 pub async fn limit_time<T, E: Into<io::Error>>(

@@ -1,5 +1,5 @@
-//! One hop of a chain's ring: a connection with heartbeats in both directions, on which decode frames overtake prompt
-//! frames.
+//! One hop of a chain's ring, or from one member of a group to another: a connection with heartbeats in both directions,
+//! on which decode frames overtake prompt frames.
 
 use crate::{
     executor::compute::ComputeThread,
@@ -13,7 +13,7 @@ use crate::{
 use layerpool_transport::{Connection, Service, Transport, write_message};
 use layerpool_types::{ChainId, HopFault, NodeId};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_bytes::Bytes;
 use std::{
     borrow::Cow,
@@ -42,6 +42,8 @@ const STALL_MESSAGE: &str = "the compute thread has stalled";
 #[derive(Serialize, Deserialize)]
 pub struct LinkRequest {
     pub address: StageAddress,
+    /// The sender's stage index, unless the link is a hop of the ring.
+    pub member_index: Option<usize>,
     /// Makes the request fail on a path that drops large packets.
     padding: Vec<u8>,
 }
@@ -52,17 +54,44 @@ pub struct StageAddress {
     pub stage_index: usize,
 }
 
+/// What a link carries. The payload travels beside the frame's encoding, to avoid copies.
+pub trait LinkFrame: Clone + Serialize + DeserializeOwned + 'static {
+    type Value: bytemuck::Pod;
+
+    /// Whether other frames may overtake this one.
+    fn is_bulk(&self) -> bool;
+    fn get_payload(&self) -> &[Self::Value];
+    fn set_payload(&mut self, payload: Vec<Self::Value>);
+}
+
+impl LinkFrame for Frame {
+    type Value = f32;
+
+    fn is_bulk(&self) -> bool {
+        Frame::is_bulk(self)
+    }
+
+    fn get_payload(&self) -> &[f32] {
+        self.get_activations()
+    }
+
+    fn set_payload(&mut self, payload: Vec<f32>) {
+        if let Self::Work(_, _, activations) = self {
+            *activations = payload;
+        }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "a message exists only while it is encoded or decoded")]
-pub enum LinkMessage<'a> {
+pub enum LinkMessage<'a, F: Clone = Frame> {
     /// From the receiver, with the bytes that it has read from this connection.
     Acknowledgement { received_bytes: u64 },
     /// From an idle sender, with padding.
     Heartbeat(Cow<'a, Bytes>),
-    /// Activations of the next bulk frame.
+    /// Payload of the next bulk frame.
     Fragment(Cow<'a, Bytes>),
-    /// A frame with the activations that no fragment has carried.
-    Frame(Cow<'a, Frame>, Cow<'a, Bytes>),
+    /// A frame with the payload that no fragment has carried.
+    Frame(Cow<'a, F>, Cow<'a, Bytes>),
     /// The link continues on the replacement connection that the receiver has accepted.
     Handover,
 }
@@ -73,16 +102,34 @@ pub struct FrameSender {
     node: NodeId,
     address: StageAddress,
     relay: RelaySender,
-    interactive: mpsc::UnboundedSender<Frame>,
-    bulk: mpsc::UnboundedSender<Frame>,
+    queues: QueueSender<Frame>,
 }
 
-pub struct FrameQueues {
-    interactive: mpsc::UnboundedReceiver<Frame>,
-    bulk: mpsc::UnboundedReceiver<Frame>,
+#[derive(Clone)]
+pub struct QueueSender<F> {
+    interactive: mpsc::UnboundedSender<F>,
+    bulk: mpsc::UnboundedSender<F>,
 }
 
-impl FrameQueues {
+impl<F: LinkFrame> QueueSender<F> {
+    pub fn create_with_queues() -> (Self, FrameQueues<F>) {
+        let (interactive, interactive_receiver) = mpsc::unbounded_channel();
+        let (bulk, bulk_receiver) = mpsc::unbounded_channel();
+        (Self { interactive, bulk }, FrameQueues { interactive: interactive_receiver, bulk: bulk_receiver })
+    }
+
+    pub fn push_frame(&self, frame: F) {
+        let queue = if frame.is_bulk() { &self.bulk } else { &self.interactive };
+        _ = queue.send(frame);
+    }
+}
+
+pub struct FrameQueues<F = Frame> {
+    interactive: mpsc::UnboundedReceiver<F>,
+    bulk: mpsc::UnboundedReceiver<F>,
+}
+
+impl<F> FrameQueues<F> {
     fn discard_frames(&mut self) {
         while self.interactive.try_recv().or_else(|_| self.bulk.try_recv()).is_ok() {}
     }
@@ -90,19 +137,16 @@ impl FrameQueues {
 
 impl FrameSender {
     pub fn create_with_queues(node: NodeId, address: StageAddress, relay: RelaySender) -> (Self, FrameQueues) {
-        let (interactive, interactive_receiver) = mpsc::unbounded_channel();
-        let (bulk, bulk_receiver) = mpsc::unbounded_channel();
-        let queues = FrameQueues { interactive: interactive_receiver, bulk: bulk_receiver };
-        (Self { node, address, relay, interactive, bulk }, queues)
+        let (sender, queues) = QueueSender::create_with_queues();
+        (Self { node, address, relay, queues: sender }, queues)
     }
 
     /// A frame sent while the link is down is lost. The next stage reports `Broken` when the link returns.
     pub fn send_frame(&self, frame: Frame) {
         if frame.may_use_datagrams() {
-            return self.relay.send_frame(self.node, self.address, frame, &self.interactive);
+            return self.relay.send_frame(self.node, self.address, frame, &self.queues.interactive);
         }
-        let queue = if frame.is_bulk() { &self.bulk } else { &self.interactive };
-        _ = queue.send(frame);
+        self.queues.push_frame(frame);
     }
 }
 
@@ -112,12 +156,14 @@ pub enum OutboundEvent {
 }
 
 /// The sending end of a hop.
-pub struct OutboundLink {
+pub struct OutboundLink<F> {
     pub transport: Transport,
     pub compute: ComputeThread,
     pub node: NodeId,
     pub address: StageAddress,
-    pub queues: FrameQueues,
+    /// See `LinkRequest`.
+    pub member_index: Option<usize>,
+    pub queues: FrameQueues<F>,
     pub events: mpsc::UnboundedSender<OutboundEvent>,
     pub fault: watch::Sender<Option<HopFault>>,
 }
@@ -137,7 +183,7 @@ impl HopMonitor {
     }
 }
 
-impl OutboundLink {
+impl<F: LinkFrame> OutboundLink<F> {
     /// Connects, sends frames and reconnects, until dropped.
     pub async fn maintain_connection(mut self) {
         let mut retry_delay = MIN_RETRY_DELAY;
@@ -157,12 +203,17 @@ impl OutboundLink {
         }
     }
 
+    fn build_request(&self) -> LinkRequest {
+        LinkRequest { address: self.address, member_index: self.member_index, padding: vec![0; PADDING_BYTES] }
+    }
+
     /// Waits for as long as the next node answers that its stage is not running.
     async fn open_connection(&mut self, monitor: &HopMonitor) -> Result<Connection, HopFault> {
         self.queues.discard_frames();
+        let request = self.build_request();
         let connect = async {
             match self.transport.connect_to_node(self.node, Service::ChainLink).await {
-                Ok(connection) => request_link(connection, self.address).await.map_err(|_| HopFault::Silent),
+                Ok(connection) => request_link(connection, request).await.map_err(|_| HopFault::Silent),
                 Err(error) if error.is_refusal() => Err(HopFault::Closed),
                 Err(_) => Err(HopFault::Silent),
             }
@@ -172,7 +223,10 @@ impl OutboundLink {
         while !is_running {
             // That explains the last break.
             monitor.update_health(|health| *health = HopHealth::default());
-            self.queues.discard_frames();
+            // The answer may be outdated, and nothing would repeat a member's message of a later incarnation.
+            if self.member_index.is_none() {
+                self.queues.discard_frames();
+            }
             is_running = read_within(&mut connection, SILENCE_TIMEOUT).await.map_err(|_| HopFault::Silent)?;
         }
         Ok(connection)
@@ -182,9 +236,9 @@ impl OutboundLink {
     async fn send_frames(&mut self, mut connection: Connection, monitor: &HopMonitor) -> io::Result<Infallible> {
         loop {
             monitor.update_health(|health| health.set_connection_fault(None));
-            let (better_path, address) = (self.transport.connect_better_path(&connection), self.address);
+            let (better_path, request) = (self.transport.connect_better_path(&connection), self.build_request());
             let replacement = async {
-                match request_link(better_path.await, address).await {
+                match request_link(better_path.await, request).await {
                     Ok((connection, true)) => connection,
                     _ => std::future::pending().await,
                 }
@@ -196,7 +250,7 @@ impl OutboundLink {
                 Err(error) = read_acknowledgements(&mut reader, &sent_bytes, monitor, is_suspected) => return Err(error),
                 result = write_frames(&mut writer, &mut self.queues, &self.compute, monitor, replacement) => result?,
             };
-            limit_time(SILENCE_TIMEOUT, write_message(&mut writer, &LinkMessage::Handover)).await?;
+            limit_time(SILENCE_TIMEOUT, write_message(&mut writer, &LinkMessage::<F>::Handover)).await?;
             // Closing before the receiver does could reset the connection, and discard its last frames.
             tokio::spawn(async move {
                 timeout(SILENCE_TIMEOUT, tokio::io::copy(&mut reader, &mut tokio::io::sink())).await
@@ -248,25 +302,26 @@ async fn write_acknowledgements(
     while !compute.is_stalled() {
         sleep(HEARTBEAT_INTERVAL).await;
         let received_bytes = received_bytes.load(Ordering::Relaxed);
-        write_message(writer, &LinkMessage::Acknowledgement { received_bytes }).await?;
+        let acknowledgement: LinkMessage = LinkMessage::Acknowledgement { received_bytes };
+        write_message(writer, &acknowledgement).await?;
     }
     Err(io::Error::other(STALL_MESSAGE))
 }
 
 /// Returns `connection` with the first answer.
-async fn request_link(mut connection: Connection, address: StageAddress) -> io::Result<(Connection, bool)> {
+async fn request_link(mut connection: Connection, request: LinkRequest) -> io::Result<(Connection, bool)> {
     connection.limit_unsent_bytes(FRAGMENT_BYTES as u32)?;
-    write_message(&mut connection, &LinkRequest { address, padding: vec![0; PADDING_BYTES] }).await?;
+    write_message(&mut connection, &request).await?;
     read_within(&mut connection, SILENCE_TIMEOUT).await.map(|is_running| (connection, is_running))
 }
 
 /// Runs the receiving end of a hop until it fails.
-pub async fn run_inbound_link(
+pub async fn run_inbound_link<F: LinkFrame>(
     mut connection: Connection,
     mut replacements: mpsc::Receiver<Connection>,
     compute: &ComputeThread,
-    max_activation_bytes: usize,
-    mut handle_frame: impl FnMut(Frame),
+    max_payload_bytes: usize,
+    mut handle_frame: impl FnMut(F),
 ) -> io::Result<Infallible> {
     write_message(&mut connection, &true).await?;
     loop {
@@ -282,7 +337,7 @@ pub async fn run_inbound_link(
             std::future::pending::<Infallible>().await
         };
         tokio::select! {
-            result = read_frames(&mut reader, max_activation_bytes, &mut handle_frame) => result?,
+            result = read_frames(&mut reader, max_payload_bytes, &mut handle_frame) => result?,
             Err(error) = write_acknowledgements(&mut writer, &received_bytes, compute) => return Err(error),
             never = accept_replacements => match never {},
         }
@@ -291,47 +346,46 @@ pub async fn run_inbound_link(
 }
 
 /// Returns at a `Handover`.
-pub async fn read_frames(
+pub async fn read_frames<F: LinkFrame>(
     reader: &mut (impl AsyncRead + Unpin),
-    max_activation_bytes: usize,
-    mut handle_frame: impl FnMut(Frame),
+    max_payload_bytes: usize,
+    mut handle_frame: impl FnMut(F),
 ) -> io::Result<()> {
-    let mut bulk_activations = Vec::new();
+    let mut bulk_payload = Vec::new();
     loop {
-        match read_within(reader, SILENCE_TIMEOUT).await? {
+        match read_within::<LinkMessage<F>>(reader, SILENCE_TIMEOUT).await? {
             LinkMessage::Heartbeat(_) | LinkMessage::Acknowledgement { .. } => {}
             LinkMessage::Handover => return Ok(()),
-            LinkMessage::Fragment(bytes) => decode_activations(&mut bulk_activations, &bytes, max_activation_bytes)?,
+            LinkMessage::Fragment(bytes) => decode_payload(&mut bulk_payload, &bytes, max_payload_bytes)?,
             LinkMessage::Frame(frame, bytes) => {
                 let mut frame = frame.into_owned();
-                let is_bulk = frame.is_bulk();
-                if let Frame::Work(_, _, activations) = &mut frame {
-                    if is_bulk {
-                        *activations = std::mem::take(&mut bulk_activations);
-                    }
-                    decode_activations(activations, &bytes, max_activation_bytes)?;
-                    activations.shrink_to_fit();
-                }
+                let mut payload = if frame.is_bulk() { std::mem::take(&mut bulk_payload) } else { Vec::new() };
+                decode_payload(&mut payload, &bytes, max_payload_bytes)?;
+                payload.shrink_to_fit();
+                frame.set_payload(payload);
                 handle_frame(frame);
             }
         }
     }
 }
 
-/// Appends to `activations`.
-pub fn decode_activations(activations: &mut Vec<f32>, bytes: &[u8], max_activation_bytes: usize) -> io::Result<()> {
-    let (values, remainder) = bytes.as_chunks();
-    if !remainder.is_empty() || size_of_val(&activations[..]) + bytes.len() > max_activation_bytes {
-        return Err(io::Error::other(format!("activations are misaligned or exceed {max_activation_bytes} bytes")));
+/// Appends to `payload`.
+pub fn decode_payload<T: bytemuck::Pod>(
+    payload: &mut Vec<T>,
+    bytes: &[u8],
+    max_payload_bytes: usize,
+) -> io::Result<()> {
+    if !bytes.len().is_multiple_of(size_of::<T>()) || size_of_val(&payload[..]) + bytes.len() > max_payload_bytes {
+        return Err(io::Error::other(format!("a frame's payload is misaligned or exceeds {max_payload_bytes} bytes")));
     }
-    activations.extend(values.iter().map(|&value| f32::from_le_bytes(value)));
+    payload.extend(bytes.chunks_exact(size_of::<T>()).map(bytemuck::pod_read_unaligned::<T>));
     Ok(())
 }
 
 /// Returns the output of `stop` once it is ready, between two frames.
-async fn write_frames<T>(
+async fn write_frames<F: LinkFrame, T>(
     writer: &mut (impl AsyncWrite + Unpin),
-    queues: &mut FrameQueues,
+    queues: &mut FrameQueues<F>,
     compute: &ComputeThread,
     monitor: &HopMonitor,
     stop: impl Future<Output = T>,
@@ -354,17 +408,17 @@ async fn write_frames<T>(
         let Ok(frame) = next_frame else {
             let padding = vec![0; monitor.health.lock().take_padding_bytes().max(1)];
             for chunk in padding.chunks(PADDING_BYTES) {
-                write_message(writer, &LinkMessage::Heartbeat(Cow::Borrowed(Bytes::new(chunk)))).await?;
+                write_message(writer, &LinkMessage::<F>::Heartbeat(Cow::Borrowed(Bytes::new(chunk)))).await?;
             }
             continue;
         };
-        let fragments = if frame.is_bulk() { encode_activations(frame.get_activations()) } else { Bytes::new(&[]) };
+        let fragments = if frame.is_bulk() { encode_payload(frame.get_payload()) } else { Bytes::new(&[]) };
         if frame.is_bulk() {
             // Both queues may have been filled between their polls, and a bulk frame must overtake no other.
             write_interactive_frames(writer, queues).await?;
         }
         for fragment in fragments.chunks(FRAGMENT_BYTES) {
-            write_message(writer, &LinkMessage::Fragment(Cow::Borrowed(Bytes::new(fragment)))).await?;
+            write_message(writer, &LinkMessage::<F>::Fragment(Cow::Borrowed(Bytes::new(fragment)))).await?;
             write_interactive_frames(writer, queues).await?;
         }
         write_frame(writer, &frame).await?;
@@ -372,22 +426,24 @@ async fn write_frames<T>(
     Err(io::Error::other(STALL_MESSAGE))
 }
 
-async fn write_interactive_frames(writer: &mut (impl AsyncWrite + Unpin), queues: &mut FrameQueues) -> io::Result<()> {
+async fn write_interactive_frames(
+    writer: &mut (impl AsyncWrite + Unpin),
+    queues: &mut FrameQueues<impl LinkFrame>,
+) -> io::Result<()> {
     while let Ok(frame) = queues.interactive.try_recv() {
         write_frame(writer, &frame).await?;
     }
     Ok(())
 }
 
-pub async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), frame: &Frame) -> io::Result<()> {
-    let activations = if frame.is_bulk() { &[] } else { frame.get_activations() };
-    write_message(writer, &LinkMessage::Frame(Cow::Borrowed(frame), Cow::Borrowed(encode_activations(activations))))
-        .await
+pub async fn write_frame(writer: &mut (impl AsyncWrite + Unpin), frame: &impl LinkFrame) -> io::Result<()> {
+    let payload = if frame.is_bulk() { &[] } else { frame.get_payload() };
+    write_message(writer, &LinkMessage::Frame(Cow::Borrowed(frame), Cow::Borrowed(encode_payload(payload)))).await
 }
 
-pub fn encode_activations(activations: &[f32]) -> &Bytes {
+pub fn encode_payload(payload: &[impl bytemuck::Pod]) -> &Bytes {
     const { assert!(cfg!(target_endian = "little"), "activations are sent in memory order") };
-    Bytes::new(bytemuck::cast_slice(activations))
+    Bytes::new(bytemuck::cast_slice(payload))
 }
 
 #[cfg(test)]

@@ -16,8 +16,10 @@ use crate::{
     },
     ring::{
         datagram_relay::Acknowledgement,
-        frame::{Fence, Frame, PageMessage, Work},
+        frame::{Fence, Frame, MemberMessage, PageMessage, Work},
+        heartbeat::MAX_MESSAGE_BYTES,
         link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
+        member_link::MemberSender,
     },
     scheduler::{ChainEstimate, DraftRun, Output, RequestId, TileId},
     stage::leases::LeaseQuery,
@@ -28,10 +30,11 @@ use layerpool_transport::Connection;
 use layerpool_types::{CacheScope, ChainPhase, ComputeSpeed, GenerationError, GenerationEvent};
 use std::{collections::HashMap, sync::Arc, time::Instant};
 use tokio::sync::{mpsc, oneshot, watch};
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::task::{AbortOnDropHandle, JoinMap};
 
 pub enum StageCommand {
-    AcceptLink(Connection),
+    /// With the sender's stage index, unless the link is a hop of the ring.
+    AcceptLink(Connection, Option<usize>),
     /// A decode frame that arrived as datagrams.
     AcceptFrame(Box<Frame>, Acknowledgement),
     ReportViolation(Fence, String),
@@ -74,6 +77,7 @@ pub struct StageDriver {
     pub executor_id: ExecutorId,
     pub outbound: FrameSender,
     pub inbound: Option<InboundLink>,
+    pub member_links: MemberLinks,
     pub pages: StagePages,
     pub drafter: Option<mpsc::UnboundedSender<(RequestId, DraftCommand)>>,
     pub tile_encoder: Option<TileEncoder>,
@@ -87,6 +91,14 @@ pub struct InboundLink {
     frames: mpsc::UnboundedReceiver<Frame>,
     replacements: mpsc::Sender<Connection>,
     _task: AbortOnDropHandle<()>,
+}
+
+/// The links from the other members of a group, by their stage index. Their messages go straight to the compute thread.
+#[derive(Default)]
+pub struct MemberLinks {
+    replacements: HashMap<usize, mpsc::Sender<Connection>>,
+    /// Each ends with its link's error. Replacing one aborts it, so a replaced link reports nothing.
+    tasks: JoinMap<usize, std::io::Error>,
 }
 
 impl StageDriver {
@@ -107,6 +119,9 @@ impl StageDriver {
                     self.protocol.handle_frame(frame, Instant::now());
                 }
                 Some(command) = commands.recv() => self.handle_command(command, Instant::now()),
+                Some((member_index, Ok(error))) = self.member_links.tasks.join_next() => {
+                    self.protocol.handle_member_link(member_index, Err(error.to_string()), Instant::now());
+                }
                 Some(OutboundEvent::Lost(error)) = outbound_events.recv() => {
                     let reason = format!("the link out of stage {} failed: {error}", self.address.stage_index);
                     self.protocol.handle_break(reason, Instant::now());
@@ -128,10 +143,18 @@ impl StageDriver {
 
     fn handle_command(&mut self, command: StageCommand, now: Instant) {
         match command {
-            StageCommand::AcceptLink(connection) if connection.is_replacement() => {
-                _ = self.inbound.as_ref().map(|link| link.replacements.try_send(connection).is_ok());
+            StageCommand::AcceptLink(connection, member_index) if connection.is_replacement() => {
+                let replacements = match member_index {
+                    Some(index) => self.member_links.replacements.get(&index),
+                    None => self.inbound.as_ref().map(|link| &link.replacements),
+                };
+                _ = replacements.map(|replacements| replacements.try_send(connection).is_ok());
             }
-            StageCommand::AcceptLink(connection) => {
+            StageCommand::AcceptLink(connection, Some(member_index)) => {
+                self.start_member_link(connection, member_index);
+                self.protocol.handle_member_link(member_index, Ok(()), now);
+            }
+            StageCommand::AcceptLink(connection, None) => {
                 self.inbound = Some(self.start_inbound_link(connection));
                 self.protocol
                     .handle_break(format!("the link into stage {} was reopened", self.address.stage_index), now);
@@ -255,11 +278,32 @@ impl StageDriver {
         });
         InboundLink { frames, replacements, _task: AbortOnDropHandle::new(task) }
     }
+
+    fn start_member_link(&mut self, connection: Connection, stage_index: usize) {
+        /// A packed integer sum takes at most twice the bytes of an activation.
+        const MAX_PAYLOAD_FACTOR: usize = 2;
+        let (replacements, replacement_receiver) = mpsc::channel(1);
+        let (compute, executor_id) = (self.host.compute.clone(), self.executor_id);
+        let max_bytes = MAX_MESSAGE_BYTES + MAX_PAYLOAD_FACTOR * self.max_activation_bytes;
+        self.member_links.replacements.insert(stage_index, replacements);
+        self.member_links.tasks.spawn(stage_index, async move {
+            let forward_message = |message| {
+                compute.send_command(Command::Execute(
+                    executor_id,
+                    ExecutorCommand::Receive { stage_index, message, received_at: Instant::now() },
+                ))
+            };
+            let Err(error) =
+                run_inbound_link(connection, replacement_receiver, &compute, max_bytes, forward_message).await;
+            error
+        });
+    }
 }
 
 /// Connects a stage's executor, which runs on the compute thread, to the real clock, link and disk.
 pub struct ExecutorDriver {
     pub outbound: FrameSender,
+    pub members: MemberSender,
     pub page_writer: PageWriter,
     pub commands: mpsc::UnboundedSender<StageCommand>,
     pub statistics: Arc<Statistics>,
@@ -272,6 +316,10 @@ impl ExecutorContext for ExecutorDriver {
 
     fn send_frame(&self, frame: Frame) {
         self.outbound.send_frame(frame);
+    }
+
+    fn send_to_member(&self, stage_index: usize, message: MemberMessage) {
+        self.members.send_message(stage_index, message);
     }
 
     fn store_work(&self, model: &mut StageModel, fence: Fence, work: &Work) {

@@ -15,6 +15,7 @@ use crate::{
         datagram_relay::{DatagramRelay, HopEstimator, RelaySender},
         heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
         link::{FrameSender, LinkRequest, OutboundLink, StageAddress},
+        member_link::MemberSender,
     },
     routing::{
         name_resolver::NameResolver, open_streams::fetch_stream_numbers, request_server::serve_request,
@@ -53,7 +54,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 struct Registration {
-    previous_node: NodeId,
+    chain: Arc<Chain>,
     commands: mpsc::UnboundedSender<StageCommand>,
     status: watch::Receiver<StageStatus>,
 }
@@ -85,7 +86,7 @@ pub struct RunningStage {
     hop_fault: watch::Receiver<Option<HopFault>>,
     speed_meter: Arc<Mutex<SpeedMeter>>,
     drafter: watch::Sender<Option<DrafterAddress>>,
-    _tasks: [AbortOnDropHandle<()>; 3],
+    _tasks: Vec<AbortOnDropHandle<()>>,
 }
 
 impl StageHost {
@@ -121,7 +122,7 @@ impl StageHost {
         });
         let receiver = host.clone();
         tokio::spawn(datagram_relay.relay_frames(move |sender, address, frame, acknowledgement| {
-            if let Some(stage) = receiver.find_next_stage(sender, address) {
+            if let Some(stage) = receiver.find_receiver(sender, address, None) {
                 _ = stage.send(StageCommand::AcceptFrame(Box::new(frame), acknowledgement));
             }
         }));
@@ -237,8 +238,20 @@ impl StageHost {
             (&resources.model, profile),
         );
         let tile_encoder = TileEncoder::from_resources(&resources, &self.compute);
+        let mut members = MemberSender::default();
+        let member_links = Vec::from_iter(chain.list_peer_members(stage_index).map(|peer_index| OutboundLink {
+            transport: self.transport.clone(),
+            compute: self.compute.clone(),
+            node: chain.stages[peer_index].node,
+            address: StageAddress { stage_index: peer_index, ..address },
+            member_index: Some(stage_index),
+            queues: members.add_member(peer_index),
+            events: event_sender.clone(),
+            fault: watch::Sender::new(None),
+        }));
         let context = ExecutorDriver {
             outbound: outbound.clone(),
+            members,
             page_writer: pages.writer.clone(),
             commands: command_sender.clone(),
             statistics: self.statistics.clone(),
@@ -246,8 +259,7 @@ impl StageHost {
         let executor = Executor::new(resources, chain.clone(), stage_index, limits, Arc::new(context));
         let speed_meter = executor.speed_meter.clone();
         self.compute.send_command(Command::Add(executor_id, Box::new(executor)));
-        let previous_node = chain.stages[(stage_index + stage_count - 1) % stage_count].node;
-        let registration = Registration { previous_node, commands: command_sender.clone(), status: status.clone() };
+        let registration = Registration { chain, commands: command_sender.clone(), status: status.clone() };
         self.stages.lock().insert(address, registration);
         self.stage_start.notify_waiters();
         let (fault, hop_fault) = watch::channel(None);
@@ -256,6 +268,7 @@ impl StageHost {
             compute: self.compute.clone(),
             node: next_node,
             address: next_address,
+            member_index: None,
             queues,
             events: event_sender,
             fault,
@@ -269,6 +282,7 @@ impl StageHost {
             executor_id,
             outbound,
             inbound: None,
+            member_links: Default::default(),
             pages,
             drafter: None,
             tile_encoder,
@@ -283,7 +297,8 @@ impl StageHost {
             tokio::spawn(driver.run_protocol(commands, outbound_events)),
             tokio::spawn(drafter_link),
         ];
-        let _tasks = tasks.map(AbortOnDropHandle::new);
+        let member_tasks = member_links.into_iter().map(|link| tokio::spawn(link.maintain_connection()));
+        let _tasks = tasks.into_iter().chain(member_tasks).map(AbortOnDropHandle::new).collect();
         RunningStage {
             host: self.clone(),
             address,
@@ -305,17 +320,28 @@ impl StageHost {
         self.stages.lock().get(&address).map(|stage| stage.commands.clone())
     }
 
-    /// The stage at `address`, if `node` runs the stage before it.
-    fn find_next_stage(&self, node: NodeId, address: StageAddress) -> Option<mpsc::UnboundedSender<StageCommand>> {
-        self.stages.lock().get(&address).filter(|stage| stage.previous_node == node).map(|stage| stage.commands.clone())
+    /// The stage at `address`, if `node` runs the member `member_index` of its group, or without one the stage before it.
+    fn find_receiver(
+        &self,
+        node: NodeId,
+        address: StageAddress,
+        member_index: Option<usize>,
+    ) -> Option<mpsc::UnboundedSender<StageCommand>> {
+        let stages = self.stages.lock();
+        let Registration { chain, commands, .. } = stages.get(&address)?;
+        let sender_index = match member_index {
+            Some(member_index) => chain.list_peer_members(address.stage_index).find(|&index| index == member_index)?,
+            None => (address.stage_index + chain.stages.len() - 1) % chain.stages.len(),
+        };
+        (chain.stages[sender_index].node == node).then(|| commands.clone())
     }
 
     async fn accept_link(&self, mut connection: Connection) -> io::Result<()> {
-        let LinkRequest { address, .. } = read_within(&mut connection, SILENCE_TIMEOUT).await?;
+        let LinkRequest { address, member_index, .. } = read_within(&mut connection, SILENCE_TIMEOUT).await?;
         while !self.compute.is_stalled() {
             let stage_start = self.stage_start.notified();
-            if let Some(stage) = self.find_next_stage(connection.get_peer(), address) {
-                _ = stage.send(StageCommand::AcceptLink(connection));
+            if let Some(stage) = self.find_receiver(connection.get_peer(), address, member_index) {
+                _ = stage.send(StageCommand::AcceptLink(connection, member_index));
                 break;
             }
             write_message(&mut connection, &false).await?;
