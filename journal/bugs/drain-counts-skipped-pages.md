@@ -1,24 +1,17 @@
 # `drain` and `leave` counted skipped pages as copied
 
-Status: partly fixed: a successor that has not connected yet is neither awaited nor reported.
+Status: fixed.
 
-**Found by** a model's reading of the code.
+**Found by** a model's reading of the code, and then by two model-run testers.
 
-**How it showed.** If the machine that took the layers could not store their pages, both commands succeeded without a word of that. After `leave`, those conversations were computed again.
+**How it showed.** Both commands succeeded without a warning if the machine that took the layers could not store their pages, had disconnected, or had not connected yet. A paused node is drained at once, so a `leave` within about 3 s of `pause` always hit the last case. After `leave`, those conversations were computed again.
 
-**Cause.** A successor acknowledged a listing once it had handled each file, whether it had stored or skipped it. The command also dropped the result of its two minutes' wait.
+**Cause.** A successor acknowledged a listing once it had handled each file, whether it had stored or skipped it. The source also inferred its successors from their connections, so a successor without one did not exist.
 
-**Fix.** The acknowledgement says whether a file was skipped or a listing truncated. Both commands then warn, and also after their timeout.
+**Fix.** The acknowledgement says whether a file was skipped or a listing truncated. The source derives its successors from the committed chains, with the function by which they choose their sources (`list_earlier_holders`). A paused node first waits up to 10 s for the plan that moves its layers, unless the pool lacks the memory or the voters lack a quorum. The commands warn if there is no such plan, if a successor has skipped a page or has no connection for 15 s, and after their two minutes' timeout.
 
-A model-run tester of that fix froze the successor's disk. Its idle connection was closed just before the timeout, and an absent successor counted as complete. One whose last connection ended during a copy now causes the warning too.
-That change first made 5 of 9 healthy drains warn, since a follower often ends in the second between a copy and its acknowledgement. A listing now counts only after 10 s, so a reset within those is not reported. Nor are the skipped pages of a successor that has disconnected.
-`pages_count_as_copied_if_the_successor_disconnects_directly_after_its_copy` shows that regression. A successor that had died during a copy also made every later `leave` warn. Only live ones count now.
-
-**The remainder,** found by another model-run tester. A paused node is drained at once, so a `leave` within about 3 s of `pause` finds no successor, and exits without a warning. No fix was attempted.
-`pages_do_not_count_as_copied_before_a_successor_has_connected` in crates/page-store/tests/store.rs is expected to fail.
+**Tried first.** Any successor whose last connection had ended during a copy caused the warning. That made 5 of 9 healthy drains warn, since a follower often ends in the second between a copy and its acknowledgement. A delay of 10 s and a check of the successor's liveness corrected that, and missed resets within the delay. Knowing the successors replaces all three rules.
 
 **Rejected.** Waiting for skipped pages would delay every drain and Ctrl-C by two minutes beside a successor with a small disk, which never gets room. Pages may be computed again, so the commands still succeed.
 
-**Cost.** One byte more in a message of the unreleased wire version 12. A successor whose plan was aborted during a copy causes a needless warning, until it connects again or the source restarts.
-
-**Tests.** `drain_and_leave_warn_only_if_the_successor_has_skipped_pages` in crates/layerpool/tests/cluster/disks/copies.rs, and `skipped_page_does_not_count_as_copied` and `pages_do_not_count_as_copied_if_the_successor_disconnects_during_a_copy` in crates/page-store/tests/store.rs.
+**Tests.** `drain_and_leave_warn_only_if_the_successor_has_skipped_pages` in crates/layerpool/tests/cluster/disks/copies.rs, and `skipped_page_does_not_count_as_copied` and the three tests whose names contain `count_as_copied` in crates/page-store/tests/store.rs.

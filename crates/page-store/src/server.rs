@@ -21,29 +21,22 @@ use tokio::{
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// An idle follower exchanges one message in this time.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(15);
-/// Far above the second for which a follower that has copied a listing sleeps before it acknowledges that.
-const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(10);
+/// Above the 10 s within which a node updates its sources, and a follower's delay before it connects again.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct CopyProgress {
     /// The revision of the index up to which the node has copied or skipped each file.
     revision: u64,
     has_skipped_files: bool,
-    /// Its latest listing has been unacknowledged for over `ACKNOWLEDGEMENT_DELAY`.
-    is_copying: bool,
 }
 
 impl PageService {
     pub(crate) async fn serve_connection(self: Arc<Self>, mut connection: Connection) -> io::Result<Infallible> {
         let (mut listed_revision, mut progress) = (0, None::<Arc<Mutex<CopyProgress>>>);
-        // Present until the listing is acknowledged.
-        let mut listed_at = None::<Instant>;
         loop {
-            let message = timeout(IDLE_TIMEOUT, read_message(&mut connection, MAX_MESSAGE_BYTES)).await;
-            if let Some(progress) = &progress {
-                progress.lock().is_copying = listed_at.is_some_and(|time| time.elapsed() > ACKNOWLEDGEMENT_DELAY);
-            }
-            let (generation, request): (u64, Request) = message??;
+            let (generation, request): (u64, Request) =
+                timeout(IDLE_TIMEOUT, read_message(&mut connection, MAX_MESSAGE_BYTES)).await??;
             if generation != self.store.get_generation() && !matches!(request, Request::GetStatus) {
                 return Err(io::Error::other(format!("the peer's cache generation {generation} differs")));
             }
@@ -58,13 +51,9 @@ impl PageService {
                         write_message(&mut connection, &self.store.list_segments(format_tag, &layers)).await
                     }
                     Request::AwaitChange { is_complete } => {
-                        listed_at = None;
                         if let Some(progress) = &progress {
-                            *progress.lock() = CopyProgress {
-                                revision: listed_revision,
-                                has_skipped_files: !is_complete,
-                                is_copying: false,
-                            };
+                            *progress.lock() =
+                                CopyProgress { revision: listed_revision, has_skipped_files: !is_complete };
                         }
                         let mut revisions = self.store.lock_index().watch_revision();
                         let change = revisions.wait_for(|&revision| revision != listed_revision);
@@ -74,7 +63,6 @@ impl PageService {
                     Request::ListChanges { format_tag, layers, purpose } => {
                         if purpose == CopyPurpose::Serving {
                             progress.get_or_insert_with(|| self.register_successor(connection.get_peer()));
-                            listed_at = Some(Instant::now());
                         }
                         let listing = list_changes(&self.store, format_tag, &layers, &mut listed_revision);
                         write_message(&mut connection, &listing).await
@@ -85,23 +73,26 @@ impl PageService {
         }
     }
 
-    /// Waits until the nodes that now serve this node's layers have copied or skipped the pages that it has at this
-    /// call. Returns false if one has skipped a page, or is alive and its last connection has ended during a copy.
-    pub async fn wait_until_copied(&self) -> bool {
+    /// Waits until the `expected` successors, and any others that are connected, have copied or skipped the pages that
+    /// this node has at this call. Returns false if one has skipped a page, or has no connection for `ABSENCE_TIMEOUT`.
+    pub async fn wait_until_copied(&self, expected: &BTreeSet<NodeId>) -> bool {
         let Some(revision) = self.run_blocking(|store| store.lock_index().get_revision()).await else { return false };
+        let mut connected_at = Instant::now();
         loop {
-            let (mut is_pending, mut is_complete) = (false, true);
-            for (&node, entry) in self.successors.lock().iter() {
+            let (mut is_copying, mut is_complete, mut absent_nodes) = (false, true, expected.clone());
+            for (node, entry) in self.successors.lock().iter() {
                 let (progress, is_connected) = (*entry.lock(), Arc::strong_count(entry) > 1);
-                is_pending |= is_connected && progress.revision < revision;
-                is_complete &= if is_connected {
-                    !progress.has_skipped_files
-                } else {
-                    !(progress.is_copying && self.is_live_peer(node))
-                };
+                if is_connected || progress.revision >= revision && expected.contains(node) {
+                    absent_nodes.remove(node);
+                    is_copying |= progress.revision < revision;
+                    is_complete &= !progress.has_skipped_files;
+                }
             }
-            if !is_pending {
-                return is_complete;
+            if absent_nodes.is_empty() {
+                connected_at = Instant::now();
+            }
+            if !is_copying && (absent_nodes.is_empty() || connected_at.elapsed() > ABSENCE_TIMEOUT) {
+                return is_complete && absent_nodes.is_empty();
             }
             tokio::time::sleep(Duration::from_millis(100)).await;
         }

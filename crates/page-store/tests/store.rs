@@ -297,35 +297,26 @@ async fn skipped_page_does_not_count_as_copied() {
     disks[0].write_page(&derive_key(0), 0..4, 0);
     disks[1].store.set_budget(FILE_BYTES);
     services[1].set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Serving), (0..4).collect())].into());
+    let successors = [transports[1].get_node_id()].into();
     wait_until(|| disks[1].has_page(0)).await;
-    assert!(services[0].wait_until_copied().await);
+    assert!(services[0].wait_until_copied(&successors).await);
     disks[0].write_page(&derive_key(1), 0..4, 100);
-    assert!(!services[0].wait_until_copied().await && !disks[1].has_page(1));
+    assert!(!services[0].wait_until_copied(&successors).await && !disks[1].has_page(1));
 }
 
 #[tokio::test]
 async fn pages_do_not_count_as_copied_if_the_successor_disconnects_during_a_copy() {
     let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
-    let link = Arc::new(std::sync::Mutex::new(Some(LinkEstimate {
-        bits_per_second: 1 << 33,
-        round_trip_microseconds: 1,
-        loss_per_million: 0,
-    })));
-    let source_link = link.clone();
-    let estimate_link = Box::new(move |_| *source_link.lock().unwrap());
-    let source = PageService::start_service(disks[0].store.clone(), transports[0].clone(), estimate_link).unwrap();
+    let source = disks[0].start_service(&transports[0]);
     // At this rate, the pages take minutes.
     let successor = disks[1].start_service_at_rate(&transports[1], 1_000_000);
     (0..2000).for_each(|token| disks[0].write_page(&derive_key(token), 0..4, 0));
     successor.set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Serving), (0..4).collect())].into());
     wait_until(|| disks[1].store.get_status().stored_bytes > 0).await;
-    // A disconnection within 10 s of a listing counts as an ordinary end.
-    tokio::time::sleep(Duration::from_secs(11)).await;
     successor.set_sources(FORMAT, PageSources::new());
-    assert!(!source.wait_until_copied().await);
-    // A dead or removed node is no successor.
-    *link.lock().unwrap() = None;
-    assert!(source.wait_until_copied().await);
+    assert!(!source.wait_until_copied(&[transports[1].get_node_id()].into()).await);
+    // A dead or removed node is no longer expected.
+    assert!(source.wait_until_copied(&[].into()).await);
 }
 
 #[tokio::test]
@@ -336,15 +327,23 @@ async fn pages_count_as_copied_if_the_successor_disconnects_directly_after_its_c
     services[1].set_sources(FORMAT, [((transports[0].get_node_id(), CopyPurpose::Serving), (0..4).collect())].into());
     wait_until(|| disks[1].has_page(0)).await;
     services[1].set_sources(FORMAT, PageSources::new());
-    assert!(services[0].wait_until_copied().await);
+    assert!(services[0].wait_until_copied(&[].into()).await);
 }
 
 #[tokio::test]
-#[should_panic(expected = "known bug drain-counts-skipped-pages")]
 async fn pages_do_not_count_as_copied_before_a_successor_has_connected() {
-    let (transports, disk) = (create_loopback_cluster(1).await, Disk::create_empty());
-    disk.write_page(&derive_key(0), 0..4, 0);
-    assert!(!disk.start_service(&transports[0]).wait_until_copied().await, "known bug drain-counts-skipped-pages");
+    let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
+    let services = [0, 1].map(|index| disks[index].start_service(&transports[index]));
+    disks[0].write_page(&derive_key(0), 0..4, 0);
+    let successors = [transports[1].get_node_id()].into();
+    assert!(!services[0].wait_until_copied(&successors).await);
+    let sources = [((transports[0].get_node_id(), CopyPurpose::Serving), (0..4).collect())].into();
+    let connect_late = async {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        services[1].set_sources(FORMAT, sources);
+    };
+    let wait_for_page = async { services[0].wait_until_copied(&successors).await && disks[1].has_page(0) };
+    assert!(tokio::join!(wait_for_page, connect_late).0);
 }
 
 #[tokio::test]

@@ -8,9 +8,9 @@ use layerpool_membership::{MemberMap, MemberState};
 use layerpool_page_store::{CopyPurpose, MissingBytes, PageService, PageSources, PageStore};
 use layerpool_pipeline::{Router, StageHost, get_page_format};
 use layerpool_store::DiskCache;
-use layerpool_types::{Chain, ChainPhase, ContentHash, NodeId, ShardKey};
+use layerpool_types::{Chain, ChainPhase, ContentHash, NodeId, ShardKey, Stage};
 use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// Gossip about who holds a layer is read at this interval.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
@@ -25,7 +25,9 @@ const MAX_CONCURRENT_QUERY_COUNT: usize = 32;
 /// `cache clear` waits this long for the running members. A later one still follows the commit. This exceeds the silence
 /// that breaks a ring, after which a first stage drops its pages even if it has not learned of the command.
 const GENERATION_TIMEOUT: Duration = Duration::from_millis(5500);
-const GENERATION_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a paused node, whose drain awaits no plan, waits for the leader to assign its layers to others.
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct PageDisk(pub Arc<PageStore>);
 
@@ -101,6 +103,22 @@ impl PageCache {
         }
     }
 
+    /// Waits for the nodes that take this node's layers. Returns whether they have stored all of its pages.
+    pub async fn wait_until_copied(&self) -> bool {
+        let start_time = Instant::now();
+        while self.pages.get_status().stored_bytes > 0 {
+            let view = self.context.get_view();
+            if let Some(successors) = find_successors(self.context.get_id(), &view, &self.context.get_members()) {
+                return self.pages.wait_until_copied(&successors).await;
+            }
+            if view.shortfall_bytes > 0 || !view.missing_voters.is_empty() || start_time.elapsed() > SUCCESSOR_TIMEOUT {
+                return false;
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+        true
+    }
+
     pub async fn list_member_caches(&self) -> Vec<MemberCache> {
         let view = self.context.get_view();
         let names = &DisplayNames::new(&view, &self.context.get_members());
@@ -123,14 +141,14 @@ impl PageCache {
         _ = self.context.control.synchronize_view().await;
         let (view, members) = (self.context.get_view(), self.context.get_members());
         while self.pages.get_store().get_generation() < view.access.cache_generation {
-            sleep(GENERATION_POLL_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
         let is_running = |id: &NodeId| members.get(id).is_some_and(|member| member.state != MemberState::Dead);
         let peers = view.nodes.iter().filter(|(id, record)| !record.is_removed && **id != self.context.get_id());
         let ids = Vec::from_iter(peers.map(|(&id, _)| id).filter(is_running));
         let wait_for_peer = |id| async move {
             while !self.pages.has_same_generation(id).await {
-                sleep(GENERATION_POLL_INTERVAL).await;
+                sleep(POLL_INTERVAL).await;
             }
         };
         futures::stream::iter(ids).for_each_concurrent(MAX_CONCURRENT_QUERY_COUNT, wait_for_peer).await;
@@ -155,7 +173,7 @@ impl PageCache {
         let snapshot_bytes = profile.layers.iter().map(|layer| layer.snapshot_bytes).max().unwrap_or(0);
         for layer in 0..workload.profile.layers.len() as u32 {
             let (purpose, nodes) = if own_layers.contains(&layer) {
-                (CopyPurpose::Serving, self.list_earlier_holders(view, &members, model, layer))
+                (CopyPurpose::Serving, list_earlier_holders(self.context.get_id(), view, &members, model, layer))
             } else if view.backup_shards.contains(&ShardKey::Layer(layer)) {
                 let covered = covered_chains.iter().filter(|(_, layers)| !has_replicas || layers.contains(&layer));
                 (CopyPurpose::Backup, covered.flat_map(|(chain, _)| list_layer_nodes(chain, layer)).collect())
@@ -198,59 +216,80 @@ impl PageCache {
         });
         capacities.sum()
     }
+}
 
-    /// The nodes that ran `layer` most recently, and those that may have its backup. Replica chains serve different
-    /// conversations, so they do not copy from each other.
-    fn list_earlier_holders(
-        &self,
-        view: &ControlView,
-        members: &MemberMap,
-        model: ContentHash,
-        layer: u32,
-    ) -> BTreeSet<NodeId> {
-        let active_chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active);
-        let has_replicas = active_chains.clone().count() > 1;
-        let replicas: BTreeSet<_> =
-            active_chains.filter(|_| has_replicas).flat_map(|chain| list_layer_nodes(&chain.chain, layer)).collect();
-        let is_candidate = |node: &NodeId| {
-            let own_id = self.context.get_id();
-            // A path that drops large packets answers a lookup, and then stalls the read.
-            *node != own_id
-                && ![(own_id, *node), (*node, own_id)].iter().any(|hop| view.failed_paths.contains(hop))
-                && !replicas.contains(node)
-                && members.get(node).is_some_and(|member| member.state != MemberState::Dead)
-        };
-        let own_chains = Vec::from_iter(self.context.list_own_chains(view));
-        let is_related = |chain: &Chain| {
-            let mut own_stages = own_chains.iter().flat_map(|own| &own.chain.stages);
-            own_stages.any(|own| chain.stages.iter().any(|stage| stage.node == own.node))
-        };
-        let predecessors = view
-            .listings
-            .iter()
-            .filter(|listing| has_replicas && own_chains.iter().any(|own| own.predecessor == Some(listing.chain_id)));
-        let recorded = view.plans.iter().rev().flat_map(|plan| &plan.chains);
-        let chains = (predecessors.map(|listing| &listing.chain))
-            .chain(recorded.filter(|chain| !has_replicas || is_related(chain)))
-            .filter(|chain| chain.model == model);
-        let mut holders = BTreeSet::new();
-        for chain in chains {
-            // Each member of a group has a part of every page, so `MAX_SOURCE_COUNT` never divides a group.
-            holders.extend(list_layer_nodes(chain, layer).filter(is_candidate));
-            if holders.len() >= MAX_SOURCE_COUNT {
-                break;
-            }
+/// The nodes that copy the pages of the layers that `node` has run. `None` until other nodes have all those layers.
+fn find_successors(node: NodeId, view: &ControlView, members: &MemberMap) -> Option<BTreeSet<NodeId>> {
+    let Some(model) = view.workload.as_ref().map(|workload| workload.model) else { return Some(BTreeSet::new()) };
+    let recorded = view.plans.iter().flat_map(|plan| &plan.chains).chain(view.chains.iter().map(|each| &each.chain));
+    let stages = recorded.filter(|chain| chain.model == model).flat_map(|chain| &chain.stages);
+    let layers = BTreeSet::from_iter(stages.filter(|stage| stage.node == node).flat_map(Stage::get_layers));
+    let chains = view.chains.iter().filter(|each| each.chain.model == model && !each.is_replaced);
+    let is_live = |other: &NodeId| members.get(other).is_some_and(|member| member.state != MemberState::Dead);
+    let mut successors = BTreeSet::new();
+    for layer in layers {
+        let nodes =
+            Vec::from_iter(chains.clone().flat_map(|each| list_layer_nodes(&each.chain, layer)).filter(is_live));
+        if nodes.is_empty() || nodes.contains(&node) {
+            return None;
         }
-        if !has_replicas {
-            let mut backups: Vec<_> = members
-                .iter()
-                .filter(|(id, member)| member.facts.has_shard(model, ShardKey::Layer(layer)) && is_candidate(id))
-                .collect();
-            backups.sort_by_key(|(_, member)| Reverse(member.link.uplink.is_some_and(|link| link.is_wired())));
-            holders.extend(backups.into_iter().map(|(&id, _)| id).take(MAX_SOURCE_COUNT));
-        }
-        holders
+        let is_successor = |other: &NodeId| list_earlier_holders(*other, view, members, model, layer).contains(&node);
+        successors.extend(nodes.into_iter().filter(is_successor));
     }
+    Some(successors)
+}
+
+/// The nodes from which `node` copies `layer`: those that ran it most recently, and those that may have its backup.
+/// Replica chains serve different conversations, so they do not copy from each other.
+fn list_earlier_holders(
+    node: NodeId,
+    view: &ControlView,
+    members: &MemberMap,
+    model: ContentHash,
+    layer: u32,
+) -> BTreeSet<NodeId> {
+    let active_chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active);
+    let has_replicas = active_chains.clone().count() > 1;
+    let replicas: BTreeSet<_> =
+        active_chains.filter(|_| has_replicas).flat_map(|chain| list_layer_nodes(&chain.chain, layer)).collect();
+    let is_candidate = |holder: &NodeId| {
+        // A path that drops large packets answers a lookup, and then stalls the read.
+        *holder != node
+            && ![(node, *holder), (*holder, node)].iter().any(|hop| view.failed_paths.contains(hop))
+            && !replicas.contains(holder)
+            && members.get(holder).is_some_and(|member| member.state != MemberState::Dead)
+    };
+    let own_chains =
+        Vec::from_iter(view.chains.iter().filter(|own| own.chain.stages.iter().any(|stage| stage.node == node)));
+    let is_related = |chain: &Chain| {
+        let mut own_stages = own_chains.iter().flat_map(|own| &own.chain.stages);
+        own_stages.any(|own| chain.stages.iter().any(|stage| stage.node == own.node))
+    };
+    let predecessors = view
+        .listings
+        .iter()
+        .filter(|listing| has_replicas && own_chains.iter().any(|own| own.predecessor == Some(listing.chain_id)));
+    let recorded = view.plans.iter().rev().flat_map(|plan| &plan.chains);
+    let chains = (predecessors.map(|listing| &listing.chain))
+        .chain(recorded.filter(|chain| !has_replicas || is_related(chain)))
+        .filter(|chain| chain.model == model);
+    let mut holders = BTreeSet::new();
+    for chain in chains {
+        // Each member of a group has a part of every page, so `MAX_SOURCE_COUNT` never divides a group.
+        holders.extend(list_layer_nodes(chain, layer).filter(is_candidate));
+        if holders.len() >= MAX_SOURCE_COUNT {
+            break;
+        }
+    }
+    if !has_replicas {
+        let mut backups: Vec<_> = members
+            .iter()
+            .filter(|(id, member)| member.facts.has_shard(model, ShardKey::Layer(layer)) && is_candidate(id))
+            .collect();
+        backups.sort_by_key(|(_, member)| Reverse(member.link.uplink.is_some_and(|link| link.is_wired())));
+        holders.extend(backups.into_iter().map(|(&id, _)| id).take(MAX_SOURCE_COUNT));
+    }
+    holders
 }
 
 fn list_layer_nodes(chain: &Chain, layer: u32) -> impl Iterator<Item = NodeId> {

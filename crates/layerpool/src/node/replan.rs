@@ -93,7 +93,7 @@ impl PlanCommands {
         .await
         .context("the other machines cannot take this one's added models now")?;
         let is_copied = tokio::select! {
-            result = tokio::time::timeout(PAGE_COPY_TIMEOUT, self.page_cache.pages.wait_until_copied()) => result == Ok(true),
+            result = tokio::time::timeout(PAGE_COPY_TIMEOUT, self.page_cache.wait_until_copied()) => result == Ok(true),
             () = wait_for_cancellation(&is_cancelled) => false,
         };
         Ok(if is_copied { "" } else { UNCOPIED_PAGES_WARNING })

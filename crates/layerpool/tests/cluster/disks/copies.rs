@@ -239,7 +239,7 @@ async fn stage_with_the_only_copy_is_indispensable_from_its_first_answer() -> Re
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn drain_and_leave_warn_only_if_the_successor_has_skipped_pages() -> Result<()> {
-    for is_writable in [true, false] {
+    for (first_command, is_writable) in [("drain", true), ("drain", false), ("pause", true), ("pause", false)] {
         let testbed = Testbed::create_uniform(2, "200 MB", Isolation::Loopback)?;
         let options = ClusterOptions::new(BINARY, "synthetic:micro,layers=4", 1, 512);
         let mut cluster = Cluster::prepare_nodes(&testbed, &options, 0..2)?;
@@ -256,14 +256,13 @@ async fn drain_and_leave_warn_only_if_the_successor_has_skipped_pages() -> Resul
         cluster.nodes.push(successor);
         cluster.start_remaining_nodes()?;
         wait_for_all_shards(&cluster.nodes[1]).await?;
-        let check_command = |command| {
-            let output = cluster.nodes[0].run_cli(&[command])?;
-            ensure!(output.contains("have not stored all") != is_writable, "{command}: {output}");
-            Ok(())
-        };
-        // So small a model may load before the successor has asked for pages.
-        wait_until("drain reports the copy", TIMEOUT, async || check_command("drain")).await?;
-        check_command("leave")?;
+        let output = cluster.nodes[0].run_cli(&[first_command])?;
+        ensure!(first_command == "pause" || output.contains("have not stored all") != is_writable, "drain: {output}");
+        let output = cluster.nodes[0].run_cli(&["leave"])?;
+        ensure!(output.contains("have not stored all") != is_writable, "leave after {first_command}: {output}");
+        let status: serde_json::Value = cluster.nodes[1].endpoint.fetch_json("/cluster/status").await?;
+        let has_pages = status["local"]["cache"]["stored_bytes"].as_u64() > Some(0);
+        ensure!(has_pages == is_writable, "leave after {first_command}: {}", status["local"]["cache"]);
     }
     Ok(())
 }
