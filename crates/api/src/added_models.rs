@@ -13,11 +13,17 @@ pub struct AddedModelStatus {
     /// `waiting`, `loading` or `serving`.
     pub state: ClusterState,
     pub weight_bytes: u64,
+    /// The weights, cache and scratch of its chains; zero without one.
+    #[serde(default)]
+    pub memory_bytes: u64,
     pub context_tokens: u32,
     /// The id of its chain, which starts with the epoch that its responses report.
     pub chain: Option<String>,
     /// In the order of their stages.
     pub nodes: Vec<String>,
+    /// The answering node has a stage of it, and the other machines lack the room for it.
+    #[serde(default)]
+    pub needs_local_node: bool,
     /// Why it waits, and the remedy.
     pub problem: Option<String>,
 }

@@ -22,6 +22,8 @@ const MAX_OUTPUT_SHARE_OF_FREE: u64 = 16;
 const MIN_OUTPUT_BYTES: u64 = 64 << 10;
 /// A request's speed is measured over one to two of these.
 const SPEED_INTERVAL: Duration = Duration::from_secs(5);
+/// Several summaries must fit one datagram.
+const MAX_MODEL_NAME_BYTES: usize = 64;
 
 #[derive(Default)]
 pub struct OpenRequests {
@@ -64,6 +66,7 @@ struct RequestProgress {
     queue_position: Option<u32>,
     /// The latest event has said that no chain can run the request.
     lacks_chain: bool,
+    model_name: String,
     prompt_tokens: u32,
     output_tokens: u32,
     /// The most that `output_tokens` has been. A resumed stream repeats tokens, which count only once.
@@ -92,6 +95,8 @@ pub struct RequestSummary {
     pub id: u64,
     pub queue_key: u64,
     pub user: String,
+    /// At most `MAX_MODEL_NAME_BYTES` of the name.
+    pub model: String,
     pub state: RequestState,
     pub queue_position: Option<u32>,
     pub elapsed_seconds: f32,
@@ -409,6 +414,10 @@ impl OpenRequest {
         };
     }
 
+    pub fn record_model_name(&self, name: &str) {
+        self.progress.lock().model_name = name[..name.floor_char_boundary(MAX_MODEL_NAME_BYTES)].into();
+    }
+
     /// An embedding request has no events.
     pub fn record_encoding_start(&self) {
         self.progress.lock().state = Some(RequestState::Prefilling);
@@ -437,6 +446,7 @@ impl OpenRequest {
             queue_key: self.caller.get_queue_key(),
             state: progress.state?,
             user: self.caller.name.clone(),
+            model: progress.model_name.clone(),
             queue_position: progress.queue_position,
             elapsed_seconds: self.start_time.elapsed().as_secs_f32(),
             prompt_tokens: progress.prompt_tokens,

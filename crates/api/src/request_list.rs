@@ -32,6 +32,7 @@ pub struct CacheUsage {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RequestStatus {
     pub id: String,
+    pub model: String,
     pub state: RequestState,
     pub queue_position: Option<u32>,
     pub elapsed_seconds: f32,
@@ -62,6 +63,7 @@ pub async fn list_requests(
     let (is_complete, is_administrator) = (peer_requests.is_some(), matches!(permission, Permission::Administer));
     let describe_request = |node: &String, summary: RequestSummary| RequestStatus {
         id: format!("{:016x}", summary.id),
+        model: summary.model,
         state: summary.state,
         queue_position: summary.queue_position,
         elapsed_seconds: summary.elapsed_seconds,

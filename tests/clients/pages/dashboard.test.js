@@ -106,7 +106,8 @@ testPage("the memory limit is read as on the command line", async (page) => {
 testPage("requests through other nodes are listed, and end when cancelled or revoked", async (page) => {
   await page.goto(nodes[0].dashboardLink);
   const anaPage = await startChatAs(page, "Ana");
-  await page.locator("#requests tr", { hasText: /^Anawriting\d/ }).waitFor();
+  const { model } = await nodes[0].fetchState();
+  await page.locator("#requests tr", { hasText: new RegExp(`^Ana${model.name}writing\\d`) }).waitFor();
   const otherPage = await startChatAs(page, MARKUP);
   await page.getByText("1 running · 1 waiting").waitFor();
   await otherPage.getByText("You are next").waitFor();
@@ -206,12 +207,47 @@ testPage("the pause dialog opens on a machine that runs only an added model, and
   const requests = [{ id: "1", user: "Cy", state: "waiting", elapsed_seconds: 1, output_tokens: 0, tokens_per_second: null }];
   const moveStages = (status, member) => {
     status.chains.forEach((chain) => (chain.stages = chain.stages.map((stage) => ({ ...stage, node: "other" }))));
-    Object.assign(status, { pending_chains: [], added_models: [describeAddedModel(member.name)] });
+    Object.assign(status, { pending_chains: [], added_models: [{ ...describeAddedModel(member.name), needs_local_node: true }] });
   };
   await openWithStatus(page, moveStages, requests);
   await clickButton(page, "Pause");
-  assert.match(await page.locator("dialog").innerText(), /may interrupt 1 answer.*coder will not answer/s);
+  assert.match(await page.locator("dialog").innerText(), /may interrupt 1 answer.*lack room for coder, which will not answer/s);
+  assert.equal(await page.getByRole("button", { name: "Hand over first" }).count(), 0);
 });
+
+const describeDraftModel = (node) => {
+  const memory = { weight_bytes: 326e6, cache_bytes: 300e6, scratch_bytes: 1e6 };
+  return { name: "tiny", weight_bytes: 326e6, problem: null, drafters: [{ node, state: "serving", memory, memory_bytes: 627e6 }] };
+};
+
+testPage("the pause dialog names only the added models and the draft model of this machine", async (page) => {
+  await openWithStatus(page, (status, member) => {
+    status.added_models = [describeAddedModel(member.name), { ...describeAddedModel("other"), name: "embedder" }];
+    status.draft = describeDraftModel(member.name);
+  });
+  await clickButton(page, "Pause");
+  const text = await page.locator("dialog").innerText();
+  assert.match(text, /runs coder\..*draft model tiny.*Hand over first/s);
+  assert.doesNotMatch(text, /embedder/);
+});
+
+testPage("a phone shows each model's memory, each request's model, a long badge and the plans by time", async (page) => {
+  const plans = [[1000000002, 20], [1, 10], [3, 30]].map(([epoch, unix_seconds]) => ({ epoch, unix_seconds, reason: "" }));
+  await page.route("**/cluster/plans", (route) => route.fulfill({ json: plans }));
+  const name = "SmolVLM-256M-Instruct-with-a-long-name";
+  const requests = [{ id: "1", user: "Cy", model: name, state: "waiting", elapsed_seconds: 1, output_tokens: 0, tokens_per_second: null }];
+  const addModels = (status, member) => {
+    status.coverage = [{ node: member.name, slot_count: 1, missing_bytes: 0 }];
+    status.added_models = [{ ...describeAddedModel(member.name), name, weight_bytes: 513e6, memory_bytes: 973e6 }];
+    status.draft = describeDraftModel(member.name);
+  };
+  await openWithStatus(page, addModels, requests);
+  await page.locator("#added-models").getByText("513 MB of weights in 973 MB of memory").waitFor();
+  assert.match(await page.locator("#facts").innerText(), /326 MB of weights in 627 MB of memory/);
+  assert.deepEqual(await page.locator("#plans strong").allTextContents(), ["Epoch 3", "Epoch 1000000002", "Epoch 1"]);
+  assert.match(await page.locator("#requests tr").innerText(), new RegExp(name));
+  assert.ok(await page.locator("#machines").evaluate((list) => list.scrollWidth <= list.clientWidth));
+}, DEVICES[1][1]);
 
 testPage("the pause dialog offers no handover without a leader", async (page) => {
   await openWithStatus(page, (status) => (status.leader = null));

@@ -12,7 +12,7 @@ import { refreshPauseDialog } from "./pause.js";
 import { setUpPeople, showPeople } from "./people.js";
 import { showPlots } from "./plots.js";
 import { showRequests } from "./requests.js";
-import { createBadge, createProgress } from "./status.js";
+import { createBadge, createProgress, describeModelSize } from "./status.js";
 
 /** @import {Plan, Status} from "./status.js" */
 
@@ -121,7 +121,8 @@ function showOverview(status) {
  */
 function describeDraftModel({ name, weight_bytes, problem, drafters }) {
   const state = drafters.some((drafter) => drafter.state === "serving") ? "serving" : problem ? "waiting" : "loading";
-  return `${name}, ${formatQuantity(weight_bytes, "B")}, ${state}`;
+  const memoryBytes = drafters.reduce((sum, drafter) => sum + (["loading", "serving"].includes(drafter.state) ? drafter.memory_bytes : 0), 0);
+  return `${name}, ${describeModelSize(weight_bytes, memoryBytes)}, ${state}`;
 }
 
 /**
@@ -157,11 +158,11 @@ function showNotices(status) {
 }
 
 /**
- * @param {Plan[]} plans Oldest first.
+ * @param {Plan[]} plans Each model's plans, oldest first.
  * @returns {void}
  */
 function showPlans(plans) {
-  const items = plans.slice(-MAX_PLAN_COUNT).map(({ epoch, unix_seconds, reason }) => {
+  const items = plans.toSorted((a, b) => a.unix_seconds - b.unix_seconds || a.epoch - b.epoch).slice(-MAX_PLAN_COUNT).map(({ epoch, unix_seconds, reason }) => {
     const title = [createElement("strong", "", `Epoch ${epoch}`), createElement("time", "", formatTime(unix_seconds))];
     return createElement("li", "", title, createElement("p", "muted", reason));
   });

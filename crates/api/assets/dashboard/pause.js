@@ -19,7 +19,8 @@ export async function confirmPause() {
   const [status, requestList] = await Promise.all([fetchJson("/cluster/status"), fetchJson("/cluster/requests")]);
   const stages = [...status.chains, ...status.pending_chains].flatMap((chain) => chain.stages);
   const { name } = status.local;
-  if (!stages.some((stage) => stage.node === name) && listHostedModels(status.added_models, name).length === 0) return { handover: false };
+  const isUsed = stages.some((stage) => stage.node === name) || listHostedModels(status.added_models, name).length > 0 || isDrafter(name, status);
+  if (!isUsed) return { handover: false };
   return new Promise((resolve) => {
     openPrompt = { dialog: openDialog(...createContent(status, requestList)), resolve };
     openPrompt.dialog.addEventListener("close", () => resolve(null));
@@ -51,16 +52,23 @@ function createContent(status, requestList) {
   const users = listFormat.format(new Set(requests.map(({ user }) => user ?? "someone")));
   let interruption = requestList.is_complete ? "Nobody is using this machine right now." : "Others may be using this machine.";
   if (requests.length) interruption = `Pausing now ${verb} ${formatCount(requests.length, "answer")}, for ${users}.`;
+  const hasDefaultStage = [...status.chains, ...status.pending_chains].some((chain) => chain.stages.some((stage) => stage.node === name));
+  const hasStage = hasDefaultStage || hostedNames.length > 0;
   const isIndispensable = status.indispensable_nodes.includes(name);
-  const canHandOver = !isIndispensable && Boolean(status.leader);
+  const unmovableNames = status.added_models.filter((model) => model.needs_local_node).map((model) => model.name);
+  const canHandOver = hasStage && !isIndispensable && !unmovableNames.length && Boolean(status.leader);
   let advice = "A handover moves its part of the model to other machines first, which can take minutes. Then it pauses.";
+  if (unmovableNames.length) advice = `The other machines lack room for ${listFormat.format(unmovableNames)}, which will not answer until this one resumes.`;
   if (!status.leader) advice = "Too many machines are off to move its part of the model. For that part, nobody gets an answer until it resumes.";
   if (isIndispensable) advice = "The other machines cannot hold the model without this one, so nobody gets an answer until it resumes.";
-  // The default model's layers displace an added model also from another machine.
-  const addedNames = listFormat.format(status.added_models.map((model) => model.name));
-  const displacement = `If the other machines lack room, ${addedNames} will not answer until this one resumes.`;
+  const hosting = `This machine runs ${listFormat.format(hostedNames)}.`;
+  const displacement = "Where memory is short, the default model's layers take that of other machines' added models.";
+  const drafting = `This machine runs the draft model ${status.draft?.name}. Answers are slower until another machine has loaded it.`;
   const uncertainty = "Whether the other machines can hold the model is not known right now. If not, nobody gets an answer until this one resumes.";
+  const isCovered = isPlanStable(status) && isReplaceable(name, status);
 
+  /** @type {(className: string, text: string, isShown: boolean) => HTMLElement} */
+  const createParagraph = (className, text, isShown) => Object.assign(createElement("p", className, text), { hidden: !isShown });
   /** @type {(className: string, label: string, choice: Choice) => HTMLElement} */
   const createChoice = (className, label, choice) =>
     createButton(className, label, () => {
@@ -69,16 +77,27 @@ function createContent(status, requestList) {
     });
   return [
     createElement("h2", "", `Pause ${name}?`),
-    createElement("p", requests.length ? "notice" : "", interruption),
-    Object.assign(createElement("p", "notice", uncertainty), { hidden: !canHandOver || (isPlanStable(status) && isReplaceable(name, status)) }),
-    createElement("p", "", advice),
-    Object.assign(createElement("p", "", displacement), { hidden: !addedNames }),
+    createParagraph(requests.length ? "notice" : "", interruption, hasStage),
+    createParagraph("notice", uncertainty, hasDefaultStage && !isIndispensable && Boolean(status.leader) && !isCovered),
+    createParagraph("", hosting, hostedNames.length > 0),
+    createParagraph("", advice, hasStage),
+    createParagraph("", displacement, hasDefaultStage && !isIndispensable && status.added_models.length > hostedNames.length),
+    createParagraph("", drafting, isDrafter(name, status)),
     createElement("footer", "", [
       createChoice("quiet", "Cancel", null),
       createChoice("", "Pause now", { handover: false }),
       canHandOver && createChoice("primary", "Hand over first", { handover: true }),
     ]),
   ];
+}
+
+/**
+ * @param {string} name
+ * @param {Status} status
+ * @returns {boolean}
+ */
+function isDrafter(name, { draft }) {
+  return draft?.drafters.some(({ node, state }) => node === name && state !== "backup") ?? false;
 }
 
 /**

@@ -55,7 +55,7 @@ function createRow(request, isAdministrator) {
     if (confirm(`Cancel the request of ${user}? ${details}`)) showResult("request-result", sendCommand({ command: "cancel_request", id }));
   });
   const cells = [
-    user,
+    [user, createElement("span", "request-model muted", request.model)],
     createBadge(STATE_LABELS[request.state]),
     request.tokens_per_second === null ? "–" : formatNumber(request.tokens_per_second),
     formatCount(request.output_tokens),

@@ -32,7 +32,7 @@ import { formatQuantity } from "../format.js";
  * @property {?string} leader
  * @property {string[]} voters
  * @property {?{name: string, weight_bytes: number, sessions: number, context_tokens: number}} model
- * @property {?{name: string, weight_bytes: number, problem: ?string, drafters: {node: string, state: string, memory: Memory}[]}} draft
+ * @property {?{name: string, weight_bytes: number, problem: ?string, drafters: {node: string, state: string, memory: Memory, memory_bytes: number}[]}} draft
  * @property {?number} draft_acceptance
  * @property {import("./added_models.js").AddedModel[]} added_models
  * @property {Member[]} members
@@ -50,6 +50,7 @@ import { formatQuantity } from "../format.js";
  *
  * @typedef {object} Request
  * @property {string} id
+ * @property {string} model
  * @property {"waiting" | "prefilling" | "generating"} state
  * @property {?string} user
  * @property {?string} node
@@ -72,6 +73,16 @@ import { formatQuantity } from "../format.js";
  */
 export function describeState(member) {
   return member.state === "alive" ? member.availability : member.state;
+}
+
+/**
+ * @param {number} weightBytes
+ * @param {number} memoryBytes Weights, cache and scratch; zero while no machine runs the model.
+ * @returns {string}
+ */
+export function describeModelSize(weightBytes, memoryBytes) {
+  const weights = `${formatQuantity(weightBytes, "B")} of weights`;
+  return memoryBytes ? `${weights} in ${formatQuantity(memoryBytes, "B")} of memory` : weights;
 }
 
 /**

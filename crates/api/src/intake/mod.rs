@@ -115,6 +115,7 @@ pub async fn resolve_and_parse_body<T: Send + 'static>(
     model: Arc<ServedModel>,
     parse_body: impl FnOnce(&ResolvedBody, Arc<ServedModel>, &Caller) -> Result<T, ApiError> + Send + 'static,
 ) -> Result<T, ApiError> {
+    request.record_model_name(&model.name);
     let max_value_count = MIN_VALUE_LIMIT.max(model.context_tokens as usize + PARAMETER_VALUE_COUNT);
     let attachments = match may_have_attachments(&body) {
         true => permit.clone().run_parser(body.clone(), max_value_count, find_attachments).await?,

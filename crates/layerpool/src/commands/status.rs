@@ -50,7 +50,7 @@ fn format_requests(list: &RequestList, lists_all: bool) -> String {
     }
     let row_count = if lists_all { requests.len() } else { requests.len().min(MAX_REQUEST_ROW_COUNT) };
     if row_count > 0 {
-        let heading = ["REQUEST", "USER", "MACHINE", "STATE", "AGE", "PROMPT", "OUTPUT", "TOKENS/S"].map(str::to_owned);
+        let heading = ["REQUEST", "USER", "MACHINE", "STATE", "AGE", "PROMPT", "OUTPUT", "TOKENS/S", "MODEL"].map(str::to_owned);
         let rows = std::iter::once(heading).chain(requests[..row_count].iter().map(build_request_row));
         text += &format_table(&Vec::from_iter(rows));
     }
@@ -60,7 +60,7 @@ fn format_requests(list: &RequestList, lists_all: bool) -> String {
     text
 }
 
-fn build_request_row(request: &RequestStatus) -> [String; 8] {
+fn build_request_row(request: &RequestStatus) -> [String; 9] {
     let cells = [
         Some(request.id.clone()),
         request.user.clone().or(request.is_own.then(|| "you".to_owned())),
@@ -70,6 +70,7 @@ fn build_request_row(request: &RequestStatus) -> [String; 8] {
         request.prompt_tokens.map(|token_count| token_count.to_string()),
         Some(request.output_tokens.to_string()),
         request.tokens_per_second.map(|speed| format!("{speed:.1}")),
+        Some(request.model.clone()),
     ];
     cells.map(|cell| cell.unwrap_or("-".to_owned()))
 }

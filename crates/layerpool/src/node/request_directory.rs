@@ -24,7 +24,7 @@ const COLLECTION_DELAY: Duration = Duration::from_millis(1500);
 /// Covers two lost datagrams.
 const REPORT_LIFETIME: Duration = Duration::from_millis(3500);
 /// This many of the largest summaries fit one datagram.
-const SUMMARIES_PER_REPORT: usize = 8;
+const SUMMARIES_PER_REPORT: usize = 5;
 /// A fetched list is reused for this time, and for `CACHE_TIME_PER_MEMBER` for each member.
 const MIN_CACHE_TIME: Duration = Duration::from_millis(500);
 /// Limits the collector to 200 queries a second, even if every node has a viewer.
@@ -348,6 +348,7 @@ mod tests {
             id: u64::MAX - 100 + index,
             queue_key: u64::MAX,
             user: "u".repeat(100),
+            model: "m".repeat(64),
             state: RequestState::Generating,
             queue_position: Some(u32::MAX),
             elapsed_seconds: 1.0,
@@ -370,10 +371,10 @@ mod tests {
             }
             assert_eq!(collected.list_requests()[&node], summaries);
         };
-        send_reports(&summaries, 3);
+        send_reports(&summaries, 4);
         send_reports(&summaries[2..], 1);
         send_reports(&[], 1);
-        send_reports(&summaries, 3);
+        send_reports(&summaries, 4);
         tokio::time::advance(REPORT_LIFETIME).await;
         assert!(collected.list_requests().is_empty());
     }

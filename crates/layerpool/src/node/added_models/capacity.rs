@@ -1,11 +1,11 @@
-//! Refuses a `model add` that would replace a placed model by one for which the cluster has no room, or that it cannot fetch.
+//! Whether the cluster has room for an added model: before a `model add` replaces a placed one, and before a pause.
 
 use crate::node::context::NodeContext;
 use anyhow::{bail, ensure};
 use layerpool_control::{AddedModelView, ChainView, ControlView, RetainedModel, Workload};
 use layerpool_membership::MemberState;
 use layerpool_planner::{Vacancy, get_usable_bytes, place_added_model, sum_shard_disk_bytes};
-use layerpool_types::{Availability, ChainPhase, ContentHash, NodeFacts, NodeId, ShardSet};
+use layerpool_types::{Availability, Chain, ChainPhase, ContentHash, NodeFacts, NodeId, ShardSet};
 use std::collections::BTreeMap;
 
 /// A name without a chain loses nothing, and its model waits for room.
@@ -21,9 +21,26 @@ pub fn check_replacement(
     if let Some(problem) = super::status::describe_blocked_source(context, workload, Some(context.get_id())) {
         bail!("nothing was changed, because {problem}");
     }
+    ensure!(
+        has_room(context, view, replaced, workload, None),
+        "nothing was changed, because {}",
+        super::status::describe_shortfall(workload)
+    );
+    Ok(())
+}
+
+/// Whether `workload` fits in place of `replaced`, once standbys have taken the default model's layers from `absent_node`.
+pub fn has_room(
+    context: &NodeContext,
+    view: &ControlView,
+    replaced: &AddedModelView,
+    workload: &Workload,
+    absent_node: Option<NodeId>,
+) -> bool {
     let members = context.get_members();
     let available_members = members.iter().filter(|(id, member)| {
         view.nodes.get(id).is_some_and(|record| !record.is_removed)
+            && absent_node != Some(**id)
             && member.state != MemberState::Dead
             && !member.link.is_inbound_blocked
             && member.facts.availability == Availability::Available
@@ -37,19 +54,18 @@ pub fn check_replacement(
         let disk_bytes = if is_source { u64::MAX } else { disk_bytes };
         (node, Vacancy { node, memory_bytes, disk_bytes, runs_default_model: false, bytes_per_second: 0 })
     }));
-    let default_chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active);
-    let added_chains = list_other_chains(view, replaced).map(|(_, chain)| chain);
-    for stage in default_chains.chain(added_chains).flat_map(|chain| &chain.chain.stages) {
+    let is_complete = |chain: &Chain| chain.stages.iter().all(|stage| absent_node != Some(stage.node));
+    let default_chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Active).map(|own| {
+        let mut candidates = std::iter::once(Chain::clone(&own.chain)).chain(view.list_standbys(own.id));
+        candidates.find(is_complete).unwrap_or_else(|| Chain::clone(&own.chain))
+    });
+    let added_chains = list_other_chains(view, replaced).map(|(_, chain)| Chain::clone(&chain.chain));
+    for stage in default_chains.chain(added_chains).flat_map(|chain| chain.stages) {
         let Some(vacancy) = vacancies.get_mut(&stage.node) else { continue };
         vacancy.memory_bytes = vacancy.memory_bytes.saturating_sub(stage.memory.get_total_bytes());
     }
     let has_path = |left, right| !view.failed_paths.iter().any(|path| [(left, right), (right, left)].contains(path));
-    ensure!(
-        place_added_model(workload, &Vec::from_iter(vacancies.into_values()), has_path).is_some(),
-        "nothing was changed, because {}",
-        super::status::describe_shortfall(workload)
-    );
-    Ok(())
+    place_added_model(workload, &Vec::from_iter(vacancies.into_values()), has_path).is_some()
 }
 
 fn is_kept(chain: &ChainView) -> bool {

@@ -33,6 +33,11 @@ pub(super) fn describe_model(context: &NodeContext, model: &AddedModelView, name
             None => ClusterState::Waiting,
         },
         weight_bytes: sum_model_disk_bytes(&model.workload.profile),
+        memory_bytes: (model.chains.iter().flat_map(|chain| &chain.chain.stages))
+            .map(|stage| stage.memory.get_total_bytes())
+            .sum(),
+        needs_local_node: stages.clone().any(|stage| stage.node == context.get_id())
+            && !super::capacity::has_room(context, &context.get_view(), model, &model.workload, Some(context.get_id())),
         context_tokens: model.workload.context_tokens,
         chain: chain.map(|chain| chain.id.to_string()),
         nodes: stages.map(|stage| names.get_name(&stage.node)).collect(),
