@@ -68,6 +68,11 @@ impl Stage {
         self.first_layer..self.first_layer + self.layer_count
     }
 
+    /// The part of the shard `key`, one of `list_shards`, that this stage loads.
+    pub fn get_shard_share(&self, key: ShardKey) -> Share {
+        if matches!(key, ShardKey::Layer(_)) { self.share } else { Share::WHOLE }
+    }
+
     /// The weight shards of this stage in a model of `model_layer_count` layers.
     pub fn list_shards(&self, model_layer_count: u32) -> impl Iterator<Item = ShardKey> + use<> {
         let embedding = (self.is_first() || self.has_prediction_layer).then_some(ShardKey::Embedding);

@@ -50,7 +50,8 @@ fn format_requests(list: &RequestList, lists_all: bool) -> String {
     }
     let row_count = if lists_all { requests.len() } else { requests.len().min(MAX_REQUEST_ROW_COUNT) };
     if row_count > 0 {
-        let heading = ["REQUEST", "USER", "MACHINE", "STATE", "AGE", "PROMPT", "OUTPUT", "TOKENS/S", "MODEL"].map(str::to_owned);
+        let heading =
+            ["REQUEST", "USER", "MACHINE", "STATE", "AGE", "PROMPT", "OUTPUT", "TOKENS/S", "MODEL"].map(str::to_owned);
         let rows = std::iter::once(heading).chain(requests[..row_count].iter().map(build_request_row));
         text += &format_table(&Vec::from_iter(rows));
     }

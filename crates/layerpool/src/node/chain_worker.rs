@@ -2,7 +2,7 @@
 
 use super::{
     fetch_check::{FETCH_CHECK_INTERVAL, find_fetch_problem},
-    ledger::{Reservation, ResidentShard, StageBytes},
+    ledger::{Reservation, ResidentShard, ShardPart, StageBytes},
     owner::Limits,
     stall::wait_for_stall_state,
     worker::Worker,
@@ -10,18 +10,20 @@ use super::{
 use anyhow::Context;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::select_all};
 use layerpool_control::ChainView;
-use layerpool_engine::{EngineError, LoadedShard, StageModel, TextEncoder, build_profile, load_shard};
+use layerpool_engine::{
+    EngineError, LoadedShard, StageModel, TextEncoder, build_profile, count_share_bytes, load_shard,
+};
 use layerpool_model::{ModelHeader, ModelMetadata};
 use layerpool_pipeline::{LoadedEncoder, RunningStage, StageResources};
 use layerpool_planner::{
     MemoryCheck, check_chain, compute_node_bytes, compute_vocabulary_bytes, estimate_layer_seconds,
-    get_shard_disk_bytes, get_usable_bytes,
+    get_shard_disk_bytes, get_shard_resident_bytes, get_usable_bytes,
 };
 use layerpool_store::Priority;
 use layerpool_tokenizer::Vocabulary;
 use layerpool_types::{
     Availability, Chain, ChainId, ChainPhase, ChainReport, ChainUsage, ContentHash, MIN_PATH_BITS_PER_SECOND,
-    ModelProfile, ShardKey, ShardSet, Share, StreamSummary, format_size,
+    ModelProfile, ShardKey, ShardSet, StreamSummary, format_size,
 };
 use std::{
     convert::Infallible,
@@ -61,7 +63,9 @@ impl ChainWorker {
         phases: watch::Receiver<ChainPhase>,
     ) -> Self {
         let keys = worker.context.list_own_shards(&view.chain);
-        let inherited_shards = worker.ledger.find_resident_shards(view.chain.model, &keys);
+        let inherited_shards = worker
+            .ledger
+            .find_resident_shards(view.chain.model, worker.context.list_own_shares(&view.chain).into_iter());
         Self {
             worker,
             id: view.id,
@@ -129,7 +133,7 @@ impl ChainWorker {
         let (metadata, own_profile) = self.fetch_shards().await?;
         let (header, vocabulary) = (Arc::new(metadata.header.clone()), Arc::new(metadata.vocabulary.clone()));
         let profile = self.profile.get_or_insert_with(|| Arc::new(own_profile)).clone();
-        let reservation = Arc::new(self.reserve_memory(&profile).await?);
+        let reservation = Arc::new(self.reserve_memory(&profile, &header).await?);
         self.inherited_shards.clear();
         let (worker, id) = (self.worker.clone(), self.id);
         tokio::select! {
@@ -155,11 +159,11 @@ impl ChainWorker {
             let (header, shards, reservation) = (header.clone(), shards.clone(), reservation.clone());
             let (layers, page_count, slot_count) =
                 (stage.get_layers(), self.chain.get_page_count(), self.chain.slot_count);
-            let vocabulary = vocabulary.clone();
+            let (vocabulary, share) = (vocabulary.clone(), stage.share);
             let (has_prediction_layer, session_count) =
                 (stage.has_prediction_layer, self.chain.get_max_session_count());
             let resources = run_at_lowest_priority(move || {
-                let mut model = StageModel::new(&header, layers, Share::WHOLE, shards.clone(), page_count)?
+                let mut model = StageModel::new(&header, layers, share, shards.clone(), page_count)?
                     .with_slots(slot_count)?
                     .with_vocabulary(&vocabulary)?;
                 if has_prediction_layer {
@@ -229,7 +233,15 @@ impl ChainWorker {
         }
     }
 
-    async fn reserve_memory(&mut self, profile: &ModelProfile) -> anyhow::Result<Reservation> {
+    async fn reserve_memory(&mut self, profile: &ModelProfile, header: &ModelHeader) -> anyhow::Result<Reservation> {
+        let mut parts = Vec::new();
+        for (key, share) in self.worker.context.list_own_shares(&self.chain) {
+            let resident_bytes = match share.is_whole() {
+                true => get_shard_resident_bytes(profile, key),
+                false => count_share_bytes(header, key, share)?,
+            };
+            parts.push(ShardPart { key, share, resident_bytes });
+        }
         let mut stage_bytes = StageBytes::default();
         for (_, stage) in self.worker.context.list_own_stages(&self.chain) {
             stage_bytes.total_bytes += stage.memory.cache_bytes + stage.memory.scratch_bytes;
@@ -242,11 +254,10 @@ impl ChainWorker {
             if let Some(reason) = self.find_refusal(&limits_now) {
                 anyhow::bail!(reason);
             }
-            let model = (self.chain.model, profile);
             if self.worker.is_preempted(self.id) {
                 self.inherited_shards.clear();
             } else if let Some(reservation) =
-                self.worker.ledger.try_reserve(limits_now.budget_bytes, model, &self.keys, stage_bytes).await
+                self.worker.ledger.try_reserve(limits_now.budget_bytes, self.chain.model, &parts, stage_bytes).await
             {
                 return Ok(reservation);
             }
@@ -404,7 +415,7 @@ impl Worker {
                 let mut weights = shard.weights.lock();
                 if weights.is_none() {
                     let mut reader = worker.shards.open_shard_for_load(model, shard.key, cancellation)?;
-                    *weights = Some(Arc::new(load_shard(&header, shard.key, Share::WHOLE, worker.isa, &mut reader)?));
+                    *weights = Some(Arc::new(load_shard(&header, shard.key, shard.share, worker.isa, &mut reader)?));
                 }
                 weights.clone().context("the shard was loaded")
             })

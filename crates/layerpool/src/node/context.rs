@@ -5,8 +5,8 @@ use anyhow::Context;
 use layerpool_control::{ChainView, Control, ControlView, StoredState};
 use layerpool_membership::{MemberMap, Membership, MembershipConfig, has_always_been_alone};
 use layerpool_transport::{Admission, ClusterCredentials, Identity, Transport};
-use layerpool_types::{Chain, NodeFacts, NodeId, ShardSet, Stage, WorkerReport};
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use layerpool_types::{Chain, NodeFacts, NodeId, ShardKey, ShardSet, Share, Stage, WorkerReport};
+use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
 use tokio::sync::watch;
 
 /// The delay after a background task has failed for a local reason, such as a full disk.
@@ -102,6 +102,14 @@ impl NodeContext {
 
     pub fn list_own_shards(&self, chain: &Chain) -> ShardSet {
         self.list_own_stages(chain).flat_map(|(_, stage)| stage.list_shards(chain.get_layer_count())).collect()
+    }
+
+    /// Each shard of `list_own_shards`, with the share of it that this node loads.
+    pub fn list_own_shares(&self, chain: &Chain) -> BTreeSet<(ShardKey, Share)> {
+        let list_shares = |(_, stage): (usize, &Stage)| {
+            Vec::from_iter(stage.list_shards(chain.get_layer_count()).map(|key| (key, stage.get_shard_share(key))))
+        };
+        self.list_own_stages(chain).flat_map(list_shares).collect()
     }
 
     /// Runs `apply_value` for each new value that `select_value` finds in the view. A newer value cancels the run, and a

@@ -2,7 +2,7 @@
 
 use super::{
     chain_worker::{is_corrupt_shard, run_at_lowest_priority},
-    ledger::{Reservation, StageBytes},
+    ledger::{Reservation, ShardPart, StageBytes},
     stall::wait_for_stall_state,
     worker::Worker,
 };
@@ -11,7 +11,7 @@ use layerpool_control::ControlView;
 use layerpool_engine::{StageModel, build_profile};
 use layerpool_model::ModelHeader;
 use layerpool_pipeline::StageResources;
-use layerpool_planner::{compute_drafter_memory, get_usable_bytes};
+use layerpool_planner::{compute_drafter_memory, get_shard_resident_bytes, get_usable_bytes};
 use layerpool_store::Priority;
 use layerpool_types::{
     ChainPhase, ContentHash, DraftModel, DrafterOutcome, ModelProfile, NodeId, ShardKey, ShardSet, Share,
@@ -91,6 +91,9 @@ impl Worker {
         }
         let (model, memory) = ((draft.hash, &profile), compute_drafter_memory(&profile, page_count));
         let stage_bytes = StageBytes { total_bytes: memory.cache_bytes + memory.scratch_bytes, vocabulary_bytes: 0 };
+        let build_part =
+            |&key| ShardPart { key, share: Share::WHOLE, resident_bytes: get_shard_resident_bytes(&profile, key) };
+        let parts = Vec::from_iter(keys.iter().map(build_part));
         let (mut limits, mut charged_bytes) = (self.limits.clone(), self.ledger.watch_charged_bytes());
         let get_budget = |limits: &super::owner::Limits| match limits.availability.has_freed_memory() {
             true => 0,
@@ -98,7 +101,7 @@ impl Worker {
         };
         loop {
             let budget_bytes = get_budget(&limits.borrow_and_update());
-            match self.ledger.try_reserve_revocable(budget_bytes, model, &keys, stage_bytes).await {
+            match self.ledger.try_reserve_revocable(budget_bytes, draft.hash, &parts, stage_bytes).await {
                 Some((reservation, mut revocations)) => tokio::select! {
                     result = self.run_drafter(model, &header, page_count, reservation) => return result,
                     result = revocations.changed() => result?,

@@ -4,8 +4,8 @@ use super::owner::Limits;
 use layerpool_api::count_spare_headroom_bytes;
 use layerpool_engine::LoadedShard;
 use layerpool_grammar::{count_grammar_budget_bytes, set_grammar_budget};
-use layerpool_planner::{get_shard_resident_bytes, get_usable_bytes};
-use layerpool_types::{ContentHash, ModelProfile, ShardKey, ShardSet};
+use layerpool_planner::get_usable_bytes;
+use layerpool_types::{ContentHash, ShardKey, Share};
 use parking_lot::Mutex;
 use std::{
     collections::HashMap,
@@ -21,21 +21,30 @@ pub struct MemoryLedger {
     /// The part of `charged_bytes` whose holder frees it after a change of `revocations`.
     revocable_bytes: watch::Sender<u64>,
     revocations: watch::Sender<()>,
-    shards: Mutex<HashMap<(ContentHash, ShardKey), Weak<ResidentShard>>>,
+    shards: Mutex<HashMap<(ContentHash, ShardKey, Share), Weak<ResidentShard>>>,
     /// Held while the uncharged part of the budget is in temporary use.
     free_memory_lock: tokio::sync::Mutex<()>,
 }
 
-/// Brief use of the resident shards and the uncharged memory. Reservations wait for its end, instead of failing.
+/// Brief use of the whole resident shards and the uncharged memory. Reservations wait for its end, instead of failing.
 pub struct FreeMemoryGuard<'a> {
     pub free_bytes: u64,
     pub shards: Vec<Arc<ResidentShard>>,
     _guard: tokio::sync::MutexGuard<'a, ()>,
 }
 
-/// One copy of a shard's weights, shared by every chain that needs it.
+/// What a stage loads of one shard.
+#[derive(Clone, Copy)]
+pub struct ShardPart {
+    pub key: ShardKey,
+    pub share: Share,
+    pub resident_bytes: u64,
+}
+
+/// One copy of a share of a shard's weights, for every chain that needs exactly that share.
 pub struct ResidentShard {
     pub key: ShardKey,
+    pub share: Share,
     /// Locked while the shard loads.
     pub weights: Mutex<Option<Arc<LoadedShard>>>,
     _charge: Charge,
@@ -119,30 +128,35 @@ impl MemoryLedger {
     }
 
     /// Those of `keys` that are resident. Holding them keeps them so.
-    pub fn find_resident_shards(&self, model: ContentHash, keys: &ShardSet) -> Vec<Arc<ResidentShard>> {
+    pub fn find_resident_shards(
+        &self,
+        model: ContentHash,
+        keys: impl Iterator<Item = (ShardKey, Share)>,
+    ) -> Vec<Arc<ResidentShard>> {
         let shards = self.shards.lock();
-        keys.iter().filter_map(|&key| shards.get(&(model, key))?.upgrade()).collect()
+        keys.filter_map(|(key, share)| shards.get(&(model, key, share))?.upgrade()).collect()
     }
 
     pub async fn lock_free_memory(&self, budget_bytes: u64) -> FreeMemoryGuard<'_> {
         let _guard = self.free_memory_lock.lock().await;
-        let shards = self.shards.lock().values().filter_map(Weak::upgrade).collect();
+        let shards =
+            self.shards.lock().values().filter_map(Weak::upgrade).filter(|shard| shard.share.is_whole()).collect();
         let grammar_bytes = count_grammar_budget_bytes().saturating_sub(*self.vocabulary_bytes.borrow());
         let free_bytes = get_usable_bytes(budget_bytes).saturating_sub(*self.charged_bytes.borrow() + grammar_bytes);
         FreeMemoryGuard { free_bytes, shards, _guard }
     }
 
-    /// Charges `stage_bytes` and the shards of `keys` that are not resident, or nothing if that exceeds the budget.
+    /// Charges `stage_bytes` and those of `parts` that are not resident, or nothing if that exceeds the budget.
     /// Revokes the revocable reservation if that makes room.
     pub async fn try_reserve(
         &self,
         budget_bytes: u64,
-        (model, profile): (ContentHash, &ModelProfile),
-        keys: &ShardSet,
+        model: ContentHash,
+        parts: &[ShardPart],
         stage_bytes: StageBytes,
     ) -> Option<Reservation> {
         let _guard = self.free_memory_lock.lock().await;
-        let charge_memory = || self.charge_memory(budget_bytes, (model, profile), keys, stage_bytes);
+        let charge_memory = || self.charge_memory(budget_bytes, model, parts, stage_bytes);
         match charge_memory() {
             Err(excess_bytes) if excess_bytes <= *self.revocable_bytes.borrow() => self.revocations.send_replace(()),
             result => return result.ok(),
@@ -155,13 +169,13 @@ impl MemoryLedger {
     pub async fn try_reserve_revocable(
         &self,
         budget_bytes: u64,
-        (model, profile): (ContentHash, &ModelProfile),
-        keys: &ShardSet,
+        model: ContentHash,
+        parts: &[ShardPart],
         stage_bytes: StageBytes,
     ) -> Option<(Reservation, watch::Receiver<()>)> {
         let _guard = self.free_memory_lock.lock().await;
-        let mut reservation = self.charge_memory(budget_bytes, (model, profile), keys, stage_bytes).ok()?;
-        let weight_bytes: u64 = keys.iter().map(|&key| get_shard_resident_bytes(profile, key)).sum();
+        let mut reservation = self.charge_memory(budget_bytes, model, parts, stage_bytes).ok()?;
+        let weight_bytes: u64 = parts.iter().map(|part| part.resident_bytes).sum();
         reservation.revocable_charge = Some(Charge::new(&self.revocable_bytes, weight_bytes + stage_bytes.total_bytes));
         Some((reservation, self.revocations.subscribe()))
     }
@@ -170,27 +184,29 @@ impl MemoryLedger {
     fn charge_memory(
         &self,
         budget_bytes: u64,
-        (model, profile): (ContentHash, &ModelProfile),
-        keys: &ShardSet,
+        model: ContentHash,
+        parts: &[ShardPart],
         stage_bytes: StageBytes,
     ) -> Result<Reservation, u64> {
         let mut index = self.shards.lock();
         index.retain(|_, shard| shard.strong_count() > 0);
-        let residents: Vec<_> =
-            keys.iter().map(|&key| (key, index.get(&(model, key)).and_then(Weak::upgrade))).collect();
-        let missing_keys = residents.iter().filter(|(_, shard)| shard.is_none()).map(|&(key, _)| key);
-        let missing_bytes: u64 = missing_keys.map(|key| get_shard_resident_bytes(profile, key)).sum();
+        let residents: Vec<_> = parts
+            .iter()
+            .map(|&part| (part, index.get(&(model, part.key, part.share)).and_then(Weak::upgrade)))
+            .collect();
+        let missing_parts = residents.iter().filter(|(_, shard)| shard.is_none());
+        let missing_bytes: u64 = missing_parts.map(|(part, _)| part.resident_bytes).sum();
         let total_bytes = *self.charged_bytes.borrow() + missing_bytes + stage_bytes.total_bytes;
         if let Some(excess_bytes @ 1..) = total_bytes.checked_sub(get_usable_bytes(budget_bytes)) {
             return Err(excess_bytes);
         }
-        let mut create_shard = |key| {
-            let _charge = Charge::new(&self.charged_bytes, get_shard_resident_bytes(profile, key));
-            let shard = Arc::new(ResidentShard { key, weights: Mutex::default(), _charge });
-            index.insert((model, key), Arc::downgrade(&shard));
+        let mut create_shard = |ShardPart { key, share, resident_bytes }| {
+            let _charge = Charge::new(&self.charged_bytes, resident_bytes);
+            let shard = Arc::new(ResidentShard { key, share, weights: Mutex::default(), _charge });
+            index.insert((model, key, share), Arc::downgrade(&shard));
             shard
         };
-        let shards = residents.into_iter().map(|(key, shard)| shard.unwrap_or_else(|| create_shard(key))).collect();
+        let shards = residents.into_iter().map(|(part, shard)| shard.unwrap_or_else(|| create_shard(part))).collect();
         let _charge = Charge::new(&self.charged_bytes, stage_bytes.total_bytes);
         let _vocabulary_charge = Charge::new(&self.vocabulary_bytes, stage_bytes.vocabulary_bytes);
         Ok(Reservation { shards, _vocabulary_charge, _charge, revocable_charge: None })
@@ -201,17 +217,31 @@ impl MemoryLedger {
 mod tests {
     use super::*;
     use futures::FutureExt;
-    use layerpool_types::ShardProfile;
+
+    const MODEL: ContentHash = ContentHash([0; 32]);
+
+    #[tokio::test]
+    async fn only_an_equal_share_of_a_shard_is_reused() {
+        let (ledger, shares) = (MemoryLedger::default(), Share::divide_whole(&[1.0, 1.0]));
+        let mut reservations = Vec::new();
+        for (share, expected_bytes) in [(shares[0], 100), (shares[0], 100), (shares[1], 200)] {
+            let part = ShardPart { key: ShardKey::Layer(0), share, resident_bytes: 100 };
+            reservations.push(ledger.try_reserve(1000, MODEL, &[part], StageBytes::default()).await.unwrap());
+            assert_eq!(*ledger.charged_bytes.borrow(), expected_bytes);
+        }
+    }
 
     #[test]
     fn shared_shards_are_charged_once_and_until_their_last_chain_ends() {
-        let layer = ShardProfile { resident_bytes: 200, ..ShardProfile::default() };
-        let profile = ModelProfile { layers: vec![layer; 5], ..ModelProfile::default() };
         let ledger = MemoryLedger::default();
         let reserve_layers = |layers: std::ops::Range<u32>, total_bytes| {
             let stage_bytes = StageBytes { total_bytes, vocabulary_bytes: 20 };
-            let (model, keys) = ((ContentHash([0; 32]), &profile), layers.map(ShardKey::Layer).collect());
-            ledger.try_reserve(1000, model, &keys, stage_bytes).now_or_never().expect("no memory is lent")
+            let build_part =
+                |layer| ShardPart { key: ShardKey::Layer(layer), share: Share::WHOLE, resident_bytes: 200 };
+            ledger
+                .try_reserve(1000, MODEL, &Vec::from_iter(layers.map(build_part)), stage_bytes)
+                .now_or_never()
+                .expect("no memory is lent")
         };
         let old = reserve_layers(0..3, 100).unwrap();
         assert!(reserve_layers(1..4, 71).is_none(), "971 bytes exceed 97% of the budget");
@@ -224,16 +254,14 @@ mod tests {
 
     #[tokio::test]
     async fn revocable_memory_is_revoked_only_if_that_makes_room() {
-        let (ledger, profile, keys) = (MemoryLedger::default(), ModelProfile::default(), ShardSet::new());
-        let (model, build_bytes) =
-            ((ContentHash([0; 32]), &profile), |total_bytes| StageBytes { total_bytes, vocabulary_bytes: 0 });
-        let (revocable, revocations) =
-            ledger.try_reserve_revocable(1000, model, &keys, build_bytes(300)).await.unwrap();
+        let ledger = MemoryLedger::default();
+        let build_bytes = |total_bytes| StageBytes { total_bytes, vocabulary_bytes: 0 };
+        let (revocable, revocations) = ledger.try_reserve_revocable(1000, MODEL, &[], build_bytes(300)).await.unwrap();
         for (total_bytes, fits) in [(670, true), (971, false)] {
-            assert_eq!(ledger.try_reserve(1000, model, &keys, build_bytes(total_bytes)).await.is_some(), fits);
+            assert_eq!(ledger.try_reserve(1000, MODEL, &[], build_bytes(total_bytes)).await.is_some(), fits);
             assert!(!revocations.has_changed().unwrap());
         }
-        let mut reservation = std::pin::pin!(ledger.try_reserve(1000, model, &keys, build_bytes(671)));
+        let mut reservation = std::pin::pin!(ledger.try_reserve(1000, MODEL, &[], build_bytes(671)));
         assert!(futures::poll!(&mut reservation).is_pending() && revocations.has_changed().unwrap());
         drop(revocable);
         assert!(reservation.await.is_some());
@@ -241,15 +269,9 @@ mod tests {
 
     #[tokio::test]
     async fn reservation_waits_for_a_guard_and_then_succeeds() {
-        let (ledger, profile, keys) = (MemoryLedger::default(), ModelProfile::default(), ShardSet::new());
-        let reserve_bytes = |total_bytes| {
-            ledger.try_reserve(
-                1000,
-                (ContentHash([0; 32]), &profile),
-                &keys,
-                StageBytes { total_bytes, vocabulary_bytes: 20 },
-            )
-        };
+        let ledger = MemoryLedger::default();
+        let reserve_bytes =
+            |total_bytes| ledger.try_reserve(1000, MODEL, &[], StageBytes { total_bytes, vocabulary_bytes: 20 });
         let _first = reserve_bytes(300).await;
         let guard = ledger.lock_free_memory(1000).await;
         assert_eq!(guard.free_bytes, 670);
