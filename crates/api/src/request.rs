@@ -113,6 +113,7 @@ impl Request {
             sampling,
             user_key: caller.get_queue_key(),
             cache_scope: caller.derive_cache_scope(&cache_labels),
+            public_prefix: None,
             cache_generation: caller.cache_generation,
             checkpoint_position,
             conversation_key: prompt.conversation_key,

@@ -1,7 +1,7 @@
-//! The part of the committed state that concerns users: API keys, and the generation of their cached conversations.
+//! The part of the committed state that concerns users: API keys, shared prompts, and the generation of their cached conversations.
 
-use crate::{Control, ControlError, commands::Request, state::State};
-use layerpool_types::{KeyId, KeyKind, KeyOrigin, KeyRecord, LinkListener, NodeId};
+use crate::{Control, ControlError, commands::Request, shared_prompts, state::State};
+use layerpool_types::{ContentHash, KeyId, KeyKind, KeyOrigin, KeyRecord, LinkListener, NodeId, SharedPromptRecord};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,6 +20,8 @@ pub struct AccessView {
     pub keys: BTreeMap<KeyId, Arc<KeyRecord>>,
     /// Increases with each `clear_cache`.
     pub cache_generation: u64,
+    /// Includes the removed ones.
+    pub shared_prompts: BTreeMap<ContentHash, Arc<SharedPromptRecord>>,
     /// Revoked in `keys`, but not yet in the committed state.
     pub uncommitted_revocations: BTreeSet<KeyId>,
     /// Not revoked in `keys`, but invalid because `layerpool remove` has expelled the node that created them, or
@@ -52,14 +54,16 @@ pub enum AccessChange {
     StoreKey(KeyId, KeyRecord),
     RevokeKeys(Vec<KeyId>),
     RaiseCacheGeneration(u64),
+    SetSharedPrompt(Arc<SharedPromptRecord>),
 }
 
 impl AccessChange {
     pub fn apply_to_state(&self, state: &mut State) {
         match self {
             Self::StoreKey(id, record) if !lacks_key(state, id, record) => {}
-            Self::StoreKey(..) if self.find_conflict(state).is_some() => {}
+            Self::StoreKey(..) | Self::SetSharedPrompt(_) if self.find_conflict(state).is_some() => {}
             Self::StoreKey(id, record) => state.keys.insert_row(*id, record.clone()),
+            Self::SetSharedPrompt(record) => shared_prompts::merge_prompt(state, record),
             Self::RevokeKeys(ids) => {
                 for id in ids {
                     state.keys.insert_row(*id, build_revoked_record(state.keys.get_row(id)));
@@ -71,8 +75,11 @@ impl AccessChange {
         }
     }
 
-    /// Returns the reason why `state` admits no such new personal key.
+    /// Returns the reason why `state` admits no such new personal key or shared prompt.
     pub fn find_conflict(&self, state: &State) -> Option<String> {
+        if let Self::SetSharedPrompt(record) = self {
+            return shared_prompts::find_exceeded_limit(state, record);
+        }
         let Self::StoreKey(id, KeyRecord { kind: KeyKind::Personal { name }, .. }) = self else { return None };
         let is_valid = |record: &&Arc<KeyRecord>| !record.is_revoked && !has_expelled_creator(state, record);
         let list_valid_keys = || state.keys.iter_rows().map(|(_, record)| record).filter(is_valid);
@@ -146,7 +153,8 @@ impl From<&State> for AccessView {
         let keys = state.keys.iter_rows().map(|(id, record)| (id, record.clone())).collect();
         let suspended = state.keys.iter_rows().filter(|(_, key)| !key.is_revoked && has_expelled_creator(state, key));
         let (suspended_keys, cache_generation) = (suspended.map(|(id, _)| id).collect(), get_cache_generation(state));
-        Self { keys, cache_generation, uncommitted_revocations: BTreeSet::new(), suspended_keys }
+        let shared_prompts = state.shared_prompts.iter_rows().map(|(key, record)| (key, record.clone())).collect();
+        Self { keys, cache_generation, shared_prompts, uncommitted_revocations: BTreeSet::new(), suspended_keys }
     }
 }
 

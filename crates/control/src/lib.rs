@@ -25,6 +25,7 @@ mod reporter;
 mod retained_models;
 mod retired_chains;
 mod selection;
+mod shared_prompts;
 #[cfg(any(test, fuzzing))]
 #[cfg_attr(not(test), allow(dead_code, reason = "the fuzz target only forms a cluster"))]
 mod simulation;

@@ -10,10 +10,11 @@ use crate::{
     AddedModel, DiscardedHistory, ModelState, NodeRecord, Revision, SelectionChange,
     access::{AccessChange, build_revoked_record, get_cache_generation, is_stopped_import, lacks_key},
     message::Command,
+    shared_prompts::{lacks_prompt, merge_prompt},
     state::State,
 };
 use layerpool_transport::ClusterSecret;
-use layerpool_types::{KeyId, KeyOrigin, KeyRecord, NodeId};
+use layerpool_types::{KeyId, KeyOrigin, KeyRecord, NodeId, SharedPromptRecord};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -36,6 +37,8 @@ pub struct UnmergedChanges {
     pub added_models: BTreeMap<Revision, Arc<AddedModel>>,
     #[serde(default)]
     pub imported_link: Option<Box<ImportedLink>>,
+    #[serde(default)]
+    pub shared_prompts: BTreeSet<Arc<SharedPromptRecord>>,
 }
 
 /// A link that an earlier release served without having committed it.
@@ -75,6 +78,8 @@ impl UnmergedChanges {
                 self.keys.insert(id, build_revoked_record(Some(record)).into());
             }
         }
+        let prompts = replaced.shared_prompts.iter_rows().filter(|(_, record)| lacks_prompt(adopted, record));
+        self.shared_prompts.extend(prompts.map(|(_, record)| record.clone()));
         let generation = Some(get_cache_generation(replaced)).filter(|own| *own > get_cache_generation(adopted));
         self.cache_generation = self.cache_generation.max(generation);
         self.replaced_secrets.extend(replaced.replaced_secrets.iter_rows().map(|(secret, _)| secret));
@@ -100,6 +105,7 @@ impl UnmergedChanges {
     pub fn drop_merged_changes(&mut self, adopted: &State) {
         self.nodes.retain(|id, record| lacks_node(adopted, id, record));
         self.keys.retain(|id, record| lacks_key(adopted, id, record));
+        self.shared_prompts.retain(|record| lacks_prompt(adopted, record));
         self.imported_link.take_if(|link| adopted.keys.get_row(&link.id).is_some());
         self.cache_generation.take_if(|generation| *generation <= get_cache_generation(adopted));
         self.replaced_secrets.retain(|secret| lacks_secret(adopted, secret));
@@ -177,6 +183,7 @@ impl UnmergedChanges {
             let is_revoked = is_stopped_import(state, &link.id, &record);
             state.keys.insert_row(link.id, KeyRecord { is_revoked, ..record });
         }
+        self.shared_prompts.iter().for_each(|record| merge_prompt(state, record));
         if let Some(generation) = self.cache_generation {
             AccessChange::RaiseCacheGeneration(generation).apply_to_state(state);
         }

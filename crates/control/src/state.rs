@@ -10,7 +10,9 @@ use crate::{
 use layerpool_membership::Beacon;
 use layerpool_planner::PolicyState;
 use layerpool_transport::{Admission, ClusterSecret};
-use layerpool_types::{Chain, ChainId, ContentHash, DrafterAssignment, KeyId, KeyRecord, NodeId, ShardSet};
+use layerpool_types::{
+    Chain, ChainId, ContentHash, DrafterAssignment, KeyId, KeyRecord, NodeId, ShardSet, SharedPromptRecord,
+};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -259,6 +261,9 @@ define_state! {
     /// The commands about added models that merges have replaced by those of another history.
     #[serde(default)]
     discarded_additions: Revision => DiscardedHistory,
+    /// By `SharedPromptRecord::compute_key`.
+    #[serde(default)]
+    shared_prompts: ContentHash => SharedPromptRecord,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

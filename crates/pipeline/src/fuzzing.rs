@@ -86,7 +86,7 @@ fn list_streams() -> Vec<Vec<u8>> {
         is_follow_up: true,
         has_shared_scope: false,
         chain: fence.chain,
-        scope: Default::default(),
+        scopes: Default::default(),
         prompt: Cow::Borrowed(&[1, 2]),
         conversation_key: 3,
     };

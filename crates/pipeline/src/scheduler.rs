@@ -49,7 +49,7 @@ use draft_link::DraftLink;
 use drafting::{Calibration, DrafterFactory, NgramDrafter, RemoteDrafter};
 use layerpool_page_store::{PageFormat, PageKey};
 use layerpool_types::{
-    CacheHits, CacheScope, Chain, DrafterKind, GenerationEvent, ModelProfile, StateCapacity, WINDOW_BATCH_COUNT,
+    CacheHits, Chain, DrafterKind, GenerationEvent, ModelProfile, PageScopes, StateCapacity, WINDOW_BATCH_COUNT,
     count_pages,
 };
 use progress::PrefillRate;
@@ -324,11 +324,17 @@ impl Scheduler {
         Some((work.issued_at, Audit { slot, end_position: work.end_position as u32, is_found: false }))
     }
 
-    pub fn build_estimate(&self, scope: CacheScope, prompt: &[u32], conversation_key: u64) -> ChainEstimate {
-        let root_key = self.config.page_format.derive_root_key(scope);
+    pub fn build_estimate(
+        &self,
+        scopes: impl Into<PageScopes>,
+        prompt: &[u32],
+        conversation_key: u64,
+    ) -> ChainEstimate {
+        let scopes = scopes.into();
+        let root_key = self.config.page_format.derive_request_root(scopes);
         let (cached_tokens, cached_conversation) =
             self.cache.find_prefix(root_key, prompt, Some(checkpoints::hash_prompt(prompt)));
-        let stored_tokens = self.recent_conversations.find_length(scope, conversation_key, prompt);
+        let stored_tokens = self.recent_conversations.find_length(scopes.private_scope, conversation_key, prompt);
         let load = self.get_load();
         let request_count = load.running_count + load.queued_count;
         ChainEstimate {

@@ -1,6 +1,6 @@
 //! A validated, tokenized request and the events that answer it.
 
-use crate::{ChainId, PromptImages, ResolvedName};
+use crate::{ChainId, PAGE_TOKENS, PromptImages, ResolvedName};
 use serde::{Deserialize, Serialize};
 use std::fmt;
 
@@ -52,14 +52,54 @@ impl Default for SamplingParameters {
     }
 }
 
-/// A secret that identifies one person. Requests of different scopes share no cached KV, in memory or on disk, because
-/// both `cached_tokens` and the time to the first token would reveal the other's prompt.
+/// A secret that identifies one person. Requests of different scopes share no cached KV but that of a `PublicPrefix`, in
+/// memory or on disk, because both `cached_tokens` and the time to the first token would reveal the other's prompt.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CacheScope(pub [u8; 32]);
 
 impl fmt::Debug for CacheScope {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("CacheScope(..)")
+    }
+}
+
+/// The first pages of a prompt, if they hold only the chat template and text that was published to all keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublicPrefix {
+    /// Replaces the request's own scope for these pages. It is no secret.
+    pub scope: CacheScope,
+    pub page_count: u32,
+}
+
+/// The scopes of all pages of one request.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageScopes {
+    pub public_prefix: Option<PublicPrefix>,
+    /// Of the pages after `public_prefix`.
+    pub private_scope: CacheScope,
+}
+
+impl From<CacheScope> for PageScopes {
+    fn from(private_scope: CacheScope) -> Self {
+        Self { public_prefix: None, private_scope }
+    }
+}
+
+impl PageScopes {
+    pub fn count_public_tokens(&self) -> usize {
+        self.public_prefix.map_or(0, |prefix| prefix.page_count as usize * PAGE_TOKENS as usize)
+    }
+
+    /// The number of leading positions whose pages have the same scope in `self` and in `other`.
+    pub fn count_common_positions(&self, other: &Self) -> usize {
+        let [scope, other_scope] = [self, other].map(|scopes| scopes.public_prefix.map(|prefix| prefix.scope));
+        if self == other {
+            usize::MAX
+        } else if scope == other_scope {
+            self.count_public_tokens().min(other.count_public_tokens())
+        } else {
+            0
+        }
     }
 }
 
@@ -76,6 +116,8 @@ pub struct GenerationRequest {
     /// Requests with equal keys share one turn in the queue.
     pub user_key: u64,
     pub cache_scope: CacheScope,
+    /// Shorter than `prompt`.
+    pub public_prefix: Option<PublicPrefix>,
     /// The cluster's cache generation when the request arrived. No stage stores its KV after a later `cache clear`.
     pub cache_generation: u64,
     /// Present if several people may share `cache_scope`: the end of the client's own text in `prompt`. Such a request
@@ -104,6 +146,7 @@ impl GenerationRequest {
             sampling: SamplingParameters::default(),
             user_key: 0,
             cache_scope: CacheScope::default(),
+            public_prefix: None,
             cache_generation: 0,
             checkpoint_position: None,
             conversation_key: 0,
@@ -112,6 +155,10 @@ impl GenerationRequest {
             was_accepted: false,
             resolved_name: None,
         }
+    }
+
+    pub fn get_page_scopes(&self) -> PageScopes {
+        PageScopes { public_prefix: self.public_prefix, private_scope: self.cache_scope }
     }
 }
 

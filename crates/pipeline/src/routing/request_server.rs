@@ -18,7 +18,7 @@ use futures::future::OptionFuture;
 use layerpool_page_store::PageKey;
 use layerpool_transport::{Connection, write_message};
 use layerpool_types::{
-    CacheScope, ChainId, GenerationError, GenerationEvent, GenerationRequest, ModelNameHash, PAGE_TOKENS,
+    ChainId, GenerationError, GenerationEvent, GenerationRequest, ModelNameHash, PAGE_TOKENS, PageScopes,
 };
 use serde::{Deserialize, Serialize};
 use std::{borrow::Cow, io, sync::Arc, time::Duration};
@@ -38,7 +38,7 @@ pub enum RouterMessage<'a> {
     /// Answered by `StreamMessage::Estimate`.
     EstimateRequest {
         chain: ChainId,
-        scope: CacheScope,
+        scopes: PageScopes,
         prompt: Cow<'a, [u32]>,
         conversation_key: u64,
         is_follow_up: bool,
@@ -58,7 +58,7 @@ pub enum RouterMessage<'a> {
     /// Answered by `StreamMessage::PrefixStored`. See `Scheduler::store_prefix`.
     StorePrefix {
         chain: ChainId,
-        scope: CacheScope,
+        scopes: PageScopes,
         cache_generation: u64,
         tokens: Cow<'a, [u32]>,
     },
@@ -145,7 +145,7 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
             | RouterMessage::TileEnd => {}
             RouterMessage::EstimateRequest {
                 chain,
-                scope,
+                scopes,
                 prompt,
                 conversation_key,
                 is_follow_up,
@@ -154,7 +154,7 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                 let (prompt, (reply, result)) = (Arc::<[u32]>::from(prompt), oneshot::channel());
                 send_command(
                     chain,
-                    StageCommand::EstimateRequest { scope, prompt: prompt.clone(), conversation_key, reply },
+                    StageCommand::EstimateRequest { scopes, prompt: prompt.clone(), conversation_key, reply },
                 );
                 let add_pages = |reply| add_stored_pages(host, reply, prompt, is_follow_up, has_shared_scope);
                 let estimate = OptionFuture::from(result.await.ok().map(add_pages)).await;
@@ -164,8 +164,11 @@ pub async fn serve_request(host: &StageHost, connection: Connection) -> io::Resu
                 write_message(&mut writer, &StreamMessage::Bindings(host.name_resolver.list_bindings(name))).await?
             }
             RouterMessage::CopyOutputs(updates) => copies.apply_updates(&host.retry_drafts, updates),
-            RouterMessage::StorePrefix { chain, scope, cache_generation, tokens } => {
-                send_command(chain, StageCommand::StorePrefix { scope, cache_generation, tokens: tokens.into_owned() });
+            RouterMessage::StorePrefix { chain, scopes, cache_generation, tokens } => {
+                send_command(
+                    chain,
+                    StageCommand::StorePrefix { scopes, cache_generation, tokens: tokens.into_owned() },
+                );
                 write_message(&mut writer, &StreamMessage::PrefixStored).await?;
             }
             RouterMessage::Submit { chain, stream_number, plan_epoch, request, mut earlier } => {

@@ -146,10 +146,11 @@ impl Router {
 
     /// Asks the chain of the plan `epoch` that has `tokens` in memory to store their last page, so that the disk has them.
     pub fn store_prefix(&self, epoch: u64, request: &GenerationRequest, tokens: Vec<u32>) {
-        let &GenerationRequest { cache_scope: scope, cache_generation, conversation_key, .. } = request;
+        let &GenerationRequest { cache_scope, cache_generation, conversation_key, .. } = request;
+        let scopes = request.get_page_scopes();
         let (router, mut routes) = (self.clone(), self.table.borrow().routes.clone());
         routes.retain(|route| route.chain.is_listed_by(epoch));
-        rank_routes(&mut routes, scope, conversation_key);
+        rank_routes(&mut routes, cache_scope, conversation_key);
         // `select_chain` considers no others.
         routes.truncate(ROUND_SIZE * MAX_ROUND_COUNT);
         tokio::spawn(async move {
@@ -157,7 +158,7 @@ impl Router {
                 let mut connection = router.connect_node(route.first_node).await?;
                 let message = RouterMessage::StorePrefix {
                     chain: route.chain,
-                    scope,
+                    scopes,
                     cache_generation,
                     tokens: Cow::Borrowed(&tokens),
                 };
@@ -170,6 +171,11 @@ impl Router {
     /// Moves the flex requests that a chain has now to the ordinary tier, so that they end on a busy cluster too.
     pub fn promote_flex_requests(&self) {
         self.promotion.notify_waiters();
+    }
+
+    /// What the chain of `route` can do for `request`. `None` if it does not answer.
+    pub async fn fetch_estimate(&self, route: Route, request: &GenerationRequest) -> Option<ChainEstimate> {
+        Some(self.request_offer(route, request).await?.estimate)
     }
 
     /// Forgets the output of interrupted requests.
@@ -386,7 +392,7 @@ impl Router {
         let mut connection = self.connect_node(route.first_node).await.ok()?;
         let message = RouterMessage::EstimateRequest {
             chain: route.chain,
-            scope: request.cache_scope,
+            scopes: request.get_page_scopes(),
             prompt: Cow::Borrowed(&request.prompt),
             conversation_key: request.conversation_key,
             is_follow_up: request.is_follow_up,

@@ -1,5 +1,5 @@
 //! KV page allocation for a whole chain. Idle pages form one prefix tree for each cache scope, and are evicted only
-//! when a page is needed.
+//! when a page is needed. In the tree of the public scope, each request's own scope branches off after its `PublicPrefix`.
 
 use crate::ring::frame::{PageAllocation, PageCopy};
 use layerpool_page_store::PageKey;
@@ -17,8 +17,8 @@ struct Page {
     version: u64,
     /// No session may append to `tokens`.
     is_sealed: bool,
-    /// Of the session that last wrote to the page.
-    conversation_key: u64,
+    /// Of the session that last wrote to the page, unless the page is public.
+    conversation_key: Option<u64>,
     /// The `PageTable::prompt_hash` of that session.
     prompt_hash: Option<ContentHash>,
     /// The lengths of `tokens` at which a whole prompt or answer of a shared scope ends.
@@ -55,7 +55,7 @@ pub struct PrefixCache {
 
 /// The pages that one session references, in position order.
 pub struct PageTable {
-    /// Of the session's cache scope.
+    /// Of the session's `PageScopes`.
     pub root_key: PageKey,
     /// Of the client's prompt. Present only in a shared scope.
     pub prompt_hash: Option<ContentHash>,
@@ -110,7 +110,7 @@ impl PrefixCache {
     ) -> (usize, Option<u64>) {
         let limit_length = |page: &Page, length| page.count_reusable_tokens(length, prompt_hash);
         let Match { token_count, last_page } = self.find_limited_match(root_key, tokens, limit_length);
-        (token_count, last_page.map(|index| self.pages[index as usize].conversation_key))
+        (token_count, last_page.and_then(|index| self.pages[index as usize].conversation_key))
     }
 
     /// Records a checkpoint after the first `token_count` confirmed tokens of `table`, and returns the key of its page.
@@ -179,13 +179,17 @@ impl PrefixCache {
     /// Makes `tokens`, the session's tokens from position 0, available to other sessions.
     pub fn confirm_tokens(&mut self, table: &mut PageTable, tokens: &[u32], conversation_key: u64) {
         let first_page = table.confirmed_count / PAGE_LENGTH;
-        for (page_tokens, &index) in tokens.chunks(PAGE_LENGTH).zip(&table.pages).skip(first_page) {
-            let Page { parent, parent_key, .. } = self.pages[index as usize];
-            let parent_key = parent_key.unwrap_or_else(|| self.derive_page_key(parent, table));
+        for (depth, (page_tokens, &index)) in tokens.chunks(PAGE_LENGTH).zip(&table.pages).enumerate().skip(first_page)
+        {
+            let parent_key =
+                self.pages[index as usize].parent_key.unwrap_or_else(|| self.derive_parent_key(table, depth));
             let page = &mut self.pages[index as usize];
             page.tokens.extend_from_slice(&page_tokens[page.tokens.len()..]);
-            (page.parent_key, page.conversation_key) = (Some(parent_key), conversation_key);
-            page.prompt_hash = table.prompt_hash;
+            page.parent_key = Some(parent_key);
+            // A public page reveals nothing of the session that computed it.
+            if !parent_key.has_public_child() {
+                (page.conversation_key, page.prompt_hash) = (Some(conversation_key), table.prompt_hash);
+            }
         }
         table.confirmed_count = tokens.len();
         if let Some(copy) = table.page_copy.take() {
@@ -203,7 +207,7 @@ impl PrefixCache {
 
     /// The parent key of the next page of `table`, all of whose pages are full.
     pub fn get_last_key(&self, table: &PageTable) -> PageKey {
-        self.derive_page_key(table.pages.last().copied(), table)
+        self.derive_parent_key(table, table.pages.len())
     }
 
     /// The key of page `index` of `table`, which is full.
@@ -237,8 +241,10 @@ impl PrefixCache {
         }
     }
 
-    fn derive_page_key(&self, index: Option<u32>, table: &PageTable) -> PageKey {
-        index.map_or(table.root_key, |index| self.pages[index as usize].derive_key())
+    /// The parent key of the page that follows the first `depth` pages of `table`.
+    fn derive_parent_key(&self, table: &PageTable, depth: usize) -> PageKey {
+        let key = depth.checked_sub(1).map_or(table.root_key, |index| self.derive_table_key(table, index));
+        key.attach_to_root(table.root_key, depth)
     }
 
     fn find_longest_match(&self, root_key: PageKey, tokens: &[u32]) -> Match {
@@ -259,6 +265,11 @@ impl PrefixCache {
         let mut candidates: Vec<(u32, usize)> = roots.map(|&index| (index, 0)).collect();
         while let Some((index, start)) = candidates.pop() {
             let page = &self.pages[index as usize];
+            // The children of a public page belong to any scopes.
+            let is_visible = |key: PageKey| key.has_same_children(&key.attach_to_root(root_key, start / PAGE_LENGTH));
+            if !page.parent_key.is_some_and(is_visible) {
+                continue;
+            }
             let shared_length = page.tokens.iter().zip(&tokens[start..]).take_while(|(a, b)| a == b).count();
             let length = limit_length(page, shared_length);
             if length > 0 && start + length > best.token_count {

@@ -108,11 +108,10 @@ impl Scheduler {
         let mut session = self.slots[slot].take().expect("the slot is occupied");
         let tokens = &session.request.prompt[..session.prompt_length - 1];
         let cached_count = session.count_reusable_tokens(&self.cache);
-        let sources = self.slots.iter().flatten().filter(|other| {
-            let is_computing =
-                other.exit_reason.is_none() && !matches!(other.state, SessionState::AwaitingPrefix { .. });
-            is_computing && other.request.cache_scope == session.request.cache_scope
-        });
+        let sources =
+            self.slots.iter().flatten().filter(|other| {
+                other.exit_reason.is_none() && !matches!(other.state, SessionState::AwaitingPrefix { .. })
+            });
         session.state = match sources.map(|other| (session.count_shared_tokens(other), other.stream.id)).max() {
             Some((token_count, source)) if token_count >= cached_count + PAGE_LENGTH => {
                 SessionState::AwaitingPrefix { source, token_count }

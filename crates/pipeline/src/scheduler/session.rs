@@ -231,7 +231,7 @@ pub(super) struct Session {
 
 impl Session {
     pub fn new(waiting: WaitingRequest, config: &SchedulerConfig, now: Instant) -> Self {
-        let root_key = config.page_format.derive_root_key(waiting.request.cache_scope);
+        let root_key = config.page_format.derive_request_root(waiting.request.get_page_scopes());
         let prompt = &waiting.request.prompt[..waiting.stream.output_start];
         let prompt_hash = waiting.request.checkpoint_position.map(|_| hash_prompt(prompt));
         Self {

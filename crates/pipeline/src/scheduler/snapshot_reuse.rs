@@ -89,9 +89,7 @@ impl Scheduler {
     fn find_snapshot_wait(&self, slot: usize) -> Option<SessionState> {
         let session = self.slots[slot].as_ref().filter(|session| session.exit_reason.is_none())?;
         let first_position = session.snapshots.source.map_or(0, |source| source.position as usize) + PAGE_LENGTH;
-        let others =
-            self.slots.iter().flatten().filter(|other| other.request.cache_scope == session.request.cache_scope);
-        let branches = others.filter_map(|other| {
+        let branches = self.slots.iter().flatten().filter_map(|other| {
             let last_position = session.count_shared_tokens(other).min(session.table.confirmed_count);
             Some((other.find_pending_branch(first_position..=last_position)?, other.stream.id))
         });
@@ -111,6 +109,7 @@ impl Scheduler {
         if shared_count >= position + MIN_BRANCH_DISTANCE && !session.has_output() {
             session.snapshots.add_branch(shared_count);
         }
+        session.snapshots.add_branch(session.request.get_page_scopes().count_public_tokens());
         let message_end = session.stream.output_start.saturating_sub(TEMPLATE_SUFFIX_TOKENS);
         session.snapshots.add_branch(session.get_checkpoint_position().unwrap_or(message_end));
         let peer_count = session.restored_tokens.1.min(position);

@@ -10,7 +10,7 @@ use crate::{
     scheduler::prefix_cache::{PAGE_LENGTH, PrefixCache},
 };
 use layerpool_page_store::PageKey;
-use layerpool_types::CacheScope;
+use layerpool_types::PageScopes;
 use std::time::{Duration, Instant};
 
 /// A restarted stage computes the rows of this much decoding again (`journal/resumed-streams.md`).
@@ -44,8 +44,8 @@ fn derive_partial_key(root_key: PageKey, tokens: &[u32]) -> Option<PageKey> {
 
 impl Scheduler {
     /// Stores the last page of `tokens` under their key, if memory has them. The page's later rows do not matter.
-    pub fn store_prefix(&mut self, scope: CacheScope, cache_generation: u64, tokens: &[u32]) {
-        let root_key = self.config.page_format.derive_root_key(scope);
+    pub fn store_prefix(&mut self, scopes: impl Into<PageScopes>, cache_generation: u64, tokens: &[u32]) {
+        let root_key = self.config.page_format.derive_request_root(scopes.into());
         let Some(allocation) = self.cache.find_last_page(root_key, tokens).filter(|_| self.is_linked) else { return };
         if self.cache.has_shared_scope(allocation) && tokens.len() >= PAGE_LENGTH {
             let key = derive_last_key(root_key, tokens).derive_checkpoint();

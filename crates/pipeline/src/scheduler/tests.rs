@@ -5,6 +5,7 @@ mod admission;
 mod cancellation;
 mod checkpoints;
 mod durability;
+mod public_prefixes;
 mod resumption;
 mod reuse;
 mod snapshots;
@@ -15,7 +16,9 @@ use crate::{
     ring::frame::{Completion, RestoreRequest, RestoreResult, StoreRequest, Timing, WorkKind},
     scheduler::prefix_cache::PAGE_LENGTH,
 };
-use layerpool_types::{ContentHash, FinishReason, GenerationError, GenerationRequest, PAGE_TOKENS, SampledToken};
+use layerpool_types::{
+    CacheScope, ContentHash, FinishReason, GenerationError, GenerationRequest, PAGE_TOKENS, SampledToken,
+};
 use rand::{Rng, SeedableRng, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
 use std::{

@@ -27,7 +27,7 @@ use crate::{
 use layerpool_engine::StageModel;
 use layerpool_page_store::{PageFormat, PageKey};
 use layerpool_transport::Connection;
-use layerpool_types::{CacheScope, ChainPhase, ComputeSpeed, GenerationError, GenerationEvent};
+use layerpool_types::{ChainPhase, ComputeSpeed, GenerationError, GenerationEvent, PageScopes};
 use std::{collections::HashMap, sync::Arc, time::Instant};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio_util::task::{AbortOnDropHandle, JoinMap};
@@ -44,7 +44,7 @@ pub enum StageCommand {
     SetStageSpeeds(Vec<(u32, ComputeSpeed)>),
     /// A chain that takes no requests drops the sender. The estimate omits stored pages, whose root key follows it.
     EstimateRequest {
-        scope: CacheScope,
+        scopes: PageScopes,
         prompt: Arc<[u32]>,
         conversation_key: u64,
         reply: oneshot::Sender<(ChainEstimate, PageKey)>,
@@ -58,7 +58,7 @@ pub enum StageCommand {
     AcceptLeaseReply(LeaseQuery, Vec<u64>),
     AcceptTile(TileId, Result<Vec<f32>, GenerationError>),
     StorePrefix {
-        scope: CacheScope,
+        scopes: PageScopes,
         cache_generation: u64,
         tokens: Vec<u32>,
     },
@@ -168,9 +168,9 @@ impl StageDriver {
             StageCommand::SetPhase(phase) => self.protocol.handle_phase(phase),
             StageCommand::SetPlanEpoch(epoch) => self.protocol.handle_plan_epoch(epoch),
             StageCommand::SetContextLimit(context_tokens) => self.protocol.handle_context_limit(context_tokens),
-            StageCommand::EstimateRequest { scope, prompt, conversation_key, reply } => {
-                if let Some(estimate) = self.protocol.build_estimate(scope, &prompt, conversation_key, now) {
-                    _ = reply.send((estimate, self.page_format.derive_root_key(scope)));
+            StageCommand::EstimateRequest { scopes, prompt, conversation_key, reply } => {
+                if let Some(estimate) = self.protocol.build_estimate(scopes, &prompt, conversation_key, now) {
+                    _ = reply.send((estimate, self.page_format.derive_request_root(scopes)));
                 }
             }
             StageCommand::Submit(request, client) => {
@@ -188,11 +188,11 @@ impl StageDriver {
                     scheduler.handle_encoded_tile(id, result, now);
                 }
             }
-            StageCommand::StorePrefix { scope, cache_generation, tokens } => self
+            StageCommand::StorePrefix { scopes, cache_generation, tokens } => self
                 .protocol
                 .get_scheduler_mut()
                 .into_iter()
-                .for_each(|scheduler| scheduler.store_prefix(scope, cache_generation, &tokens)),
+                .for_each(|scheduler| scheduler.store_prefix(scopes, cache_generation, &tokens)),
             StageCommand::SetStageSpeeds(speeds) => {
                 _ = self.protocol.get_scheduler_mut().map(|scheduler| scheduler.set_stage_speeds(&speeds))
             }

@@ -2,7 +2,7 @@
 
 use super::leases::{Lease, LeaseTable, StreamId};
 use crate::scheduler::{ChainEstimate, EarlierOutput, Output, RequestId, Scheduler, SchedulerConfig};
-use layerpool_types::{CacheScope, ChainId, ChainPhase, GenerationError, GenerationEvent, GenerationRequest};
+use layerpool_types::{ChainId, ChainPhase, GenerationError, GenerationEvent, GenerationRequest, PageScopes};
 use std::{
     collections::{BTreeMap, VecDeque},
     time::Instant,
@@ -74,12 +74,12 @@ impl RequestTable {
 
     pub fn build_estimate(
         &self,
-        scope: CacheScope,
+        scopes: PageScopes,
         prompt: &[u32],
         conversation_key: u64,
         now: Instant,
     ) -> ChainEstimate {
-        let estimate = self.scheduler.build_estimate(scope, prompt, conversation_key);
+        let estimate = self.scheduler.build_estimate(scopes, prompt, conversation_key);
         let is_stale = estimate.request_count + estimate.flex_request_count == 0
             && self
                 .disconnection_time

@@ -51,6 +51,7 @@ pub fn convert_state(state: &released::State) -> State {
         discarded_selections: Table::default(),
         retired_chains: Table::default(),
         discarded_additions: Table::default(),
+        shared_prompts: Default::default(),
     }
 }
 
@@ -72,6 +73,7 @@ pub fn convert_unmerged_changes(changes: released::UnmergedChanges, committed: &
         models: changes.workload.iter().map(convert_request).collect(),
         added_models: Default::default(),
         imported_link: None,
+        shared_prompts: Default::default(),
     }
 }
 

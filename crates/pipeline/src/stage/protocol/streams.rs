@@ -9,7 +9,7 @@ use crate::{
         request_table::{RequestTable, SubmittedRequest},
     },
 };
-use layerpool_types::{CacheScope, ChainPhase, StreamSummary};
+use layerpool_types::{ChainPhase, PageScopes, StreamSummary};
 use std::time::Instant;
 
 impl StageProtocol {
@@ -21,13 +21,13 @@ impl StageProtocol {
     /// `None` unless the stage takes new requests.
     pub fn build_estimate(
         &self,
-        scope: CacheScope,
+        scopes: PageScopes,
         prompt: &[u32],
         conversation_key: u64,
         now: Instant,
     ) -> Option<ChainEstimate> {
         let requests = self.requests.as_ref().filter(|_| self.is_admitting())?;
-        Some(requests.build_estimate(scope, prompt, conversation_key, now))
+        Some(requests.build_estimate(scopes, prompt, conversation_key, now))
     }
 
     pub fn handle_phase(&mut self, phase: ChainPhase) {

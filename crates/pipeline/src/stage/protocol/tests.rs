@@ -254,7 +254,7 @@ fn first_stage_that_has_missed_cache_clear_drops_its_idle_pages_when_the_ring_li
     for (is_cleared, expected_uncached_count) in [(false, 1), (true, 6)] {
         let mut ring = TestRing::new(2, &[Pending, Active]);
         let request = GenerationRequest::new(vec![1; 5], 1);
-        let (scope, earlier) = (request.cache_scope, EarlierOutput::default());
+        let (scope, earlier) = (request.get_page_scopes(), EarlierOutput::default());
         ring.stages[0]
             .handle_request(SubmittedRequest { id: 0, stream: STREAM, plan_epoch: None, request, earlier }, ring.now);
         let (id, timing) = (WorkId { branch: 1, sequence: 0 }, Default::default());
