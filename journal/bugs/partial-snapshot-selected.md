@@ -1,6 +1,6 @@
 # An incomplete Hugging Face snapshot was selected during a short outage of the hub
 
-Status: partly fixed. Offline, or after an outage of over a minute, the snapshot is still selected. `partial_snapshot_does_not_serve_offline_without_its_settings` is the expected failure.
+Status: fixed for a cache with a file list. One without a list does not show what it lacks.
 
 **Found by** a model-run tester, at abf0dd45.
 
@@ -8,13 +8,14 @@ Status: partly fixed. Offline, or after an outage of over a minute, the snapshot
 
 **Cause.** The hub was awaited only if the cached files did not open as a model, and those files are optional.
 
-**Fix.** If the cache's file list names a JSON file or a template that a cached checkpoint lacks, the first use waits up to a minute for the hub.
-Another model-run tester found that it waited only after an HTTP status, and now it also does for a refused or closed connection (`first_use_of_a_partial_snapshot_awaits_a_hub_that_closes_its_connections`).
+**First fix, replaced.** The first use waited up to a minute for the hub if the cache's file list named any absent JSON file or template, and then opened the model without it. That delayed models whose absent file was unused, and still selected the incomplete ones.
+
+**Fix.** The model's reader sees the names of the absent settings, and opening one is an error. So only a file that this model uses counts, and it is awaited like missing weights. A selected model needs only its weights from the cache, so it keeps serving offline.
 
 The first tester also emptied a cached template, as a power failure can. Offline it failed its checksum, but was then "downloaded" with the size on disk, which needs no request. Such a download is now compared with the file list too (`file_list_of_the_hugging_face_cache_rejects_an_emptied_file_offline`).
 
-**Not tried.** Refusing such a snapshot would end the offline use of caches that serve today, also of models that are selected already. Transformers opens them offline too. A cache without a file list does not show what it lacks.
+**Remainder.** Older versions of `hf` store no file list. Refusing each such cache without a `generation_config.json` would also refuse the complete downloads of the models that have none.
 
-**Cost.** With an unreachable hub and without `HF_HUB_OFFLINE`, that first use takes a minute longer, also if the missing file is unused.
+**Cost.** A new offline selection of such a snapshot is refused, although Transformers opens it. Naming the snapshot's directory still serves it.
 
-**Tests.** `first_use_awaits_the_hub_only_for_a_listed_setting_that_the_cache_lacks` and `later_use_of_a_partial_snapshot_does_not_await_the_hub` in crates/hub/src/tests/local_files.rs.
+**Tests.** `first_use_awaits_the_hub_only_for_a_listed_setting_that_the_cache_lacks` and the three tests `partial_snapshot_*` in crates/hub/src/tests/local_files.rs.

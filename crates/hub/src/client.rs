@@ -30,8 +30,6 @@ pub struct HubClient {
     token: Option<String>,
     is_offline: bool,
     outage_timeout: Mutex<Duration>,
-    /// Of a request for a file list that gets no response.
-    pub listing_failure_kind: FailureKind,
 }
 
 impl HubClient {
@@ -58,8 +56,6 @@ impl HubClient {
             token: cache.hub_token.clone(),
             is_offline: cache.is_offline,
             outage_timeout: Mutex::new(cache.hub_outage_timeout),
-            // That is the first request for a model, so no connection most likely means a wrong endpoint or proxy.
-            listing_failure_kind: FailureKind::Refusal,
         })
     }
 
@@ -75,7 +71,8 @@ impl HubClient {
         let mut url = self.build_url(&format!("api/models/{repository}/revision/{revision}"));
         url.set_query(Some("blobs=true"));
         let fetch = || {
-            let response = self.send_request(&url, None, Redirects::All, self.listing_failure_kind)?;
+            // This is the first request for a model, so no connection most likely means a wrong endpoint or proxy.
+            let response = self.send_request(&url, None, Redirects::All, FailureKind::Refusal)?;
             let mut bytes = Vec::new();
             let result = response.take(MAX_LISTING_BYTES).read_to_end(&mut bytes);
             result.map(|_| bytes).map_err(|error| Failure::from_error(error, FailureKind::OUTAGE))

@@ -40,7 +40,6 @@ use parking_lot::Mutex;
 use pin::{PinnedListing, RevisionPin};
 use relay::{CursorPool, RelayedFile};
 use remote_file::RemoteFile;
-use retry::FailureKind;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::PathBuf;
@@ -52,9 +51,6 @@ const RELAY_OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A cached file stays usable while its mirror is down.
 const COMPARISON_OUTAGE_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// How long the first use of a cached checkpoint waits for settings that only the hub has.
-const SETTINGS_OUTAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A transfer that found the disk full resumes with this much free space.
 const MIN_RESUME_BYTES: u64 = 1 << 20;
@@ -105,8 +101,8 @@ struct Repository {
     commit_path: Option<PathBuf>,
     /// `files` are those of the Hugging Face cache, because the hub sent no list.
     is_snapshot: bool,
-    /// `files` have a checkpoint, but not every JSON file and template that the cache's file list has beside it.
-    lacks_settings: bool,
+    /// The settings and templates that the file list of a cached checkpoint has, and `files` lack.
+    absent_settings: Vec<String>,
     files: Vec<HubFile>,
     /// The parent of the downloads and verification records of all commits.
     directory: PathBuf,
@@ -114,34 +110,27 @@ struct Repository {
 }
 
 impl Repository {
-    /// Waits through an outage of the hub only if the Hugging Face cache lacks the model, or at its first use a setting.
+    /// Waits through an outage of the hub only if the Hugging Face cache lacks a file of the model.
     pub fn locate_model(
         cache: &ModelCache,
         name: &str,
         revision: Option<&str>,
         quantization: Option<&str>,
     ) -> Result<Self> {
-        let mut repository = Self::pin_revision(cache, HubClient::new(cache)?, name, revision, Duration::ZERO)?;
-        if repository.commit_path.is_some() && repository.lacks_settings {
-            let timeout = SETTINGS_OUTAGE_TIMEOUT.min(cache.hub_outage_timeout);
-            let mut client = HubClient::new(cache)?;
-            client.listing_failure_kind = FailureKind::OUTAGE;
-            repository = Self::pin_revision(cache, client, name, revision, timeout)?;
-        }
+        let repository = Self::pin_revision(cache, name, revision, Duration::ZERO)?;
         if repository.is_snapshot && repository.read_unverified_model(quantization).is_err() {
-            return Self::pin_revision(cache, HubClient::new(cache)?, name, revision, cache.hub_outage_timeout);
+            return Self::pin_revision(cache, name, revision, cache.hub_outage_timeout);
         }
         Ok(repository)
     }
 
     fn pin_revision(
         cache: &ModelCache,
-        client: HubClient,
         name: &str,
         revision: Option<&str>,
         snapshot_timeout: Duration,
     ) -> Result<Self> {
-        let (client, revision) = (Arc::new(client), revision.unwrap_or("main"));
+        let (client, revision) = (Arc::new(HubClient::new(cache)?), revision.unwrap_or("main"));
         let directory = cache.directory.join("hub").join(name);
         let hugging_face_directory =
             cache.hugging_face_directory.as_ref().map(|cache| get_repository_directory(cache, name));
@@ -157,13 +146,12 @@ impl Repository {
         let commit = listing.commit;
         let tree_checksums =
             hugging_face_directory.as_ref().map(|directory| hugging_face::read_tree_checksums(directory, &commit));
-        let is_absent_setting = |name: &String| {
-            (name.ends_with(".json") || name.ends_with(".jinja"))
-                && !name.contains('/')
-                && listing.files.iter().all(|file| file.name != *name)
+        let has_checkpoint = is_snapshot && listing.files.iter().any(|file| file.name.ends_with(".safetensors"));
+        let is_absent_setting = |name: &&String| {
+            has_checkpoint && pin::may_be_setting(name) && listing.files.iter().all(|file| file.name != **name)
         };
-        let lacks_settings = listing.files.iter().any(|file| file.name.ends_with(".safetensors"))
-            && tree_checksums.iter().flat_map(BTreeMap::keys).any(is_absent_setting);
+        let absent_settings =
+            tree_checksums.iter().flat_map(BTreeMap::keys).filter(is_absent_setting).cloned().collect();
         let build_file = |(index, listed): (usize, ListedFile)| HubFile {
             index,
             remote: RemoteFile::new(client.clone(), name, &commit, &listed),
@@ -183,7 +171,7 @@ impl Repository {
             commit,
             commit_path,
             is_snapshot,
-            lacks_settings,
+            absent_settings,
             files,
             directory,
             cache: cache.clone(),
@@ -354,7 +342,12 @@ impl Repository {
         mut open_hub_file: impl FnMut(&HubFile) -> Result<Extent>,
     ) -> Result<(ModelFile, Vec<&HubFile>)> {
         let is_present = |file: &&HubFile| !self.cache.omits_uncached_files || file.list_copies().next().is_some();
-        let file_names = self.files.iter().filter(is_present).map(|file| file.listed.name.clone()).collect();
+        let mut file_names =
+            BTreeSet::from_iter(self.files.iter().filter(is_present).map(|file| file.listed.name.clone()));
+        // Only those that the model's reader opens are an error.
+        if !self.cache.omits_uncached_files {
+            file_names.extend(self.absent_settings.iter().cloned());
+        }
         let file_set = FileSet {
             name: self.name.clone(),
             source_prefix: format!("hf:{}:", self.name),
@@ -363,6 +356,13 @@ impl Repository {
         };
         let mut used_files = BTreeMap::new();
         let model = file_set.read_model(quantization, &mut |name| {
+            if self.absent_settings.iter().any(|absent_name| absent_name == name) {
+                return Err(ModelError::Hub(format!(
+                    "the Hugging Face cache lacks {name} of {}, and the hub is unavailable; repeat this once it is \
+                     reachable, or name the snapshot's directory as the model to serve it without that file",
+                    self.name
+                )));
+            }
             let file = self.files.iter().find(|file| file.listed.name == name);
             let file = file.ok_or_else(|| ModelError::Hub(format!("{} has no file {name}", self.name)))?;
             if file.listed.size == ListedFile::UNKNOWN_SIZE {

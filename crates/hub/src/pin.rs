@@ -167,11 +167,18 @@ fn write_listing(path: &Path, listing: &Listing) -> Result<()> {
 }
 
 fn may_belong_to_model(name: &str) -> bool {
-    let has_extension =
-        |extensions: [&str; 2]| extensions.iter().any(|extension| name.to_lowercase().ends_with(extension));
-    has_extension([".gguf", ".jinja"])
-        || has_extension([".json", ".safetensors"]) && !name.contains('/')
+    has_extension(name, ".gguf") || has_extension(name, ".safetensors") && !name.contains('/') || may_be_setting(name)
+}
+
+/// Whether a checkpoint's reader may open the file `name` for anything but weights.
+pub fn may_be_setting(name: &str) -> bool {
+    has_extension(name, ".jinja")
+        || has_extension(name, ".json") && !name.contains('/')
         || [ENCODER_NAME, POOLING_NAME, TIKTOKEN_NAME].contains(&name)
+}
+
+fn has_extension(name: &str, extension: &str) -> bool {
+    name.to_lowercase().ends_with(extension)
 }
 
 fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {

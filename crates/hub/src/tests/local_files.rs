@@ -143,8 +143,9 @@ fn write_file_list(fixture: &Fixture, snapshot: &Path) {
 
 /// The Hugging Face cache has a checkpoint without `omitted_name`, and a file list that names it.
 fn start_with_partial_snapshot(omitted_name: &str) -> Fixture {
-    let fixture = Fixture::start_hub(build_directory());
-    let mut files = fixture.files.clone();
+    let mut files = build_directory();
+    files.entry(omitted_name.to_owned()).or_insert("T".into());
+    let fixture = Fixture::start_hub(files.clone());
     files.remove(omitted_name);
     write_file_list(&fixture, &write_snapshot(&fixture, "aa", &files));
     fixture
@@ -156,7 +157,7 @@ fn has_stop_token_of_generation_config(model: &ModelFile) -> bool {
 
 #[test]
 fn first_use_awaits_the_hub_only_for_a_listed_setting_that_the_cache_lacks() {
-    for (omitted_name, expected_failure_count) in [("generation_config.json", 0), ("", 2)] {
+    for (omitted_name, expected_failure_count) in [("generation_config.json", 0), ("trainer_state.json", 2)] {
         let fixture = start_with_partial_snapshot(omitted_name);
         fixture.hub.lock_state().failures = vec![503; 3];
         assert!(has_stop_token_of_generation_config(&fixture.open_model("hf:owner/model").unwrap()));
@@ -165,35 +166,32 @@ fn first_use_awaits_the_hub_only_for_a_listed_setting_that_the_cache_lacks() {
 }
 
 #[test]
-fn first_use_of_a_partial_snapshot_awaits_a_hub_that_closes_its_connections() {
+fn partial_snapshot_does_not_serve_offline_without_its_settings() {
+    for name in ["generation_config.json", "chat_template.jinja", "additional_chat_templates/tool_use.jinja"] {
+        let mut fixture = start_with_partial_snapshot(name);
+        fixture.cache.is_offline = true;
+        assert_error(fixture.open_model("hf:owner/model"), &format!("cache lacks {name}"));
+        fixture.cache.is_offline = false;
+        assert!(has_stop_token_of_generation_config(&fixture.open_model("hf:owner/model").unwrap()));
+    }
+}
+
+#[test]
+fn partial_snapshot_is_refused_if_the_hub_closes_its_connections() {
     let mut fixture = start_with_partial_snapshot("generation_config.json");
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     fixture.cache.hub_endpoint = format!("http://{}", listener.local_addr().unwrap());
-    fixture.cache.hub_outage_timeout = std::time::Duration::from_secs(5);
     std::thread::spawn(move || listener.incoming().for_each(drop));
-    let start_time = std::time::Instant::now();
-    fixture.open_model("hf:owner/model").unwrap();
-    assert!(start_time.elapsed() >= fixture.cache.hub_outage_timeout);
+    assert_error(fixture.open_model("hf:owner/model"), "cache lacks generation_config.json");
 }
 
 #[test]
-fn later_use_of_a_partial_snapshot_does_not_await_the_hub() {
+fn partial_snapshot_supplies_the_weights_of_a_selected_model_without_the_hub() {
     let mut fixture = start_with_partial_snapshot("generation_config.json");
-    fixture.cache.is_offline = true;
-    fixture.open_model("hf:owner/model").unwrap();
-    fixture.cache.is_offline = false;
+    fixture.cache.omits_uncached_files = true;
     fixture.hub.lock_state().failures = vec![503; 3];
     fixture.open_model("hf:owner/model").unwrap();
     assert_eq!(fixture.hub.lock_state().failures.len(), 2);
-}
-
-#[test]
-#[should_panic(expected = "known bug partial-snapshot-selected")]
-fn partial_snapshot_does_not_serve_offline_without_its_settings() {
-    let mut fixture = start_with_partial_snapshot("generation_config.json");
-    fixture.cache.is_offline = true;
-    let model = fixture.open_model("hf:owner/model").ok();
-    assert!(model.as_ref().is_none_or(has_stop_token_of_generation_config), "known bug partial-snapshot-selected");
 }
 
 #[test]
