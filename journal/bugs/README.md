@@ -505,6 +505,7 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## A command raced with another, or reported the wrong state
 
+- [A command that had lost its node said that no node answers, and then took effect](lost-reply-reported-as-unsent.md)
 - [A command printed the notice of another that waited](command-prints-other-notice.md)
 - [An `up --model` that is refused after its start keeps its other options](late-refusal-keeps-options.md)
 - [`cancel` could not end the request of a member that accepts no connection](cancel-behind-firewall.md)

@@ -51,6 +51,14 @@ pub struct ReplyError {
     pub code: String,
 }
 
+/// The node may have received the request.
+#[derive(Debug, thiserror::Error)]
+#[error("no reply arrived from the node at {url} ({cause})")]
+struct LostReplyError {
+    url: Url,
+    cause: String,
+}
+
 pub enum ChatEvent<'a> {
     Queued { position: u32 },
     Waiting,
@@ -98,11 +106,32 @@ impl ApiClient {
 
     /// Has no timeout: a drain or a model change lasts as long as its transfers.
     pub async fn post_json<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> anyhow::Result<T> {
-        Ok(self.send_request(self.build_request(Method::POST, path)?.json(body)).await?.json().await?)
+        let response = self.send_request(self.build_request(Method::POST, path)?.json(body)).await?;
+        let bytes = response.bytes().await.map_err(|error| self.convert_transport_error(error))?;
+        Ok(serde_json::from_slice(&bytes)?)
+    }
+
+    /// Sends a request that changes the cluster. `outcome_check` says how the user finds out whether it took effect.
+    pub async fn post_change<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        outcome_check: &str,
+    ) -> anyhow::Result<T> {
+        self.post_json(path, body).await.map_err(|error| match error.is::<LostReplyError>() {
+            true => {
+                anyhow!("{error}, so the command's outcome is unknown, and it may still take effect. {outcome_check}")
+            }
+            false => error,
+        })
     }
 
     pub async fn run_command(&self, command: &AdminCommand) -> anyhow::Result<String> {
-        Ok(self.post_json::<AdminReply>("/admin/command", command).await?.message)
+        let reply: AdminReply = match describe_outcome_check(command) {
+            Some(outcome_check) => self.post_change("/admin/command", command, outcome_check).await?,
+            None => self.post_json("/admin/command", command).await?,
+        };
+        Ok(reply.message)
     }
 
     /// Streams a chat completion. It succeeds only if the stream ends with `[DONE]`.
@@ -140,19 +169,49 @@ impl ApiClient {
     }
 
     async fn send_request(&self, request: RequestBuilder) -> anyhow::Result<Response> {
-        let response = request.send().await.map_err(|error| {
-            let cause = anyhow!(error).root_cause().to_string();
-            anyhow!("no node answers at {} ({cause}); is `layerpool up` running?", self.url)
-        })?;
+        let response = request.send().await.map_err(|error| self.convert_transport_error(error))?;
         let status = response.status();
         if status.is_success() {
             return Ok(response);
         }
         match response.json().await.ok().as_ref().and_then(extract_error) {
             Some(error) => bail!(error),
+            // A proxy answers so when it has lost the node.
+            None if status.is_server_error() => {
+                bail!(LostReplyError { url: self.url.clone(), cause: format!("HTTP status {status}") })
+            }
             None => bail!("{} answered with HTTP status {status}", self.url),
         }
     }
+
+    fn convert_transport_error(&self, error: reqwest::Error) -> anyhow::Error {
+        let is_unsent = error.is_connect() || error.is_builder();
+        let cause = anyhow!(error).root_cause().to_string();
+        match is_unsent {
+            true => anyhow!("no node answers at {} ({cause}); is `layerpool up` running?", self.url),
+            false => LostReplyError { url: self.url.clone(), cause }.into(),
+        }
+    }
+}
+
+/// How the user finds out whether `command` took effect. `None` if it changes nothing.
+fn describe_outcome_check(command: &AdminCommand) -> Option<&'static str> {
+    use AdminCommand::*;
+    Some(match command {
+        Invite | Doctor | ShowCache => return None,
+        SetModel { .. } | AddModel { .. } | RemoveModel { .. } => {
+            "Once the node runs again, `layerpool model list` and `layerpool status` show the models"
+        }
+        Pause { .. } | Resume | SetMemory { .. } | Drain | Recover | Upgrade => {
+            "Once the node runs again, `layerpool status` shows its state"
+        }
+        Approve { .. } | Leave | Remove { .. } => {
+            "`layerpool status` on a member shows whether the machine is in the cluster"
+        }
+        RevokeKey { .. } => "Once the node runs again, repeat it if `layerpool keys list` still shows the key",
+        CancelRequest { .. } => "`layerpool status --json` on a member lists the requests that still run",
+        ClearCache => "`layerpool cache` shows the stored pages, and repeating the command is safe",
+    })
 }
 
 /// Returns `None` after `READ_TIMEOUT`. It counts single seconds, so a suspension of the process uses up only one.

@@ -42,10 +42,12 @@ pub async fn run_keys_command(command: KeysCommand) -> anyhow::Result<()> {
 /// Standard output has one line for each name, in order, with the key alone, for scripts.
 async fn create_keys(names: &[String], client: &ClientOptions) -> anyhow::Result<()> {
     let client = client.build_client()?;
+    let outcome_check =
+        "If `layerpool keys list` shows the name once the node runs again, revoke it and create it anew";
     let mut is_shared = false;
     for name in names {
         let CreateKeyReply { name, key, sharing } =
-            client.post_json("/admin/keys", &CreateKeyRequest { name: name.clone() }).await?;
+            client.post_change("/admin/keys", &CreateKeyRequest { name: name.clone() }, outcome_check).await?;
         if names.len() > 1 {
             write_notice(format!("The key of {}:\n", sanitize_line(&name)));
         }

@@ -38,8 +38,9 @@ pub async fn run_share(options: ShareOptions) -> anyhow::Result<()> {
     };
     let request =
         ShareRequest { listen: (!options.stop).then_some(options.listen), tls, plain_http: options.plain_http };
+    let outcome_check = "Once the node runs again, repeat the `layerpool share` command, which prints the result";
     let ShareReply { address, tls, chat_key, sharing, warning } =
-        options.client.build_client()?.post_json("/admin/share", &request).await?;
+        options.client.build_client()?.post_change("/admin/share", &request, outcome_check).await?;
     if let Some(warning) = warning {
         write_notice(format!("Warning: {}.\n", sanitize_line(&warning)));
     }

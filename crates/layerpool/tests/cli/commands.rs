@@ -1,6 +1,7 @@
 //! Commands that need no cluster of their own: the demo, and clients without a node.
 
 mod chat;
+mod lost_reply;
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
