@@ -39,6 +39,33 @@ pub fn compute_rms_factor(isa: Isa, values: &[f32], epsilon: f32) -> f32 {
     compute_norm_factor(dispatch!(isa, |simd| sum_squares(simd, values)), values.len(), epsilon)
 }
 
+/// `mean(|values|)`.
+pub fn compute_mean_magnitude(isa: Isa, values: &[f32]) -> f32 {
+    let sum = dispatch!(isa, |simd| Sum::reduce_slice(
+        simd,
+        values,
+        #[inline(always)]
+        |x| bytemuck::cast(simd.mask_words(bytemuck::cast(x), u32::MAX >> 1))
+    ));
+    sum / values.len() as f32
+}
+
+/// `values += integers * scale`, where each integer is first rounded to `f32`.
+pub fn add_scaled_integers(isa: Isa, values: &mut [f32], integers: &[i64], scale: f32) {
+    /// Few enough to stay in the first-level cache between the two passes.
+    const CHUNK_LENGTH: usize = 256;
+    assert_eq!(values.len(), integers.len(), "values and integers differ in length");
+    dispatch!(isa, |simd| {
+        for (values, integers) in values.chunks_mut(CHUNK_LENGTH).zip(integers.chunks(CHUNK_LENGTH)) {
+            // AVX2 converts only 32-bit integers.
+            let is_narrow = integers.iter().fold(0, |union, integer| union | integer.wrapping_add(1 << 31)) >> 32 == 0;
+            for (value, &integer) in values.iter_mut().zip(integers) {
+                *value = simd.multiply_add_lane(if is_narrow { integer as i32 as f32 } else { integer as f32 }, scale, *value);
+            }
+        }
+    })
+}
+
 /// `apply_rms_norm` in place, on every `weights.len()` elements of `heads`. That width is a multiple of 16.
 pub fn normalize_heads(isa: Isa, heads: &mut [f32], weights: &[f32], epsilon: f32) {
     let width = weights.len();

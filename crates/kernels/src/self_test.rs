@@ -38,6 +38,7 @@ const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
     0xc27186e401db8064,
     0x0748e3071d296532,
 ];
+const TERM_HASH: u64 = 0;
 const DELTA_RULE_HASH: u64 = 0x505f93311d96b5fb;
 const ATTENTION_HASH: u64 = 0x7dd095724a0c826f;
 const GELU_HASH: u64 = 0xeaf64ef9e36f8c83;
@@ -63,6 +64,7 @@ pub fn run_self_test(isa: Isa) -> Result<(), SelfTestError> {
             Err(SelfTestError { isa, kernel: kernel.to_owned(), actual, expected })
         }
     };
+    let mut term_results = Vec::new();
     for (tensor_type, expected) in TensorType::ALL.into_iter().zip(MATRIX_HASHES) {
         let sample = MatrixSample::new(isa, tensor_type);
         let products = sample.multiply_rows(MATRIX_INPUT_COUNT);
@@ -72,14 +74,19 @@ pub fn run_self_test(isa: Isa) -> Result<(), SelfTestError> {
             let kernel = format!("{tensor_type} matrices with batch_size {batch_size}");
             check_results(&kernel, &sample.multiply_rows(batch_size), hash_values(&expected))?;
         }
+        for batch_size in BATCH_SIZES {
+            term_results.push(hash_values(&sample.add_terms(batch_size)));
+        }
         let sample = sample.repeat_first_group();
         for batch_size in [1, 2] {
+            term_results.push(hash_values(&sample.add_terms(batch_size)));
             let rows = products.chunks(MATRIX_ROW_COUNT).take(batch_size);
             let expected: Vec<f32> = rows.flat_map(|row| row[..GROUP_ROWS].repeat(STREAM_COUNT)).collect();
             let kernel = format!("{tensor_type} matrices of {STREAM_COUNT} groups with batch_size {batch_size}");
             check_results(&kernel, &sample.multiply_rows(batch_size), hash_values(&expected))?;
         }
     }
+    check_results("terms", bytemuck::cast_slice(&term_results), TERM_HASH)?;
     check_results("the delta rule", &run_delta_kernels(isa), DELTA_RULE_HASH)?;
     check_results("attention", &run_attention_kernels(isa), ATTENTION_HASH)?;
     check_results("pooled keys", &run_pooling_kernels(isa), POOLING_HASH)?;
@@ -95,6 +102,7 @@ pub fn compute_numerics_fingerprint() -> u32 {
         ELEMENTWISE_HASH,
         GELU_HASH,
         POOLING_HASH,
+        TERM_HASH,
         NUMERICS_VERSION.into(),
     ]);
     hash_words(hashes) as u32
@@ -138,6 +146,25 @@ impl MatrixSample {
         let shape = MatrixShape::new(self.shape.get_tensor_type(), STREAM_COUNT * GROUP_ROWS, MATRIX_COLUMN_COUNT)
             .expect("MATRIX_COLUMN_COUNT is a multiple of every block size");
         Self { shape, packed: self.packed[..shape.get_group_bytes()].repeat(STREAM_COUNT), ..self }
+    }
+
+    /// Adds the terms of `batch_size` rows, with scales that reach both ways of rounding, to a row of input values.
+    fn add_terms(&self, batch_size: usize) -> Vec<f32> {
+        let Self { isa, shape, packed, values, blocks, .. } = self;
+        let row_indices: Vec<u32> = (0..MATRIX_INPUT_COUNT as u32).cycle().take(batch_size).collect();
+        let block_stride = choose_block_stride(MATRIX_COLUMN_COUNT);
+        let input = MatrixInput { values, blocks, block_stride, row_indices: Some(&row_indices) };
+        let scale = 1.0 / compute_mean_magnitude(*isa, &self.first_row);
+        let targets = &Vec::from_iter((0..batch_size).map(|index| TermTarget {
+            row: (index == 3).into(),
+            scale: if index == 3 { 1e7 * scale } else { scale },
+        }));
+        let (mut sums, invalid_rows) = (vec![0; 2 * shape.get_row_count()], Default::default());
+        let output = TermOutput { sums: SumRows::new(&mut sums, <[_; 2]>::as_slice(&invalid_rows)), targets, term_columns: 256 };
+        add_matrix_terms(*isa, shape, packed, 0..shape.get_group_count(), input, output);
+        let mut results = values[..sums.len()].to_vec();
+        add_scaled_integers(*isa, &mut results, &sums, 0.3);
+        results
     }
 
     /// The products with `batch_size` rows, which repeat the input rows in order.

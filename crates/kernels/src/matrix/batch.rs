@@ -8,7 +8,9 @@ use bytemuck::Zeroable;
 
 use super::quantized::{NARROW_TILE_ROWS, QuantizedKernel, add_segment};
 use super::segment::{UnpackedSegment, visit_segments};
-use super::tiles::{Product, RowSums, TileKernel};
+use super::terms::RowTerms;
+use super::tiles::{Output, Product, RowSums, TileKernel};
+use super::GROUP_ROWS;
 use crate::block_format::{BlockFormat, MAX_BLOCK_COLUMNS};
 use crate::input::InputRows;
 use crate::prefetch::{CacheLevel, Prefetcher, prefetch_lines};
@@ -24,7 +26,7 @@ const MIN_UNPACKED_TILE_COUNT: usize = 3;
 /// From this many rows, every tile has one of the two largest sizes.
 pub const MIN_UNPACKED_ROWS: usize = MIN_UNPACKED_TILE_COUNT * (NARROW_TILE_ROWS - 1);
 
-/// The most input rows that share an unpacked strip. Their sums take 128 bytes each.
+/// The most input rows that share an unpacked strip. Their sums take 128 bytes each, and their terms 192.
 const PASS_ROWS: usize = 16 * NARROW_TILE_ROWS;
 
 /// AVX-512 unpacks on ports that its dot products leave idle.
@@ -98,6 +100,10 @@ fn multiply_groups<S: Simd, const TYPE: u32>(
     let passes = split_evenly(inputs.get_row_count(), PASS_ROWS);
     let mut unpacked = [UnpackedSegment::zeroed(); STRIP_SEGMENTS];
     let mut sum_buffer = Aligned([MaybeUninit::<RowSums>::uninit(); PASS_ROWS]);
+    let mut term_buffer = [MaybeUninit::<RowTerms>::uninit(); PASS_ROWS];
+    let has_terms = matches!(product.output, Output::Terms(_));
+    let [group_segments, term_segments] =
+        [product.shape.get_column_count(), product.term_size.column_count].map(|count| count / INPUT_BLOCK_COLUMNS);
     let tile_count = passes.clone().map(|pass| pass.len().div_ceil(row_limit)).sum();
     let reread_bytes = if passes.len() > 1 { product.shape.get_group_bytes() } else { 0 };
     for mut group in product.list_groups(tile_count, reread_bytes) {
@@ -108,20 +114,29 @@ fn multiply_groups<S: Simd, const TYPE: u32>(
                 group.prefetch_output(&product.output, index);
             }
             let sums = zero_prefix(&mut sum_buffer.0, pass.len());
+            let row_terms = zero_prefix(&mut term_buffer, if has_terms { pass.len() } else { 0 });
+            let mut term_end = term_segments.min(group_segments);
             for (strip_index, blocks) in group.bytes.chunks(strips.byte_count).enumerate() {
                 let segment_count = (strips.unpack)(simd, blocks, &mut unpacked);
-                let segments = &unpacked[..segment_count];
-                let strip = Strip { segments, first_segment: strip_index * STRIP_SEGMENTS };
+                let mut strip = Strip { segments: &unpacked[..segment_count], first_segment: strip_index * STRIP_SEGMENTS, term_ends: 0 };
+                while has_terms && (strip.first_segment + 1..=strip.first_segment + segment_count).contains(&term_end) {
+                    strip.term_ends |= 1 << (term_end - strip.first_segment - 1);
+                    term_end = if term_end < group_segments { group_segments.min(term_end + term_segments) } else { 0 };
+                }
                 for tile in split_evenly(pass.len(), row_limit) {
-                    let (rows, sums, prefetcher) = (&rows[tile.clone()], &mut sums[tile], &mut group.prefetcher);
+                    let (rows, sums, prefetcher) = (&rows[tile.clone()], &mut sums[tile.clone()], &mut group.prefetcher);
+                    let terms = (&product.output, pass.start + tile.start, row_terms.get_mut(tile).unwrap_or_default());
                     with_constant_rows!(rows.len(), |ROWS| if const { has_tile::<S, TYPE>(ROWS) } {
-                        strip.add_tile::<S, TYPE, ROWS>(simd, rows, sums, prefetcher)
+                        strip.add_tile::<S, TYPE, ROWS>(simd, rows, sums, terms, prefetcher)
                     } else {
                         unreachable!("no tile has row_count {ROWS}")
                     });
                 }
             }
-            group.write_sums(&mut product.output, pass.start, sums);
+            match &mut product.output {
+                Output::Floats(output) => group.write_sums(output, pass.start, sums),
+                Output::Terms(terms) => terms.add_to_sums(simd, &group, pass.start, row_terms),
+            }
         }
     }
 }
@@ -131,6 +146,8 @@ fn multiply_groups<S: Simd, const TYPE: u32>(
 struct Strip<'a> {
     segments: &'a [UnpackedSegment],
     first_segment: usize,
+    /// A bit for each segment that is the last of a term.
+    term_ends: u32,
 }
 
 impl Strip<'_> {
@@ -141,6 +158,7 @@ impl Strip<'_> {
         simd: S,
         rows: &[&[InputBlock]],
         sums: &mut [RowSums],
+        (output, first_row, row_terms): (&Output, usize, &mut [RowTerms]),
         shared_prefetcher: &mut Prefetcher,
     ) {
         let sums: &mut [RowSums; ROWS] = sums.try_into().expect("sums has ROWS rows");
@@ -163,6 +181,10 @@ impl Strip<'_> {
                         );
                     }
                     add_segment::<S, TYPE, ROWS, MIN_UNPACKED_TILE_COUNT>(simd, segment, inputs, sums, &mut prefetcher);
+                    if self.term_ends >> index & 1 != 0 && let Output::Terms(terms) = output {
+                        terms.round_tile(simd, first_row, sums, row_terms);
+                        *sums = [[0.0; GROUP_ROWS]; ROWS];
+                    }
                 }
                 *shared_prefetcher = prefetcher;
             },

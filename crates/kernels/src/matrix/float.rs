@@ -31,6 +31,7 @@ pub struct FloatKernel<const TYPE: u32>;
 
 impl<S: Simd, const TYPE: u32> TileKernel<S> for FloatKernel<TYPE> {
     type Input = f32;
+    const INPUT_COLUMNS: usize = 1;
     const ROW_LIMIT: usize = REGISTER_TILE_ROWS;
 
     #[inline(always)]

@@ -9,6 +9,7 @@ mod quantized;
 mod segment;
 mod streams;
 mod strips;
+mod terms;
 mod tiles;
 
 use std::ops::Range;
@@ -17,7 +18,9 @@ pub(crate) use self::batch::MIN_UNPACKED_ROWS;
 use self::float::FloatKernel;
 use self::quantized::QuantizedKernel;
 pub(crate) use self::streams::STREAM_COUNT;
-use self::tiles::Product;
+use self::terms::TermProduct;
+pub use self::terms::{SumRows, TERM_LIMIT, TermOutput, TermTarget, add_rounded_term};
+use self::tiles::{Output, Product};
 use crate::block_format::BlockFormat;
 use crate::input::InputRows;
 use crate::simd::{Simd, dispatch};
@@ -81,6 +84,11 @@ impl MatrixShape {
         self.group_bytes
     }
 
+    /// Bytes of `column_count` columns of one packed group, which are whole blocks.
+    fn count_group_bytes(&self, column_count: usize) -> usize {
+        self.group_bytes * column_count / self.column_count
+    }
+
     pub fn get_packed_bytes(&self) -> usize {
         self.get_group_count() * self.get_group_bytes()
     }
@@ -128,6 +136,30 @@ pub fn multiply_matrix(
     groups: Range<usize>,
     input: MatrixInput<'_>,
     output: OutputRows<'_>,
+) {
+    compute_product(isa, shape, packed, groups, input, Output::Floats(output));
+}
+
+/// Like `multiply_matrix`, but rounds the product with each range of `output.term_columns` columns to integers, as
+/// [`add_rounded_term`] does, and adds those to the sums. Column `c` of the sums belongs to matrix row `c`.
+pub fn add_matrix_terms(
+    isa: Isa,
+    shape: &MatrixShape,
+    packed: &[u8],
+    groups: Range<usize>,
+    input: MatrixInput<'_>,
+    output: TermOutput<'_>,
+) {
+    compute_product(isa, shape, packed, groups, input, Output::Terms(TermProduct::new(isa, shape, input, output)));
+}
+
+fn compute_product(
+    isa: Isa,
+    shape: &MatrixShape,
+    packed: &[u8],
+    groups: Range<usize>,
+    input: MatrixInput<'_>,
+    output: Output<'_>,
 ) {
     assert!(groups.end <= shape.get_group_count(), "groups {groups:?} exceed row_count {}", shape.row_count);
     let mut product = Product::new(shape, packed, groups, output);

@@ -46,6 +46,7 @@ pub struct QuantizedKernel<const TYPE: u32>;
 
 impl<S: Simd, const TYPE: u32> TileKernel<S> for QuantizedKernel<TYPE> {
     type Input = InputBlock;
+    const INPUT_COLUMNS: usize = INPUT_BLOCK_COLUMNS;
     const ROW_LIMIT: usize = match S::LANES {
         1 => 1,
         MAX_LANES => REGISTER_TILE_ROWS,

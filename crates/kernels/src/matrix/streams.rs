@@ -2,9 +2,12 @@
 //!
 //! Zen 3 has few misses in flight for each stream, and its own prefetcher follows four better than software does one.
 
+use bytemuck::Zeroable;
+
 use super::quantized::{NO_PREFETCH, add_segment};
 use super::segment::visit_blocks;
-use super::tiles::Product;
+use super::terms::RowTerms;
+use super::tiles::{Output, Product};
 use super::{GROUP_ROWS, MatrixShape};
 use crate::block_format::BlockFormat;
 use crate::input::InputRows;
@@ -63,7 +66,13 @@ fn multiply_groups<S: Simd, const TYPE: u32, const ROWS: usize>(
     let rows: [_; ROWS] = std::array::from_fn(|row| inputs.get_row(row));
     let mut sums = Aligned([[[0.0; GROUP_ROWS]; ROWS]; STREAM_COUNT]);
     let prefetcher = &mut Prefetcher::new(packed.as_ptr(), 1);
-    for block_index in 0..group_bytes / block_bytes {
+    for group in product.list_groups(1, 0).take(STREAM_COUNT) {
+        (0..ROWS).for_each(|row| group.prefetch_output(&product.output, row));
+    }
+    let mut row_terms = [[RowTerms::zeroed(); ROWS]; STREAM_COUNT];
+    let (block_count, term_blocks) = (group_bytes / block_bytes, product.term_size.byte_count / block_bytes);
+    let mut term_end = term_blocks.min(block_count);
+    for block_index in 0..block_count {
         visit_blocks::<S, TYPE, STREAM_COUNT>(
             simd,
             std::array::from_fn(|stream| &packed[stream * group_bytes + block_index * block_bytes..][..block_bytes]),
@@ -73,15 +82,28 @@ fn multiply_groups<S: Simd, const TYPE: u32, const ROWS: usize>(
                 add_segment::<S, TYPE, ROWS, NO_PREFETCH>(simd, segment, inputs, &mut sums.0[stream], prefetcher)
             },
         );
+        if block_index + 1 == term_end && let Output::Terms(terms) = &product.output {
+            for stream in 0..STREAM_COUNT {
+                terms.round_tile(simd, 0, &sums.0[stream], &mut row_terms[stream]);
+                sums.0[stream] = [[0.0; GROUP_ROWS]; ROWS];
+            }
+            term_end = block_count.min(term_end + term_blocks);
+        }
     }
-    for (sums, group) in sums.0.iter().zip(product.list_groups(1, 0)) {
-        group.write_tile(&mut product.output, 0, *sums);
+    for (stream, group) in (0..STREAM_COUNT).zip(product.list_groups(1, 0)) {
+        match &mut product.output {
+            Output::Floats(output) => group.write_tile(output, 0, sums.0[stream]),
+            Output::Terms(terms) => terms.add_to_sums(simd, &group, 0, &row_terms[stream]),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::matrix::quantized::QuantizedKernel;
+    use crate::matrix::terms::{SumRows, TermOutput, TermProduct, TermTarget};
+    use std::sync::atomic::AtomicBool;
     use crate::samples::{SampleGenerator, pack_matrix, quantize_rows};
     use crate::simd::dispatch;
     use crate::{MatrixInput, OutputRows, choose_block_stride, multiply_matrix};
@@ -115,13 +137,31 @@ mod tests {
             for isa in Isa::list_supported() {
                 let (blocks, mut actual) = (quantize_rows(isa, values, column_count), vec![f32::NAN; expected.len()]);
                 let mut product =
-                    Product::new(shape, packed, groups.clone(), OutputRows::new(&mut actual, output_count));
+                    Product::new(shape, packed, groups.clone(), Output::Floats(OutputRows::new(&mut actual, output_count)));
                 dispatch!(isa, |simd| multiply_rows::<_, TYPE>(
                     simd,
                     &mut product,
                     InputRows::new(&blocks, block_stride, None)
                 ));
                 assert_eq!(actual, expected, "{isa}, {tensor_type}, row_count {row_count}");
+
+                let input = MatrixInput { blocks: &blocks, ..input };
+                let [actual, expected] = [true, false].map(|uses_streams| {
+                    let (mut sums, invalid_rows) = (vec![0; 2 * output_count], [const { AtomicBool::new(false) }; 2]);
+                    let targets = &[TermTarget { row: 1, scale: 50.0 }, TermTarget { row: 0, scale: 1e9 }];
+                    let term_columns = 96_usize.next_multiple_of(tensor_type.get_block_columns());
+                    let output = TermOutput { sums: SumRows::new(&mut sums, &invalid_rows), targets, term_columns };
+                    let output = Output::Terms(TermProduct::new(isa, shape, input, output));
+                    let mut product = Product::new(shape, packed, groups.clone(), output);
+                    let rows = InputRows::new(&blocks, block_stride, None);
+                    dispatch!(isa, |simd| if uses_streams {
+                        multiply_rows::<_, TYPE>(simd, &mut product, rows)
+                    } else {
+                        product.compute_tiles::<_, QuantizedKernel<TYPE>>(simd, rows)
+                    });
+                    sums
+                });
+                assert_eq!(actual, expected, "terms, {isa}, {tensor_type}, row_count {row_count}");
             }
         }
     }
