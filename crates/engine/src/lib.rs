@@ -24,6 +24,7 @@ mod speed;
 mod stage;
 mod state_cache;
 mod streaming_reference;
+mod term_sums;
 mod workspace;
 
 pub use batch::Segment;
@@ -41,3 +42,4 @@ pub use shard::{LoadedShard, load_shard};
 pub use speed::{SpeedMeasurement, combine_measured_speeds, measure_speed};
 pub use stage::{DraftState, ImageRows, OwnedSegment, StageModel};
 pub use streaming_reference::{RecordedAnswer, StreamingReference, divide_answers};
+pub use term_sums::{Block, TermSums};

@@ -215,7 +215,9 @@ pub(crate) fn profile_weights(header: &ModelHeader, layout: &ShardLayout) -> Sha
     for (info, storage) in &layout.tensors {
         let Storage::Matrix(matrix) = storage else { continue };
         let (read_bytes, used_count) = match &header.config.experts {
-            Some(experts) if info.name.ends_with("_exps.weight") => (&mut profile.expert_bytes, experts.active_count),
+            Some(experts) if info.name.ends_with("_exps.weight") => {
+                (&mut profile.expert_bytes, (experts.active_count * matrix.count).div_ceil(experts.count))
+            }
             _ => (&mut profile.shared_read_bytes, matrix.count),
         };
         *read_bytes += (matrix.count * matrix.shape.get_packed_bytes()) as u64;

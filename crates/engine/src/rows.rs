@@ -1,9 +1,10 @@
 //! Row-major buffers, and parallel iteration over their rows.
 
 use crate::ComputePool;
-use layerpool_kernels::OutputRows;
+use layerpool_kernels::{OutputRows, SumRows};
 use std::marker::PhantomData;
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 
 /// Up to this many rows are processed by the caller alone, which is faster than a parallel phase.
 const MAX_SERIAL_ROWS: usize = 4;
@@ -82,6 +83,18 @@ impl Rows<'_, f32> {
         let length = (self.row_count * self.width).checked_sub(offset).expect("the output starts inside the buffer");
         // SAFETY: `offset..offset + length` is the end of the buffer, and the caller guarantees exclusive access.
         unsafe { OutputRows::from_raw_parts(self.start.add(offset), length, self.width) }
+    }
+}
+
+impl Rows<'_, i64> {
+    /// A kernel's destination, with one of `invalid_rows` for each row.
+    ///
+    /// # Safety
+    /// Nothing else accesses the elements that the kernel updates while the result is in use.
+    pub unsafe fn get_sums<'b>(&'b self, invalid_rows: &'b [AtomicBool]) -> SumRows<'b> {
+        assert_eq!(invalid_rows.len(), self.row_count);
+        // SAFETY: these are the buffer's rows, and the caller guarantees exclusive access.
+        unsafe { SumRows::from_raw_parts(self.start, self.width, invalid_rows) }
     }
 }
 

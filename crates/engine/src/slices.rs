@@ -8,9 +8,6 @@ use layerpool_model::{CacheKind, ModelHeader, TensorInfo};
 use layerpool_types::{ByteSelection, ShardKey, Share};
 use std::ops::Range;
 
-/// Without it, each matrix is one term. Off until the layers sum terms; only whole shares can run without it.
-const HAS_TERMS: bool = false;
-
 /// Narrower terms balance members better. Wider ones need less rounding.
 const PREFERRED_TERM_COLUMNS: usize = 128;
 
@@ -19,14 +16,13 @@ const MIN_TERM_COUNT: usize = 4;
 const MAX_TERM_COUNT: usize = 48;
 
 /// The matrices that end an attention block.
-const OUTPUT_MATRICES: [&str; 3] = ["attn_output.weight", "attn_output_b.weight", "ssm_out.weight"];
+pub(crate) const OUTPUT_MATRICES: [&str; 3] = ["attn_output.weight", "attn_output_b.weight", "ssm_out.weight"];
 
 /// The width of the terms of a matrix of `column_count` columns. It is a multiple of `unit_columns` and of the input
 /// blocks that divides `column_count`, or else `column_count`.
 fn choose_term_columns(column_count: usize, unit_columns: usize) -> usize {
     let max_columns = PREFERRED_TERM_COLUMNS.min(column_count / MIN_TERM_COUNT).max(column_count / MAX_TERM_COUNT);
-    let is_valid =
-        |&width: &usize| HAS_TERMS && width.is_multiple_of(INPUT_BLOCK_COLUMNS) && column_count.is_multiple_of(width);
+    let is_valid = |&width: &usize| width.is_multiple_of(INPUT_BLOCK_COLUMNS) && column_count.is_multiple_of(width);
     let widths = (unit_columns..column_count).step_by(unit_columns).filter(is_valid);
     widths.reduce(|chosen, width| if width <= max_columns { width } else { chosen }).unwrap_or(column_count)
 }
@@ -39,6 +35,7 @@ pub(crate) struct BlockSlices {
     /// Of one whole matrix.
     pub term_count: usize,
     pub matrix_count: usize,
+    pub is_quantized: bool,
     /// For each matrix, its first held term and that term's index in the stack. A last entry ends the stack.
     starts: Vec<(u32, u32)>,
 }
@@ -59,7 +56,7 @@ impl BlockSlices {
             stack_index += end - start;
         }
         starts.push((0, stack_index));
-        Self { term_columns, term_count, matrix_count, starts }
+        Self { term_columns, term_count, matrix_count, is_quantized: info.tensor_type.is_quantized(), starts }
     }
 
     /// The indexes in the stack of the held terms of a matrix. May be empty.

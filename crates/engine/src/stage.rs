@@ -17,8 +17,9 @@ use crate::kv_cache::{KvCache, KvGeometry};
 use crate::layer::Layer;
 use crate::layout::ShardLayout;
 use crate::profile::WorkspaceSizes;
-use crate::workspace::{StageLayers, Workspace};
-use crate::{ComputePool, EngineError, LoadedShard, Sampler};
+use crate::rows::Rows;
+use crate::workspace::{LayerPass, StageLayers, Workspace};
+use crate::{Block, ComputePool, EngineError, LoadedShard, Sampler, TermSums};
 use background::BackgroundLayer;
 use layerpool_grammar::GrammarCompiler;
 use layerpool_model::{ModelConfig, ModelHeader};
@@ -154,6 +155,7 @@ impl StageModel {
 
     /// Runs `layers`, which are absolute indexes inside the stage's range, on up to `get_max_batch_rows` rows. Each
     /// layer stores the keys and values of all rows before any row attends. Calling it per layer costs no more.
+    /// Requires a whole share.
     pub fn run_layers(
         &mut self,
         pool: &mut ComputePool,
@@ -161,11 +163,59 @@ impl StageModel {
         segments: &mut [Segment],
     ) -> Result<(), EngineError> {
         self.check_layers(&layers)?;
-        let index = self.find_largest_workspace();
+        layers.into_iter().try_for_each(|layer| self.run_pass(pool, layer, segments, LayerPass::Whole))
+    }
+
+    /// Writes the sums of this share's terms of one block to `sums`, which has an entry for each segment. The attention
+    /// block also stores keys and values.
+    ///
+    /// Every member of a group calls this once for each block and row, even without a term, because it also mixes the
+    /// residual streams and writes selections into the activations. `apply_sums` then ends the block.
+    pub fn compute_terms(
+        &mut self,
+        pool: &mut ComputePool,
+        layer: u32,
+        block: Block,
+        segments: &mut [Segment],
+        sums: &mut [&mut TermSums],
+    ) -> Result<(), EngineError> {
+        self.check_layers(&(layer..layer.saturating_add(1)))?;
+        self.run_pass(pool, layer, segments, LayerPass::Terms(block, sums))
+    }
+
+    /// Adds `total`, which is the result of `compute_terms` plus those of all other members, to the segment's
+    /// `activations`. The residual of a row becomes NaN if a term of any member was NaN or too large.
+    pub fn apply_sums(
+        &self,
+        pool: &mut ComputePool,
+        activations: &mut [f32],
+        total: &TermSums,
+    ) -> Result<(), EngineError> {
+        let (length, row_count, row_width) = (activations.len(), total.get_row_count(), self.get_row_width());
+        ensure_argument!(
+            length == row_count * row_width,
+            "activations has {length} values; expected {row_count} rows of row_width {row_width}"
+        );
+        let mut rows = Rows::new(activations, row_count, row_width);
+        total.add_to_residuals(pool, &mut rows, self.layers.config.get_residual_width())
+    }
+
+    fn run_pass(
+        &mut self,
+        pool: &mut ComputePool,
+        layer: u32,
+        segments: &mut [Segment],
+        pass: LayerPass,
+    ) -> Result<(), EngineError> {
+        let (index, layer_index) = (self.find_largest_workspace(), (layer - self.layer_range.start) as usize);
         let mut cache = self.cache.lock();
-        layers.map(|layer| (layer - self.layer_range.start) as usize).try_for_each(|layer_index| {
-            self.workspaces[index].run_layer(pool, &self.layers, layer_index, cache.get_layer(layer_index), segments)
-        })
+        self.workspaces[index].run_layer(
+            pool,
+            &self.layers,
+            (layer_index, cache.get_layer(layer_index)),
+            segments,
+            pass,
+        )
     }
 
     fn check_layers(&self, layers: &Range<u32>) -> Result<(), EngineError> {

@@ -60,7 +60,11 @@ pub fn add_scaled_integers(isa: Isa, values: &mut [f32], integers: &[i64], scale
             // AVX2 converts only 32-bit integers.
             let is_narrow = integers.iter().fold(0, |union, integer| union | integer.wrapping_add(1 << 31)) >> 32 == 0;
             for (value, &integer) in values.iter_mut().zip(integers) {
-                *value = simd.multiply_add_lane(if is_narrow { integer as i32 as f32 } else { integer as f32 }, scale, *value);
+                *value = simd.multiply_add_lane(
+                    if is_narrow { integer as i32 as f32 } else { integer as f32 },
+                    scale,
+                    *value,
+                );
             }
         }
     })

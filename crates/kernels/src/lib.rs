@@ -39,14 +39,18 @@ pub use delta_rule::{
     convolve_channels,
 };
 pub use elementwise::{
-    PoolInput, add_scaled, add_scaled_integers, compute_mean_magnitude, apply_clamped_gate, apply_gelu, apply_layer_norm, apply_rms_norm, apply_sigmoid_gate,
-    apply_silu_gate, apply_softmax, apply_tanh_gelu, compute_bounded_decays, compute_dot_product, compute_exp,
-    compute_rms_factor, compute_sigmoid, compute_softplus, find_maximum, normalize_heads, pool_rows, sum_scaled,
+    PoolInput, add_scaled, add_scaled_integers, apply_clamped_gate, apply_gelu, apply_layer_norm, apply_rms_norm,
+    apply_sigmoid_gate, apply_silu_gate, apply_softmax, apply_tanh_gelu, compute_bounded_decays, compute_dot_product,
+    compute_exp, compute_mean_magnitude, compute_rms_factor, compute_sigmoid, compute_softplus, find_maximum,
+    normalize_heads, pool_rows, sum_scaled,
 };
 pub use gumbel::GumbelNoise;
 pub use input::{INPUT_BLOCK_COLUMNS, InputBlock, MatrixInput, choose_block_stride, quantize_input};
 pub use isa::{Isa, IsaError};
-pub use matrix::{GROUP_ROWS, MatrixShape, SumRows, TERM_LIMIT, TermOutput, TermTarget, add_matrix_terms, add_rounded_term, multiply_matrix};
+pub use matrix::{
+    GROUP_ROWS, MatrixShape, SumRows, TERM_LIMIT, TermOutput, TermTarget, add_matrix_terms, add_rounded_term,
+    multiply_matrix,
+};
 pub use output::OutputRows;
 pub use prefetch::{CACHE_LINE_BYTES, CacheLevel, prefetch_lines};
 pub use rope::{RopeStyle, apply_rope, fill_rope_table};

@@ -38,7 +38,7 @@ const MATRIX_HASHES: [u64; TensorType::ALL.len()] = [
     0xc27186e401db8064,
     0x0748e3071d296532,
 ];
-const TERM_HASH: u64 = 0;
+const TERM_HASH: u64 = 0xf6258b402305aa56;
 const DELTA_RULE_HASH: u64 = 0x505f93311d96b5fb;
 const ATTENTION_HASH: u64 = 0x7dd095724a0c826f;
 const GELU_HASH: u64 = 0xeaf64ef9e36f8c83;
@@ -155,12 +155,14 @@ impl MatrixSample {
         let block_stride = choose_block_stride(MATRIX_COLUMN_COUNT);
         let input = MatrixInput { values, blocks, block_stride, row_indices: Some(&row_indices) };
         let scale = 1.0 / compute_mean_magnitude(*isa, &self.first_row);
-        let targets = &Vec::from_iter((0..batch_size).map(|index| TermTarget {
-            row: (index == 3).into(),
-            scale: if index == 3 { 1e7 * scale } else { scale },
-        }));
+        let targets =
+            &Vec::from_iter((0..batch_size).map(|index| TermTarget {
+                row: (index == 3).into(),
+                scale: if index == 3 { 1e7 * scale } else { scale },
+            }));
         let (mut sums, invalid_rows) = (vec![0; 2 * shape.get_row_count()], Default::default());
-        let output = TermOutput { sums: SumRows::new(&mut sums, <[_; 2]>::as_slice(&invalid_rows)), targets, term_columns: 256 };
+        let output =
+            TermOutput { sums: SumRows::new(&mut sums, <[_; 2]>::as_slice(&invalid_rows)), targets, term_columns: 256 };
         add_matrix_terms(*isa, shape, packed, 0..shape.get_group_count(), input, output);
         let mut results = values[..sums.len()].to_vec();
         add_scaled_integers(*isa, &mut results, &sums, 0.3);

@@ -326,7 +326,13 @@ impl Executor {
                 let segments = batch.list_segments().map(|(slot, job_count)| {
                     let (activations, start_position, state) =
                         segments::join_rows(&mut self.queue.slots[slot], job_count);
-                    OwnedSegment { activations, start_position, page_table: self.slots[slot].page_table.clone(), state }
+                    OwnedSegment {
+                        activations,
+                        start_position,
+                        page_table: self.slots[slot].page_table.clone(),
+                        state,
+                        sums: Default::default(),
+                    }
                 });
                 model.start_background_layer(pool, batch.layer, segments.collect())?;
             }

@@ -1,15 +1,15 @@
 //! A mixture of experts. Rows are grouped by expert, so that a batch reads each selected expert once.
 
-use super::feed_forward::{Assignments, ExpertRun, FeedForward};
+use super::feed_forward::{Assignments, ExpertRun, FeedForward, HiddenRows};
 use super::routing::{ExpertChoice, Selection, count_temporary_values, select_experts};
-use super::streams::add_update;
-use super::{BlockInput, LayerContext, LocateNext};
+use super::sums::BlockSums;
+use super::{LayerContext, LocateNext};
 use crate::EngineError;
 use crate::arena::Arena;
 use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::product::{InputRows, multiply_matrices};
 use crate::rows::Rows;
-use layerpool_kernels::add_scaled;
+use layerpool_kernels::{TermTarget, add_scaled};
 use layerpool_model::{ExpertConfig, ModelConfig};
 
 pub(super) struct RoutedExperts {
@@ -18,9 +18,10 @@ pub(super) struct RoutedExperts {
     router_bias: Option<Vector>,
     selection_bias: Option<Vector>,
     token_experts: Option<Vector>,
-    /// Of all experts.
+    /// Of all experts. Only a group's first member has them here.
     output_biases: Option<Vector>,
-    networks: FeedForward,
+    /// `None` if the share has no term of any expert.
+    networks: Option<FeedForward>,
 }
 
 pub(super) struct ExpertBuffers<'a> {
@@ -30,8 +31,8 @@ pub(super) struct ExpertBuffers<'a> {
     counters: Rows<'a, u32>,
     runs: Rows<'a, ExpertRun>,
     input_rows: Rows<'a, u32>,
-    hidden: InputRows<'a>,
-    outputs: Rows<'a, f32>,
+    targets: Rows<'a, TermTarget>,
+    hidden: Option<HiddenRows<'a>>,
 }
 
 impl RoutedExperts {
@@ -41,11 +42,12 @@ impl RoutedExperts {
         layout: &ShardLayout,
         router: Matrix,
     ) -> Result<Self, EngineError> {
-        let mut networks = FeedForward::new(model, layout, "_exps")?;
-        networks.clamped_gate = config.clamped_gate;
+        let mut networks = FeedForward::new(model, layout, &layout.slices.experts, "_exps")?;
+        networks.iter_mut().for_each(|networks| networks.clamped_gate = config.clamped_gate);
         let token_experts = layout.find_vector("ffn_gate_tid2eid.weight");
         let [router_bias, selection_bias, output_biases] =
             ["ffn_gate_inp.bias", "exp_probs_b.bias", "ffn_down_exps.bias"].map(|name| layout.find_vector(name));
+        let output_biases = output_biases.filter(|_| layout.slices.share.is_first());
         Ok(Self { config: config.clone(), router, router_bias, selection_bias, token_experts, output_biases, networks })
     }
 
@@ -58,40 +60,40 @@ impl RoutedExperts {
             counters: arena.take_rows(self.config.count, 1),
             runs: arena.take_rows(self.config.count, 1),
             input_rows: arena.take_rows(assignment_count, 1),
-            hidden: self.networks.take_hidden(arena, assignment_count),
-            outputs: arena.take_rows(assignment_count, self.router.shape.get_column_count()),
+            targets: arena.take_rows(assignment_count, 1),
+            hidden: self.networks.as_ref().map(|networks| networks.take_hidden(arena, assignment_count)),
         }
     }
 
-    /// Adds each row's weighted expert outputs to the residual stream, in the order of their selection.
-    pub fn add_outputs(
+    /// Adds the held terms of each row's experts, with their weights.
+    pub fn add_terms(
         &self,
         context: &mut LayerContext,
         mut arena: Arena,
-        BlockInput { normalized: input, gains }: &BlockInput,
+        input: &InputRows,
+        sums: &mut BlockSums,
         locate_next: LocateNext,
     ) {
-        let (isa, weights, row_count) = (context.pool.get_isa(), context.weights, context.batch.get_rows().len());
-        let residual_scale = context.config.residual_scale;
+        let (weights, row_count) = (context.weights, context.batch.get_rows().len());
+        let &ModelConfig { hidden_size, residual_scale, .. } = context.config;
         let mut buffers = self.take_buffers(&mut arena, row_count);
         // The experts are not known yet.
         context.pool.set_lookahead(locate_next);
         self.route_rows(context, input, &mut buffers);
-        let run_count = buffers.group_by_expert();
-        let ExpertBuffers { selections, runs, input_rows, mut hidden, mut outputs, .. } = buffers;
-        let runs = runs.get_rows(0..run_count);
-        let assignments = Assignments { input, runs, input_rows: Some(input_rows.as_slice()) };
-        self.networks.run_assignments(context.pool, weights, assignments, &mut hidden, &mut outputs, locate_next);
-        context.pool.map_rows(row_count, context.batch.get_residuals(), |row, residual| {
-            let gains = gains.get_row(row);
-            for &Selection { assignment, weight, expert } in selections.get_row(row) {
-                add_update(isa, residual, gains, outputs.get_row(assignment as usize), weight * residual_scale);
-                if let Some(biases) = self.output_biases {
-                    let bias = &biases.get_values(weights)[expert as usize * residual.len()..][..residual.len()];
-                    add_update(isa, residual, gains, bias, weight * residual_scale);
-                }
-            }
-        });
+        let run_count = buffers.group_by_expert(sums, residual_scale);
+        let ExpertBuffers { selections, runs, input_rows, targets, mut hidden, .. } = buffers;
+        if let Some(biases) = self.output_biases.map(|biases| biases.get_values(weights)) {
+            sums.add_biases(context.pool, |row| {
+                selections.get_row(row).iter().map(|&Selection { expert, weight }| {
+                    (&biases[expert as usize * hidden_size..][..hidden_size], weight * residual_scale)
+                })
+            });
+        }
+        if let Some((networks, hidden)) = self.networks.as_ref().zip(hidden.as_mut()) {
+            let (runs, input_rows) = (runs.get_rows(0..run_count), Some(input_rows.as_slice()));
+            let assignments = Assignments { input, runs, input_rows, targets: targets.as_slice() };
+            networks.add_terms(context.pool, weights, assignments, hidden, sums, locate_next);
+        }
     }
 
     fn route_rows(&self, context: &mut LayerContext, input: &InputRows, buffers: &mut ExpertBuffers) {
@@ -114,7 +116,7 @@ impl RoutedExperts {
 
 impl ExpertBuffers<'_> {
     /// Sorts the selections by expert into assignments, with a counting sort. Returns the number of runs.
-    fn group_by_expert(&mut self) -> usize {
+    fn group_by_expert(&mut self, sums: &BlockSums, residual_scale: f32) -> usize {
         let (counters, runs) = (self.counters.as_mut_slice(), self.runs.as_mut_slice());
         counters.fill(0);
         self.selections.as_slice().iter().for_each(|selection| counters[selection.expert as usize] += 1);
@@ -126,11 +128,12 @@ impl ExpertBuffers<'_> {
             first_assignment += assignment_count;
         }
         let active_count = self.selections.get_width();
-        for (row, selections) in self.selections.as_mut_slice().chunks_exact_mut(active_count).enumerate() {
+        for (row, selections) in self.selections.as_slice().chunks_exact(active_count).enumerate() {
             for selection in selections {
-                selection.assignment = counters[selection.expert as usize];
+                let assignment = counters[selection.expert as usize] as usize;
                 counters[selection.expert as usize] += 1;
-                self.input_rows.as_mut_slice()[selection.assignment as usize] = row as u32;
+                self.input_rows.as_mut_slice()[assignment] = row as u32;
+                self.targets.as_mut_slice()[assignment] = sums.create_target(row, selection.weight * residual_scale);
             }
         }
         run_count

@@ -1,17 +1,19 @@
 //! The gated feed-forward network `down(silu(gate(x)) * up(x))`, alone or as a stack of experts.
 
 use super::LocateNext;
+use super::sums::{BlockSums, TermProduct, TermTasks};
 use crate::arena::Arena;
 use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::pool::Share;
-use crate::product::{InputRows, StackProduct, TaskSplit, multiply_stack, round_group_limit};
+use crate::product::{InputRows, TaskSplit, round_group_limit};
 use crate::rows::Rows;
+use crate::slices::BlockSlices;
 use crate::{ComputePool, EngineError};
 use arrayvec::ArrayVec;
 use bytemuck::{Pod, Zeroable};
 use layerpool_kernels::{
     CACHE_LINE_BYTES, CacheLevel, GROUP_ROWS, INPUT_BLOCK_COLUMNS, InputBlock, Isa, MatrixInput, MatrixShape,
-    OutputRows, apply_clamped_gate, apply_silu_gate, choose_block_stride, multiply_matrix, prefetch_lines,
+    OutputRows, TermTarget, apply_clamped_gate, apply_silu_gate, choose_block_stride, multiply_matrix, prefetch_lines,
     quantize_input,
 };
 use layerpool_model::{ClampedGate, ModelConfig};
@@ -32,12 +34,16 @@ const MIN_TASKS_PER_THREAD: usize = 16;
 struct GroupOutputs([f32; GROUP_ROWS]);
 
 pub(super) struct FeedForward {
+    slices: BlockSlices,
+    /// The shape of the down matrix of an expert with the most held terms.
+    widest_shape: MatrixShape,
+    /// Stacks of the held terms of all experts.
     gate: Matrix,
     up: Matrix,
     down: Matrix,
     /// The shapes of one gate group and one up group.
     group_shapes: [MatrixShape; 2],
-    /// The alternating gate and up groups of one expert as one matrix, if they have the same type.
+    /// The alternating gate and up groups of the whole stack as one matrix, if they have the same type.
     combined_shape: Option<MatrixShape>,
     /// Those of the gate and of the up outputs of all experts.
     biases: [Option<Vector>; 2],
@@ -73,107 +79,167 @@ pub(super) struct Assignments<'a> {
     pub runs: &'a [ExpertRun],
     /// The input row of each assignment. `None` if assignment `i` reads row `i`.
     pub input_rows: Option<&'a [u32]>,
+    /// One for each assignment.
+    pub targets: &'a [TermTarget],
+}
+
+/// The input of the down matrices, in the one form that they read. Each assignment has room for the widest.
+pub(super) struct HiddenRows<'a> {
+    /// One row. The assignments of a run are contiguous in it, each with the width of its expert.
+    values: Rows<'a, f32>,
+    blocks: Rows<'a, InputBlock>,
+    max_width: usize,
+}
+
+impl HiddenRows<'_> {
+    fn locate_values(&self, run: &ExpertRun, width: usize, assignment: usize) -> usize {
+        let first_assignment = run.first_assignment as usize;
+        first_assignment * self.max_width + (assignment - first_assignment) * width
+    }
+
+    fn select_run(&self, run: &ExpertRun, width: usize) -> MatrixInput<'_> {
+        let assignments = run.get_assignments();
+        let [start, end] = [assignments.start, assignments.end].map(|index| self.locate_values(run, width, index));
+        MatrixInput {
+            values: self.values.as_slice().get(start..end).unwrap_or_default(),
+            blocks: self.blocks.get_rows(assignments),
+            block_stride: self.blocks.get_width(),
+            row_indices: None,
+        }
+    }
 }
 
 impl FeedForward {
-    pub fn new(config: &ModelConfig, layout: &ShardLayout, suffix: &str) -> Result<Self, EngineError> {
+    /// `None` if `slices` holds no term.
+    pub fn new(
+        config: &ModelConfig,
+        layout: &ShardLayout,
+        slices: &BlockSlices,
+        suffix: &str,
+    ) -> Result<Option<Self>, EngineError> {
+        let Some(max_term_count) =
+            (0..slices.matrix_count).map(|index| slices.get_terms(index).len()).max().filter(|&count| count > 0)
+        else {
+            return Ok(None);
+        };
         let [gate, up, down] =
             ["gate", "up", "down"].map(|name| layout.require_matrix(&format!("ffn_{name}{suffix}.weight")));
-        let (gate, up) = (gate?, up?);
+        let (gate, up, down) = (gate?, up?, down?);
+        let widest_shape =
+            MatrixShape::new(down.shape.get_tensor_type(), config.hidden_size, max_term_count * slices.term_columns)?;
         let [gate_shape, up_shape] = [gate.shape, up.shape]
             .map(|shape| MatrixShape::new(shape.get_tensor_type(), GROUP_ROWS, shape.get_column_count()));
         let biases = ["gate", "up"].map(|name| layout.find_vector(&format!("ffn_{name}{suffix}.bias")));
         let (group_shapes, gate_limit) = ([gate_shape?, up_shape?], config.gate_limit);
         let is_combined = gate.shape == up.shape && up.offset == gate.offset + gate.shape.get_group_bytes();
-        let (tensor_type, row_count) = (gate.shape.get_tensor_type(), 2 * gate.shape.get_group_count() * GROUP_ROWS);
+        let (tensor_type, row_count) =
+            (gate.shape.get_tensor_type(), 2 * gate.count * gate.shape.get_group_count() * GROUP_ROWS);
         let combined_shape =
             is_combined.then_some(MatrixShape::new(tensor_type, row_count, gate.shape.get_column_count())?);
-        Ok(Self { gate, up, down: down?, group_shapes, combined_shape, biases, clamped_gate: None, gate_limit })
+        Ok(Some(Self {
+            slices: slices.clone(),
+            widest_shape,
+            gate,
+            up,
+            down,
+            group_shapes,
+            combined_shape,
+            biases,
+            clamped_gate: None,
+            gate_limit,
+        }))
     }
 
-    /// The input of the down matrix, in the one form that it reads.
-    pub fn take_hidden<'a>(&self, arena: &mut Arena<'a>, assignment_count: usize) -> InputRows<'a> {
-        let width = self.down.shape.get_column_count();
-        let is_quantized = self.down.shape.get_tensor_type().is_quantized();
-        InputRows {
-            values: arena.take_rows(assignment_count, if is_quantized { 0 } else { width }),
-            blocks: arena.take_rows(assignment_count, if is_quantized { choose_block_stride(width) } else { 0 }),
+    pub fn take_hidden<'a>(&self, arena: &mut Arena<'a>, assignment_count: usize) -> HiddenRows<'a> {
+        let (max_width, is_quantized) = (self.widest_shape.get_column_count(), self.slices.is_quantized);
+        HiddenRows {
+            values: arena.take_rows(1, if is_quantized { 0 } else { assignment_count * max_width }),
+            blocks: arena.take_rows(assignment_count, if is_quantized { choose_block_stride(max_width) } else { 0 }),
+            max_width,
         }
+    }
+
+    /// The most gate groups of one expert.
+    fn count_max_groups(&self) -> usize {
+        self.widest_shape.get_column_count().div_ceil(GROUP_ROWS)
     }
 
     /// What a thread reads first in a dense network.
     pub fn locate_dense_start<'a>(&self, weights: &'a [u8], share: Share) -> &'a [u8] {
-        let groups = share.select_tasks(self.gate.shape.get_group_count());
+        let groups = share.select_tasks(self.count_max_groups());
         &weights[self.gate.get_group_offset(groups.start)..self.gate.get_group_offset(groups.end)]
     }
 
-    /// What a thread reads first of the down matrices.
-    fn locate_down_share<'a>(&self, weights: &'a [u8], runs: &[ExpertRun], share: Share) -> &'a [u8] {
-        let split = TaskSplit::new(&self.down.shape, count_mean_rows(runs));
-        share.select_tasks(runs.len() * split.task_count).next().map_or(&[], |task_index| {
-            let packed = self.down.get_packed(weights, runs[task_index / split.task_count].expert as usize);
-            &packed[split.get_groups(task_index % split.task_count).start * self.down.group_stride..]
-        })
+    fn join_down_terms(&self, run: &ExpertRun) -> Option<Matrix> {
+        self.down.join_terms(self.slices.get_stack_range(run.expert as usize))
     }
 
-    /// Runs a dense network on every row.
-    pub fn run_rows(
+    /// Adds the terms of a dense network for every row, each of which has one of `targets`.
+    pub fn add_dense_terms(
         &self,
         pool: &mut ComputePool,
         weights: &[u8],
         mut arena: Arena,
-        input: &InputRows,
-        output: &mut Rows<f32>,
+        (input, targets): (&InputRows, &[TermTarget]),
+        sums: &mut BlockSums,
         locate_next: LocateNext,
     ) {
-        let row_count = output.get_row_count();
-        let runs = &[ExpertRun { expert: 0, first_assignment: 0, assignment_count: row_count as u32 }];
-        let mut hidden = self.take_hidden(&mut arena, row_count);
-        self.run_assignments(
-            pool,
-            weights,
-            Assignments { input, runs, input_rows: None },
-            &mut hidden,
-            output,
-            locate_next,
-        );
+        let runs = &[ExpertRun { expert: 0, first_assignment: 0, assignment_count: targets.len() as u32 }];
+        let mut hidden = self.take_hidden(&mut arena, targets.len());
+        let assignments = Assignments { input, runs, input_rows: None, targets };
+        self.add_terms(pool, weights, assignments, &mut hidden, sums, locate_next);
     }
 
-    /// Writes one row of `output` for each assignment, in two phases.
-    pub fn run_assignments(
+    /// Adds the held terms of each assignment, in two phases.
+    pub fn add_terms(
         &self,
         pool: &mut ComputePool,
         weights: &[u8],
         assignments: Assignments,
-        hidden: &mut InputRows,
-        output: &mut Rows<f32>,
+        hidden: &mut HiddenRows,
+        sums: &mut BlockSums,
         locate_next: LocateNext,
     ) {
-        let runs = assignments.runs;
+        let Assignments { runs, targets, .. } = assignments;
         assert!(runs.windows(2).all(|pair| pair[0].get_assignments().end <= pair[1].get_assignments().start));
-        assert_eq!(output.get_width(), self.down.shape.get_row_count());
-        pool.set_lookahead(|share| [self.locate_down_share(weights, runs, share)]);
+        let tasks =
+            TermTasks::new(&self.widest_shape, count_mean_rows(runs), runs.len(), pool.get_phase_thread_count());
+        pool.set_lookahead(|share| {
+            let (run_index, group) = tasks.locate_share(share)?;
+            let down = self.join_down_terms(&runs[run_index])?;
+            Some(&down.get_packed(weights, 0)[group * down.group_stride..])
+        });
         self.compute_hidden(pool, weights, assignments, hidden);
         pool.set_lookahead(locate_next);
         let hidden = &*hidden;
-        let get_product = move |run_index: usize| StackProduct {
-            matrix_index: runs[run_index].expert as usize,
-            input: hidden.select_range(runs[run_index].get_assignments()),
-            first_row: runs[run_index].first_assignment as usize,
-            first_column: 0,
-        };
-        // SAFETY: each product writes the whole rows of its run, and runs are disjoint, as asserted above.
-        unsafe { multiply_stack(pool, weights, &self.down, output, runs.len(), get_product) };
+        sums.add_products(pool, weights, self.slices.term_columns, &tasks, |run_index| {
+            let (run, matrix) = (&runs[run_index], self.join_down_terms(&runs[run_index])?);
+            let input = hidden.select_run(run, matrix.shape.get_column_count());
+            Some(TermProduct { matrix, input, targets: &targets[run.get_assignments()] })
+        });
     }
 
     /// One task computes some groups of gate and up outputs of one expert, combines them and quantizes the result.
-    fn compute_hidden(&self, pool: &mut ComputePool, weights: &[u8], assignments: Assignments, hidden: &mut InputRows) {
-        let (isa, hidden) = (pool.get_isa(), &*hidden);
-        let Assignments { input, runs, input_rows } = assignments;
+    fn compute_hidden(
+        &self,
+        pool: &mut ComputePool,
+        weights: &[u8],
+        assignments: Assignments,
+        hidden: &mut HiddenRows,
+    ) {
+        let (isa, hidden, term_columns) = (pool.get_isa(), &*hidden, self.slices.term_columns);
+        let Assignments { input, runs, input_rows, .. } = assignments;
         let split = self.split_hidden_groups(runs, pool.get_phase_thread_count());
         pool.run_tasks(runs.len() * split.task_count, &move |task_index| {
             let (run, groups) = (runs[task_index / split.task_count], split.get_groups(task_index % split.task_count));
-            let columns = groups.start * GROUP_ROWS..self.gate.shape.get_row_count().min(groups.end * GROUP_ROWS);
+            let terms = self.slices.get_stack_range(run.expert as usize);
+            let width = terms.len() * term_columns;
+            let columns = groups.start * GROUP_ROWS..width.min(groups.end * GROUP_ROWS);
+            if columns.is_empty() {
+                return;
+            }
+            let (groups, first_group) =
+                (groups.start..columns.end.div_ceil(GROUP_ROWS), terms.start * self.gate.shape.get_group_count());
             // Zeroing whole tiles for one row would cost 2% of a decode step.
             let mut buffer = ArrayVec::<GroupOutputs, { 2 * TILE_BLOCKS }>::new();
             let block_count = TILE_BLOCKS.min(run.get_assignments().len() * groups.len());
@@ -194,45 +260,42 @@ impl FeedForward {
                     );
                 }
                 let products: &mut [f32] = bytemuck::cast_slice_mut(&mut buffer[..2 * tile.len() * groups.len()]);
-                self.multiply_groups(isa, weights, run.expert as usize, groups.clone(), tile_input, products);
+                self.multiply_groups(
+                    isa,
+                    weights,
+                    first_group + groups.start..first_group + groups.end,
+                    tile_input,
+                    products,
+                );
                 let (gate, up) = products.split_at_mut(products.len() / 2);
-                let first_output = run.expert as usize * self.gate.shape.get_row_count();
+                let first_output = terms.start * term_columns;
                 self.apply_gate(isa, weights, first_output + columns.start..first_output + columns.end, gate, up);
                 // SAFETY: `hidden` is borrowed exclusively, and only this task has these assignments and columns.
-                unsafe { store_hidden(isa, gate, hidden, tile, columns.clone()) };
+                unsafe { store_hidden(isa, gate, hidden, (&run, width), tile, columns.clone()) };
             }
         });
     }
 
     /// Writes the rows of gate outputs to the first half of `products`, and those of up outputs to the second.
+    /// `groups` counts through the whole stack.
     fn multiply_groups(
         &self,
         isa: Isa,
         weights: &[u8],
-        expert: usize,
         groups: Range<usize>,
         input: MatrixInput,
         products: &mut [f32],
     ) {
-        let (first_group, row_stride, up_offset) =
-            (expert * self.gate.shape.get_group_count(), groups.len() * GROUP_ROWS, products.len() / 2);
+        let (row_stride, up_offset) = (groups.len() * GROUP_ROWS, products.len() / 2);
         if let Some(shape) = &self.combined_shape {
-            let (packed, groups) =
-                (&weights[self.gate.get_group_offset(first_group)..], 2 * groups.start..2 * groups.end);
+            let (packed, groups) = (&weights[self.gate.offset..], 2 * groups.start..2 * groups.end);
             let output = OutputRows::new(products, row_stride).separate_odd_groups(up_offset);
             return multiply_matrix(isa, shape, packed, groups, input, output);
         }
         for (index, group) in groups.enumerate() {
             for (shape, (matrix, offset)) in self.group_shapes.iter().zip([(&self.gate, 0), (&self.up, up_offset)]) {
                 let output = OutputRows::new(&mut products[offset + index * GROUP_ROWS..], row_stride);
-                multiply_matrix(
-                    isa,
-                    shape,
-                    &weights[matrix.get_group_offset(first_group + group)..],
-                    0..1,
-                    input,
-                    output,
-                );
+                multiply_matrix(isa, shape, &weights[matrix.get_group_offset(group)..], 0..1, input, output);
             }
         }
     }
@@ -240,7 +303,7 @@ impl FeedForward {
     /// No weights are read during a task's activation and quantization, which take nearly as long for one block as for
     /// several. So a task with few rows gets several groups, all of whose blocks fit one tile.
     fn split_hidden_groups(&self, runs: &[ExpertRun], thread_count: usize) -> TaskSplit {
-        let group_count = self.gate.shape.get_group_count();
+        let group_count = self.count_max_groups();
         let max_row_count = runs.iter().fold(1, |count, run| count.max(run.get_assignments().len()));
         let group_limit = (MAX_TASK_BYTES / self.gate.group_stride)
             .min(runs.len() * group_count / (MIN_TASKS_PER_THREAD * thread_count));
@@ -268,15 +331,25 @@ impl FeedForward {
 }
 
 /// Stores one row of `values`, which has whole groups, for each of `assignments`, in the form that `hidden` has.
+/// They belong to `run`, whose expert has `width` held columns.
 ///
 /// # Safety
 /// Nothing else accesses these `columns` of these rows of `hidden`.
-unsafe fn store_hidden(isa: Isa, values: &[f32], hidden: &InputRows, assignments: Range<usize>, columns: Range<usize>) {
+unsafe fn store_hidden(
+    isa: Isa,
+    values: &[f32],
+    hidden: &HiddenRows,
+    (run, width): (&ExpertRun, usize),
+    assignments: Range<usize>,
+    columns: Range<usize>,
+) {
     let groups = columns.start / GROUP_ROWS..columns.end.div_ceil(GROUP_ROWS);
     if hidden.blocks.get_width() == 0 {
         for (assignment, values) in assignments.zip(values.chunks_exact(groups.len() * GROUP_ROWS)) {
+            let start = hidden.locate_values(run, width, assignment);
             // SAFETY: the caller guarantees exclusive access.
-            unsafe { hidden.values.get_part(assignment, columns.clone()) }.copy_from_slice(&values[..columns.len()]);
+            unsafe { hidden.values.get_part(0, start + columns.start..start + columns.end) }
+                .copy_from_slice(&values[..columns.len()]);
         }
         return;
     }

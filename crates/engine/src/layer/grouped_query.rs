@@ -54,7 +54,8 @@ impl Projection {
 
 impl GroupedQueryAttention {
     pub fn new(config: &ModelConfig, cache_kind: CacheKind, layout: &ShardLayout) -> Result<Self, EngineError> {
-        let (query, query_width) = (Projection::new(layout, "attn_q")?, config.head_count * config.key_size);
+        let (query, query_width) =
+            (Projection::new(layout, "attn_q")?, layout.slices.query_heads.held.len() * config.key_size);
         Ok(Self {
             gated_query_width: if query.matrix.shape.get_row_count() > query_width { query_width } else { 0 },
             query,

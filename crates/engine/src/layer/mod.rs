@@ -1,6 +1,6 @@
 //! One decoder layer: an attention block and a feed-forward block, each added to the residual stream.
 //!
-//! A block is a sequence of phases. A matrix phase splits output columns over the pool. A row phase (norms, rotation,
+//! A block ends in integer sums of the terms that the stage's share holds. It is a sequence of phases. A matrix phase splits output columns over the pool. A row phase (norms, rotation,
 //! routing) splits rows, and for a few rows runs on the caller alone.
 
 pub(crate) mod attention;
@@ -18,17 +18,19 @@ mod routing;
 mod row_history;
 mod selector;
 pub(crate) mod streams;
+mod sums;
 mod top_positions;
 pub(crate) mod window;
 
 use crate::arena::Arena;
-use crate::batch::Batch;
+use crate::batch::{Batch, Span};
 use crate::kv_cache::{KvGeometry, LayerCache};
 use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::pool::Share;
-use crate::product::{InputRows, locate_share, multiply_matrices};
+use crate::product::{InputRows, locate_share};
 use crate::rows::Rows;
-use crate::{ComputePool, EngineError};
+use crate::slices::OUTPUT_MATRICES;
+use crate::{Block, ComputePool, EngineError, TermSums};
 use attention_plan::{AttentionPlan, count_partial_values};
 use compressed::CompressedAttention;
 use delta_net::DeltaNet;
@@ -36,10 +38,11 @@ use experts::RoutedExperts;
 use feed_forward::FeedForward;
 use grouped_query::GroupedQueryAttention;
 use latent::LatentAttention;
-use layerpool_kernels::{add_scaled, compute_dot_product, compute_sigmoid};
+use layerpool_kernels::{TermTarget, compute_dot_product, compute_sigmoid};
 use layerpool_model::{CacheKind, ModelConfig};
 use rope::RopeTables;
-use streams::{StreamMixer, add_update};
+use streams::{StreamMixer, add_sums};
+use sums::{BlockSums, TermProduct, TermTasks, choose_unit};
 
 /// What every step of a layer uses.
 pub(crate) struct LayerContext<'a, 'b> {
@@ -64,16 +67,22 @@ pub(crate) struct Layer {
     pub cache_kind: CacheKind,
     vector_bytes: usize,
     attention_norm: Vector,
-    attention: Attention,
-    attention_output: Matrix,
+    /// `None` if the share has no head, and needs no cache.
+    attention: Option<Attention>,
+    /// The held terms.
+    attention_output: Option<Matrix>,
+    attention_term_columns: usize,
+    /// Only a group's first member has it here.
     attention_output_bias: Option<Vector>,
     feed_forward_norm: Vector,
     /// The whole network of a dense layer, or the shared experts.
     dense: Option<FeedForward>,
     dense_gate: Option<Vector>,
     experts: Option<RoutedExperts>,
+    /// For each block, whether any of its terms, held or not, comes from a quantized matrix.
+    is_quantized: [bool; 2],
     /// Those of the two blocks, if there are several residual streams.
-    mixers: Option<Box<(StreamMixer, StreamMixer)>>,
+    mixers: Option<Box<[StreamMixer; 2]>>,
 }
 
 /// What a block reads from the residual streams.
@@ -81,6 +90,13 @@ struct BlockInput<'a> {
     normalized: InputRows<'a>,
     /// The weights with which the streams receive the block's output.
     gains: Rows<'a, f32>,
+}
+
+struct BlockBuffers<'a> {
+    input: BlockInput<'a>,
+    sums: BlockSums<'a>,
+    /// One for each row, for the attention output or a dense network.
+    targets: Rows<'a, TermTarget>,
 }
 
 enum Attention {
@@ -95,57 +111,61 @@ impl Layer {
         let layer = config.get_layer_index(layout.key).expect("the shard is a layer");
         let cache_kind = config.get_cache_kind(layer as usize);
         let indexer = config.indexer.as_ref().filter(|_| cache_kind == CacheKind::Indexed);
+        let slices = &layout.slices;
         let attention = match (config.get_delta_net(layer as usize), &config.compressed_attention) {
-            (_, Some(attention)) => {
-                Attention::Compressed(Box::new(CompressedAttention::new(config, attention, layer as usize, layout)?))
-            }
-            (Some(delta_net), _) => Attention::DeltaNet(Box::new(DeltaNet::new(delta_net, layout)?)),
+            _ if slices.kv_heads.held.is_empty() => None,
+            (_, Some(attention)) => Some(Attention::Compressed(Box::new(CompressedAttention::new(
+                config,
+                attention,
+                layer as usize,
+                layout,
+            )?))),
+            (Some(delta_net), _) => Some(Attention::DeltaNet(Box::new(DeltaNet::new(delta_net, layout)?))),
             _ if config.latent_attention.is_some() => {
-                Attention::Latent(Box::new(LatentAttention::new(indexer, layout)?))
+                Some(Attention::Latent(Box::new(LatentAttention::new(indexer, layout)?)))
             }
-            _ => Attention::GroupedQuery(Box::new(GroupedQueryAttention::new(config, cache_kind, layout)?)),
+            _ => Some(Attention::GroupedQuery(Box::new(GroupedQueryAttention::new(config, cache_kind, layout)?))),
         };
         let experts = match (&config.experts, layout.find_matrix("ffn_gate_inp.weight")) {
             (Some(expert_config), Some(router)) => Some(RoutedExperts::new(config, expert_config, layout, router)?),
             _ => None,
         };
-        let dense = match experts {
-            Some(_) => FeedForward::new(config, layout, "_shexp").ok(),
-            None => Some(FeedForward::new(config, layout, "")?),
-        };
+        let dense = FeedForward::new(config, layout, &slices.dense, if experts.is_some() { "_shexp" } else { "" })?;
+        let attention_output = OUTPUT_MATRICES.iter().find_map(|name| layout.find_matrix(name));
         Ok(Self {
             cache_kind,
             vector_bytes: layout.count_vector_bytes(),
             attention_norm: layout.require_vector("attn_norm.weight")?,
             attention,
-            attention_output: layout
-                .require_matrix("ssm_out.weight")
-                .or_else(|_| layout.require_matrix("attn_output_b.weight"))
-                .or_else(|_| layout.require_matrix("attn_output.weight"))?,
-            attention_output_bias: layout.find_vector("attn_output.bias"),
+            attention_output: attention_output.and_then(|stack| stack.join_terms(0..stack.count)),
+            attention_term_columns: slices.attention.term_columns,
+            attention_output_bias: layout.find_vector("attn_output.bias").filter(|_| slices.share.is_first()),
             feed_forward_norm: layout.require_vector("ffn_norm.weight")?,
             dense,
             dense_gate: layout.find_vector("ffn_gate_inp_shexp.weight"),
             experts,
+            is_quantized: [slices.attention.is_quantized, slices.dense.is_quantized || slices.experts.is_quantized],
             mixers: StreamMixer::new(config, layout, "hc_attn")?
                 .zip(StreamMixer::new(config, layout, "hc_ffn")?)
-                .map(Box::new),
+                .map(|mixers| Box::new(mixers.into())),
         })
     }
 
-    fn take_input<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> BlockInput<'a> {
-        BlockInput {
-            normalized: InputRows::take_from_arena(arena, row_count, self.attention_output.shape.get_row_count()),
-            gains: arena.take_rows(row_count, self.mixers.as_ref().map_or(0, |mixers| mixers.0.projections.count)),
+    fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> BlockBuffers<'a> {
+        let hidden_size = self.attention_norm.length;
+        BlockBuffers {
+            input: BlockInput {
+                normalized: InputRows::take_from_arena(arena, row_count, hidden_size),
+                gains: arena.take_rows(row_count, self.mixers.as_ref().map_or(0, |mixers| mixers[0].projections.count)),
+            },
+            sums: BlockSums::take_from_arena(arena, row_count, hidden_size),
+            targets: arena.take_rows(row_count, 1),
         }
     }
 
     fn take_attended<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> InputRows<'a> {
-        InputRows::take_from_arena(arena, row_count, self.attention_output.shape.get_column_count())
-    }
-
-    fn take_update<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> Rows<'a, f32> {
-        arena.take_rows(row_count, self.attention_output.shape.get_row_count())
+        let width = self.attention_output.map_or(0, |output| output.shape.get_column_count());
+        InputRows::take_from_arena(arena, row_count, width)
     }
 
     /// The arena that `run_rows` needs for up to `row_count` rows.
@@ -153,132 +173,159 @@ impl Layer {
         let partial_bytes = Arena::measure_bytes(|arena| {
             arena.take_rows::<f32>(1, count_partial_values(geometry, config.context_limit))
         });
-        let block_bytes = match &self.attention {
+        let block_bytes = self.attention.as_ref().map_or(0, |attention| match attention {
             Attention::Compressed(block) => block.count_scratch_bytes(geometry, row_count),
             Attention::DeltaNet(block) => Arena::measure_bytes(|arena| block.take_buffers(arena, row_count)),
             Attention::GroupedQuery(block) => {
                 Arena::measure_bytes(|arena| block.take_buffers(arena, row_count)) + partial_bytes
             }
-            Attention::Latent(block) => {
-                Arena::measure_bytes(|arena| block.take_buffers(arena, geometry, row_count))
-                    + partial_bytes.max(block.count_indexer_bytes(row_count))
-            }
-        };
+            Attention::Latent(block) => block.count_scratch_bytes(geometry, row_count, partial_bytes),
+        });
         let attention_bytes = Arena::measure_bytes(|arena| self.take_attended(arena, row_count)) + block_bytes;
         let dense_bytes =
             Arena::measure_bytes(|arena| self.dense.as_ref().map(|dense| dense.take_hidden(arena, row_count)));
         let expert_bytes =
             Arena::measure_bytes(|arena| self.experts.as_ref().map(|experts| experts.take_buffers(arena, row_count)));
-        let update_bytes = Arena::measure_bytes(|arena| self.take_update(arena, row_count));
         let mixer_bytes =
-            Arena::measure_bytes(|arena| self.mixers.as_ref().map(|mixers| mixers.0.take_buffers(arena, row_count)));
-        Arena::measure_bytes(|arena| self.take_input(arena, row_count))
-            + expert_bytes.max(mixer_bytes).max(update_bytes + attention_bytes.max(dense_bytes))
+            Arena::measure_bytes(|arena| self.mixers.as_ref().map(|mixers| mixers[0].take_buffers(arena, row_count)));
+        Arena::measure_bytes(|arena| self.take_buffers(arena, row_count))
+            + expert_bytes.max(mixer_bytes).max(attention_bytes).max(dense_bytes)
     }
 
     /// What a thread reads first in this layer. The caller also reads the vectors, which precede the matrices.
     fn locate_start<'a>(&self, weights: &'a [u8], share: Share) -> [&'a [u8]; 2] {
         let matrix_share = match &self.attention {
-            Attention::GroupedQuery(block) => block.locate_start(weights, share),
-            Attention::Latent(block) => block.locate_start(weights, share),
-            Attention::Compressed(block) => block.locate_start(weights, share),
-            Attention::DeltaNet(block) => block.locate_start(weights, share),
+            Some(Attention::GroupedQuery(block)) => block.locate_start(weights, share),
+            Some(Attention::Latent(block)) => block.locate_start(weights, share),
+            Some(Attention::Compressed(block)) => block.locate_start(weights, share),
+            Some(Attention::DeltaNet(block)) => block.locate_start(weights, share),
+            None => self.locate_output(weights, share)[1],
         };
         [&weights[..if share.worker_index == 0 { self.vector_bytes } else { 0 }], matrix_share]
     }
 
     /// What a thread reads after attention: its shares of the output matrix and of the matrix that follows.
     fn locate_output<'a>(&self, weights: &'a [u8], share: Share) -> [&'a [u8]; 2] {
-        let next_share = match (&self.dense, &self.experts) {
-            (Some(dense), _) => dense.locate_dense_start(weights, share),
-            (None, experts) => {
-                experts.as_ref().map_or(&[][..], |experts| locate_share(weights, [&experts.router], share))
-            }
+        let locate_matrix =
+            |matrix: Option<&Matrix>| matrix.map_or(&[][..], |matrix| locate_share(weights, [matrix], share));
+        let next_share = match &self.dense {
+            Some(dense) => dense.locate_dense_start(weights, share),
+            None => locate_matrix(self.experts.as_ref().map(|experts| &experts.router)),
         };
-        [locate_share(weights, [&self.attention_output], share), next_share]
+        [locate_matrix(self.attention_output.as_ref()), next_share]
     }
 
+    /// Runs both blocks of a layer whose share is whole.
     pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena) {
-        let mut input = self.take_input(&mut arena, context.batch.get_rows().len());
-        self.prepare_attention(context, arena.open_scope(), &mut input);
-        self.run_attention(context, arena.open_scope(), &mut input);
-        if context.only_stores {
-            return;
-        }
-        if let Some(mixers) = &self.mixers {
-            mixers.1.prepare_block(context, arena.open_scope(), self.feed_forward_norm, &mut input);
-        }
-        self.run_feed_forward(context, arena, &input);
-    }
-
-    fn prepare_attention(&self, context: &mut LayerContext, arena: Arena, input: &mut BlockInput) {
-        if let Some(mixers) = &self.mixers {
-            return mixers.0.prepare_block(context, arena, self.attention_norm, input);
-        }
-        let (isa, norm) = (context.pool.get_isa(), self.attention_norm.get_values(context.weights));
-        let (row_count, epsilon) = (context.batch.get_rows().len(), context.config.norm_epsilon);
-        let rows = (context.batch.get_residuals(), &mut input.normalized);
-        context
-            .pool
-            .map_rows(row_count, rows, |_, (residual, mut row)| row.store_normalized(isa, residual, norm, epsilon));
-    }
-
-    /// With a single residual stream, replaces `input` with that of the feed-forward block.
-    fn run_attention(&self, context: &mut LayerContext, mut arena: Arena, input: &mut BlockInput) {
-        let BlockInput { normalized, gains } = input;
-        let (isa, weights, row_count) = (context.pool.get_isa(), context.weights, context.batch.get_rows().len());
-        let &ModelConfig { norm_epsilon, residual_scale, .. } = context.config;
-        let mut attended = self.take_attended(&mut arena, row_count);
-        let mut update = self.take_update(&mut arena, row_count);
-
-        let (input, output) = (&*normalized, &mut attended.values);
-        let locate_output = &|share| self.locate_output(weights, share);
-        match &self.attention {
-            Attention::GroupedQuery(block) => block.run_rows(context, arena, input, output, locate_output),
-            Attention::Latent(block) => block.run_rows(context, arena, input, output),
-            Attention::Compressed(block) => block.run_rows(context, arena, input, output),
-            Attention::DeltaNet(block) => block.run_rows(context, arena, input, output, locate_output),
-        }
-        if context.only_stores {
-            return;
-        }
-        attended.quantize_rows(context.pool);
-        context.pool.set_lookahead(|share| [locate_output(share)[1]]);
-        multiply_matrices(context.pool, weights, &attended, [(&self.attention_output, &mut update)]);
-
-        let rows = (context.batch.get_residuals(), &mut update, normalized);
-        context.pool.map_rows(row_count, rows, |row_index, (residual, update, mut row)| {
-            if let Some(bias) = self.attention_output_bias {
-                add_scaled(isa, update, bias.get_values(weights), 1.0);
+        let mut buffers = self.take_buffers(&mut arena, context.batch.get_rows().len());
+        for block in Block::ALL {
+            self.sum_terms(context, arena.open_scope(), block, &mut buffers);
+            if context.only_stores {
+                return;
             }
-            add_update(isa, residual, gains.get_row(row_index), update, residual_scale);
+            let (isa, BlockBuffers { input, sums, .. }) = (context.pool.get_isa(), &buffers);
+            context.pool.map_rows(sums.units.get_row_count(), context.batch.get_residuals(), |row, residual| {
+                let values = &sums.values.get_row(row)[..self.attention_norm.length];
+                add_sums(isa, residual, input.gains.get_row(row), values, sums.units.get_row(row)[0]);
+            });
+        }
+    }
+
+    /// Writes the sums of the held terms of `block` to `outputs`, of which each segment with rows has one.
+    pub fn compute_terms(
+        &self,
+        context: &mut LayerContext,
+        mut arena: Arena,
+        block: Block,
+        outputs: &mut [&mut TermSums],
+    ) {
+        let rows = context.batch.get_rows();
+        let mut buffers = self.take_buffers(&mut arena, rows.len());
+        self.sum_terms(context, arena, block, &mut buffers);
+        let (values, factors) =
+            ((&buffers.sums.values, self.attention_norm.length), [&buffers.sums.units, &buffers.input.gains]);
+        for Span { first_row, row_count, .. } in context.batch.list_spans() {
+            outputs[rows[first_row].segment_index].copy_rows(
+                context.pool,
+                values,
+                factors,
+                first_row..first_row + row_count,
+            );
+        }
+    }
+
+    fn sum_terms(&self, context: &mut LayerContext, mut arena: Arena, block: Block, buffers: &mut BlockBuffers) {
+        self.prepare_block(context, arena.open_scope(), block, buffers);
+        match block {
+            Block::Attention => self.add_attention_terms(context, arena, buffers),
+            Block::FeedForward => self.add_feed_forward_terms(context, arena, buffers),
+        }
+        buffers.sums.record_invalid_rows();
+    }
+
+    /// Writes the block's input, its units, and sums of zero.
+    fn prepare_block(&self, context: &mut LayerContext, arena: Arena, block: Block, buffers: &mut BlockBuffers) {
+        let (BlockBuffers { input, sums, .. }, index) = (buffers, block as usize);
+        let norm = [self.attention_norm, self.feed_forward_norm][index];
+        if let Some(mixers) = &self.mixers {
+            mixers[index].prepare_block(context, arena, norm, input);
+        }
+        let (isa, config, norm) = (context.pool.get_isa(), context.config, norm.get_values(context.weights));
+        let row_count = context.batch.get_rows().len();
+        let rows = (context.batch.get_residuals(), &mut input.normalized, (&mut sums.values, &mut sums.units));
+        context.pool.map_rows(row_count, rows, |_, (residual, mut row, (values, unit))| {
             if self.mixers.is_none() {
-                row.store_normalized(isa, residual, self.feed_forward_norm.get_values(weights), norm_epsilon);
+                row.store_normalized(isa, residual, norm, config.norm_epsilon);
             }
+            unit[0] = choose_unit(isa, config, residual, self.is_quantized[index]);
+            values.fill(0);
         });
     }
 
-    fn run_feed_forward(&self, context: &mut LayerContext, mut arena: Arena, input: &BlockInput) {
-        let (isa, weights, row_count) = (context.pool.get_isa(), context.weights, context.batch.get_rows().len());
+    fn add_attention_terms(&self, context: &mut LayerContext, mut arena: Arena, buffers: &mut BlockBuffers) {
+        let BlockBuffers { input, sums, targets } = buffers;
+        let (weights, row_count) = (context.weights, context.batch.get_rows().len());
+        let (mut attended, residual_scale) = (self.take_attended(&mut arena, row_count), context.config.residual_scale);
+        let (input, output) = (&input.normalized, &mut attended.values);
+        let locate_output = &|share| self.locate_output(weights, share);
+        match &self.attention {
+            Some(Attention::GroupedQuery(block)) => block.run_rows(context, arena, input, output, locate_output),
+            Some(Attention::Latent(block)) => block.run_rows(context, arena, input, output),
+            Some(Attention::Compressed(block)) => block.run_rows(context, arena, input, output),
+            Some(Attention::DeltaNet(block)) => block.run_rows(context, arena, input, output, locate_output),
+            None => {}
+        }
+        if context.only_stores {
+            return;
+        }
+        if let Some(bias) = self.attention_output_bias {
+            sums.add_biases(context.pool, |_| [(bias.get_values(weights), residual_scale)]);
+        }
+        let Some(matrix) = self.attention_output else { return };
+        attended.quantize_rows(context.pool);
+        let targets = sums.fill_targets(context.pool, targets, |_| residual_scale);
+        context.pool.set_lookahead(|share| [locate_output(share)[1]]);
+        let tasks = TermTasks::new(&matrix.shape, row_count, 1, context.pool.get_phase_thread_count());
+        sums.add_products(context.pool, weights, self.attention_term_columns, &tasks, |_| {
+            Some(TermProduct { matrix, input: attended.select_all(), targets })
+        });
+    }
+
+    fn add_feed_forward_terms(&self, context: &mut LayerContext, mut arena: Arena, buffers: &mut BlockBuffers) {
+        let BlockBuffers { input: BlockInput { normalized: input, .. }, sums, targets } = buffers;
+        let (isa, weights) = (context.pool.get_isa(), context.weights);
         let (residual_scale, (next_layer, next_weights)) = (context.config.residual_scale, context.next_layer);
         let locate_next = &|share| next_layer.locate_start(next_weights, share);
         if let Some(dense) = &self.dense {
-            let mut arena = arena.open_scope();
-            let mut update = self.take_update(&mut arena, row_count);
-            dense.run_rows(context.pool, weights, arena, &input.normalized, &mut update, locate_next);
-            context.pool.map_rows(row_count, context.batch.get_residuals(), |row, residual| {
-                let gate = self.dense_gate.map_or(1.0, |gate| {
-                    compute_sigmoid(compute_dot_product(
-                        isa,
-                        gate.get_values(weights),
-                        input.normalized.values.get_row(row),
-                    ))
-                });
-                add_update(isa, residual, input.gains.get_row(row), update.get_row(row), gate * residual_scale);
+            let targets = sums.fill_targets(context.pool, targets, |row| {
+                let compute_gate =
+                    |gate: Vector| compute_dot_product(isa, gate.get_values(weights), input.values.get_row(row));
+                self.dense_gate.map_or(1.0, |gate| compute_sigmoid(compute_gate(gate))) * residual_scale
             });
+            dense.add_dense_terms(context.pool, weights, arena.open_scope(), (input, targets), sums, locate_next);
         }
         if let Some(experts) = &self.experts {
-            experts.add_outputs(context, arena, input, locate_next);
+            experts.add_terms(context, arena, input, sums, locate_next);
         }
     }
 }

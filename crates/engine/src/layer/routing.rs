@@ -9,8 +9,6 @@ use layerpool_model::{ExpertConfig, ExpertGating};
 pub(super) struct Selection {
     pub expert: u32,
     pub weight: f32,
-    /// The output row, which is set when rows are grouped by expert.
-    pub assignment: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -53,7 +51,7 @@ pub(super) fn select_experts(
             ExpertChoice::Highest { .. } => take_largest(isa, priorities),
             ExpertChoice::Fixed(experts) => experts[index] as usize,
         };
-        *selection = Selection { expert: expert as u32, weight: scores[expert], assignment: 0 };
+        *selection = Selection { expert: expert as u32, weight: scores[expert] };
     }
     let weight_sum: f32 = selections.iter().map(|selection| selection.weight).sum();
     let divisor = if config.normalizes_weights { weight_sum.max(f32::MIN_POSITIVE) } else { 1.0 };

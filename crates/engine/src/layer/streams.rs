@@ -8,7 +8,7 @@ use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
 use arrayvec::ArrayVec;
 use layerpool_kernels::{
-    GROUP_ROWS, Isa, MatrixInput, MatrixShape, add_scaled, apply_softmax, compute_rms_factor, compute_sigmoid,
+    GROUP_ROWS, Isa, MatrixInput, MatrixShape, add_scaled_integers, apply_softmax, compute_rms_factor, compute_sigmoid,
     sum_scaled,
 };
 use layerpool_model::{HyperConnectionConfig, MAX_STREAM_COUNT, ModelConfig};
@@ -180,9 +180,12 @@ fn sum_weighted(isa: Isa, streams: &[f32], weights: impl Iterator<Item = f32>, s
     sum_scaled(isa, sum, streams, &weights);
 }
 
-/// Adds a block's `update` to each residual stream. A single stream has no `gains`.
-pub(super) fn add_update(isa: Isa, streams: &mut [f32], gains: &[f32], update: &[f32], scale: f32) {
-    for (stream, gain) in streams.chunks_exact_mut(update.len()).zip(gains.iter().chain([&1.0])) {
-        add_scaled(isa, stream, update, gain * scale);
+/// Adds a block's `sums` of `unit` to each residual stream. A single stream has no `gains`.
+pub(crate) fn add_sums(isa: Isa, streams: &mut [f32], gains: &[f32], sums: &[i64], unit: f32) {
+    if unit.is_nan() {
+        return streams.fill(f32::NAN);
+    }
+    for (stream, gain) in streams.chunks_exact_mut(sums.len()).zip(gains.iter().chain([&1.0])) {
+        add_scaled_integers(isa, stream, sums, gain * unit);
     }
 }

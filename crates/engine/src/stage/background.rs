@@ -2,8 +2,8 @@
 
 use super::StageModel;
 use crate::kv_cache::LayerCache;
-use crate::workspace::Workspace;
-use crate::{ComputePool, EngineError, Segment};
+use crate::workspace::{LayerPass, Workspace};
+use crate::{Block, ComputePool, EngineError, Segment, TermSums};
 use parking_lot::Mutex;
 use std::sync::Arc;
 
@@ -13,6 +13,15 @@ pub struct OwnedSegment {
     pub start_position: u32,
     pub page_table: Vec<u32>,
     pub state: layerpool_types::StateAccess,
+    /// Written by `start_background_terms`.
+    pub sums: TermSums,
+}
+
+impl OwnedSegment {
+    pub fn borrow_parts(&mut self) -> (Segment<'_>, &mut TermSums) {
+        let Self { activations, start_position, page_table, state, sums } = self;
+        (Segment { activations, start_position: *start_position, page_table, state: state.clone() }, sums)
+    }
 }
 
 type LayerResult = Result<Vec<OwnedSegment>, EngineError>;
@@ -35,6 +44,27 @@ impl StageModel {
         &mut self,
         pool: &mut ComputePool,
         layer: u32,
+        segments: Vec<OwnedSegment>,
+    ) -> Result<(), EngineError> {
+        self.start_background_pass(pool, layer, None, segments)
+    }
+
+    /// Like `start_background_layer`, for `compute_terms`. `poll_background_layer` returns the segments.
+    pub fn start_background_terms(
+        &mut self,
+        pool: &mut ComputePool,
+        layer: u32,
+        block: Block,
+        segments: Vec<OwnedSegment>,
+    ) -> Result<(), EngineError> {
+        self.start_background_pass(pool, layer, Some(block), segments)
+    }
+
+    fn start_background_pass(
+        &mut self,
+        pool: &mut ComputePool,
+        layer: u32,
+        block: Option<Block>,
         mut segments: Vec<OwnedSegment>,
     ) -> Result<(), EngineError> {
         self.check_layers(&(layer..layer.saturating_add(1)))?;
@@ -52,15 +82,10 @@ impl StageModel {
         let layer_cache = unsafe { std::mem::transmute::<LayerCache, LayerCache>(cache.lock().get_layer(layer_index)) };
         pool.start_background_pass(move |pool| {
             let _cache = cache;
-            let mut borrowed: Vec<Segment> = (segments.iter_mut())
-                .map(|OwnedSegment { activations, start_position, page_table, state }| Segment {
-                    activations,
-                    start_position: *start_position,
-                    page_table,
-                    state: state.clone(),
-                })
-                .collect();
-            let result = workspace.run_layer(pool, &stage, layer_index, layer_cache, &mut borrowed);
+            let (mut borrowed, mut sums): (Vec<_>, Vec<_>) =
+                segments.iter_mut().map(OwnedSegment::borrow_parts).unzip();
+            let pass = block.map_or(LayerPass::Whole, |block| LayerPass::Terms(block, &mut sums));
+            let result = workspace.run_layer(pool, &stage, (layer_index, layer_cache), &mut borrowed, pass);
             *pass_output.lock() = Some((workspace, result.map(|()| segments)));
         })?;
         self.background_layers.push(output);

@@ -15,7 +15,7 @@ use crate::layout::{Matrix, ShardLayout, Vector};
 use crate::product::{InputRows, multiply_matrices};
 use crate::rows::Rows;
 use crate::state_cache::StateCache;
-use crate::workspace::StageLayers;
+use crate::workspace::{LayerPass, StageLayers};
 use crate::{ComputePool, EngineError, LoadedShard, PageAccess, Segment};
 use layerpool_kernels::{add_scaled, apply_rms_norm, normalize_heads};
 use layerpool_model::{CacheKind, ModelConfig};
@@ -259,7 +259,7 @@ impl StageModel {
                 },
             };
             stage.only_stores = true;
-            self.workspaces[0].run_layer(pool, stage, 0, cache.get_layer(0), &mut [part])?;
+            self.workspaces[0].run_layer(pool, stage, (0, cache.get_layer(0)), &mut [part], LayerPass::Whole)?;
         }
         Ok(())
     }
@@ -319,7 +319,13 @@ impl StageModel {
             }
         });
         stage.only_stores = false;
-        self.workspaces[0].run_layer(pool, stage, 0, cache.get_layer(0), &mut Vec::from_iter(segments))
+        self.workspaces[0].run_layer(
+            pool,
+            stage,
+            (0, cache.get_layer(0)),
+            &mut Vec::from_iter(segments),
+            LayerPass::Whole,
+        )
     }
 
     /// Like `compute_logits`, for the token that follows each of `states`, which have advanced at least once.

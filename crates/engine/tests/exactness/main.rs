@@ -263,6 +263,7 @@ fn a_background_layer_is_exact_with_other_batches_beside_it() {
             let sequences = lengths.map(|length| draw_tokens(random, length));
             let mut segments: Vec<_> = (sequences.iter().zip([vec![0, 1, 2, 3], vec![4]]))
                 .map(|(tokens, page_table)| OwnedSegment {
+                    sums: Default::default(),
                     activations: embed_tokens(&stage, tokens),
                     start_position: 0,
                     page_table,

@@ -6,11 +6,11 @@ use std::mem::MaybeUninit;
 
 use bytemuck::Zeroable;
 
+use super::GROUP_ROWS;
 use super::quantized::{NARROW_TILE_ROWS, QuantizedKernel, add_segment};
 use super::segment::{UnpackedSegment, visit_segments};
 use super::terms::RowTerms;
 use super::tiles::{Output, Product, RowSums, TileKernel};
-use super::GROUP_ROWS;
 use crate::block_format::{BlockFormat, MAX_BLOCK_COLUMNS};
 use crate::input::InputRows;
 use crate::prefetch::{CacheLevel, Prefetcher, prefetch_lines};
@@ -118,13 +118,18 @@ fn multiply_groups<S: Simd, const TYPE: u32>(
             let mut term_end = term_segments.min(group_segments);
             for (strip_index, blocks) in group.bytes.chunks(strips.byte_count).enumerate() {
                 let segment_count = (strips.unpack)(simd, blocks, &mut unpacked);
-                let mut strip = Strip { segments: &unpacked[..segment_count], first_segment: strip_index * STRIP_SEGMENTS, term_ends: 0 };
+                let mut strip = Strip {
+                    segments: &unpacked[..segment_count],
+                    first_segment: strip_index * STRIP_SEGMENTS,
+                    term_ends: 0,
+                };
                 while has_terms && (strip.first_segment + 1..=strip.first_segment + segment_count).contains(&term_end) {
                     strip.term_ends |= 1 << (term_end - strip.first_segment - 1);
                     term_end = if term_end < group_segments { group_segments.min(term_end + term_segments) } else { 0 };
                 }
                 for tile in split_evenly(pass.len(), row_limit) {
-                    let (rows, sums, prefetcher) = (&rows[tile.clone()], &mut sums[tile.clone()], &mut group.prefetcher);
+                    let (rows, sums, prefetcher) =
+                        (&rows[tile.clone()], &mut sums[tile.clone()], &mut group.prefetcher);
                     let terms = (&product.output, pass.start + tile.start, row_terms.get_mut(tile).unwrap_or_default());
                     with_constant_rows!(rows.len(), |ROWS| if const { has_tile::<S, TYPE>(ROWS) } {
                         strip.add_tile::<S, TYPE, ROWS>(simd, rows, sums, terms, prefetcher)
@@ -181,7 +186,9 @@ impl Strip<'_> {
                         );
                     }
                     add_segment::<S, TYPE, ROWS, MIN_UNPACKED_TILE_COUNT>(simd, segment, inputs, sums, &mut prefetcher);
-                    if self.term_ends >> index & 1 != 0 && let Output::Terms(terms) = output {
+                    if self.term_ends >> index & 1 != 0
+                        && let Output::Terms(terms) = output
+                    {
                         terms.round_tile(simd, first_row, sums, row_terms);
                         *sums = [[0.0; GROUP_ROWS]; ROWS];
                     }

@@ -82,7 +82,9 @@ fn multiply_groups<S: Simd, const TYPE: u32, const ROWS: usize>(
                 add_segment::<S, TYPE, ROWS, NO_PREFETCH>(simd, segment, inputs, &mut sums.0[stream], prefetcher)
             },
         );
-        if block_index + 1 == term_end && let Output::Terms(terms) = &product.output {
+        if block_index + 1 == term_end
+            && let Output::Terms(terms) = &product.output
+        {
             for stream in 0..STREAM_COUNT {
                 terms.round_tile(simd, 0, &sums.0[stream], &mut row_terms[stream]);
                 sums.0[stream] = [[0.0; GROUP_ROWS]; ROWS];
@@ -103,10 +105,10 @@ mod tests {
     use super::*;
     use crate::matrix::quantized::QuantizedKernel;
     use crate::matrix::terms::{SumRows, TermOutput, TermProduct, TermTarget};
-    use std::sync::atomic::AtomicBool;
     use crate::samples::{SampleGenerator, pack_matrix, quantize_rows};
     use crate::simd::dispatch;
     use crate::{MatrixInput, OutputRows, choose_block_stride, multiply_matrix};
+    use std::sync::atomic::AtomicBool;
 
     /// Only one CPU model selects these kernels, so the test calls them directly.
     fn assert_equal_to_tiles<const TYPE: u32>() {
@@ -136,8 +138,12 @@ mod tests {
             );
             for isa in Isa::list_supported() {
                 let (blocks, mut actual) = (quantize_rows(isa, values, column_count), vec![f32::NAN; expected.len()]);
-                let mut product =
-                    Product::new(shape, packed, groups.clone(), Output::Floats(OutputRows::new(&mut actual, output_count)));
+                let mut product = Product::new(
+                    shape,
+                    packed,
+                    groups.clone(),
+                    Output::Floats(OutputRows::new(&mut actual, output_count)),
+                );
                 dispatch!(isa, |simd| multiply_rows::<_, TYPE>(
                     simd,
                     &mut product,

@@ -10,11 +10,11 @@ use super::quantized::{QuantizedKernel, add_blocks, has_byte_codes};
 use super::terms::RowTerms;
 use super::tiles::{Group, Output, Product, RowSums, TileKernel};
 use super::{GROUP_ROWS, MatrixShape};
+use crate::InputBlock;
 use crate::block_format::BlockFormat;
 use crate::input::InputRows;
 use crate::simd::{MAX_LANES, Simd};
 use crate::tiling::{Aligned, REGISTER_TILE_ROWS, split_evenly, with_constant_rows, zero_prefix};
-use crate::InputBlock;
 
 /// Their sums take 128 bytes each, and their terms 192.
 const MAX_ROWS: usize = 512;
@@ -39,13 +39,15 @@ pub fn multiply_rows<S: Simd, const TYPE: u32>(simd: S, product: &mut Product, i
     let block_bytes = const { BlockFormat::from_ggml_id(TYPE).get_packed_bytes() };
     let tiles = split_evenly(inputs.get_row_count(), <QuantizedKernel<TYPE> as TileKernel<S>>::ROW_LIMIT);
     let block_count = product.shape.get_group_bytes() / block_bytes;
-    let (has_terms, term_blocks) = (matches!(product.output, Output::Terms(_)), product.term_size.byte_count / block_bytes);
+    let (has_terms, term_blocks) =
+        (matches!(product.output, Output::Terms(_)), product.term_size.byte_count / block_bytes);
     // A strip has whole terms.
     let unit_blocks = if has_terms { term_blocks } else { 1 };
     let strip_blocks = if tiles.len() == 2 { SHORT_STRIP_BLOCKS } else { LONG_STRIP_BLOCKS };
     let strips = split_evenly(block_count.div_ceil(unit_blocks), strip_blocks.div_ceil(unit_blocks))
         .map(|units| units.start * unit_blocks..block_count.min(units.end * unit_blocks));
-    let (mut sum_buffer, mut term_buffer) = (Aligned([MaybeUninit::uninit(); MAX_ROWS]), [MaybeUninit::uninit(); MAX_ROWS]);
+    let (mut sum_buffer, mut term_buffer) =
+        (Aligned([MaybeUninit::uninit(); MAX_ROWS]), [MaybeUninit::uninit(); MAX_ROWS]);
     let sums = zero_prefix(&mut sum_buffer.0, if strips.len() > 1 && !has_terms { inputs.get_row_count() } else { 0 });
     for group in product.list_groups(tiles.len(), block_count.div_ceil(strips.len()) * block_bytes) {
         let row_terms = zero_prefix(&mut term_buffer, if has_terms { inputs.get_row_count() } else { 0 });
@@ -86,7 +88,8 @@ impl GroupProduct<'_, '_> {
         simd.call_compiled(
             #[inline(always)]
             move || {
-                let (Self { group, inputs, sums, row_terms, term_blocks, output }, format) = (self, const { BlockFormat::from_ggml_id(TYPE) });
+                let (Self { group, inputs, sums, row_terms, term_blocks, output }, format) =
+                    (self, const { BlockFormat::from_ggml_id(TYPE) });
                 let bytes = blocks.start * format.get_packed_bytes()..blocks.end * format.get_packed_bytes();
                 let is_last = bytes.end == group.bytes.len();
                 let (mut rows, mut tile_sums) = ([&[][..]; ROWS], [[0.0; GROUP_ROWS]; ROWS]);
@@ -105,10 +108,13 @@ impl GroupProduct<'_, '_> {
                             #[inline(always)]
                             |prefetcher| {
                                 for weights in weights.chunks(*term_blocks * format.get_packed_bytes()) {
-                                    let sums = add_blocks::<S, TYPE, ROWS, MIN_TILE_COUNT>(simd, weights, rows, tile_sums, prefetcher);
+                                    let sums = add_blocks::<S, TYPE, ROWS, MIN_TILE_COUNT>(
+                                        simd, weights, rows, tile_sums, prefetcher,
+                                    );
                                     terms.round_tile(simd, first_row, &sums, row_terms);
                                     for row in &mut rows {
-                                        *row = &row[weights.len() / format.get_packed_bytes() * format.count_segments()..];
+                                        *row =
+                                            &row[weights.len() / format.get_packed_bytes() * format.count_segments()..];
                                     }
                                 }
                             },

@@ -22,7 +22,7 @@ use crate::{INPUT_BLOCK_COLUMNS, Isa, MatrixInput, OutputRows};
 /// A term of this magnitude makes its row invalid. A sum of 2^17 smaller ones cannot overflow.
 pub const TERM_LIMIT: f64 = (1_u64 << 46) as f64;
 
-/// The most terms in a matrix, whose 23-bit fields then have a 32-bit sum.
+/// The most terms whose 23-bit fields have a 32-bit sum.
 const MAX_TERM_COUNT: usize = 1 << (u32::BITS - FIELD_BITS);
 
 /// The mantissa of a rounded term holds the term plus `FIELD_BIAS`, if its other bits are `FIELD_EXPONENT`.
@@ -121,8 +121,9 @@ impl<'a> TermProduct<'a> {
     pub fn new(isa: Isa, shape: &'a MatrixShape, input: MatrixInput<'a>, output: TermOutput<'a>) -> Self {
         let (term_columns, term_count) = (output.term_columns, shape.column_count.div_ceil(output.term_columns));
         assert!(
-            term_columns.is_multiple_of(shape.tensor_type.get_block_columns()) && term_count <= MAX_TERM_COUNT,
-            "term_columns {term_columns} does not divide {shape:?} into at most {MAX_TERM_COUNT} terms of whole blocks"
+            term_columns.is_multiple_of(shape.tensor_type.get_block_columns()),
+            "term_columns {term_columns} is not a multiple of the {} block size",
+            shape.tensor_type
         );
         assert!(shape.row_count <= output.sums.row_stride, "a row of sums is shorter than {}", shape.row_count);
         Self { output, isa, shape, input, term_count }
@@ -163,11 +164,13 @@ impl<'a> TermProduct<'a> {
             move || {
                 let bias = self.term_count as i64 * FIELD_BIAS;
                 for (row, RowTerms { field_sums, field_union }) in (first_row..).zip(terms) {
-                    if field_union[..S::LANES].iter().fold(0, |union, fields| union | fields) >> FIELD_BITS != 0 {
+                    let field_union = field_union[..S::LANES].iter().fold(0, |union, fields| union | fields);
+                    if field_union >> FIELD_BITS != 0 || self.term_count > MAX_TERM_COUNT {
                         self.add_large_terms(group, row);
                         continue;
                     }
-                    let add_fields = |(sum, &fields): (&mut i64, &u32)| *sum = sum.wrapping_add(i64::from(fields) - bias);
+                    let add_fields =
+                        |(sum, &fields): (&mut i64, &u32)| *sum = sum.wrapping_add(i64::from(fields) - bias);
                     let sums = self.output.sums.get_columns(self.output.targets[row].row, group);
                     // The usual length is a constant, so that its loop is unrolled.
                     match <&mut [i64; GROUP_ROWS]>::try_from(&mut *sums) {

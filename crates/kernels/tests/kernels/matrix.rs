@@ -36,7 +36,14 @@ impl Product {
     }
 
     /// The sums of `sum_count` rows, and whether each is invalid.
-    fn add_terms(&self, isa: Isa, term_columns: usize, row_indices: &[u32], targets: &[TermTarget], sum_count: usize) -> (Vec<i64>, Vec<bool>) {
+    fn add_terms(
+        &self,
+        isa: Isa,
+        term_columns: usize,
+        row_indices: &[u32],
+        targets: &[TermTarget],
+        sum_count: usize,
+    ) -> (Vec<i64>, Vec<bool>) {
         let Self { shape, source_rows, values } = self;
         let is_quantized = shape.get_tensor_type().is_quantized();
         let blocks = &if is_quantized { quantize_rows(isa, values, shape.get_column_count()) } else { vec![] };
@@ -213,28 +220,46 @@ fn every_batch_size_gives_the_bits_of_single_rows() {
 /// The scales give terms that round to zero, that fit 22 bits, that straddle that limit, and that exceed 32 bits.
 #[test]
 fn terms_are_the_rounded_products_with_ranges_of_columns_in_every_batch_size() {
-    for (tensor_type, minimum_term_columns) in TensorType::ALL.into_iter().flat_map(|type_| [(type_, 96_usize), (type_, 300)]) {
+    for (tensor_type, minimum_term_columns) in
+        TensorType::ALL.into_iter().flat_map(|type_| [(type_, 96_usize), (type_, 300)])
+    {
         let minimum_column_count: usize = if tensor_type == TensorType::Q8_0 { 3104 } else { 530 };
-        let [column_count, term_columns] =
-            [minimum_column_count, minimum_term_columns].map(|count| count.next_multiple_of(tensor_type.get_block_columns()));
+        let [column_count, term_columns] = [minimum_column_count, minimum_term_columns]
+            .map(|count| count.next_multiple_of(tensor_type.get_block_columns()));
         let (product, width) = (Product::generate_random(tensor_type, GROUP_ROWS + 1, column_count, 7), GROUP_ROWS + 1);
         let terms = Vec::from_iter((0..column_count).step_by(term_columns).map(|start| {
-            product.select_columns(start..column_count.min(start + term_columns)).multiply_groups(Isa::Scalar, 0..2, None)
+            product.select_columns(start..column_count.min(start + term_columns)).multiply_groups(
+                Isa::Scalar,
+                0..2,
+                None,
+            )
         }));
         let largest = terms.iter().flatten().fold(0.0, |largest, term| term.abs().max(largest));
         let scales = [0.7, 1e3, 1e5, 4e6, 9e6, 1e13, -3e6].map(|scale| scale / largest);
         for batch_size in (1..=17).chain([81, 513]) {
             let row_indices: Vec<u32> = (0..7).cycle().skip(batch_size).take(batch_size).collect();
-            let targets = Vec::from_iter(row_indices.iter().zip(0..).map(|(&row, index)| TermTarget { row: index % 11, scale: scales[row as usize] }));
+            let targets = Vec::from_iter(
+                row_indices
+                    .iter()
+                    .zip(0..)
+                    .map(|(&row, index)| TermTarget { row: index % 11, scale: scales[row as usize] }),
+            );
             let mut expected = vec![0; 11 * width];
-            for (term, (&input_row, target)) in terms.iter().flat_map(|term| std::iter::repeat(term).zip(row_indices.iter().zip(&targets))) {
-                for (sum, &value) in expected[target.row as usize * width..][..width].iter_mut().zip(&term[input_row as usize * width..]) {
+            for (term, (&input_row, target)) in
+                terms.iter().flat_map(|term| std::iter::repeat(term).zip(row_indices.iter().zip(&targets)))
+            {
+                for (sum, &value) in
+                    expected[target.row as usize * width..][..width].iter_mut().zip(&term[input_row as usize * width..])
+                {
                     *sum += (f64::from(value) * f64::from(target.scale)).round_ties_even() as i64;
                 }
             }
             for isa in Isa::list_supported().filter(|&isa| isa != Isa::Scalar || batch_size <= 7) {
                 let (sums, invalid_rows) = product.add_terms(isa, term_columns, &row_indices, &targets, 11);
-                assert_eq!(sums, expected, "{isa}, {tensor_type}, term_columns {term_columns}, batch_size {batch_size}");
+                assert_eq!(
+                    sums, expected,
+                    "{isa}, {tensor_type}, term_columns {term_columns}, batch_size {batch_size}"
+                );
                 assert_eq!(invalid_rows, [false; 11]);
             }
         }
@@ -244,7 +269,19 @@ fn terms_are_the_rounded_products_with_ranges_of_columns_in_every_batch_size() {
 #[test]
 fn terms_round_ties_to_even_and_only_rows_with_nan_or_overflow_are_invalid() {
     let limit = TERM_LIMIT as f32;
-    let values = [0.5, 1.5, -2.5, 4_194_303.5, -4_194_304.5, 4_194_304.5, limit.next_down(), limit, -limit, f32::INFINITY, f32::NAN];
+    let values = [
+        0.5,
+        1.5,
+        -2.5,
+        4_194_303.5,
+        -4_194_304.5,
+        4_194_304.5,
+        limit.next_down(),
+        limit,
+        -limit,
+        f32::INFINITY,
+        f32::NAN,
+    ];
     let expected = [0, 2, -2, 4_194_304, -4_194_304, 4_194_304, limit.next_down() as i64];
     let shape = MatrixShape::new(TensorType::F32, 1, 1).unwrap();
     let product = Product { shape, source_rows: 1.0_f32.to_le_bytes().to_vec(), values: values.to_vec() };

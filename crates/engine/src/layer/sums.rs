@@ -1,0 +1,200 @@
+//! The integer sums of a block's terms in one batch, and the products that add to them. See `journal/exact-terms.md`.
+
+use crate::ComputePool;
+use crate::arena::Arena;
+use crate::layout::Matrix;
+use crate::pool::{Share, divide_range};
+use crate::product::TaskSplit;
+use crate::profile::MAX_BATCH_ROWS;
+use crate::rows::Rows;
+use crossbeam_utils::CachePadded;
+use layerpool_kernels::{
+    Isa, MatrixInput, MatrixShape, TermOutput, TermTarget, add_matrix_terms, add_rounded_term, compute_mean_magnitude,
+};
+use layerpool_model::ModelConfig;
+use parking_lot::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// A unit is this many powers of two below the residual's magnitude. Quantized matrices round their inputs to 8 bits,
+/// which hides a coarser rounding of their terms.
+const QUANTIZED_FRACTION_BITS: u32 = 12;
+const FLOAT_FRACTION_BITS: u32 = 16;
+
+/// Keeps units normal numbers in a model whose `norm_epsilon` is zero.
+const MIN_MAGNITUDE: f32 = 1e-10;
+
+/// Rows of a multiple of 4 KiB would compete for the same cache sets.
+const PADDING_COLUMNS: usize = 8;
+
+/// The sums of a panel's groups stay in a core's cache while the thread passes over all products.
+const MAX_PANEL_BYTES: usize = 4 << 20;
+
+/// Panels and their tasks that are this many apart share a lock.
+const LOCK_PANEL_COUNT: usize = 16;
+const LOCKS_PER_PANEL: usize = 64;
+
+/// The power of two to whose multiples the terms of a row are rounded. NaN unless `residual` is finite.
+///
+/// The mean magnitude is near the RMS, except that a few massive activations hardly raise it. Below the square root of
+/// `norm_epsilon`, a norm no longer amplifies the residual.
+pub(super) fn choose_unit(isa: Isa, config: &ModelConfig, residual: &[f32], is_quantized: bool) -> f32 {
+    const EXPONENT_MASK: u32 = f32::INFINITY.to_bits();
+    let mut magnitude = f32::INFINITY;
+    for stream in residual.chunks_exact(config.hidden_size) {
+        let stream_magnitude = compute_mean_magnitude(isa, stream);
+        if !stream_magnitude.is_finite() {
+            return f32::NAN;
+        }
+        magnitude = magnitude.min(stream_magnitude);
+    }
+    let magnitude = magnitude.max(config.norm_epsilon.sqrt()).max(MIN_MAGNITUDE);
+    let fraction_bits = if is_quantized { QUANTIZED_FRACTION_BITS } else { FLOAT_FRACTION_BITS };
+    f32::from_bits(magnitude.to_bits() & EXPONENT_MASK) / (1 << fraction_bits) as f32
+}
+
+pub(super) struct BlockSums<'a> {
+    /// Each row is followed by `PADDING_COLUMNS`.
+    pub values: Rows<'a, i64>,
+    /// One column, as in `TermSums`. `record_invalid_rows` adds the rows that a term has made invalid.
+    pub units: Rows<'a, f32>,
+    invalid_rows: [AtomicBool; MAX_BATCH_ROWS],
+}
+
+/// The held terms of one output or down matrix, with their input rows and a target for each.
+pub(super) struct TermProduct<'a> {
+    pub matrix: Matrix,
+    pub input: MatrixInput<'a>,
+    pub targets: &'a [TermTarget],
+}
+
+/// The tasks of products that add to the same sums. A task has some groups of one product. Consecutive tasks pass
+/// over a *panel* of groups in all products, so that each thread has its own columns of the sums until it steals.
+pub(super) struct TermTasks {
+    split: TaskSplit,
+    panel_count: usize,
+    product_count: usize,
+}
+
+impl TermTasks {
+    /// `shape` is that of the widest product, and each product has about `input_row_count` rows.
+    pub fn new(shape: &MatrixShape, input_row_count: usize, product_count: usize, thread_count: usize) -> Self {
+        let split = TaskSplit::new(shape, input_row_count);
+        let sum_bytes =
+            (input_row_count * product_count).min(MAX_BATCH_ROWS) * shape.get_row_count() * size_of::<i64>();
+        let panel_count = sum_bytes.div_ceil(MAX_PANEL_BYTES).next_multiple_of(thread_count).clamp(1, split.task_count);
+        Self { split, panel_count, product_count }
+    }
+
+    /// The panel, the product and the task of `split`.
+    fn locate_task(&self, task_index: usize) -> (usize, usize, usize) {
+        let panel = ((task_index / self.product_count + 1) * self.panel_count - 1) / self.split.task_count;
+        let tasks = divide_range(self.split.task_count, self.panel_count, panel);
+        let index = task_index - tasks.start * self.product_count;
+        (panel, index / tasks.len(), tasks.start + index % tasks.len())
+    }
+
+    /// The product and the group with which a thread starts.
+    pub fn locate_share(&self, share: Share) -> Option<(usize, usize)> {
+        let (_, product, task) =
+            self.locate_task(share.select_tasks(self.product_count * self.split.task_count).next()?);
+        Some((product, self.split.get_groups(task).start))
+    }
+}
+
+impl<'a> BlockSums<'a> {
+    pub fn take_from_arena(arena: &mut Arena<'a>, row_count: usize, width: usize) -> Self {
+        Self {
+            values: arena.take_rows(row_count, width + PADDING_COLUMNS),
+            units: arena.take_rows(row_count, 1),
+            invalid_rows: [const { AtomicBool::new(false) }; _],
+        }
+    }
+
+    /// For terms of `row` that the residual receives with `weight`.
+    pub fn create_target(&self, row: usize, weight: f32) -> TermTarget {
+        TermTarget { row: row as u32, scale: weight / self.units.get_row(row)[0] }
+    }
+
+    /// Gives each row a target with the weight from `compute_weight`.
+    pub fn fill_targets<'b>(
+        &self,
+        pool: &mut ComputePool,
+        targets: &'b mut Rows<TermTarget>,
+        compute_weight: impl Fn(usize) -> f32 + Sync,
+    ) -> &'b [TermTarget] {
+        pool.map_rows(targets.get_row_count(), &mut *targets, |row, target| {
+            target[0] = self.create_target(row, compute_weight(row));
+        });
+        targets.as_slice()
+    }
+
+    /// Adds the vectors that `list_biases` gives for each row, each as one term with its weight.
+    pub fn add_biases<'b, I: IntoIterator<Item = (&'b [f32], f32)>>(
+        &mut self,
+        pool: &mut ComputePool,
+        list_biases: impl Fn(usize) -> I + Sync,
+    ) {
+        let Self { values, units, invalid_rows } = self;
+        pool.map_rows(values.get_row_count(), values, |row, sums| {
+            for (bias, weight) in list_biases(row) {
+                if !add_rounded_term(sums, bias, weight / units.get_row(row)[0]) {
+                    invalid_rows[row].store(true, Ordering::Relaxed);
+                }
+            }
+        });
+    }
+
+    /// Adds the terms of the products of `tasks`, in one phase. `get_product` gives `None` for one without terms.
+    pub fn add_products<'b>(
+        &mut self,
+        pool: &mut ComputePool,
+        weights: &[u8],
+        term_columns: usize,
+        tasks: &TermTasks,
+        get_product: impl Fn(usize) -> Option<TermProduct<'b>> + Sync,
+    ) {
+        let (isa, Self { values, invalid_rows, .. }) = (pool.get_isa(), &*self);
+        let locks = (tasks.product_count > 1 && pool.get_thread_count() > 1)
+            .then_some([const { CachePadded::new([const { Mutex::new(()) }; LOCKS_PER_PANEL]) }; LOCK_PANEL_COUNT]);
+        pool.run_tasks(tasks.product_count * tasks.split.task_count, &|task_index| {
+            let (panel, product, task) = tasks.locate_task(task_index);
+            let Some(TermProduct { matrix, input, targets }) = get_product(product) else { return };
+            let _guard = locks.as_ref().map(|locks| locks[panel % LOCK_PANEL_COUNT][task % LOCKS_PER_PANEL].lock());
+            // SAFETY: the sums are borrowed exclusively, and any other task with these groups needs the same lock.
+            let sums = unsafe { values.get_sums(&invalid_rows[..values.get_row_count()]) };
+            let (groups, output) = (tasks.split.get_groups(task), TermOutput { sums, targets, term_columns });
+            add_matrix_terms(isa, &matrix.shape, matrix.get_packed(weights, 0), groups, input, output);
+        });
+    }
+
+    /// Ends the block.
+    pub fn record_invalid_rows(&mut self) {
+        for (unit, is_invalid) in self.units.as_mut_slice().iter_mut().zip(&mut self.invalid_rows) {
+            if std::mem::take(is_invalid.get_mut()) {
+                *unit = f32::NAN;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layerpool_kernels::TensorType;
+    use std::collections::BTreeSet;
+
+    #[test]
+    fn tasks_cover_each_part_of_each_product_once_and_a_part_has_one_panel() {
+        for (row_count, product_count, thread_count) in [(32, 3, 8), (6144, 1, 5), (6144, 139, 1), (4000, 8, 7)] {
+            let shape = MatrixShape::new(TensorType::Q8_0, row_count, 384).unwrap();
+            let tasks = TermTasks::new(&shape, 30, product_count, thread_count);
+            let part_count = tasks.split.task_count;
+            let located = Vec::from_iter((0..product_count * part_count).map(|index| tasks.locate_task(index)));
+            assert_eq!(
+                BTreeSet::from_iter(located.iter().map(|&(_, product, part)| (product, part))),
+                BTreeSet::from_iter((0..located.len()).map(|index| (index / part_count, index % part_count)))
+            );
+            assert_eq!(BTreeSet::from_iter(located.iter().map(|&(panel, _, part)| (panel, part))).len(), part_count);
+        }
+    }
+}
