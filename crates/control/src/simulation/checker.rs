@@ -29,6 +29,8 @@ pub struct Checker {
     /// A sole voter starts alone from an old disk, and so commits other states at the same indexes.
     pub expects_fork: bool,
     pub selections: SelectionRecord,
+    #[cfg(test)]
+    pub transcript: Option<super::transcript::Transcript>,
     violation: Option<String>,
 }
 
@@ -51,6 +53,8 @@ impl Checker {
         self.violation = self.violation.take().or(result.err());
         if entry.version > self.newest.version {
             self.newest = entry.clone();
+            #[cfg(test)]
+            self.transcript.iter_mut().for_each(|transcript| transcript.record_state(entry));
         }
     }
 

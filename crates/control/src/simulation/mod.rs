@@ -15,6 +15,8 @@ mod selections;
 #[cfg(test)]
 mod steps;
 mod streams;
+#[cfg(test)]
+mod transcript;
 mod worker;
 mod world;
 

@@ -9,6 +9,7 @@ mod demand;
 mod disk_budgets;
 mod drafters;
 mod forks;
+mod golden_traces;
 mod interrupted_changes;
 mod lasting_faults;
 mod leader_changes;
