@@ -47,7 +47,7 @@ pub use service::{Service, TrafficCounts};
 pub use storage::{read_state_file, write_state_file};
 
 /// Nodes talk only to nodes of the same wire version. Increment it with any incompatible change to any message.
-pub const WIRE_VERSION: u8 = 12;
+pub const WIRE_VERSION: u8 = 13;
 
 /// The default TCP and UDP port of a node.
 pub const DEFAULT_PORT: u16 = 7181;

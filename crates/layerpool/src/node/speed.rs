@@ -25,7 +25,7 @@ const LARGE_CLUSTER_INTERVAL: Duration = Duration::from_secs(6);
 
 // The self-test compares a node with its own release alone. Only the wire version keeps other releases out of a chain.
 const _: () = assert!(
-    matches!((NUMERICS_VERSION, WIRE_VERSION), (5, 9..)),
+    matches!((NUMERICS_VERSION, WIRE_VERSION), (6, 13..)),
     "a new NUMERICS_VERSION needs a new WIRE_VERSION: increment that, and enter both here"
 );
 

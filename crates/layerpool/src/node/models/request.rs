@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use layerpool_engine::build_profile;
 use layerpool_hub::{ModelCache, ModelSource, inspect_model};
 use layerpool_planner::{ForcedStage, Workload};
-use layerpool_types::{ContentHash, ModelProfile};
+use layerpool_types::{ContentHash, ModelProfile, Share};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 
@@ -31,6 +31,28 @@ pub struct ModelOptions {
 }
 
 impl ModelRequest {
+    /// Settings and the control state store this hash to recognize a repeated `up`, so an option that a later release
+    /// adds is hashed only where it is set.
+    pub fn compute_hash(&self) -> ContentHash {
+        #[derive(Serialize)]
+        struct HashInput<'a, Fields> {
+            fields: Fields,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            draft: Option<&'a str>,
+            #[serde(skip_serializing_if = "Vec::is_empty")]
+            shares: Vec<(usize, Share)>,
+        }
+        let ModelOptions { session_count, context_tokens, forced_placement, draft } = &self.options;
+        let stages = (forced_placement.as_ref())
+            .map(|stages| Vec::from_iter(stages.iter().map(|stage| (&stage.node, stage.layer_count))));
+        let shares = forced_placement.iter().flatten().map(|stage| stage.share).enumerate();
+        ContentHash::hash_value(&HashInput {
+            fields: (&self.source, session_count, context_tokens, stages),
+            draft: draft.as_deref(),
+            shares: shares.filter(|(_, share)| !share.is_whole()).collect(),
+        })
+    }
+
     /// Reads the model's header alone, and checks that the engine can run it as requested. Returns the workload, whose
     /// model hash is zero, and whether the weights are still on a hub. Blocks.
     pub fn inspect_source(&self) -> anyhow::Result<(Workload, bool)> {

@@ -73,7 +73,7 @@ impl ShardSupply {
         if start.replaced.is_none() && view.get_latest_revision().get_time() < start_time {
             replaced = store_revision(view.get_latest_revision());
         }
-        let (source, hash) = (&start.request.source, ContentHash::hash_value(&start.request));
+        let (source, hash) = (&start.request.source, start.request.compute_hash());
         let may_be_forgotten = self.get_settings().committed_start != Some(hash);
         let result = match &view.model {
             Some(model) if may_be_forgotten && model.has_start_request(self.context.get_id(), hash) => Ok(true),
