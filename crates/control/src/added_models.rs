@@ -2,7 +2,7 @@
 //! so its planner sees their memory as free.
 
 use crate::{
-    ChainView, DiscardedHistory, PlanRecord, Revision, SelectedSource,
+    ChainView, DeploymentView, DiscardedHistory, PlanRecord, Revision, SelectedSource,
     chain_status::{ChainState, ChainStatus},
     listing::PLAN_HISTORY_LENGTH,
     members::{Members, is_alive},
@@ -10,7 +10,7 @@ use crate::{
     state::State,
 };
 use layerpool_planner::Workload;
-use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, NodeId};
+use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, DeploymentId, ModelNameHash, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -220,4 +220,23 @@ pub(crate) fn list_removed_chains(state: &State, members: Option<&Members>) -> V
         removed_models.filter_map(|(key, model)| Some((&model.name, state.added_placements.get_row(&key)?)));
     let chains = placements.flat_map(|(name, placement)| placement.chains.iter().map(move |added| (name, added)));
     chains.map(|(name, added)| (name.clone(), added.build_view(members))).collect()
+}
+
+/// In the order of their addition. `members` is as for `AddedChain::build_view`.
+pub(crate) fn build_deployment_views(state: &State, members: Option<&Members>) -> impl Iterator<Item = DeploymentView> {
+    let mut models = Vec::from_iter(state.added_models.iter_rows());
+    models.sort_by_key(|(_, model)| model.first_revision);
+    models.into_iter().filter_map(move |(key, model)| {
+        let chains = &state.added_placements.get_row(&key)?.chains;
+        let active_chains = chains.iter().filter(|added| added.phase != ChainPhase::Pending);
+        Some(DeploymentView {
+            id: DeploymentId::Added(ModelNameHash::new(&model.name)),
+            workload: model.find_workload().cloned(),
+            active_epoch: active_chains.map(|added| added.id.epoch).max().unwrap_or(0),
+            chains: chains.iter().map(|added| added.build_view(members)).collect(),
+            plans: chains.iter().filter_map(|added| state.added_plans.get_row(&added.id.epoch).cloned()).collect(),
+            listings: Vec::new(),
+            complete_epoch: u64::MAX,
+        })
+    })
 }

@@ -9,6 +9,7 @@ mod cluster_clock;
 mod commands;
 mod consensus;
 mod coordinator;
+mod deployment_view;
 mod distribution;
 mod driver;
 mod fragments;
@@ -36,6 +37,7 @@ mod view;
 
 pub use access::{AccessView, Link};
 pub use added_models::{AddedModel, AddedModelView};
+pub use deployment_view::DeploymentView;
 pub use driver::is_planner_thread;
 pub use layerpool_planner::Workload;
 pub use listing::ListingView;

@@ -1,14 +1,15 @@
 //! What the rest of a node may know about the cluster's committed state.
 
 use crate::{
-    AccessView, ListingView, ModelState, Revision,
+    AccessView, DeploymentView, ListingView, ModelState, Revision,
     chain_status::ChainState,
     members::{Members, is_alive},
     state::State,
 };
 use layerpool_planner::Workload;
 use layerpool_types::{
-    Chain, ChainId, ChainPhase, ContentHash, DrafterAssignment, LinkEstimate, ModelKey, ModelNameHash, NodeId, ShardSet,
+    Chain, ChainId, ChainPhase, ContentHash, DeploymentId, DrafterAssignment, LinkEstimate, ModelKey, ModelNameHash,
+    NodeId, ShardSet,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -40,6 +41,9 @@ pub struct ControlView {
     pub requested_workload: Option<Arc<Workload>>,
     /// `None` until a command has selected a model.
     pub model: Option<Arc<ModelState>>,
+    /// By descending priority: the default model, and then the added ones in the order of their addition. A removed one
+    /// remains while it has chains or plans.
+    pub deployments: Vec<DeploymentView>,
     /// The chains in service, ordered by `ChainView::epoch`.
     pub chains: Vec<ChainView>,
     /// The standbys of those chains, and what earlier plans have listed.
@@ -100,6 +104,15 @@ pub struct ControlView {
 }
 
 impl ControlView {
+    pub fn find_deployment(&self, id: DeploymentId) -> Option<&DeploymentView> {
+        self.deployments.iter().find(|deployment| deployment.id == id)
+    }
+
+    /// The chains of all deployments, by descending priority.
+    pub fn iter_chains(&self) -> impl Iterator<Item = (&DeploymentView, &ChainView)> {
+        self.deployments.iter().flat_map(|deployment| deployment.chains.iter().map(move |chain| (deployment, chain)))
+    }
+
     /// The workload, served or requested, whose manifest hash is `model`.
     pub fn find_workload(&self, model: ContentHash) -> Option<&Arc<Workload>> {
         self.workload.iter().chain(&self.requested_workload).find(|workload| workload.model == model)
@@ -240,7 +253,8 @@ pub struct PlanRecord {
 impl PlanRecord {
     /// Distinguishes two plans of one epoch, which a clock that was set back together with a disk can produce.
     pub fn compute_hash(&self) -> String {
-        format!("{:.16}", ContentHash::hash_value(self))
+        let chains = Vec::from_iter(self.chains.iter().map(|chain| chain.build_hash_input()));
+        format!("{:.16}", ContentHash::hash_value(&(self.epoch, self.unix_seconds, &self.reason, chains)))
     }
 
     pub(crate) fn select_chains(&self, listings: &[ListingView]) -> BTreeMap<ChainId, Chain> {
@@ -393,6 +407,16 @@ pub(crate) fn build_view(
         is_removed,
         ..ControlView::default()
     };
+    view.deployments.push(DeploymentView {
+        id: DeploymentId::Default,
+        workload: view.workload.clone(),
+        active_epoch: view.active_epoch,
+        chains: view.chains.clone(),
+        listings: view.listings.clone(),
+        plans: view.plans.clone(),
+        complete_epoch: view.complete_epoch,
+    });
+    view.deployments.extend(crate::added_models::build_deployment_views(state, gossip).filter(|_| !is_removed));
     let (condition, activity) = describe_activity(&view, state, members);
     let lacks_slots = condition == ClusterCondition::Serving
         && view.workload.as_ref().is_some_and(|workload| view.count_serving_slots() < workload.session_count)

@@ -1,8 +1,10 @@
 //! Identifiers and plain data that several crates exchange. Nothing here performs I/O.
 
 mod byte_selection;
+mod chain_hash;
 mod chunk_cost;
 mod counters;
+mod deployment;
 mod draft;
 mod facts;
 mod generation;
@@ -23,6 +25,7 @@ mod traffic;
 pub use byte_selection::*;
 pub use chunk_cost::*;
 pub use counters::*;
+pub use deployment::*;
 pub use draft::*;
 pub use facts::*;
 pub use generation::*;

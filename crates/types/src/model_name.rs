@@ -4,7 +4,7 @@ use crate::{Chain, ContentHash};
 use serde::{Deserialize, Serialize};
 
 /// Equal for names that differ only in letter case or in the whitespace around them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ModelNameHash(pub ContentHash);
 
 impl ModelNameHash {
