@@ -29,7 +29,7 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--api-key", required=True, help="the key that the API accepts")
     parser.add_argument("--model", required=True, help="a source that every machine has")
     parser.add_argument("--join", default="", help="the join code")
-    parser.add_argument("--stages", metavar="NAME=LAYERS,...", help="a forced placement; only the creator uses it")
+    parser.add_argument("--stages", metavar="NAME[+NAME...]=LAYERS,...", help="the creator's forced placement")
     return parser.parse_known_args()
 
 
@@ -59,6 +59,12 @@ def stop_earlier_node(process_path: Path) -> None:
             wait_until("the earlier node exits", lambda: read_start_time(process_id) != start_time)
 
 
+def format_stage(stage: str) -> str:
+    names, layer_count = stage.split("=")
+    nodes = f"nodes = {json.dumps(names.split('+'))}" if "+" in names else f"node = {json.dumps(names)}"
+    return f"[[stage]]\n{nodes}\nlayer_count = {int(layer_count)}\n"
+
+
 def build_role_options(arguments: argparse.Namespace, data_directory: Path) -> list[str]:
     code_path, placement_path = data_directory / "join-code", data_directory / "placement.toml"
     if arguments.join:
@@ -67,9 +73,7 @@ def build_role_options(arguments: argparse.Namespace, data_directory: Path) -> l
         return [f"--join={code_path.read_text()}"]
     if not arguments.stages:
         return ["--new"]
-    stages = (stage.split("=") for stage in arguments.stages.split(","))
-    tables = (f"[[stage]]\nnode = {json.dumps(name)}\nlayer_count = {int(count)}\n" for name, count in stages)
-    placement_path.write_text("".join(tables))
+    placement_path.write_text("".join(map(format_stage, arguments.stages.split(","))))
     return ["--new", f"--placement={placement_path}"]
 
 

@@ -1,10 +1,10 @@
 //! The inputs of one decision, indexed for the searches.
 
 use crate::{
-    ChainLayout, Hop, Inputs, PolicyState, Pool, PoolNode, Traffic, Workload, compute_stage_memory, cost::CostModel,
+    ChainLayout, Hop, Inputs, PolicyState, Pool, PoolNode, Traffic, Workload, compute_member_memory, cost::CostModel,
     get_shard_disk_bytes, get_usable_bytes, links::Links, objective::Horizon,
 };
-use layerpool_types::{Availability, Chain, ComputeSpeed, LinkEstimate, NodeId, ShardKey, ShardSet, Stage};
+use layerpool_types::{Availability, Chain, ComputeSpeed, LinkEstimate, NodeId, ShardKey, ShardSet, Share, Stage};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -200,20 +200,28 @@ impl<'a> Context<'a> {
 
     /// Builds a chain from consecutive layer ranges, merging neighbors on one node.
     pub fn build_layout(&self, slot_count: u32, ranges: impl Iterator<Item = (NodeId, Range<u32>)>) -> ChainLayout {
-        let mut merged: Vec<(NodeId, Range<u32>)> = Vec::new();
-        for (node, layers) in ranges {
+        self.build_group_layout(slot_count, ranges.map(|(node, layers)| (node, layers, Share::WHOLE)))
+    }
+
+    /// Like `build_layout`, for the members of consecutive groups.
+    pub fn build_group_layout(
+        &self,
+        slot_count: u32,
+        members: impl Iterator<Item = (NodeId, Range<u32>, Share)>,
+    ) -> ChainLayout {
+        let mut merged: Vec<(NodeId, Range<u32>, Share)> = Vec::new();
+        for (node, layers, share) in members {
             match merged.last_mut() {
-                Some((previous_node, previous_layers)) if *previous_node == node => previous_layers.end = layers.end,
-                _ => merged.push((node, layers)),
+                Some(previous) if previous.0 == node && previous.2.is_whole() && share.is_whole() => {
+                    previous.1.end = layers.end
+                }
+                _ => merged.push((node, layers, share)),
             }
         }
-        let build_stage = |(node, layers): (NodeId, Range<u32>)| {
-            Stage::new(
-                node,
-                layers.start,
-                layers.end - layers.start,
-                compute_stage_memory(&self.workload.profile, layers, slot_count, self.workload.context_tokens),
-            )
+        let build_stage = |(node, layers, share): (NodeId, Range<u32>, Share)| {
+            let Workload { profile, context_tokens, .. } = self.workload;
+            let memory = compute_member_memory(profile, layers.clone(), share, slot_count, *context_tokens);
+            Stage { share, ..Stage::new(node, layers.start, layers.end - layers.start, memory) }
         };
         let layout = ChainLayout { slot_count, stages: merged.into_iter().map(build_stage).collect() };
         self.add_prediction_layer(&layout).unwrap_or(layout)

@@ -1,7 +1,10 @@
 //! A placement that the user dictates.
 
-use crate::{ChainLayout, ForcedStage, PlacementError, context::Context, get_usable_bytes, sum_assigned_bytes};
-use layerpool_types::{NodeId, format_size};
+use crate::{
+    ChainLayout, ForcedStage, PlacementError, context::Context, get_usable_bytes, sum_assigned_bytes,
+    validation::check_group,
+};
+use layerpool_types::{NodeId, format_size, list_groups};
 
 /// Resolves the node names of `forced` and checks the chain against the budgets. Letter case matters only between nodes
 /// whose names differ in nothing else.
@@ -10,27 +13,31 @@ pub(crate) fn build_forced_layout(context: &Context, forced: &[ForcedStage]) -> 
 }
 
 fn resolve_layout(context: &Context, forced: &[ForcedStage]) -> Result<ChainLayout, String> {
-    let total_count: u64 = forced.iter().map(|stage| u64::from(stage.layer_count)).sum();
+    let total_count = ForcedStage::sum_layer_counts(forced);
     if total_count != context.layer_count as u64 {
         return Err(format!(
             "its layer counts add up to {total_count}, and the model has {} layers",
             context.layer_count
         ));
     }
-    let (mut ranges, mut layer) = (Vec::new(), 0);
-    for ForcedStage { node: name, layer_count, .. } in forced {
+    let (mut members, mut layer) = (Vec::new(), 0);
+    for ForcedStage { node: name, layer_count, share } in forced {
         let has_exact_match = context.pool.nodes.values().any(|node| node.name == *name);
         let is_match = |other: &str| other == name || (!has_exact_match && other.to_lowercase() == name.to_lowercase());
         let named = context.pool.nodes.iter().filter(|(_, node)| is_match(&node.name) && node.can_hold_layers());
         match named.map(|(&id, _)| id).collect::<Vec<NodeId>>()[..] {
             _ if *layer_count == 0 => return Err(format!("the stage on {name:?} has no layer")),
             [] => return Err(format!("no node named {name:?} is available")),
-            [id] => ranges.push((id, layer..layer + layer_count)),
+            [id] => members.push((id, layer..layer + layer_count, *share)),
             _ => return Err(format!("several nodes are named {name:?}")),
         }
-        layer += layer_count;
+        if share.is_last() {
+            layer += layer_count;
+        }
     }
-    Ok(context.build_layout(context.workload.session_count, ranges.into_iter()))
+    let layout = context.build_group_layout(context.workload.session_count, members.into_iter());
+    list_groups(&layout.stages).try_for_each(check_group).map_err(|error| error.to_string())?;
+    Ok(layout)
 }
 
 pub(crate) fn check_budgets(context: &Context, layout: ChainLayout) -> Result<ChainLayout, String> {

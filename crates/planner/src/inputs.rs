@@ -44,6 +44,11 @@ impl ForcedStage {
     pub fn new(node: String, layer_count: u32) -> Self {
         Self { node, layer_count, share: Share::WHOLE }
     }
+
+    /// Counts each group's layers once.
+    pub fn sum_layer_counts(stages: &[Self]) -> u64 {
+        stages.iter().filter(|stage| stage.share.is_first()).map(|stage| u64::from(stage.layer_count)).sum()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 
 use layerpool_types::{
     Chain, DRAFT_PAGE_COUNT, MAX_DOWNLOAD_COUNT, MAX_UPLOAD_COUNT, ModelProfile, NodeId, PAGE_TOKENS, ShardKey,
-    ShardProfile, ShardSet, Stage, StageMemory, WINDOW_BATCH_COUNT, count_max_sessions, count_pages,
+    ShardProfile, ShardSet, Share, Stage, StageMemory, WINDOW_BATCH_COUNT, count_max_sessions, count_pages,
     get_transfer_buffer_bytes,
 };
 use std::ops::Range;
@@ -40,6 +40,17 @@ pub fn compute_stage_memory(
         memory.scratch_bytes += compute_head_overhead_bytes(profile);
     }
     memory
+}
+
+/// The memory of a group's member. That of the whole layers bounds it.
+pub fn compute_member_memory(
+    profile: &ModelProfile,
+    layers: Range<u32>,
+    _share: Share,
+    slot_count: u32,
+    context_tokens: u32,
+) -> StageMemory {
+    compute_stage_memory(profile, layers, slot_count, context_tokens)
 }
 
 /// What the prediction layer adds to the memory of a last stage that starts at `first_layer`.

@@ -1,8 +1,8 @@
 //! Checks a chain against its model. The leader and each worker do so independently of the search that produced it.
 
-use crate::{Workload, compute_prediction_memory, compute_stage_memory};
-use layerpool_types::{Chain, ModelProfile, Stage, StageMemory};
-use std::ops::Range;
+use crate::{Workload, compute_member_memory, compute_prediction_memory};
+use layerpool_types::{Chain, ModelProfile, Share, Stage, StageMemory, list_groups};
+use std::{collections::BTreeSet, ops::Range};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ChainError {
@@ -12,6 +12,10 @@ pub enum ChainError {
     NoSlot,
     #[error("the chain has the layers {ranges:?}, expected each of the model's {layer_count} layers once")]
     Layers { ranges: Vec<Range<u32>>, layer_count: usize },
+    #[error("the group at layer {first_layer} has the shares {shares:?}, expected a partition of the whole")]
+    Shares { first_layer: u32, shares: Vec<Share> },
+    #[error("the group at layer {0} has two members on one node")]
+    Members(u32),
     #[error("stage {0} has a prediction layer, which only the last stage of a model with one can hold")]
     PredictionLayer(usize),
     #[error("stage {stage_index} is assigned {assigned:?}, expected {expected:?}")]
@@ -33,11 +37,13 @@ pub enum MemoryCheck {
 /// Requires that `chain` has every layer of `profile` once, with the memory for its context and slots.
 pub fn check_chain(profile: &ModelProfile, chain: &Chain, memory_check: MemoryCheck) -> Result<(), ChainError> {
     check_layers(profile, &chain.stages)?;
+    list_groups(&chain.stages).try_for_each(check_group)?;
     if chain.slot_count == 0 {
         return Err(ChainError::NoSlot);
     }
     for (stage_index, stage) in chain.stages.iter().enumerate() {
-        let mut expected = compute_stage_memory(profile, stage.get_layers(), chain.slot_count, chain.context_tokens);
+        let mut expected =
+            compute_member_memory(profile, stage.get_layers(), stage.share, chain.slot_count, chain.context_tokens);
         let layer_cache_bytes = expected.cache_bytes;
         if stage.has_prediction_layer {
             let added = compute_prediction_memory(profile, stage.first_layer, chain.slot_count, chain.context_tokens)
@@ -67,11 +73,21 @@ fn check_layers(profile: &ModelProfile, stages: &[Stage]) -> Result<(), ChainErr
     let append_stage = |end: u32, stage: &Stage| {
         end.checked_add(stage.layer_count).filter(|&next| stage.first_layer == end && (next > end || stages.len() == 1))
     };
-    if !stages.is_empty() && stages.iter().try_fold(0, append_stage).is_some_and(|end| end as usize == layer_count) {
+    let groups = list_groups(stages).map(|members| &members[0]);
+    if !stages.is_empty() && groups.clone().try_fold(0, append_stage).is_some_and(|end| end as usize == layer_count) {
         return Ok(());
     }
-    let ranges = stages.iter().map(|stage| stage.first_layer..stage.first_layer.saturating_add(stage.layer_count));
+    let ranges = groups.map(|stage| stage.first_layer..stage.first_layer.saturating_add(stage.layer_count));
     Err(ChainError::Layers { ranges: ranges.collect(), layer_count })
+}
+
+pub(crate) fn check_group(members: &[Stage]) -> Result<(), ChainError> {
+    let (first_layer, shares) = (members[0].first_layer, members.iter().map(|member| member.share));
+    if !Share::is_partition(shares.clone()) {
+        return Err(ChainError::Shares { first_layer, shares: shares.collect() });
+    }
+    let nodes = BTreeSet::from_iter(members.iter().map(|member| member.node));
+    (nodes.len() == members.len()).then_some(()).ok_or(ChainError::Members(first_layer))
 }
 
 impl Workload {

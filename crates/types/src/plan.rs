@@ -82,6 +82,11 @@ impl Stage {
     }
 }
 
+/// The members of each group of `stages`. A stage without a group is the only member of its own.
+pub fn list_groups(stages: &[Stage]) -> impl Iterator<Item = &[Stage]> + Clone {
+    stages.chunk_by(|left, right| (left.first_layer, left.layer_count) == (right.first_layer, right.layer_count))
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ChainId {
     pub epoch: u64,

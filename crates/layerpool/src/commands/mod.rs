@@ -12,6 +12,7 @@ mod model;
 pub mod node_output;
 mod options;
 mod pairing;
+mod placement_file;
 mod plan;
 mod progress;
 mod reference;

@@ -20,7 +20,6 @@ use clap::{ArgAction, builder::BoolishValueParser};
 use layerpool_control::Revision;
 use layerpool_engine::Isa;
 use layerpool_hub::ModelSource;
-use layerpool_planner::ForcedStage;
 use layerpool_transport::{ClusterCredentials, JoinCode, Transport, WIRE_VERSION};
 use layerpool_types::{format_size, parse_budget};
 use std::{
@@ -51,7 +50,7 @@ pub struct UpOptions {
     /// The tokens that each chat may hold [default: the smaller of 32768 and the model's limit]
     #[arg(long, value_name = "TOKENS", requires = "model", value_parser = parse_token_count)]
     context: Option<u32>,
-    /// A TOML file of [[stage]] tables with node and layer_count, which replaces the planner's choice
+    /// A TOML file of [[stage]] tables with layer_count and node, or nodes and shares, which replaces the planner's choice
     #[arg(long, value_name = "FILE", requires = "model")]
     placement: Option<PathBuf>,
     /// Create a cluster even if another one is on the LAN
@@ -104,12 +103,6 @@ struct NodeOptions {
     compute: ComputeOptions,
     #[command(flatten)]
     data_directory: DataDirectoryOption,
-}
-
-#[derive(serde::Deserialize)]
-#[serde(deny_unknown_fields)]
-struct PlacementFile {
-    stage: Vec<ForcedStage>,
 }
 
 pub fn run_up(mut options: UpOptions) -> anyhow::Result<()> {
@@ -309,9 +302,8 @@ impl UpOptions {
 
     fn build_model_request(&self) -> anyhow::Result<Option<ModelRequest>> {
         let Some(source) = &self.model else { return Ok(None) };
-        let read_placement = |path: &PathBuf| {
-            read_option_file("--placement", path, |text| toml::from_str(text).map(|file: PlacementFile| file.stage))
-        };
+        let read_placement =
+            |path: &PathBuf| read_option_file("--placement", path, super::placement_file::parse_placement);
         let forced_placement = self.placement.as_ref().map(read_placement).transpose()?;
         let options = ModelOptions {
             session_count: self.sessions,

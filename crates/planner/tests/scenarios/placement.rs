@@ -213,6 +213,33 @@ fn a_forced_placement_is_followed_within_the_budgets() {
 }
 
 #[test]
+fn a_forced_group_needs_distinct_nodes_and_shares_that_partition_its_layers() {
+    let mut simulation = build_simulation(&["node 2 30 50 CABLE"]);
+    let mut force_group = |members: [(&str, u16, u16); 2]| {
+        let stages = members.map(|(node, start, end)| ForcedStage {
+            node: node.into(),
+            layer_count: 96,
+            share: Share { start, end },
+        });
+        simulation.workload.forced_placement = Some(stages.into());
+        simulation.run_seconds(3);
+        (simulation.error.as_ref().map_or(String::new(), ToString::to_string), simulation.list_used_names().join(" "))
+    };
+    const END: u16 = Share::UNIT_COUNT;
+    assert!(force_group([("node-0", 0, 9000), ("Node-0", 9000, END)]).0.contains("two members on one node"));
+    assert!(force_group([("node-0", 0, 9000), ("node-1", 9001, END)]).0.contains("expected a partition"));
+    assert_eq!(force_group([("node-0", 0, 9000), ("node-1", 9000, END)]), (String::new(), "node-0 node-1".to_owned()));
+
+    let (chain, profile) = (&simulation.chains[0].chain, &simulation.workload.profile);
+    assert_eq!(check_chain(profile, chain, MemoryCheck::Exact), Ok(()));
+    for stage_index in 0..2 {
+        let mut incomplete = chain.clone();
+        incomplete.stages.remove(stage_index);
+        assert!(matches!(check_chain(profile, &incomplete, MemoryCheck::LayersOnly), Err(ChainError::Shares { .. })));
+    }
+}
+
+#[test]
 fn a_model_that_does_not_fit_leaves_the_old_one_serving() {
     let mut simulation = Simulation::with_studio("moe");
     simulation.run_until_active();

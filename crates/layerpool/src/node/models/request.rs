@@ -95,8 +95,7 @@ impl ModelOptions {
         inherited: Option<&Workload>,
     ) -> anyhow::Result<Workload> {
         if let Some(stages) = &self.forced_placement {
-            let (layer_count, expected_count) =
-                (stages.iter().map(|stage| u64::from(stage.layer_count)).sum::<u64>(), profile.layers.len());
+            let (layer_count, expected_count) = (ForcedStage::sum_layer_counts(stages), profile.layers.len());
             ensure!(
                 layer_count == expected_count as u64,
                 "--placement has {layer_count} layers and the model has {expected_count}"
