@@ -38,6 +38,8 @@ fn generate_tokens(model: &ModelFile) -> Vec<SampledToken> {
 #[test]
 fn widened_and_deepened_model_has_equal_log_probabilities_at_a_multiple_of_the_cost() {
     for spec in ["granitemoe", "llama"].map(SyntheticSpec::build_small) {
+        // Matrices of fewer than 512 columns have narrower terms than their widened copies.
+        let spec = SyntheticSpec { head_count: 8, feed_forward_size: 512, ..spec };
         let (original, widened) = (spec.open_model().unwrap(), open_widened(&spec, &OPTIONS).0);
         assert_eq!(generate_tokens(&widened), generate_tokens(&original), "{}", spec.name);
         let [layers, wide_layers] = [original, widened].map(|model| build_profile(model.get_header()).unwrap().layers);
