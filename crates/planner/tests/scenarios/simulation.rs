@@ -228,9 +228,18 @@ impl Simulation {
         let Workload { profile, context_tokens, .. } = &self.workload;
         let mut used = BTreeSet::new();
         for CurrentChain { chain, .. } in &self.chains {
-            assert!(chain.stages.iter().flat_map(Stage::get_layers).eq(0..profile.layers.len() as u32));
+            assert!(
+                list_groups(&chain.stages)
+                    .flat_map(|members| members[0].get_layers())
+                    .eq(0..profile.layers.len() as u32)
+            );
+            assert!(
+                list_groups(&chain.stages)
+                    .all(|members| Share::is_partition(members.iter().map(|member| member.share)))
+            );
             for stage in &chain.stages {
-                let mut expected = compute_stage_memory(profile, stage.get_layers(), chain.slot_count, *context_tokens);
+                let mut expected =
+                    compute_member_memory(profile, stage.get_layers(), stage.share, chain.slot_count, *context_tokens);
                 if stage.has_prediction_layer {
                     let added =
                         compute_prediction_memory(profile, stage.first_layer, chain.slot_count, *context_tokens)
