@@ -63,6 +63,7 @@ pub async fn get_metrics(
         ("dropped_work_nanoseconds", "The part in dropped speculative works", pipeline.dropped_work_nanoseconds),
         ("decode_tokens", "Tokens decoded by chains whose first stage is this node", pipeline.decode_token_count),
         ("decode_compute_nanoseconds", "Their time in layers", pipeline.decode_compute_nanoseconds),
+        ("decode_exchange_nanoseconds", "Their time in the exchanges of groups", pipeline.decode_exchange_nanoseconds),
         ("decode_queue_nanoseconds", "Their time in queues", pipeline.decode_queue_nanoseconds),
         ("decode_wake_nanoseconds", "Their time in thread wake-ups", pipeline.decode_wake_nanoseconds),
         ("decode_wire_nanoseconds", "Their time on the network", pipeline.decode_wire_nanoseconds),

@@ -1,8 +1,12 @@
-//! Runs one stage's work, at most one layer at a time, so that decode rows never wait for a whole prompt chunk.
+//! Runs one stage's work, at most one layer or block at a time, so that decode rows never wait for a whole prompt chunk.
 
 pub mod compute;
 pub mod encoder_queue;
+pub mod exchange;
 mod flush;
+mod group;
+mod group_selection;
+mod passes;
 mod prediction;
 mod queue;
 mod sampling;
@@ -24,8 +28,9 @@ pub use selection::{Batch, BatchLimits, RowCapacity, Step};
 pub use speculative_time::SpeculativeTimes;
 
 use crate::ring::frame::{Audit, Fence, Frame, MemberMessage, SessionSetup, Verdict, Work};
-use layerpool_engine::{ComputePool, EngineError, OwnedSegment, Segment, StageModel};
-use layerpool_types::Chain;
+use group::Group;
+use layerpool_engine::{ComputePool, EngineError, StageModel};
+use layerpool_types::{Chain, Stage};
 use parking_lot::Mutex;
 use prediction::{DraftHistory, SessionPredictor};
 use sampling::SessionSampler;
@@ -35,9 +40,6 @@ use std::{
     sync::Arc,
     time::{Duration, Instant},
 };
-
-/// The compute thread looks for new work at this interval while it runs background tasks.
-const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_micros(50);
 
 /// A stage's memory, which the compute thread frees when the stage stops.
 pub struct StageResources {
@@ -67,7 +69,6 @@ pub enum ExecutorCommand {
     /// `Frame::Flush` for a slot.
     Flush(u32),
     /// From the member of this stage's group at `stage_index` of the chain.
-    #[allow(dead_code)]
     Receive {
         stage_index: usize,
         message: MemberMessage,
@@ -85,8 +86,7 @@ pub trait ExecutorContext: Send + Sync {
     /// To the next stage.
     fn send_frame(&self, frame: Frame);
     /// To the member of this stage's group at `stage_index` of the chain.
-    #[allow(dead_code)]
-    fn send_to_member(&self, _stage_index: usize, _message: MemberMessage) {}
+    fn send_to_member(&self, stage_index: usize, message: MemberMessage);
     /// `work` has passed all layers of the stage.
     fn store_work(&self, model: &mut StageModel, fence: Fence, work: &Work);
     fn report_violation(&self, fence: Fence, reason: String);
@@ -105,6 +105,8 @@ enum Violation {
     WrongSize { row_count: u32, value_count: usize },
     #[error(transparent)]
     Engine(#[from] EngineError),
+    #[error(transparent)]
+    Exchange(#[from] exchange::ExchangeError),
 }
 
 #[derive(Default)]
@@ -120,11 +122,14 @@ struct Slot {
 pub struct Executor {
     resources: StageResources,
     chain: Arc<Chain>,
+    stage_index: usize,
     layers: Range<u32>,
     batch_limits: BatchLimits,
     fence: Option<Fence>,
     slots: Vec<Slot>,
     queue: JobQueue,
+    /// `None` outside a group, and before the first reset.
+    group: Option<Group>,
     pub speed_meter: Arc<Mutex<SpeedMeter>>,
     draft_history: DraftHistory,
     context: Arc<dyn ExecutorContext>,
@@ -138,20 +143,21 @@ impl Executor {
         batch_limits: BatchLimits,
         context: Arc<dyn ExecutorContext>,
     ) -> Self {
+        let (layers, share) = (chain.stages[stage_index].get_layers(), chain.stages[stage_index].share);
+        let queue = JobQueue::new(layers.clone(), batch_limits, chain.get_max_session_count(), context.get_time());
+        let queue = if share.is_whole() { queue } else { queue.with_group() };
+        let pass_fraction = share.get_fraction() * layers.len() as f64 / queue.locate_passes().len() as f64;
         Self {
             resources,
-            layers: chain.stages[stage_index].get_layers(),
-            queue: JobQueue::new(
-                chain.stages[stage_index].get_layers(),
-                batch_limits,
-                chain.get_max_session_count(),
-                context.get_time(),
-            ),
+            layers,
+            queue,
+            group: None,
             chain,
+            stage_index,
             batch_limits,
             fence: None,
             slots: Vec::new(),
-            speed_meter: Arc::default(),
+            speed_meter: Arc::new(Mutex::new(SpeedMeter::new(pass_fraction))),
             draft_history: DraftHistory::new(context.get_time()),
             context,
         }
@@ -161,13 +167,21 @@ impl Executor {
     pub fn reset_sessions(&mut self, pool: &mut ComputePool, fence: Option<Fence>) {
         self.fence = fence;
         self.queue.clear_jobs();
+        self.group = Group::new(&self.chain, self.stage_index, self.queue.locate_passes().start);
         self.speed_meter.lock().discard_unfinished();
         self.resources.model.discard_background_layers(pool);
         self.slots = (0..self.chain.get_max_session_count()).map(|_| Slot::default()).collect();
     }
 
     pub fn has_work(&self) -> bool {
-        self.queue.has_jobs() || self.list_idle_drafts().next().is_some()
+        self.queue.has_runnable_jobs()
+            || self.group.as_ref().is_some_and(Group::has_payloads)
+            || (self.list_idle_drafts().next().is_some() && !self.has_accepted_job())
+    }
+
+    /// Whether a job waits for the other members of the group.
+    pub fn has_exchanges(&self) -> bool {
+        self.queue.has_exchanges()
     }
 
     /// The time of one decode row in all layers of the stage.
@@ -194,10 +208,13 @@ impl Executor {
             ExecutorCommand::Audit(fence, audit) => self.forward_audit(fence, audit),
             ExecutorCommand::ApplyVerdict(verdict) => {
                 self.queue.apply_verdict(verdict, self.context.get_time());
+                self.synchronize_exchanges((verdict.slot, verdict.next_id));
                 self.context.record_speculative_times(self.queue.take_speculative_times());
             }
             ExecutorCommand::Flush(slot) => self.start_flush(slot),
-            ExecutorCommand::Receive { .. } => {}
+            ExecutorCommand::Receive { stage_index, message, received_at } => {
+                self.receive_message(stage_index, message, received_at)
+            }
         }
     }
 
@@ -206,8 +223,7 @@ impl Executor {
     pub fn run_step(&mut self, pool: &mut ComputePool, other_stage_time: Duration) {
         if self.has_work() {
             let started_at = self.context.get_time();
-            self.advance_jobs(pool, started_at, other_stage_time)
-                .unwrap_or_else(|error| self.report_violation(pool, &error));
+            self.advance_jobs(pool, other_stage_time).unwrap_or_else(|error| self.report_violation(pool, &error));
             self.context.record_busy_time(self.measure_time_since(started_at));
         }
     }
@@ -216,12 +232,25 @@ impl Executor {
         &mut self.resources.model
     }
 
+    fn get_stage(&self) -> &Stage {
+        &self.chain.stages[self.stage_index]
+    }
+
+    fn is_last_stage(&self) -> bool {
+        self.stage_index + 1 == self.chain.stages.len()
+    }
+
     fn measure_time_since(&self, start_time: Instant) -> Duration {
         self.context.get_time() - start_time
     }
 
-    fn forward_audit(&self, fence: Fence, mut audit: Audit) {
-        let jobs = self.queue.slots.get(audit.slot as usize).into_iter().flatten();
+    fn forward_audit(&mut self, fence: Fence, mut audit: Audit) {
+        if self.group.is_some() {
+            self.queue.record_audit(self.context.get_time());
+        }
+        // The other members of a group would wait forever for a work that was lost on its way to the last.
+        let jobs = self.queue.slots.get(audit.slot as usize).filter(|_| self.get_stage().share.is_last());
+        let jobs = jobs.into_iter().flatten();
         audit.is_found |= jobs.map(|job| job.work.get_end_position()).any(|position| position == audit.end_position);
         let sampler = self.slots.get(audit.slot as usize).and_then(|slot| slot.sampler.as_ref());
         audit.is_found |= sampler.is_some_and(SessionSampler::has_unfinished_work);
@@ -240,6 +269,7 @@ impl Executor {
         if work.next_layer != self.layers.start {
             return Err(Violation::WrongLayer { next_layer: work.next_layer, layers: self.layers.clone() });
         }
+        let (is_last, is_first) = (self.is_last_stage(), matches!(input, WorkInput::Tokens(_)));
         let out_of_order = || Violation::OutOfOrder { slot: work.slot, start_position: work.start_position };
         let slot = self.slots.get_mut(work.slot as usize).ok_or_else(out_of_order)?;
         match &work.session_setup {
@@ -250,7 +280,6 @@ impl Executor {
                     self.resources.model.get_grammar_compiler(),
                     Box::new(move |completion| context.send_frame(Frame::Completion(fence, completion))),
                 )?;
-                let is_last = self.layers.end == self.chain.get_layer_count();
                 let predictor =
                     (is_last && work.prediction.is_some()).then(|| SessionPredictor::new(session_setup).into());
                 *slot = Slot { sampler: Some(sampler), predictor, ..Slot::default() };
@@ -291,126 +320,13 @@ impl Executor {
         {
             return Err(Violation::WrongSize { row_count: work.row_count, value_count: activations.len() });
         }
+        // The protocols of the later members pass the work on, without their compute threads.
+        if let Some(fence) = self.fence.filter(|_| is_first && self.group.is_some()) {
+            self.context.send_frame(Frame::Work(fence, work.clone(), activations.clone()));
+        }
+        let key = (work.slot, work.id);
         self.queue.push_job(Job::new(work, activations, received_at, wake_time));
-        Ok(())
-    }
-
-    fn advance_jobs(
-        &mut self,
-        pool: &mut ComputePool,
-        started_at: Instant,
-        other_stage_time: Duration,
-    ) -> Result<(), Violation> {
-        let model = &mut self.resources.model;
-        if let Some(segments) = model.poll_background_layer() {
-            let batch = self.queue.background_batches.pop().expect("each background layer has a batch");
-            for ((slot, job_count), segment) in batch.list_segments().zip(segments?) {
-                segments::split_rows(&mut self.queue.slots[slot], job_count, segment.activations);
-            }
-            self.record_layer(&batch, true);
-            self.finish_layer(pool, &batch)?;
-            self.finish_flushes();
-            return Ok(());
-        }
-        if self.run_idle_drafts(pool, started_at) {
-            return Ok(());
-        }
-        let model = &mut self.resources.model;
-        let capacity = RowCapacity {
-            foreground_rows: model.get_max_batch_rows() as u32,
-            background_rows: model.get_max_background_rows(pool) as u32,
-        };
-        match self.queue.select_step(capacity) {
-            Some(Step::RunBatch(batch)) => self.run_batch(pool, &batch, started_at)?,
-            Some(Step::StartBackground(batch)) => {
-                let segments = batch.list_segments().map(|(slot, job_count)| {
-                    let (activations, start_position, state) =
-                        segments::join_rows(&mut self.queue.slots[slot], job_count);
-                    OwnedSegment {
-                        activations,
-                        start_position,
-                        page_table: self.slots[slot].page_table.clone(),
-                        state,
-                        sums: Default::default(),
-                    }
-                });
-                model.start_background_layer(pool, batch.layer, segments.collect())?;
-            }
-            Some(Step::ContinueBackground) => {
-                self.context.run_background_tasks(pool, BACKGROUND_POLL_INTERVAL.max(other_stage_time));
-                self.speed_meter.lock().record_time(self.measure_time_since(started_at));
-                self.queue.record_prompt_time(self.measure_time_since(started_at).as_secs_f32());
-            }
-            None => {}
-        }
-        Ok(())
-    }
-
-    fn run_batch(&mut self, pool: &mut ComputePool, batch: &Batch, started_at: Instant) -> Result<(), Violation> {
-        pool.reserve_threads(self.queue.get_foreground_thread_count());
-        let join_rows = |(slot, job_count)| segments::join_rows(&mut self.queue.slots[slot], job_count);
-        let mut rows = Vec::from_iter(batch.list_segments().map(join_rows));
-        let mut segments = Vec::from_iter(batch.list_segments().zip(&mut rows).map(|((slot, _), rows)| {
-            let (activations, start_position, state) = rows;
-            let page_table = &self.slots[slot].page_table;
-            Segment { activations, start_position: *start_position, page_table, state: std::mem::take(state) }
-        }));
-        self.resources.model.run_layers(pool, batch.layer..batch.layer + 1, &mut segments)?;
-        for ((slot, job_count), (activations, ..)) in batch.list_segments().zip(rows) {
-            segments::split_rows(&mut self.queue.slots[slot], job_count, activations);
-        }
-        let elapsed = self.measure_time_since(started_at);
-        self.queue.record_batch_time(batch, elapsed);
-        self.speed_meter.lock().record_time(elapsed);
-        self.record_layer(batch, self.queue.background_batches.is_empty());
-        self.finish_layer(pool, batch)
-    }
-
-    fn record_layer(&self, batch: &Batch, is_last: bool) {
-        self.speed_meter.lock().record_layer(batch.layer, self.queue.list_positions(batch), is_last);
-    }
-
-    fn finish_layer(&mut self, pool: &mut ComputePool, batch: &Batch) -> Result<(), Violation> {
-        let mut jobs = self.queue.finish_layer(batch);
-        let fence = self.fence.expect("jobs exist only under a fence");
-        jobs.iter_mut().for_each(|job| self.store_prediction_rows(pool, job));
-        jobs.iter().for_each(|job| self.context.store_work(&mut self.resources.model, fence, &job.work));
-        if batch.layer + 1 == self.chain.get_layer_count() {
-            return self.complete_jobs(pool, jobs);
-        }
-        for mut job in jobs {
-            self.queue.record_timing(&mut job, Duration::ZERO, self.context.get_time());
-            self.context.send_frame(Frame::Work(fence, job.work, job.activations));
-        }
-        Ok(())
-    }
-
-    fn complete_jobs(&mut self, pool: &mut ComputePool, jobs: Vec<Job>) -> Result<(), Violation> {
-        let started_at = self.context.get_time();
-        let row_width = self.resources.model.get_row_width();
-        let (mut row_origins, mut rows) = (Vec::new(), Vec::new());
-        for Job { work, activations, .. } in &jobs {
-            rows.extend(activations.chunks(row_width).skip(work.row_count as usize - work.count_sampled_rows()));
-            row_origins.extend((0..work.count_sampled_rows()).map(|row_index| (work, row_index)));
-        }
-        pool.reserve_threads(self.queue.get_foreground_thread_count());
-        self.resources.model.compute_logits(pool, &rows, |index, logits| {
-            let (work, row_index) = row_origins[index];
-            let Slot { sampler, predictor, .. } = &mut self.slots[work.slot as usize];
-            sampler.iter_mut().for_each(|sampler| sampler.sample_row(work, row_index, logits));
-            if let Some(predictor) = predictor {
-                predictor.sample_row(work, row_index, logits, &mut self.draft_history);
-            }
-        })?;
-        let head_time = self.measure_time_since(started_at);
-        self.start_drafts(pool, &jobs);
-        for mut job in jobs {
-            self.queue.record_timing(&mut job, head_time, self.context.get_time());
-            let Slot { sampler: Some(sampler), predictor, .. } = &mut self.slots[job.work.slot as usize] else {
-                continue;
-            };
-            sampler.complete_work(&job.work, predictor.as_mut().and_then(|predictor| predictor.take_new_drafts()));
-        }
+        self.synchronize_exchanges(key);
         Ok(())
     }
 }

@@ -31,6 +31,7 @@ pub mod scheduling {
         DraftCommand,
         scheduler::{DraftScheduler, DraftStep},
     };
+    pub use crate::executor::exchange::{ExchangeEvent, Exchanges, Route as ExchangeRoute, RowSums, WorkKey};
     pub use crate::executor::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step};
     pub use crate::ring::frame::{Completion, Verdict, Work};
     pub use crate::scheduler::{Draft, DraftRun, Output, RequestId, Scheduler, SchedulerConfig};

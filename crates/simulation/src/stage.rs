@@ -297,7 +297,7 @@ impl<'a> SimulatedStage<'a> {
     }
 
     fn finish_layer(&mut self, batch: &Batch, now: Instant) {
-        let jobs = self.queue.finish_layer(batch);
+        let jobs = self.queue.finish_layer(batch, now);
         let sampled_row_count = jobs.iter().map(|job| job.work.count_sampled_rows()).sum();
         if batch.layer as usize + 1 == self.profile.layers.len() && sampled_row_count > 0 {
             let pass = self.create_pass(self.machine.compute_head_cost(self.profile, sampled_row_count));

@@ -16,6 +16,8 @@ pub struct PipelineCounters {
     pub dropped_work_nanoseconds: u64,
     pub decode_token_count: u64,
     pub decode_compute_nanoseconds: u64,
+    /// Waiting for the other members of a group.
+    pub decode_exchange_nanoseconds: u64,
     pub decode_queue_nanoseconds: u64,
     pub decode_wake_nanoseconds: u64,
     /// The rest of each round trip: encryption, system calls and links.

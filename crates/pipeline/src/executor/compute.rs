@@ -130,6 +130,10 @@ fn run_commands(mut pool: ComputePool, commands: &mpsc::Receiver<Command>, stall
         if is_idle {
             stall_detector.clear_step();
             let may_spin = executors.values().all(|executor| executor.get_solo_time() < MAX_SPINNING_STAGE_TIME);
+            // The other members answer within about the time of a block, and each wake-up would delay them all.
+            if executors.values().any(|executor| executor.has_exchanges()) && !throttle.is_limiting() {
+                pool.set_spin_duration(BUSY_SPIN_DURATION);
+            }
             let Some(command) = wait_for_command(&mut pool, commands, may_spin) else { return };
             first_command = Some(command);
         }
@@ -192,7 +196,9 @@ fn wait_for_command(pool: &mut ComputePool, commands: &mpsc::Receiver<Command>, 
             | Command::AccessPages(..)
             | Command::Draft(_)
     ) && started_at.elapsed() < BUSY_SPIN_DURATION;
-    pool.set_spin_duration(if expects_work && may_spin { BUSY_SPIN_DURATION } else { DEFAULT_SPIN_DURATION });
+    let is_exchange = matches!(command, Command::Execute(_, ExecutorCommand::Receive { .. }));
+    let keeps_spinning = is_exchange || (expects_work && may_spin);
+    pool.set_spin_duration(if keeps_spinning { BUSY_SPIN_DURATION } else { DEFAULT_SPIN_DURATION });
     pool.wake_workers();
     Some(command)
 }

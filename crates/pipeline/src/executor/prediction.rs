@@ -204,17 +204,20 @@ impl Executor {
         predictors.filter(|(predictor, _)| predictor.needs_idle_draft(&self.draft_history)).map(|(_, index)| index)
     }
 
+    /// Whether the first job of a slot has decode rows that continue this stage's samples.
+    pub(super) fn has_accepted_job(&self) -> bool {
+        self.queue.slots.iter().filter_map(|jobs| jobs.front()).any(|Job { work, .. }| {
+            let predictor = self.slots[work.slot as usize].predictor.as_ref();
+            work.is_decode() && Row::new(work, 0).is_accepted(predictor.and_then(|predictor| predictor.latest_sample))
+        })
+    }
+
     /// Returns whether it has taken this step. It precedes the jobs that this stage's samples have rejected.
     pub(super) fn run_idle_drafts(&mut self, pool: &mut ComputePool, now: Instant) -> bool {
         let slots = Vec::from_iter(self.list_idle_drafts());
         let Some(fence) = self.fence.filter(|_| !slots.is_empty()) else { return false };
-        let mut works = self.queue.slots.iter().filter_map(|jobs| Some(&jobs.front()?.work));
-        let has_prompt = works.clone().any(|work| !work.is_decode());
-        let is_accepted = |work: &Work| {
-            let predictor = self.slots[work.slot as usize].predictor.as_ref();
-            work.is_decode() && Row::new(work, 0).is_accepted(predictor.and_then(|predictor| predictor.latest_sample))
-        };
-        if works.any(is_accepted) || (has_prompt && now < self.draft_history.prompt_deadline) {
+        let has_prompt = self.queue.list_front_jobs().any(|(_, job)| !job.work.is_decode());
+        if self.has_accepted_job() || (has_prompt && now < self.draft_history.prompt_deadline) {
             return false;
         }
         self.advance_runs(pool, &slots);

@@ -1,6 +1,8 @@
 //! A stage's jobs and the time that they have taken. Performs no I/O and reads no clock.
 
 use super::{
+    exchange::WorkKey,
+    group_selection::{BLOCK_COUNT, GroupState},
     selection::{Batch, BatchLimits},
     speculative_time::{SpeculativeTimeTable, SpeculativeTimes},
     thread_share::ThreadShare,
@@ -16,15 +18,33 @@ use std::{
 /// A step that takes this long is charged to the prompts in full, however short the recent ones were.
 const MIN_PROMPT_CHARGE_LIMIT_SECONDS: f32 = 0.1;
 
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum JobState {
+    Ready,
+    InBackground,
+    /// It has passed a block on this member of a group, and waits for the others.
+    Exchanging {
+        start_time: Instant,
+    },
+}
+
 pub struct Job {
     pub work: Work,
     /// Empty while the job runs in the background.
     pub activations: Vec<f32>,
+    pub(super) state: JobState,
+    /// The block of `work.next_layer` that it enters next. Zero outside a group.
+    pub(super) block_index: u32,
+    /// Another member of the group has computed that block.
+    pub(super) is_awaited: bool,
+    /// See `JobQueue::update_holds`.
+    pub(super) is_held: bool,
     received_at: Instant,
     /// Since when it is known to be needed. `None` for a speculative decode job, until a verdict accepts it.
     pub(super) needed_since: Option<Instant>,
     /// Of this stage alone.
-    compute_time: Duration,
+    pub(super) compute_time: Duration,
+    pub(super) exchange_time: Duration,
     wake_time: Duration,
     /// Batches that ran other prompts' rows and not this job, since it became its slot's front job.
     pub(super) overtaking_batch_count: u32,
@@ -36,16 +56,31 @@ impl Job {
         Self {
             work,
             activations,
+            state: JobState::Ready,
+            block_index: 0,
+            is_awaited: false,
+            is_held: false,
             received_at,
             needed_since,
             compute_time: Duration::ZERO,
+            exchange_time: Duration::ZERO,
             wake_time,
             overtaking_batch_count: 0,
         }
     }
+
+    pub fn get_key(&self) -> WorkKey {
+        (self.work.slot, self.work.id)
+    }
+
+    pub fn is_exchanging(&self) -> bool {
+        matches!(self.state, JobState::Exchanging { .. })
+    }
 }
 
 /// Call `select_step`, run the step, record its time, and call `finish_layer` for each batch that has passed a layer.
+///
+/// A pass is what one batch runs: a layer, or in a group one block of it.
 pub struct JobQueue {
     pub(super) layers: Range<u32>,
     pub(super) limits: BatchLimits,
@@ -59,8 +94,11 @@ pub struct JobQueue {
     pub(super) prompt_credit_seconds: f32,
     /// A decaying maximum of the time that one step was charged.
     largest_prompt_seconds: f32,
-    /// A moving average of one layer's time for one decode row.
-    solo_layer_seconds: f32,
+    /// A moving average of the time of one pass for one decode row.
+    pub(super) solo_pass_seconds: f32,
+    /// One decode row's time in the latest block that did not end a layer.
+    first_block_seconds: f32,
+    pub(super) group: Option<GroupState>,
     pub(super) utilization: Utilization,
     thread_share: ThreadShare,
     speculative_times: SpeculativeTimeTable,
@@ -76,7 +114,9 @@ impl JobQueue {
             background_batches: Vec::new(),
             prompt_credit_seconds: 0.0,
             largest_prompt_seconds: 0.0,
-            solo_layer_seconds: 0.0,
+            solo_pass_seconds: 0.0,
+            first_block_seconds: 0.0,
+            group: None,
             utilization: Utilization::new(now),
             speculative_times: SpeculativeTimeTable::default(),
             thread_share: ThreadShare::new(limits.thread_count),
@@ -88,6 +128,7 @@ impl JobQueue {
         self.verdicts.fill(Verdict::default());
         self.background_batches.clear();
         self.speculative_times.unresolved.clear();
+        self.update_holds();
     }
 
     /// The jobs of one slot must come in the order of their ids.
@@ -104,11 +145,52 @@ impl JobQueue {
         let Some(latest) = self.verdicts.get_mut(slot) else { return };
         *latest = std::cmp::max_by_key(*latest, verdict, |verdict| verdict.next_id);
         self.speculative_times.apply_verdict(Verdict { slot: verdict.slot, ..*latest });
-        let mut running_indexes = 0..self.background_batches.iter().map(|batch| batch.count_jobs(slot)).sum::<usize>();
         self.slots[slot].retain_mut(|job| {
             job.needed_since = job.needed_since.or((job.work.id == latest.next_id).then_some(now));
-            running_indexes.next().is_some() || job.work.id >= latest.next_id
+            job.state == JobState::InBackground || job.work.id >= latest.next_id
         });
+        self.update_holds();
+    }
+
+    /// The works of `slot` before this one are complete or dropped.
+    pub fn get_first_needed_id(&self, slot: u32) -> WorkId {
+        self.verdicts.get(slot as usize).map_or_else(WorkId::default, |verdict| verdict.next_id)
+    }
+
+    fn count_blocks(&self) -> u32 {
+        if self.group.is_some() { BLOCK_COUNT } else { 1 }
+    }
+
+    pub fn locate_passes(&self) -> Range<u32> {
+        self.layers.start * self.count_blocks()..self.layers.end * self.count_blocks()
+    }
+
+    /// The first pass that `job` has not run.
+    pub(super) fn get_pass_index(&self, job: &Job) -> u32 {
+        job.work.next_layer * self.count_blocks() + job.block_index
+    }
+
+    pub(super) fn create_batch(&self, pass_index: u32, slots: Vec<usize>) -> Batch {
+        Batch { layer: pass_index / self.count_blocks(), block_index: pass_index % self.count_blocks(), slots }
+    }
+
+    pub fn is_end_of_layer(&self, batch: &Batch) -> bool {
+        batch.block_index + 1 == self.count_blocks()
+    }
+
+    /// Each slot of `batch` once, with the indexes of its jobs there. Those start at zero, unless earlier jobs of the
+    /// slot are further ahead in a group.
+    pub fn list_segments(&self, batch: &Batch) -> impl Iterator<Item = (usize, Range<usize>)> {
+        let is_in_batch = |job: &Job| (job.work.next_layer, job.block_index) == (batch.layer, batch.block_index);
+        batch.list_segments().map(move |(slot, job_count)| {
+            let start = self.slots[slot].iter().position(is_in_batch).expect("the slot has a job of the batch");
+            (slot, start..start + job_count)
+        })
+    }
+
+    /// The slot of each job of `batch`, and its index there.
+    pub fn locate_jobs(&self, batch: &Batch) -> Vec<(usize, usize)> {
+        self.list_segments(batch).flat_map(|(slot, indexes)| indexes.map(move |index| (slot, index))).collect()
     }
 
     /// The probability that the first row of `job` is accepted, given the verdicts so far.
@@ -124,8 +206,8 @@ impl JobQueue {
 
     /// The positions of each session's rows in `batch`.
     pub fn list_positions(&self, batch: &Batch) -> impl Iterator<Item = Range<u32>> {
-        batch.list_segments().map(|(slot, job_count)| {
-            self.slots[slot][0].work.start_position..self.slots[slot][job_count - 1].work.get_end_position()
+        self.list_segments(batch).map(|(slot, Range { start, end })| {
+            self.slots[slot][start].work.start_position..self.slots[slot][end - 1].work.get_end_position()
         })
     }
 
@@ -133,8 +215,9 @@ impl JobQueue {
         self.list_positions(batch).map(|positions| positions.len() as u32).sum()
     }
 
-    pub fn has_jobs(&self) -> bool {
-        self.slots.iter().any(|jobs| !jobs.is_empty())
+    /// Without the jobs that wait for the other members of a group.
+    pub fn has_runnable_jobs(&self) -> bool {
+        !self.background_batches.is_empty() || self.list_front_jobs().next().is_some()
     }
 
     /// The threads for the next foreground batch. The others continue the background batch.
@@ -150,7 +233,7 @@ impl JobQueue {
     pub fn record_batch_time(&mut self, batch: &Batch, elapsed: Duration) {
         let background_share = 1.0 - self.get_foreground_thread_count() as f32 / self.limits.thread_count as f32;
         let (mut decode_policy, mut decode_row_count) = (None, 0);
-        for (slot, index) in batch.list_jobs() {
+        for (slot, index) in self.locate_jobs(batch) {
             let job = &mut self.slots[slot][index];
             job.compute_time += elapsed;
             if job.work.is_decode() && job.work.is_speculative() {
@@ -165,14 +248,17 @@ impl JobQueue {
             }
         }
         let time_factor = decode_policy.map_or(0.0, |policy| policy.get_time_factor(decode_row_count));
-        let decode_seconds = self.solo_layer_seconds * time_factor;
+        let decode_seconds = self.solo_pass_seconds * time_factor;
         if self.has_prompt_rows(batch) {
             self.record_prompt_time(elapsed.as_secs_f32() - decode_seconds);
         } else {
-            self.solo_layer_seconds += 0.05 * (elapsed.as_secs_f32() / time_factor - self.solo_layer_seconds);
-            if !self.background_batches.is_empty() {
-                self.thread_share
-                    .record_layer_time(elapsed.as_secs_f32() / time_factor, self.utilization.is_saturated());
+            let row_seconds = elapsed.as_secs_f32() / time_factor;
+            self.solo_pass_seconds += 0.05 * (row_seconds - self.solo_pass_seconds);
+            if !self.is_end_of_layer(batch) {
+                self.first_block_seconds = row_seconds;
+            } else if !self.background_batches.is_empty() {
+                let layer_seconds = self.first_block_seconds + row_seconds;
+                self.thread_share.record_layer_time(layer_seconds, self.utilization.is_saturated());
             }
         }
         if decode_policy.is_some() {
@@ -187,40 +273,60 @@ impl JobQueue {
             let seconds = seconds.min(MIN_PROMPT_CHARGE_LIMIT_SECONDS.max(2.0 * self.largest_prompt_seconds));
             self.largest_prompt_seconds = seconds.max(0.99 * self.largest_prompt_seconds);
             self.prompt_credit_seconds -= seconds;
+        } else if self.group.as_ref().is_some_and(|group| group.has_decode_jobs) {
+            // The time of an exchange counts toward the prompts' share, but delays no decode row and so is no debt.
+            self.prompt_credit_seconds -= seconds.min(self.prompt_credit_seconds.max(0.0));
         }
     }
 
     fn has_prompt_rows(&self, batch: &Batch) -> bool {
-        batch.slots.iter().any(|&slot| !self.slots[slot][0].work.is_decode())
+        self.list_segments(batch).any(|(slot, indexes)| !self.slots[slot][indexes.start].work.is_decode())
     }
 
-    /// Advances the jobs of `batch` by one layer. Returns them if it was the stage's last.
-    pub fn finish_layer(&mut self, batch: &Batch) -> Vec<Job> {
+    /// Advances the jobs of `batch`, which has ended at `now`, by one pass. Returns `take_finished_jobs`.
+    pub fn finish_layer(&mut self, batch: &Batch, now: Instant) -> Vec<Job> {
         if self.has_prompt_rows(batch) {
             let other_slots = self.slots.iter_mut().enumerate().filter(|(slot, _)| !batch.slots.contains(slot));
-            other_slots.filter_map(|(_, jobs)| jobs.front_mut()).for_each(|job| job.overtaking_batch_count += 1);
+            let other_jobs = other_slots.filter_map(|(_, jobs)| jobs.front_mut()).filter(|job| !job.is_exchanging());
+            other_jobs.for_each(|job| job.overtaking_batch_count += 1);
         }
-        batch.list_jobs().for_each(|(slot, index)| self.slots[slot][index].work.next_layer += 1);
-        let pop_job = |&slot: &usize| {
-            let is_dropped = |job: &Job| job.work.id < self.verdicts[slot].next_id;
-            let job = self.slots[slot].pop_front_if(|job| is_dropped(job) || job.work.next_layer == self.layers.end);
-            job.filter(|job| !is_dropped(job))
-        };
-        batch.slots.iter().filter_map(pop_job).collect()
+        let (block_count, is_end_of_layer) = (self.count_blocks(), self.is_end_of_layer(batch));
+        let state = if self.group.is_some() { JobState::Exchanging { start_time: now } } else { JobState::Ready };
+        for (slot, index) in self.locate_jobs(batch).into_iter().rev() {
+            let job = &mut self.slots[slot][index];
+            job.work.next_layer += u32::from(is_end_of_layer);
+            (job.block_index, job.state, job.is_awaited) = ((job.block_index + 1) % block_count, state, false);
+            if job.work.id < self.verdicts[slot].next_id {
+                self.slots[slot].remove(index);
+            }
+        }
+        self.take_finished_jobs(batch.slots.iter().copied())
+    }
+
+    /// Removes those first jobs of `slots` that have passed all layers of the stage.
+    pub fn take_finished_jobs(&mut self, slots: impl IntoIterator<Item = usize>) -> Vec<Job> {
+        let (mut jobs, end_layer) = (Vec::new(), self.layers.end);
+        let is_finished = |job: &mut Job| job.work.next_layer == end_layer && !job.is_exchanging();
+        for slot in slots {
+            jobs.extend(std::iter::from_fn(|| self.slots[slot].pop_front_if(is_finished)));
+        }
+        self.update_holds();
+        jobs
     }
 
     /// The time of one decode row alone in all layers of the stage.
     pub(super) fn get_solo_time(&self) -> Duration {
-        Duration::from_secs_f32(self.solo_layer_seconds * self.layers.len() as f32)
+        Duration::from_secs_f32(self.solo_pass_seconds * self.locate_passes().len() as f32)
     }
 
     /// Adds this stage's times to a job that leaves it at `now`, after `head_time` in the output head.
     pub fn record_timing(&mut self, job: &mut Job, head_time: Duration, now: Instant) {
         let compute_time = job.compute_time + head_time;
         let solo_time = self.get_solo_time() + head_time;
-        let queue_time = (now - job.received_at).saturating_sub(compute_time + job.wake_time);
+        let queue_time = (now - job.received_at).saturating_sub(compute_time + job.exchange_time + job.wake_time);
         let timing = &mut job.work.timing;
         timing.compute_nanoseconds += compute_time.as_nanos() as u64;
+        timing.exchange_nanoseconds += job.exchange_time.as_nanos() as u64;
         timing.wake_nanoseconds += job.wake_time.as_nanos() as u64;
         timing.queue_nanoseconds += queue_time.as_nanos() as u64;
         timing.solo_nanoseconds += solo_time.as_nanos() as u64;

@@ -2,25 +2,27 @@
 
 use super::Job;
 use layerpool_types::StateAccess;
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
-/// Takes the activations of the first `job_count` of `jobs`. Returns them with their start position and state access.
-pub fn join_rows(jobs: &mut VecDeque<Job>, job_count: usize) -> (Vec<f32>, u32, StateAccess) {
-    let (mut activations, mut state) = (std::mem::take(&mut jobs[0].activations), jobs[0].work.state.clone());
-    for job in jobs.range_mut(1..job_count) {
+/// Takes the activations of the `jobs` at `indexes`. Returns them with their start position and state access.
+pub fn join_rows(jobs: &mut VecDeque<Job>, indexes: Range<usize>) -> (Vec<f32>, u32, StateAccess) {
+    let Job { activations, work, .. } = &mut jobs[indexes.start];
+    let (mut activations, start_position, mut state) =
+        (std::mem::take(activations), work.start_position, work.state.clone());
+    for job in jobs.range_mut(indexes.start + 1..indexes.end) {
         activations.append(&mut job.activations);
         state.tentative_count = job.work.state.tentative_count;
         state.snapshot_targets.extend(&job.work.state.snapshot_targets);
     }
-    (activations, jobs[0].work.start_position, state)
+    (activations, start_position, state)
 }
 
 /// Reverses `join_rows`.
-pub fn split_rows(jobs: &mut VecDeque<Job>, job_count: usize, mut activations: Vec<f32>) {
-    let row_count: u32 = jobs.range(..job_count).map(|job| job.work.row_count).sum();
+pub fn split_rows(jobs: &mut VecDeque<Job>, indexes: Range<usize>, mut activations: Vec<f32>) {
+    let row_count: u32 = jobs.range(indexes.clone()).map(|job| job.work.row_count).sum();
     let row_width = activations.len() / row_count as usize;
-    for job in jobs.range_mut(1..job_count).rev() {
+    for job in jobs.range_mut(indexes.start + 1..indexes.end).rev() {
         job.activations.extend(activations.drain(activations.len() - job.work.row_count as usize * row_width..));
     }
-    jobs[0].activations = activations;
+    jobs[indexes.start].activations = activations;
 }

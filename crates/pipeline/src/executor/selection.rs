@@ -5,7 +5,7 @@
 //! mixture of experts shares almost none and takes as long as twenty decode rows, so it runs in the background.
 //! See `journal/batching.md` and `journal/background-prefill.md`.
 
-use super::queue::{Job, JobQueue};
+use super::queue::{Job, JobQueue, JobState};
 use crate::{
     ring::frame::{BatchPolicy, WorkKind},
     scheduler::prompt_priority::PromptPriority,
@@ -50,10 +50,12 @@ impl BatchLimits {
     }
 }
 
-/// Jobs that all enter `layer` next. A slot occurs once for each of its first jobs that the batch has.
+/// Jobs that all enter `layer` next. A slot occurs once for each of its consecutive jobs that the batch has.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Batch {
     pub layer: u32,
+    /// In a group, 0 for attention and 1 for the feed-forward network. Otherwise 0, for the whole layer.
+    pub block_index: u32,
     pub slots: Vec<usize>,
 }
 
@@ -63,14 +65,9 @@ impl Batch {
     }
 
     /// Each slot once, with the number of its jobs.
-    pub fn list_segments(&self) -> impl Iterator<Item = (usize, usize)> {
-        self.list_jobs().filter(|&(_, index)| index == 0).map(|(slot, _)| (slot, self.count_jobs(slot)))
-    }
-
-    /// The slot of each job, and its index there.
-    pub fn list_jobs(&self) -> impl Iterator<Item = (usize, usize)> {
-        let count_earlier = |end: usize, slot| self.slots[..end].iter().filter(|&&other| other == slot).count();
-        self.slots.iter().enumerate().map(move |(end, &slot)| (slot, count_earlier(end, slot)))
+    pub(super) fn list_segments(&self) -> impl Iterator<Item = (usize, usize)> {
+        let first_occurrences = self.slots.iter().enumerate().filter(|(end, slot)| !self.slots[..*end].contains(slot));
+        first_occurrences.map(|(_, &slot)| (slot, self.count_jobs(slot)))
     }
 }
 
@@ -90,11 +87,21 @@ pub struct RowCapacity {
 }
 
 impl JobQueue {
-    /// Without the decode jobs that run in the background.
+    /// The job of each slot that runs next, or the prompt that it runs in the background.
     pub(super) fn list_front_jobs(&self) -> impl Iterator<Item = (usize, &Job)> {
-        let is_running = |slot| self.background_batches.iter().any(|batch| batch.slots.contains(&slot));
-        let jobs = self.slots.iter().enumerate().filter_map(|(slot, jobs)| Some((slot, jobs.front()?)));
-        jobs.filter(move |&(slot, job)| !job.work.is_decode() || !is_running(slot))
+        let jobs = (0..self.slots.len()).filter_map(|slot| Some((slot, self.find_front_job(slot)?)));
+        jobs.filter(|(_, job)| !job.work.is_decode() || job.state == JobState::Ready)
+    }
+
+    /// The slot's first job, unless that waits in a group. A later one may then run the passes that it has run.
+    fn find_front_job(&self, slot: usize) -> Option<&Job> {
+        let mut end_pass_index = self.locate_passes().end;
+        self.slots[slot].iter().find(|job| {
+            let pass_index = self.get_pass_index(job);
+            let is_unblocked = pass_index < end_pass_index;
+            end_pass_index = end_pass_index.min(pass_index);
+            job.state == JobState::InBackground || (job.state == JobState::Ready && is_unblocked && !job.is_held)
+        })
     }
 
     /// Whether `job` is a decode job that shares the time with prompts. Other speculative jobs wait for them.
@@ -112,7 +119,8 @@ impl JobQueue {
     /// The probability of the most probable job. A needed job has infinity, so that it precedes every draft.
     pub fn compute_max_priority(&self) -> f32 {
         let get_priority = |job: &Job| job.needed_since.map_or_else(|| self.get_probability(job), |_| f32::INFINITY);
-        self.list_front_jobs().map(|(_, job)| get_priority(job)).fold(0.0, f32::max)
+        let exchanging_jobs = self.slots.iter().filter_map(|jobs| jobs.front()).filter(|job| job.is_exchanging());
+        self.list_front_jobs().map(|(_, job)| job).chain(exchanging_jobs).map(get_priority).fold(0.0, f32::max)
     }
 
     pub fn select_step(&mut self, capacity: RowCapacity) -> Option<Step> {
@@ -126,6 +134,9 @@ impl JobQueue {
         }
         if let Some(mut batch) = self.gather_background_batch(capacity.background_rows) {
             self.add_blocked_jobs(&mut batch, capacity.background_rows);
+            for (slot, index) in self.locate_jobs(&batch) {
+                self.slots[slot][index].state = JobState::InBackground;
+            }
             self.background_batches.push(batch.clone());
             return Some(Step::StartBackground(batch));
         }
@@ -137,8 +148,8 @@ impl JobQueue {
 
     /// A running batch is suspended only for prompts that precede all of its own.
     fn gather_background_batch(&self, max_rows: u32) -> Option<Batch> {
-        let running_jobs =
-            self.background_batches.iter().flat_map(|batch| &batch.slots).map(|&slot| &self.slots[slot][0]);
+        let running_segments = self.background_batches.iter().flat_map(|batch| self.list_segments(batch));
+        let running_jobs = running_segments.map(|(slot, indexes)| &self.slots[slot][indexes.start]);
         let running_priority = running_jobs.filter(|job| !job.work.is_decode()).map(|job| self.get_priority(job)).min();
         let is_eligible = |job: &Job| {
             !job.work.is_decode()
@@ -151,12 +162,16 @@ impl JobQueue {
         self.gather_batch(max_rows, |job| is_eligible(job) && count_unfinished_rows(job) <= max_length)
     }
 
-    fn get_priority(&self, job: &Job) -> PromptPriority {
-        PromptPriority::new(count_unfinished_rows(job), job.overtaking_batch_count, self.layers.len() as u32)
+    /// That of the slot's first job, and the index of `job` in the slot.
+    fn get_priority(&self, job: &Job) -> (PromptPriority, usize) {
+        let jobs = &self.slots[job.work.slot as usize];
+        let pass_count = self.locate_passes().len() as u32;
+        let priority = PromptPriority::new(count_unfinished_rows(&jobs[0]), jobs[0].overtaking_batch_count, pass_count);
+        (priority, jobs.iter().take_while(|other| !std::ptr::eq(*other, job)).count())
     }
 
-    /// The oldest eligible decode job chooses the layer, or else the first prompt by `PromptPriority`. Whatever else
-    /// waits at that layer joins it.
+    /// The oldest eligible decode job chooses the pass, or else the first prompt by `PromptPriority`. Whatever else
+    /// waits at that pass joins it.
     fn gather_batch(&self, max_rows: u32, is_eligible: impl Fn(&Job) -> bool) -> Option<Batch> {
         let mut candidates: Vec<(usize, &Job)> = self.list_front_jobs().filter(|(_, job)| is_eligible(job)).collect();
         candidates.sort_by_key(|(_, job)| {
@@ -164,31 +179,31 @@ impl JobQueue {
             let probability = job.needed_since.is_none().then(|| self.get_probability(job).to_bits());
             ((!job.work.is_decode()).then(|| self.get_priority(job)), probability.map(Reverse), job.needed_since)
         });
-        let leader = &candidates.first()?.1.work;
-        let mut layer = leader.next_layer;
+        let leader = candidates.first()?.1;
+        let mut pass_index = self.get_pass_index(leader);
         let (mut free_rows, mut free_total_rows) = (self.limits, max_rows);
-        if let WorkKind::Decode { policy, .. } = leader.kind {
+        if let WorkKind::Decode { policy, .. } = leader.work.kind {
             free_rows.decode_rows = self.get_row_limit(policy).clamp(1, free_rows.decode_rows);
-            let works = candidates.iter().map(|(_, job)| &job.work).filter(|work| work.is_decode());
-            let other_layers = works.take(free_rows.decode_rows as usize).map(|work| work.next_layer);
-            layer = select_decode_layer(layer..self.layers.end, other_layers, policy);
+            let jobs = candidates.iter().map(|(_, job)| job).filter(|job| job.work.is_decode());
+            let other_passes = jobs.take(free_rows.decode_rows as usize).map(|job| self.get_pass_index(job));
+            pass_index = select_decode_pass(pass_index..self.locate_passes().end, other_passes, policy);
         }
-        candidates.retain(|(_, Job { work, .. })| {
+        candidates.retain(|(_, job @ Job { work, .. })| {
             let free_rows = if work.is_decode() { &mut free_rows.decode_rows } else { &mut free_rows.prompt_rows };
             let certain_row_count = (work.row_count - work.draft_tokens.len() as u32).max(1);
             let fits = certain_row_count <= *free_rows && work.row_count <= free_total_rows;
-            let is_selected = fits && work.next_layer == layer;
+            let is_selected = fits && self.get_pass_index(job) == pass_index;
             if is_selected {
                 *free_rows -= certain_row_count;
                 free_total_rows -= work.row_count;
             }
             is_selected
         });
-        Some(Batch { layer, slots: candidates.iter().map(|&(index, _)| index).collect() })
+        Some(self.create_batch(pass_index, candidates.iter().map(|&(slot, _)| slot).collect()))
     }
 
     /// A bottleneck's time is worth more than the latency of its rows. The next stage separates them again.
-    fn get_row_limit(&self, policy: BatchPolicy) -> u32 {
+    pub(super) fn get_row_limit(&self, policy: BatchPolicy) -> u32 {
         policy.row_limit.saturating_add(self.utilization.is_saturated().into())
     }
 
@@ -212,12 +227,12 @@ impl JobQueue {
 
     pub(super) fn earn_prompt_credit(&mut self, decode_seconds: f32, background_share: f32) {
         // A chunk that joins decode rows can run only while they pass its layer, so its credit must accumulate.
-        let accumulated_layer_count =
-            if self.limits.runs_prompts_in_background { 1.0 } else { self.layers.len() as f32 / 2.0 };
+        let accumulated_pass_count =
+            if self.limits.runs_prompts_in_background { 1.0 } else { self.locate_passes().len() as f32 / 2.0 };
         // Shares count thread time, of which the background has already had `background_share`.
         let due_share = self.get_prompt_time_share() * (1.0 - background_share);
         let earned_seconds = (due_share - background_share).max(0.0) * decode_seconds;
-        let credit_limit = earned_seconds * accumulated_layer_count;
+        let credit_limit = earned_seconds * accumulated_pass_count;
         self.prompt_credit_seconds = (self.prompt_credit_seconds + earned_seconds).min(credit_limit);
     }
 }
@@ -227,16 +242,16 @@ fn count_unfinished_rows(job: &Job) -> u32 {
     job.work.count_remaining_rows().saturating_add(job.work.row_count)
 }
 
-/// The oldest decode job, which has `remaining_layers`, waits for jobs at `other_layers` to catch up where that lowers
+/// The oldest decode job, which has `remaining_passes`, waits for jobs at `other_passes` to catch up where that lowers
 /// the sum of their completion times. The rows of one batch arrive one by one, and would otherwise never meet again.
-fn select_decode_layer(
-    remaining_layers: Range<u32>,
-    other_layers: impl Iterator<Item = u32>,
+pub(super) fn select_decode_pass(
+    remaining_passes: Range<u32>,
+    other_passes: impl Iterator<Item = u32>,
     policy: BatchPolicy,
 ) -> u32 {
-    let max_distance = remaining_layers.len() as f32 * (1.0 - 2.0 * policy.marginal_cost);
-    let first_layer = remaining_layers.start.saturating_sub(max_distance as u32);
-    other_layers.filter(|&layer| layer >= first_layer).fold(remaining_layers.start, u32::min)
+    let max_distance = remaining_passes.len() as f32 * (1.0 - 2.0 * policy.marginal_cost);
+    let first_pass_index = remaining_passes.start.saturating_sub(max_distance as u32);
+    other_passes.filter(|&pass_index| pass_index >= first_pass_index).fold(remaining_passes.start, u32::min)
 }
 
 #[cfg(test)]
@@ -245,12 +260,12 @@ mod tests {
 
     #[test]
     fn a_decode_job_waits_only_for_near_jobs_that_batch_cheaply() {
-        let select_layer = |remaining_layers, marginal_cost| {
-            select_decode_layer(remaining_layers, [10, 14].into_iter(), BatchPolicy { row_limit: 3, marginal_cost })
+        let select_pass = |remaining_passes, marginal_cost| {
+            select_decode_pass(remaining_passes, [10, 14].into_iter(), BatchPolicy { row_limit: 3, marginal_cost })
         };
-        assert_eq!(select_layer(15..30, 0.1), 10);
-        assert_eq!(select_layer(20..30, 0.1), 14);
-        assert_eq!(select_layer(25..30, 0.1), 25);
-        assert_eq!(select_layer(15..30, 0.6), 15);
+        assert_eq!(select_pass(15..30, 0.1), 10);
+        assert_eq!(select_pass(20..30, 0.1), 14);
+        assert_eq!(select_pass(25..30, 0.1), 25);
+        assert_eq!(select_pass(15..30, 0.6), 15);
     }
 }

@@ -10,6 +10,10 @@ const MAX_JOINED_CHUNK_ROWS: u32 = 200;
 
 impl JobQueue {
     pub(super) fn add_blocked_jobs(&self, batch: &mut Batch, max_rows: u32) {
+        // The other members of a group would have to wait for the chunk too.
+        if self.group.is_some() {
+            return;
+        }
         let mut free_rows = max_rows.min(MAX_JOINED_CHUNK_ROWS).saturating_sub(self.count_rows(batch));
         for (slot, _) in self.list_front_jobs() {
             for job in self.slots[slot].iter().skip(batch.count_jobs(slot)) {

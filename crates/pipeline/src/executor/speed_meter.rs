@@ -14,8 +14,8 @@ const MAX_SAMPLE_LIFETIME: Duration = Duration::from_secs(8);
 /// The planned seconds of one batch in a layer, given the positions of each session's rows.
 pub type LayerEstimator = Box<dyn Fn(u32, &mut dyn Iterator<Item = Range<u32>>) -> f64 + Send>;
 
-#[derive(Default)]
 pub struct SpeedMeter {
+    pass_fraction: f64,
     estimator: Option<LayerEstimator>,
     finished: Times,
     /// Since a background layer last finished. Foreground batches share their threads with one that runs.
@@ -31,6 +31,11 @@ struct Times {
 }
 
 impl SpeedMeter {
+    /// A batch computes `pass_fraction` of a layer: 1, or in a group half of the member's share.
+    pub fn new(pass_fraction: f64) -> Self {
+        Self { pass_fraction, estimator: None, finished: Times::default(), unfinished: Times::default(), sample: None }
+    }
+
     /// Time in a batch, in background tasks, or in a pause for the machine's owner.
     pub fn record_time(&mut self, elapsed: Duration) {
         self.unfinished.elapsed += elapsed;
@@ -39,7 +44,7 @@ impl SpeedMeter {
     /// A batch has passed `layer`. With `is_last`, no recorded time belongs to a layer that is still running.
     pub fn record_layer(&mut self, layer: u32, mut positions: impl Iterator<Item = Range<u32>>, is_last: bool) {
         let Some(estimate_seconds) = &self.estimator else { return self.discard_unfinished() };
-        self.unfinished.planned_seconds += estimate_seconds(layer, &mut positions);
+        self.unfinished.planned_seconds += self.pass_fraction * estimate_seconds(layer, &mut positions);
         if is_last {
             let Times { planned_seconds, elapsed } = std::mem::take(&mut self.unfinished);
             self.finished.planned_seconds += planned_seconds;
@@ -80,7 +85,7 @@ mod tests {
 
     #[test]
     fn decode_rows_beside_a_background_layer_count_together_with_it() {
-        let (mut meter, now) = (SpeedMeter::default(), Instant::now());
+        let (mut meter, now) = (SpeedMeter::new(1.0), Instant::now());
         sample_speed(&mut meter, now);
         run_batch(&mut meter, 25, 1000, false);
         assert_eq!(sample_speed(&mut meter, now), None);
@@ -89,8 +94,17 @@ mod tests {
     }
 
     #[test]
+    fn member_of_a_group_is_compared_with_its_share_of_both_blocks() {
+        let (mut meter, now) = (SpeedMeter::new(0.125), Instant::now());
+        sample_speed(&mut meter, now);
+        run_batch(&mut meter, 100, 400, false);
+        run_batch(&mut meter, 100, 100, true);
+        assert_eq!(sample_speed(&mut meter, now), Some(50));
+    }
+
+    #[test]
     fn sample_stands_for_as_long_as_it_took() {
-        let (mut meter, now) = (SpeedMeter::default(), Instant::now());
+        let (mut meter, now) = (SpeedMeter::new(1.0), Instant::now());
         sample_speed(&mut meter, now);
         run_batch(&mut meter, 100, 5000, true);
         let samples = [0, 2, 4, 6].map(|seconds| sample_speed(&mut meter, now + Duration::from_secs(seconds)));

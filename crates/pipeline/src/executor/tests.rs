@@ -1,5 +1,7 @@
 //! The rules by which a `JobQueue` selects its steps.
 
+mod groups;
+
 use super::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step};
 use crate::ring::frame::{BatchPolicy, Timing, Verdict, Work, WorkId, WorkKind};
 use std::time::{Duration, Instant};
@@ -76,7 +78,7 @@ impl TestStage {
     fn finish_batch(&mut self, batch: &Batch, elapsed: Duration) {
         self.now += elapsed;
         self.queue.record_batch_time(batch, elapsed);
-        for mut job in self.queue.finish_layer(batch).into_iter().filter(|_| self.records_timing) {
+        for mut job in self.queue.finish_layer(batch, self.now).into_iter().filter(|_| self.records_timing) {
             self.queue.record_timing(&mut job, Duration::ZERO, self.now);
         }
     }
@@ -94,7 +96,7 @@ impl TestStage {
 
     fn finish_background_batch(&mut self) -> Vec<usize> {
         let batch = self.queue.background_batches.pop().unwrap();
-        self.queue.finish_layer(&batch);
+        self.queue.finish_layer(&batch, self.now);
         batch.slots
     }
 
@@ -113,7 +115,7 @@ impl TestStage {
                 assert!(prompt_seconds < 100.0, "the decode row never runs");
             }
             let elapsed = get_layer_time(self.queue.get_foreground_thread_count());
-            self.finish_batch(&Batch { layer: 0, slots: vec![1] }, elapsed);
+            self.finish_batch(&Batch { layer: 0, block_index: 0, slots: vec![1] }, elapsed);
             decode_seconds += elapsed.as_secs_f32();
         }
         prompt_seconds / decode_seconds
@@ -121,7 +123,7 @@ impl TestStage {
 }
 
 fn create_start_step(slots: &[usize]) -> Step {
-    Step::StartBackground(Batch { layer: 0, slots: slots.to_vec() })
+    Step::StartBackground(Batch { layer: 0, block_index: 0, slots: slots.to_vec() })
 }
 
 #[test]
@@ -156,7 +158,7 @@ fn a_stage_exceeds_the_batch_limit_only_while_it_is_saturated() {
 fn a_decode_row_waits_for_one_that_is_a_layer_behind() {
     let mut stage = TestStage::new(3, DENSE);
     stage.push_decode_rows(&[0, 1], 2);
-    stage.finish_batch(&Batch { layer: 0, slots: vec![0] }, LAYER_TIME);
+    stage.finish_batch(&Batch { layer: 0, block_index: 0, slots: vec![0] }, LAYER_TIME);
     assert_eq!(stage.run_foreground_batches(), [(0, vec![1]), (1, vec![0, 1]), (2, vec![0, 1])]);
 }
 
@@ -237,7 +239,7 @@ fn a_chunk_is_overtaken_by_four_chunks_at_most_and_by_any_number_of_decode_rows(
     stage.push_chunk(0, 100, 5000);
     for _ in 0..10 {
         stage.push_decode_rows(&[2], 1);
-        (0..2).for_each(|layer| stage.finish_batch(&Batch { layer, slots: vec![2] }, LAYER_TIME));
+        (0..2).for_each(|layer| stage.finish_batch(&Batch { layer, block_index: 0, slots: vec![2] }, LAYER_TIME));
         stage.push_chunk(1, 100, 0);
     }
     let slots = [(); 11].map(|()| {
@@ -251,9 +253,9 @@ fn a_chunk_is_overtaken_by_four_chunks_at_most_and_by_any_number_of_decode_rows(
 fn timing_separates_computing_from_queueing() {
     let mut stage = TestStage::new(1, EXPERTS);
     stage.push_decode_rows(&[0], 1);
-    let batch = Batch { layer: 0, slots: vec![0] };
+    let batch = Batch { layer: 0, block_index: 0, slots: vec![0] };
     stage.queue.record_batch_time(&batch, LAYER_TIME);
-    let mut job = stage.queue.finish_layer(&batch).remove(0);
+    let mut job = stage.queue.finish_layer(&batch, stage.now).remove(0);
     stage.queue.record_timing(&mut job, Duration::from_millis(3), stage.now + Duration::from_millis(20));
     assert_eq!((job.work.timing.compute_nanoseconds, job.work.timing.queue_nanoseconds), (13_000_000, 7_000_000));
 }
@@ -265,7 +267,7 @@ fn a_waiting_chunk_makes_the_time_between_decode_rows_busy() {
     for _ in 0..500 {
         stage.now += LAYER_TIME;
         stage.push_decode_rows(&[1], 1);
-        stage.finish_batch(&Batch { layer: 0, slots: vec![1] }, LAYER_TIME);
+        stage.finish_batch(&Batch { layer: 0, block_index: 0, slots: vec![1] }, LAYER_TIME);
     }
     assert!(stage.queue.utilization.is_saturated());
 }
@@ -279,7 +281,7 @@ fn prompt_credit_does_not_accumulate_without_prompts() {
     stage.push_decode_rows(&[1], 1);
     assert_eq!([stage.select_step(), stage.select_step()], [create_start_step(&[0]), Step::ContinueBackground]);
     stage.queue.record_prompt_time(LAYER_TIME.as_secs_f32());
-    assert_eq!(stage.select_step(), Step::RunBatch(Batch { layer: 0, slots: vec![1] }));
+    assert_eq!(stage.select_step(), Step::RunBatch(Batch { layer: 0, block_index: 0, slots: vec![1] }));
 }
 
 #[test]
@@ -338,7 +340,7 @@ fn dropped_background_job_stays_until_its_layer_ends_and_is_not_passed_on() {
     stage.queue.apply_verdict(Verdict { next_id: WorkId { branch: 1, sequence: 0 }, ..Verdict::default() }, stage.now);
     assert_eq!(stage.queue.slots[0].len(), 1);
     let batch = stage.queue.background_batches.pop().unwrap();
-    assert!(stage.queue.finish_layer(&batch).is_empty() && stage.queue.slots[0].is_empty());
+    assert!(stage.queue.finish_layer(&batch, stage.now).is_empty() && stage.queue.slots[0].is_empty());
 }
 
 #[test]
@@ -346,7 +348,7 @@ fn nearly_certain_draft_overtakes_a_background_chunk_but_no_decode_row() {
     let mut stage = TestStage::new(1, EXPERTS);
     stage.push_chunk(0, 10, 10);
     stage.push_drafts(1, &[0.95]);
-    let create_run_step = |slot| Step::RunBatch(Batch { layer: 0, slots: vec![slot] });
+    let create_run_step = |slot| Step::RunBatch(Batch { layer: 0, block_index: 0, slots: vec![slot] });
     assert_eq!([stage.select_step(), stage.select_step()], [create_start_step(&[0]), create_run_step(1)]);
     stage.push_decode_rows(&[2], 1);
     assert_eq!(stage.select_step(), create_run_step(2));
@@ -362,6 +364,6 @@ fn blocked_drafts_join_a_chunk_and_hold_their_slot_until_its_layer_ends() {
     stage.push_modified_job(1, 1, kind, |work| Work { id, ..work });
     assert_eq!((stage.select_step(), stage.queue.slots[1].len()), (Step::ContinueBackground, 3));
     let batch = stage.queue.background_batches.pop().unwrap();
-    assert_eq!(Vec::from_iter(stage.queue.finish_layer(&batch).iter().map(|job| job.work.slot)), [0]);
+    assert_eq!(Vec::from_iter(stage.queue.finish_layer(&batch, stage.now).iter().map(|job| job.work.slot)), [0]);
     assert_eq!(stage.run_foreground_batches(), [(0, vec![1])]);
 }

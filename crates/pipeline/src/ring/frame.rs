@@ -368,6 +368,8 @@ pub struct Audit {
 pub struct Timing {
     /// In batches that it was part of.
     pub compute_nanoseconds: u64,
+    /// Between the end of a block on a group's last member and the arrival of the other members' sums.
+    pub exchange_nanoseconds: u64,
     /// Behind other batches.
     pub queue_nanoseconds: u64,
     /// Between its arrival at an idle stage and the start of the compute thread.

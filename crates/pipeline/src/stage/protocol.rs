@@ -10,7 +10,8 @@
 //! way, an `Audit` of it comes back without finding it, which also ends the incarnation.
 //!
 //! The members of a group also keep links to each other, which end an incarnation like those of the ring. A member holds
-//! `Begin` back while the link from another is closed, so a chain that is linked has all of its links.
+//! `Begin` back while the link from another is closed, so a chain that is linked has all of its links. Each member passes
+//! a work on as soon as it has it, and the last sends the result.
 //!
 //! Confirmed pages outlast an incarnation, unless `Begin` returns with another `CacheIdentity` than before.
 
@@ -102,6 +103,8 @@ pub struct StageConfig {
 pub struct StageProtocol {
     address: StageAddress,
     is_last: bool,
+    /// The next stage is a member of this stage's group.
+    forwards_works: bool,
     /// The members whose link into this stage is not open.
     unlinked_members: BTreeSet<usize>,
     /// Present at the first stage.
@@ -136,6 +139,7 @@ impl StageProtocol {
         Self {
             address: config.address,
             is_last: config.address.stage_index + 1 == config.stage_count,
+            forwards_works: config.peer_members.contains(&(config.address.stage_index + 1)),
             unlinked_members: config.peer_members.into_iter().collect(),
             requests: is_first.then(|| RequestTable::new(config.address.chain, config.scheduler)),
             plan_epoch: config.address.chain.epoch,
@@ -239,6 +243,9 @@ impl StageProtocol {
                 }
             }
             (Frame::Work(_, work, activations), None) => {
+                if self.forwards_works {
+                    self.forward_frame(|fence| Frame::Work(fence, work.clone(), activations.clone()));
+                }
                 self.submit_work(work, WorkInput::Activations(activations), now)
             }
             (Frame::Completion(fence, completion), Some(scheduler)) => {

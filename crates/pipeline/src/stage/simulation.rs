@@ -6,8 +6,10 @@
 
 mod client;
 mod drafter;
+mod groups;
 mod hop;
 mod machine;
+mod member_link;
 
 use super::protocol::Action;
 use crate::{
@@ -21,7 +23,8 @@ use layerpool_engine::{ComputePool, Isa, LoadedShard, Reference, build_profile, 
 use layerpool_model::{ModelFile, SyntheticSpec};
 use layerpool_types::{Chain, ContentHash, ModelProfile, NodeId, Stage, StageMemory};
 use machine::Machine;
-use rand::{Rng, SeedableRng};
+use member_link::MemberLink;
+use rand::{Rng, SeedableRng, seq::IndexedMutRandom};
 use rand_chacha::ChaCha8Rng;
 use std::{
     ops::Range,
@@ -43,6 +46,7 @@ struct Fixture {
     shards: Vec<Arc<LoadedShard>>,
     reference: Reference,
     pool: ComputePool,
+    has_groups: bool,
 }
 
 impl Fixture {
@@ -59,6 +63,7 @@ impl Fixture {
             reference: Reference::load_model(&model, CONTEXT_TOKENS, 1, Isa::detect_best()).unwrap(),
             model,
             pool,
+            has_groups: false,
         }
     }
 }
@@ -78,6 +83,8 @@ struct Coverage {
     merged_pass_count: u32,
     joined_chunk_count: u32,
     lease_query_count: u64,
+    /// Those that are not bulk, and those that are.
+    member_message_counts: [u32; 2],
     model_predictions: layerpool_types::PredictionCounts,
     duration: Duration,
 }
@@ -101,6 +108,7 @@ struct World<'a> {
     machines: Vec<Machine>,
     /// Hop `index` leaves stage `index`.
     hops: Vec<Hop>,
+    member_links: Vec<MemberLink>,
     clients: Vec<Client>,
     drafter: Option<drafter::Drafter>,
     /// This later stage, or first stage of several, loses its lease file at each restart.
@@ -120,8 +128,9 @@ impl<'a> World<'a> {
             ..Stage::new(NodeId([cut[0] as u8; 32]), cut[0], cut[1] - cut[0], StageMemory::default())
         });
         let (model, slot_count) = (ContentHash([1; 32]), random.random_range(1..=3));
-        let chain =
-            Arc::new(Chain { epoch: 1, model, slot_count, context_tokens: CONTEXT_TOKENS, stages: stages.collect() });
+        let stages = Vec::from_iter(stages);
+        let stages = if fixture.has_groups { groups::divide_stages(stages, &mut random) } else { stages };
+        let chain = Arc::new(Chain { epoch: 1, model, slot_count, context_tokens: CONTEXT_TOKENS, stages });
         let vocabulary_size = fixture.model.get_header().config.vocabulary_size as u32;
         let config = SchedulerConfig::new(&chain, &fixture.profile, vocabulary_size);
         let config = SchedulerConfig { is_speculation_enabled: true, ..config };
@@ -135,6 +144,7 @@ impl<'a> World<'a> {
                 .map(|index| Machine::new(fixture, (&chain, config), index, &mut random, now))
                 .collect(),
             hops: (0..stage_count).map(|_| Hop::new(random.random_bool(0.5))).collect(),
+            member_links: groups::create_member_links(&chain),
             volatile_index: (stage_count > 1).then(|| random.random_range(0..stage_count)),
             clients,
             fixture,
@@ -176,7 +186,8 @@ impl<'a> World<'a> {
 
     fn inject_outage(&mut self) {
         let (index, stage_count) = (self.random.random_range(0..self.machines.len()), self.machines.len());
-        match self.random.random_range(0..4) {
+        match self.random.random_range(0..4 + i32::from(!self.member_links.is_empty())) {
+            4 => self.member_links.choose_mut(&mut self.random).unwrap().reset_connection(),
             0 => self.hops[index].reset_connection(),
             1 => self.hops[index].lose_next_work(),
             2 => self.clients[self.random.random_range(0..CLIENT_COUNT)].cut_off_router(&mut self.random, self.now),
@@ -185,6 +196,10 @@ impl<'a> World<'a> {
                 self.machines[index].restart_process(self.fixture, &mut self.random, self.now);
                 self.hops[index].reset_connection();
                 self.hops[(index + stage_count - 1) % stage_count].reset_connection();
+                let links = self.member_links.iter_mut();
+                links
+                    .filter(|link| [link.sender_index, link.receiver_index].contains(&index))
+                    .for_each(MemberLink::reset_connection);
                 if index == 0 {
                     self.clients.iter_mut().for_each(Client::reset_connection);
                 }
@@ -195,7 +210,8 @@ impl<'a> World<'a> {
     fn run_step(&mut self) {
         let (index, now) = (self.random.random_range(0..self.machines.len()), self.now);
         let next_index = (index + 1) % self.machines.len();
-        match self.random.random_range(0..5) {
+        match self.random.random_range(0..5 + 2 * i32::from(!self.member_links.is_empty())) {
+            5.. => self.poll_member_link(),
             0 => {
                 self.next_request_id += 1;
                 let client = &mut self.clients[self.random.random_range(0..CLIENT_COUNT)];
@@ -205,6 +221,9 @@ impl<'a> World<'a> {
                 let frames = self.machines[index].run_step(&mut self.fixture.pool, &mut self.random, &mut self.now);
                 self.coverage.record_step(&frames);
                 frames.into_iter().for_each(|frame| self.hops[index].send_frame(frame));
+                for (receiver_index, message) in self.machines[index].take_member_messages() {
+                    self.send_to_member(index, receiver_index, message);
+                }
             }
             _ => match self.hops[index].poll_event(&mut self.random) {
                 Some(HopEvent::Frame(frame)) => self.machines[next_index].protocol.handle_frame(frame, now),

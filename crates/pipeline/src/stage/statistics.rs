@@ -90,11 +90,15 @@ impl Statistics {
 
     pub fn record_decode(&self, step: DecodeStep) {
         let DecodeStep { round_trip_nanoseconds, timing, token_count, is_speculative, .. } = step;
-        let stage_nanoseconds = timing.compute_nanoseconds + timing.queue_nanoseconds + timing.wake_nanoseconds;
+        let stage_nanoseconds = timing.compute_nanoseconds
+            + timing.exchange_nanoseconds
+            + timing.queue_nanoseconds
+            + timing.wake_nanoseconds;
         let mut counters = self.counters.lock();
         counters.decode_token_count += u64::from(token_count);
         counters.accepted_draft_token_count += u64::from(token_count - u32::from(!is_speculative));
         counters.decode_compute_nanoseconds += timing.compute_nanoseconds;
+        counters.decode_exchange_nanoseconds += timing.exchange_nanoseconds;
         counters.decode_queue_nanoseconds += timing.queue_nanoseconds;
         counters.decode_wake_nanoseconds += timing.wake_nanoseconds;
         counters.decode_wire_nanoseconds += round_trip_nanoseconds.saturating_sub(stage_nanoseconds);

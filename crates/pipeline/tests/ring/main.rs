@@ -1,12 +1,15 @@
 //! Whole chains over loopback connections, compared with the reference.
 
 mod durability;
+mod groups;
 mod moves;
 mod prediction;
 mod slow_links;
 mod snapshots;
 
-use layerpool_engine::{ComputePool, Isa, LoadedShard, Reference, StageModel, build_profile, load_all_shards};
+use layerpool_engine::{
+    ComputePool, Isa, LoadedShard, Reference, StageModel, build_profile, load_all_shards, load_shard,
+};
 use layerpool_model::{ModelFile, SyntheticSpec};
 use layerpool_page_store::{PageService, PageStore};
 use layerpool_pipeline::{
@@ -137,9 +140,12 @@ impl Cluster {
 
     fn start_stage(&self, chain: &Arc<Chain>, stage_index: usize) -> RunningStage {
         let (header, stage) = (self.model.get_header(), &chain.stages[stage_index]);
-        let model =
-            StageModel::new(header, stage.get_layers(), stage.share, self.shards.clone(), chain.get_page_count())
-                .unwrap();
+        let load_key = |key| load_shard(header, key, stage.share, Isa::detect_best(), &mut self.model.open_shard(key));
+        let shards = match stage.share.is_whole() {
+            true => self.shards.clone(),
+            false => stage.list_shards(LAYER_COUNT).map(|key| Arc::new(load_key(key).unwrap())).collect(),
+        };
+        let model = StageModel::new(header, stage.get_layers(), stage.share, shards, chain.get_page_count()).unwrap();
         let model = model.with_slots(chain.slot_count).unwrap();
         let mut model = model.with_vocabulary(&self.model.get_metadata().vocabulary).unwrap();
         if stage.has_prediction_layer {

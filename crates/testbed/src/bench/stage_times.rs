@@ -63,8 +63,9 @@ impl StageTimes {
         if token_count > 0.0 {
             let get_milliseconds = |get_counter| list_increases(get_counter).sum::<f64>() / token_count / 1e6;
             text += &format!(
-                "    ms per decoded token: compute {:.2}, queueing {:.2}, wake-up {:.2}, wire {:.2}\n",
+                "    ms per decoded token: compute {:.2}, exchanges {:.2}, queueing {:.2}, wake-up {:.2}, wire {:.2}\n",
                 get_milliseconds(|counters| counters.decode_compute_nanoseconds),
+                get_milliseconds(|counters| counters.decode_exchange_nanoseconds),
                 get_milliseconds(|counters| counters.decode_queue_nanoseconds),
                 get_milliseconds(|counters| counters.decode_wake_nanoseconds),
                 get_milliseconds(|counters| counters.decode_wire_nanoseconds),

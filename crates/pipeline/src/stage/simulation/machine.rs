@@ -5,8 +5,8 @@ use crate::{
     executor::{BatchLimits, Executor, ExecutorCommand, ExecutorContext, StageResources},
     ring::{
         frame::{
-            Fence, Frame, PageMessage, RestoreRequest, RestoreResult, SnapshotRestoreRequest, SnapshotStoreRequest,
-            StoreRequest, Work,
+            Fence, Frame, MemberMessage, PageMessage, RestoreRequest, RestoreResult, SnapshotRestoreRequest,
+            SnapshotStoreRequest, StoreRequest, Work,
         },
         link::StageAddress,
     },
@@ -18,7 +18,7 @@ use crate::{
 };
 use layerpool_engine::{ComputePool, PageAccess, StageModel};
 use layerpool_page_store::PageKey;
-use layerpool_types::{Chain, ChainPhase, Share};
+use layerpool_types::{Chain, ChainPhase};
 use parking_lot::Mutex;
 use rand::Rng;
 use std::{
@@ -49,6 +49,8 @@ pub struct Machine {
 struct Context {
     now: Instant,
     frames: Vec<Frame>,
+    /// Each with its receiver's stage index.
+    member_messages: Vec<(usize, MemberMessage)>,
     disk: HashMap<PageKey, Vec<u8>>,
     page_versions: HashMap<u32, u64>,
     snapshot_versions: HashMap<u32, u64>,
@@ -89,8 +91,9 @@ impl Machine {
         let mut protocol = StageProtocol::new(stage_config, now);
         protocol.handle_phase(ChainPhase::Active);
         let (header, layers) = (fixture.model.get_header(), chain.stages[stage_index].get_layers());
-        let mut model =
-            StageModel::new(header, layers, Share::WHOLE, fixture.shards.clone(), chain.get_page_count()).unwrap();
+        let share = chain.stages[stage_index].share;
+        let shards = if share.is_whole() { fixture.shards.clone() } else { fixture.load_shards(chain, stage_index) };
+        let mut model = StageModel::new(header, layers, share, shards, chain.get_page_count()).unwrap();
         if chain.stages[stage_index].has_prediction_layer {
             model = model.with_prediction_layer(&fixture.shards, chain.get_max_session_count()).unwrap();
         }
@@ -107,6 +110,7 @@ impl Machine {
         let context = Arc::new(Mutex::new(Context {
             now,
             frames: Vec::new(),
+            member_messages: Vec::new(),
             disk: HashMap::new(),
             page_versions: HashMap::new(),
             snapshot_versions: HashMap::new(),
@@ -171,6 +175,10 @@ impl Machine {
         let mut context = self.context.lock();
         *now = context.now;
         std::mem::take(&mut context.frames)
+    }
+
+    pub fn take_member_messages(&mut self) -> Vec<(usize, MemberMessage)> {
+        std::mem::take(&mut self.context.lock().member_messages)
     }
 
     fn access_disk(&mut self, output: Output) -> Option<PageOutcome> {
@@ -265,6 +273,10 @@ impl ExecutorContext for Mutex<Context> {
 
     fn send_frame(&self, frame: Frame) {
         self.lock().frames.push(frame);
+    }
+
+    fn send_to_member(&self, stage_index: usize, message: MemberMessage) {
+        self.lock().member_messages.push((stage_index, message));
     }
 
     fn store_work(&self, model: &mut StageModel, _: Fence, work: &Work) {
