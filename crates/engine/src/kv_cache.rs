@@ -4,6 +4,7 @@ use crate::arena::reserve_buffer;
 use crate::batch::BatchRow;
 use crate::error::ensure_argument;
 use crate::rows::Rows;
+use crate::slices::LayerSlices;
 use crate::state_cache::{LayerStates, StateCache};
 use crate::{ComputePool, EngineError};
 use layerpool_kernels::{KvMemory, KvPages, KvShape, PAGE_POSITIONS, store_position};
@@ -11,6 +12,7 @@ use layerpool_model::{CacheKind, INDEXED_POOL_SIZE, ModelConfig};
 use layerpool_platform::HugePageBuffer;
 use std::io::{Read, Write};
 use std::marker::PhantomData;
+use std::ops::Range;
 
 const _: () = assert!(PAGE_POSITIONS == layerpool_types::PAGE_TOKENS as usize);
 
@@ -24,7 +26,11 @@ pub(crate) struct KvGeometry {
     pub key_width: usize,
     pub value_width: usize,
     pub kv_head_count: usize,
+    /// At most. The first and the last KV head of a share may serve fewer query heads.
     pub heads_per_kv_head: usize,
+    pub head_count: usize,
+    /// The query heads of the first KV head that belong to other shares.
+    pub skipped_head_count: usize,
     pub index_shape: Option<KvShape>,
     /// The most positions that a row attends to.
     pub max_attended_count: usize,
@@ -53,9 +59,29 @@ impl KvGeometry {
             value_width: shape.get_value_width(),
             kv_head_count: config.kv_head_count,
             heads_per_kv_head: config.head_count / config.kv_head_count,
+            head_count: config.head_count,
+            skipped_head_count: 0,
             index_shape: index_shape.transpose()?,
             max_attended_count: config.indexer.as_ref().map_or(usize::MAX, |indexer| indexer.selected_count),
         })
+    }
+
+    /// The part of this whole geometry that `slices` holds.
+    pub fn select_heads(self, slices: &LayerSlices) -> Self {
+        let (query_heads, kv_head_count) = (&slices.query_heads.held, slices.kv_heads.held.len());
+        let geometry = Self { kv_head_count, head_count: query_heads.len(), ..self };
+        match kv_head_count {
+            0 | 1 => Self { heads_per_kv_head: query_heads.len().max(1), ..geometry },
+            _ => Self { skipped_head_count: query_heads.start % self.heads_per_kv_head, ..geometry },
+        }
+    }
+
+    /// The held query heads that read `kv_head`. Both count from the first that is held.
+    pub fn get_query_heads(&self, kv_head: usize) -> Range<usize> {
+        let locate_start = |kv_head: usize| {
+            (kv_head * self.heads_per_kv_head).saturating_sub(self.skipped_head_count).min(self.head_count)
+        };
+        locate_start(kv_head)..locate_start(kv_head + 1)
     }
 
     /// For a row that sees more than `max_attended_count` positions: its selected pools, and its unfinished one.
@@ -65,7 +91,7 @@ impl KvGeometry {
     }
 
     pub fn count_heads(&self) -> usize {
-        self.kv_head_count * self.heads_per_kv_head
+        self.head_count
     }
 
     /// The values in the partial result of one KV head and chunk.
@@ -82,10 +108,15 @@ impl KvGeometry {
             CacheKind::Windowed { .. } | CacheKind::Recurrent => ((self.shape, 0), false),
             CacheKind::Pooled { pool_size } => {
                 let shape = KvShape::with_pooled_keys(self.key_width, pool_size).expect("the width was checked");
-                ((shape, 1), pool_size == INDEXED_POOL_SIZE)
+                ((shape, self.kv_head_count), pool_size == INDEXED_POOL_SIZE)
             }
         };
-        [heads, self.index_shape.filter(|_| has_indexer).map_or((self.shape, 0), |shape| (shape, 1))]
+        [
+            heads,
+            self.index_shape
+                .filter(|_| has_indexer && self.kv_head_count > 0)
+                .map_or((self.shape, 0), |shape| (shape, 1)),
+        ]
     }
 
     /// Bytes of one page in one layer.
@@ -93,14 +124,16 @@ impl KvGeometry {
         self.list_head_groups(kind).iter().map(|(shape, head_count)| head_count * shape.get_page_bytes()).sum()
     }
 
-    /// Stored pages have one size for all layers, so an export pads each layer to the largest kind.
-    pub fn count_exported_bytes(&self) -> usize {
-        self.count_page_bytes(CacheKind::Indexed)
+    /// A section of an exported page is one KV head of one layer, followed by the layer's index keys, which only models
+    /// with one KV head have. Stored sections have one size, so an export pads each to the largest kind.
+    pub fn count_section_bytes(&self) -> usize {
+        Self { kv_head_count: 1, ..*self }.count_page_bytes(CacheKind::Indexed)
     }
 }
 
-/// An operation on one KV page in all layers of a stage. A buffer has `StageModel::get_layer_page_bytes` opaque bytes
-/// for each layer with KV, which are valid for that layer in any stage of the same model and numerics version.
+/// An operation on one KV page in all layers of a stage. A buffer has `StageModel::get_section_bytes` opaque bytes for
+/// each KV head that the stage holds in each layer. They are valid for that head in any stage of the same model and
+/// numerics version.
 pub enum PageAccess<'a> {
     Clear,
     Export(&'a mut [u8]),
@@ -208,15 +241,21 @@ pub(crate) struct KvCache {
     /// Accessed only through `layers`.
     _memory: HugePageBuffer,
     /// The fields of each [`LayerCache`].
-    layers: Vec<[Heads; 2]>,
+    layers: Vec<(KvGeometry, [Heads; 2])>,
     page_count: usize,
+    /// That of whole layers.
     pub geometry: KvGeometry,
     pub states: StateCache,
 }
 
 impl KvCache {
-    pub fn new(geometry: KvGeometry, layer_kinds: &[CacheKind], page_count: usize) -> Result<Self, EngineError> {
-        let page_bytes: usize = layer_kinds.iter().map(|&kind| geometry.count_page_bytes(kind)).sum();
+    /// Each of `layers` has the part of `geometry` that the stage holds.
+    pub fn new(
+        geometry: KvGeometry,
+        layers: &[(KvGeometry, CacheKind)],
+        page_count: usize,
+    ) -> Result<Self, EngineError> {
+        let page_bytes: usize = layers.iter().map(|(held, kind)| held.count_page_bytes(*kind)).sum();
         let mut memory = reserve_buffer(page_bytes.saturating_mul(page_count))?;
         let mut start = memory.as_mut_ptr();
         let mut take_heads = |(shape, head_count)| {
@@ -224,36 +263,38 @@ impl KvCache {
             start = start.wrapping_add(head_count * heads.get_head_bytes());
             heads
         };
-        let layers = layer_kinds.iter().map(|&kind| geometry.list_head_groups(kind).map(&mut take_heads)).collect();
+        let layers =
+            layers.iter().map(|&(held, kind)| (held, held.list_head_groups(kind).map(&mut take_heads))).collect();
         Ok(Self { _memory: memory, layers, page_count, geometry, states: StateCache::default() })
     }
 
     /// `layer_index` counts from the stage's first layer.
     pub fn get_layer(&mut self, layer_index: usize) -> LayerCache<'_> {
-        let [attention, indexer] = self.layers[layer_index].each_ref().map(|heads| Heads { ..*heads });
-        LayerCache {
-            geometry: self.geometry,
-            attention,
-            indexer,
-            states: self.states.get_layer(layer_index),
-            borrow: PhantomData,
-        }
+        let &(geometry, ref heads) = &self.layers[layer_index];
+        let [attention, indexer] = heads.each_ref().map(|heads| Heads { ..*heads });
+        LayerCache { geometry, attention, indexer, states: self.states.get_layer(layer_index), borrow: PhantomData }
+    }
+
+    /// Of an exported page.
+    pub fn count_sections(&self) -> usize {
+        self.layers.iter().map(|(_, [attention, _])| attention.head_count).sum()
     }
 
     pub fn access_page(&mut self, page: usize, mut access: PageAccess) -> Result<(), EngineError> {
-        let (page_count, layer_bytes) = (self.page_count, self.geometry.count_exported_bytes());
+        let (page_count, section_bytes) = (self.page_count, self.geometry.count_section_bytes());
         ensure_argument!(page < page_count, "page {page} is not below page_count {page_count}");
-        let has_pages = |&index: &usize| self.layers[index].iter().any(|heads| heads.head_count > 0);
-        let layer_indexes = Vec::from_iter((0..self.layers.len()).filter(has_pages));
-        let page_bytes = layer_indexes.len() * layer_bytes;
+        let page_bytes = self.count_sections() * section_bytes;
         let length = match &access {
             PageAccess::Clear => page_bytes,
             PageAccess::Export(bytes) => bytes.len(),
             PageAccess::Import(bytes) => bytes.len(),
         };
         ensure_argument!(length == page_bytes, "a page buffer has {length} bytes; expected {page_bytes}");
-        for (rank, index) in layer_indexes.into_iter().enumerate() {
-            let (mut layer, range) = (self.get_layer(index), rank * layer_bytes..(rank + 1) * layer_bytes);
+        let mut end = 0;
+        for index in 0..self.layers.len() {
+            let (mut layer, start) = (self.get_layer(index), end);
+            end += layer.attention.head_count * section_bytes;
+            let range = start..end;
             match &mut access {
                 PageAccess::Clear => layer.list_page_parts(page).for_each(|part| part.fill(0)),
                 // A background layer may read this page at the same time.

@@ -7,8 +7,8 @@ use std::iter::repeat_n;
 use std::ops::Range;
 
 pub struct KvRowLayout {
-    layer_bytes: usize,
-    /// In the order of a layer's part of a page.
+    section_bytes: usize,
+    /// In the order of a section of a page.
     groups: Vec<HeadGroup>,
 }
 
@@ -43,9 +43,10 @@ impl HeadGroup {
 
 impl KvRowLayout {
     pub(crate) fn new(geometry: KvGeometry) -> Self {
+        let geometry = KvGeometry { kv_head_count: 1, ..geometry };
         let groups =
             geometry.list_head_groups(CacheKind::Indexed).into_iter().filter(|&(_, head_count)| head_count > 0);
-        Self { layer_bytes: geometry.count_exported_bytes(), groups: groups.map(HeadGroup::new).collect() }
+        Self { section_bytes: geometry.count_section_bytes(), groups: groups.map(HeadGroup::new).collect() }
     }
 
     /// The packed size of one position of a page of `page_bytes`.
@@ -53,7 +54,7 @@ impl KvRowLayout {
         self.list_heads(page_bytes, 0..1).map(|(_, offsets)| offsets.len()).sum()
     }
 
-    /// The result keeps the order of the layers, and has an equal part for each.
+    /// The result keeps the order of the sections, and has an equal part for each.
     pub fn pack_rows(&self, page: &[u8], rows: Range<usize>) -> Vec<u8> {
         let mut packed = Vec::with_capacity(rows.len() * self.get_row_bytes(page.len()));
         for (start, offsets) in self.list_heads(page.len(), rows) {
@@ -71,8 +72,8 @@ impl KvRowLayout {
 
     /// The start of each head in a page of `page_bytes`, and the offsets of `rows` from there.
     fn list_heads(&self, page_bytes: usize, rows: Range<usize>) -> impl Iterator<Item = (usize, &[u32])> {
-        let layer_heads = self.groups.iter().flat_map(|group| repeat_n(group, group.head_count));
-        repeat_n(layer_heads, page_bytes / self.layer_bytes).flatten().scan(0, move |next_start, group| {
+        let section_heads = self.groups.iter().flat_map(|group| repeat_n(group, group.head_count));
+        repeat_n(section_heads, page_bytes / self.section_bytes).flatten().scan(0, move |next_start, group| {
             let row_length = group.offsets.len() / PAGE_POSITIONS;
             let start = std::mem::replace(next_start, *next_start + group.head_bytes);
             Some((start, &group.offsets[rows.start * row_length..rows.end * row_length]))

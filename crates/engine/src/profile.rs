@@ -1,17 +1,18 @@
 //! The memory and the work of a model, computed from its header with the code that later allocates them.
 
-use crate::arena::count_resident_bytes;
+use crate::arena::{ALIGNMENT_BYTES, count_resident_bytes};
 use crate::encoder::{text::build_encoder_profile, vision::add_image_memory};
 use crate::head::Head;
 use crate::kv_cache::KvGeometry;
 use crate::layer::Layer;
-use crate::layout::{ShardLayout, Storage};
+use crate::layout::{Matrix, ShardLayout, Storage};
 use crate::shard::count_read_buffer_bytes;
 use crate::stage::PredictionWeights;
 use crate::state_cache::measure_state;
 use crate::workspace::WorkspaceSize;
 use crate::{EngineError, sampler};
 use layerpool_grammar::count_grammar_worker_bytes;
+use layerpool_kernels::GROUP_ROWS;
 use layerpool_model::{CacheKind, INDEXED_POOL_SIZE, ModelConfig, ModelHeader};
 use layerpool_types::{INTERLEAVED_ROWS, ModelProfile, PAGE_TOKENS, SelectionProfile, ShardKey, ShardProfile, Share};
 
@@ -149,7 +150,9 @@ fn count_budgeted_bytes(vocabulary_bytes: u64) -> u64 {
 fn add_state_costs(mut profile: ShardProfile, config: &ModelConfig, layer: usize) -> ShardProfile {
     if let Some(delta_net) = config.get_delta_net(layer) {
         let element_count = delta_net.value_head_count * delta_net.key_size * delta_net.value_size;
-        profile.matrix_operations += (DELTA_RULE_OPERATIONS * FLOAT_OPERATION_COST * element_count) as u64;
+        let operations = (DELTA_RULE_OPERATIONS * FLOAT_OPERATION_COST * element_count) as u64;
+        profile.matrix_operations += operations;
+        profile.division.queries.matrix_operations += operations;
     }
     let size = measure_state(config, layer);
     ShardProfile { state_bytes: size.state_bytes as u64, snapshot_bytes: size.snapshot_bytes as u64, ..profile }
@@ -205,25 +208,46 @@ pub fn count_share_bytes(header: &ModelHeader, key: ShardKey, share: Share) -> R
     Ok(profile_weights(header, &ShardLayout::new(header, key, share)?).resident_bytes)
 }
 
+/// `layout` is that of the whole shard.
 pub(crate) fn profile_weights(header: &ModelHeader, layout: &ShardLayout) -> ShardProfile {
     let mut profile = ShardProfile {
         disk_bytes: header.count_shard_bytes(layout.key),
         resident_bytes: count_resident_bytes(layout.byte_count)
             + (layout.tensors.len() * TENSOR_DESCRIPTOR_BYTES) as u64,
+        division: layout.slices.create_division(),
         ..ShardProfile::default()
     };
+    let mut padding_bytes = 0;
     for (info, storage) in &layout.tensors {
-        let Storage::Matrix(matrix) = storage else { continue };
-        let (read_bytes, used_count) = match &header.config.experts {
-            Some(experts) if info.name.ends_with("_exps.weight") => {
-                (&mut profile.expert_bytes, (experts.active_count * matrix.count).div_ceil(experts.count))
+        let experts = header.config.experts.as_ref().filter(|_| info.name.ends_with("_exps.weight"));
+        let (resident_bytes, read_bytes, operations) = match storage {
+            Storage::Table => continue,
+            Storage::Vector(vector) => (vector.length * size_of::<f32>(), 0, 0),
+            Storage::Matrix(Matrix { shape, count, .. }) => {
+                let cost = if info.tensor_type.is_quantized() { 1 } else { FLOAT_OPERATION_COST };
+                let used_count = experts.map_or(*count, |experts| count / experts.count * experts.active_count);
+                let packed_bytes = count * shape.get_packed_bytes();
+                (packed_bytes, packed_bytes, 2 * cost * used_count * shape.get_row_count() * shape.get_column_count())
             }
-            _ => (&mut profile.shared_read_bytes, matrix.count),
         };
-        *read_bytes += (matrix.count * matrix.shape.get_packed_bytes()) as u64;
-        let cost = if info.tensor_type.is_quantized() { 1 } else { FLOAT_OPERATION_COST };
-        profile.matrix_operations +=
-            (2 * cost * used_count * matrix.shape.get_row_count() * matrix.shape.get_column_count()) as u64;
+        *(if experts.is_some() { &mut profile.expert_bytes } else { &mut profile.shared_read_bytes }) +=
+            read_bytes as u64;
+        profile.matrix_operations += operations as u64;
+        let Some(group) = layout.slices.find_group(&info.name, &mut profile.division) else { continue };
+        group.disk_bytes += info.byte_count;
+        group.resident_bytes += resident_bytes as u64;
+        group.read_bytes += read_bytes as u64;
+        group.matrix_operations += operations as u64;
+        padding_bytes += ALIGNMENT_BYTES;
+        // The heads of a share may end inside a group of rows.
+        if let (Storage::Matrix(matrix), &[_, row_count]) = (storage, &info.shape[..])
+            && !row_count.is_multiple_of(group.part_count as usize * GROUP_ROWS)
+        {
+            padding_bytes += matrix.shape.get_group_bytes();
+        }
+    }
+    if padding_bytes > 0 {
+        profile.division.padding_bytes = padding_bytes as u64 + count_resident_bytes(1);
     }
     profile
 }

@@ -5,7 +5,7 @@
 
 use layerpool_kernels::INPUT_BLOCK_COLUMNS;
 use layerpool_model::{CacheKind, ModelHeader, TensorInfo};
-use layerpool_types::{ByteSelection, ShardKey, Share};
+use layerpool_types::{AttentionDivision, ByteSelection, DividedTensors, LayerDivision, ShardKey, Share};
 use std::ops::Range;
 
 /// Narrower terms balance members better. Wider ones need less rounding.
@@ -95,8 +95,7 @@ pub(crate) struct LayerSlices {
     pub query_heads: HeadRange,
     /// Those that `query_heads` read. Every share has latent KV, so that its rows get the indexer's selections.
     pub kv_heads: HeadRange,
-    /// Whether one member has all of the attention block.
-    pub is_attention_undivided: bool,
+    pub attention_division: AttentionDivision,
 }
 
 impl LayerSlices {
@@ -115,26 +114,19 @@ impl LayerSlices {
             })
         };
         let has_joint_norm = find_tensor("attn_q_norm.weight").is_some_and(|norm| norm.shape[0] > config.key_size);
-        let is_attention_undivided = has_joint_norm
-            || !matches!(
-                config.get_cache_kind(layer as usize),
-                CacheKind::Full | CacheKind::Indexed | CacheKind::Selected
-            );
-        let attention_share = match is_attention_undivided {
-            false => share,
-            true if share.has_undivided_block(layer) => Share::WHOLE,
-            true => Share { start: 0, end: 0 },
+        let attention_division = match config.get_cache_kind(layer as usize) {
+            CacheKind::Windowed { .. } | CacheKind::Pooled { .. } | CacheKind::Recurrent => {
+                AttentionDivision::Undivided
+            }
+            _ if has_joint_norm => AttentionDivision::Undivided,
+            _ if config.latent_attention.is_some() => AttentionDivision::Latent,
+            _ => AttentionDivision::Heads,
         };
-        let attention = BlockSlices::new(output, choose_attention_columns(header, layer, output), |term_count| {
-            attention_share.select_range(term_count)
-        });
-        let (terms, heads_per_kv_head) = (attention.get_terms(0), config.head_count / config.kv_head_count);
-        let [first_head, end_head] =
-            [terms.start, terms.end].map(|term| term * config.head_count / attention.term_count);
-        let kv_heads = match terms.is_empty() {
-            false => first_head / heads_per_kv_head..end_head.div_ceil(heads_per_kv_head),
-            true => 0..usize::from(config.latent_attention.is_some() && !is_attention_undivided),
-        };
+        let term_columns = choose_attention_columns(header, layer, output);
+        let term_count = output.shape[0] / term_columns;
+        let [terms, kv_heads] = attention_division.select_heads(layer, share, term_count, config.kv_head_count);
+        let [first_head, end_head] = [terms.start, terms.end].map(|term| term * config.head_count / term_count);
+        let attention = BlockSlices::new(output, term_columns, |_| terms.clone());
         Self {
             share,
             attention,
@@ -144,7 +136,7 @@ impl LayerSlices {
             experts: slice_network("ffn_down_exps.weight").unwrap_or_default(),
             query_heads: HeadRange { held: first_head..end_head, count: config.head_count },
             kv_heads: HeadRange { held: kv_heads, count: config.kv_head_count },
-            is_attention_undivided,
+            attention_division,
         }
     }
 
@@ -160,6 +152,31 @@ impl LayerSlices {
         selection
     }
 
+    /// A division whose groups of tensors have no costs yet.
+    pub fn create_division(&self) -> LayerDivision {
+        let create_group = |part_count: usize| DividedTensors { part_count: part_count as u32, ..Default::default() };
+        LayerDivision {
+            attention: self.attention_division,
+            queries: create_group(self.attention.term_count),
+            keys_and_values: create_group(self.kv_heads.count),
+            dense: create_group(self.dense.term_count),
+            experts: create_group(self.experts.term_count * self.experts.matrix_count),
+            padding_bytes: 0,
+        }
+    }
+
+    /// The group of `division` that has the tensor `name`. `None` if every share has the whole tensor.
+    pub fn find_group<'a>(&self, name: &str, division: &'a mut LayerDivision) -> Option<&'a mut DividedTensors> {
+        Some(match self.choose_axis(name) {
+            Axis::Replicated => return None,
+            Axis::KvHeads(_) => &mut division.keys_and_values,
+            Axis::QueryHeads(_) => &mut division.queries,
+            _ if name.contains("_exps.") => &mut division.experts,
+            _ if name.starts_with("ffn_") => &mut division.dense,
+            Axis::Rows(_) | Axis::Columns(_) => &mut division.queries,
+        })
+    }
+
     fn choose_axis(&self, name: &str) -> Axis<'_> {
         let stem = name.strip_suffix(".weight").or_else(|| name.strip_suffix(".bias")).unwrap_or(name);
         match stem {
@@ -172,9 +189,9 @@ impl LayerSlices {
             "ffn_gate_exps" | "ffn_up_exps" => Axis::Rows(&self.experts),
             "attn_norm" | "attn_output" => Axis::Replicated,
             _ if !["attn_", "ssm_", "indexer"].iter().any(|prefix| stem.starts_with(prefix)) => Axis::Replicated,
-            _ if self.is_attention_undivided => Axis::Heads(&self.query_heads),
-            "attn_q" | "attn_q_b" | "attn_k_b" | "attn_v_b" | "attn_sinks" => Axis::Heads(&self.query_heads),
-            "attn_k" | "attn_v" => Axis::Heads(&self.kv_heads),
+            _ if self.attention_division == AttentionDivision::Undivided => Axis::QueryHeads(&self.query_heads),
+            "attn_q" | "attn_q_b" | "attn_k_b" | "attn_v_b" | "attn_sinks" => Axis::QueryHeads(&self.query_heads),
+            "attn_k" | "attn_v" => Axis::KvHeads(&self.kv_heads),
             _ => Axis::Replicated,
         }
     }
@@ -204,7 +221,8 @@ fn choose_attention_columns(header: &ModelHeader, layer: u32, output: &TensorInf
 enum Axis<'a> {
     Replicated,
     /// The outermost dimension.
-    Heads(&'a HeadRange),
+    QueryHeads(&'a HeadRange),
+    KvHeads(&'a HeadRange),
     /// The hidden units of gate and up matrices, and of their biases.
     Rows(&'a BlockSlices),
     Columns(&'a BlockSlices),
@@ -226,13 +244,13 @@ impl<'a> TensorSlices<'a> {
         let mut part = self.info.clone();
         let (held_count, total_count) = match self.axis {
             Axis::Replicated => (1, 1),
-            Axis::Heads(heads) => (heads.held.len(), heads.count),
+            Axis::QueryHeads(heads) | Axis::KvHeads(heads) => (heads.held.len(), heads.count),
             Axis::Rows(slices) | Axis::Columns(slices) => {
                 (slices.count_held_terms(), slices.term_count * slices.matrix_count)
             }
         };
         match self.axis {
-            Axis::Replicated | Axis::Heads(_) => {
+            Axis::Replicated | Axis::QueryHeads(_) | Axis::KvHeads(_) => {
                 part.shape.last_mut().into_iter().for_each(|length| *length = *length * held_count / total_count);
             }
             Axis::Rows(slices) if part.name.ends_with(".bias") => part.shape = vec![slices.term_columns, held_count],
@@ -251,7 +269,9 @@ impl<'a> TensorSlices<'a> {
         };
         let (slices, row_count) = match self.axis {
             Axis::Replicated => return append_rows(1, self.info.byte_count, 0..1, 1),
-            Axis::Heads(heads) => return append_rows(1, self.info.byte_count, heads.held.clone(), heads.count),
+            Axis::QueryHeads(heads) | Axis::KvHeads(heads) => {
+                return append_rows(1, self.info.byte_count, heads.held.clone(), heads.count);
+            }
             Axis::Rows(slices) => (slices, 1),
             Axis::Columns(slices) => (slices, self.info.shape[1]),
         };

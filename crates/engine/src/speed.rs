@@ -213,13 +213,15 @@ impl Prompt {
             value_width: HEAD_WIDTH,
             kv_head_count: 1,
             heads_per_kv_head: HEAD_COUNT,
+            head_count: HEAD_COUNT,
+            skipped_head_count: 0,
             index_shape: None,
             max_attended_count: usize::MAX,
         };
         let page_count = position_count.div_ceil(PAGE_POSITIONS);
         let queries = SampleGenerator::new(0).generate_values(row_count * HEAD_COUNT * HEAD_WIDTH, 1.0);
         let (cache, page_table) =
-            (KvCache::new(geometry, &[CacheKind::Full], page_count)?, (0..page_count as u32).collect());
+            (KvCache::new(geometry, &[(geometry, CacheKind::Full)], page_count)?, (0..page_count as u32).collect());
         Ok(Self { row_count, position_count, cache, page_table, output: queries.clone(), queries })
     }
 

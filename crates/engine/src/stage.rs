@@ -75,12 +75,15 @@ impl StageModel {
             .transpose()?;
 
         let (geometry, mut sizes) = (KvGeometry::from_config(&config)?, WorkspaceSizes::new(header));
-        layers.iter().for_each(|(layer, _)| sizes.include_layer(layer, &config, &geometry));
+        let select_heads = |(layer, shard): &(Layer, Arc<LoadedShard>)| {
+            (geometry.select_heads(&shard.layout.slices), layer.cache_kind)
+        };
+        let caches = Vec::from_iter(layers.iter().map(select_heads));
+        layers.iter().zip(&caches).for_each(|((layer, _), (held, _))| sizes.include_layer(layer, &config, held));
         head.iter().for_each(|(head, _)| sizes.include_head(head));
-        let cache_kinds = Vec::from_iter(layers.iter().map(|(layer, _)| layer.cache_kind));
         let stage = Self {
             embedding: find_shard(ShardKey::Embedding),
-            cache: Arc::new(Mutex::new(KvCache::new(geometry, &cache_kinds, page_count as usize)?)),
+            cache: Arc::new(Mutex::new(KvCache::new(geometry, &caches, page_count as usize)?)),
             workspaces: sizes.0.into_iter().map(|size| Workspace::new(&config, size)).collect::<Result<_, _>>()?,
             background_layers: Vec::new(),
             layers: Arc::new(StageLayers { config, layers, page_count, only_stores: false }),
@@ -130,9 +133,9 @@ impl StageModel {
         self.layer_range.clone()
     }
 
-    /// Bytes of one layer in an exported KV page.
-    pub fn get_layer_page_bytes(&self) -> usize {
-        self.cache.lock().geometry.count_exported_bytes()
+    /// Bytes of one KV head of one layer in an exported page.
+    pub fn get_section_bytes(&self) -> usize {
+        self.cache.lock().geometry.count_section_bytes()
     }
 
     pub fn build_row_layout(&self) -> crate::KvRowLayout {

@@ -196,9 +196,14 @@ pub(crate) struct StateCache {
 }
 
 impl StateCache {
-    pub fn new(config: &ModelConfig, layers: Range<u32>, capacity: StateCapacity) -> Result<Self, EngineError> {
+    /// `layers` has the index of each layer of the stage, or `None` if another member has its state.
+    pub fn new(
+        config: &ModelConfig,
+        layers: impl Iterator<Item = Option<u32>> + Clone,
+        capacity: StateCapacity,
+    ) -> Result<Self, EngineError> {
         let sizes = layers
-            .map(|layer| measure_state(config, layer as usize))
+            .map(|layer| layer.map(|layer| measure_state(config, layer as usize)).unwrap_or_default())
             .map(|size| [(capacity.state_count, size.state_bytes), (capacity.snapshot_count, size.snapshot_bytes)]);
         let byte_count = sizes.clone().flatten().map(|(count, buffer_bytes)| count as usize * buffer_bytes).sum();
         if byte_count == 0 {

@@ -91,17 +91,17 @@ impl Index {
     }
 
     pub fn list_page_files(&self, name: PageName) -> impl Iterator<Item = FileId> {
-        self.files.range(FileId::new(name, 0..0)..).map(|(&id, _)| id).take_while(move |id| id.name == name)
+        self.files.range(FileId::create_lower_bound(name)..).map(|(&id, _)| id).take_while(move |id| id.name == name)
     }
 
     pub fn list_format_files(&self, format_tag: FormatTag) -> impl Iterator<Item = (FileId, FileEntry)> {
-        let files = self.files.range(FileId::new(PageName { format_tag, hash: [0; 16] }, 0..0)..);
+        let files = self.files.range(FileId::create_lower_bound(PageName { format_tag, hash: [0; 16] })..);
         files.map(|(&id, &entry)| (id, entry)).take_while(move |(id, _)| id.name.format_tag == format_tag)
     }
 
-    /// Of the files with `layer`, the one with the most layers.
-    pub fn find_file(&self, name: PageName, layer: u32) -> Option<FileId> {
-        self.list_page_files(name).filter(|id| id.get_layers().contains(&layer)).max_by_key(|id| id.get_layers().len())
+    /// Of the files with `section`, the one with the most sections.
+    pub fn find_file(&self, name: PageName, section: u32) -> Option<FileId> {
+        self.list_page_files(name).filter(|id| id.locate_section(section).is_some()).max_by_key(FileId::count_sections)
     }
 
     fn insert_entry(&mut self, id: FileId, entry: FileEntry) {

@@ -1,4 +1,4 @@
-//! The keys and names of pages, and the encryption of one layer of a page.
+//! The keys and names of pages, and the encryption of one section of a page.
 
 use layerpool_types::{CacheScope, ContentHash, PageScopes};
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
@@ -151,25 +151,25 @@ impl PageKey {
     }
 }
 
-/// The nonce and the authentication tag of one layer. Nonces are random, because the unused positions of a partial
+/// The nonce and the authentication tag of one section. Nonces are random, because the unused positions of a partial
 /// page can differ between two writes under one key.
 pub(crate) type Authenticator = [u8; NONCE_LEN + MAX_TAG_LEN];
 
 pub(crate) struct PageCipher(LessSafeKey);
 
 impl PageCipher {
-    pub fn encrypt_layer(&self, layer: u32, bytes: &mut [u8]) -> Authenticator {
+    pub fn encrypt_section(&self, section: u32, bytes: &mut [u8]) -> Authenticator {
         let nonce: [u8; NONCE_LEN] = rand::random();
-        let associated_data = Aad::from(layer.to_le_bytes());
+        let associated_data = Aad::from(section.to_le_bytes());
         let tag = self.0.seal_in_place_separate_tag(Nonce::assume_unique_for_key(nonce), associated_data, bytes);
         let tag = tag.expect("a page is shorter than the limit of AES-GCM");
         [&nonce, tag.as_ref()].concat().try_into().expect("the tag has MAX_TAG_LEN bytes")
     }
 
-    /// Returns whether `bytes` were written for this key and `layer`.
-    pub fn decrypt_layer(&self, layer: u32, authenticator: &Authenticator, bytes: &mut [u8]) -> bool {
+    /// Returns whether `bytes` were written for this key and `section`.
+    pub fn decrypt_section(&self, section: u32, authenticator: &Authenticator, bytes: &mut [u8]) -> bool {
         let (nonce, tag) = authenticator.split_first_chunk().expect("an authenticator starts with its nonce");
-        let (nonce, associated_data) = (Nonce::assume_unique_for_key(*nonce), Aad::from(layer.to_le_bytes()));
+        let (nonce, associated_data) = (Nonce::assume_unique_for_key(*nonce), Aad::from(section.to_le_bytes()));
         let tag = tag.try_into().expect("the tag has MAX_TAG_LEN bytes");
         self.0.open_in_place_separate_tag(nonce, associated_data, tag, bytes, 0..).is_ok()
     }

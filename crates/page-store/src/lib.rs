@@ -1,5 +1,7 @@
 //! Encrypted KV pages on disk, and their transfer between nodes. This crate knows neither plans nor a page's layout.
 //!
+//! A page consists of numbered sections of one size, of which a node may have any.
+//!
 //! [`PageStore`] is the disk. [`PageService`] runs it on low-priority threads, and copies pages between stores. Only
 //! the holder of a [`PageKey`] can decrypt a page, which also verifies it. Every page can be recomputed, so any
 //! failure is a miss and never an error.

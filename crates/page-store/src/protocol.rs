@@ -15,10 +15,10 @@ use tokio::{io::AsyncReadExt, time::timeout};
 pub(crate) const MAX_MESSAGE_BYTES: usize = 1 << 20;
 /// The most recently used files of a listing: a million tokens. Older pages move only when a request reads them.
 pub(crate) const MAX_LISTED_FILE_COUNT: usize = 16_384;
-/// A read has at most this many bytes, or else one layer.
+/// A read has at most this many bytes, or else one section.
 const MAX_READ_BYTES: usize = 1 << 20;
-/// One layer of a page with 128 KV heads of size 256.
-pub(crate) const MAX_LAYER_BYTES: usize = 9 << 20;
+/// Above the snapshot of one layer.
+pub(crate) const MAX_SECTION_BYTES: usize = 9 << 20;
 pub(crate) const IO_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Sent with the sender's generation. A node of another generation closes the connection.
@@ -26,17 +26,17 @@ pub(crate) const IO_TIMEOUT: Duration = Duration::from_secs(20);
 pub(crate) enum Request {
     /// Answered by a `CacheStatus`, in any generation.
     GetStatus,
-    /// Answered by a `Vec<bool>`: whether any layer of each page is stored.
+    /// Answered by a `Vec<bool>`: whether any section of each page is stored.
     Find(Vec<PageName>),
-    /// Answered by a `Vec<Option<Authenticator>>`, followed by the ciphertext of each layer that has one.
-    Read { name: PageName, layers: Vec<u32>, layer_bytes: usize },
+    /// Answered by a `Vec<Option<Authenticator>>`, followed by the ciphertext of each section that has one.
+    Read { name: PageName, sections: Vec<u32>, section_bytes: usize },
     /// Answered by a `Listing` of the changes since this connection's previous listing, which the sender has handled.
-    ListChanges { format_tag: FormatTag, layers: BTreeSet<u32>, purpose: CopyPurpose },
+    ListChanges { format_tag: FormatTag, sections: BTreeSet<u32>, purpose: CopyPurpose },
     /// Answered by `true` once the store has changed since this connection's previous listing, or by `false` before `IO_TIMEOUT`.
     /// `is_complete` is false if the sender has skipped a listed file, or a listing was truncated.
     AwaitChange { is_complete: bool },
-    /// Answered by a `Listing` of all segments that have one of `layers`.
-    ListSegments { format_tag: FormatTag, layers: BTreeSet<u32> },
+    /// Answered by a `Listing` of all segments that have one of `sections`.
+    ListSegments { format_tag: FormatTag, sections: BTreeSet<u32> },
 }
 
 /// In the order in which to copy them.
@@ -56,8 +56,8 @@ impl From<(FileId, FileEntry)> for ListedFile {
     }
 }
 
-pub(crate) fn count_layers_per_read(layer_bytes: usize) -> usize {
-    (MAX_READ_BYTES / layer_bytes).max(1)
+pub(crate) fn count_sections_per_read(section_bytes: usize) -> usize {
+    (MAX_READ_BYTES / section_bytes).max(1)
 }
 
 /// After an error or a cancelled call, the client must be dropped.
@@ -81,42 +81,45 @@ impl PeerClient {
         timeout(IO_TIMEOUT, read_message(&mut self.connection, MAX_MESSAGE_BYTES)).await?
     }
 
-    /// Reads at most `count_layers_per_read` `layers` into `page`. Returns those that the peer has.
-    pub async fn read_layers(
+    /// Reads at most `count_sections_per_read` `sections` into `page`. Returns those that the peer has.
+    pub async fn read_sections(
         &mut self,
         name: PageName,
-        layers: &[u32],
+        sections: &[u32],
         page: &mut PageBuffer<'_>,
     ) -> io::Result<Vec<(u32, Authenticator)>> {
-        self.write_request(&Request::Read { name, layers: layers.into(), layer_bytes: page.layer_bytes }).await?;
-        self.receive_layers(layers, page).await
+        self.write_request(&Request::Read { name, sections: sections.into(), section_bytes: page.section_bytes })
+            .await?;
+        self.receive_sections(sections, page).await
     }
 
-    /// Reads the answer to a `Request::Read` of `layers`.
-    pub async fn receive_layers(
+    /// Reads the answer to a `Request::Read` of `sections`.
+    pub async fn receive_sections(
         &mut self,
-        layers: &[u32],
+        sections: &[u32],
         page: &mut PageBuffer<'_>,
     ) -> io::Result<Vec<(u32, Authenticator)>> {
         let authenticators: Vec<Option<Authenticator>> = self.read_answer().await?;
         let received: Vec<_> =
-            layers.iter().zip(authenticators).filter_map(|(&layer, found)| Some((layer, found?))).collect();
-        for &(layer, _) in &received {
-            timeout(IO_TIMEOUT, self.connection.read_exact(page.get_layer_mut(layer))).await??;
+            sections.iter().zip(authenticators).filter_map(|(&section, found)| Some((section, found?))).collect();
+        for &(section, _) in &received {
+            timeout(IO_TIMEOUT, self.connection.read_exact(page.get_section_mut(section))).await??;
         }
         Ok(received)
     }
 }
 
-/// Consecutive layers of one page.
+/// Some sections of one page.
 pub(crate) struct PageBuffer<'a> {
     pub bytes: &'a mut [u8],
-    pub first_layer: u32,
-    pub layer_bytes: usize,
+    /// In ascending order.
+    pub sections: &'a [u32],
+    pub section_bytes: usize,
 }
 
 impl PageBuffer<'_> {
-    pub fn get_layer_mut(&mut self, layer: u32) -> &mut [u8] {
-        &mut self.bytes[(layer - self.first_layer) as usize * self.layer_bytes..][..self.layer_bytes]
+    pub fn get_section_mut(&mut self, section: u32) -> &mut [u8] {
+        let index = self.sections.binary_search(&section).expect("the buffer has every section that is read");
+        &mut self.bytes[index * self.section_bytes..][..self.section_bytes]
     }
 }

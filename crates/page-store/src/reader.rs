@@ -2,7 +2,7 @@
 
 use crate::{
     CopyPurpose, PageKey, PageService, PageStore,
-    protocol::{PageBuffer, PeerClient, Request, count_layers_per_read},
+    protocol::{PageBuffer, PeerClient, Request, count_sections_per_read},
     replication::{Follower, SourceState},
     server::find_names,
 };
@@ -13,7 +13,6 @@ use serde::de::DeserializeOwned;
 use std::{
     cmp::Reverse,
     io,
-    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -50,7 +49,7 @@ fn derive_partial_keys(parent: PageKey, tokens: &[u32]) -> Vec<PageKey> {
 }
 
 impl PageService {
-    /// The number of leading `tokens` whose pages are stored in at least one layer. They follow the page of `parent`.
+    /// The number of leading `tokens` whose pages are stored in at least one section. They follow the page of `parent`.
     pub async fn count_stored_tokens(self: &Arc<Self>, parent: PageKey, tokens: &[u32]) -> usize {
         let keys = derive_full_keys(parent, tokens);
         let page_count = self.find_pages(&keys[1..]).await.into_iter().take_while(|&is_stored| is_stored).count();
@@ -76,11 +75,11 @@ impl PageService {
         0
     }
 
-    /// As `count_stored_tokens`, but only for `layer` on this node's disk. Performs no I/O.
-    pub fn count_local_tokens(&self, parent: PageKey, tokens: &[u32], layer: u32) -> usize {
+    /// As `count_stored_tokens`, but only for `section` on this node's disk. Performs no I/O.
+    pub fn count_local_tokens(&self, parent: PageKey, tokens: &[u32], section: u32) -> usize {
         let is_stored = |key: &PageKey| {
             let name = key.derive_name();
-            self.store.lock_index().find_file(name, layer).is_some()
+            self.store.lock_index().find_file(name, section).is_some()
         };
         let keys = derive_full_keys(parent, tokens);
         let page_count = keys[1..].iter().take_while(|key| is_stored(key)).count();
@@ -88,7 +87,7 @@ impl PageService {
         page_count * PAGE_LENGTH + partial_keys.iter().rposition(is_stored).map_or(0, |index| index + 1)
     }
 
-    /// For each key, whether at least one layer is stored.
+    /// For each key, whether at least one section is stored.
     pub async fn find_pages(self: &Arc<Self>, keys: &[PageKey]) -> Vec<bool> {
         let names: Vec<_> = keys.iter().map(PageKey::derive_name).collect();
         let mut found = find_names(&self.store, &names);
@@ -123,12 +122,12 @@ impl PageService {
     }
 }
 
-/// Reads one stage's layers of the pages of one request. Batches may be read concurrently.
+/// Reads one stage's sections of the pages of one request. Batches may be read concurrently.
 pub struct PageReader {
     pub(crate) service: Arc<PageService>,
-    pub(crate) layers: Range<u32>,
-    layer_bytes: usize,
-    optional_layer: Option<u32>,
+    pub(crate) sections: Vec<u32>,
+    section_bytes: usize,
+    first_optional_section: u32,
     pub(crate) sources: Vec<RemoteSource>,
 }
 
@@ -141,8 +140,8 @@ pub(crate) struct RemoteSource {
 }
 
 impl RemoteSource {
-    pub fn has_any_layer(&self, layers: &[u32]) -> bool {
-        layers.iter().any(|layer| self.follower.layers.contains(layer))
+    pub fn has_any_section(&self, sections: &[u32]) -> bool {
+        sections.iter().any(|section| self.follower.sections.contains(section))
     }
 
     fn keep_client(&self, client: PeerClient) {
@@ -156,51 +155,52 @@ impl RemoteSource {
 pub struct PageBatch {
     /// The verified plaintext of the pages before the first miss.
     pub bytes: Vec<u8>,
-    /// For each of those pages, whether any layer came from another node.
+    /// For each of those pages, whether any section came from another node.
     pub is_remote: Vec<bool>,
 }
 
 impl PageReader {
-    pub fn new(service: Arc<PageService>, layers: Range<u32>, layer_bytes: usize) -> Self {
+    /// `sections` ascend.
+    pub fn new(service: Arc<PageService>, sections: impl IntoIterator<Item = u32>, section_bytes: usize) -> Self {
         let create_source =
             |follower| RemoteSource { follower, idle_clients: Some(Vec::new()).into(), is_holder: false.into() };
         Self {
             sources: service.list_serving_sources().into_iter().map(create_source).collect(),
             service,
-            layers,
-            layer_bytes,
-            optional_layer: None,
+            sections: Vec::from_iter(sections),
+            section_bytes,
+            first_optional_section: u32::MAX,
         }
     }
 
-    /// A page that lacks only `optional_layer` is read with zeros in its place.
-    pub fn with_optional_layer(self, optional_layer: Option<u32>) -> Self {
-        Self { optional_layer, ..self }
+    /// A page that lacks only sections from `first_optional_section` on is read with zeros for those.
+    pub fn with_optional_sections(self, first_optional_section: u32) -> Self {
+        Self { first_optional_section, ..self }
     }
 
     pub async fn read_pages(&self, keys: &[PageKey]) -> PageBatch {
-        let (layers, owned_keys, page_bytes) =
-            (self.layers.clone(), keys.to_vec(), self.layers.len() * self.layer_bytes);
+        let (sections, owned_keys, page_bytes) =
+            (self.sections.clone(), keys.to_vec(), self.sections.len() * self.section_bytes);
         let read_local = move |store: &PageStore| {
             let mut bytes = vec![0; owned_keys.len() * page_bytes];
             let pages = owned_keys.iter().zip(bytes.chunks_exact_mut(page_bytes));
             let read_page = |(key, page): (&PageKey, _)| {
-                (find_names(store, &[key.derive_name()])[0], store.read_page(key, layers.clone(), page))
+                (find_names(store, &[key.derive_name()])[0], store.read_page(key, sections.iter().copied(), page))
             };
             (Vec::from_iter(pages.map(read_page)), bytes)
         };
         let (results, mut bytes) = self.service.run_blocking(read_local).await.unwrap_or_default();
         let mut is_remote = Vec::new();
-        for ((key, (exists, mut missing_layers)), bytes) in
+        for ((key, (exists, mut missing_sections)), bytes) in
             keys.iter().zip(results).zip(bytes.chunks_exact_mut(page_bytes))
         {
-            let mut page = PageBuffer { bytes, first_layer: self.layers.start, layer_bytes: self.layer_bytes };
-            let is_local = missing_layers.is_empty();
-            self.fetch_page(key, exists, &mut missing_layers, &mut page).await;
-            if let Some(layer) = missing_layers.pop_if(|layer| self.optional_layer == Some(*layer)) {
-                page.get_layer_mut(layer).fill(0);
+            let mut page = PageBuffer { bytes, sections: &self.sections, section_bytes: self.section_bytes };
+            let is_local = missing_sections.is_empty();
+            self.fetch_page(key, exists, &mut missing_sections, &mut page).await;
+            while let Some(section) = missing_sections.pop_if(|section| *section >= self.first_optional_section) {
+                page.get_section_mut(section).fill(0);
             }
-            if !missing_layers.is_empty() {
+            if !missing_sections.is_empty() {
                 break;
             }
             is_remote.push(!is_local);
@@ -209,16 +209,23 @@ impl PageReader {
         PageBatch { bytes, is_remote }
     }
 
-    /// Removes from `missing_layers` those that any source has. The last page of a stream is usually stored nowhere, so
+    /// Removes from `missing_sections` those that any source has. The last page of a stream is usually stored nowhere, so
     /// the sources are asked at once, and one whose pages were all copied only if the page is known to exist.
-    async fn fetch_page(&self, key: &PageKey, exists: bool, missing_layers: &mut Vec<u32>, page: &mut PageBuffer<'_>) {
+    async fn fetch_page(
+        &self,
+        key: &PageKey,
+        exists: bool,
+        missing_sections: &mut Vec<u32>,
+        page: &mut PageBuffer<'_>,
+    ) {
         let (holders, mut others): (Vec<_>, Vec<_>) =
             self.sources.iter().partition(|source| source.is_holder.load(Relaxed));
         for source in holders {
-            self.fetch_layers(source, key, missing_layers, page).await;
+            self.fetch_sections(source, key, missing_sections, page).await;
         }
         others.retain(|source| {
-            source.has_any_layer(missing_layers) && (exists || self.service.may_have_uncopied_pages(&source.follower))
+            source.has_any_section(missing_sections)
+                && (exists || self.service.may_have_uncopied_pages(&source.follower))
         });
         let request = Request::Find(vec![key.derive_name()]);
         let find_page = async |index: usize| (index, self.query_source::<Vec<bool>>(others[index], &request).await);
@@ -226,15 +233,15 @@ impl PageReader {
         let mut is_found = vec![None; others.len()];
         // Slower links are read only after the faster ones have answered.
         for (index, source) in others.iter().enumerate() {
-            while source.has_any_layer(missing_layers)
+            while source.has_any_section(missing_sections)
                 && is_found[index].is_none()
                 && let Some((answer_index, answer)) = answers.next().await
             {
                 is_found[answer_index] = Some(answer.is_ok_and(|answer| answer == [true]));
             }
-            if is_found[index] == Some(true) && source.has_any_layer(missing_layers) {
+            if is_found[index] == Some(true) && source.has_any_section(missing_sections) {
                 source.is_holder.store(true, Relaxed);
-                self.fetch_layers(source, key, missing_layers, page).await;
+                self.fetch_sections(source, key, missing_sections, page).await;
             }
         }
     }
@@ -251,12 +258,12 @@ impl PageReader {
         timeout(QUERY_TIMEOUT, send_request).await?
     }
 
-    /// Removes from `missing_layers` those that `source` has intact.
-    pub(crate) async fn fetch_layers(
+    /// Removes from `missing_sections` those that `source` has intact.
+    pub(crate) async fn fetch_sections(
         &self,
         source: &RemoteSource,
         key: &PageKey,
-        missing_layers: &mut Vec<u32>,
+        missing_sections: &mut Vec<u32>,
         page: &mut PageBuffer<'_>,
     ) {
         // The node's death or its failed path may become known while a read is stalled.
@@ -272,7 +279,7 @@ impl PageReader {
             }
         };
         let has_failed = tokio::select! {
-            result = self.try_fetch_layers(source, key, missing_layers, page) => result.is_err(),
+            result = self.try_fetch_sections(source, key, missing_sections, page) => result.is_err(),
             () = wait_for_removal => true,
         };
         if has_failed {
@@ -280,24 +287,24 @@ impl PageReader {
         }
     }
 
-    async fn try_fetch_layers(
+    async fn try_fetch_sections(
         &self,
         source: &RemoteSource,
         key: &PageKey,
-        missing_layers: &mut Vec<u32>,
+        missing_sections: &mut Vec<u32>,
         page: &mut PageBuffer<'_>,
     ) -> io::Result<()> {
-        let layers: Vec<_> =
-            missing_layers.iter().copied().filter(|layer| source.follower.layers.contains(layer)).collect();
-        if layers.is_empty() {
+        let sections: Vec<_> =
+            missing_sections.iter().copied().filter(|section| source.follower.sections.contains(section)).collect();
+        if sections.is_empty() {
             return Ok(());
         }
         let mut client = self.take_client(source).await?;
         let cipher = key.derive_cipher();
-        for layers in layers.chunks(count_layers_per_read(self.layer_bytes)) {
-            for (layer, authenticator) in client.read_layers(key.derive_name(), layers, page).await? {
-                if cipher.decrypt_layer(layer, &authenticator, page.get_layer_mut(layer)) {
-                    missing_layers.retain(|&other| other != layer);
+        for sections in sections.chunks(count_sections_per_read(self.section_bytes)) {
+            for (section, authenticator) in client.read_sections(key.derive_name(), sections, page).await? {
+                if cipher.decrypt_section(section, &authenticator, page.get_section_mut(section)) {
+                    missing_sections.retain(|&other| other != section);
                 }
             }
         }

@@ -5,8 +5,8 @@ use crate::{
     file::{FileId, compute_file_bytes},
     key::Authenticator,
     protocol::{
-        ListedFile, Listing, MAX_LAYER_BYTES, MAX_LISTED_FILE_COUNT, PageBuffer, PeerClient, Request,
-        count_layers_per_read,
+        ListedFile, Listing, MAX_LISTED_FILE_COUNT, MAX_SECTION_BYTES, PageBuffer, PeerClient, Request,
+        count_sections_per_read,
     },
     segments::SegmentCopies,
 };
@@ -50,13 +50,13 @@ pub enum CopyPurpose {
     Backup,
 }
 
-/// The layers whose pages are copied from each node.
+/// The sections that are copied from each node.
 pub type PageSources = BTreeMap<(NodeId, CopyPurpose), BTreeSet<u32>>;
 
 pub(crate) struct Follower {
     pub node: NodeId,
     pub purpose: CopyPurpose,
-    pub layers: BTreeSet<u32>,
+    pub sections: BTreeSet<u32>,
     format: PageFormat,
     pub state: Mutex<SourceState>,
     pub has_answered: AtomicBool,
@@ -91,13 +91,13 @@ impl PageService {
         let mut followers = self.followers.lock();
         followers.retain(|(follower, _)| {
             let key = (follower.node, follower.purpose);
-            follower.format == format && sources.get(&key) == Some(&follower.layers) && sources.remove(&key).is_some()
+            follower.format == format && sources.get(&key) == Some(&follower.sections) && sources.remove(&key).is_some()
         });
-        for ((node, purpose), layers) in sources {
+        for ((node, purpose), sections) in sources {
             let follower = Arc::new(Follower {
                 node,
                 purpose,
-                layers,
+                sections,
                 format,
                 state: SourceState::Ahead.into(),
                 has_answered: false.into(),
@@ -202,9 +202,9 @@ impl PageService {
         follower: &Follower,
         segments: &mut SegmentCopies,
     ) -> io::Result<Infallible> {
-        let Follower { format, layers, purpose, .. } = follower;
+        let Follower { format, sections, purpose, .. } = follower;
         let request =
-            Request::ListChanges { format_tag: format.compute_tag(), layers: layers.clone(), purpose: *purpose };
+            Request::ListChanges { format_tag: format.compute_tag(), sections: sections.clone(), purpose: *purpose };
         let (mut is_complete, mut skipped_bytes, mut is_first_listing) = (true, 0, true);
         loop {
             follower.expect_copy(MAX_COPY_DELAY);
@@ -215,7 +215,7 @@ impl PageService {
                 self.record_computed_pages(&listing);
             }
             let mut has_new_files = !listing.is_empty();
-            let missing_files = self.find_missing_files(listing, layers).await?;
+            let missing_files = self.find_missing_files(listing, sections).await?;
             let mut remaining_bytes: u64 = missing_files.iter().map(MissingFile::count_bytes).sum();
             for files in split_into_batches(missing_files) {
                 *follower.state.lock() = SourceState::Ahead;
@@ -236,7 +236,7 @@ impl PageService {
             let mut poll_time = Instant::now() + POLL_INTERVAL;
             if *purpose == CopyPurpose::Backup {
                 follower.expect_copy(POLL_INTERVAL + MAX_COPY_DELAY);
-                let listing = segments.fetch_changes(self, &mut client, (*format, layers)).await?;
+                let listing = segments.fetch_changes(self, &mut client, (*format, sections)).await?;
                 if !listing.is_empty() {
                     has_new_files = true;
                     poll_time = Instant::now() + SEGMENT_POLL_INTERVAL;
@@ -246,7 +246,7 @@ impl PageService {
                 }
                 // On a link that cannot carry both, pages come first.
                 let deadline = Instant::now() + POLL_INTERVAL;
-                let batches = split_into_batches(self.find_missing_files(listing, layers).await?);
+                let batches = split_into_batches(self.find_missing_files(listing, sections).await?);
                 for files in batches.take_while(|_| Instant::now() < deadline) {
                     self.copy_files(&mut client, follower, files).await?;
                 }
@@ -270,23 +270,19 @@ impl PageService {
         }
     }
 
-    /// The parts of `listing` within `layers` that this node lacks. Records a use of the others.
-    async fn find_missing_files(&self, listing: Listing, layers: &BTreeSet<u32>) -> io::Result<Vec<MissingFile>> {
+    /// The parts of `listing` within `sections` that this node lacks. Records a use of the others.
+    async fn find_missing_files(&self, listing: Listing, sections: &BTreeSet<u32>) -> io::Result<Vec<MissingFile>> {
         if listing.is_empty() {
             return Ok(Vec::new());
         }
-        let (listed_at, layers) = (SystemTime::now(), layers.clone());
+        let (listed_at, sections) = (SystemTime::now(), sections.clone());
         let find_missing = move |store: &PageStore| {
             let mut missing_files = Vec::new();
             for ListedFile { id, byte_count, age } in listing {
-                let layer_bytes = id.compute_layer_bytes(byte_count).filter(|&bytes| bytes <= MAX_LAYER_BYTES)?;
-                let (layers, used_at) =
-                    (Vec::from_iter(layers.range(id.get_layers()).copied()), listed_at.checked_sub(age)?);
-                for run in
-                    store.touch_layers(id.name, &layers, used_at, false).chunk_by(|layer, next| layer + 1 == *next)
-                {
-                    let id = FileId::new(id.name, run[0]..run[0] + run.len() as u32);
-                    missing_files.push(MissingFile { id, layer_bytes, used_at });
+                let section_bytes = id.compute_section_bytes(byte_count).filter(|&bytes| bytes <= MAX_SECTION_BYTES)?;
+                let (sections, used_at) = (Vec::from_iter(id.select_sections(&sections)), listed_at.checked_sub(age)?);
+                for id in FileId::divide_sections(id.name, &store.touch_sections(id.name, &sections, used_at, false)) {
+                    missing_files.push(MissingFile { id, section_bytes, used_at });
                 }
             }
             Some(missing_files)
@@ -304,7 +300,7 @@ impl PageService {
         let _permit = self.copy_permits[usize::from(follower.purpose != CopyPurpose::Serving)].acquire().await;
         // A request or another source may have supplied a page since the listing.
         files.retain(|MissingFile { id, .. }| {
-            id.get_layers().any(|layer| self.store.lock_index().find_file(id.name, layer).is_none())
+            id.list_sections().any(|section| self.store.lock_index().find_file(id.name, section).is_none())
         });
         let missing_bytes: u64 = files.iter().map(MissingFile::count_bytes).sum();
         let select_files = move |store: &PageStore| {
@@ -338,18 +334,21 @@ impl PageService {
 
 struct MissingFile {
     id: FileId,
-    layer_bytes: usize,
+    section_bytes: usize,
     used_at: SystemTime,
 }
 
 impl MissingFile {
     fn count_bytes(&self) -> u64 {
-        compute_file_bytes(self.id.get_layers().len(), self.layer_bytes)
+        compute_file_bytes(self.id.count_sections(), self.section_bytes)
     }
 
-    /// The layers of each request.
+    /// The sections of each request.
     fn list_reads(&self) -> Vec<Vec<u32>> {
-        Vec::from_iter(self.id.get_layers()).chunks(count_layers_per_read(self.layer_bytes)).map(Vec::from).collect()
+        Vec::from_iter(self.id.list_sections())
+            .chunks(count_sections_per_read(self.section_bytes))
+            .map(Vec::from)
+            .collect()
     }
 }
 
@@ -374,20 +373,23 @@ async fn fetch_files(
     files: Vec<MissingFile>,
 ) -> io::Result<Vec<(MissingFile, Vec<u8>, Vec<Authenticator>)>> {
     for file in &files {
-        for layers in file.list_reads() {
-            client.write_request(&Request::Read { name: file.id.name, layers, layer_bytes: file.layer_bytes }).await?;
+        for sections in file.list_reads() {
+            client
+                .write_request(&Request::Read { name: file.id.name, sections, section_bytes: file.section_bytes })
+                .await?;
         }
     }
     let mut received = Vec::new();
     for file in files {
-        let layer_count = file.id.get_layers().len();
-        let (mut bytes, mut authenticators) = (vec![0; layer_count * file.layer_bytes], Vec::new());
-        let mut page =
-            PageBuffer { bytes: &mut bytes, first_layer: file.id.first_layer, layer_bytes: file.layer_bytes };
-        for layers in file.list_reads() {
-            authenticators.extend(client.receive_layers(&layers, &mut page).await?.into_iter().map(|(_, found)| found));
+        let sections = Vec::from_iter(file.id.list_sections());
+        let section_count = sections.len();
+        let (mut bytes, mut authenticators) = (vec![0; section_count * file.section_bytes], Vec::new());
+        let mut page = PageBuffer { bytes: &mut bytes, sections: &sections, section_bytes: file.section_bytes };
+        for sections in file.list_reads() {
+            authenticators
+                .extend(client.receive_sections(&sections, &mut page).await?.into_iter().map(|(_, found)| found));
         }
-        if authenticators.len() == layer_count {
+        if authenticators.len() == section_count {
             received.push((file, bytes, authenticators));
         }
     }

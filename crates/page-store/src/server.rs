@@ -4,8 +4,8 @@ use crate::{
     CopyPurpose, PageService, PageStore,
     key::{FormatTag, PageName},
     protocol::{
-        IO_TIMEOUT, ListedFile, Listing, MAX_LAYER_BYTES, MAX_LISTED_FILE_COUNT, MAX_MESSAGE_BYTES, Request,
-        count_layers_per_read,
+        IO_TIMEOUT, ListedFile, Listing, MAX_LISTED_FILE_COUNT, MAX_MESSAGE_BYTES, MAX_SECTION_BYTES, Request,
+        count_sections_per_read,
     },
 };
 use layerpool_transport::{Connection, read_message, write_message};
@@ -44,11 +44,11 @@ impl PageService {
                 match request {
                     Request::GetStatus => write_message(&mut connection, &self.get_status()).await,
                     Request::Find(names) => write_message(&mut connection, &find_names(&self.store, &names)).await,
-                    Request::Read { name, layers, layer_bytes } => {
-                        self.send_layers(&mut connection, name, layers, layer_bytes).await
+                    Request::Read { name, sections, section_bytes } => {
+                        self.send_sections(&mut connection, name, sections, section_bytes).await
                     }
-                    Request::ListSegments { format_tag, layers } => {
-                        write_message(&mut connection, &self.store.list_segments(format_tag, &layers)).await
+                    Request::ListSegments { format_tag, sections } => {
+                        write_message(&mut connection, &self.store.list_segments(format_tag, &sections)).await
                     }
                     Request::AwaitChange { is_complete } => {
                         if let Some(progress) = &progress {
@@ -60,11 +60,11 @@ impl PageService {
                         let has_changed = timeout(CHANGE_TIMEOUT, change).await.is_ok();
                         write_message(&mut connection, &has_changed).await
                     }
-                    Request::ListChanges { format_tag, layers, purpose } => {
+                    Request::ListChanges { format_tag, sections, purpose } => {
                         if purpose == CopyPurpose::Serving {
                             progress.get_or_insert_with(|| self.register_successor(connection.get_peer()));
                         }
-                        let listing = list_changes(&self.store, format_tag, &layers, &mut listed_revision);
+                        let listing = list_changes(&self.store, format_tag, &sections, &mut listed_revision);
                         write_message(&mut connection, &listing).await
                     }
                 }
@@ -105,30 +105,30 @@ impl PageService {
         progress
     }
 
-    async fn send_layers(
+    async fn send_sections(
         &self,
         connection: &mut Connection,
         name: PageName,
-        layers: Vec<u32>,
-        layer_bytes: usize,
+        sections: Vec<u32>,
+        section_bytes: usize,
     ) -> io::Result<()> {
-        let layer_count = layers.len();
-        if !(1..=MAX_LAYER_BYTES).contains(&layer_bytes)
-            || !(1..=count_layers_per_read(layer_bytes)).contains(&layer_count)
+        let section_count = sections.len();
+        if !(1..=MAX_SECTION_BYTES).contains(&section_bytes)
+            || !(1..=count_sections_per_read(section_bytes)).contains(&section_count)
         {
             return Err(io::Error::other(format!(
-                "a read of {layer_count} layers of {layer_bytes} bytes is out of range"
+                "a read of {section_count} sections of {section_bytes} bytes is out of range"
             )));
         }
         let permit = self.upload_permits.clone().acquire_owned().await;
-        let read_layers = move |store: &PageStore| {
-            let mut bytes = vec![0; layer_count * layer_bytes];
-            (store.read_ciphertext(name, &layers, &mut bytes), bytes, permit)
+        let read_sections = move |store: &PageStore| {
+            let mut bytes = vec![0; section_count * section_bytes];
+            (store.read_ciphertext(name, &sections, &mut bytes), bytes, permit)
         };
         let (authenticators, bytes, _permit) =
-            self.run_blocking(read_layers).await.ok_or(io::ErrorKind::Interrupted)?;
+            self.run_blocking(read_sections).await.ok_or(io::ErrorKind::Interrupted)?;
         write_message(connection, &authenticators).await?;
-        for (part, authenticator) in bytes.chunks_exact(layer_bytes).zip(authenticators) {
+        for (part, authenticator) in bytes.chunks_exact(section_bytes).zip(authenticators) {
             if authenticator.is_some() {
                 connection.write_all(part).await?;
             }
@@ -146,7 +146,7 @@ pub(crate) fn find_names(store: &PageStore, names: &[PageName]) -> Vec<bool> {
 fn list_changes(
     store: &PageStore,
     format_tag: FormatTag,
-    layers: &BTreeSet<u32>,
+    sections: &BTreeSet<u32>,
     listed_revision: &mut u64,
 ) -> Listing {
     let index = store.lock_index();
@@ -154,7 +154,7 @@ fn list_changes(
     let change_count = (index.get_revision() - earlier_revision) as usize;
     let changes = index.list_by_use().rev().filter(|(_, entry)| entry.revision > earlier_revision).take(change_count);
     changes
-        .filter(|(id, _)| id.name.format_tag == format_tag && layers.range(id.get_layers()).next().is_some())
+        .filter(|(id, _)| id.name.format_tag == format_tag && id.select_sections(sections).next().is_some())
         .take(MAX_LISTED_FILE_COUNT)
         .map(ListedFile::from)
         .collect()

@@ -57,7 +57,7 @@ pub struct PageService {
     pub(crate) followers: Mutex<Vec<(Arc<Follower>, AbortOnDropHandle<()>)>>,
     /// When the replaced stages of each node stopped; `None` while they run.
     pub(crate) drain_end_times: Mutex<BTreeMap<NodeId, Option<Instant>>>,
-    /// For each node that has served layers of this store. An open connection holds a second reference.
+    /// For each node that has served sections of this store. An open connection holds a second reference.
     pub(crate) successors: Mutex<BTreeMap<NodeId, Arc<Mutex<CopyProgress>>>>,
 }
 

@@ -11,10 +11,9 @@ use crate::{
 use layerpool_types::CacheStatus;
 use parking_lot::{Mutex, MutexGuard};
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io,
-    ops::Range,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant, SystemTime},
@@ -92,7 +91,7 @@ impl PageStore {
         for (id, entry) in list_page_entries(&store.get_generation_path()) {
             let index_entry = || {
                 let metadata = entry.metadata().ok()?;
-                id.compute_layer_bytes(metadata.len())?;
+                id.compute_section_bytes(metadata.len())?;
                 let used_at = metadata.modified().ok()?.min(SystemTime::now());
                 store.update_index(|index| index.insert_file(id, metadata.len(), used_at));
                 Some(())
@@ -159,17 +158,30 @@ impl PageStore {
     }
 
     /// Sets the size beyond which more pages are of little use. It applies from the next write, so a node that has
-    /// lost its layers keeps their pages for its successor.
+    /// lost its sections keeps their pages for its successor.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.capacity_bytes.store(capacity_bytes, Relaxed);
     }
 
-    /// Encrypts `bytes`, which has an equal part for each of `layers`, in place and stores it if there is room.
-    pub fn write_page(&self, key: &PageKey, layers: Range<u32>, bytes: &mut [u8], stamp: WriteStamp) {
-        let (cipher, parts) = (key.derive_cipher(), bytes.chunks_exact_mut(bytes.len() / layers.len()));
-        let authenticators: Vec<_> =
-            layers.clone().zip(parts).map(|(layer, part)| cipher.encrypt_layer(layer, part)).collect();
-        let is_stored = self.write_file(FileId::new(key.derive_name(), layers), bytes, &authenticators, stamp);
+    /// Encrypts `bytes`, which has an equal part for each of the ascending `sections`, in place and stores it if there is room.
+    pub fn write_page(
+        &self,
+        key: &PageKey,
+        sections: impl IntoIterator<Item = u32>,
+        bytes: &mut [u8],
+        stamp: WriteStamp,
+    ) {
+        let (cipher, sections) = (key.derive_cipher(), Vec::from_iter(sections));
+        let section_bytes = bytes.len() / sections.len();
+        let parts = sections.iter().zip(bytes.chunks_exact_mut(section_bytes));
+        let authenticators = Vec::from_iter(parts.map(|(&section, part)| cipher.encrypt_section(section, part)));
+        let (mut is_stored, mut start) = (true, 0);
+        for id in FileId::divide_sections(key.derive_name(), &sections) {
+            let end = start + id.count_sections();
+            let ciphertext = &bytes[start * section_bytes..end * section_bytes];
+            is_stored &= self.write_file(id, ciphertext, &authenticators[start..end], stamp);
+            start = end;
+        }
         self.record_computed_page(bytes.len() as u64, stamp, is_stored);
     }
 
@@ -189,41 +201,46 @@ impl PageStore {
         is_admitted
     }
 
-    /// Records a use of the page, and returns whether all of `layers` are stored.
-    pub fn touch_page(&self, key: &PageKey, layers: Range<u32>, used_at: SystemTime) -> bool {
-        self.touch_layers(key.derive_name(), &Vec::from_iter(layers), used_at, true).is_empty()
+    /// Records a use of the page, and returns whether all of `sections` are stored.
+    pub fn touch_page(&self, key: &PageKey, sections: impl IntoIterator<Item = u32>, used_at: SystemTime) -> bool {
+        self.touch_sections(key.derive_name(), &Vec::from_iter(sections), used_at, true).is_empty()
     }
 
-    /// Decrypts `layers` into equal parts of `bytes`, and returns those that are missing or damaged.
-    pub fn read_page(&self, key: &PageKey, layers: Range<u32>, bytes: &mut [u8]) -> Vec<u32> {
-        let (name, cipher, layers) = (key.derive_name(), key.derive_cipher(), Vec::from_iter(layers));
-        let authenticators = self.read_ciphertext(name, &layers, bytes);
-        let parts = bytes.chunks_exact_mut(bytes.len() / layers.len());
-        let mut missing_layers = Vec::new();
-        for ((layer, authenticator), part) in layers.into_iter().zip(authenticators).zip(parts) {
+    /// Decrypts `sections` into equal parts of `bytes`, and returns those that are missing or damaged.
+    pub fn read_page(&self, key: &PageKey, sections: impl IntoIterator<Item = u32>, bytes: &mut [u8]) -> Vec<u32> {
+        let (name, cipher, sections) = (key.derive_name(), key.derive_cipher(), Vec::from_iter(sections));
+        let authenticators = self.read_ciphertext(name, &sections, bytes);
+        let parts = bytes.chunks_exact_mut(bytes.len() / sections.len());
+        let mut missing_sections = Vec::new();
+        for ((section, authenticator), part) in sections.into_iter().zip(authenticators).zip(parts) {
             match authenticator {
-                Some(authenticator) if cipher.decrypt_layer(layer, &authenticator, part) => continue,
-                Some(_) => self.find_files(name, &[layer]).into_iter().flatten().for_each(|id| self.discard_file(id)),
+                Some(authenticator) if cipher.decrypt_section(section, &authenticator, part) => continue,
+                Some(_) => self.find_files(name, &[section]).into_iter().flatten().for_each(|id| self.discard_file(id)),
                 None => {}
             }
-            missing_layers.push(layer);
+            missing_sections.push(section);
         }
-        missing_layers
+        missing_sections
     }
 
-    pub fn delete_segments(&self, keys: &[PageKey], layers: Range<u32>) {
-        self.delete_layers(keys.iter().map(|key| FileId::new(key.derive_name(), layers.clone())));
+    pub fn delete_segments(&self, keys: &[PageKey], sections: impl IntoIterator<Item = u32>) {
+        let (sections, writer) = (BTreeSet::from_iter(sections), self.writer.lock());
+        for key in keys {
+            self.delete_covered_files(&writer, key.derive_name(), |section| sections.contains(&section));
+        }
     }
 
-    pub(crate) fn delete_layers(&self, ids: impl IntoIterator<Item = FileId>) {
+    pub(crate) fn delete_files_within(&self, ids: impl IntoIterator<Item = FileId>) {
         let writer = self.writer.lock();
-        ids.into_iter().for_each(|id| self.delete_covered_files(&writer, id));
+        for id in ids {
+            self.delete_covered_files(&writer, id.name, |section| id.locate_section(section).is_some());
+        }
     }
 
-    /// Deletes the page's files within the layers of `id`.
-    fn delete_covered_files(&self, writer: &WriterState, id: FileId) {
-        let is_covered = |other: &FileId| id.first_layer <= other.first_layer && other.end_layer <= id.end_layer;
-        let files: Vec<_> = self.lock_index().list_page_files(id.name).filter(is_covered).collect();
+    /// Deletes those files of the page `name` for all of whose sections `has_section` holds.
+    fn delete_covered_files(&self, writer: &WriterState, name: PageName, has_section: impl Fn(u32) -> bool) {
+        let is_covered = |id: &FileId| id.list_sections().all(&has_section);
+        let files: Vec<_> = self.lock_index().list_page_files(name).filter(is_covered).collect();
         files.into_iter().for_each(|other| self.delete_file(writer, other));
     }
 
@@ -266,33 +283,39 @@ impl PageStore {
         index
     }
 
-    /// Returns those of `layers` that are not stored.
-    pub(crate) fn touch_layers(&self, name: PageName, layers: &[u32], used_at: SystemTime, is_local: bool) -> Vec<u32> {
-        let files = self.find_files(name, layers);
+    /// Returns those of `sections` that are not stored.
+    pub(crate) fn touch_sections(
+        &self,
+        name: PageName,
+        sections: &[u32],
+        used_at: SystemTime,
+        is_local: bool,
+    ) -> Vec<u32> {
+        let files = self.find_files(name, sections);
         for id in files.chunk_by(PartialEq::eq).filter_map(|run| run[0]) {
             if self.update_index(|index| index.touch_file(id, used_at, is_local)) {
                 _ = self.open_for_update(id).and_then(|file| file.set_modified(used_at));
             }
         }
-        layers.iter().zip(files).filter(|(_, id)| id.is_none()).map(|(&layer, _)| layer).collect()
+        sections.iter().zip(files).filter(|(_, id)| id.is_none()).map(|(&section, _)| section).collect()
     }
 
-    /// Reads `layers` into equal parts of `bytes`. A layer without an authenticator was not read.
+    /// Reads `sections` into equal parts of `bytes`. A section without an authenticator was not read.
     pub(crate) fn read_ciphertext(
         &self,
         name: PageName,
-        layers: &[u32],
+        sections: &[u32],
         bytes: &mut [u8],
     ) -> Vec<Option<Authenticator>> {
-        let (files, layer_bytes) = (self.find_files(name, layers), bytes.len() / layers.len());
-        let mut authenticators = Vec::with_capacity(layers.len());
+        let (files, section_bytes) = (self.find_files(name, sections), bytes.len() / sections.len());
+        let mut authenticators = Vec::with_capacity(sections.len());
         for run in files.chunk_by(PartialEq::eq) {
             let indexes = authenticators.len()..authenticators.len() + run.len();
             let mut read_run = |id| {
-                let mut file = PageFile::open_path(&self.get_file_path(id), id, layer_bytes)?;
+                let mut file = PageFile::open_path(&self.get_file_path(id), id, section_bytes)?;
                 for index in indexes.clone() {
-                    let part = &mut bytes[index * layer_bytes..][..layer_bytes];
-                    authenticators.push(Some(file.read_layer(layers[index], part)?));
+                    let part = &mut bytes[index * section_bytes..][..section_bytes];
+                    authenticators.push(Some(file.read_section(sections[index], part)?));
                 }
                 io::Result::Ok(())
             };
@@ -312,7 +335,7 @@ impl PageStore {
         byte_count <= limit_bytes && (has_older_file || fits_limit(&index, byte_count, limit_bytes))
     }
 
-    /// Replaces the page's files within the layers of `id`. Returns whether the file was stored.
+    /// Replaces the page's files within the sections of `id`. Returns whether the file was stored.
     pub(crate) fn write_file(
         &self,
         id: FileId,
@@ -326,7 +349,7 @@ impl PageStore {
         if stamp.generation != self.get_generation() || byte_count > limit_bytes {
             return false;
         }
-        self.delete_covered_files(&writer, id);
+        self.delete_covered_files(&writer, id.name, |section| id.locate_section(section).is_some());
         self.evict_while(&writer, |index, used_at| {
             !fits_limit(index, byte_count, limit_bytes) && used_at < stamp.used_at
         });
@@ -411,9 +434,9 @@ impl PageStore {
         }
     }
 
-    fn find_files(&self, name: PageName, layers: &[u32]) -> Vec<Option<FileId>> {
+    fn find_files(&self, name: PageName, sections: &[u32]) -> Vec<Option<FileId>> {
         let index = self.lock_index();
-        layers.iter().map(|&layer| index.find_file(name, layer)).collect()
+        sections.iter().map(|&section| index.find_file(name, section)).collect()
     }
 
     fn update_index<T>(&self, update: impl FnOnce(&mut Index) -> T) -> T {

@@ -14,9 +14,9 @@ use tempfile::TempDir;
 
 const FORMAT: PageFormat = PageFormat { model: ContentHash([1; 32]), numerics_fingerprint: 2 };
 const SCOPE: CacheScope = CacheScope([3; 32]);
-const LAYER_BYTES: usize = 1000;
-/// Of four layers.
-const FILE_BYTES: u64 = 4 * (LAYER_BYTES as u64 + 28);
+const SECTION_BYTES: usize = 1000;
+/// Of four sections.
+const FILE_BYTES: u64 = 4 * (SECTION_BYTES as u64 + 28);
 
 struct Disk {
     directory: TempDir,
@@ -34,24 +34,27 @@ impl Disk {
         Self { directory, store }
     }
 
-    fn write_page(&self, key: &PageKey, layers: Range<u32>, age_seconds: u64) {
+    fn write_page(&self, key: &PageKey, sections: Range<u32>, age_seconds: u64) {
         let used_at = SystemTime::now() - Duration::from_secs(age_seconds);
         let stamp = WriteStamp { generation: self.store.get_generation(), used_at };
-        self.store.write_page(key, layers.clone(), &mut build_plaintext(layers), stamp);
+        self.store.write_page(key, sections.clone(), &mut build_plaintext(sections), stamp);
     }
 
-    /// Also checks the bytes of the layers that were read.
-    fn list_missing_layers(&self, key: &PageKey, layers: Range<u32>) -> Vec<u32> {
-        let mut bytes = vec![0; layers.len() * LAYER_BYTES];
-        let missing_layers = self.store.read_page(key, layers.clone(), &mut bytes);
-        for (layer, part) in layers.zip(bytes.chunks(LAYER_BYTES)) {
-            assert!(missing_layers.contains(&layer) || part == build_plaintext(layer..layer + 1), "layer {layer}");
+    /// Also checks the bytes of the sections that were read.
+    fn list_missing_sections(&self, key: &PageKey, sections: Range<u32>) -> Vec<u32> {
+        let mut bytes = vec![0; sections.len() * SECTION_BYTES];
+        let missing_sections = self.store.read_page(key, sections.clone(), &mut bytes);
+        for (section, part) in sections.zip(bytes.chunks(SECTION_BYTES)) {
+            assert!(
+                missing_sections.contains(&section) || part == build_plaintext(section..section + 1),
+                "section {section}"
+            );
         }
-        missing_layers
+        missing_sections
     }
 
     fn has_page(&self, token: u32) -> bool {
-        self.list_missing_layers(&derive_key(token), 0..4).is_empty()
+        self.list_missing_sections(&derive_key(token), 0..4).is_empty()
     }
 
     fn list_files(&self) -> Vec<PathBuf> {
@@ -69,8 +72,8 @@ impl Disk {
     }
 }
 
-fn build_plaintext(layers: Range<u32>) -> Vec<u8> {
-    layers.flat_map(|layer| [b'a' + layer as u8; LAYER_BYTES]).collect()
+fn build_plaintext(sections: Range<u32>) -> Vec<u8> {
+    sections.flat_map(|section| [b'a' + section as u8; SECTION_BYTES]).collect()
 }
 
 fn derive_key(token: u32) -> PageKey {
@@ -93,7 +96,7 @@ fn pages_survive_a_restart_and_other_cuts() {
     disk.write_page(&derive_key(0), 0..4, 0);
     disk.write_page(&derive_key(0), 4..6, 0);
     let disk = Disk::open_directory(disk.directory);
-    assert_eq!(disk.list_missing_layers(&derive_key(0), 2..8), [6, 7]);
+    assert_eq!(disk.list_missing_sections(&derive_key(0), 2..8), [6, 7]);
 }
 
 #[test]
@@ -107,13 +110,13 @@ fn another_scope_model_numerics_fingerprint_or_prefix_neither_finds_nor_decrypts
     for other_key in other_parents.map(|parent| parent.derive_child(&[0; 64])) {
         let (disk, other_disk) = (Disk::create_empty(), Disk::create_empty());
         disk.write_page(&derive_key(0), 0..4, 0);
-        assert_eq!(disk.list_missing_layers(&other_key, 0..4), [0, 1, 2, 3]);
+        assert_eq!(disk.list_missing_sections(&other_key, 0..4), [0, 1, 2, 3]);
         let contents = fs::read(&disk.list_files()[0]).unwrap();
         assert!(!contents.windows(8).any(|window| window.iter().all(|&byte| byte == window[0])));
 
         other_disk.write_page(&other_key, 0..4, 0);
         fs::write(&other_disk.list_files()[0], contents).unwrap();
-        assert_eq!(other_disk.list_missing_layers(&other_key, 0..4), [0, 1, 2, 3]);
+        assert_eq!(other_disk.list_missing_sections(&other_key, 0..4), [0, 1, 2, 3]);
     }
 }
 
@@ -125,10 +128,10 @@ fn damaged_file_is_a_miss_and_is_deleted() {
         |bytes| bytes.truncate(2000),
         |bytes| bytes.clear(),
         |bytes| bytes[512..1024].fill(0),
-        // Whole layers with their authenticators, at the offsets of other layers.
+        // Whole sections with their authenticators, at the offsets of other sections.
         |bytes| {
-            bytes[..4 * LAYER_BYTES].rotate_left(LAYER_BYTES);
-            bytes[4 * LAYER_BYTES..].rotate_left(28);
+            bytes[..4 * SECTION_BYTES].rotate_left(SECTION_BYTES);
+            bytes[4 * SECTION_BYTES..].rotate_left(28);
         },
     ];
     for (corrupt_bytes, is_restarted) in corruptions.into_iter().flat_map(|corrupt| [(corrupt, false), (corrupt, true)])
@@ -193,16 +196,16 @@ fn new_generation_deletes_all_pages_and_refuses_earlier_writes() {
 }
 
 #[tokio::test]
-async fn backup_copies_only_its_layers_of_the_current_model() {
+async fn backup_copies_only_its_sections_of_the_current_model() {
     let (transports, disks) = (create_loopback_cluster(2).await, [(); 2].map(|()| Disk::create_empty()));
     let services = [0, 1].map(|index| disks[index].start_service(&transports[index]));
     disks[0].write_page(&PageFormat { numerics_fingerprint: 1, ..FORMAT }.derive_root_key(SCOPE), 0..8, 0);
     disks[0].write_page(&derive_key(0), 0..8, 0);
     let sources = [((transports[0].get_node_id(), CopyPurpose::Backup), [1, 2, 5, 6].into())];
     services[1].set_sources(FORMAT, sources.into());
-    wait_until(|| disks[1].list_missing_layers(&derive_key(0), 0..8) == [0, 3, 4, 7]).await;
+    wait_until(|| disks[1].list_missing_sections(&derive_key(0), 0..8) == [0, 3, 4, 7]).await;
     disks[0].write_page(&derive_key(1), 0..8, 0);
-    wait_until(|| disks[1].list_missing_layers(&derive_key(1), 0..8) == [0, 3, 4, 7]).await;
+    wait_until(|| disks[1].list_missing_sections(&derive_key(1), 0..8) == [0, 3, 4, 7]).await;
     assert_eq!(disks[1].store.get_status().stored_bytes, 2 * FILE_BYTES);
 }
 
@@ -352,10 +355,10 @@ async fn node_with_a_full_disk_finds_and_reads_pages_on_earlier_holders() {
     let services = [0, 1, 2].map(|index| disks[index].start_service(&transports[index]));
     let keys = [derive_key(0), derive_key(0).derive_child(&[0; 10]), derive_key(9)];
     for key in &keys[..2] {
-        disks.iter().zip([0..4, 0..4, 3..6]).for_each(|(disk, layers)| disk.write_page(key, layers, 10));
+        disks.iter().zip([0..4, 0..4, 3..6]).for_each(|(disk, sections)| disk.write_page(key, sections, 10));
     }
-    // Each source has damage in another layer.
-    for (disk, offset) in [(&disks[0], 0), (&disks[1], LAYER_BYTES)] {
+    // Each source has damage in another section.
+    for (disk, offset) in [(&disks[0], 0), (&disks[1], SECTION_BYTES)] {
         for path in disk.list_files() {
             let mut bytes = fs::read(&path).unwrap();
             bytes[offset] ^= 1;
@@ -367,7 +370,7 @@ async fn node_with_a_full_disk_finds_and_reads_pages_on_earlier_holders() {
     let sources = [0, 1].map(|index| ((transports[index].get_node_id(), CopyPurpose::Serving), (0..6).collect()));
     services[2].set_sources(FORMAT, sources.into());
 
-    let batch = PageReader::new(services[2].clone(), 0..6, LAYER_BYTES).read_pages(&keys).await;
+    let batch = PageReader::new(services[2].clone(), 0..6, SECTION_BYTES).read_pages(&keys).await;
     assert_eq!((batch.bytes, batch.is_remote), (build_plaintext(0..6).repeat(2), vec![true; 2]));
     for (token, expected_count) in [(0, 74), (7, 64), (8, 0)] {
         assert_eq!(services[2].count_stored_tokens(FORMAT.derive_root_key(SCOPE), &[token; 200]).await, expected_count);
@@ -466,4 +469,48 @@ fn clearing_hides_all_pages_while_a_write_is_stalled() {
         assert!(!has_cleared_page);
     });
     assert_eq!((disk.store.get_status().stored_bytes, disk.list_files()), (0, Vec::new()));
+}
+
+/// The sections of `heads` in `layers` of a model with four KV heads.
+fn list_sections(layers: Range<u32>, heads: Range<u32>) -> Vec<u32> {
+    layers.flat_map(|layer| heads.clone().map(move |head| 4 * layer + head)).collect()
+}
+
+fn build_section_plaintext(sections: &[u32]) -> Vec<u8> {
+    sections.iter().flat_map(|&section| build_plaintext(section..section + 1)).collect()
+}
+
+#[test]
+fn a_page_has_one_file_for_each_regular_set_of_sections() {
+    for (sections, expected_file_count) in [(list_sections(2..9, 1..3), 1), (vec![0, 3, 6, 8, 9, 20], 3)] {
+        let disk = Disk::create_empty();
+        let stamp = WriteStamp { generation: 0, used_at: SystemTime::now() };
+        disk.store.write_page(&derive_key(0), sections.clone(), &mut build_section_plaintext(&sections), stamp);
+        let disk = Disk::open_directory(disk.directory);
+        assert_eq!(disk.list_files().len(), expected_file_count);
+        let expected_missing = Vec::from_iter((0..40).filter(|section| !sections.contains(section)));
+        assert_eq!(disk.list_missing_sections(&derive_key(0), 0..40), expected_missing);
+        disk.write_page(&derive_key(0), 0..40, 0);
+        assert_eq!(disk.list_files().len(), 1);
+    }
+}
+
+#[tokio::test]
+async fn a_member_reads_and_copies_its_heads_from_members_with_other_shares() {
+    let (transports, disks) = (create_loopback_cluster(3).await, [(); 3].map(|()| Disk::create_empty()));
+    let services = [0, 1, 2].map(|index| disks[index].start_service(&transports[index]));
+    for (disk, sections) in disks.iter().zip([list_sections(0..6, 0..2), list_sections(0..6, 2..4)]) {
+        let stamp = WriteStamp { generation: 0, used_at: SystemTime::now() };
+        disk.store.write_page(&derive_key(0), sections.clone(), &mut build_section_plaintext(&sections), stamp);
+    }
+    let sections = list_sections(1..5, 1..4);
+    let list_source =
+        |index: usize| ((transports[index].get_node_id(), CopyPurpose::Serving), sections.iter().copied().collect());
+    services[2].set_sources(FORMAT, [0, 1].map(list_source).into());
+
+    let reader = PageReader::new(services[2].clone(), sections.clone(), SECTION_BYTES);
+    assert!(reader.read_pages(&[derive_key(0)]).await.bytes == build_section_plaintext(&sections));
+    let expected_missing = Vec::from_iter((0..24).filter(|section| !sections.contains(section)));
+    wait_until(|| disks[2].list_missing_sections(&derive_key(0), 0..24) == expected_missing).await;
+    assert_eq!(disks[2].list_files().len(), 2);
 }

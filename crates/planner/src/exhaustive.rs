@@ -39,6 +39,7 @@ fn generate_profile(rng: &mut ChaCha8Rng, layer_count: usize) -> ModelProfile {
             kv_bytes_per_token: mean_bytes / 100_000,
             state_bytes: 0,
             snapshot_bytes: 0,
+            division: Default::default(),
             selection: Default::default(),
         }
     };

@@ -2,10 +2,10 @@
 
 use layerpool_types::{
     Chain, DRAFT_PAGE_COUNT, MAX_DOWNLOAD_COUNT, MAX_UPLOAD_COUNT, ModelProfile, NodeId, PAGE_TOKENS, ShardKey,
-    ShardProfile, ShardSet, Share, Stage, StageMemory, WINDOW_BATCH_COUNT, count_max_sessions, count_pages,
+    ShardProfile, Share, Stage, StageMemory, WINDOW_BATCH_COUNT, count_max_sessions, count_pages,
     get_transfer_buffer_bytes,
 };
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 const USABLE_PERCENT: u128 = 97;
 
@@ -26,37 +26,39 @@ pub fn compute_stage_memory(
     slot_count: u32,
     context_tokens: u32,
 ) -> StageMemory {
-    let shards = &profile.layers[layers.start as usize..layers.end as usize];
-    let mut memory = StageMemory {
-        weight_bytes: shards.iter().map(|layer| layer.resident_bytes).sum(),
-        cache_bytes: shards.iter().map(|layer| layer.count_cache_bytes(slot_count, context_tokens)).sum(),
-        scratch_bytes: compute_stage_overhead_bytes(profile),
-    };
-    if layers.start == 0 {
+    compute_member_memory(profile, layers, Share::WHOLE, slot_count, context_tokens)
+}
+
+/// `compute_stage_memory` for the member of a group that has `share`.
+pub fn compute_member_memory(
+    profile: &ModelProfile,
+    layers: Range<u32>,
+    share: Share,
+    slot_count: u32,
+    context_tokens: u32,
+) -> StageMemory {
+    let mut memory = StageMemory { scratch_bytes: compute_stage_overhead_bytes(profile), ..StageMemory::default() };
+    for layer in layers.clone().map(|layer| profile.select_layer_share(layer, share)) {
+        memory.weight_bytes += layer.resident_bytes;
+        memory.cache_bytes += layer.count_cache_bytes(slot_count, context_tokens);
+    }
+    if !share.is_whole() {
+        memory.scratch_bytes += compute_exchange_bytes(profile);
+    }
+    if layers.start == 0 && share.is_first() {
         memory.weight_bytes += profile.embedding.resident_bytes;
     }
-    if layers.end as usize == profile.layers.len() {
+    if layers.end as usize == profile.layers.len() && share.is_last() {
         memory.weight_bytes += profile.head.resident_bytes;
         memory.scratch_bytes += compute_head_overhead_bytes(profile);
     }
     memory
 }
 
-/// The memory of a group's member. That of the whole layers bounds it.
-pub fn compute_member_memory(
-    profile: &ModelProfile,
-    layers: Range<u32>,
-    _share: Share,
-    slot_count: u32,
-    context_tokens: u32,
-) -> StageMemory {
-    compute_stage_memory(profile, layers, slot_count, context_tokens)
-}
-
-/// What the prediction layer adds to the memory of a last stage that starts at `first_layer`.
+/// What the prediction layer adds to the memory of a last stage. It needs the embedding, which a first stage has.
 pub fn compute_prediction_memory(
     profile: &ModelProfile,
-    first_layer: u32,
+    is_first_stage: bool,
     slot_count: u32,
     context_tokens: u32,
 ) -> Option<StageMemory> {
@@ -68,7 +70,7 @@ pub fn compute_prediction_memory(
     // Drafts extend a copy of the session's state.
     let state_bytes = u64::from(2 * session_count) * layer.state_bytes;
     Some(StageMemory {
-        weight_bytes: layer.resident_bytes + if first_layer == 0 { 0 } else { profile.embedding.resident_bytes },
+        weight_bytes: layer.resident_bytes + if is_first_stage { 0 } else { profile.embedding.resident_bytes },
         cache_bytes: u64::from(page_count) * u64::from(PAGE_TOKENS) * layer.kv_bytes_per_token
             + state_bytes
             + row_bytes,
@@ -85,6 +87,14 @@ pub fn compute_stage_overhead_bytes(profile: &ModelProfile) -> u64 {
     profile.scratch_bytes + profile.tokenizer_bytes + 2 * u64::from(WINDOW_BATCH_COUNT) * batch_bytes + transfer_bytes
 }
 
+/// What a member of a group needs beyond that: the sums of the rows in flight, as computed, sent and received.
+pub fn compute_exchange_bytes(profile: &ModelProfile) -> u64 {
+    /// An `i64`, and two packed values of the largest size.
+    const BYTES_PER_VALUE: u64 = 8 + 2 * 7;
+    let value_count = profile.activation_bytes_per_token / size_of::<f32>() as u64;
+    u64::from(WINDOW_BATCH_COUNT * profile.max_batch_rows) * value_count * BYTES_PER_VALUE
+}
+
 /// What the last stage needs beyond that and its weights: the head's working memory, and one grammar worker.
 pub fn compute_head_overhead_bytes(profile: &ModelProfile) -> u64 {
     profile.head_scratch_bytes + profile.grammar_worker_bytes
@@ -93,7 +103,8 @@ pub fn compute_head_overhead_bytes(profile: &ModelProfile) -> u64 {
 /// The part of the memory of `stage`, which belongs to `chain`, that is left for the tokenizer and grammar workers.
 pub fn compute_vocabulary_bytes(profile: &ModelProfile, chain: &Chain, stage: &Stage) -> u64 {
     let profile = ModelProfile { tokenizer_bytes: 0, grammar_worker_bytes: 0, ..profile.clone() };
-    let memory = compute_stage_memory(&profile, stage.get_layers(), chain.slot_count, chain.context_tokens);
+    let memory =
+        compute_member_memory(&profile, stage.get_layers(), stage.share, chain.slot_count, chain.context_tokens);
     stage.memory.scratch_bytes.saturating_sub(memory.scratch_bytes)
 }
 
@@ -108,16 +119,17 @@ pub fn is_over_budget(stages: &[Stage], node: NodeId, budget_bytes: u64) -> bool
 }
 
 /// The memory of `node` while it runs all of `chains`. Chains of the model that `profile` describes, which must be
-/// that of the last chain, share their resident weights.
+/// that of the last chain, share the weights of which they hold equal shares.
 pub fn compute_node_bytes(profile: &ModelProfile, chains: &[&Chain], node: NodeId) -> u64 {
-    let mut resident = ShardSet::new();
+    let mut resident = BTreeSet::new();
     let mut byte_count = 0;
     for chain in chains {
         for stage in chain.stages.iter().filter(|stage| stage.node == node) {
             byte_count += stage.memory.get_total_bytes();
             if chains.last().is_some_and(|last| last.model == chain.model) {
-                let shared = stage.list_shards(chain.get_layer_count()).filter(|&key| !resident.insert(key));
-                let shared_bytes: u64 = shared.map(|key| get_shard_resident_bytes(profile, key)).sum();
+                let shards = stage.list_shards(chain.get_layer_count()).map(|key| (key, stage.get_shard_share(key)));
+                let shared = shards.filter(|&shard| !resident.insert(shard));
+                let shared_bytes: u64 = shared.map(|(key, share)| get_share_resident_bytes(profile, key, share)).sum();
                 byte_count -= shared_bytes.min(stage.memory.weight_bytes);
             }
         }
@@ -133,6 +145,16 @@ pub fn get_shard_disk_bytes(profile: &ModelProfile, key: ShardKey) -> u64 {
 /// The memory that a loaded shard occupies.
 pub fn get_shard_resident_bytes(profile: &ModelProfile, key: ShardKey) -> u64 {
     get_shard(profile, key).map_or(0, |shard| shard.resident_bytes)
+}
+
+/// The memory that `share` of a loaded shard occupies. `share` is from `Stage::get_shard_share`.
+pub fn get_share_resident_bytes(profile: &ModelProfile, key: ShardKey, share: Share) -> u64 {
+    match key {
+        ShardKey::Layer(layer) if (layer as usize) < profile.layers.len() => {
+            profile.select_layer_share(layer, share).resident_bytes
+        }
+        _ => get_shard_resident_bytes(profile, key),
+    }
 }
 
 /// The size of all weight shards on disk.

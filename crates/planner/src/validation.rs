@@ -46,14 +46,15 @@ pub fn check_chain(profile: &ModelProfile, chain: &Chain, memory_check: MemoryCh
             compute_member_memory(profile, stage.get_layers(), stage.share, chain.slot_count, chain.context_tokens);
         let layer_cache_bytes = expected.cache_bytes;
         if stage.has_prediction_layer {
-            let added = compute_prediction_memory(profile, stage.first_layer, chain.slot_count, chain.context_tokens)
+            let added = compute_prediction_memory(profile, stage.is_first(), chain.slot_count, chain.context_tokens)
                 .filter(|_| stage_index + 1 == chain.stages.len())
                 .ok_or(ChainError::PredictionLayer(stage_index))?;
             expected.weight_bytes += added.weight_bytes;
             expected.cache_bytes += added.cache_bytes;
         }
         let assigned = stage.memory;
-        let layer_weight_bytes = stage.get_layers().map(|layer| profile.layers[layer as usize].resident_bytes).sum();
+        let layer_weight_bytes =
+            stage.get_layers().map(|layer| profile.select_layer_share(layer, stage.share).resident_bytes).sum();
         let holds_layers = assigned.weight_bytes >= layer_weight_bytes && assigned.cache_bytes >= layer_cache_bytes;
         let is_valid = match memory_check {
             MemoryCheck::Exact => assigned == expected,

@@ -1,6 +1,6 @@
 //! What a model costs and what a machine delivers, as the planner sees them.
 
-use crate::StateCapacity;
+use crate::{LayerDivision, Share, StateCapacity};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -41,6 +41,9 @@ pub struct ShardProfile {
     pub state_bytes: u64,
     #[serde(default)]
     pub snapshot_bytes: u64,
+    /// By default every share has the whole shard.
+    #[serde(default)]
+    pub division: LayerDivision,
 }
 
 /// Attention that covers only a token's selected positions or its sliding window. Zero for other layers.
@@ -116,24 +119,42 @@ impl ModelProfile {
         self.layers.iter().any(|layer| layer.state_bytes > 0)
     }
 
+    /// The costs of `layer` for a member with `share`.
+    pub fn select_layer_share(&self, layer: u32, share: Share) -> ShardProfile {
+        self.layers[layer as usize].select_share(layer, share)
+    }
+
     pub fn has_prediction_pages(&self) -> bool {
         self.prediction.as_ref().is_some_and(|layer| layer.kv_bytes_per_token > 0)
     }
 
-    /// The page store's numbers for the KV of `layers`. It counts only the layers that have KV.
-    pub fn locate_page_layers(&self, layers: Range<u32>) -> Range<u32> {
-        self.rank_layers(layers, 0, |layer| layer.kv_bytes_per_token > 0)
+    /// The page store's numbers for the KV that `share` has in `layers`: one for each KV head of each layer with KV.
+    pub fn list_page_sections(&self, layers: Range<u32>, share: Share) -> Vec<u32> {
+        let has_pages = |&layer: &u32| self.layers[layer as usize].kv_bytes_per_token > 0;
+        let ranks = (0..layers.start).filter(has_pages).count() as u32..;
+        let list_heads = |(layer, rank): (u32, u32)| {
+            let division = &self.layers[layer as usize].division;
+            let [_, kv_heads] = division.select_heads(layer, share);
+            kv_heads.map(move |head| rank * division.count_kv_heads() + head as u32)
+        };
+        layers.filter(has_pages).zip(ranks).flat_map(list_heads).collect()
     }
 
-    /// The page store's numbers for the snapshots of `layers`, which follow all those of KV.
-    pub fn locate_snapshot_layers(&self, layers: Range<u32>) -> Range<u32> {
-        self.rank_layers(layers, 2 * self.layers.len() as u32, |layer| layer.snapshot_bytes > 0)
+    /// The page store's numbers for the KV of the prediction layer, which follow those of the other layers.
+    pub fn locate_prediction_sections(&self) -> Range<u32> {
+        let count_heads =
+            |layer: &ShardProfile| u32::from(layer.kv_bytes_per_token > 0) * layer.division.count_kv_heads();
+        let start = self.layers.iter().map(count_heads).sum();
+        start..start + self.prediction.as_ref().map_or(0, count_heads)
     }
 
-    fn rank_layers(&self, layers: Range<u32>, first_rank: u32, is_counted: fn(&&ShardProfile) -> bool) -> Range<u32> {
-        let get_rank =
-            |layer: u32| first_rank + self.layers.iter().take(layer as usize).filter(is_counted).count() as u32;
-        get_rank(layers.start)..get_rank(layers.end)
+    /// The page store's numbers for the snapshots that `share` has in `layers`: one for each layer, after all those of KV.
+    pub fn list_snapshot_sections(&self, layers: Range<u32>, share: Share) -> Vec<u32> {
+        let has_snapshots = |&layer: &u32| self.layers[layer as usize].snapshot_bytes > 0;
+        let first_section = 2 * self.layers.iter().map(|layer| layer.division.count_kv_heads()).sum::<u32>();
+        let sections = first_section + (0..layers.start).filter(has_snapshots).count() as u32..;
+        let is_held = |&(layer, _): &(u32, u32)| self.select_layer_share(layer, share).snapshot_bytes > 0;
+        layers.filter(has_snapshots).zip(sections).filter(is_held).map(|(_, section)| section).collect()
     }
 
     /// The most decode rows in one batch of a chain with `session_count` sessions.

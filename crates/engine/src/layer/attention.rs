@@ -61,12 +61,15 @@ pub(crate) struct Attention<'a, 'b> {
 impl Attention<'_, '_> {
     pub fn run_tasks(&self, pool: &mut ComputePool) {
         let (isa, plan) = (pool.get_isa(), self.plan);
-        let KvGeometry { shape, key_width, value_width, kv_head_count, heads_per_kv_head, .. } = plan.geometry;
+        let KvGeometry { shape, key_width, value_width, kv_head_count, .. } = plan.geometry;
         // For each divided head, the leading chunks that are merged in its first partial result. A thread takes adjacent
         // tasks in order, so most tasks extend that result instead of writing one for each chunk.
         let merged_counts = &[const { AtomicUsize::new(0) }; MAX_DIVIDED_HEADS];
         pool.run_tasks(plan.task_count, &move |task_index| {
             let Task { job, kv_head, rows, heads, chunks } = plan.get_task(task_index);
+            if heads.is_empty() {
+                return;
+            }
             let (first_row, row_stride) = (job.span.first_row + rows.start, self.queries.get_width());
             let pages = self.cache.attention.get_pages(kv_head, job.span.page_table);
             let pages = if job.is_selected {
@@ -111,11 +114,11 @@ impl Attention<'_, '_> {
                     let separate_chunks = merged_counts[head].load(Ordering::Acquire)..job.span.count_chunks();
                     let partials =
                         [0..1, separate_chunks].map(|chunks| &self.partials.as_slice()[locate_chunks(chunks)]);
-                    let width = heads_per_kv_head * value_width;
+                    let heads = plan.geometry.get_query_heads(kv_head);
+                    let columns = heads.start * value_width..heads.end * value_width;
                     // SAFETY: the output is borrowed exclusively, and only this task has this row and KV head.
-                    let output =
-                        unsafe { self.output.get_part(job.span.first_row, kv_head * width..(kv_head + 1) * width) };
-                    let sinks = self.sinks.get(kv_head * heads_per_kv_head..).unwrap_or_default();
+                    let output = unsafe { self.output.get_part(job.span.first_row, columns) };
+                    let sinks = self.sinks.get(heads.start..).unwrap_or_default();
                     merge_attention_chunks(isa, shape, &partials, sinks, output);
                 }
             });
@@ -126,8 +129,9 @@ impl Attention<'_, '_> {
     /// divided by chunks.
     fn locate_partials(&self, job: &Job, kv_head: usize) -> Option<(usize, impl Fn(Range<usize>) -> Range<usize>)> {
         let Division::Chunks { partial_offset, first_divided_head } = job.division else { return None };
-        let length = self.plan.geometry.get_partial_length();
-        let start = partial_offset + kv_head * job.span.count_chunks() * length;
+        let geometry = &self.plan.geometry;
+        let start = partial_offset + kv_head * job.span.count_chunks() * geometry.get_partial_length();
+        let length = geometry.shape.get_partial_length(geometry.get_query_heads(kv_head).len());
         Some((first_divided_head + kv_head, move |chunks: Range<usize>| {
             start + chunks.start * length..start + chunks.end * length
         }))

@@ -73,6 +73,7 @@ pub(crate) struct Task<'a> {
     pub kv_head: usize,
     /// Counted from the start of the span.
     pub rows: Range<usize>,
+    /// May be empty if the KV head also serves query heads of other shares.
     pub heads: Range<usize>,
     pub chunks: Range<usize>,
 }
@@ -111,7 +112,10 @@ impl<'a> AttentionPlan<'a> {
         thread_count: usize,
         max_partial_length: usize,
     ) {
-        let geometry @ KvGeometry { kv_head_count, heads_per_kv_head, .. } = self.geometry;
+        let geometry @ KvGeometry { kv_head_count, heads_per_kv_head, head_count, .. } = self.geometry;
+        if head_count == 0 {
+            return;
+        }
         let spans = spans.flat_map(|span| span.split_selected_rows(geometry));
         let thread_pairs =
             spans.clone().map(|(span, _)| span.count_pairs()).sum::<usize>() * kv_head_count / thread_count;
@@ -157,8 +161,10 @@ impl<'a> AttentionPlan<'a> {
 
     pub fn get_task(&self, task_index: usize) -> Task<'_> {
         let job = &self.jobs[self.jobs.partition_point(|job| job.first_task <= task_index) - 1];
-        let (index, head_count) = (task_index - job.first_task, self.geometry.heads_per_kv_head);
+        let index = task_index - job.first_task;
         let (kv_head, part) = (index / job.tasks_per_kv_head, index % job.tasks_per_kv_head);
+        let Range { start: first_head, end: end_head } = self.geometry.get_query_heads(kv_head);
+        let head_count = end_head - first_head;
         let (rows, heads, chunks) = match job.division {
             Division::Queries { row_part_count, head_part_count } => {
                 let rows = divide_range(job.span.row_count, row_part_count, part / head_part_count);
@@ -169,7 +175,6 @@ impl<'a> AttentionPlan<'a> {
                 (0..1, 0..head_count, divide_range(job.span.count_chunks(), job.tasks_per_kv_head, part))
             }
         };
-        let first_head = kv_head * head_count;
         Task { job, kv_head, rows, heads: first_head + heads.start..first_head + heads.end, chunks }
     }
 }

@@ -171,7 +171,7 @@ impl PredictionWeights {
 impl PredictionLayer {
     /// Applies the end of `access`, and returns the part for the stage's other layers.
     pub fn access_page<'a>(&mut self, page: u32, access: PageAccess<'a>) -> Result<PageAccess<'a>, EngineError> {
-        let layer_bytes = if self.windows.is_empty() { self.cache.geometry.count_exported_bytes() } else { 0 };
+        let layer_bytes = self.cache.count_sections() * self.cache.geometry.count_section_bytes();
         let (others, own) = match access {
             PageAccess::Clear => (PageAccess::Clear, PageAccess::Clear),
             PageAccess::Export(bytes) => {
@@ -204,11 +204,12 @@ impl StageModel {
         let (weights, layer) = (PredictionWeights::new(&config, &shard.layout)?, Layer::new(&config, &shard.layout)?);
         self.workspaces[0].reserve_arena(weights.count_arena_bytes(&config, &layer)?)?;
         let page_count = self.layers.page_count + DRAFT_PAGE_COUNT * session_count;
-        let mut cache = KvCache::new(KvGeometry::from_config(&config)?, &[layer.cache_kind], page_count as usize)?;
+        let geometry = KvGeometry::from_config(&config)?;
+        let mut cache = KvCache::new(geometry, &[(geometry, layer.cache_kind)], page_count as usize)?;
         let window_count = if matches!(layer.cache_kind, CacheKind::Windowed { .. }) { session_count } else { 0 };
         let (index, windows) = (config.layer_count as u32, vec![Window::default(); window_count as usize]);
         let capacity = StateCapacity { state_count: 2 * session_count, snapshot_count: windows.is_empty().into() };
-        cache.states = StateCache::new(&config, index..index + 1, capacity)?;
+        cache.states = StateCache::new(&config, [Some(index)].into_iter(), capacity)?;
         let rows = vec![0.0; PredictionWeights::count_row_values(&config)];
         let stage = StageLayers { config, layers: vec![(layer, shard)], page_count, only_stores: false };
         self.prediction = Some(PredictionLayer { weights, stage, cache, windows, rows });

@@ -11,7 +11,9 @@ impl StageModel {
         assert!(self.background_layers.is_empty(), "a background layer uses the states");
         // The memory is freed first, so that the stage never exceeds its budget.
         self.cache.lock().states = StateCache::default();
-        self.cache.lock().states = StateCache::new(&self.layers.config, self.get_layer_range(), capacity)?;
+        let layers = self.get_layer_range().zip(&self.layers.layers);
+        let layers = layers.map(|(index, (_, shard))| (!shard.layout.slices.kv_heads.held.is_empty()).then_some(index));
+        self.cache.lock().states = StateCache::new(&self.layers.config, layers, capacity)?;
         Ok(self)
     }
 

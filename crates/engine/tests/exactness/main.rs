@@ -202,7 +202,8 @@ fn sparse_attention_continues_exactly_from_pages_that_other_stages_exported() {
         };
         stage.run_layers(&mut pool, layers.clone(), &mut [segment]).unwrap();
         for (page, bytes) in (0..).zip(&mut pages) {
-            let mut stage_bytes = vec![1; layers.len() * stage.get_layer_page_bytes()];
+            let mut stage_bytes =
+                vec![1; layers.len() * fixture.model.get_header().config.kv_head_count * stage.get_section_bytes()];
             stage.access_page(page, PageAccess::Export(&mut stage_bytes)).unwrap();
             bytes.extend(stage_bytes);
         }

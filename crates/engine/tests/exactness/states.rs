@@ -75,7 +75,11 @@ fn assert_random_rewinds_are_exact(spec: &SyntheticSpec, sequence_pages: u32, se
                 let source_index = std::mem::replace(index, page_count + state.state_index);
                 for stage in &mut stages {
                     let part_bytes = stage.get_snapshot_part_bytes();
-                    let mut bytes = vec![1; profile.locate_snapshot_layers(stage.get_layer_range()).len() * part_bytes];
+                    let mut bytes = vec![
+                        1;
+                        profile.list_snapshot_sections(stage.get_layer_range(), Share::WHOLE).len()
+                            * part_bytes
+                    ];
                     stage.export_snapshot(source_index, 0, &mut bytes).unwrap();
                     for (part, bytes) in bytes.chunks(part_bytes).enumerate() {
                         stage.import_snapshot(*index, part, bytes).unwrap();
@@ -232,5 +236,6 @@ fn the_profile_of_qwen_counts_its_states() {
         [2, 3].map(|layer| profile.layers[layer].count_cache_bytes(6, 32_768)),
         [expected_bytes, 6 * 32_768 * 2056]
     );
-    assert_eq!([profile.locate_page_layers(2..9), profile.locate_snapshot_layers(2..9)], [0..2, 122..127]);
+    assert_eq!(profile.list_page_sections(2..9, Share::WHOLE), Vec::from_iter(0..4));
+    assert_eq!(profile.list_snapshot_sections(2..9, Share::WHOLE), Vec::from_iter(242..247));
 }

@@ -8,8 +8,14 @@ use layerpool_membership::{MemberMap, MemberState};
 use layerpool_page_store::{CopyPurpose, MissingBytes, PageService, PageSources, PageStore};
 use layerpool_pipeline::{Router, StageHost, get_page_format};
 use layerpool_store::DiskCache;
-use layerpool_types::{Chain, ChainPhase, ContentHash, NodeId, ShardKey, Stage};
-use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
+use layerpool_types::{Chain, ChainPhase, ContentHash, NodeId, ShardKey, ShardProfile, Share, Stage};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    iter::repeat,
+    sync::Arc,
+    time::Duration,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 /// Gossip about who holds a layer is read at this interval.
@@ -159,7 +165,7 @@ impl PageCache {
         let (model, members) = (workload.model, self.context.get_members());
         let chains = view.chains.iter().filter(|chain| chain.chain.model == model);
         let own_stages = chains.clone().flat_map(|chain| self.context.list_own_stages(&chain.chain));
-        let own_layers: BTreeSet<u32> = own_stages.flat_map(|(_, stage)| stage.get_layers()).collect();
+        let own_stages = Vec::from_iter(own_stages.map(|(_, stage)| stage));
         let has_replicas = chains.clone().filter(|chain| chain.phase == ChainPhase::Active).count() > 1;
         let covered_chains = Vec::from_iter(chains.clone().filter(|_| !view.backup_shards.is_empty()).map(|chain| {
             let stages = view.list_standbys(chain.id).flat_map(|standby| standby.stages);
@@ -167,26 +173,45 @@ impl PageCache {
             (&chain.chain, BTreeSet::from_iter(own_stages.flat_map(|stage| stage.get_layers())))
         }));
         let (mut sources, mut context_bytes) = (PageSources::new(), 0);
-        // A stored page or snapshot pads each of its layers to the largest.
+        // A stored page or snapshot pads each of its sections to the largest.
         let profile = &workload.profile;
-        let token_bytes = profile.layers.iter().map(|layer| layer.kv_bytes_per_token).max().unwrap_or(0);
+        let count_head_bytes =
+            |layer: &ShardProfile| layer.kv_bytes_per_token / u64::from(layer.division.count_kv_heads());
+        let token_bytes = profile.layers.iter().map(count_head_bytes).max().unwrap_or(0);
         let snapshot_bytes = profile.layers.iter().map(|layer| layer.snapshot_bytes).max().unwrap_or(0);
-        for layer in 0..workload.profile.layers.len() as u32 {
-            let (purpose, nodes) = if own_layers.contains(&layer) {
-                (CopyPurpose::Serving, list_earlier_holders(self.context.get_id(), view, &members, model, layer))
-            } else if view.backup_shards.contains(&ShardKey::Layer(layer)) {
-                let covered = covered_chains.iter().filter(|(_, layers)| !has_replicas || layers.contains(&layer));
-                (CopyPurpose::Backup, covered.flat_map(|(chain, _)| list_layer_nodes(chain, layer)).collect())
-            } else {
-                continue;
+        for layer in 0..profile.layers.len() as u32 {
+            // Each section, with its bytes for one context.
+            let list_sections = |share: Share| {
+                let mut page_sections = profile.list_page_sections(layer..layer + 1, share);
+                if share.is_last() && layer as usize + 1 == profile.layers.len() {
+                    page_sections.extend(profile.locate_prediction_sections());
+                }
+                let pages = page_sections.into_iter().zip(repeat(token_bytes * u64::from(workload.context_tokens)));
+                let snapshot_sections = profile.list_snapshot_sections(layer..layer + 1, share);
+                pages.chain(snapshot_sections.into_iter().zip(repeat(snapshot_bytes * SNAPSHOTS_PER_CONTEXT)))
             };
-            let mut page_layers = profile.locate_page_layers(layer..layer + 1);
-            page_layers.end += u32::from(profile.has_prediction_pages() && layer as usize + 1 == profile.layers.len());
-            let snapshot_layers = profile.locate_snapshot_layers(layer..layer + 1);
-            context_bytes += page_layers.len() as u64 * token_bytes * u64::from(workload.context_tokens)
-                + snapshot_layers.len() as u64 * snapshot_bytes * SNAPSHOTS_PER_CONTEXT;
-            let layers = page_layers.chain(snapshot_layers);
-            nodes.into_iter().for_each(|node| sources.entry((node, purpose)).or_default().extend(layers.clone()));
+            let mut add_sources = |purpose, nodes: BTreeSet<NodeId>, sections: &BTreeMap<u32, u64>| {
+                context_bytes += sections.values().sum::<u64>();
+                nodes.into_iter().for_each(|node| sources.entry((node, purpose)).or_default().extend(sections.keys()));
+            };
+            let stages = own_stages.iter().filter(|stage| stage.get_layers().contains(&layer));
+            let own_sections = BTreeMap::from_iter(stages.clone().flat_map(|stage| list_sections(stage.share)));
+            if stages.clone().next().is_some() {
+                let nodes = list_earlier_holders(self.context.get_id(), view, &members, model, layer);
+                add_sources(CopyPurpose::Serving, nodes, &own_sections);
+            }
+            if view.backup_shards.contains(&ShardKey::Layer(layer))
+                && stages.clone().all(|stage| !stage.share.is_whole())
+            {
+                let covered = covered_chains.iter().filter(|(_, layers)| !has_replicas || layers.contains(&layer));
+                let nodes = covered.flat_map(|(chain, _)| list_layer_nodes(chain, layer));
+                let sections = list_sections(Share::WHOLE).filter(|(section, _)| !own_sections.contains_key(section));
+                add_sources(
+                    CopyPurpose::Backup,
+                    nodes.filter(|&node| node != self.context.get_id()).collect(),
+                    &sections.collect(),
+                );
+            }
         }
         let has_pending_chain = chains.clone().any(|chain| chain.phase == ChainPhase::Pending);
         // A chain without requests stops in the same commit in which its successor activates.

@@ -29,7 +29,6 @@ use queued_writes::QueuedWrites;
 use snapshots::StageSnapshots;
 use std::{
     collections::HashMap,
-    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -66,7 +65,7 @@ pub struct StagePages {
     pub writer: PageWriter,
     snapshots: Arc<StageSnapshots>,
     /// As the page store numbers it.
-    checkpoint_layer: u32,
+    checkpoint_section: u32,
     /// One for each queued write. Behind a slow disk, further checkpoints are not stored.
     checkpoint_permits: Arc<Semaphore>,
     /// By slot, until the result of the previous stages arrives.
@@ -81,11 +80,11 @@ struct PageMemory {
     service: Arc<PageService>,
     compute: ComputeThread,
     executor_id: ExecutorId,
-    /// As the page store numbers them. Empty if no layer of the stage has KV.
-    layers: Range<u32>,
-    /// The last of `layers`, which a chain without the prediction layer has not stored.
-    prediction_layer: Option<u32>,
-    layer_bytes: usize,
+    /// As the page store numbers them. Empty if the stage has no KV.
+    sections: Vec<u32>,
+    /// A chain without the prediction layer has not stored the sections from here on.
+    first_prediction_section: u32,
+    section_bytes: usize,
     row_layout: KvRowLayout,
     versions: Vec<AtomicU64>,
     /// Of the work that was submitted last.
@@ -106,12 +105,12 @@ impl StagePages {
         (chain, stage): (&Chain, &Stage),
         (model, profile): (&StageModel, &ModelProfile),
     ) -> Self {
-        let mut layers = profile.locate_page_layers(stage.get_layers());
-        let prediction_layer = (stage.has_prediction_layer && profile.has_prediction_pages()).then_some(layers.end);
-        layers.end += u32::from(prediction_layer.is_some());
-        let layer_bytes = model.get_layer_page_bytes();
+        let (mut sections, prediction_sections) =
+            (profile.list_page_sections(stage.get_layers(), stage.share), profile.locate_prediction_sections());
+        sections.extend(prediction_sections.clone().filter(|_| stage.has_prediction_layer));
+        let section_bytes = model.get_section_bytes();
         let buffer_bytes = (stage.memory.get_total_bytes() / BUFFER_MEMORY_DIVISOR).min(MAX_BUFFER_BYTES) as usize;
-        let total_count = buffer_bytes / (layers.len().max(1) * layer_bytes);
+        let total_count = buffer_bytes / (sections.len().max(1) * section_bytes);
         let write_buffer_count = (total_count / 2).clamp(1, MAX_WRITE_BUFFER_COUNT);
         let buffered_count = total_count.saturating_sub(write_buffer_count).max(MIN_BUFFERED_PAGE_COUNT);
         let buffer_permits = Arc::new(Semaphore::new(buffer_bytes.max(MIN_WRITE_BUFFER_BYTES)));
@@ -121,9 +120,9 @@ impl StagePages {
             service,
             compute,
             executor_id,
-            layers,
-            prediction_layer,
-            layer_bytes,
+            sections,
+            first_prediction_section: prediction_sections.start,
+            section_bytes,
             row_layout: model.build_row_layout(),
             work_incarnation: AtomicU64::new(0),
             versions: (0..chain.get_page_count()).map(|_| AtomicU64::new(0)).collect(),
@@ -133,15 +132,15 @@ impl StagePages {
             batch_permits: Semaphore::new(buffered_count.min(MAX_BATCH_COUNT)),
         });
         let (writer, _writer_guard) = PageWriter::start_task(memory.clone(), write_buffer_count);
-        let (layers, layer_bytes) =
-            (profile.locate_snapshot_layers(stage.get_layers()), model.get_snapshot_part_bytes());
-        let checkpoint_layer = memory.layers.clone().next().unwrap_or(layers.start);
-        let snapshots = Arc::new(StageSnapshots::new(memory.clone(), layers, layer_bytes, chain.slot_count));
+        let (sections, section_bytes) =
+            (profile.list_snapshot_sections(stage.get_layers(), stage.share), model.get_snapshot_part_bytes());
+        let checkpoint_section = memory.sections.iter().chain(&sections).next().copied().unwrap_or(0);
+        let snapshots = Arc::new(StageSnapshots::new(memory.clone(), sections, section_bytes, chain.slot_count));
         Self {
             memory,
             writer,
             snapshots,
-            checkpoint_layer,
+            checkpoint_section,
             checkpoint_permits: Arc::new(Semaphore::new(2 * chain.get_max_session_count() as usize)),
             restores: HashMap::new(),
             cancellations: HashMap::new(),
@@ -178,7 +177,7 @@ impl StagePages {
         let memory = self.memory.clone();
         // A first stage without KV learns what is stored only from the other stages' attempt to read it.
         let task = self.memory.service.spawn_task(async move {
-            if memory.layers.is_empty() {
+            if memory.sections.is_empty() {
                 return tokens.len();
             }
             let keys = tokens.chunks_exact(PAGE_TOKENS as usize).scan(parent, |key, tokens| {
@@ -197,12 +196,12 @@ impl StagePages {
         self.await_lookup(slot, task);
     }
 
-    /// Writes a file whose name alone matters. It belongs to one of the stage's layers, so that backups copy it.
+    /// Writes a file whose name alone matters. It belongs to one of the stage's sections, so that backups copy it.
     pub fn store_checkpoint(&self, key: PageKey, generation: u64) {
-        let (service, layers) = (self.memory.service.clone(), self.checkpoint_layer..self.checkpoint_layer + 1);
+        let (service, sections) = (self.memory.service.clone(), self.checkpoint_section..self.checkpoint_section + 1);
         let Ok(permit) = self.checkpoint_permits.clone().try_acquire_owned() else { return };
         let stamp = WriteStamp { generation, used_at: SystemTime::now() };
-        let write_file = move |store: &PageStore| (store.write_page(&key, layers, &mut [0], stamp), permit).0;
+        let write_file = move |store: &PageStore| (store.write_page(&key, sections, &mut [0], stamp), permit).0;
         drop(self.memory.service.spawn_task(async move { service.run_blocking(write_file).await }).detach());
     }
 
@@ -267,7 +266,7 @@ impl StagePages {
 
 impl PageMemory {
     fn get_page_bytes(&self) -> usize {
-        self.layers.len() * self.layer_bytes
+        self.sections.len() * self.section_bytes
     }
 
     /// Not zeros, so that the page faults happen here and not on the compute thread.
@@ -315,12 +314,12 @@ impl PageMemory {
     /// Stops at the first page that is missing or late. Imports that are still queued precede the pages' next use.
     async fn restore_pages(self: Arc<Self>, request: RestoreRequest) -> RestoreResult {
         let RestoreRequest { slot, pages, segment_keys, page_timeout } = request;
-        if self.layers.is_empty() {
+        if self.sections.is_empty() {
             return RestoreResult { slot, page_count: pages.len() as u32, ..RestoreResult::default() };
         }
         self.queued_writes.wait_for_writes(&Vec::from_iter(pages.iter().map(|page| page.1))).await;
-        let reader = PageReader::new(self.service.clone(), self.layers.clone(), self.layer_bytes)
-            .with_optional_layer(self.prediction_layer);
+        let reader = PageReader::new(self.service.clone(), self.sections.clone(), self.section_bytes)
+            .with_optional_sections(self.first_prediction_section);
         let batches: Vec<Vec<KeyedPage>> = pages.chunks(self.batch_page_count).map(Vec::from).collect();
         // Permits are taken in page order, so that later batches cannot hold all of them.
         let permitted = stream::iter(batches).then(|batch| self.batch_permits.acquire().map(|permit| (batch, permit)));

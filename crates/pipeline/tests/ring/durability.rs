@@ -39,20 +39,20 @@ impl Cluster {
     }
 
     async fn wait_for_key(&self, chain: &Chain, key: PageKey) {
-        self.wait_for_layers(chain, key, ModelProfile::locate_page_layers).await;
+        self.wait_for_layers(chain, key, ModelProfile::list_page_sections).await;
     }
 
     pub async fn wait_for_layers(
         &self,
         chain: &Chain,
         key: PageKey,
-        locate_layers: fn(&ModelProfile, Range<u32>) -> Range<u32>,
+        list_sections: fn(&ModelProfile, Range<u32>, layerpool_types::Share) -> Vec<u32>,
     ) {
         for stage in &chain.stages {
             let store = self.page_services[self.find_node(stage.node)].get_store();
-            let layers = locate_layers(&self.profile, stage.get_layers());
+            let sections = list_sections(&self.profile, stage.get_layers(), stage.share);
             let wait_for_page = async {
-                while !store.touch_page(&key, layers.clone(), std::time::UNIX_EPOCH) {
+                while !store.touch_page(&key, sections.clone(), std::time::UNIX_EPOCH) {
                     tokio::time::sleep(Duration::from_millis(10)).await;
                 }
             };
@@ -252,8 +252,9 @@ async fn partial_page_on_disk_holds_nothing_of_the_scope_that_used_its_memory_be
         let model =
             StageModel::new(cluster.model.get_header(), 0..1, layerpool_types::Share::WHOLE, cluster.shards.clone(), 1)
                 .unwrap();
-        let mut bytes = vec![0; model.get_layer_page_bytes()];
-        assert!(cluster.page_services[0].get_store().read_page(&key, 0..1, &mut bytes).is_empty());
+        let sections = cluster.profile.list_page_sections(0..1, layerpool_types::Share::WHOLE);
+        let mut bytes = vec![0; sections.len() * model.get_section_bytes()];
+        assert!(cluster.page_services[0].get_store().read_page(&key, sections, &mut bytes).is_empty());
         stored_pages.push(bytes);
     }
     assert!(stored_pages[0] == stored_pages[1]);

@@ -20,7 +20,6 @@ fn divide_stages(cluster: &Cluster, chain: &Chain, random: &mut ChaCha8Rng) -> A
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "members need their own KV geometry"]
 async fn random_groups_equal_the_reference() {
     for (architecture, seed) in ["llama", "qwen3moe", "qwen3moe", "glm-dsa"].repeat(2).into_iter().zip(0..) {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
@@ -47,7 +46,6 @@ async fn random_groups_equal_the_reference() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "members need their own KV geometry"]
 async fn stream_continues_after_any_member_of_a_group_has_restarted() {
     let mut random = ChaCha8Rng::seed_from_u64(0);
     let mut cluster = Cluster::start_nodes("qwen3moe", &mut random).await;

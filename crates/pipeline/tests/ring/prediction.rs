@@ -61,7 +61,10 @@ async fn chains_with_and_without_the_layer_read_each_others_pages() {
         prefix = request.prompt[..prefix.len() + 128].to_vec();
         let key = cluster.wait_until_stored(&chain, &prefix).await;
         let store = cluster.page_services[1].get_store();
-        assert_eq!(store.touch_page(&key, LAYER_COUNT..LAYER_COUNT + 1, std::time::UNIX_EPOCH), has_prediction_layer);
+        assert_eq!(
+            store.touch_page(&key, cluster.profile.locate_prediction_sections(), std::time::UNIX_EPOCH),
+            has_prediction_layer
+        );
     }
 }
 

@@ -67,7 +67,7 @@ async fn follow_up_is_recomputed_while_all_disk_threads_of_a_stage_are_blocked()
         let request = make_request(&mut random, &[], 100, 1);
         collect_outcome(cluster.submit_request(0, &request)).await;
         let key = cluster.wait_until_stored(&chain, &request.prompt[..64]).await;
-        cluster.wait_for_layers(&chain, key.derive_snapshot(), ModelProfile::locate_snapshot_layers).await;
+        cluster.wait_for_layers(&chain, key.derive_snapshot(), ModelProfile::list_snapshot_sections).await;
         drop(stages);
         // The service has fewer disk threads than this, so no later operation starts.
         let block_thread = |_| {
@@ -100,16 +100,14 @@ async fn stored_snapshots_serve_restarted_stages_and_other_cuts() {
         let outcome = collect_outcome(cluster.submit_request(3, &request)).await;
         assert_eq!((outcome.cached_tokens, outcome.tokens), (expected_count, cluster.generate_expected(&request)));
         let key = cluster.wait_until_stored(&chain, &request.prompt[..request.prompt.len() / 64 * 64]).await;
-        cluster.wait_for_layers(&chain, key.derive_snapshot(), ModelProfile::locate_snapshot_layers).await;
+        cluster.wait_for_layers(&chain, key.derive_snapshot(), ModelProfile::list_snapshot_sections).await;
         stages.remove(stage_index);
         stages.insert(stage_index, cluster.start_stage(&chain, stage_index));
     }
     drop(stages);
     cluster.table.send_replace(RoutingTable::default());
-    let layers = cluster
-        .profile
-        .locate_page_layers(0..LAYER_COUNT)
-        .chain(cluster.profile.locate_snapshot_layers(0..LAYER_COUNT));
+    let lists = [ModelProfile::list_page_sections, ModelProfile::list_snapshot_sections];
+    let layers = lists.iter().flat_map(|list| list(&cluster.profile, 0..LAYER_COUNT, layerpool_types::Share::WHOLE));
     let sources = chain.stages.iter().map(|stage| ((stage.node, CopyPurpose::Serving), layers.clone().collect()));
     cluster.page_services[3].get_store().set_capacity(0);
     cluster.page_services[3].set_sources(get_page_format(MODEL_HASH), sources.collect());

@@ -155,6 +155,7 @@ fn convert_shard_profile(shard: &released::ShardProfile) -> ShardProfile {
         state_bytes: 0,
         snapshot_bytes: 0,
         selection: Default::default(),
+        division: Default::default(),
     }
 }
 

@@ -78,7 +78,6 @@ fn run_groups(spec: SyntheticSpec, seeds: std::ops::Range<u64>, has_outages: boo
 }
 
 #[test]
-#[ignore = "members need their own KV geometry"]
 fn groups_change_no_output_and_break_no_chain_under_reordering_and_verdicts() {
     for architecture in ["llama", "qwen3moe"] {
         let runs =
@@ -89,7 +88,6 @@ fn groups_change_no_output_and_break_no_chain_under_reordering_and_verdicts() {
 }
 
 #[test]
-#[ignore = "members need their own KV geometry"]
 fn groups_change_no_output_under_resets_restarts_and_lost_work() {
     for architecture in ["llama", "qwen3moe"] {
         let runs = run_groups(SyntheticSpec::build_small(architecture), 0..15, true);
@@ -98,7 +96,6 @@ fn groups_change_no_output_under_resets_restarts_and_lost_work() {
 }
 
 #[test]
-#[ignore = "members need their own KV geometry"]
 fn groups_with_states_selections_and_prediction_layers_change_no_output_under_faults() {
     for architecture in ["qwen35moe", "glm-dsa", "deepseek4"] {
         let spec =

@@ -98,13 +98,12 @@ impl Machine {
             model = model.with_prediction_layer(&fixture.shards, chain.get_max_session_count()).unwrap();
         }
         let model = model.with_slots(chain.slot_count).unwrap();
-        let layers = model.get_layer_range();
-        let page_bytes = model.get_layer_page_bytes()
-            * (fixture.profile.locate_page_layers(layers.clone()).len()
-                + usize::from(
-                    chain.stages[stage_index].has_prediction_layer && fixture.profile.has_prediction_pages(),
-                ));
-        let snapshot_bytes = model.get_snapshot_part_bytes() * fixture.profile.locate_snapshot_layers(layers).len();
+        let (stage, profile) = (&chain.stages[stage_index], &fixture.profile);
+        let page_bytes = model.get_section_bytes()
+            * (profile.list_page_sections(stage.get_layers(), stage.share).len()
+                + usize::from(stage.has_prediction_layer) * profile.locate_prediction_sections().len());
+        let snapshot_bytes =
+            model.get_snapshot_part_bytes() * profile.list_snapshot_sections(stage.get_layers(), stage.share).len();
         let resources = StageResources { model, reservation: Arc::new(()) };
         let limits = BatchLimits::from_profile(&fixture.profile, chain, 1);
         let context = Arc::new(Mutex::new(Context {

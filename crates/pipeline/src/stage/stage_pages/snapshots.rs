@@ -11,7 +11,6 @@ use layerpool_engine::{EngineError, StageModel};
 use layerpool_page_store::{PageReader, PageStore, WriteStamp};
 use layerpool_types::{SnapshotAllocation, StateCapacity};
 use std::{
-    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering::SeqCst},
@@ -23,15 +22,15 @@ use tokio::{
     time::timeout,
 };
 
-/// A file has at most this many bytes, or else one layer. The stage buffers one file for writing and two for reading.
+/// A file has at most this many bytes, or else one section. The stage buffers one file for writing and two for reading.
 const MAX_FILE_BYTES: usize = 4 << 20;
 const MAX_READ_COUNT: usize = 2;
 
 pub(super) struct StageSnapshots {
     memory: Arc<PageMemory>,
-    /// As the page store numbers them.
-    layers: Range<u32>,
-    layer_bytes: usize,
+    /// As the page store numbers them: one for each layer.
+    sections: Vec<u32>,
+    section_bytes: usize,
     /// Only the compute thread uses them.
     versions: Vec<AtomicU64>,
     pub queued_writes: QueuedWrites,
@@ -42,13 +41,13 @@ pub(super) struct StageSnapshots {
 }
 
 impl StageSnapshots {
-    pub fn new(memory: Arc<PageMemory>, layers: Range<u32>, layer_bytes: usize, slot_count: u32) -> Self {
+    pub fn new(memory: Arc<PageMemory>, sections: Vec<u32>, section_bytes: usize, slot_count: u32) -> Self {
         let snapshot_count = StateCapacity::from_slot_count(slot_count).snapshot_count as usize;
         Self {
             queued_writes: QueuedWrites::new(memory.buffer_permits.clone()),
             memory,
-            layers,
-            layer_bytes,
+            sections,
+            section_bytes,
             versions: (0..snapshot_count).map(|_| AtomicU64::new(0)).collect(),
             write_permits: Arc::new(Semaphore::new(2 * snapshot_count)),
             write_lock: Mutex::new(()),
@@ -63,7 +62,11 @@ impl StageSnapshots {
             let Some(current_version) = snapshots.versions.get(index as usize) else { return };
             for write in snapshots.queued_writes.list_writes((index, current_version.swap(version, SeqCst))) {
                 let export = |bytes: &mut [u8]| model.export_snapshot(index, 0, bytes).is_ok();
-                snapshots.queued_writes.buffer_write(&write, snapshots.layers.len() * snapshots.layer_bytes, export);
+                snapshots.queued_writes.buffer_write(
+                    &write,
+                    snapshots.sections.len() * snapshots.section_bytes,
+                    export,
+                );
             }
         });
     }
@@ -74,7 +77,7 @@ impl StageSnapshots {
         let stamp = WriteStamp { generation: request.cache_generation, used_at: SystemTime::now() };
         let SnapshotAllocation { index, version } = request.allocation;
         let write = request.is_computed.then(|| self.queued_writes.add_write(request.key, (index, version), None));
-        let byte_count = usize::from(request.is_computed) * self.layers.len() * self.layer_bytes;
+        let byte_count = usize::from(request.is_computed) * self.sections.len() * self.section_bytes;
         let guards = (permit, service.track_write(byte_count as u64));
         drop(
             service
@@ -92,11 +95,11 @@ impl StageSnapshots {
     ) -> Option<()> {
         let SnapshotStoreRequest { allocation, key, is_computed, obsolete_key, .. } = request;
         let (service, _guard) = (&self.memory.service, self.write_lock.lock().await);
-        for (first_part, layers) in self.list_files() {
-            let (byte_count, touched_layers) = (layers.len() * self.layer_bytes, layers.clone());
+        for (first_part, sections) in self.list_files() {
+            let (byte_count, touched_sections) = (sections.len() * self.section_bytes, sections.clone());
             // A computed snapshot replaces its files, one of which may be the damaged one that caused the computation.
             let is_due = move |store: &PageStore| {
-                (is_computed || !store.touch_page(&key, touched_layers, stamp.used_at))
+                (is_computed || !store.touch_page(&key, touched_sections, stamp.used_at))
                     && store.admit_page(byte_count as u64, stamp)
             };
             if service.run_blocking(is_due).await? {
@@ -106,13 +109,13 @@ impl StageSnapshots {
                     model.export_snapshot(allocation.index, first_part, &mut bytes).map(|()| bytes)
                 };
                 let read_buffer =
-                    || Some(write.as_ref()?.get_buffer()?[first_part * self.layer_bytes..][..byte_count].to_vec());
+                    || Some(write.as_ref()?.get_buffer()?[first_part * self.section_bytes..][..byte_count].to_vec());
                 let mut bytes = self.access_current_snapshot(allocation, export_parts).await.or_else(read_buffer)?;
-                service.run_blocking(move |store| store.write_page(&key, layers, &mut bytes, stamp)).await?;
+                service.run_blocking(move |store| store.write_page(&key, sections, &mut bytes, stamp)).await?;
             }
         }
         let (keys, files) = (Vec::from_iter(obsolete_key), self.list_files());
-        service.run_blocking(move |store| files.for_each(|(_, layers)| store.delete_segments(&keys, layers))).await
+        service.run_blocking(move |store| files.for_each(|(_, sections)| store.delete_segments(&keys, sections))).await
     }
 
     /// The result has a `page_count` of 1 if the whole snapshot is in memory.
@@ -126,14 +129,14 @@ impl StageSnapshots {
         }
     }
 
-    /// Returns whether a layer came from another node. As with pages, the wait for the compute thread is not timed.
+    /// Returns whether a section came from another node. As with pages, the wait for the compute thread is not timed.
     async fn read_snapshot(self: &Arc<Self>, request: SnapshotRestoreRequest) -> Option<bool> {
         let (mut remaining_time, mut is_remote) = (request.timeout.saturating_add(RESTORE_GRACE_PERIOD), false);
         self.queued_writes.wait_for_writes(&[request.key]).await;
         let _permit = self.read_permits.acquire().await;
-        for (first_part, layers) in self.list_files() {
+        for (first_part, sections) in self.list_files() {
             let (reader, start_time) =
-                (PageReader::new(self.memory.service.clone(), layers, self.layer_bytes), Instant::now());
+                (PageReader::new(self.memory.service.clone(), sections, self.section_bytes), Instant::now());
             let batch = timeout(remaining_time, reader.read_pages(&[request.key])).await.ok()?;
             remaining_time = remaining_time.saturating_sub(start_time.elapsed());
             is_remote |= batch.is_remote.first()?;
@@ -156,11 +159,9 @@ impl StageSnapshots {
         self.memory.submit_access(move |model| is_current().then(|| access(model).ok())).await.ok()??
     }
 
-    /// The first part and the layers of each file.
-    fn list_files(&self) -> impl Iterator<Item = (usize, Range<u32>)> + use<> {
-        let (Range { start, end }, layer_count) =
-            (self.layers.clone(), (MAX_FILE_BYTES / self.layer_bytes.max(1)).max(1));
-        let first_layers = (start..end).step_by(layer_count);
-        first_layers.map(move |first| ((first - start) as usize, first..end.min(first + layer_count as u32)))
+    /// The first part and the sections of each file.
+    fn list_files(&self) -> impl Iterator<Item = (usize, Vec<u32>)> + use<> {
+        let section_count = (MAX_FILE_BYTES / self.section_bytes.max(1)).max(1);
+        (0..).step_by(section_count).zip(Vec::from_iter(self.sections.chunks(section_count).map(Vec::from)))
     }
 }

@@ -108,7 +108,7 @@ impl PageWriter {
     }
 
     fn build_batch(&self, request: &StoreRequest, incarnation: Option<u64>) -> Option<WriteBatch> {
-        if self.memory.layers.is_empty() {
+        if self.memory.sections.is_empty() {
             return None;
         }
         let (generation, now) = (request.cache_generation, SystemTime::now());
@@ -150,7 +150,7 @@ impl PageWriter {
     fn write_file(&self, store: &PageStore, write: &PageWrite, page_bytes: &mut [u8]) {
         let mut packed = write.rows.clone().map(|rows| self.memory.row_layout.pack_rows(page_bytes, rows));
         let bytes = packed.as_deref_mut().unwrap_or(page_bytes);
-        store.write_page(&write.page.1, self.memory.layers.clone(), bytes, write.stamp);
+        store.write_page(&write.page.1, self.memory.sections.clone(), bytes, write.stamp);
     }
 
     /// Stores the writes that have a buffer, and returns those that need an export.
@@ -161,7 +161,7 @@ impl PageWriter {
             self.free_buffers.lock().push(buffer);
         }
         writes.retain(|PageWrite { page: (_, key), stamp, is_computed, .. }| {
-            (*is_computed || !store.touch_page(key, self.memory.layers.clone(), stamp.used_at))
+            (*is_computed || !store.touch_page(key, self.memory.sections.clone(), stamp.used_at))
                 && store.admit_page(self.memory.get_page_bytes() as u64, *stamp)
         });
         writes
@@ -197,8 +197,8 @@ impl PageWriter {
             bytes = write_files.await?;
         }
         if !obsolete_segments.is_empty() {
-            let layers = self.memory.layers.clone();
-            service.run_blocking(move |store| store.delete_segments(&obsolete_segments, layers)).await?;
+            let sections = self.memory.sections.clone();
+            service.run_blocking(move |store| store.delete_segments(&obsolete_segments, sections)).await?;
         }
         Some(())
     }
@@ -232,7 +232,7 @@ mod tests {
     }
 
     async fn read_segments(memory: &PageMemory, keys: &[PageKey]) -> (Vec<u8>, usize) {
-        let reader = PageReader::new(memory.service.clone(), memory.layers.clone(), memory.layer_bytes);
+        let reader = PageReader::new(memory.service.clone(), memory.sections.clone(), memory.section_bytes);
         memory.read_segments(&reader, &reader.locate_segments(keys).await, keys).await
     }
 
