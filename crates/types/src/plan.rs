@@ -121,7 +121,7 @@ pub struct Chain {
 
 impl Chain {
     pub fn compute_id(&self) -> ChainId {
-        ChainId { epoch: self.epoch, hash: ContentHash::hash_value(self) }
+        ChainId { epoch: self.epoch, hash: ContentHash::hash_value(&self.build_hash_input()) }
     }
 
     /// Whether both chains have the same model and context.
