@@ -1,5 +1,39 @@
 # Where the main job's time goes
 
+## Full size at caa3220e
+
+One model-run measurement of caa3220e with default settings: `synthetic:studio` (420 GB, 96 layers, six sessions of 32,768 tokens) on 21 separate VMs, each with 8 Zen 3 cores (AVX2) and a budget of 29 GB.
+Links gave about 1.8 Gbit/s and round trips of 2 ms. The nodes measured 1,201 GB/s of reading, 17.6 TOP/s in matrices and 10.0 in attention, in all. Each machine generated its own shards.
+The traffic was `testbed measure --scenarios real-chat --requests 18 --seed 7`. The four shortest answers (1,464 tokens) equal the reference; the other 14 were not checked.
+
+Computing is the stages' own busy time. Disks were busy for under 2% of the time in the histories and chats, and links for under 3%; both overlap the other columns.
+
+| Phase | Took, s | Limit, s, and how counted | Half; 90%; last machine, s | Computing | Waiting, and for what | Why the last was last |
+| --- | --- | --- | --- | --- | --- | --- |
+| Join and load, after 38 s of hashing | 83 | Not counted, since no shard crossed a link | 68; 71; 82 | 21% of the cores | Not traced; the plan was committed after 16 s | Not traced |
+| Six histories, 50,068 tokens | 659 | 340: the stages' busy time, evenly divided | 638; 658; 658 | 52% | 48%, for chunks | Waiting for others: the end of the chain |
+| 18 chat turns, six at a time | 990 (request-seconds / 6) | 198: the pooled roofline, which is arithmetic here; reading takes 178 | All within 1 s, but for one that was replaced | 34% | 66%, for the token to come round | Waiting for others |
+| A machine dies under 40 chats | 118 without a token (the median stream; the longest 141) | About 5, calculated: 2 to notice, and 17 GB from four disks at 1 to 2.6 GB/s each (two single readings) | Ready after 0; 0; 72 | 28% | 70 s for one machine to generate and load four layers, then about 50 s of recomputation on all | More work, on a machine that had been replaced as slow |
+
+| Single requests, six chats | Median | Slowest |
+| --- | --- | --- |
+| **Tokens/s per session: 0.79, or 20% of the limit** | | 0.33 |
+| Gap between tokens | 1.10 s: 863 ms computing, 212 queueing, 58 on links | 1.66 s (p99) |
+| First token | 12.8 s | 221 s (p95), a pasted document |
+
+With 40 chats of 100-byte prompts, the cluster gave 21.5 tokens/s in all, with stages 78% busy. The first token took 61 s (median) where the arithmetic for all 40 takes 22 s. No stream failed in the loss.
+That rate and the loss both fell into a pending replacement of a slow machine, committed two minutes before the loss. These machines' disks cannot hold a second copy of this model, so only generated shards let it be repaired.
+
+### What it shows
+
+- **The machines mostly wait.** A token uses one machine at a time, so six chats use six of 21. That calls for [groups](groups-measured.md).
+- **Long prompts leave half of the chain idle,** because the window has six batches for any length of chain.
+- **Reading and arithmetic take turns.** Their sum, 376 s, allows about 2.1 tokens/s on machines that are always busy. To come within twice the limit therefore also needs batches or overlap.
+- **Slow machines are normal.** Within 30 minutes, status named nine machines at 29 to 51% of their planned speed.
+- **No standby was ready** at any of four readings in the 28 minutes after the first replacement.
+
+## The studio with 12 layers, at 9a8a042d
+
 The main job starts the studio's 14 machines, reads six conversations of up to 24,000 tokens, and serves six chats at a context of 32,768.
 
 **This is not the full size.** Only one machine was available, with 32 AMD EPYC cores, 125 GB of memory and 56 GB of free disk. The model has real-size layers, but 12 of the 96: 54 GB instead of 420 GB.
@@ -32,13 +66,13 @@ The chats' 175 s are their request-seconds divided by six. The last one ended af
 
 Each session got 2.95 tokens/s.
 
-## The limits
+### The limits
 
 - **Fetch:** a desktop's 5.35 GB at 1 Gbit/s. The source's 37 GB at 10 Gbit/s take less.
 - **Histories:** 473 TOP in matrices at the stages' summed 7.9 TOP/s, plus 237 TOP of attention at 4.2 TOP/s. The lengths are the first turns' cached tokens.
 - **Chats:** the [pooled roofline](../docs/testbed.md#real-size), which is reading each decode row's weights and KV at the summed 321 GB/s. The arithmetic takes 32 s. The nodes measured those rates themselves, and one shared bus may not reach their sum.
 
-## What it shows
+### What it shows
 
 - **The chats are furthest from their limit, at 2.8 times.** Three machines are busy and three wait for half of the time. A workstation has a layer for each core, and a desktop one for two cores, because memory decides the placement. The last desktop also has the output head.
 - **The histories take 1.5 times their limit,** with the same imbalance.
