@@ -13,7 +13,7 @@ use crate::{
     stage::leases::{Lease, Leases, StreamId},
 };
 use futures::FutureExt;
-use layerpool_page_store::PageFormat;
+use layerpool_page_store::{PageFormat, PageKey};
 use layerpool_transport::testing::{FuzzTarget, decode_sequence, encode_sample};
 use layerpool_types::{ChainId, ContentHash, GenerationEvent, NodeId, SampledToken};
 use std::{borrow::Cow, sync::LazyLock};
@@ -29,18 +29,17 @@ const MAX_ACTIVATION_BYTES: usize = 64;
 /// Reads have timeouts, which need a clock.
 static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Builder::new_current_thread().enable_time().build().unwrap());
 
-fn list_streams() -> Vec<Vec<u8>> {
-    let fence = Fence { chain: ChainId { epoch: 1, hash: ContentHash([1; 32]) }, incarnation: 2 };
+fn create_page(fence: Fence) -> (PageAllocation, PageKey) {
     let allocation = PageAllocation { page: 5, version: 1 };
     let key = PageFormat { model: fence.chain.hash, numerics_fingerprint: 1 }.derive_root_key(Default::default());
-    let restore = PageMessage::Restore(RestoreRequest {
-        slot: 1,
-        pages: vec![(allocation, key)],
-        segment_keys: vec![(0, vec![key])],
-        page_timeout: Default::default(),
-    });
-    let work = Work {
+    (allocation, key)
+}
+
+pub(crate) fn create_work(fence: Fence) -> Work {
+    let (allocation, key) = create_page(fence);
+    Work {
         images: None,
+        buffer_permit: Default::default(),
         slot: 1,
         id: WorkId { branch: 9, sequence: 1 },
         start_position: 32,
@@ -63,7 +62,19 @@ fn list_streams() -> Vec<Vec<u8>> {
         prediction: None,
         next_layer: 8,
         timing: Timing::default(),
-    };
+    }
+}
+
+fn list_streams() -> Vec<Vec<u8>> {
+    let fence = Fence { chain: ChainId { epoch: 1, hash: ContentHash([1; 32]) }, incarnation: 2 };
+    let (allocation, key) = create_page(fence);
+    let restore = PageMessage::Restore(RestoreRequest {
+        slot: 1,
+        pages: vec![(allocation, key)],
+        segment_keys: vec![(0, vec![key])],
+        page_timeout: Default::default(),
+    });
+    let work = create_work(fence);
     let tokens = vec![SampledToken { id: 7, logprob: Some(-1.0), top_logprobs: vec![(7, -1.0)], ..Default::default() }];
     let completion = Completion { slot: 1, end_position: 34, id: work.id, tokens, drafts: None, timing: work.timing };
     let leases =

@@ -33,6 +33,7 @@ pub mod scheduling {
     };
     pub use crate::executor::exchange::{ExchangeEvent, Exchanges, Route as ExchangeRoute, RowSums, WorkKey};
     pub use crate::executor::{Batch, BatchLimits, Job, JobQueue, RowCapacity, Step};
+    pub use crate::ring::flow_control::{BufferDemand, BufferLimits, BulkQueue, ChunkBuffer};
     pub use crate::ring::frame::{Completion, Verdict, Work};
     pub use crate::scheduler::{Draft, DraftRun, Output, RequestId, Scheduler, SchedulerConfig};
 }

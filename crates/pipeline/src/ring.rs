@@ -2,6 +2,7 @@
 
 pub mod datagram_relay;
 pub mod erasure;
+pub mod flow_control;
 pub mod frame;
 pub mod heartbeat;
 pub mod hop_health;

@@ -16,6 +16,7 @@ mod outage;
 mod preemption;
 pub mod prefix_cache;
 mod progress;
+mod prompt_order;
 pub mod prompt_priority;
 mod ranking;
 mod reuse;
@@ -27,6 +28,7 @@ mod stage_speeds;
 mod storage;
 mod tiles;
 mod verdicts;
+mod window;
 
 pub use drafting::{AcceptanceRates, Draft, DraftCosts, DraftDemand, DraftRun};
 pub use progress::PromptCost;
@@ -49,8 +51,8 @@ use draft_link::DraftLink;
 use drafting::{Calibration, DrafterFactory, NgramDrafter, RemoteDrafter};
 use layerpool_page_store::{PageFormat, PageKey};
 use layerpool_types::{
-    CacheHits, Chain, DrafterKind, GenerationEvent, ModelProfile, PageScopes, StateCapacity, WINDOW_BATCH_COUNT,
-    count_pages,
+    CacheHits, Chain, DrafterKind, GenerationEvent, ModelProfile, PageScopes, StateCapacity, count_groups, count_pages,
+    count_window_rows,
 };
 use progress::PrefillRate;
 use reuse::RecentConversations;
@@ -82,9 +84,13 @@ pub struct SchedulerConfig {
     /// The most prompt rows in one work.
     pub chunk_rows: u32,
     pub chunk_cost: ChunkCost,
-    /// The most prompt and draft rows in flight. With one decode row for each session, they fill a stage's buffers.
+    /// The most prompt and draft rows in flight.
     pub window_rows: u32,
-    /// The most works of one session in flight: one more than the stages.
+    /// The most of them that one stage holds. With one decode row for each session, they fill its buffers.
+    pub buffer_rows: u32,
+    /// The depth of the pipeline.
+    pub group_count: usize,
+    /// The most works of one session in flight.
     pub session_chunk_count: usize,
     pub decode_cost: DecodeCost,
     pub prompt_cost: PromptCost,
@@ -98,6 +104,10 @@ impl SchedulerConfig {
         let states = profile.has_state().then(|| StateCapacity::from_slot_count(chain.slot_count));
         let max_session_count = chain.get_max_session_count().min(states.map_or(u32::MAX, |states| states.state_count));
         let chunk_rows = profile.get_max_prompt_rows(chain.slot_count);
+        let group_count = count_groups(&chain.stages);
+        let count_prompt_rows = |group_count| {
+            count_window_rows(profile.max_batch_rows, group_count).saturating_sub(max_session_count).max(chunk_rows)
+        };
         Self {
             epoch: chain.epoch,
             page_format: crate::get_page_format(chain.model),
@@ -110,10 +120,10 @@ impl SchedulerConfig {
             vocabulary_size,
             chunk_rows,
             chunk_cost: ChunkCost::from_profile(profile),
-            window_rows: (WINDOW_BATCH_COUNT * profile.max_batch_rows)
-                .saturating_sub(max_session_count)
-                .max(chunk_rows),
-            session_chunk_count: chain.stages.len() + 1,
+            window_rows: count_prompt_rows(group_count),
+            buffer_rows: count_prompt_rows(1),
+            group_count,
+            session_chunk_count: group_count + group_count / 4 + 1,
             decode_cost: DecodeCost::from_profile(profile),
             prompt_cost: PromptCost::from_profile(profile),
             has_prediction_layer: chain.has_prediction_layer(),
@@ -228,6 +238,10 @@ pub struct Scheduler {
     slots: Vec<Option<Session>>,
     /// Prompt and draft rows in flight.
     window_row_count: u32,
+    /// At least the prompt rows that the first stage holds.
+    buffered_row_count: u32,
+    /// Rows that short prompts have issued since the latest chunk of a long one.
+    overtaking_row_count: u32,
     branch_count: u64,
     ring_times: RingTimes,
     stage_speeds: Option<stage_speeds::StageSpeeds>,
@@ -256,6 +270,8 @@ impl Scheduler {
             turn_count: 0,
             slots: (0..config.max_session_count).map(|_| None).collect(),
             window_row_count: 0,
+            buffered_row_count: 0,
+            overtaking_row_count: 0,
             branch_count: 0,
             ring_times: RingTimes::default(),
             stage_speeds: None,

@@ -1,7 +1,7 @@
 //! The time to the first token of a prompt that has its chain to itself.
 
 use crate::{Pool, Workload, cost::HopCost, pass_time::Batch};
-use layerpool_types::{ChunkCost, Stage, WINDOW_BATCH_COUNT};
+use layerpool_types::{ChunkCost, Stage, count_window_rows};
 use std::collections::VecDeque;
 
 /// Follows each chunk of `prompt_tokens` uncached tokens through the stages and hops. `None` if a node has no measured
@@ -35,7 +35,8 @@ pub fn predict_first_token_seconds(
     );
     let chunk_count = prompt_tokens.div_ceil(row_limit).max(1);
     let chunk = Batch::new(profile, prompt_tokens.div_ceil(chunk_count));
-    let window_chunk_count = (f64::from(WINDOW_BATCH_COUNT * profile.max_batch_rows) / chunk.row_count) as usize;
+    let window_chunk_count =
+        (f64::from(count_window_rows(profile.max_batch_rows, stages.len())) / chunk.row_count) as usize;
 
     // When each stage, and the hop after it, has finished the previous chunk.
     let mut free_times = vec![(0.0, 0.0); stages.len()];

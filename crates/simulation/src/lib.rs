@@ -5,6 +5,7 @@
 mod cost;
 mod drafter;
 mod layout;
+mod loads;
 mod ring;
 mod stage;
 #[cfg(test)]
@@ -16,14 +17,15 @@ use clap::Parser;
 use layerpool_testbed::load::{LoadSummary, RequestRecord, ScheduleOptions};
 use layerpool_types::TrafficTotals;
 use layout::{Layout, LayoutOptions};
+use loads::{simulate_crowd, simulate_overload};
 use rayon::prelude::*;
 use stage::BusyTimes;
-use traffic::{RunResult, simulate_burst, simulate_chat};
+use traffic::{RunResult, simulate_burst, simulate_chat, simulate_histories};
 
 /// (prompt tokens, answer tokens) of the requests that measure decode alone.
 const DECODE_LENGTHS: (usize, usize) = (32, 200);
 
-/// Predicts a chain's speed on a fleet. Each figure is the mean over the seeds
+/// Predicts a chain's speed on a fleet. A figure without a seed is the mean over the seeds
 #[derive(Parser)]
 pub struct Options {
     #[command(flatten)]
@@ -42,9 +44,28 @@ pub struct Options {
     /// Skip decode alone and prompts alone
     #[arg(long = "chat-only")]
     is_chat_only: bool,
+    /// Simulate this many short chats, in place of all other loads
+    #[arg(long = "short-chats", value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    short_chat_count: Option<u16>,
+    /// Prompts of 4,000 tokens that arrive beside them
+    #[arg(long = "pastes", value_name = "N", requires = "short_chat_count", default_value_t = 0)]
+    paste_count: u16,
+    /// Simulate short chats that arrive at this percentage of the capacity, in place of all other loads
+    #[arg(long = "overload", value_name = "PERCENT", conflicts_with = "short_chat_count", value_parser = clap::value_parser!(u16).range(1..))]
+    load_percent: Option<u16>,
+    /// Their clients cancel after this multiple of the latency at the capacity
+    #[arg(long, value_name = "N", requires = "load_percent", default_value_t = 7, value_parser = clap::value_parser!(u16).range(1..))]
+    timeout_factor: u16,
 }
 
 impl Options {
+    fn print_seeds(&self, describe_run: impl Fn(u64) -> Result<String> + Sync) -> Result<()> {
+        let seeds = (self.seed..self.seed + self.seed_count).into_par_iter();
+        let lines = seeds.map(|seed| Ok(format!("seed {seed}: {}\n", describe_run(seed)?)));
+        print!("{}", lines.collect::<Result<String>>()?);
+        Ok(())
+    }
+
     fn run_seeds(&self, simulate_run: impl Fn(u64) -> Result<RunResult> + Sync) -> Result<Runs> {
         let summarize_run = |run: RunResult| (LoadSummary::from_records(&run.records, 1), run);
         let seeds = (self.seed..self.seed + self.seed_count).into_par_iter();
@@ -114,10 +135,35 @@ fn print_chat(layout: &Layout, runs: &Runs) {
 
 pub fn print_predictions(options: &Options) -> Result<()> {
     let layout = options.layout.plan_layout()?;
+    if let Some(chat_count) = options.short_chat_count {
+        return options.print_seeds(|seed| {
+            let run = simulate_crowd(&layout, chat_count.into(), options.paste_count.into(), seed)?;
+            let [median, tail] = [50, 95].map(|percent| run.chat_seconds[run.chat_seconds.len() * percent / 100]);
+            Ok(format!(
+                "{:.1} tokens/s; {} refused; first token p50 {median:.2} s, p95 {tail:.2} s; of the pastes {:.1?} s",
+                run.tokens_per_second, run.refusal_count, run.paste_seconds
+            ))
+        });
+    }
+    if let Some(percent) = options.load_percent {
+        return options.print_seeds(|seed| {
+            let run = simulate_overload(&layout, f64::from(percent) / 100.0, options.timeout_factor.into(), seed)?;
+            let [goodput, refused, abandoned] = [run.goodput, run.refused, run.abandoned].map(|part| 100.0 * part);
+            Ok(format!("of the capacity, {goodput:.0}% completed, {refused:.0}% refused, {abandoned:.0}% cancelled"))
+        });
+    }
     print_chat(&layout, &options.run_seeds(|seed| simulate_chat(&layout, &options.schedule, seed))?);
     if options.is_chat_only {
         return Ok(());
     }
+    let runs = options.run_seeds(|seed| simulate_histories(&layout, &options.schedule, seed))?;
+    println!(
+        "histories: {:.1} s, first token p50 {:.1} s; mean stage {:.0}% busy; at most {:.0} prompt rows in a stage",
+        runs.compute_mean(|_, run| run.seconds),
+        runs.compute_mean(|summary, _| summary.first_token_seconds.p50),
+        runs.compute_mean(|_, run| 100.0 * run.busy_fractions.iter().sum::<f64>() / run.busy_fractions.len() as f64),
+        runs.compute_mean(|_, run| run.peak_buffered_rows as f64),
+    );
     for session_count in [1, layout.chain.slot_count] {
         let runs = options.run_seeds(|seed| simulate_burst(&layout, session_count, DECODE_LENGTHS, seed))?;
         let rate = runs.compute_mean(|summary, run| {

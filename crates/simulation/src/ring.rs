@@ -4,8 +4,10 @@ use crate::drafter::{SimulatedDrafter, sample_token};
 use crate::layout::{Layout, StageHost};
 use crate::stage::{BusyTimes, Frame, SimulatedStage, draw_noise_factor};
 use anyhow::{Context, Result};
-use layerpool_pipeline::scheduling::{Completion, Output, RequestId, Scheduler, SchedulerConfig, Work};
-use layerpool_types::{GenerationEvent, GenerationRequest, SampledToken, TrafficTotals};
+use layerpool_pipeline::scheduling::{
+    BufferDemand, BufferLimits, BulkQueue, ChunkBuffer, Completion, Output, RequestId, Scheduler, SchedulerConfig, Work,
+};
+use layerpool_types::{GenerationEvent, GenerationRequest, SampledToken, TrafficTotals, list_group_speeds};
 use rand::{SeedableRng, rngs::SmallRng};
 use std::{
     collections::BTreeMap,
@@ -26,6 +28,12 @@ pub struct Ring<'a> {
     wake_times: Vec<Option<Instant>>,
     /// When each link has sent the prompt chunks that it was given, and when the last of them arrives.
     bulk_times: Vec<(Instant, Instant)>,
+    /// The chunks that each stage holds, the rows that it had released at its latest report, and the frames for its link.
+    buffers: Vec<(ChunkBuffer, u64, BulkQueue<Frame>)>,
+    /// The stages that may have released rows since their latest report.
+    advanced_indexes: Vec<usize>,
+    /// The most prompt rows that a stage has held.
+    pub peak_buffered_rows: u64,
     /// By arrival time and serial number, with the index of the receiver.
     frames: BTreeMap<(Instant, u64), (usize, Frame)>,
     frame_count: u64,
@@ -48,8 +56,9 @@ impl<'a> Ring<'a> {
         let config = SchedulerConfig::new(chain, profile, VOCABULARY_SIZE);
         let mut scheduler =
             Scheduler::new(SchedulerConfig { is_speculation_enabled: layout.draft.is_some(), ..config });
-        let speeds = chain.stages.iter().zip(hosts).map(|(stage, host)| (stage.layer_count, host.machine.speed));
-        scheduler.set_stage_speeds(&Vec::from_iter(speeds));
+        let get_speed = |stage: &_| Some(hosts[chain.stages.iter().position(|other| other == stage)?].machine.speed);
+        scheduler.set_stage_speeds(&list_group_speeds(&chain.stages, get_speed).expect("each stage has a host"));
+        let limits = BufferLimits::from_profile(profile, chain);
         scheduler.handle_linked(0, now);
         scheduler.handle_drafter_link(layout.draft.is_some(), now);
         let create_stage = |(index, host): (usize, &StageHost)| {
@@ -68,6 +77,9 @@ impl<'a> Ring<'a> {
             wake_times: vec![None; stages.len()],
             stages,
             bulk_times: vec![(now, now); hosts.len()],
+            buffers: hosts.iter().map(|_| (ChunkBuffer::default(), 0, BulkQueue::new(limits))).collect(),
+            advanced_indexes: Vec::new(),
+            peak_buffered_rows: 0,
             frames: BTreeMap::new(),
             frame_count: 0,
             arrival_times: BTreeMap::new(),
@@ -92,13 +104,24 @@ impl<'a> Ring<'a> {
         self.scheduler.handle_request(id, request, Default::default(), self.now);
     }
 
+    pub fn cancel_request(&mut self, id: RequestId) {
+        self.scheduler.handle_cancellation(id, self.now);
+    }
+
     /// Advances the clock to the next event of any request.
     pub fn run_until_event(&mut self) -> Result<(RequestId, GenerationEvent)> {
+        self.run_until(None)?.context("the chain is idle although a request is unfinished")
+    }
+
+    /// As `run_until_event`, but returns `None` at `end_seconds`, or without those once the chain is idle.
+    pub fn run_until(&mut self, end_seconds: Option<f64>) -> Result<Option<(RequestId, GenerationEvent)>> {
+        let end_time = end_seconds.map(|seconds| self.start_time + Duration::from_secs_f64(seconds));
         loop {
             match self.scheduler.poll_output() {
-                Some(Output::Event(id, event)) => return Ok((id, event)),
-                Some(Output::Work(work, _)) => {
+                Some(Output::Event(id, event)) => return Ok(Some((id, event))),
+                Some(Output::Work(mut work, _)) => {
                     work.add_to_traffic(&mut self.traffic);
+                    self.charge_work(0, &mut work);
                     self.schedule_frame(self.now, 0, Frame::Work(Box::new(work)));
                 }
                 Some(Output::Verdict(verdict)) => {
@@ -120,46 +143,69 @@ impl<'a> Ring<'a> {
                 Some(Output::FindSnapshots { slot, .. }) => self.scheduler.handle_found_snapshots(slot, &[], self.now),
                 Some(Output::FindPages { slot, .. }) => self.scheduler.handle_found_pages(slot, 0, self.now),
                 Some(_) => {}
-                None => self.advance_clock()?,
+                None if self.report_release() || self.advance_clock(end_time)? => {}
+                None => return Ok(None),
             }
         }
     }
 
-    fn advance_clock(&mut self) -> Result<()> {
-        let wake = self.wake_times.iter().zip(0..).filter_map(|(time, index)| Some(((*time)?, index))).min();
-        let frame = self.frames.first_entry().filter(|entry| wake.is_none_or(|(time, _)| entry.key().0 < time));
-        let next_time = frame.as_ref().map(|entry| entry.key().0).or(wake.map(|(time, _)| time));
-        if let Some(deadline) =
-            self.scheduler.poll_timeout().filter(|&deadline| next_time.is_none_or(|time| deadline < time))
-        {
-            self.now = self.now.max(deadline);
-            self.scheduler.handle_timeout(self.now);
-            return Ok(());
-        }
-        let index;
-        if let Some(entry) = frame {
-            let frame;
-            ((self.now, _), (index, frame)) = entry.remove_entry();
-            match (self.stages.get_mut(index), frame) {
-                (Some(stage), frame) => stage.receive_frame(frame, self.now),
-                (None, Frame::Work(work)) => return self.complete_work(&work),
-                (None, Frame::Flush(slot)) => {
-                    self.scheduler.handle_flushed_slot(slot, self.now);
-                    return Ok(());
-                }
-                (None, Frame::Drafts(id, run)) => {
-                    self.scheduler.handle_model_drafts(id, run, self.now);
-                    return Ok(());
-                }
-                (None, Frame::Verdict(_) | Frame::DraftCommand(..)) => unreachable!("the scheduler only sends these"),
+    fn charge_work(&mut self, index: usize, work: &mut Work) {
+        self.buffers[index].0.charge_work(work);
+        self.peak_buffered_rows = self.peak_buffered_rows.max(self.buffers[index].0.get_totals().count_held_rows());
+    }
+
+    /// Tells the sender to one stage that it has released rows. Returns whether a stage had.
+    fn report_release(&mut self) -> bool {
+        let Some(index) = self.advanced_indexes.pop().filter(|&index| index < self.buffers.len()) else { return false };
+        let (buffer, released_rows, _) = &mut self.buffers[index];
+        let totals = buffer.get_totals();
+        if std::mem::replace(released_rows, totals.released_rows) != totals.released_rows {
+            match index.checked_sub(1) {
+                Some(sender_index) => self.send_bulk_frames(sender_index, 1.0),
+                None => self.scheduler.handle_buffered_rows(totals.count_held_rows() as u32, self.now),
             }
-        } else {
-            (self.now, index) = wake.context("the chain is idle although a request is unfinished")?;
         }
+        true
+    }
+
+    /// Returns `false` at `end_time`, or if nothing is due.
+    fn advance_clock(&mut self, end_time: Option<Instant>) -> Result<bool> {
+        let wake = self.wake_times.iter().zip(0..).filter_map(|(time, index)| Some(((*time)?, index))).min();
+        let frame_time = self.frames.first_key_value().map(|((time, _), _)| *time);
+        let next_time = frame_time.into_iter().chain(wake.map(|(time, _)| time)).min();
+        let deadline = self.scheduler.poll_timeout();
+        let Some(time) = [next_time, deadline, end_time].into_iter().flatten().min() else { return Ok(false) };
+        self.now = self.now.max(time);
+        if Some(time) == end_time {
+            return Ok(false);
+        } else if Some(time) != next_time {
+            self.scheduler.handle_timeout(self.now);
+        } else if let Some((_, index)) = wake.filter(|(wake_time, _)| *wake_time == time) {
+            self.advance_stage(index);
+        } else if let Some((_, (index, frame))) = self.frames.pop_first() {
+            self.deliver_frame(index, frame)?;
+        }
+        Ok(true)
+    }
+
+    fn deliver_frame(&mut self, index: usize, frame: Frame) -> Result<()> {
+        match (self.stages.get_mut(index), frame) {
+            (Some(stage), frame) => {
+                stage.receive_frame(frame, self.now);
+                self.advance_stage(index);
+            }
+            (None, Frame::Work(work)) => self.complete_work(&work)?,
+            (None, Frame::Flush(slot)) => self.scheduler.handle_flushed_slot(slot, self.now),
+            (None, Frame::Drafts(id, run)) => self.scheduler.handle_model_drafts(id, run, self.now),
+            (None, Frame::Verdict(_) | Frame::DraftCommand(..)) => unreachable!("the scheduler only sends these"),
+        }
+        Ok(())
+    }
+
+    fn advance_stage(&mut self, index: usize) {
         let bytes_per_second: f64 = self.stages.iter().map(|stage| stage.bytes_per_second).sum();
         let other_bytes_per_second = bytes_per_second - self.stages[index].bytes_per_second;
         self.wake_times[index] = self.stages[index].advance_to(self.now, other_bytes_per_second);
-        let next_index = if index + 1 == self.layout.hosts.len() { SCHEDULER_INDEX } else { index + 1 };
         for (id, run) in std::mem::take(&mut self.stages[index].finished_drafts) {
             let delay = self.layout.draft.as_ref().map_or(Duration::ZERO, |draft| draft.host.get_delay());
             self.schedule_frame(self.now + delay, SCHEDULER_INDEX, Frame::Drafts(id, run));
@@ -167,28 +213,62 @@ impl<'a> Ring<'a> {
         // The rows of one batch stay together, which is what makes batching costly.
         let delay_factor = draw_noise_factor(&mut self.random);
         for work in std::mem::take(&mut self.stages[index].finished_works) {
-            let arrival_time = self.transmit_work(index, &work, delay_factor);
-            let arrival_time = self.order_arrival(index, work.slot, arrival_time);
-            self.schedule_frame(arrival_time, next_index, Frame::Work(Box::new(work)));
+            // The next stage would hold a decode step until the earlier chunks of its slot have arrived.
+            let demand = if work.is_decode() {
+                BufferDemand { slot: work.slot, ..Default::default() }
+            } else {
+                BufferDemand::from_work(&work)
+            };
+            let is_bulk =
+                !self.is_last_stage(index) && (!work.is_decode() || self.buffers[index].2.has_slot(work.slot));
+            match is_bulk {
+                true => self.buffers[index].2.push_frame(demand, Frame::Work(Box::new(work))),
+                false => self.send_frame(index, Frame::Work(Box::new(work)), delay_factor),
+            }
         }
         for slot in std::mem::take(&mut self.stages[index].flushed_slots) {
-            let arrival_time =
-                self.order_arrival(index, slot, self.now + self.sum_delays(index + 1) - self.sum_delays(index));
-            self.schedule_frame(arrival_time, next_index, Frame::Flush(slot));
+            self.buffers[index].2.push_frame(BufferDemand { slot, ..Default::default() }, Frame::Flush(slot));
         }
-        Ok(())
+        if index < self.buffers.len() {
+            self.send_bulk_frames(index, delay_factor);
+        }
+    }
+
+    fn is_last_stage(&self, index: usize) -> bool {
+        index + 1 == self.layout.hosts.len()
+    }
+
+    fn send_bulk_frames(&mut self, index: usize, delay_factor: f64) {
+        let released_rows = self.buffers.get(index + 1).map_or(0, |(_, released_rows, _)| *released_rows);
+        while let Some(frame) = self.buffers[index].2.pop_frame(released_rows) {
+            self.send_frame(index, frame, delay_factor);
+        }
+        self.advanced_indexes.push(index);
+    }
+
+    fn send_frame(&mut self, index: usize, mut frame: Frame, delay_factor: f64) {
+        let next_index = if self.is_last_stage(index) { SCHEDULER_INDEX } else { index + 1 };
+        let (slot, arrival_time) = match &mut frame {
+            Frame::Work(work) => {
+                work.buffer_permit = Default::default();
+                if next_index != SCHEDULER_INDEX {
+                    self.charge_work(next_index, work);
+                }
+                (work.slot, self.transmit_work(index, work, delay_factor))
+            }
+            Frame::Flush(slot) => (*slot, self.now + self.layout.hosts[index].get_delay()),
+            _ => unreachable!("no other frame passes every stage"),
+        };
+        if let Some(last_time) = self.arrival_times.get(&(index, slot)).filter(|&&time| time > arrival_time) {
+            return self.schedule_frame(*last_time, next_index, frame);
+        }
+        self.arrival_times.insert((index, slot), arrival_time);
+        self.schedule_frame(arrival_time, next_index, frame);
     }
 
     /// Of the first `link_count` links.
     fn sum_delays(&self, link_count: usize) -> Duration {
         self.layout.hosts[..link_count].iter().map(StageHost::get_delay).sum()
-    }
-
-    /// A stage takes no frame of `slot` before the previous one.
-    fn order_arrival(&mut self, sender_index: usize, slot: u32, arrival_time: Instant) -> Instant {
-        let latest_time = self.arrival_times.entry((sender_index, slot)).or_insert(arrival_time);
-        *latest_time = arrival_time.max(*latest_time);
-        *latest_time
     }
 
     /// Returns the arrival time. Decode rows overtake prompt chunks, which stay in order.

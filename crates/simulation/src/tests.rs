@@ -114,3 +114,17 @@ fn stream_that_exceeds_the_cache_of_the_drafter_does_not_wait_for_it() {
     let plain_seconds = measure_seconds(&layout);
     assert!(seconds < 1.03 * plain_seconds, "{seconds} s, against {plain_seconds} s");
 }
+
+#[test]
+fn long_prompts_keep_a_long_chain_busy_and_no_stage_exceeds_its_buffer() {
+    let (mut layout, _) =
+        plan_twenty("--model=synthetic:studio --thread-gb-per-second=6.5 --thread-gop-per-second=125");
+    let run = simulate_burst(&layout, 6, (16_000, 1), 0).unwrap();
+    let busy_fraction = run.busy_fractions.iter().copied().fold(0.0, f64::max);
+    assert!(busy_fraction > 0.9, "{:?}", run.busy_fractions);
+
+    layout.hosts[17].machine.speed.matrix_operations_per_second /= 5;
+    let buffer_rows = u64::from(layerpool_types::WINDOW_BATCH_COUNT * layout.profile.max_batch_rows);
+    let peak_rows = simulate_burst(&layout, 6, (4000, 1), 0).unwrap().peak_buffered_rows;
+    assert!((buffer_rows / 2..=buffer_rows).contains(&peak_rows), "{peak_rows}");
+}

@@ -21,6 +21,8 @@ pub struct RunResult {
     pub busy_times: Vec<BusyTimes>,
     pub seconds: f64,
     pub traffic: TrafficTotals,
+    /// The most prompt rows that a stage has held.
+    pub peak_buffered_rows: u64,
 }
 
 struct Clients<'a> {
@@ -68,6 +70,12 @@ impl<'a> Clients<'a> {
         }
     }
 
+    /// Starts all `turns` at once, and waits for their answers.
+    fn run_turns(&mut self, turns: &[Turn]) -> Result<Vec<RequestRecord>> {
+        (0..).zip(turns).for_each(|(index, &turn)| self.start_turn(!index, turn));
+        turns.iter().map(|_| Ok(self.wait_for_answer()?.2)).collect()
+    }
+
     fn build_result(mut self, records: Vec<RequestRecord>) -> RunResult {
         let start_seconds = records.iter().map(|record| record.start_time).fold(f64::INFINITY, f64::min);
         let seconds = self.ring.get_elapsed_seconds() - start_seconds;
@@ -75,6 +83,7 @@ impl<'a> Clients<'a> {
         RunResult {
             records,
             traffic: self.ring.traffic,
+            peak_buffered_rows: self.ring.peak_buffered_rows,
             busy_fractions: busy_times.iter().map(|times| times.compute_total() / seconds).collect(),
             busy_times,
             seconds,
@@ -82,16 +91,23 @@ impl<'a> Clients<'a> {
     }
 }
 
+fn draw_schedule(layout: &Layout, options: &ScheduleOptions, seed: u64) -> TurnSchedule {
+    let (mut random, chain) = (Scenario::RealChat.create_random(seed), &layout.chain);
+    TurnSchedule::draw_schedule(&mut random, options, chain.slot_count as usize, chain.context_tokens)
+}
+
+/// The untimed first turns of `simulate_chat`.
+pub fn simulate_histories(layout: &Layout, options: &ScheduleOptions, seed: u64) -> Result<RunResult> {
+    let mut clients = Clients::new(layout, seed);
+    let records = clients.run_turns(&draw_schedule(layout, options, seed).history_turns)?;
+    Ok(clients.build_result(records))
+}
+
 /// The turns of `testbed measure --scenarios real-chat` with the same `seed` and `options`.
 pub fn simulate_chat(layout: &Layout, options: &ScheduleOptions, seed: u64) -> Result<RunResult> {
     let (user_count, request_count) = (layout.chain.slot_count as usize, usize::from(options.request_count));
-    let mut random = Scenario::RealChat.create_random(seed);
-    let schedule = TurnSchedule::draw_schedule(&mut random, options, user_count, layout.chain.context_tokens);
-    let mut clients = Clients::new(layout, seed);
-    (0..).zip(&schedule.history_turns).for_each(|(index, &turn)| clients.start_turn(!index, turn));
-    while !clients.open_requests.is_empty() {
-        clients.wait_for_answer()?;
-    }
+    let (schedule, mut clients) = (draw_schedule(layout, options, seed), Clients::new(layout, seed));
+    clients.run_turns(&schedule.history_turns)?;
     clients.ring.take_busy_times();
     clients.ring.traffic = TrafficTotals::default();
     let (mut turns, mut records) = (TurnQueue::new(schedule), Vec::new());
@@ -111,11 +127,13 @@ pub fn simulate_chat(layout: &Layout, options: &ScheduleOptions, seed: u64) -> R
 pub fn simulate_burst(layout: &Layout, request_count: u32, lengths: (usize, usize), seed: u64) -> Result<RunResult> {
     let (message_tokens, answer_tokens) = (lengths.0.saturating_sub(TEMPLATE_TOKENS), lengths.1);
     let mut clients = Clients::new(layout, seed);
-    for conversation_index in 0..request_count as usize {
-        let turn =
-            Turn { conversation_index, kind: Default::default(), system_tokens: 0, message_tokens, answer_tokens };
-        clients.start_turn(conversation_index as u64, turn);
-    }
-    let records = (0..request_count).map(|_| Ok(clients.wait_for_answer()?.2)).collect::<Result<_>>()?;
+    let create_turn = |conversation_index| Turn {
+        conversation_index,
+        kind: Default::default(),
+        system_tokens: 0,
+        message_tokens,
+        answer_tokens,
+    };
+    let records = clients.run_turns(&Vec::from_iter((0..request_count as usize).map(create_turn)))?;
     Ok(clients.build_result(records))
 }

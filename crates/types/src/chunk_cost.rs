@@ -3,7 +3,7 @@
 //! Each chunk reads the weights anew, so long chunks take the least time of the stages. Short chunks run on more stages
 //! at once, and each of them selects fewer experts. See `journal/chain-simulation.md`.
 
-use crate::{ComputeSpeed, ModelProfile};
+use crate::{ComputeSpeed, ModelProfile, Stage, WINDOW_BATCH_COUNT};
 use std::ops::Range;
 
 /// Operations that a typical CPU performs while it reads one byte from memory.
@@ -19,6 +19,44 @@ const STAGE_IMBALANCE: f32 = 1.5;
 
 /// The largest fraction of the stages' time that is attributed to other sessions.
 const MAX_LOAD: f32 = 0.55;
+
+/// The depth of the pipeline of `stages`. A stage with whole layers is a group of one.
+pub fn count_groups(stages: &[Stage]) -> usize {
+    stages.iter().filter(|stage| stage.share.is_first()).count()
+}
+
+/// The most prompt and draft rows in flight in a pipeline of `group_count` groups. A stage holds at most those of one group.
+///
+/// Chunks take unequal times, so the groups stay busy only if some chunks wait. See `journal/long-prompts.md`.
+pub fn count_window_rows(max_batch_rows: u32, group_count: usize) -> u32 {
+    WINDOW_BATCH_COUNT.max((group_count + group_count / 4 + 2) as u32) * max_batch_rows
+}
+
+/// The layer count of each group of `stages`, and the speed of a machine that would take as long for whole layers.
+/// A group has the pace of the member that is slowest for its share. `None` if `get_speed` knows no speed of a stage.
+pub fn list_group_speeds(
+    stages: &[Stage],
+    get_speed: impl Fn(&Stage) -> Option<ComputeSpeed>,
+) -> Option<Vec<(u32, ComputeSpeed)>> {
+    let scale_speed = |stage: &Stage| {
+        let speed = get_speed(stage)?;
+        let scale_rate = |rate: u64| (rate as f64 / stage.share.get_fraction()) as u64;
+        Some(ComputeSpeed {
+            read_bytes_per_second: scale_rate(speed.read_bytes_per_second),
+            matrix_operations_per_second: scale_rate(speed.matrix_operations_per_second),
+            attention_operations_per_second: scale_rate(speed.attention_operations_per_second),
+            ..speed
+        })
+    };
+    let combine_members = |members: &[Stage]| {
+        let speeds: Vec<_> = members.iter().map(scale_speed).collect::<Option<_>>()?;
+        Some((
+            members[0].layer_count,
+            ComputeSpeed::combine_speeds(&speeds, |times| times.into_iter().fold(0.0, f64::max)),
+        ))
+    };
+    stages.chunk_by(|stage, _| !stage.share.is_last()).map(combine_members).collect()
+}
 
 /// The other sessions of a chain.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,8 +75,6 @@ pub struct ChunkCost {
     pub active_fraction: f32,
     pub per_row: f32,
     pub per_row_and_position: f32,
-    /// The most rows that a chain has in flight.
-    pub window_rows: u32,
 }
 
 impl ChunkCost {
@@ -51,7 +87,6 @@ impl ChunkCost {
             expert_bytes: layer.expert_bytes as f32,
             active_fraction: profile.active_expert_count as f32 / profile.expert_count.max(1) as f32,
             per_row: layer.count_fixed_operations() as f32 / OPERATIONS_PER_BYTE,
-            window_rows: crate::WINDOW_BATCH_COUNT * profile.max_batch_rows,
             per_row_and_position: attention_operations as f32 / profile.layers.len() as f32 / OPERATIONS_PER_BYTE,
         }
     }
@@ -76,7 +111,30 @@ impl ChunkCost {
         read_bytes.hypot(row_count * self.per_row) + row_count * position * self.per_row_and_position
     }
 
-    /// The longest chunk, of at most `max_rows`, for a prompt whose uncached part is `positions`.
+    /// The longest chunk at `position`, of at most `max_rows`, for a prompt whose uncached part is `positions`.
+    ///
+    /// No chunk overtakes another, so the one that takes longest sets the time in which a prompt crosses the chain. Rows at
+    /// later positions attend to more, and their chunks are shortened to the time of the middle one.
+    pub fn choose_row_limit_at(
+        &self,
+        position: usize,
+        positions: Range<usize>,
+        max_rows: u32,
+        group_count: usize,
+        others: ChainLoad,
+    ) -> u32 {
+        let mean_position = positions.start.midpoint(positions.end) as f32;
+        let mean_rows = self.choose_row_limit(positions.clone(), max_rows, group_count, others);
+        if positions.len() <= max_rows as usize || group_count == 1 {
+            return mean_rows;
+        }
+        let max_time = self.estimate_time(mean_rows as f32, mean_position);
+        let min_rows = mean_rows.div_ceil(2);
+        let fits = |&rows: &u32| self.estimate_time(rows as f32, position as f32) <= max_time;
+        (min_rows..=max_rows).rev().find(fits).unwrap_or(min_rows)
+    }
+
+    /// The same for the middle of the prompt.
     ///
     /// All chunks pass the slowest stage, in the time that the other sessions leave, and one chunk passes each other stage.
     /// The result minimizes the sum of both times.
@@ -84,10 +142,10 @@ impl ChunkCost {
         &self,
         positions: Range<usize>,
         max_rows: u32,
-        stage_count: usize,
+        group_count: usize,
         others: ChainLoad,
     ) -> u32 {
-        let stage_count = stage_count as f32;
+        let stage_count = group_count as f32;
         let load = MAX_LOAD.min(others.session_count as f32 / stage_count);
         let (row_count, mean_position) = (positions.len() as f32, positions.start.midpoint(positions.end) as f32);
         // Other prompts compete for the stages that one row of each session leaves idle.
@@ -95,9 +153,7 @@ impl ChunkCost {
         let bottleneck_weight = (1.0 + idle_fraction * others.prompt_count as f32) / (1.0 - load);
         let estimate_time = |row_limit: u32| {
             let chunk_count = (row_count / row_limit as f32).ceil();
-            // The window may hold too few chunks to occupy the slowest stage.
-            let chunk_interval = STAGE_IMBALANCE.max(stage_count * row_limit as f32 / self.window_rows as f32);
-            let pass_count = chunk_count * chunk_interval * bottleneck_weight + stage_count - 1.0;
+            let pass_count = chunk_count * STAGE_IMBALANCE * bottleneck_weight + stage_count - 1.0;
             pass_count * self.estimate_time(row_count / chunk_count, mean_position)
         };
         let min_rows = if others.session_count == 0 { MIN_CHUNK_ROWS } else { MIN_SHARED_CHUNK_ROWS };

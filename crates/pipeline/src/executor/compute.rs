@@ -26,6 +26,7 @@ const MAX_SPINNING_STAGE_TIME: Duration = Duration::from_millis(10);
 
 pub type ExecutorId = u64;
 
+#[allow(clippy::large_enum_variant, reason = "nearly all commands are works, which a box would make allocate")]
 pub enum Command {
     Add(ExecutorId, Box<Executor>),
     Remove(ExecutorId),

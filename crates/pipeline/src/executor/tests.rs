@@ -32,6 +32,7 @@ impl TestStage {
     fn push_modified_job(&mut self, slot: usize, row_count: u32, kind: WorkKind, modify: impl FnOnce(Work) -> Work) {
         let work = Work {
             images: None,
+            buffer_permit: Default::default(),
             slot: slot as u32,
             id: WorkId::default(),
             start_position: 0,

@@ -149,6 +149,9 @@ pub struct Work {
     /// Only on the way from the scheduler to the first stage's executor.
     #[serde(skip)]
     pub images: Option<Box<layerpool_engine::ImageRows>>,
+    /// Keeps a chunk charged to the stage that holds it.
+    #[serde(skip)]
+    pub buffer_permit: super::flow_control::BufferPermit,
     pub timing: Timing,
 }
 

@@ -5,6 +5,7 @@ use crate::{
     executor::compute::ComputeThread,
     ring::{
         datagram_relay::RelaySender,
+        flow_control::{BufferDemand, BufferLimits, BulkQueue, ChunkBuffer},
         frame::Frame,
         heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, SUSPECT_SILENCE_TIMEOUT, limit_time, read_within},
         hop_health::{DeliverySample, HopHealth, PADDING_BYTES},
@@ -25,7 +26,7 @@ use std::{
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     sync::{mpsc, watch},
-    time::{sleep, timeout},
+    time::{sleep, sleep_until, timeout},
 };
 use tokio_util::io::{InspectReader, InspectWriter};
 
@@ -62,6 +63,14 @@ pub trait LinkFrame: Clone + Serialize + DeserializeOwned + 'static {
     fn is_bulk(&self) -> bool;
     fn get_payload(&self) -> &[Self::Value];
     fn set_payload(&mut self, payload: Vec<Self::Value>);
+
+    /// Of a bulk frame.
+    fn get_buffer_demand(&self) -> BufferDemand {
+        BufferDemand::default()
+    }
+
+    /// Charges the rows of that demand to the receiver.
+    fn charge_buffer(&mut self, _buffer: &ChunkBuffer) {}
 }
 
 impl LinkFrame for Frame {
@@ -80,6 +89,16 @@ impl LinkFrame for Frame {
             *activations = payload;
         }
     }
+
+    fn get_buffer_demand(&self) -> BufferDemand {
+        BufferDemand::from_frame(self)
+    }
+
+    fn charge_buffer(&mut self, buffer: &ChunkBuffer) {
+        if let Self::Work(_, work, _) = self {
+            buffer.charge_work(work);
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -94,9 +113,11 @@ pub enum LinkMessage<'a, F: Clone = Frame> {
     Frame(Cow<'a, F>, Cow<'a, Bytes>),
     /// The link continues on the replacement connection that the receiver has accepted.
     Handover,
+    /// From the receiver, with the prompt rows of this link that it no longer holds.
+    Release { row_count: u64 },
 }
 
-/// Queues frames for the stage at `address` on `node`. The scheduler's window bounds the queues.
+/// Queues frames for the stage at `address` on `node`. Waiting chunks stay charged to this stage's buffer.
 #[derive(Clone)]
 pub struct FrameSender {
     node: NodeId,
@@ -112,10 +133,12 @@ pub struct QueueSender<F> {
 }
 
 impl<F: LinkFrame> QueueSender<F> {
-    pub fn create_with_queues() -> (Self, FrameQueues<F>) {
+    pub fn create_with_queues(limits: BufferLimits) -> (Self, FrameQueues<F>) {
         let (interactive, interactive_receiver) = mpsc::unbounded_channel();
         let (bulk, bulk_receiver) = mpsc::unbounded_channel();
-        (Self { interactive, bulk }, FrameQueues { interactive: interactive_receiver, bulk: bulk_receiver })
+        let (waiting, released_rows) = (BulkQueue::new(limits), watch::Sender::new(0));
+        let queues = FrameQueues { interactive: interactive_receiver, bulk: bulk_receiver, waiting, released_rows };
+        (Self { interactive, bulk }, queues)
     }
 
     pub fn push_frame(&self, frame: F) {
@@ -127,17 +150,44 @@ impl<F: LinkFrame> QueueSender<F> {
 pub struct FrameQueues<F = Frame> {
     interactive: mpsc::UnboundedReceiver<F>,
     bulk: mpsc::UnboundedReceiver<F>,
+    /// Those from `bulk` for which the receiver has had no room.
+    waiting: BulkQueue<F>,
+    released_rows: watch::Sender<u64>,
 }
 
-impl<F> FrameQueues<F> {
+impl<F: LinkFrame> FrameQueues<F> {
     fn discard_frames(&mut self) {
         while self.interactive.try_recv().or_else(|_| self.bulk.try_recv()).is_ok() {}
+        self.waiting.discard_frames();
+        self.released_rows.send_replace(0);
+    }
+
+    /// The next frame that may be sent. Safe to cancel.
+    async fn receive_frame(&mut self) -> F {
+        let mut releases = self.released_rows.subscribe();
+        loop {
+            let released_rows = *releases.borrow_and_update();
+            if let Some(frame) = self.interactive.try_recv().ok().or_else(|| self.waiting.pop_frame(released_rows)) {
+                return frame;
+            }
+            tokio::select! {
+                biased;
+                Some(frame) = self.interactive.recv() => return frame,
+                Some(frame) = self.bulk.recv() => self.waiting.push_frame(frame.get_buffer_demand(), frame),
+                _ = releases.changed() => {}
+            }
+        }
     }
 }
 
 impl FrameSender {
-    pub fn create_with_queues(node: NodeId, address: StageAddress, relay: RelaySender) -> (Self, FrameQueues) {
-        let (sender, queues) = QueueSender::create_with_queues();
+    pub fn create_with_queues(
+        node: NodeId,
+        address: StageAddress,
+        relay: RelaySender,
+        limits: BufferLimits,
+    ) -> (Self, FrameQueues) {
+        let (sender, queues) = QueueSender::create_with_queues(limits);
         (Self { node, address, relay, queues: sender }, queues)
     }
 
@@ -246,8 +296,11 @@ impl<F: LinkFrame> OutboundLink<F> {
             let ((mut reader, writer), sent_bytes) = (tokio::io::split(connection), AtomicU64::new(0));
             let mut writer = InspectWriter::new(writer, |bytes| count_bytes(&sent_bytes, bytes));
             let is_suspected = || self.transport.is_suspected_peer(self.node);
+            let released_rows = self.queues.released_rows.clone();
+            let acknowledgements =
+                read_acknowledgements(&mut reader, &sent_bytes, &released_rows, monitor, is_suspected);
             connection = tokio::select! {
-                Err(error) = read_acknowledgements(&mut reader, &sent_bytes, monitor, is_suspected) => return Err(error),
+                Err(error) = acknowledgements => return Err(error),
                 result = write_frames(&mut writer, &mut self.queues, &self.compute, monitor, replacement) => result?,
             };
             limit_time(SILENCE_TIMEOUT, write_message(&mut writer, &LinkMessage::<F>::Handover)).await?;
@@ -266,15 +319,22 @@ fn count_bytes(counter: &AtomicU64, bytes: &[u8]) {
 async fn read_acknowledgements(
     reader: &mut (impl AsyncRead + Unpin),
     sent_bytes: &AtomicU64,
+    released_rows: &watch::Sender<u64>,
     monitor: &HopMonitor,
     is_suspected: impl Fn() -> bool,
 ) -> io::Result<Infallible> {
-    while let LinkMessage::Acknowledgement { received_bytes } = read_unless_suspected(reader, &is_suspected).await? {
-        let sample =
-            DeliverySample { time: Instant::now(), sent_bytes: sent_bytes.load(Ordering::Relaxed), received_bytes };
-        monitor.update_health(|health| health.record_delivery(sample));
+    loop {
+        match read_unless_suspected(reader, &is_suspected).await? {
+            LinkMessage::Acknowledgement { received_bytes } => {
+                let (time, sent_bytes) = (Instant::now(), sent_bytes.load(Ordering::Relaxed));
+                monitor.update_health(|health| {
+                    health.record_delivery(DeliverySample { time, sent_bytes, received_bytes })
+                });
+            }
+            LinkMessage::Release { row_count } => _ = released_rows.send_replace(row_count),
+            _ => return Err(io::ErrorKind::InvalidData.into()),
+        }
     }
-    Err(io::ErrorKind::InvalidData.into())
 }
 
 async fn read_unless_suspected(
@@ -297,13 +357,22 @@ async fn read_unless_suspected(
 async fn write_acknowledgements(
     writer: &mut (impl AsyncWrite + Unpin),
     received_bytes: &AtomicU64,
+    buffer: &ChunkBuffer,
     compute: &ComputeThread,
 ) -> io::Result<Infallible> {
+    let (mut releases, mut deadline) = (buffer.watch_releases(), Instant::now() + HEARTBEAT_INTERVAL);
+    // The previous connection of this link may have lost its last report.
+    releases.mark_changed();
     while !compute.is_stalled() {
-        sleep(HEARTBEAT_INTERVAL).await;
-        let received_bytes = received_bytes.load(Ordering::Relaxed);
-        let acknowledgement: LinkMessage = LinkMessage::Acknowledgement { received_bytes };
-        write_message(writer, &acknowledgement).await?;
+        let message: LinkMessage = tokio::select! {
+            biased;
+            () = sleep_until(deadline.into()) => {
+                deadline = Instant::now() + HEARTBEAT_INTERVAL;
+                LinkMessage::Acknowledgement { received_bytes: received_bytes.load(Ordering::Relaxed) }
+            }
+            _ = releases.changed() => LinkMessage::Release { row_count: buffer.get_totals().released_rows },
+        };
+        write_message(writer, &message).await?;
     }
     Err(io::Error::other(STALL_MESSAGE))
 }
@@ -324,6 +393,11 @@ pub async fn run_inbound_link<F: LinkFrame>(
     mut handle_frame: impl FnMut(F),
 ) -> io::Result<Infallible> {
     write_message(&mut connection, &true).await?;
+    let buffer = ChunkBuffer::default();
+    let mut handle_frame = |mut frame: F| {
+        frame.charge_buffer(&buffer);
+        handle_frame(frame);
+    };
     loop {
         let ((reader, mut writer), received_bytes) = (tokio::io::split(connection), AtomicU64::new(0));
         let mut reader = InspectReader::new(reader, |bytes| count_bytes(&received_bytes, bytes));
@@ -338,7 +412,7 @@ pub async fn run_inbound_link<F: LinkFrame>(
         };
         tokio::select! {
             result = read_frames(&mut reader, max_payload_bytes, &mut handle_frame) => result?,
-            Err(error) = write_acknowledgements(&mut writer, &received_bytes, compute) => return Err(error),
+            Err(error) = write_acknowledgements(&mut writer, &received_bytes, &buffer, compute) => return Err(error),
             never = accept_replacements => match never {},
         }
         connection = replacement.ok_or_else(|| io::Error::other("a handover has no replacement connection"))?;
@@ -354,7 +428,7 @@ pub async fn read_frames<F: LinkFrame>(
     let mut bulk_payload = Vec::new();
     loop {
         match read_within::<LinkMessage<F>>(reader, SILENCE_TIMEOUT).await? {
-            LinkMessage::Heartbeat(_) | LinkMessage::Acknowledgement { .. } => {}
+            LinkMessage::Heartbeat(_) | LinkMessage::Acknowledgement { .. } | LinkMessage::Release { .. } => {}
             LinkMessage::Handover => return Ok(()),
             LinkMessage::Fragment(bytes) => decode_payload(&mut bulk_payload, &bytes, max_payload_bytes)?,
             LinkMessage::Frame(frame, bytes) => {
@@ -392,18 +466,10 @@ async fn write_frames<F: LinkFrame, T>(
 ) -> io::Result<T> {
     let mut stop = std::pin::pin!(stop);
     while !compute.is_stalled() {
-        let next_frame = async {
-            tokio::select! {
-                biased;
-                Some(frame) = queues.interactive.recv() => frame,
-                Some(frame) = queues.bulk.recv() => frame,
-                else => std::future::pending().await,
-            }
-        };
         let next_frame = tokio::select! {
             biased;
             output = &mut stop => return Ok(output),
-            result = timeout(HEARTBEAT_INTERVAL, next_frame) => result,
+            result = timeout(HEARTBEAT_INTERVAL, queues.receive_frame()) => result,
         };
         let Ok(frame) = next_frame else {
             let padding = vec![0; monitor.health.lock().take_padding_bytes().max(1)];
@@ -449,6 +515,33 @@ pub fn encode_payload(payload: &[impl bytemuck::Pod]) -> &Bytes {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{
+        fuzzing::create_work,
+        ring::frame::{Fence, Work, WorkKind},
+    };
+    use futures::FutureExt;
+
+    #[test]
+    fn chunk_waits_until_the_receiver_has_dropped_an_earlier_one_and_other_frames_do_not() {
+        let (sender, mut queues) = QueueSender::create_with_queues(BufferLimits { buffer_rows: 6, chunk_rows: 2 });
+        let fence = Fence { chain: ChainId { epoch: 1, hash: layerpool_types::ContentHash([1; 32]) }, incarnation: 2 };
+        let work = Work { row_count: 2, kind: WorkKind::Prompt { remaining_rows: 9 }, ..create_work(fence) };
+        (0..4).for_each(|_| sender.push_frame(Frame::Work(fence, work.clone(), Vec::new())));
+        let buffer = ChunkBuffer::default();
+        let mut receive_frames = || {
+            queues.released_rows.send_replace(buffer.get_totals().released_rows);
+            let mut frames = Vec::from_iter(std::iter::from_fn(|| queues.receive_frame().now_or_never()));
+            frames.iter_mut().for_each(|frame| frame.charge_buffer(&buffer));
+            frames
+        };
+        let mut chunks = receive_frames();
+        assert_eq!(chunks.len(), 2);
+        sender.push_frame(Frame::SuspendAdmission);
+        let copy = chunks.pop().clone();
+        assert!(matches!(receive_frames()[..], [Frame::SuspendAdmission]));
+        drop(copy);
+        assert!(matches!(receive_frames()[..], [Frame::Work(..)]));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn link_fails_early_only_if_it_is_silent_and_its_peer_is_suspected() {

@@ -28,7 +28,7 @@ pub struct MemberSender(BTreeMap<usize, QueueSender<MemberMessage>>);
 
 impl MemberSender {
     pub fn add_member(&mut self, stage_index: usize) -> FrameQueues<MemberMessage> {
-        let (sender, queues) = QueueSender::create_with_queues();
+        let (sender, queues) = QueueSender::create_with_queues(Default::default());
         self.0.insert(stage_index, sender);
         queues
     }

@@ -1,24 +1,16 @@
 //! The length of a prompt's chunks.
 
-use super::{Scheduler, SchedulerConfig};
+use super::Scheduler;
 use layerpool_types::ChainLoad;
 pub use layerpool_types::ChunkCost;
 use std::ops::Range;
 
 impl Scheduler {
-    /// The most rows in a chunk of a prompt whose uncached part is `positions`.
-    pub(super) fn choose_chunk_limit(&self, positions: Range<usize>, others: ChainLoad) -> u32 {
-        choose_chunk_limit(
-            &SchedulerConfig { chunk_cost: self.estimate_chunk_cost(), ..self.config },
-            positions,
-            others,
-        )
+    /// The most rows in the chunk at `position` of a prompt whose uncached part is `positions`.
+    pub(super) fn choose_chunk_limit(&self, position: usize, positions: Range<usize>, others: ChainLoad) -> u32 {
+        let (max_rows, group_count) = (self.config.chunk_rows, self.config.group_count);
+        self.estimate_chunk_cost().choose_row_limit_at(position, positions, max_rows, group_count, others)
     }
-}
-
-fn choose_chunk_limit(config: &SchedulerConfig, positions: Range<usize>, others: ChainLoad) -> u32 {
-    let stage_count = config.session_chunk_count - 1;
-    config.chunk_cost.choose_row_limit(positions, config.chunk_rows, stage_count, others)
 }
 
 /// The first of the fewest equal chunks of at most `row_limit` rows that hold `remaining_rows`.
@@ -29,23 +21,30 @@ pub fn choose_chunk_rows(remaining_rows: u32, row_limit: u32) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::scheduler::tests::CONFIG;
 
-    /// The first chunk, for a layer of 4.4 GB of which a row reads a tenth.
-    fn choose_rows(prompt_rows: u32, stage_count: usize, (session_count, prompt_count): (usize, usize)) -> u32 {
-        let chunk_cost = ChunkCost {
-            shared_bytes: 155e6,
-            expert_bytes: 4200e6,
-            active_fraction: 1.0 / 16.0,
-            per_row: 31e6,
-            window_rows: 3264,
-            per_row_and_position: 1300.0,
+    /// A layer of 4.4 GB of which a row reads a tenth.
+    const COST: ChunkCost = ChunkCost {
+        shared_bytes: 155e6,
+        expert_bytes: 4200e6,
+        active_fraction: 1.0 / 16.0,
+        per_row: 31e6,
+        per_row_and_position: 1300.0,
+    };
+
+    /// The middle chunk.
+    fn choose_rows(prompt_rows: u32, group_count: usize, (session_count, prompt_count): (usize, usize)) -> u32 {
+        let others = ChainLoad { session_count, prompt_count };
+        choose_chunk_rows(prompt_rows, COST.choose_row_limit(0..prompt_rows as usize, 512, group_count, others))
+    }
+
+    #[test]
+    fn later_chunks_of_a_long_prompt_are_shorter_unless_the_chain_has_one_group() {
+        let choose_limits = |group_count| {
+            [0, 15_000, 30_000]
+                .map(|position| COST.choose_row_limit_at(position, 0..30_000, 512, group_count, ChainLoad::default()))
         };
-        let config = SchedulerConfig { chunk_cost, chunk_rows: 512, session_chunk_count: stage_count + 1, ..CONFIG };
-        choose_chunk_rows(
-            prompt_rows,
-            choose_chunk_limit(&config, 0..prompt_rows as usize, ChainLoad { session_count, prompt_count }),
-        )
+        assert!(choose_limits(20).is_sorted_by(|earlier, later| earlier > later), "{:?}", choose_limits(20));
+        assert_eq!(choose_limits(1), [512; 3]);
     }
 
     #[test]

@@ -37,7 +37,7 @@ impl Scheduler {
         let is_active = self.draft_balance.is_active();
         for session in self.slots.iter().flatten().filter(|session| is_active && session.exit_reason.is_none()) {
             let (id, tokens) = (session.stream.id, &session.request.prompt);
-            let max_count = self.config.session_chunk_count + MAX_DRAFT_ROWS as usize;
+            let max_count = self.config.group_count + 1 + MAX_DRAFT_ROWS as usize;
             let demand = session.stream.drafts.build_demand(DrafterKind::DraftModel, costs, max_count);
             link.insert(id, tokens.len());
             let command = match closed_streams.remove(&id) {

@@ -9,7 +9,6 @@ use super::{
     chunking::choose_chunk_rows,
     drafting::{Draft, DraftCosts},
     prefix_cache::PAGE_LENGTH,
-    prompt_priority::PromptPriority,
     session::{Session, WorkInFlight},
 };
 use crate::ring::frame::{BatchPolicy, PredictionRequest, SessionSetup, Timing, Work, WorkId, WorkKind};
@@ -32,7 +31,7 @@ struct WorkPlan {
 
 impl Scheduler {
     /// Decode steps go first, and drafts may directly follow a prompt's last chunk.
-    /// Prompts follow by `PromptPriority`, until the window has no room for the next.
+    /// Prompts follow in the order of `select_prompt`, until the window has no room for the next.
     pub(super) fn issue_rows(&mut self, now: Instant) {
         for slot in 0..self.slots.len() {
             while self.slots[slot]
@@ -48,9 +47,7 @@ impl Scheduler {
         while let Some(slot) = self.select_prompt()
             && let Some(plan) = self.plan_work(slot)
         {
-            for session in self.slots.iter_mut().flatten() {
-                session.overtaking_row_count = session.overtaking_row_count.saturating_add(plan.known_row_count);
-            }
+            self.record_prompt_rows(slot, plan.known_row_count);
             self.issue_work(slot, plan, now);
         }
         self.open_tiles();
@@ -70,26 +67,11 @@ impl Scheduler {
         self.slots[slot].as_mut().is_some_and(|session| session.draft_wait.continue_wait(max_duration, now))
     }
 
-    fn can_issue(&self, session: &Session) -> bool {
+    pub(super) fn can_issue(&self, session: &Session) -> bool {
         session.is_running()
             && session.count_encoded_rows() > 0
             && session.request.prompt.len() <= session.reserved_page_count as usize * PAGE_LENGTH
             && session.in_flight.len() < self.config.session_chunk_count
-    }
-
-    fn select_prompt(&self) -> Option<usize> {
-        let prompts = self
-            .list_sessions()
-            .filter(|(_, session)| self.can_issue(session) && session.issued_count < session.prompt_length);
-        // The waiting long prompts share one part of the time. They would otherwise keep each other overdue.
-        let long_count =
-            prompts.clone().filter(|(_, session)| session.count_unissued_rows() > self.config.chunk_rows).count();
-        let chunk_work = self.config.chunk_rows * (long_count.max(2) as u32 - 1);
-        let (slot, _) = prompts.min_by_key(|(_, session)| {
-            let row_count = session.count_unissued_rows();
-            (PromptPriority::new(row_count, session.overtaking_row_count, chunk_work), row_count)
-        })?;
-        Some(slot)
     }
 
     fn plan_work(&self, slot: usize) -> Option<WorkPlan> {
@@ -109,7 +91,7 @@ impl Scheduler {
 
     fn plan_prompt_chunk(&self, session: &Session) -> Option<WorkPlan> {
         let (positions, unissued_rows) = (session.cached_tokens..session.prompt_length, session.count_unissued_rows());
-        let row_limit = self.choose_chunk_limit(positions, self.measure_load(session));
+        let row_limit = self.choose_chunk_limit(session.issued_count, positions, self.measure_load(session));
         let known_row_count = choose_chunk_rows(unissued_rows.min(session.count_encoded_rows()), row_limit);
         let kind = WorkKind::Prompt { remaining_rows: unissued_rows - known_row_count };
         (known_row_count <= self.count_free_window_rows(session, unissued_rows)).then_some(WorkPlan {
@@ -123,7 +105,11 @@ impl Scheduler {
         let known_row_count = session.count_unissued_rows();
         let end_position = session.issued_count + known_row_count as usize + self.list_drafts(session).count();
         let row_limit = self
-            .choose_chunk_limit(session.prompt_length - 1..end_position, self.measure_load(session))
+            .choose_chunk_limit(
+                session.issued_count,
+                session.prompt_length - 1..end_position,
+                self.measure_load(session),
+            )
             .min(MAX_CHUNK_DRAFT_ROWS);
         let free_rows = self.count_free_window_rows(session, u32::MAX);
         if !session.in_flight.is_empty() && free_rows < row_limit {
@@ -137,9 +123,7 @@ impl Scheduler {
     /// A step without a known row is speculative: it follows the session's other works, in the stages' idle time.
     fn plan_decode_step(&self, session: &Session) -> Option<WorkPlan> {
         let known_row_count = session.count_unissued_rows();
-        // Drafts leave room for a chunk, so that they cannot starve prompts.
-        let free_rows = self.config.window_rows.saturating_sub(self.window_row_count + self.config.chunk_rows);
-        let mut later_drafts = self.list_drafts(session).take(free_rows as usize);
+        let mut later_drafts = self.list_drafts(session).take(self.count_free_draft_rows() as usize);
         let first_draft = if known_row_count == 0 { Some(later_drafts.next()?) } else { None };
         let (policy, costs) = self.select_batch_policy();
         let mut surprisal = 0.0;
@@ -214,25 +198,20 @@ impl Scheduler {
             prediction: draft_costs.map(|costs| Box::new(PredictionRequest { tokens: tokens.clone(), costs })),
             next_layer: 0,
             images: session.build_image_rows(),
+            buffer_permit: Default::default(),
             timing: Timing::default(),
         };
         session.announced_page_count = session.table.pages.len();
-        session.overtaking_row_count = 0;
         session.draft_wait.end_wait(now);
         tracing::trace!(slot, id = ?work.id, start_position, known_row_count, work.row_count, ?kind, "work issued");
         let in_flight = WorkInFlight::new(&work, now);
         self.window_row_count += in_flight.window_row_count;
+        if !in_flight.is_decode {
+            self.buffered_row_count = self.window_row_count.min(self.buffered_row_count + work.row_count);
+        }
         session.next_work_id.sequence += 1;
         session.in_flight.push_back(in_flight);
         self.outputs.push_back(Output::Work(work, tokens));
-    }
-
-    /// Room in a full window returns only after a whole trip, so a session with chunks in flight leaves one chunk's,
-    /// unless that holds all of its `remaining_rows`.
-    fn count_free_window_rows(&self, session: &Session, remaining_rows: u32) -> u32 {
-        let may_fill_window = session.in_flight.is_empty() || remaining_rows <= self.config.chunk_rows;
-        let reserved_rows = if may_fill_window { 0 } else { self.config.chunk_rows };
-        self.config.window_rows.saturating_sub(self.window_row_count + reserved_rows)
     }
 
     /// A session that has ended may keep its slot for a trip, until its dropped works are flushed.

@@ -221,7 +221,7 @@ pub(super) struct Session {
     pub stores_segments: bool,
     /// Those last taken from `stream.segments`. An outage may lose the work that deletes them.
     pub deleted_segments: Vec<(usize, PageKey)>,
-    /// Prompt rows that other sessions have issued since this one's admission or latest work.
+    /// Prompt rows that other sessions have issued since this one's admission.
     pub overtaking_row_count: u32,
     pub open_tile: Option<OpenTile>,
     pub in_flight: VecDeque<WorkInFlight>,

@@ -18,7 +18,7 @@ pub(super) struct StageSpeeds {
 }
 
 impl Scheduler {
-    /// `stages` are layer counts and speeds.
+    /// `stages` is the result of `list_group_speeds`.
     pub fn set_stage_speeds(&mut self, stages: &[(u32, ComputeSpeed)]) {
         let layer_count: u32 = stages.iter().map(|(count, _)| count).sum();
         let times = stages.iter().map(|(count, speed)| *count as f32 / speed.read_bytes_per_second.max(1) as f32);

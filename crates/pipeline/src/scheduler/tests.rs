@@ -10,6 +10,7 @@ mod resumption;
 mod reuse;
 mod snapshots;
 mod tiles;
+mod window;
 
 use super::*;
 use crate::{
@@ -43,10 +44,11 @@ pub const CONFIG: SchedulerConfig = SchedulerConfig {
         expert_bytes: 0.0,
         active_fraction: 0.0,
         per_row: 0.0,
-        window_rows: 3264,
         per_row_and_position: 0.0,
     },
     window_rows: 160,
+    buffer_rows: 160,
+    group_count: 2,
     session_chunk_count: 3,
     decode_cost: DecodeCost { per_batch: 20.0, per_row: 1.0, per_row_and_position: 0.0 },
     prompt_cost: PromptCost { per_token: 100.0, per_token_and_position: 1.0 },
@@ -289,7 +291,7 @@ impl MockChain {
             }
         }
         let row_counts = self.pending.values().flatten().map(|(work, _)| work.row_count - u32::from(work.is_decode()));
-        assert!(row_counts.sum::<u32>() <= CONFIG.window_rows);
+        assert!(row_counts.sum::<u32>() <= self.scheduler.config.window_rows);
     }
 
     /// Runs the oldest work of a random slot, and returns whether there was any.

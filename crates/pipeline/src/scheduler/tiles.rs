@@ -92,7 +92,7 @@ impl Scheduler {
         self.tile_users.retain(|&user_key| sessions.clone().any(|session| session.request.user_key == user_key));
         for session in self.slots.iter_mut().flatten() {
             let (images, max_position) =
-                (&session.request.images, session.issued_count + self.config.window_rows as usize);
+                (&session.request.images, session.issued_count + self.config.buffer_rows as usize);
             let is_due = |&index: &usize| session.is_running() && images.tiles[index].start_position <= max_position;
             let next_index = images.find_next_tile(session.issued_count).filter(is_due);
             session.open_tile.take_if(|tile| Some(tile.index) != next_index);

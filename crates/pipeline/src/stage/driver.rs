@@ -16,6 +16,7 @@ use crate::{
     },
     ring::{
         datagram_relay::Acknowledgement,
+        flow_control::ChunkBuffer,
         frame::{Fence, Frame, MemberMessage, PageMessage, Work},
         heartbeat::MAX_MESSAGE_BYTES,
         link::{FrameSender, OutboundEvent, StageAddress, run_inbound_link},
@@ -77,6 +78,8 @@ pub struct StageDriver {
     pub executor_id: ExecutorId,
     pub outbound: FrameSender,
     pub inbound: Option<InboundLink>,
+    /// Only a first stage charges it. Each inbound link has its own.
+    pub issued_chunks: ChunkBuffer,
     pub member_links: MemberLinks,
     pub pages: StagePages,
     pub drafter: Option<mpsc::UnboundedSender<(RequestId, DraftCommand)>>,
@@ -109,6 +112,7 @@ impl StageDriver {
         mut outbound_events: mpsc::UnboundedReceiver<OutboundEvent>,
     ) {
         let mut timer = std::pin::pin!(tokio::time::sleep_until(Instant::now().into()));
+        let mut releases = self.issued_chunks.watch_releases();
         loop {
             let deadline = self.protocol.poll_timeout().map(tokio::time::Instant::from);
             if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
@@ -121,6 +125,10 @@ impl StageDriver {
                 Some(command) = commands.recv() => self.handle_command(command, Instant::now()),
                 Some((member_index, Ok(error))) = self.member_links.tasks.join_next() => {
                     self.protocol.handle_member_link(member_index, Err(error.to_string()), Instant::now());
+                }
+                Ok(()) = releases.changed() => {
+                    let row_count = self.issued_chunks.get_totals().count_held_rows() as u32;
+                    _ = self.protocol.get_scheduler_mut().map(|scheduler| scheduler.handle_buffered_rows(row_count, Instant::now()));
                 }
                 Some(OutboundEvent::Lost(error)) = outbound_events.recv() => {
                     let reason = format!("the link out of stage {} failed: {error}", self.address.stage_index);
@@ -215,12 +223,13 @@ impl StageDriver {
     fn perform_action(&mut self, action: Action) {
         match action {
             Action::SendFrame(frame) => self.outbound.send_frame(frame),
-            Action::Execute(command) => {
-                match &command {
+            Action::Execute(mut command) => {
+                match &mut command {
                     ExecutorCommand::Reset(_) => self.pages.cancel_reads(),
                     ExecutorCommand::Submit(submission) => {
                         if self.address.stage_index == 0 {
                             self.host.statistics.record_issued_work(&submission.work);
+                            self.issued_chunks.charge_work(&mut submission.work);
                         }
                         self.pages.prepare_pages(self.protocol.get_fence(), &submission.work.allocations);
                         self.pages.prepare_snapshots(&submission.work.state);

@@ -13,6 +13,7 @@ use crate::{
     },
     ring::{
         datagram_relay::{DatagramRelay, HopEstimator, RelaySender},
+        flow_control::BufferLimits,
         heartbeat::{HEARTBEAT_INTERVAL, SILENCE_TIMEOUT, read_within},
         link::{FrameSender, LinkRequest, OutboundLink, StageAddress},
         member_link::MemberSender,
@@ -226,7 +227,9 @@ impl StageHost {
         let protocol = StageProtocol::new(config, Instant::now());
 
         let next_node = chain.stages[next_address.stage_index].node;
-        let (outbound, queues) = FrameSender::create_with_queues(next_node, next_address, self.relay.clone());
+        let buffer_limits = BufferLimits::from_profile(profile, &chain);
+        let (outbound, queues) =
+            FrameSender::create_with_queues(next_node, next_address, self.relay.clone(), buffer_limits);
         let (event_sender, outbound_events) = mpsc::unbounded_channel();
         let (command_sender, commands) = mpsc::unbounded_channel();
         let (status_sender, status) = watch::channel(protocol.get_status());
@@ -282,6 +285,7 @@ impl StageHost {
             executor_id,
             outbound,
             inbound: None,
+            issued_chunks: Default::default(),
             member_links: Default::default(),
             pages,
             drafter: None,
@@ -370,7 +374,7 @@ impl RunningStage {
         _ = self.commands.send(StageCommand::SetContextLimit(context_tokens));
     }
 
-    /// `stages` are the layer counts and speeds of the whole chain.
+    /// `stages` is the result of `list_group_speeds` for the whole chain.
     pub fn set_stage_speeds(&self, stages: Vec<(u32, ComputeSpeed)>) {
         _ = self.commands.send(StageCommand::SetStageSpeeds(stages));
     }

@@ -37,3 +37,20 @@ async fn prompt_whose_upload_outlasts_the_silence_timeout_is_estimated_and_answe
     let request = make_request(&mut random, &[], 1000, 2);
     assert_eq!(collect_outcome(cluster.submit_request(3, &request)).await.tokens, cluster.generate_expected(&request));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn prompts_that_exceed_the_stages_buffers_cross_a_long_chain_beside_a_cancelled_one() {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let mut cluster = Cluster::start_nodes("llama", &mut random).await;
+    // Most stages share one compute thread, so that chunks wait for them.
+    let placement = Vec::from_iter((0..LAYER_COUNT).map(|layer| (layer.min(2) as usize, layer)));
+    let _stages = cluster.start_chain(&cluster.build_chain(1, &placement));
+    let requests = [1500, 2000, 1800, 20].map(|length| make_request(&mut random, &[], length, 3));
+    assert!(requests[0].prompt.len() > (WINDOW_BATCH_COUNT * cluster.profile.max_batch_rows) as usize);
+    let [first, cancelled, third, short] = [0, 1, 2, 3].map(|index| cluster.submit_request(index, &requests[index]));
+    assert_eq!(collect_outcome(first).await.tokens, cluster.generate_expected(&requests[0]));
+    drop(cancelled);
+    for (events, request) in [(third, &requests[2]), (short, &requests[3])] {
+        assert_eq!(collect_outcome(events).await.tokens, cluster.generate_expected(request));
+    }
+}
