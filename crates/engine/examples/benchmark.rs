@@ -4,7 +4,7 @@
 
 use anyhow::Result;
 use clap::Parser;
-use layerpool_engine::{ComputePool, Isa, Sampler, Segment, StageModel, build_profile, load_shard, measure_speed};
+use layerpool_engine::{Block, ComputePool, Isa, Sampler, Segment, StageModel, TermSums, build_profile, load_shard, measure_speed};
 use layerpool_hub::{ModelCache, ModelSource, open_model};
 use layerpool_roofline::{ColdMemory, OperandType, ThreadGroup, run_arithmetic_loop};
 use layerpool_types::{ComputeSpeed, ModelProfile, PAGE_TOKENS, SamplingParameters, ShardKey, Share, StateAccess};
@@ -49,6 +49,9 @@ struct Options {
     /// Omits the embedding, the output head and the sampler, which would outweigh a model of a few layers.
     #[arg(long)]
     layers_only: bool,
+    /// Times the first member of a group of this size, with its packing and unpacking but without a network.
+    #[arg(long, default_value_t = 1, requires = "layers_only", value_parser = clap::value_parser!(u16).range(1..=64))]
+    members: u16,
 }
 
 /// One batch of `session_count` segments of `row_count` rows, each after `depth` cached positions.
@@ -57,6 +60,14 @@ struct Case {
     row_count: usize,
     depth: usize,
     has_head: bool,
+    member_count: usize,
+}
+
+/// The memory that batches reuse.
+struct BatchState {
+    random: ChaCha8Rng,
+    sums: Vec<TermSums>,
+    packed: Vec<u8>,
 }
 
 impl Case {
@@ -104,11 +115,29 @@ impl Case {
             + profile.layers.len() as f64 * speed.layer_overhead_nanoseconds as f64 * 1e-9
     }
 
+    /// Runs a layer as a member whose peers contribute the same sums. It unpacks a single row from every peer, and
+    /// several rows twice, which is at least what a reduce-scatter and an all-gather need.
+    fn run_blocks(&self, stage: &mut StageModel, pool: &mut ComputePool, layer: u32, segments: &mut [Segment], state: &mut BatchState) -> Result<()> {
+        state.sums.resize_with(segments.len(), TermSums::default);
+        for block in Block::ALL {
+            stage.compute_terms(pool, layer, block, segments, &mut Vec::from_iter(&mut state.sums))?;
+            for (segment, sums) in segments.iter_mut().zip(&mut state.sums) {
+                state.packed.clear();
+                sums.pack_rows(0..self.row_count, &mut state.packed);
+                for _ in 0..if self.row_count == 1 { self.member_count - 1 } else { 2 } {
+                    sums.add_packed(0..self.row_count, &state.packed)?;
+                }
+                stage.apply_sums(pool, segment.activations, sums)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Runs one layer per call, as a node does, on new random tokens each time. Returns the seconds taken.
-    fn run_batch(&self, stage: &mut StageModel, pool: &mut ComputePool, random: &mut ChaCha8Rng) -> Result<f64> {
+    fn run_batch(&self, stage: &mut StageModel, pool: &mut ComputePool, state: &mut BatchState) -> Result<f64> {
         let (row_width, token_limit) = (stage.get_row_width(), stage.get_vocabulary_size() as u32);
         let tokens: Vec<u32> =
-            (0..self.session_count * self.row_count).map(|_| random.random_range(0..token_limit)).collect();
+            (0..self.session_count * self.row_count).map(|_| state.random.random_range(0..token_limit)).collect();
         let pages: Vec<u32> = (0..(self.session_count * self.count_session_pages()) as u32).collect();
         let mut activations = vec![0.0; tokens.len() * row_width];
         let embedding_time = Instant::now();
@@ -124,7 +153,10 @@ impl Case {
             })
             .collect();
         for layer in stage.get_layer_range() {
-            stage.run_layers(pool, layer..layer + 1, &mut segments)?;
+            match self.member_count {
+                1 => stage.run_layers(pool, layer..layer + 1, &mut segments)?,
+                _ => self.run_blocks(stage, pool, layer, &mut segments, state)?,
+            }
         }
         let rows: Vec<&[f32]> =
             segments.iter().map(|segment| &segment.activations[(self.row_count - 1) * row_width..]).collect();
@@ -178,7 +210,9 @@ fn main() -> Result<()> {
     let options = Options::parse();
     let model =
         open_model(&options.model, &ModelCache::new(std::env::temp_dir().join("layerpool-benchmark")), &|_| {})?;
-    let (header, random) = (model.get_header(), &mut ChaCha8Rng::seed_from_u64(0));
+    let (header, member_count) = (model.get_header(), usize::from(options.members));
+    let state = &mut BatchState { random: ChaCha8Rng::seed_from_u64(0), sums: Vec::new(), packed: Vec::new() };
+    let share = Share::divide_whole(&vec![1.0; member_count])[0];
     let (mut profile, has_head) = (build_profile(header)?, !options.layers_only);
     if !has_head {
         profile.head = Default::default();
@@ -187,20 +221,20 @@ fn main() -> Result<()> {
         options.sessions.iter().map(|&count| (count, 1)).chain(options.prefill.iter().map(|&count| (1, count)));
     let cases: Vec<Case> = (options.depth.iter())
         .flat_map(|&depth| {
-            shapes.clone().map(move |(session_count, row_count)| Case { session_count, row_count, depth, has_head })
+            shapes.clone().map(move |(session_count, row_count)| Case { session_count, row_count, depth, has_head, member_count })
         })
         .collect();
     let page_count = cases.iter().map(|case| case.session_count * case.count_session_pages()).max().unwrap_or(1) as u32;
     let keys = header.shards.keys().filter(|&&key| has_head || key != ShardKey::Head);
     let shards = keys
-        .map(|&key| load_shard(header, key, Share::WHOLE, options.kernels, &mut model.open_shard(key)).map(Into::into));
+        .map(|&key| load_shard(header, key, share, options.kernels, &mut model.open_shard(key)).map(Into::into));
     let shards = shards.collect::<Result<_, _>>()?;
     let slot_count = options.sessions.iter().max().map_or(1, |&count| count as u32);
-    let mut stage = StageModel::new(header, 0..profile.layers.len() as u32, Share::WHOLE, shards, page_count)?
+    let mut stage = StageModel::new(header, 0..profile.layers.len() as u32, share, shards, page_count)?
         .with_slots(slot_count)?;
     // Every page gets real keys and values.
-    let first_page = Case { session_count: 1, row_count: PAGE_TOKENS as usize, depth: 0, has_head };
-    first_page.run_batch(&mut stage, &mut ComputePool::new(options.threads[0], options.kernels)?, random)?;
+    let first_page = Case { session_count: 1, row_count: PAGE_TOKENS as usize, depth: 0, has_head, member_count };
+    first_page.run_batch(&mut stage, &mut ComputePool::new(options.threads[0], options.kernels)?, state)?;
     (1..page_count).try_for_each(|page| stage.copy_page(0, page))?;
     let cold_memory = ColdMemory::allocate_memory()?;
 
@@ -237,7 +271,7 @@ fn main() -> Result<()> {
                 // The first batch also wakes the workers.
                 let (start_time, mut seconds) = (Instant::now(), f64::NAN);
                 while seconds.is_nan() || start_time.elapsed() < WARM_UP_DURATION {
-                    seconds = case.run_batch(&mut stage, &mut pool, random)?;
+                    seconds = case.run_batch(&mut stage, &mut pool, state)?;
                 }
                 Ok([seconds, memory_seconds / seconds, arithmetic_seconds / seconds])
             })?;
@@ -256,5 +290,5 @@ fn main() -> Result<()> {
             );
         }
     }
-    if has_head { report_sampler(options.vocabulary, random) } else { Ok(()) }
+    if has_head { report_sampler(options.vocabulary, &mut state.random) } else { Ok(()) }
 }

@@ -75,6 +75,8 @@ impl Sampler {
             SampledToken {
                 has_grammar_failed: self.processor.has_grammar_failed(&self.parameters),
                 is_grammar_failure_transient: self.processor.is_grammar_failure_transient(),
+                // A residual that is not finite makes every logit NaN.
+                has_invalid_logits: logits[0].is_nan(),
                 ..token
             }
         })

@@ -171,6 +171,8 @@ pub struct SampledToken {
     pub has_grammar_failed: bool,
     /// The cause of that failure is not the grammar, so a retry can succeed.
     pub is_grammar_failure_transient: bool,
+    /// The model's arithmetic overflowed or gave NaN, so the request must end with an error.
+    pub has_invalid_logits: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -255,6 +255,11 @@ impl Completion {
                 self.latest_chain = Some(id);
                 Ok(Update::Chain(chain))
             }
+            GenerationEvent::Token(token) if token.has_invalid_logits => {
+                let count = self.output_token_count;
+                let message = format!("the model's activations overflowed or became NaN after {count} tokens");
+                Err(ApiError::new(StatusCode::INTERNAL_SERVER_ERROR, "invalid_logits", message))
+            }
             GenerationEvent::Token(token) if token.is_grammar_failure_transient => {
                 let reason = "its last stage cannot start a grammar worker, or needs a higher `--memory` for it";
                 Err(layerpool_types::GenerationError::ChainFailed(reason.into()).into())

@@ -74,12 +74,14 @@ async fn every_stream_has_progress_comments_and_ends_cleanly_only_if_complete() 
     let mut fixture = Fixture::start_server(None).await;
     let progress = PrefillProgress { processed_tokens: 1, prompt_tokens: 9, remaining_seconds: Some(2.5) };
     let failed_token = GenerationEvent::Token(SampledToken { has_grammar_failed: true, ..Default::default() });
+    let nan_token = GenerationEvent::Token(SampledToken { has_invalid_logits: true, ..Default::default() });
     for (path, body, clean_end) in list_streams() {
         for (event_count, ending, expected_code) in [
             (9, None, None),
             (0, None, Some("chain_failed")),
             (3, None, Some("chain_failed")),
             (2, Some(&failed_token), Some("invalid_schema")),
+            (2, Some(&nan_token), Some("invalid_logits")),
         ] {
             let (job, response) = fixture.start_job(path, body.clone()).await;
             job.send_events([

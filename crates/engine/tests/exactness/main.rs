@@ -373,6 +373,29 @@ fn the_reference_ends_at_the_length_or_a_stop_token() {
 }
 
 #[test]
+fn only_a_model_that_overflows_gives_a_token_with_invalid_logits() {
+    let model = SyntheticSpec::build_small("qwen3moe").open_model().unwrap();
+    for (residual_scale, is_invalid) in [(1e6, false), (1e14, true)] {
+        let mut metadata = model.get_metadata().clone();
+        metadata.header.config.residual_scale = residual_scale;
+        let read_shard = |&key| {
+            let mut bytes = Vec::new();
+            model.open_shard(key).read_to_end(&mut bytes).unwrap();
+            (key, layerpool_model::bytes::Extent::from_bytes(bytes))
+        };
+        let model = ModelFile::new(metadata, model.get_header().shards.keys().map(read_shard).collect());
+        let (mut reference, mut flags) = (Reference::load_model(&model, 64, 2, Isa::detect_best()).unwrap(), Vec::new());
+        reference.generate_tokens(&GenerationRequest::new(vec![1, 2, 3], 2), |event| {
+            if let GenerationEvent::Token(token) = event {
+                flags.push(token.has_invalid_logits);
+            }
+            true
+        });
+        assert_eq!(flags, [is_invalid; 2]);
+    }
+}
+
+#[test]
 fn invalid_arguments_are_errors() {
     let fixture = Fixture::new(&SyntheticSpec::build_small("llama"));
     let (mut stage, mut pool) = (fixture.create_stage(1..3, 8), create_pool());
