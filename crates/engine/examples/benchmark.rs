@@ -4,7 +4,9 @@
 
 use anyhow::Result;
 use clap::Parser;
-use layerpool_engine::{Block, ComputePool, Isa, Sampler, Segment, StageModel, TermSums, build_profile, load_shard, measure_speed};
+use layerpool_engine::{
+    Block, ComputePool, Isa, Sampler, Segment, StageModel, TermSums, build_profile, load_shard, measure_speed,
+};
 use layerpool_hub::{ModelCache, ModelSource, open_model};
 use layerpool_roofline::{ColdMemory, OperandType, ThreadGroup, run_arithmetic_loop};
 use layerpool_types::{ComputeSpeed, ModelProfile, PAGE_TOKENS, SamplingParameters, ShardKey, Share, StateAccess};
@@ -117,7 +119,14 @@ impl Case {
 
     /// Runs a layer as a member whose peers contribute the same sums. It unpacks a single row from every peer, and
     /// several rows twice, which is at least what a reduce-scatter and an all-gather need.
-    fn run_blocks(&self, stage: &mut StageModel, pool: &mut ComputePool, layer: u32, segments: &mut [Segment], state: &mut BatchState) -> Result<()> {
+    fn run_blocks(
+        &self,
+        stage: &mut StageModel,
+        pool: &mut ComputePool,
+        layer: u32,
+        segments: &mut [Segment],
+        state: &mut BatchState,
+    ) -> Result<()> {
         state.sums.resize_with(segments.len(), TermSums::default);
         for block in Block::ALL {
             stage.compute_terms(pool, layer, block, segments, &mut Vec::from_iter(&mut state.sums))?;
@@ -221,17 +230,23 @@ fn main() -> Result<()> {
         options.sessions.iter().map(|&count| (count, 1)).chain(options.prefill.iter().map(|&count| (1, count)));
     let cases: Vec<Case> = (options.depth.iter())
         .flat_map(|&depth| {
-            shapes.clone().map(move |(session_count, row_count)| Case { session_count, row_count, depth, has_head, member_count })
+            shapes.clone().map(move |(session_count, row_count)| Case {
+                session_count,
+                row_count,
+                depth,
+                has_head,
+                member_count,
+            })
         })
         .collect();
     let page_count = cases.iter().map(|case| case.session_count * case.count_session_pages()).max().unwrap_or(1) as u32;
     let keys = header.shards.keys().filter(|&&key| has_head || key != ShardKey::Head);
-    let shards = keys
-        .map(|&key| load_shard(header, key, share, options.kernels, &mut model.open_shard(key)).map(Into::into));
+    let shards =
+        keys.map(|&key| load_shard(header, key, share, options.kernels, &mut model.open_shard(key)).map(Into::into));
     let shards = shards.collect::<Result<_, _>>()?;
     let slot_count = options.sessions.iter().max().map_or(1, |&count| count as u32);
-    let mut stage = StageModel::new(header, 0..profile.layers.len() as u32, share, shards, page_count)?
-        .with_slots(slot_count)?;
+    let mut stage =
+        StageModel::new(header, 0..profile.layers.len() as u32, share, shards, page_count)?.with_slots(slot_count)?;
     // Every page gets real keys and values.
     let first_page = Case { session_count: 1, row_count: PAGE_TOKENS as usize, depth: 0, has_head, member_count };
     first_page.run_batch(&mut stage, &mut ComputePool::new(options.threads[0], options.kernels)?, state)?;

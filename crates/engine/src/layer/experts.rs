@@ -91,7 +91,7 @@ impl RoutedExperts {
         }
         if let Some((networks, hidden)) = self.networks.as_ref().zip(hidden.as_mut()) {
             let (runs, input_rows) = (runs.get_rows(0..run_count), Some(input_rows.as_slice()));
-            let assignments = Assignments { input, runs, input_rows, targets: targets.as_slice() };
+            let assignments = Assignments { input, runs, input_rows, targets: Some(targets.as_slice()) };
             networks.add_terms(context.pool, weights, assignments, hidden, sums, locate_next);
         }
     }

@@ -79,8 +79,8 @@ pub(super) struct Assignments<'a> {
     pub runs: &'a [ExpertRun],
     /// The input row of each assignment. `None` if assignment `i` reads row `i`.
     pub input_rows: Option<&'a [u32]>,
-    /// One for each assignment.
-    pub targets: &'a [TermTarget],
+    /// One for each assignment. `None` together with `input_rows`.
+    pub targets: Option<&'a [TermTarget]>,
 }
 
 /// The input of the down matrices, in the one form that they read. Each assignment has room for the widest.
@@ -174,19 +174,20 @@ impl FeedForward {
         self.down.join_terms(self.slices.get_stack_range(run.expert as usize))
     }
 
-    /// Adds the terms of a dense network for every row, each of which has one of `targets`.
+    /// Adds the terms of a dense network for every row.
     pub fn add_dense_terms(
         &self,
         pool: &mut ComputePool,
         weights: &[u8],
         mut arena: Arena,
-        (input, targets): (&InputRows, &[TermTarget]),
+        input: &InputRows,
         sums: &mut BlockSums,
         locate_next: LocateNext,
     ) {
-        let runs = &[ExpertRun { expert: 0, first_assignment: 0, assignment_count: targets.len() as u32 }];
-        let mut hidden = self.take_hidden(&mut arena, targets.len());
-        let assignments = Assignments { input, runs, input_rows: None, targets };
+        let row_count = input.values.get_row_count();
+        let runs = &[ExpertRun { expert: 0, first_assignment: 0, assignment_count: row_count as u32 }];
+        let mut hidden = self.take_hidden(&mut arena, row_count);
+        let assignments = Assignments { input, runs, input_rows: None, targets: None };
         self.add_terms(pool, weights, assignments, &mut hidden, sums, locate_next);
     }
 
@@ -215,7 +216,7 @@ impl FeedForward {
         sums.add_products(pool, weights, self.slices.term_columns, &tasks, |run_index| {
             let (run, matrix) = (&runs[run_index], self.join_down_terms(&runs[run_index])?);
             let input = hidden.select_run(run, matrix.shape.get_column_count());
-            Some(TermProduct { matrix, input, targets: &targets[run.get_assignments()] })
+            Some(TermProduct { matrix, input, targets: targets.map(|targets| &targets[run.get_assignments()]) })
         });
     }
 

@@ -38,11 +38,11 @@ use experts::RoutedExperts;
 use feed_forward::FeedForward;
 use grouped_query::GroupedQueryAttention;
 use latent::LatentAttention;
-use layerpool_kernels::{TermTarget, compute_dot_product, compute_sigmoid};
+use layerpool_kernels::{compute_dot_product, compute_sigmoid};
 use layerpool_model::{CacheKind, ModelConfig};
 use rope::RopeTables;
 use streams::{StreamMixer, add_sums};
-use sums::{BlockSums, TermProduct, TermTasks, choose_unit};
+use sums::{BlockSums, TermProduct, TermTasks};
 
 /// What every step of a layer uses.
 pub(crate) struct LayerContext<'a, 'b> {
@@ -90,13 +90,6 @@ struct BlockInput<'a> {
     normalized: InputRows<'a>,
     /// The weights with which the streams receive the block's output.
     gains: Rows<'a, f32>,
-}
-
-struct BlockBuffers<'a> {
-    input: BlockInput<'a>,
-    sums: BlockSums<'a>,
-    /// One for each row, for the attention output or a dense network.
-    targets: Rows<'a, TermTarget>,
 }
 
 enum Attention {
@@ -151,15 +144,10 @@ impl Layer {
         })
     }
 
-    fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> BlockBuffers<'a> {
-        let hidden_size = self.attention_norm.length;
-        BlockBuffers {
-            input: BlockInput {
-                normalized: InputRows::take_from_arena(arena, row_count, hidden_size),
-                gains: arena.take_rows(row_count, self.mixers.as_ref().map_or(0, |mixers| mixers[0].projections.count)),
-            },
-            sums: BlockSums::take_from_arena(arena, row_count, hidden_size),
-            targets: arena.take_rows(row_count, 1),
+    fn take_input<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> BlockInput<'a> {
+        BlockInput {
+            normalized: InputRows::take_from_arena(arena, row_count, self.attention_norm.length),
+            gains: arena.take_rows(row_count, self.mixers.as_ref().map_or(0, |mixers| mixers[0].projections.count)),
         }
     }
 
@@ -181,15 +169,17 @@ impl Layer {
             }
             Attention::Latent(block) => block.count_scratch_bytes(geometry, row_count, partial_bytes),
         });
-        let attention_bytes = Arena::measure_bytes(|arena| self.take_attended(arena, row_count)) + block_bytes;
+        let sum_bytes = Arena::measure_bytes(|arena| BlockSums::take_from_arena(arena, row_count, config.hidden_size));
+        let attention_bytes =
+            Arena::measure_bytes(|arena| self.take_attended(arena, row_count)) + block_bytes.max(sum_bytes);
         let dense_bytes =
             Arena::measure_bytes(|arena| self.dense.as_ref().map(|dense| dense.take_hidden(arena, row_count)));
         let expert_bytes =
             Arena::measure_bytes(|arena| self.experts.as_ref().map(|experts| experts.take_buffers(arena, row_count)));
         let mixer_bytes =
             Arena::measure_bytes(|arena| self.mixers.as_ref().map(|mixers| mixers[0].take_buffers(arena, row_count)));
-        Arena::measure_bytes(|arena| self.take_buffers(arena, row_count))
-            + expert_bytes.max(mixer_bytes).max(attention_bytes).max(dense_bytes)
+        Arena::measure_bytes(|arena| self.take_input(arena, row_count))
+            + mixer_bytes.max(attention_bytes).max(sum_bytes + dense_bytes.max(expert_bytes))
     }
 
     /// What a thread reads first in this layer. The caller also reads the vectors, which precede the matrices.
@@ -217,115 +207,116 @@ impl Layer {
 
     /// Runs both blocks of a layer whose share is whole.
     pub fn run_rows(&self, context: &mut LayerContext, mut arena: Arena) {
-        let mut buffers = self.take_buffers(&mut arena, context.batch.get_rows().len());
         for block in Block::ALL {
-            self.sum_terms(context, arena.open_scope(), block, &mut buffers);
-            if context.only_stores {
-                return;
-            }
-            let (isa, BlockBuffers { input, sums, .. }) = (context.pool.get_isa(), &buffers);
-            context.pool.map_rows(sums.units.get_row_count(), context.batch.get_residuals(), |row, residual| {
-                let values = &sums.values.get_row(row)[..self.attention_norm.length];
-                add_sums(isa, residual, input.gains.get_row(row), values, sums.units.get_row(row)[0]);
+            let Some((gains, sums)) = self.sum_terms(context, arena.open_scope(), block) else { return };
+            let (isa, width) = (context.pool.get_isa(), context.config.hidden_size);
+            context.pool.map_rows(gains.get_row_count(), context.batch.get_residuals(), |row, residual| {
+                add_sums(
+                    isa,
+                    residual,
+                    gains.get_row(row),
+                    &sums.values.get_row(row)[..width],
+                    sums.units.get_row(row)[0],
+                );
             });
         }
     }
 
-    /// Writes the sums of the held terms of `block` to `outputs`, of which each segment with rows has one.
-    pub fn compute_terms(
+    /// Writes the sums of the held terms of `block` to `outputs`, of which each segment has one.
+    pub fn compute_terms(&self, context: &mut LayerContext, arena: Arena, block: Block, outputs: &mut [&mut TermSums]) {
+        let Some((gains, sums)) = self.sum_terms(context, arena, block) else { return };
+        let values = (&sums.values, context.config.hidden_size);
+        for Span { first_row, row_count, .. } in context.batch.list_spans() {
+            let output = &mut outputs[context.batch.get_rows()[first_row].segment_index];
+            output.copy_rows(context.pool, values, [&sums.units, &gains], first_row..first_row + row_count);
+        }
+    }
+
+    /// Returns the gains of the block's input, and its sums. `None` if the layer `only_stores`.
+    fn sum_terms<'a>(
         &self,
         context: &mut LayerContext,
-        mut arena: Arena,
+        mut arena: Arena<'a>,
         block: Block,
-        outputs: &mut [&mut TermSums],
-    ) {
-        let rows = context.batch.get_rows();
-        let mut buffers = self.take_buffers(&mut arena, rows.len());
-        self.sum_terms(context, arena, block, &mut buffers);
-        let (values, factors) =
-            ((&buffers.sums.values, self.attention_norm.length), [&buffers.sums.units, &buffers.input.gains]);
-        for Span { first_row, row_count, .. } in context.batch.list_spans() {
-            outputs[rows[first_row].segment_index].copy_rows(
-                context.pool,
-                values,
-                factors,
-                first_row..first_row + row_count,
-            );
-        }
+    ) -> Option<(Rows<'a, f32>, BlockSums<'a>)> {
+        let mut input = self.take_input(&mut arena, context.batch.get_rows().len());
+        self.prepare_input(context, arena.open_scope(), block, &mut input);
+        let mut sums = match block {
+            Block::Attention => self.sum_attention_terms(context, arena, &input.normalized)?,
+            Block::FeedForward => self.sum_feed_forward_terms(context, arena, &input.normalized),
+        };
+        sums.record_invalid_rows();
+        Some((input.gains, sums))
     }
 
-    fn sum_terms(&self, context: &mut LayerContext, mut arena: Arena, block: Block, buffers: &mut BlockBuffers) {
-        self.prepare_block(context, arena.open_scope(), block, buffers);
-        match block {
-            Block::Attention => self.add_attention_terms(context, arena, buffers),
-            Block::FeedForward => self.add_feed_forward_terms(context, arena, buffers),
-        }
-        buffers.sums.record_invalid_rows();
-    }
-
-    /// Writes the block's input, its units, and sums of zero.
-    fn prepare_block(&self, context: &mut LayerContext, arena: Arena, block: Block, buffers: &mut BlockBuffers) {
-        let (BlockBuffers { input, sums, .. }, index) = (buffers, block as usize);
-        let norm = [self.attention_norm, self.feed_forward_norm][index];
+    fn prepare_input(&self, context: &mut LayerContext, arena: Arena, block: Block, input: &mut BlockInput) {
+        let norm = [self.attention_norm, self.feed_forward_norm][block as usize];
         if let Some(mixers) = &self.mixers {
-            mixers[index].prepare_block(context, arena, norm, input);
+            return mixers[block as usize].prepare_block(context, arena, norm, input);
         }
-        let (isa, config, norm) = (context.pool.get_isa(), context.config, norm.get_values(context.weights));
-        let row_count = context.batch.get_rows().len();
-        let rows = (context.batch.get_residuals(), &mut input.normalized, (&mut sums.values, &mut sums.units));
-        context.pool.map_rows(row_count, rows, |_, (residual, mut row, (values, unit))| {
-            if self.mixers.is_none() {
-                row.store_normalized(isa, residual, norm, config.norm_epsilon);
-            }
-            unit[0] = choose_unit(isa, config, residual, self.is_quantized[index]);
-            values.fill(0);
-        });
+        let (isa, norm) = (context.pool.get_isa(), norm.get_values(context.weights));
+        let (row_count, epsilon) = (context.batch.get_rows().len(), context.config.norm_epsilon);
+        let rows = (context.batch.get_residuals(), &mut input.normalized);
+        context
+            .pool
+            .map_rows(row_count, rows, |_, (residual, mut row)| row.store_normalized(isa, residual, norm, epsilon));
     }
 
-    fn add_attention_terms(&self, context: &mut LayerContext, mut arena: Arena, buffers: &mut BlockBuffers) {
-        let BlockBuffers { input, sums, targets } = buffers;
+    fn sum_attention_terms<'a>(
+        &self,
+        context: &mut LayerContext,
+        mut arena: Arena<'a>,
+        input: &InputRows,
+    ) -> Option<BlockSums<'a>> {
         let (weights, row_count) = (context.weights, context.batch.get_rows().len());
         let (mut attended, residual_scale) = (self.take_attended(&mut arena, row_count), context.config.residual_scale);
-        let (input, output) = (&input.normalized, &mut attended.values);
+        let (scope, output) = (arena.open_scope(), &mut attended.values);
         let locate_output = &|share| self.locate_output(weights, share);
         match &self.attention {
-            Some(Attention::GroupedQuery(block)) => block.run_rows(context, arena, input, output, locate_output),
-            Some(Attention::Latent(block)) => block.run_rows(context, arena, input, output),
-            Some(Attention::Compressed(block)) => block.run_rows(context, arena, input, output),
-            Some(Attention::DeltaNet(block)) => block.run_rows(context, arena, input, output, locate_output),
+            Some(Attention::GroupedQuery(block)) => block.run_rows(context, scope, input, output, locate_output),
+            Some(Attention::Latent(block)) => block.run_rows(context, scope, input, output),
+            Some(Attention::Compressed(block)) => block.run_rows(context, scope, input, output),
+            Some(Attention::DeltaNet(block)) => block.run_rows(context, scope, input, output, locate_output),
             None => {}
         }
         if context.only_stores {
-            return;
+            return None;
         }
+        let mut sums = BlockSums::start_block(context, &mut arena, self.is_quantized[0], |_| residual_scale);
         if let Some(bias) = self.attention_output_bias {
             sums.add_biases(context.pool, |_| [(bias.get_values(weights), residual_scale)]);
         }
-        let Some(matrix) = self.attention_output else { return };
-        attended.quantize_rows(context.pool);
-        let targets = sums.fill_targets(context.pool, targets, |_| residual_scale);
-        context.pool.set_lookahead(|share| [locate_output(share)[1]]);
-        let tasks = TermTasks::new(&matrix.shape, row_count, 1, context.pool.get_phase_thread_count());
-        sums.add_products(context.pool, weights, self.attention_term_columns, &tasks, |_| {
-            Some(TermProduct { matrix, input: attended.select_all(), targets })
-        });
+        if let Some(matrix) = self.attention_output {
+            attended.quantize_rows(context.pool);
+            context.pool.set_lookahead(|share| [locate_output(share)[1]]);
+            let tasks = TermTasks::new(&matrix.shape, row_count, 1, context.pool.get_phase_thread_count());
+            sums.add_products(context.pool, weights, self.attention_term_columns, &tasks, |_| {
+                Some(TermProduct { matrix, input: attended.select_all(), targets: None })
+            });
+        }
+        Some(sums)
     }
 
-    fn add_feed_forward_terms(&self, context: &mut LayerContext, mut arena: Arena, buffers: &mut BlockBuffers) {
-        let BlockBuffers { input: BlockInput { normalized: input, .. }, sums, targets } = buffers;
+    fn sum_feed_forward_terms<'a>(
+        &self,
+        context: &mut LayerContext,
+        mut arena: Arena<'a>,
+        input: &InputRows,
+    ) -> BlockSums<'a> {
         let (isa, weights) = (context.pool.get_isa(), context.weights);
         let (residual_scale, (next_layer, next_weights)) = (context.config.residual_scale, context.next_layer);
         let locate_next = &|share| next_layer.locate_start(next_weights, share);
+        let mut sums = BlockSums::start_block(context, &mut arena, self.is_quantized[1], |row| {
+            let compute_logit =
+                |gate: Vector| compute_dot_product(isa, gate.get_values(weights), input.values.get_row(row));
+            self.dense_gate.map_or(1.0, |gate| compute_sigmoid(compute_logit(gate))) * residual_scale
+        });
         if let Some(dense) = &self.dense {
-            let targets = sums.fill_targets(context.pool, targets, |row| {
-                let compute_gate =
-                    |gate: Vector| compute_dot_product(isa, gate.get_values(weights), input.values.get_row(row));
-                self.dense_gate.map_or(1.0, |gate| compute_sigmoid(compute_gate(gate))) * residual_scale
-            });
-            dense.add_dense_terms(context.pool, weights, arena.open_scope(), (input, targets), sums, locate_next);
+            dense.add_dense_terms(context.pool, weights, arena.open_scope(), input, &mut sums, locate_next);
         }
         if let Some(experts) = &self.experts {
-            experts.add_terms(context, arena, input, sums, locate_next);
+            experts.add_terms(context, arena, input, &mut sums, locate_next);
         }
+        sums
     }
 }

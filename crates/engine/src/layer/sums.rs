@@ -1,5 +1,6 @@
 //! The integer sums of a block's terms in one batch, and the products that add to them. See `journal/exact-terms.md`.
 
+use super::LayerContext;
 use crate::ComputePool;
 use crate::arena::Arena;
 use crate::layout::Matrix;
@@ -37,7 +38,7 @@ const LOCKS_PER_PANEL: usize = 64;
 ///
 /// The mean magnitude is near the RMS, except that a few massive activations hardly raise it. Below the square root of
 /// `norm_epsilon`, a norm no longer amplifies the residual.
-pub(super) fn choose_unit(isa: Isa, config: &ModelConfig, residual: &[f32], is_quantized: bool) -> f32 {
+fn choose_unit(isa: Isa, config: &ModelConfig, residual: &[f32], is_quantized: bool) -> f32 {
     const EXPONENT_MASK: u32 = f32::INFINITY.to_bits();
     let mut magnitude = f32::INFINITY;
     for stream in residual.chunks_exact(config.hidden_size) {
@@ -57,14 +58,17 @@ pub(super) struct BlockSums<'a> {
     pub values: Rows<'a, i64>,
     /// One column, as in `TermSums`. `record_invalid_rows` adds the rows that a term has made invalid.
     pub units: Rows<'a, f32>,
+    /// One for each row, for a product that has all rows in order.
+    row_targets: Rows<'a, TermTarget>,
     invalid_rows: [AtomicBool; MAX_BATCH_ROWS],
 }
 
-/// The held terms of one output or down matrix, with their input rows and a target for each.
+/// The held terms of one output or down matrix, with their input rows.
 pub(super) struct TermProduct<'a> {
     pub matrix: Matrix,
     pub input: MatrixInput<'a>,
-    pub targets: &'a [TermTarget],
+    /// `None` if the product has all rows in order, with the weights of `start_block`.
+    pub targets: Option<&'a [TermTarget]>,
 }
 
 /// The tasks of products that add to the same sums. A task has some groups of one product. Consecutive tasks pass
@@ -106,6 +110,7 @@ impl<'a> BlockSums<'a> {
         Self {
             values: arena.take_rows(row_count, width + PADDING_COLUMNS),
             units: arena.take_rows(row_count, 1),
+            row_targets: arena.take_rows(row_count, 1),
             invalid_rows: [const { AtomicBool::new(false) }; _],
         }
     }
@@ -115,17 +120,23 @@ impl<'a> BlockSums<'a> {
         TermTarget { row: row as u32, scale: weight / self.units.get_row(row)[0] }
     }
 
-    /// Gives each row a target with the weight from `compute_weight`.
-    pub fn fill_targets<'b>(
-        &self,
-        pool: &mut ComputePool,
-        targets: &'b mut Rows<TermTarget>,
+    /// Sums of zero, with the units of the batch's residuals. `compute_weight` gives the weight with which a row's residual
+    /// receives the attention output or the dense network.
+    pub fn start_block(
+        context: &mut LayerContext,
+        arena: &mut Arena<'a>,
+        is_quantized: bool,
         compute_weight: impl Fn(usize) -> f32 + Sync,
-    ) -> &'b [TermTarget] {
-        pool.map_rows(targets.get_row_count(), &mut *targets, |row, target| {
-            target[0] = self.create_target(row, compute_weight(row));
+    ) -> Self {
+        let (isa, config, row_count) = (context.pool.get_isa(), context.config, context.batch.get_rows().len());
+        let mut sums = Self::take_from_arena(arena, row_count, config.hidden_size);
+        let rows = (context.batch.get_residuals(), &mut sums.values, (&mut sums.units, &mut sums.row_targets));
+        context.pool.map_rows(row_count, rows, |row, (residual, values, (unit, target))| {
+            unit[0] = choose_unit(isa, config, residual, is_quantized);
+            target[0] = TermTarget { row: row as u32, scale: compute_weight(row) / unit[0] };
+            values.fill(0);
         });
-        targets.as_slice()
+        sums
     }
 
     /// Adds the vectors that `list_biases` gives for each row, each as one term with its weight.
@@ -134,7 +145,7 @@ impl<'a> BlockSums<'a> {
         pool: &mut ComputePool,
         list_biases: impl Fn(usize) -> I + Sync,
     ) {
-        let Self { values, units, invalid_rows } = self;
+        let Self { values, units, invalid_rows, .. } = self;
         pool.map_rows(values.get_row_count(), values, |row, sums| {
             for (bias, weight) in list_biases(row) {
                 if !add_rounded_term(sums, bias, weight / units.get_row(row)[0]) {
@@ -153,12 +164,13 @@ impl<'a> BlockSums<'a> {
         tasks: &TermTasks,
         get_product: impl Fn(usize) -> Option<TermProduct<'b>> + Sync,
     ) {
-        let (isa, Self { values, invalid_rows, .. }) = (pool.get_isa(), &*self);
+        let (isa, Self { values, row_targets, invalid_rows, .. }) = (pool.get_isa(), &*self);
         let locks = (tasks.product_count > 1 && pool.get_thread_count() > 1)
             .then_some([const { CachePadded::new([const { Mutex::new(()) }; LOCKS_PER_PANEL]) }; LOCK_PANEL_COUNT]);
         pool.run_tasks(tasks.product_count * tasks.split.task_count, &|task_index| {
             let (panel, product, task) = tasks.locate_task(task_index);
             let Some(TermProduct { matrix, input, targets }) = get_product(product) else { return };
+            let targets = targets.unwrap_or(row_targets.as_slice());
             let _guard = locks.as_ref().map(|locks| locks[panel % LOCK_PANEL_COUNT][task % LOCKS_PER_PANEL].lock());
             // SAFETY: the sums are borrowed exclusively, and any other task with these groups needs the same lock.
             let sums = unsafe { values.get_sums(&invalid_rows[..values.get_row_count()]) };

@@ -384,7 +384,8 @@ fn only_a_model_that_overflows_gives_a_token_with_invalid_logits() {
             (key, layerpool_model::bytes::Extent::from_bytes(bytes))
         };
         let model = ModelFile::new(metadata, model.get_header().shards.keys().map(read_shard).collect());
-        let (mut reference, mut flags) = (Reference::load_model(&model, 64, 2, Isa::detect_best()).unwrap(), Vec::new());
+        let (mut reference, mut flags) =
+            (Reference::load_model(&model, 64, 2, Isa::detect_best()).unwrap(), Vec::new());
         reference.generate_tokens(&GenerationRequest::new(vec![1, 2, 3], 2), |event| {
             if let GenerationEvent::Token(token) = event {
                 flags.push(token.has_invalid_logits);
