@@ -75,10 +75,9 @@ pub async fn authenticate_request(
     if identity.is_none() && exposure == Exposure::Loopback {
         check_local_origin(request.headers())?;
     }
-    let cache_generation = state.policy.borrow().cache_generation;
     let permission = match identity {
         Some(Ok((permission, caller))) => {
-            request.extensions_mut().insert(caller.with_cache_generation(cache_generation));
+            request.extensions_mut().insert(caller.apply_policy(&state.policy.borrow()));
             permission
         }
         Some(Err(error)) => Permission::Denied(error),
@@ -87,7 +86,7 @@ pub async fn authenticate_request(
             let caller = Caller::from_loopback(&state.admin_key, list_keys(headers).next(), headers);
             request
                 .extensions_mut()
-                .insert(caller.attach_labels(OWNER_NAME, None).with_cache_generation(cache_generation));
+                .insert(caller.attach_labels(OWNER_NAME, None).apply_policy(&state.policy.borrow()));
             Permission::Keyless
         }
         None => {

@@ -10,9 +10,16 @@ pub enum AdminCommand {
     /// Replies with the join code alone.
     Invite,
     /// Admits the machine that displays the pairing code `code`.
-    Approve { code: String },
+    Approve {
+        code: String,
+    },
     /// Changes the model, the session count, the context or the draft model. `None` keeps the current value.
-    SetModel { source: Option<String>, sessions: Option<u32>, context_tokens: Option<u32>, draft: Option<String> },
+    SetModel {
+        source: Option<String>,
+        sessions: Option<u32>,
+        context_tokens: Option<u32>,
+        draft: Option<String>,
+    },
     /// Frees this node's memory at once, until `Resume` or for `duration_seconds`. With `handover`, it first
     /// drains, and is refused if the other nodes cannot take its layers.
     Pause {
@@ -21,9 +28,16 @@ pub enum AdminCommand {
         handover: bool,
     },
     /// Serves a further model, and replies once it serves or has to wait for room.
-    AddModel { source: String, name: Option<String>, sessions: Option<u32>, context_tokens: Option<u32> },
+    AddModel {
+        source: String,
+        name: Option<String>,
+        sessions: Option<u32>,
+        context_tokens: Option<u32>,
+    },
     /// Stops serving an added model.
-    RemoveModel { name: String },
+    RemoveModel {
+        name: String,
+    },
     /// Ends a pause or a drain.
     Resume,
     /// Changes this node's memory budget.
@@ -52,13 +66,27 @@ pub enum AdminCommand {
     /// Replies with a diagnosis of this node's network and memory.
     Doctor,
     /// Revokes the key whose name or id prefix is `key`, and ends its requests.
-    RevokeKey { key: String },
+    RevokeKey {
+        key: String,
+    },
     /// Ends the request that `/cluster/requests` lists under `id`.
-    CancelRequest { id: String },
+    CancelRequest {
+        id: String,
+    },
     /// Replies with a JSON array of `MemberCache`.
     ShowCache,
     /// Deletes the cached KV of every node, and of absent nodes when they return.
     ClearCache,
+    /// Publishes `text` to all keys as the system prompt `name`, or replaces that.
+    AddPrompt {
+        name: String,
+        text: String,
+    },
+    /// Replies with a JSON array of `SharedPromptStatus`.
+    ListPrompts,
+    RemovePrompt {
+        name: String,
+    },
 }
 
 /// Accepts a number of bytes, or text as on the command line, such as `"500 MB"`.

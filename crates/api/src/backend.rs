@@ -1,6 +1,7 @@
 //! What the HTTP layer needs from the node behind it.
 
 use crate::model_name::read_model_name;
+use crate::shared_prompts::PrefixDigestCache;
 use crate::{AdminCommand, AdminError, ClusterStatus, ModelDescription, ModelUse, PlanRecord};
 use layerpool_chat::ChatTemplate;
 use layerpool_grammar::GrammarCompiler;
@@ -108,6 +109,7 @@ pub struct ServedModel {
     pub(crate) vision: Option<VisionConfig>,
     /// The error explains why chat requests are refused; raw completions still work.
     pub(crate) template: Result<ChatTemplate, String>,
+    pub(crate) prefix_digests: PrefixDigestCache,
 }
 
 impl ServedModel {
@@ -136,6 +138,7 @@ impl ServedModel {
             vision: metadata.header.config.vision,
             tokenizer,
             template,
+            prefix_digests: PrefixDigestCache::default(),
         })
     }
 

@@ -1,5 +1,6 @@
 //! Who sent a request, and the queue key and cache scope that follow from that.
 
+use crate::{AccessPolicy, SharedPrompts};
 use axum::http::HeaderMap;
 use layerpool_types::{CacheScope, KeyId};
 use std::net::IpAddr;
@@ -16,6 +17,8 @@ pub struct Caller {
     pub key_id: Option<KeyId>,
     /// See `GenerationRequest::cache_generation`.
     pub cache_generation: u64,
+    /// Those that were published when the request arrived.
+    pub shared_prompts: SharedPrompts,
     queue_key: u64,
     scope_key: [u8; 32],
     /// Other people may have the same `scope_key`.
@@ -54,6 +57,7 @@ impl Caller {
             name: String::new(),
             key_id: None,
             cache_generation: 0,
+            shared_prompts: SharedPrompts::default(),
             queue_key: u64::from_le_bytes(std::array::from_fn(|index| queue_hash[index])),
             scope_key: hash_parts(&derive_hash("layerpool cache scope 1"), claims.iter().copied()),
             has_shared_key: false,
@@ -65,11 +69,12 @@ impl Caller {
     }
 
     /// Each `cache clear` starts new scopes, so no cache returns what a request that was running has put there.
-    pub fn with_cache_generation(mut self, cache_generation: u64) -> Self {
+    pub fn apply_policy(mut self, policy: &AccessPolicy) -> Self {
+        let cache_generation = policy.cache_generation;
         if cache_generation > 0 {
             self.scope_key = blake3::keyed_hash(&self.scope_key, &cache_generation.to_le_bytes()).into();
         }
-        Self { cache_generation, ..self }
+        Self { cache_generation, shared_prompts: policy.shared_prompts.clone(), ..self }
     }
 
     /// Requests with equal queue keys share one turn in the queue, and one share of the node's limits.

@@ -57,6 +57,7 @@ pub struct AccessPolicy {
     pub sharing: SharingStatus,
     /// Increases with each `layerpool cache clear`.
     pub cache_generation: u64,
+    pub shared_prompts: crate::SharedPrompts,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

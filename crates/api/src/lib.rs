@@ -37,6 +37,7 @@ mod request;
 mod request_list;
 mod routes;
 mod server;
+mod shared_prompts;
 mod sharing;
 mod state;
 mod status;
@@ -57,8 +58,17 @@ pub use model_description::ModelDescription;
 pub use open_requests::{AdmissionBlock, OpenRequests, RequestState, RequestSummary};
 pub use request_list::{CacheUsage, RequestList, RequestStatus};
 pub use server::{ApiServer, start_api, start_cluster_api};
+pub use shared_prompts::{
+    MAX_SHARED_PROMPT_BYTES, PromptModelStatus, PromptRequests, SharedPrompt, SharedPromptStatus, SharedPrompts,
+};
 pub use status::*;
 
 pub fn get_unix_seconds() -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
+}
+
+/// The preceding midnight in UTC. With it, a template that prints the time still gives one prefix for the whole day.
+fn round_down_to_day(unix_seconds: i64) -> i64 {
+    const SECONDS_PER_DAY: i64 = 86_400;
+    unix_seconds - unix_seconds % SECONDS_PER_DAY
 }

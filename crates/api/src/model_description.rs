@@ -18,7 +18,7 @@ pub struct ModelDescription {
     max_input_tokens: u32,
     pub context_length: u32,
     is_default: bool,
-    is_embedding_model: bool,
+    pub is_embedding_model: bool,
     supports_images: bool,
     /// Both are null if the model's files do not show it.
     supports_thinking: Option<bool>,

@@ -105,6 +105,10 @@ impl Request {
             .then(|| (prompt_token_count - count_suffix_tokens(&self.input, &prompt.tokens, &model)) as u32);
         let cache_labels = vec![self.user, self.safety_identifier, self.cache_salt];
         let images = images.tag_prompt(&mut prompt.tokens, &prompt.image_indexes, &model.tokenizer);
+        let public_prefix = match &self.input {
+            Input::Chat(input) => model.find_public_prefix(input, &prompt.tokens, caller),
+            Input::Text(_) | Input::Tokens(_) => None,
+        };
         let generation = GenerationRequest {
             prompt: prompt.tokens,
             images: images.map_err(|error| ApiError::from_parameter(self.parameter_names.input, error))?,
@@ -113,7 +117,7 @@ impl Request {
             sampling,
             user_key: caller.get_queue_key(),
             cache_scope: caller.derive_cache_scope(&cache_labels),
-            public_prefix: None,
+            public_prefix,
             cache_generation: caller.cache_generation,
             checkpoint_position,
             conversation_key: prompt.conversation_key,
@@ -204,7 +208,7 @@ pub fn build_schema_error(parameter_name: &'static str, reason: impl std::fmt::D
 }
 
 /// A hash that is equal on every node.
-fn compute_key(value: &impl serde::Serialize) -> u64 {
+pub fn compute_key(value: &impl serde::Serialize) -> u64 {
     let hash = ContentHash::hash_value(value);
     u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
 }

@@ -37,6 +37,7 @@ pub fn build_router(state: &Arc<ApiState>, exposure: Exposure, share_router: Opt
             "/chat/markdown",
             crate::markdown::build_route().route_layer(from_fn_with_state(state.clone(), admit_chat_body)),
         )
+        .merge(crate::shared_prompts::build_router(state))
         .route("/cluster/requests", get(request_list::list_requests))
         .route("/cluster/sharing", get(get_sharing))
         .route("/metrics", get(metrics::get_metrics))

@@ -6,6 +6,7 @@ import { findModel, getSelectedModelId, isThinkingEnabled, normalizeModelId } fr
 import { getOpenId, openConversation } from "./navigation.js";
 import { updateConversation } from "./storage.js";
 import { activateAnswer } from "./supervisor.js";
+import { buildSystemPrompt } from "./system_prompt.js";
 
 /** @import {Answer, Conversation, Draft, Question, RequestOptions} from "./conversation.js" */
 
@@ -15,7 +16,9 @@ import { activateAnswer } from "./supervisor.js";
  * @returns {Promise<boolean>}
  */
 export async function startConversation(originId, { content, attachments }) {
-  const conversation = createConversation(generateId());
+  const systemPrompt = await buildSystemPrompt();
+  if (systemPrompt === false) return false;
+  const conversation = { ...createConversation(generateId()), ...(systemPrompt && { systemPrompt }) };
   requestAnswer(conversation, addQuestion(conversation, null, { content, attachments }).id, getModelOptions(originId));
   const isAdded = await updateConversation(conversation.id, () => {}, conversation);
   // The user can open another conversation while the draft's files are read.

@@ -28,11 +28,13 @@
  * @typedef {{firstSentIndex: number}} Remedies The question fits alone, and with the messages from this index on.
  * @typedef {Question | Answer} Message
  * @typedef {{content: string, reasoning: string}} AnswerText
+ * @typedef {{sharedName: string, text: string}} SystemPrompt The text is a shared prompt's, if any, and then the user's.
  *
  * @typedef {object} Conversation
  * @property {string} id Sorts by creation time.
  * @property {Message[]} messages In order of creation.
  * @property {?string} leafId The last answer of the path that is shown.
+ * @property {SystemPrompt} [systemPrompt] It never changes.
  */
 
 const SECONDS_PER_DAY = 86_400;
@@ -175,11 +177,12 @@ export function isTurnOmitted(path, index) {
 
 /**
  * @param {Message[]} path Ends with a question.
+ * @param {SystemPrompt} [systemPrompt]
  * @returns {{role: string, content: string | object[]}[]}
  */
-export function buildRequestMessages(path) {
+export function buildRequestMessages(path, systemPrompt) {
   /** @type {{role: string, texts: string[], images: object[]}[]} */
-  const turns = [];
+  const turns = systemPrompt ? [{ role: "system", texts: [systemPrompt.text], images: [] }] : [];
   for (const [index, message] of path.entries()) {
     const [text, attachments] = message.role === "user" ? [formatQuestion(message), message.attachments] : [message.content, []];
     const images = attachments.flatMap(({ imageUrl }) => (imageUrl ? { type: "image_url", image_url: { url: imageUrl } } : []));

@@ -28,6 +28,7 @@ export class Generation {
   #conversationId;
   #answer;
   #path;
+  #systemPrompt;
 
   /**
    * @param {Conversation} conversation
@@ -37,6 +38,7 @@ export class Generation {
     this.#conversationId = conversation.id;
     this.#answer = answer;
     this.#path = listPath(conversation, answer.parentId);
+    this.#systemPrompt = conversation.systemPrompt;
     this.#runAttempts();
   }
 
@@ -50,7 +52,7 @@ export class Generation {
     while (!this.#controller.signal.aborted) {
       try {
         const state = await this.#receiveAnswer();
-        const explanation = state === "complete" ? { notice: "" } : await explainOverflow(this.#path, this.#answer);
+        const explanation = state === "complete" ? { notice: "" } : await explainOverflow(this.#path, this.#answer, this.#systemPrompt);
         return await this.#storeFields({ state, progress: null, ...explanation });
       } catch (error) {
         if (error instanceof ApiError && !error.body.retryable) {
@@ -68,7 +70,7 @@ export class Generation {
 
   /** @returns {Promise<"complete" | "truncated" | "refused">} */
   async #receiveAnswer() {
-    const body = { messages: buildRequestMessages(this.#path.slice(this.#answer.firstSentIndex)), ...this.#answer.options };
+    const body = { messages: buildRequestMessages(this.#path.slice(this.#answer.firstSentIndex), this.#systemPrompt), ...this.#answer.options };
     const text = { content: "", reasoning: "", modelId: "" };
     const tracker = new ProgressTracker();
     let finishReason = "";

@@ -18,6 +18,7 @@ import {
   watchConversations,
 } from "./storage.js";
 import { superviseAnswers } from "./supervisor.js";
+import { fetchSharedPrompts, renderSystemPrompt, setUpSystemPrompt } from "./system_prompt.js";
 import { renderTranscript, setUpScrolling } from "./transcript.js";
 
 const MODEL_REFRESH_INTERVAL_MILLISECONDS = 10_000;
@@ -36,6 +37,7 @@ function renderPage() {
   }
   const conversation = getConversation(id) ?? createConversation(id);
   renderSidebar();
+  renderSystemPrompt(conversation);
   renderTranscript(conversation);
   renderComposer(conversation);
   renderStorageWarning();
@@ -79,12 +81,15 @@ function retryFailedWrites() {
 async function refreshModel() {
   modelListProblem = await fetchModels().then(() => "", describeError);
   renderPage();
+  // The request for the models reports a node that does not answer.
+  fetchSharedPrompts().catch(() => {});
   setTimeout(refreshModel, MODEL_REFRESH_INTERVAL_MILLISECONDS);
 }
 
 setUpThemeButton();
 setUpScrolling();
 setUpSidebar();
+setUpSystemPrompt();
 await Promise.all([loadConversations(), loadDrafts()]);
 watchConversations(renderPage);
 addEventListener("conversationopen", renderPage);

@@ -27,5 +27,5 @@ export function mergeConversations(baseValue, unsavedValue, storedValue) {
     messages.set(message.id, message);
   }
   const { leafId } = unsavedValue.leafId === baseValue?.leafId ? storedValue : unsavedValue;
-  return { id: storedValue.id, messages: [...messages.values()], leafId };
+  return { ...storedValue, messages: [...messages.values()], leafId };
 }

@@ -5,7 +5,7 @@ import { formatCount, formatQuantity } from "../format.js";
 import { buildRequestMessages, formatQuestion } from "./conversation.js";
 import { createMissingModelError, fetchModels, findModel } from "./model.js";
 
-/** @import {Answer, Message, Question} from "./conversation.js" */
+/** @import {Answer, Message, Question, SystemPrompt} from "./conversation.js" */
 
 /** A trimmed prompt has at most this part of the former one, or of the context, which leaves room for several turns. */
 const TRIMMED_FRACTION = 0.6;
@@ -17,19 +17,20 @@ const SUGGESTED_QUESTION_FRACTION = 0.8;
 /**
  * @param {Message[]} path Ends with the question.
  * @param {Answer} answer Whose request did not fit.
+ * @param {SystemPrompt} [systemPrompt]
  * @returns {Promise<Pick<Answer, "notice" | "remedies">>}
  */
-export async function explainOverflow(path, { firstSentIndex, options }) {
+export async function explainOverflow(path, { firstSentIndex, options }, systemPrompt) {
   await fetchModels();
   const contextCount = findModel(options.model)?.context_length;
   if (!contextCount) throw options.model ? createMissingModelError(options.model) : new Error("the default model is not listed");
   const questionIndex = path.length - 1;
-  const countFromIndex = (/** @type {number} */ index) => countTokens(options.model, path.slice(index));
+  const countFromIndex = (/** @type {number} */ index) => countTokens(options.model, buildRequestMessages(path.slice(index), systemPrompt));
   const promptCount = await countFromIndex(firstSentIndex);
   const questionCount = firstSentIndex === questionIndex ? promptCount : await countFromIndex(questionIndex);
   const limit = `the model holds ${formatCount(contextCount, "token")}, including its answer`;
   const describeSize = (/** @type {number} */ index) => {
-    const byteCount = new Blob([JSON.stringify(buildRequestMessages(path.slice(index)))]).size;
+    const byteCount = new Blob([JSON.stringify(buildRequestMessages(path.slice(index), systemPrompt))]).size;
     return `has ${formatQuantity(byteCount, "B")}, which is more than the machine that serves this page accepts`;
   };
   if (questionCount === Infinity) return { notice: `Your message ${describeSize(questionIndex)}. Send smaller or fewer files, or less text.`, remedies: null };
@@ -37,7 +38,11 @@ export async function explainOverflow(path, { firstSentIndex, options }) {
     const question = /** @type {Question} */ (path[questionIndex]);
     const imageCount = question.attachments.filter(({ imageUrl }) => imageUrl).length;
     const parts = formatCount(formatQuestion(question).length, "character") + (imageCount ? ` and ${formatCount(imageCount, "image")}` : "");
-    const size = `${formatCount(questionCount, "token")} (${parts})`;
+    if (systemPrompt && systemPrompt.text.length > formatQuestion(question).length) {
+      const notice = `The system prompt and your message have ${formatCount(questionCount, "token")}, and ${limit}.`;
+      return { notice: `${notice} Start a new chat with a shorter system prompt.`, remedies: null };
+    }
+    const size = `${formatCount(questionCount, "token")} (${parts})${systemPrompt ? " with the system prompt" : ""}`;
     return { notice: `Your message has ${size}, and ${limit}. ${suggestReduction(questionCount, contextCount, imageCount)}`, remedies: null };
   }
 
@@ -68,12 +73,12 @@ function suggestReduction(questionCount, contextCount, imageCount) {
 
 /**
  * @param {string | undefined} modelId
- * @param {Message[]} path
+ * @param {object[]} messages
  * @returns {Promise<number>} Infinite if the text is too large to send.
  */
-async function countTokens(modelId, path) {
+async function countTokens(modelId, messages) {
   try {
-    return (await fetchJson("/v1/messages/count_tokens", { model: modelId, messages: buildRequestMessages(path) })).input_tokens;
+    return (await fetchJson("/v1/messages/count_tokens", { model: modelId, messages })).input_tokens;
   } catch (error) {
     if (error instanceof ApiError && error.body.code === "body_too_large") return Infinity;
     throw error;

@@ -18,7 +18,6 @@ const MAX_MESSAGE_COUNT: usize = 20_000;
 const MAX_TOOL_COUNT: usize = 512;
 /// The limit on JSON values in arguments is the context's size, since each takes a token, and at least this.
 const MIN_ARGUMENT_VALUE_LIMIT: usize = 32_768;
-const SECONDS_PER_DAY: u64 = 86_400;
 /// The last second of the year 9998.
 const MAX_UNIX_SECONDS: i64 = 253_370_764_799;
 /// Template variables that are set from parameters of the same name.
@@ -82,8 +81,7 @@ impl Conversation {
                 variables.entry(name).or_insert(hint.into());
             }
         }
-        // Midnight, so that a template which prints the time still gives one prefix for the whole day.
-        let today_unix_seconds = (crate::get_unix_seconds() / SECONDS_PER_DAY * SECONDS_PER_DAY) as i64;
+        let today_unix_seconds = crate::round_down_to_day(crate::get_unix_seconds() as i64);
         let mut input = ChatInput {
             messages: self.messages,
             images: None,

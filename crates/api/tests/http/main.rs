@@ -10,6 +10,7 @@ mod parameters;
 mod protocols;
 mod request_list;
 mod sdk_fields;
+mod shared_prompts;
 mod streams;
 #[path = "../support/mod.rs"]
 mod support;

@@ -7,7 +7,7 @@ use tokio::sync::watch;
 
 #[derive(Default)]
 pub struct MemoryCluster {
-    policy: watch::Sender<AccessPolicy>,
+    pub policy: watch::Sender<AccessPolicy>,
 }
 
 fn insert_key<'a>(policy: &'a mut AccessPolicy, id: KeyId, name: &str, kind: KeyType) -> &'a mut KeyStatus {

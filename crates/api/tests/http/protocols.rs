@@ -187,6 +187,28 @@ async fn user_and_metadata_user_id_both_divide_the_cache_scope() {
 }
 
 #[tokio::test]
+async fn conversations_of_one_claude_code_device_have_one_cache_scope() {
+    let mut fixture = Fixture::start_server(None).await;
+    type UserIdFormat = fn(String, &str) -> String;
+    let formats: [(UserIdFormat, bool); 4] = [
+        (|device, session| json!({"device_id": device, "account_uuid": "", "session_id": session}).to_string(), true),
+        (|device, session| format!("user_{device}_account__session_{session}"), true),
+        // Without a device, the session may be all that identifies a person.
+        (|device, session| json!({"device_id": "", "app": device, "session_id": session}).to_string(), false),
+        (|device, session| format!("user_{device}_session_{session}"), false),
+    ];
+    for (format_user_id, ignores_session) in formats {
+        let mut scopes = Vec::new();
+        for (device, session) in [("a", "1"), ("a", "2"), ("b", "1")] {
+            let metadata = json!({"user_id": format_user_id(device.repeat(64), session)});
+            let body = build_chat(json!({"max_tokens": 1, "metadata": metadata}));
+            scopes.push(fixture.start_job(MESSAGES_PATH, body).await.0.request.cache_scope);
+        }
+        assert_eq!((scopes[0] == scopes[1], scopes[0] == scopes[2]), (ignores_session, false));
+    }
+}
+
+#[tokio::test]
 async fn impossible_unsupported_and_huge_schemas_are_refused() {
     let fixture = Fixture::start_server(None).await;
     for schema in [

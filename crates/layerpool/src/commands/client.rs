@@ -198,7 +198,7 @@ impl ApiClient {
 fn describe_outcome_check(command: &AdminCommand) -> Option<&'static str> {
     use AdminCommand::*;
     Some(match command {
-        Invite | Doctor | ShowCache => return None,
+        Invite | Doctor | ShowCache | ListPrompts => return None,
         SetModel { .. } | AddModel { .. } | RemoveModel { .. } => {
             "Once the node runs again, `layerpool model list` and `layerpool status` show the models"
         }
@@ -210,6 +210,7 @@ fn describe_outcome_check(command: &AdminCommand) -> Option<&'static str> {
         }
         RevokeKey { .. } => "Once the node runs again, repeat it if `layerpool keys list` still shows the key",
         CancelRequest { .. } => "`layerpool status --json` on a member lists the requests that still run",
+        AddPrompt { .. } | RemovePrompt { .. } => "Once the node runs again, `layerpool prompt list` shows the prompts",
         ClearCache => "`layerpool cache` shows the stored pages, and repeating the command is safe",
     })
 }

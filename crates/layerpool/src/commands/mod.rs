@@ -15,6 +15,7 @@ mod pairing;
 mod placement_file;
 mod plan;
 mod progress;
+mod prompt;
 mod reference;
 mod service;
 mod share;
@@ -46,6 +47,9 @@ pub enum Command {
     Keys(keys::KeysCommand),
     /// Show or clear the conversations that the cluster has cached
     Cache(cache::CacheOptions),
+    /// Share a system prompt, such as a long document, so that it is computed once for everybody
+    #[command(subcommand)]
+    Prompt(prompt::PromptCommand),
     #[command(flatten)]
     Admin(admin::AdminSubcommand),
     /// Change the served model, or write a synthetic one
@@ -77,6 +81,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Share(options) => run_future(share::run_share(options)),
         Command::Keys(command) => run_future(keys::run_keys_command(command)),
         Command::Cache(options) => run_future(cache::run_cache(options)),
+        Command::Prompt(command) => run_future(prompt::run_prompt_command(command)),
         Command::Admin(subcommand) => run_future(admin::run_admin_subcommand(subcommand)),
         Command::Model(command) => run_future(model::run_model_command(command)),
         Command::Service(command) => service::run_service_command(command),

@@ -186,6 +186,9 @@ impl Backend for Node {
                 serde_json::to_string(&self.page_cache.list_member_caches().await).map_err(Into::into)
             }
             AdminCommand::ClearCache => self.page_cache.clear_cache().await,
+            AdminCommand::AddPrompt { name, text } => self.add_shared_prompt(&name, &text).await,
+            AdminCommand::ListPrompts => self.list_shared_prompts().await,
+            AdminCommand::RemovePrompt { name } => self.remove_shared_prompt(&name).await,
             AdminCommand::Doctor => Ok(doctor::run_doctor(&self.context).await),
         };
         result.map_err(convert_error)

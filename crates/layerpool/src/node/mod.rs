@@ -28,6 +28,7 @@ mod progress;
 mod replan;
 mod request_directory;
 mod routes;
+mod shared_prompts;
 mod speed;
 mod speed_history;
 mod stall;
@@ -220,6 +221,7 @@ impl Node {
             page_cache,
         });
         tokio::spawn(node.clone().serve_start_options());
+        node.start_prompt_caching();
         Ok(node)
     }
 }

@@ -18,6 +18,10 @@ const PARAMETER_NAMES: ParameterNames =
     ParameterNames { input: "messages", stop: "stop_sequences", response_schema: "output_config.format" };
 /// Starts a line that Claude Code puts before the system prompt for Anthropic's servers. It differs in every request.
 const ATTRIBUTION_PREFIX: &str = "x-anthropic-billing-header:";
+/// In Claude Code's `metadata.user_id`.
+const DEVICE_ID_LENGTH: usize = 64;
+/// Anthropic's limit is 512 characters. A longer `metadata.user_id` is not parsed.
+const MAX_PARSED_USER_ID_BYTES: usize = 2048;
 
 #[derive(Clone)]
 pub struct Messages;
@@ -57,6 +61,7 @@ impl Protocol for Messages {
         let encoder = MessageEncoder::new(fields.get_value("thinking")["display"] == "omitted");
         let input = conversation.build_input(&mut fields, PARAMETER_NAMES.input)?;
         let user_id: Option<String> = fields.take_object_or_empty("metadata")?.take_optional("user_id")?;
+        let user_id = user_id.map(remove_session_id);
         // This permits the server to shorten the history, which it never does.
         fields.take_optional::<Value>("context_management")?;
         let max_tokens = match fields.get_value("max_tokens") == 0 {
@@ -75,6 +80,28 @@ impl Protocol for Messages {
     fn build_error_body(error: &ApiError) -> Value {
         response::build_error_body(error)
     }
+}
+
+/// Claude Code names its device and account, and also the conversation, which must not divide the cache scope. Its format
+/// is JSON text, and `user_DEVICE_account_ACCOUNT_session_SESSION` in earlier versions.
+fn remove_session_id(user_id: String) -> String {
+    if user_id.len() <= MAX_PARSED_USER_ID_BYTES
+        && let Ok(Value::Object(mut fields)) = user_id.parse()
+        && fields.get("device_id").and_then(Value::as_str).is_some_and(|id| !id.is_empty())
+    {
+        fields.retain(|name, _| !["session_id", "parent_session_id"].contains(&name.as_str()));
+        return Value::Object(fields).to_string();
+    }
+    let has_device = |owner: &str| {
+        let device_id = owner.strip_prefix("user_").and_then(|ids| ids.split_once("_account_"));
+        device_id.is_some_and(|(id, _)| id.len() == DEVICE_ID_LENGTH && id.bytes().all(|byte| byte.is_ascii_hexdigit()))
+    };
+    user_id
+        .split_once("_session_")
+        .map(|(owner, _)| owner)
+        .filter(|owner| has_device(owner))
+        .unwrap_or(&user_id)
+        .to_owned()
 }
 
 fn take_system_message(fields: &mut Fields) -> Result<Option<Value>, ApiError> {

@@ -40,6 +40,7 @@ impl PolicyInputs<'_> {
             link: self.find_own_link(),
             gateway_listen: None,
             cache_generation: self.view.access.cache_generation,
+            shared_prompts: layerpool_api::SharedPrompts::from_records(self.view.access.shared_prompts.values()),
             sharing: SharingStatus { cluster_id: self.cluster_id.to_string(), ..SharingStatus::default() },
         };
         if let Some((port, gateways)) = self.select_gateways() {
