@@ -7,13 +7,14 @@ use crate::product::{InputRows, multiply_matrices};
 use crate::rows::Rows;
 use crate::{ComputePool, EngineError};
 use layerpool_model::ModelConfig;
-
-/// One pass over the output matrix serves this many rows, which bounds the memory for logits.
-const MAX_LOGIT_ROWS: usize = 12;
+use layerpool_types::MAX_LOGIT_ROWS;
+use std::ops::Range;
 
 pub(crate) struct Head {
     pub input: HeadInput,
-    output: Matrix,
+    /// The held rows. `None` if there are none.
+    output: Option<Matrix>,
+    held_tokens: Range<usize>,
 }
 
 /// What precedes the output matrix. A prediction layer has its own.
@@ -63,13 +64,19 @@ impl Head {
     pub fn new(config: &ModelConfig, layout: &ShardLayout) -> Result<Self, EngineError> {
         Ok(Self {
             input: HeadInput::new(config, layout, "output_norm.weight")?,
-            output: layout.require_matrix("output.weight")?,
+            output: layout.find_matrix("output.weight"),
+            held_tokens: layout.slices.vocabulary.held.clone(),
         })
     }
 
-    fn take_buffers<'a>(&self, arena: &mut Arena<'a>, row_count: usize) -> (InputRows<'a>, Rows<'a, f32>) {
+    fn take_buffers<'a>(
+        &self,
+        arena: &mut Arena<'a>,
+        row_count: usize,
+        token_count: usize,
+    ) -> (InputRows<'a>, Rows<'a, f32>) {
         let input = InputRows::take_from_arena(arena, row_count, self.input.norm.length);
-        (input, arena.take_rows(row_count, self.output.shape.get_row_count()))
+        (input, arena.take_rows(row_count, token_count))
     }
 
     pub fn count_scratch_bytes(&self) -> usize {
@@ -78,23 +85,28 @@ impl Head {
             Streams::Averaged { .. } => _ = arena.take_rows::<f32>(MAX_LOGIT_ROWS, self.input.norm.length),
             Streams::Weighted(mixer) => _ = mixer.take_buffers(arena, MAX_LOGIT_ROWS),
         });
-        stream_bytes + Arena::measure_bytes(|arena| self.take_buffers(arena, MAX_LOGIT_ROWS))
+        stream_bytes + Arena::measure_bytes(|arena| self.take_buffers(arena, MAX_LOGIT_ROWS, self.held_tokens.len()))
     }
 
-    /// `head_input` is that of `self` or of a prediction layer, and `input_weights` is its shard.
+    /// `head_input` is that of `self` or of a prediction layer, and `input_weights` is its shard. The logits are
+    /// those of `tokens`, which the head holds.
     pub fn compute_logits(
         &self,
         pool: &mut ComputePool,
-        config: &ModelConfig,
+        (config, tokens): (&ModelConfig, Range<usize>),
         (weights, head_input, input_weights): (&[u8], &HeadInput, &[u8]),
         mut arena: Arena,
         rows: &[&[f32]],
         mut receive_logits: impl FnMut(usize, &[f32]),
     ) {
+        let matrix_rows = tokens.start - self.held_tokens.start..tokens.end - self.held_tokens.start;
+        let Some(output) = self.output.and_then(|output| output.select_rows(matrix_rows)) else {
+            return (0..rows.len()).for_each(|row| receive_logits(row, &[]));
+        };
         let (isa, norm) = (pool.get_isa(), head_input.norm.get_values(input_weights));
         for (pass_index, rows) in rows.chunks(MAX_LOGIT_ROWS).enumerate() {
             let arena = &mut arena.open_scope();
-            let (mut input, mut logits) = self.take_buffers(arena, rows.len());
+            let (mut input, mut logits) = self.take_buffers(arena, rows.len(), tokens.len());
             let combined = head_input.combine_streams(pool, input_weights, arena, rows);
             pool.map_rows(rows.len(), &mut input, |row_index, mut row| {
                 row.store_normalized(
@@ -104,7 +116,7 @@ impl Head {
                     config.norm_epsilon,
                 );
             });
-            multiply_matrices(pool, weights, &input, [(&self.output, &mut logits)]);
+            multiply_matrices(pool, weights, &input, [(&output, &mut logits)]);
             if config.logit_scale != 1.0 {
                 logits.as_mut_slice().iter_mut().for_each(|logit| *logit *= config.logit_scale);
             }

@@ -3,7 +3,7 @@
 use crate::EngineError;
 use crate::arena::ALIGNMENT_BYTES;
 use crate::slices::{LayerSlices, TensorSlices};
-use layerpool_kernels::MatrixShape;
+use layerpool_kernels::{GROUP_ROWS, MatrixShape};
 use layerpool_model::{ModelHeader, TensorInfo};
 use layerpool_types::{ShardKey, Share};
 use std::ops::Range;
@@ -111,6 +111,12 @@ impl Matrix {
         Some(Self::new(self.offset + stack_range.start * self.shape.get_packed_bytes(), shape, 1))
     }
 
+    /// The matrix of `rows`, which start with a group. `None` if they are empty.
+    pub fn select_rows(&self, rows: Range<usize>) -> Option<Self> {
+        let shape = MatrixShape::new(self.shape.get_tensor_type(), rows.len(), self.shape.get_column_count()).ok()?;
+        Some(Self::new(self.get_group_offset(rows.start / GROUP_ROWS), shape, 1))
+    }
+
     /// `group` counts through all matrices of the stack.
     pub fn get_group_offset(&self, group: usize) -> usize {
         self.offset + group * self.group_stride
@@ -134,7 +140,7 @@ pub(crate) enum Storage {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct ShardLayout {
     pub key: ShardKey,
-    /// Empty if the shard is no layer.
+    /// Empty if shares do not divide the shard.
     pub slices: LayerSlices,
     /// The parts that `slices` selects, with their own shapes and sizes, in the order of the shard's bytes.
     pub tensors: Vec<(TensorInfo, Storage)>,
@@ -142,7 +148,7 @@ pub(crate) struct ShardLayout {
 }
 
 impl ShardLayout {
-    /// `share` applies only to the shard of a layer.
+    /// `share` applies only to a layer and to the head.
     pub fn new(header: &ModelHeader, key: ShardKey, share: Share) -> Result<Self, EngineError> {
         let slices = LayerSlices::new(header, key, share);
         let select_part = |info| TensorSlices::new(&slices, info).describe_part().map(|part| (part, Storage::Table));

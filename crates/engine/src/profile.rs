@@ -251,3 +251,61 @@ pub(crate) fn profile_weights(header: &ModelHeader, layout: &ShardLayout) -> Sha
     }
     profile
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use layerpool_kernels::TensorType;
+    use layerpool_model::SyntheticSpec;
+    use rand::{Rng, SeedableRng};
+
+    #[test]
+    fn the_profile_of_a_share_equals_what_its_layout_and_cache_allocate() {
+        let random = &mut rand_chacha::ChaCha8Rng::seed_from_u64(1);
+        let architectures =
+            ["llama", "qwen2", "minimax-m2", "deepseek2", "glm-dsa", "gpt-oss", "qwen35moe", "deepseek4", "glm5-next"];
+        for (architecture, tensor_type) in
+            architectures.into_iter().flat_map(|name| [TensorType::Q8_0, TensorType::F16].map(|each| (name, each)))
+        {
+            let small =
+                SyntheticSpec { tensor_type, vocabulary_size: 1000, ..SyntheticSpec::build_small(architecture) };
+            let model = SyntheticSpec { head_count: 12, kv_head_count: 4, feed_forward_size: 160, ..small }
+                .open_model()
+                .unwrap();
+            let (header, config) = (model.get_header(), &model.get_header().config);
+            let (profile, geometry) = (build_profile(header).unwrap(), KvGeometry::from_config(config).unwrap());
+            let weights =
+                Vec::from_iter((0..6).map(|_| random.random_range(0.0..1.0) * random.random_range(0.0..1.0) + 0.001));
+            for share in Share::divide_whole(&weights) {
+                let layers = (0..config.layer_count as u32).map(|layer| {
+                    (ShardKey::Layer(layer), profile.select_layer_share(layer, share), &profile.layers[layer as usize])
+                });
+                for (key, expected, whole) in
+                    layers.chain([(ShardKey::Head, profile.select_head_share(share), &profile.head)])
+                {
+                    let (layout, case) =
+                        (ShardLayout::new(header, key, share).unwrap(), format!("{architecture}, {key:?}, {share:?}"));
+                    let disk_bytes = layout.slices.select_bytes(header.get_tensors(key)).count_selected_bytes();
+                    // The profile counts the descriptors of tensors that a share may lack.
+                    let descriptor_bytes = (header.get_tensors(key).len() * TENSOR_DESCRIPTOR_BYTES) as u64;
+                    let resident_bytes = count_resident_bytes(layout.byte_count) + descriptor_bytes;
+                    let max_slack = whole.division.padding_bytes + count_resident_bytes(1);
+                    for (actual, bound) in
+                        [(disk_bytes, expected.disk_bytes), (resident_bytes, expected.resident_bytes)]
+                    {
+                        assert!(
+                            (actual..=actual + 2 * max_slack).contains(&bound),
+                            "{case}: {actual} bytes, bound {bound}"
+                        );
+                    }
+                    let ShardKey::Layer(layer) = key else { continue };
+                    let held = geometry.select_heads(&layout.slices);
+                    let page_bytes = held.count_page_bytes(config.get_cache_kind(layer as usize)) as u64;
+                    let state_bytes = held.kv_head_count.min(1) * measure_state(config, layer as usize).state_bytes;
+                    assert_eq!(page_bytes, expected.kv_bytes_per_token * u64::from(PAGE_TOKENS), "{case}");
+                    assert_eq!(state_bytes as u64, expected.state_bytes, "{case}");
+                }
+            }
+        }
+    }
+}

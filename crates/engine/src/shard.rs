@@ -28,7 +28,7 @@ impl LoadedShard {
 }
 
 /// Reads the whole shard from `reader`, one group of matrix rows at a time, and keeps what `share` computes with.
-/// `share` applies only to the shard of a layer.
+/// `share` applies only to a layer and to the head.
 pub fn load_shard(
     header: &ModelHeader,
     key: ShardKey,

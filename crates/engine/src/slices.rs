@@ -3,10 +3,14 @@
 //! A block ends in a sum of terms: column slices of the attention output matrix, or of a down matrix. Their width
 //! depends on the model alone, and shares that partition the whole partition them.
 
-use layerpool_kernels::INPUT_BLOCK_COLUMNS;
+use layerpool_kernels::{GROUP_ROWS, INPUT_BLOCK_COLUMNS};
 use layerpool_model::{CacheKind, ModelHeader, TensorInfo};
-use layerpool_types::{AttentionDivision, ByteSelection, DividedTensors, LayerDivision, ShardKey, Share};
+use layerpool_types::{
+    AttentionDivision, ByteSelection, DividedTensors, LayerDivision, ShardKey, Share, VOCABULARY_PART_TOKENS,
+};
 use std::ops::Range;
+
+const _: () = assert!(VOCABULARY_PART_TOKENS.is_multiple_of(GROUP_ROWS));
 
 /// Narrower terms balance members better. Wider ones need less rounding.
 const PREFERRED_TERM_COLUMNS: usize = 128;
@@ -76,14 +80,14 @@ impl BlockSlices {
     }
 }
 
-/// The held part of `0..count` heads.
+/// The held part of `0..count` heads or vocabulary rows.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub(crate) struct HeadRange {
+pub(crate) struct HeldRange {
     pub held: Range<usize>,
     pub count: usize,
 }
 
-/// What a share holds of a layer. A block that the layer does not have has no terms.
+/// What a share holds of a layer or of the head. A block that the layer does not have has no terms.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct LayerSlices {
     pub share: Share,
@@ -92,16 +96,26 @@ pub(crate) struct LayerSlices {
     pub dense: BlockSlices,
     pub experts: BlockSlices,
     /// Those of the held attention terms. Attention that cannot be divided has all or none.
-    pub query_heads: HeadRange,
+    pub query_heads: HeldRange,
     /// Those that `query_heads` read. Every share has latent KV, so that its rows get the indexer's selections.
-    pub kv_heads: HeadRange,
+    pub kv_heads: HeldRange,
     pub attention_division: AttentionDivision,
+    /// The rows of the output matrix.
+    pub vocabulary: HeldRange,
 }
 
 impl LayerSlices {
     /// A prediction layer is whole under any `share`.
     pub fn new(header: &ModelHeader, key: ShardKey, share: Share) -> Self {
         let (config, tensors) = (&header.config, header.get_tensors(key));
+        if key == ShardKey::Head && config.text_encoder.is_none() {
+            let count = config.vocabulary_size;
+            return Self {
+                share,
+                vocabulary: HeldRange { held: select_vocabulary(share, count), count },
+                ..Self::default()
+            };
+        }
         let Some((layer, output)) = config.get_layer_index(key).zip(find_output_matrix(tensors)) else {
             return Self::default();
         };
@@ -134,9 +148,10 @@ impl LayerSlices {
                 .or_else(|| slice_network("ffn_down_shexp.weight"))
                 .unwrap_or_default(),
             experts: slice_network("ffn_down_exps.weight").unwrap_or_default(),
-            query_heads: HeadRange { held: first_head..end_head, count: config.head_count },
-            kv_heads: HeadRange { held: kv_heads, count: config.kv_head_count },
+            query_heads: HeldRange { held: first_head..end_head, count: config.head_count },
+            kv_heads: HeldRange { held: kv_heads, count: config.kv_head_count },
             attention_division,
+            vocabulary: HeldRange::default(),
         }
     }
 
@@ -159,7 +174,7 @@ impl LayerSlices {
             attention: self.attention_division,
             queries: create_group(self.attention.term_count),
             keys_and_values: create_group(self.kv_heads.count),
-            dense: create_group(self.dense.term_count),
+            dense: create_group(self.dense.term_count + self.vocabulary.count.div_ceil(VOCABULARY_PART_TOKENS)),
             experts: create_group(self.experts.term_count * self.experts.matrix_count),
             padding_bytes: 0,
         }
@@ -169,6 +184,7 @@ impl LayerSlices {
     pub fn find_group<'a>(&self, name: &str, division: &'a mut LayerDivision) -> Option<&'a mut DividedTensors> {
         Some(match self.choose_axis(name) {
             Axis::Replicated => return None,
+            Axis::Vocabulary(_) => &mut division.dense,
             Axis::KvHeads(_) => &mut division.keys_and_values,
             Axis::QueryHeads(_) => &mut division.queries,
             _ if name.contains("_exps.") => &mut division.experts,
@@ -180,6 +196,7 @@ impl LayerSlices {
     fn choose_axis(&self, name: &str) -> Axis<'_> {
         let stem = name.strip_suffix(".weight").or_else(|| name.strip_suffix(".bias")).unwrap_or(name);
         match stem {
+            "output" if self.vocabulary.count > 0 => Axis::Vocabulary(&self.vocabulary),
             _ if self.attention.term_count == 0 => Axis::Replicated,
             _ if OUTPUT_MATRICES.contains(&name) => Axis::Columns(&self.attention),
             _ if name == "ffn_down_exps.bias" => Axis::Replicated,
@@ -195,6 +212,12 @@ impl LayerSlices {
             _ => Axis::Replicated,
         }
     }
+}
+
+/// The tokens whose logits `share` computes. The range starts with a group of matrix rows.
+pub(crate) fn select_vocabulary(share: Share, vocabulary_size: usize) -> Range<usize> {
+    let parts = share.select_range(vocabulary_size.div_ceil(VOCABULARY_PART_TOKENS));
+    vocabulary_size.min(parts.start * VOCABULARY_PART_TOKENS)..vocabulary_size.min(parts.end * VOCABULARY_PART_TOKENS)
 }
 
 fn find_output_matrix(tensors: &[TensorInfo]) -> Option<&TensorInfo> {
@@ -221,8 +244,9 @@ fn choose_attention_columns(header: &ModelHeader, layer: u32, output: &TensorInf
 enum Axis<'a> {
     Replicated,
     /// The outermost dimension.
-    QueryHeads(&'a HeadRange),
-    KvHeads(&'a HeadRange),
+    QueryHeads(&'a HeldRange),
+    KvHeads(&'a HeldRange),
+    Vocabulary(&'a HeldRange),
     /// The hidden units of gate and up matrices, and of their biases.
     Rows(&'a BlockSlices),
     Columns(&'a BlockSlices),
@@ -244,13 +268,13 @@ impl<'a> TensorSlices<'a> {
         let mut part = self.info.clone();
         let (held_count, total_count) = match self.axis {
             Axis::Replicated => (1, 1),
-            Axis::QueryHeads(heads) | Axis::KvHeads(heads) => (heads.held.len(), heads.count),
+            Axis::QueryHeads(heads) | Axis::KvHeads(heads) | Axis::Vocabulary(heads) => (heads.held.len(), heads.count),
             Axis::Rows(slices) | Axis::Columns(slices) => {
                 (slices.count_held_terms(), slices.term_count * slices.matrix_count)
             }
         };
         match self.axis {
-            Axis::Replicated | Axis::QueryHeads(_) | Axis::KvHeads(_) => {
+            Axis::Replicated | Axis::QueryHeads(_) | Axis::KvHeads(_) | Axis::Vocabulary(_) => {
                 part.shape.last_mut().into_iter().for_each(|length| *length = *length * held_count / total_count);
             }
             Axis::Rows(slices) if part.name.ends_with(".bias") => part.shape = vec![slices.term_columns, held_count],
@@ -269,7 +293,7 @@ impl<'a> TensorSlices<'a> {
         };
         let (slices, row_count) = match self.axis {
             Axis::Replicated => return append_rows(1, self.info.byte_count, 0..1, 1),
-            Axis::QueryHeads(heads) | Axis::KvHeads(heads) => {
+            Axis::QueryHeads(heads) | Axis::KvHeads(heads) | Axis::Vocabulary(heads) => {
                 return append_rows(1, self.info.byte_count, heads.held.clone(), heads.count);
             }
             Axis::Rows(slices) => (slices, 1),

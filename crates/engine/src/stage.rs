@@ -18,6 +18,7 @@ use crate::layer::Layer;
 use crate::layout::ShardLayout;
 use crate::profile::WorkspaceSizes;
 use crate::rows::Rows;
+use crate::slices::select_vocabulary;
 use crate::workspace::{LayerPass, StageLayers, Workspace};
 use crate::{Block, ComputePool, EngineError, LoadedShard, Sampler, TermSums};
 use background::BackgroundLayer;
@@ -33,6 +34,7 @@ use std::sync::Arc;
 /// Runs consecutive layers of a model. Only `new` allocates buffers.
 pub struct StageModel {
     layer_range: Range<u32>,
+    share: Share,
     embedding: Option<Arc<LoadedShard>>,
     layers: Arc<StageLayers>,
     head: Option<(Head, Arc<LoadedShard>)>,
@@ -47,19 +49,24 @@ pub struct StageModel {
 
 impl StageModel {
     /// Reserves `page_count` KV pages for each layer of `layer_range`. `shards` has `share` of those layers in
-    /// any order, and the embedding and the head if `embed_tokens` and `compute_logits` will be called.
+    /// any order, and the embedding and the head if `embed_tokens` and `compute_logits` will be called. The head
+    /// is whole, or has `share` too.
     pub fn new(
         header: &ModelHeader,
         layer_range: Range<u32>,
         share: Share,
-        shards: Vec<Arc<LoadedShard>>,
+        mut shards: Vec<Arc<LoadedShard>>,
         page_count: u32,
     ) -> Result<Self, EngineError> {
         ensure_argument!(page_count > 0, "page_count is 0; expected at least 1");
         let config = header.config.clone();
-        // A node may hold other layers under other shares.
-        let is_used = |key| !matches!(key, ShardKey::Layer(layer) if !layer_range.contains(&layer));
-        for shard in shards.iter().filter(|shard| is_used(shard.get_key())) {
+        // A node may hold the shards of its other stages under other shares.
+        shards.retain(|shard| match shard.get_key() {
+            ShardKey::Layer(layer) => layer_range.contains(&layer),
+            _ => [share, Share::WHOLE].contains(&shard.layout.slices.share),
+        });
+        for shard in &shards {
+            let share = if shard.get_key() == ShardKey::Head { shard.layout.slices.share } else { share };
             if shard.layout != ShardLayout::new(header, shard.get_key(), share)? {
                 return Err(EngineError::MissingShard(shard.get_key()));
             }
@@ -90,14 +97,15 @@ impl StageModel {
             prediction: None,
             grammar_compiler: None,
             layer_range,
+            share,
             head,
         };
         stage.with_states(StateCapacity { state_count: 1, snapshot_count: 0 })
     }
 
-    /// Lets the samplers of a stage that has the head apply grammars.
+    /// Lets the samplers of a last stage apply grammars.
     pub fn with_vocabulary(mut self, vocabulary: &Vocabulary) -> Result<Self, EngineError> {
-        if self.head.is_some() {
+        if self.head.is_some() && self.share.is_last() {
             self.grammar_compiler = Some(Arc::new(GrammarCompiler::new(Tokenizer::get_shared_instance(vocabulary)?)));
         }
         Ok(self)
@@ -118,6 +126,11 @@ impl StageModel {
 
     pub fn get_vocabulary_size(&self) -> usize {
         self.layers.config.vocabulary_size
+    }
+
+    /// The tokens whose logits `compute_logits` gives: this share's part of the vocabulary. May be empty.
+    pub fn get_vocabulary_range(&self) -> Range<usize> {
+        select_vocabulary(self.share, self.get_vocabulary_size())
     }
 
     /// The limit of `run_layers`. Equals `ModelProfile::max_batch_rows` while no layer runs in the background.
@@ -231,7 +244,7 @@ impl StageModel {
     }
 
     /// Calls `receive_logits(row_index, logits)` for each of any number of `rows`, in order. A row is the output of
-    /// the model's last layer.
+    /// the model's last layer, and the logits are those of `get_vocabulary_range`.
     pub fn compute_logits(
         &mut self,
         pool: &mut ComputePool,
@@ -243,9 +256,9 @@ impl StageModel {
         for row in rows {
             ensure_argument!(row.len() == row_width, "a row has {} values; expected row_width {row_width}", row.len());
         }
-        let arena = self.workspaces[0].open_arena();
+        let (tokens, arena) = (self.get_vocabulary_range(), self.workspaces[0].open_arena());
         let weights = (&shard.weights[..], &head.input, &shard.weights[..]);
-        head.compute_logits(pool, &self.layers.config, weights, arena, rows, receive_logits);
+        head.compute_logits(pool, (&self.layers.config, tokens), weights, arena, rows, receive_logits);
         Ok(())
     }
 

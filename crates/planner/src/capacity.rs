@@ -23,9 +23,13 @@ impl<'a, 'b> Capacity<'a, 'b> {
         let overhead_bytes = compute_stage_overhead_bytes(&workload.profile);
         let get_layer_bytes = |layer| {
             let memory = compute_stage_memory(&workload.profile, layer..layer + 1, slot_count, workload.context_tokens);
-            let prediction =
-                compute_prediction_memory(&workload.profile, layer == 0, slot_count, workload.context_tokens)
-                    .filter(|_| context.reserves_prediction_layer && layer as usize + 1 == context.layer_count);
+            let prediction = compute_prediction_memory(
+                &workload.profile,
+                (layer, layerpool_types::Share::WHOLE),
+                slot_count,
+                workload.context_tokens,
+            )
+            .filter(|_| context.reserves_prediction_layer && layer as usize + 1 == context.layer_count);
             memory.get_total_bytes() + prediction.unwrap_or_default().get_total_bytes() - overhead_bytes
         };
         Self {

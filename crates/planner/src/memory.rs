@@ -1,9 +1,9 @@
 //! Memory accounting. The planner places by these figures and a node's allocations are charged against them.
 
 use layerpool_types::{
-    Chain, DRAFT_PAGE_COUNT, MAX_DOWNLOAD_COUNT, MAX_UPLOAD_COUNT, ModelProfile, NodeId, PAGE_TOKENS, ShardKey,
-    ShardProfile, Share, Stage, StageMemory, WINDOW_BATCH_COUNT, count_max_sessions, count_pages,
-    get_transfer_buffer_bytes,
+    Chain, DRAFT_PAGE_COUNT, MAX_DOWNLOAD_COUNT, MAX_LOGIT_ROWS, MAX_UPLOAD_COUNT, ModelProfile, NodeId, PAGE_TOKENS,
+    ShardKey, ShardProfile, Share, Stage, StageMemory, VOCABULARY_PART_TOKENS, WINDOW_BATCH_COUNT, count_max_sessions,
+    count_pages, get_transfer_buffer_bytes,
 };
 use std::{collections::BTreeSet, ops::Range};
 
@@ -48,17 +48,19 @@ pub fn compute_member_memory(
     if layers.start == 0 && share.is_first() {
         memory.weight_bytes += profile.embedding.resident_bytes;
     }
-    if layers.end as usize == profile.layers.len() && share.is_last() {
-        memory.weight_bytes += profile.head.resident_bytes;
-        memory.scratch_bytes += compute_head_overhead_bytes(profile);
+    if layers.end as usize == profile.layers.len() {
+        memory.weight_bytes += profile.select_head_share(share).resident_bytes;
+        memory.scratch_bytes +=
+            if share.is_last() { compute_head_overhead_bytes(profile) } else { profile.head_scratch_bytes };
+        memory.scratch_bytes += if share.is_whole() { 0 } else { compute_logit_exchange_bytes(profile) };
     }
     memory
 }
 
-/// What the prediction layer adds to the memory of a last stage. It needs the embedding, which a first stage has.
+/// What the prediction layer adds to the memory of a last stage. It needs the embedding and the whole head.
 pub fn compute_prediction_memory(
     profile: &ModelProfile,
-    is_first_stage: bool,
+    (first_layer, share): (u32, Share),
     slot_count: u32,
     context_tokens: u32,
 ) -> Option<StageMemory> {
@@ -69,8 +71,10 @@ pub fn compute_prediction_memory(
     let row_bytes = u64::from(ROWS_PER_SESSION * session_count) * profile.activation_bytes_per_token;
     // Drafts extend a copy of the session's state.
     let state_bytes = u64::from(2 * session_count) * layer.state_bytes;
+    let embedding_bytes = if first_layer == 0 && share.is_first() { 0 } else { profile.embedding.resident_bytes };
+    let head_bytes = profile.head.resident_bytes.saturating_sub(profile.select_head_share(share).resident_bytes);
     Some(StageMemory {
-        weight_bytes: layer.resident_bytes + if is_first_stage { 0 } else { profile.embedding.resident_bytes },
+        weight_bytes: layer.resident_bytes + embedding_bytes + head_bytes,
         cache_bytes: u64::from(page_count) * u64::from(PAGE_TOKENS) * layer.kv_bytes_per_token
             + state_bytes
             + row_bytes,
@@ -93,6 +97,12 @@ pub fn compute_exchange_bytes(profile: &ModelProfile) -> u64 {
     const BYTES_PER_VALUE: u64 = 8 + 2 * 7;
     let value_count = profile.activation_bytes_per_token / size_of::<f32>() as u64;
     u64::from(WINDOW_BATCH_COUNT * profile.max_batch_rows) * value_count * BYTES_PER_VALUE
+}
+
+/// What a member of the last group needs beyond that: two passes of logits in transit.
+fn compute_logit_exchange_bytes(profile: &ModelProfile) -> u64 {
+    let token_count = profile.head.division.dense.part_count as usize * VOCABULARY_PART_TOKENS;
+    (2 * MAX_LOGIT_ROWS * token_count * size_of::<f32>()) as u64
 }
 
 /// What the last stage needs beyond that and its weights: the head's working memory, and one grammar worker.
@@ -149,12 +159,12 @@ pub fn get_shard_resident_bytes(profile: &ModelProfile, key: ShardKey) -> u64 {
 
 /// The memory that `share` of a loaded shard occupies. `share` is from `Stage::get_shard_share`.
 pub fn get_share_resident_bytes(profile: &ModelProfile, key: ShardKey, share: Share) -> u64 {
-    match key {
-        ShardKey::Layer(layer) if (layer as usize) < profile.layers.len() => {
-            profile.select_layer_share(layer, share).resident_bytes
-        }
-        _ => get_shard_resident_bytes(profile, key),
-    }
+    select_share(profile, key, share).map_or(0, |shard| shard.resident_bytes)
+}
+
+/// An upper bound on the size of `share` of a shard on disk and on the wire.
+pub fn get_share_disk_bytes(profile: &ModelProfile, key: ShardKey, share: Share) -> u64 {
+    select_share(profile, key, share).map_or(profile.metadata_bytes, |shard| shard.disk_bytes)
 }
 
 /// The size of all weight shards on disk.
@@ -166,6 +176,14 @@ pub fn sum_model_disk_bytes(profile: &ModelProfile) -> u64 {
 pub fn list_weight_shards(profile: &ModelProfile) -> impl Iterator<Item = ShardKey> + use<> {
     let layers = (0..profile.layers.len() as u32).map(ShardKey::Layer);
     [ShardKey::Embedding].into_iter().chain(layers).chain([ShardKey::Head])
+}
+
+fn select_share(profile: &ModelProfile, key: ShardKey, share: Share) -> Option<ShardProfile> {
+    get_shard(profile, key).map(|shard| match key {
+        ShardKey::Layer(layer) => profile.select_layer_share(layer, share),
+        ShardKey::Head => profile.select_head_share(share),
+        _ => shard.clone(),
+    })
 }
 
 fn get_shard(profile: &ModelProfile, key: ShardKey) -> Option<&ShardProfile> {

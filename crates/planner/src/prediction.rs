@@ -21,7 +21,7 @@ impl Context<'_> {
         let (workload, last_stage) = (self.workload, layout.stages.last()?);
         let added = compute_prediction_memory(
             &workload.profile,
-            last_stage.is_first(),
+            (last_stage.first_layer, last_stage.share),
             layout.slot_count,
             workload.context_tokens,
         )?;
@@ -61,7 +61,7 @@ pub(crate) fn decide_prediction_layer(state: &PolicyState, now_ms: u64, inputs: 
         let stage = chain.stages.last().filter(|stage| !stage.has_prediction_layer)?;
         let added = compute_prediction_memory(
             &inputs.workload.profile,
-            stage.is_first(),
+            (stage.first_layer, stage.share),
             chain.slot_count,
             chain.context_tokens,
         )?;

@@ -46,9 +46,14 @@ pub fn check_chain(profile: &ModelProfile, chain: &Chain, memory_check: MemoryCh
             compute_member_memory(profile, stage.get_layers(), stage.share, chain.slot_count, chain.context_tokens);
         let layer_cache_bytes = expected.cache_bytes;
         if stage.has_prediction_layer {
-            let added = compute_prediction_memory(profile, stage.is_first(), chain.slot_count, chain.context_tokens)
-                .filter(|_| stage_index + 1 == chain.stages.len())
-                .ok_or(ChainError::PredictionLayer(stage_index))?;
+            let added = compute_prediction_memory(
+                profile,
+                (stage.first_layer, stage.share),
+                chain.slot_count,
+                chain.context_tokens,
+            )
+            .filter(|_| stage_index + 1 == chain.stages.len())
+            .ok_or(ChainError::PredictionLayer(stage_index))?;
             expected.weight_bytes += added.weight_bytes;
             expected.cache_bytes += added.cache_bytes;
         }

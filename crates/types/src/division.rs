@@ -4,6 +4,12 @@ use crate::{SelectionProfile, ShardProfile, Share};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
+/// Shares divide the head in parts of this many tokens.
+pub const VOCABULARY_PART_TOKENS: usize = 32;
+
+/// One pass over the output matrix serves this many rows, which bounds the memory for logits.
+pub const MAX_LOGIT_ROWS: usize = 12;
+
 /// The tensors that shares divide in the same way, with their costs in the whole layer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DividedTensors {
@@ -49,10 +55,10 @@ pub struct LayerDivision {
     pub attention: AttentionDivision,
     pub queries: DividedTensors,
     pub keys_and_values: DividedTensors,
-    /// The whole network of a dense layer, or the shared experts.
+    /// The whole network of a dense layer, or the shared experts. In the head, the output matrix.
     pub dense: DividedTensors,
     pub experts: DividedTensors,
-    /// An upper bound on the padding that the tensors of a share have beyond that of the whole layer.
+    /// An upper bound on what the tensors of a share occupy beyond their fraction of the whole, in memory or on disk.
     pub padding_bytes: u64,
 }
 
@@ -72,7 +78,7 @@ impl LayerDivision {
 }
 
 impl ShardProfile {
-    /// The costs of `share` of this shard, which is the model's `layer`. The result cannot be divided again.
+    /// The costs of `share` of this shard, which is the head or the model's `layer`. The result cannot be divided again.
     pub(crate) fn select_share(&self, layer: u32, share: Share) -> Self {
         let (division, mut part) = (&self.division, Self { division: LayerDivision::default(), ..self.clone() });
         if share.is_whole() {
@@ -92,6 +98,7 @@ impl ShardProfile {
             (division.experts, count_terms(division.experts), true),
         ];
         part.resident_bytes += division.padding_bytes;
+        part.disk_bytes += division.padding_bytes;
         for (tensors, held_count, is_routed) in groups {
             let read_bytes = if is_routed { &mut part.expert_bytes } else { &mut part.shared_read_bytes };
             *read_bytes -= count_excluded(tensors.read_bytes, tensors, held_count);

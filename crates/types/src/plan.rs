@@ -70,13 +70,18 @@ impl Stage {
 
     /// The part of the shard `key`, one of `list_shards`, that this stage loads.
     pub fn get_shard_share(&self, key: ShardKey) -> Share {
-        if matches!(key, ShardKey::Layer(_)) { self.share } else { Share::WHOLE }
+        match key {
+            ShardKey::Layer(_) => self.share,
+            // A prediction layer drafts with the whole head.
+            ShardKey::Head if !self.has_prediction_layer => self.share,
+            _ => Share::WHOLE,
+        }
     }
 
     /// The weight shards of this stage in a model of `model_layer_count` layers.
     pub fn list_shards(&self, model_layer_count: u32) -> impl Iterator<Item = ShardKey> + use<> {
         let embedding = (self.is_first() || self.has_prediction_layer).then_some(ShardKey::Embedding);
-        let head = self.is_last(model_layer_count).then_some(ShardKey::Head);
+        let head = (self.get_layers().end == model_layer_count).then_some(ShardKey::Head);
         let prediction = self.has_prediction_layer.then_some(ShardKey::Prediction);
         embedding.into_iter().chain(self.get_layers().map(ShardKey::Layer)).chain(head).chain(prediction)
     }
@@ -138,6 +143,11 @@ impl Chain {
         let first_layer = self.stages[stage_index].first_layer;
         self.stages.partition_point(|stage| stage.first_layer < first_layer)
             ..self.stages.partition_point(|stage| stage.first_layer <= first_layer)
+    }
+
+    /// Whether the last layers have a group, each member of which computes the logits of its share of the vocabulary.
+    pub fn is_head_divided(&self) -> bool {
+        self.stages.last().is_some_and(|stage| !stage.share.is_whole())
     }
 
     /// The indexes of the other members of the group of `stage_index`.

@@ -124,6 +124,10 @@ impl ModelProfile {
         self.layers[layer as usize].select_share(layer, share)
     }
 
+    pub fn select_head_share(&self, share: Share) -> ShardProfile {
+        self.head.select_share(0, share)
+    }
+
     pub fn has_prediction_pages(&self) -> bool {
         self.prediction.as_ref().is_some_and(|layer| layer.kv_bytes_per_token > 0)
     }

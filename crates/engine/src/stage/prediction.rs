@@ -200,6 +200,8 @@ impl StageModel {
     ) -> Result<Self, EngineError> {
         let shard = shards.iter().find(|shard| shard.get_key() == ShardKey::Prediction).cloned();
         let shard = shard.ok_or(EngineError::MissingShard(ShardKey::Prediction))?;
+        let is_whole = self.head.as_ref().is_none_or(|(_, shard)| shard.layout.slices.share.is_whole());
+        ensure_argument!(is_whole, "the stage has a share of the head; a prediction layer needs the whole head");
         let config = PredictionWeights::build_layer_config(&self.layers.config, &shard.layout);
         let (weights, layer) = (PredictionWeights::new(&config, &shard.layout)?, Layer::new(&config, &shard.layout)?);
         self.workspaces[0].reserve_arena(weights.count_arena_bytes(&config, &layer)?)?;
@@ -340,7 +342,14 @@ impl StageModel {
         let PredictionLayer { weights, stage, .. } = require_layer(&mut self.prediction)?;
         let weights = (&shard.weights[..], &weights.head_input, &stage.layers[0].1.weights[..]);
         let rows = Vec::from_iter(states.iter().map(|state| &state.row[..]));
-        head.compute_logits(pool, &stage.config, weights, self.workspaces[0].open_arena(), &rows, receive_logits);
+        head.compute_logits(
+            pool,
+            (&stage.config, 0..stage.config.vocabulary_size),
+            weights,
+            self.workspaces[0].open_arena(),
+            &rows,
+            receive_logits,
+        );
         Ok(())
     }
 

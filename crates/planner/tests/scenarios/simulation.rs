@@ -241,8 +241,13 @@ impl Simulation {
                 let mut expected =
                     compute_member_memory(profile, stage.get_layers(), stage.share, chain.slot_count, *context_tokens);
                 if stage.has_prediction_layer {
-                    let added = compute_prediction_memory(profile, stage.is_first(), chain.slot_count, *context_tokens)
-                        .unwrap();
+                    let added = compute_prediction_memory(
+                        profile,
+                        (stage.first_layer, stage.share),
+                        chain.slot_count,
+                        *context_tokens,
+                    )
+                    .unwrap();
                     expected.weight_bytes += added.weight_bytes;
                     expected.cache_bytes += added.cache_bytes;
                 }
