@@ -1,6 +1,7 @@
 //! Runs one stage's work, at most one layer or block at a time, so that decode rows never wait for a whole prompt chunk.
 
 pub mod compute;
+mod divided_head;
 pub mod encoder_queue;
 pub mod exchange;
 mod flush;
@@ -103,6 +104,8 @@ enum Violation {
     OutOfOrder { slot: u32, start_position: u32 },
     #[error("work of {row_count} rows has {value_count} activations, mismatches its draft or exceeds the batch limit")]
     WrongSize { row_count: u32, value_count: usize },
+    #[error("the logits of the group's members do not partition the vocabulary of {vocabulary_size} tokens")]
+    IncompleteLogits { vocabulary_size: usize },
     #[error(transparent)]
     Engine(#[from] EngineError),
     #[error(transparent)]
@@ -117,6 +120,14 @@ struct Slot {
     sampler: Option<SessionSampler>,
     predictor: Option<Box<SessionPredictor>>,
     is_flushing: bool,
+}
+
+impl Slot {
+    /// `row_index` counts the sampled rows of `work`.
+    fn sample_row(&mut self, work: &Work, row_index: usize, logits: &[f32], draft_history: &mut DraftHistory) {
+        self.sampler.iter_mut().for_each(|sampler| sampler.sample_row(work, row_index, logits));
+        self.predictor.iter_mut().for_each(|predictor| predictor.sample_row(work, row_index, logits, draft_history));
+    }
 }
 
 pub struct Executor {
@@ -324,8 +335,10 @@ impl Executor {
         if let Some(fence) = self.fence.filter(|_| is_first && self.group.is_some()) {
             self.context.send_frame(Frame::Work(fence, work.clone(), activations.clone()));
         }
-        let key = (work.slot, work.id);
-        self.queue.push_job(Job::new(work, activations, received_at, wake_time));
+        let mut job = Job::new(work, activations, received_at, wake_time);
+        job.head_rows = 0..if self.has_divided_head() { job.work.count_sampled_rows() } else { 0 };
+        let key = job.get_key();
+        self.queue.push_job(job);
         self.synchronize_exchanges(key);
         Ok(())
     }

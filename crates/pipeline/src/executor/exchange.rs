@@ -38,6 +38,8 @@ pub struct Route {
     /// Each member adds up a range of the rows and distributes its total: a reduce-scatter and an all-gather. Otherwise
     /// each receiver adds up all rows.
     pub is_scattered: bool,
+    /// Only the last member needs the rows. The others get empty parts, which keep them within a pass of it.
+    pub is_gathered: bool,
     /// The work's last pass in the group, whose total only the last member receives.
     pub is_final: bool,
 }
@@ -47,7 +49,11 @@ impl Route {
         let (row_count, is_bulk) = (work.row_count as usize, !work.is_decode());
         // Two members send as many bytes on either route.
         let is_scattered = is_bulk && member_count > 2 && work.row_count > MAX_DIRECT_PROMPT_ROWS;
-        Self { row_count, is_bulk, is_scattered, is_final }
+        Self { row_count, is_bulk, is_scattered, is_gathered: false, is_final }
+    }
+
+    pub fn create_gather(row_count: usize, is_final: bool) -> Self {
+        Self { row_count, is_bulk: false, is_scattered: false, is_gathered: true, is_final }
     }
 }
 
@@ -85,8 +91,12 @@ impl Member {
     }
 
     /// The rows that member `index` adds up.
-    fn locate_rows(self, index: usize, Route { row_count, is_scattered, .. }: Route) -> Range<usize> {
-        if is_scattered { row_count * index / self.count..row_count * (index + 1) / self.count } else { 0..row_count }
+    fn locate_rows(self, index: usize, route @ Route { row_count, .. }: Route) -> Range<usize> {
+        match route {
+            Route { is_scattered: true, .. } => row_count * index / self.count..row_count * (index + 1) / self.count,
+            Route { is_gathered: true, .. } if index + 1 < self.count => 0..0,
+            _ => 0..row_count,
+        }
     }
 }
 

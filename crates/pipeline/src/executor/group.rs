@@ -2,6 +2,7 @@
 
 use super::{
     Batch, Executor, Violation,
+    divided_head::LogitSlices,
     exchange::{ExchangeEvent, Exchanges, Route, RowSums, WorkKey},
 };
 use crate::ring::frame::MemberMessage;
@@ -13,7 +14,7 @@ use std::{collections::VecDeque, ops::Range, time::Instant};
 pub(super) struct Group {
     /// Of all members, in the chain.
     stage_indexes: Range<usize>,
-    exchanges: Exchanges<TermSums>,
+    exchanges: Exchanges<Contribution>,
     /// Each with its sender's stage index and its arrival time. Adding them is a step, and counts as busy time.
     inbox: VecDeque<(usize, Bytes, Instant)>,
 }
@@ -35,17 +36,31 @@ impl Group {
     }
 }
 
-impl RowSums for TermSums {
+pub(super) enum Contribution {
+    Terms(TermSums),
+    Logits(LogitSlices),
+}
+
+impl RowSums for Contribution {
     fn pack_rows(&self, rows: Range<usize>, bytes: &mut Vec<u8>) {
-        TermSums::pack_rows(self, rows, bytes);
+        match self {
+            Self::Terms(sums) => sums.pack_rows(rows, bytes),
+            Self::Logits(slices) => slices.pack_rows(rows, bytes),
+        }
     }
 
     fn add_packed(&mut self, rows: Range<usize>, bytes: &[u8]) -> Result<(), String> {
-        TermSums::add_packed(self, rows, bytes).map_err(|error| error.to_string())
+        match self {
+            Self::Terms(sums) => sums.add_packed(rows, bytes).map_err(|error| error.to_string()),
+            Self::Logits(slices) => slices.add_packed(rows, bytes),
+        }
     }
 
     fn set_packed(&mut self, rows: Range<usize>, bytes: &[u8]) -> Result<(), String> {
-        TermSums::set_packed(self, rows, bytes).map_err(|error| error.to_string())
+        match self {
+            Self::Terms(sums) => sums.set_packed(rows, bytes).map_err(|error| error.to_string()),
+            Self::Logits(_) => Err("logits have no total".into()),
+        }
     }
 }
 
@@ -93,29 +108,41 @@ impl Executor {
         let keys = Vec::from_iter(indexes.into_iter().map(|(slot, index)| self.queue.slots[slot][index].get_key()));
         let finished_jobs = self.queue.finish_layer(batch, now);
         assert!(finished_jobs.is_empty(), "a job leaves a group only after an exchange");
-        let Group { stage_indexes, exchanges, .. } = self.group.as_mut().expect("only a member runs blocks");
+        let member_count = self.chain.locate_group(self.stage_index).len();
         for (key, sums) in keys.into_iter().zip(sums) {
             // A job that was dropped in the background has left the queue.
             if let Some(job) = self.queue.find_job(key) {
-                let is_final = job.work.next_layer == self.layers.end;
-                exchanges.start_exchange(key, Route::from_work(&job.work, stage_indexes.len(), is_final), sums)?;
+                let is_final = job.work.next_layer == self.layers.end && job.head_rows.is_empty();
+                let route = Route::from_work(&job.work, member_count, is_final);
+                self.start_exchange(key, route, Contribution::Terms(sums))?;
             }
         }
         self.handle_exchange_events(pool, now)
     }
 
+    /// Call `handle_exchange_events` afterwards.
+    pub(super) fn start_exchange(
+        &mut self,
+        key: WorkKey,
+        route: Route,
+        contribution: Contribution,
+    ) -> Result<(), Violation> {
+        let group = self.group.as_mut().expect("only a member has contributions");
+        Ok(group.exchanges.start_exchange(key, route, contribution)?)
+    }
+
     /// The events follow from an input at `input_time`.
-    fn handle_exchange_events(&mut self, pool: &mut ComputePool, input_time: Instant) -> Result<(), Violation> {
+    pub(super) fn handle_exchange_events(
+        &mut self,
+        pool: &mut ComputePool,
+        input_time: Instant,
+    ) -> Result<(), Violation> {
         let (is_last_member, mut slots) = (self.get_stage().share.is_last(), Vec::new());
         while let Some(event) = self.group.as_mut().and_then(|group| group.exchanges.poll_event()) {
             match event {
                 ExchangeEvent::Awaited(key) => self.queue.record_contribution(key),
-                ExchangeEvent::Finished(key, sums) => {
-                    pool.reserve_threads(self.queue.get_foreground_thread_count());
-                    let job = self.queue.find_job(key).expect("a dropped job has no exchange");
-                    if is_last_member || job.work.next_layer < self.layers.end {
-                        self.resources.model.apply_sums(pool, &mut job.activations, &sums)?;
-                    }
+                ExchangeEvent::Finished(key, total) => {
+                    self.apply_total(pool, key, total)?;
                     self.queue.finish_exchange(key, input_time);
                     slots.push(key.0 as usize);
                 }
@@ -130,6 +157,20 @@ impl Executor {
         self.emit_jobs(pool, jobs)?;
         self.send_payloads();
         Ok(())
+    }
+
+    fn apply_total(&mut self, pool: &mut ComputePool, key: WorkKey, total: Contribution) -> Result<(), Violation> {
+        let is_last_member = self.get_stage().share.is_last();
+        pool.reserve_threads(self.queue.get_foreground_thread_count());
+        let job = self.queue.find_job(key).expect("a dropped job has no exchange");
+        let has_further_pass = job.work.next_layer < self.layers.end || !job.head_rows.is_empty();
+        match total {
+            Contribution::Terms(sums) if is_last_member || has_further_pass => {
+                Ok(self.resources.model.apply_sums(pool, &mut job.activations, &sums)?)
+            }
+            Contribution::Logits(slices) if is_last_member => self.sample_slices(key, slices),
+            _ => Ok(()),
+        }
     }
 
     fn send_payloads(&mut self) {

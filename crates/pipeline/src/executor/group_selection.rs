@@ -69,7 +69,7 @@ impl JobQueue {
         let JobState::Exchanging { start_time } = std::mem::replace(&mut job.state, JobState::Ready) else { return };
         let duration = arrival_time.saturating_duration_since(start_time);
         job.exchange_time += duration;
-        // Only the last member waits after the last block.
+        // After the last block, usually only the last member waits.
         let is_sample = job.work.is_decode() && job.work.next_layer < end_layer;
         if let Some(GroupState { exchange_seconds, .. }) = self.group.as_mut().filter(|_| is_sample) {
             let is_longer = duration > Duration::from_secs_f32(*exchange_seconds);
@@ -82,6 +82,21 @@ impl JobQueue {
     /// A member may never get a work. The jobs that are held for it must finish, since only the oldest work is audited.
     pub fn record_audit(&mut self, now: Instant) {
         self.group.iter_mut().for_each(|group| group.audit_time = Some(now));
+        self.update_holds();
+    }
+
+    /// The jobs that wait for this member's part of a divided head, which precedes any step of `select_step`.
+    pub fn list_head_jobs(&self) -> impl Iterator<Item = &Job> {
+        let is_due = |job: &&Job| job.work.next_layer == self.layers.end && job.state == JobState::Ready;
+        self.slots.iter().filter_map(|jobs| jobs.front()).filter(move |job| is_due(job) && !job.head_rows.is_empty())
+    }
+
+    /// This member has computed the first `row_count` of the job's `head_rows`. The job then waits for `finish_exchange`.
+    pub fn finish_head_rows(&mut self, key: WorkKey, row_count: usize, elapsed: Duration, now: Instant) {
+        let job = self.find_job(key).expect("the job is one of `list_head_jobs`");
+        job.head_rows.start += row_count;
+        job.head_time += elapsed;
+        (job.state, job.is_awaited) = (JobState::Exchanging { start_time: now }, false);
         self.update_holds();
     }
 

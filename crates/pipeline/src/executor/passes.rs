@@ -15,7 +15,7 @@ impl Executor {
             return self.finish_background_batch(pool, segments?);
         }
         let started_at = self.context.get_time();
-        if self.run_idle_drafts(pool, started_at) {
+        if self.run_head_slice(pool)? || self.run_idle_drafts(pool, started_at) {
             return Ok(());
         }
         let model = &mut self.resources.model;
@@ -130,18 +130,15 @@ impl Executor {
         let started_at = self.context.get_time();
         let row_width = self.resources.model.get_row_width();
         let (mut row_origins, mut rows) = (Vec::new(), Vec::new());
-        for Job { work, activations, .. } in &jobs {
+        // The rows of a divided head are sampled already.
+        for Job { work, activations, .. } in jobs.iter().filter(|_| !self.has_divided_head()) {
             rows.extend(activations.chunks(row_width).skip(work.row_count as usize - work.count_sampled_rows()));
             row_origins.extend((0..work.count_sampled_rows()).map(|row_index| (work, row_index)));
         }
         pool.reserve_threads(self.queue.get_foreground_thread_count());
         self.resources.model.compute_logits(pool, &rows, |index, logits| {
             let (work, row_index) = row_origins[index];
-            let Slot { sampler, predictor, .. } = &mut self.slots[work.slot as usize];
-            sampler.iter_mut().for_each(|sampler| sampler.sample_row(work, row_index, logits));
-            if let Some(predictor) = predictor {
-                predictor.sample_row(work, row_index, logits, &mut self.draft_history);
-            }
+            self.slots[work.slot as usize].sample_row(work, row_index, logits, &mut self.draft_history);
         })?;
         let head_time = self.measure_time_since(started_at);
         self.start_drafts(pool, &jobs);

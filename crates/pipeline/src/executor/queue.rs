@@ -32,6 +32,8 @@ pub struct Job {
     pub work: Work,
     /// Empty while the job runs in the background.
     pub activations: Vec<f32>,
+    /// Those of its sampled rows that have yet to pass a head that is divided among this stage's group.
+    pub head_rows: Range<usize>,
     pub(super) state: JobState,
     /// The block of `work.next_layer` that it enters next. Zero outside a group.
     pub(super) block_index: u32,
@@ -44,6 +46,7 @@ pub struct Job {
     pub(super) needed_since: Option<Instant>,
     /// Of this stage alone.
     pub(super) compute_time: Duration,
+    pub(super) head_time: Duration,
     pub(super) exchange_time: Duration,
     wake_time: Duration,
     /// Batches that ran other prompts' rows and not this job, since it became its slot's front job.
@@ -56,6 +59,7 @@ impl Job {
         Self {
             work,
             activations,
+            head_rows: 0..0,
             state: JobState::Ready,
             block_index: 0,
             is_awaited: false,
@@ -63,6 +67,7 @@ impl Job {
             received_at,
             needed_since,
             compute_time: Duration::ZERO,
+            head_time: Duration::ZERO,
             exchange_time: Duration::ZERO,
             wake_time,
             overtaking_batch_count: 0,
@@ -217,7 +222,9 @@ impl JobQueue {
 
     /// Without the jobs that wait for the other members of a group.
     pub fn has_runnable_jobs(&self) -> bool {
-        !self.background_batches.is_empty() || self.list_front_jobs().next().is_some()
+        !self.background_batches.is_empty()
+            || self.list_front_jobs().next().is_some()
+            || self.list_head_jobs().next().is_some()
     }
 
     /// The threads for the next foreground batch. The others continue the background batch.
@@ -306,7 +313,8 @@ impl JobQueue {
     /// Removes those first jobs of `slots` that have passed all layers of the stage.
     pub fn take_finished_jobs(&mut self, slots: impl IntoIterator<Item = usize>) -> Vec<Job> {
         let (mut jobs, end_layer) = (Vec::new(), self.layers.end);
-        let is_finished = |job: &mut Job| job.work.next_layer == end_layer && !job.is_exchanging();
+        let is_finished =
+            |job: &mut Job| job.work.next_layer == end_layer && job.head_rows.is_empty() && !job.is_exchanging();
         for slot in slots {
             jobs.extend(std::iter::from_fn(|| self.slots[slot].pop_front_if(is_finished)));
         }
@@ -321,6 +329,7 @@ impl JobQueue {
 
     /// Adds this stage's times to a job that leaves it at `now`, after `head_time` in the output head.
     pub fn record_timing(&mut self, job: &mut Job, head_time: Duration, now: Instant) {
+        let head_time = head_time + job.head_time;
         let compute_time = job.compute_time + head_time;
         let solo_time = self.get_solo_time() + head_time;
         let queue_time = (now - job.received_at).saturating_sub(compute_time + job.exchange_time + job.wake_time);

@@ -140,7 +140,9 @@ impl Cluster {
 
     fn start_stage(&self, chain: &Arc<Chain>, stage_index: usize) -> RunningStage {
         let (header, stage) = (self.model.get_header(), &chain.stages[stage_index]);
-        let load_key = |key| load_shard(header, key, stage.share, Isa::detect_best(), &mut self.model.open_shard(key));
+        let load_key = |key| {
+            load_shard(header, key, stage.get_shard_share(key), Isa::detect_best(), &mut self.model.open_shard(key))
+        };
         let shards = match stage.share.is_whole() {
             true => self.shards.clone(),
             false => stage.list_shards(LAYER_COUNT).map(|key| Arc::new(load_key(key).unwrap())).collect(),

@@ -3,7 +3,8 @@ use rand::{Rng, SeedableRng, seq::IndexedMutRandom};
 use rand_chacha::ChaCha8Rng;
 
 const KEY: WorkKey = (1, WorkId { branch: 1, sequence: 0 });
-const DIRECT_ROUTE: Route = Route { row_count: 3, is_bulk: false, is_scattered: false, is_final: false };
+const DIRECT_ROUTE: Route =
+    Route { row_count: 3, is_bulk: false, is_scattered: false, is_gathered: false, is_final: false };
 const SCATTERED_ROUTE: Route = Route { is_bulk: true, is_scattered: true, ..DIRECT_ROUTE };
 
 /// One value for each row.
@@ -39,7 +40,8 @@ fn every_route_gives_the_total_in_any_order_of_arrival_and_leaves_nothing_behind
     for seed in 0..300 {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let (member_count, row_count) = (random.random_range(2..7), random.random_range(1..9));
-        let route = Route { row_count, ..if seed % 2 == 0 { DIRECT_ROUTE } else { SCATTERED_ROUTE } };
+        let route =
+            Route { row_count, ..[DIRECT_ROUTE, SCATTERED_ROUTE, Route::create_gather(0, false)][seed as usize % 3] };
         let compute_term = |member: usize, pass: usize, row: usize| (1 << member) + (7 * pass + 3 * row) as u8;
         let mut members = Vec::from_iter((0..member_count).map(|index| create_member(index, member_count)));
         // By member: the passes that it has started and finished.
@@ -64,7 +66,7 @@ fn every_route_gives_the_total_in_any_order_of_arrival_and_leaves_nothing_behind
                 let add_term = |sum: u8, (member, row)| sum.wrapping_add(compute_term(member, *finished_count, row));
                 let expected = Vec::from_iter((0..row_count).map(|row| terms(row).fold(0, add_term)));
                 *finished_count += 1;
-                if *finished_count < PASS_COUNT || index + 1 == member_count {
+                if (*finished_count < PASS_COUNT && !route.is_gathered) || index + 1 == member_count {
                     assert_eq!(sums, expected, "seed {seed}");
                 }
                 if *finished_count == PASS_COUNT && index + 1 == member_count {

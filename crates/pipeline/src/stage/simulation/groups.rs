@@ -37,8 +37,9 @@ pub fn create_member_links(chain: &Chain) -> Vec<MemberLink> {
 impl Fixture {
     pub(super) fn load_shards(&self, chain: &Chain, stage_index: usize) -> Vec<Arc<LoadedShard>> {
         let (stage, header, isa) = (&chain.stages[stage_index], self.model.get_header(), self.pool.get_isa());
-        let load_key =
-            |key| Arc::new(load_shard(header, key, stage.share, isa, &mut self.model.open_shard(key)).unwrap());
+        let load_key = |key| {
+            Arc::new(load_shard(header, key, stage.get_shard_share(key), isa, &mut self.model.open_shard(key)).unwrap())
+        };
         stage.list_shards(chain.get_layer_count()).map(load_key).collect()
     }
 }
