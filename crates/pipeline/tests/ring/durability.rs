@@ -140,8 +140,10 @@ async fn stream_fails_when_its_chain_is_replaced_and_the_retry_reuses_pages_and_
             outcome.end
         );
 
-        let sources =
-            [0, 1].map(|index| ((cluster.transports[index].get_node_id(), CopyPurpose::Serving), (0..8).collect()));
+        let sections = cluster.profile.list_page_sections(0..8, layerpool_types::Share::WHOLE);
+        let sources = [0, 1].map(|index| {
+            ((cluster.transports[index].get_node_id(), CopyPurpose::Serving), sections.iter().copied().collect())
+        });
         for service in &cluster.page_services[2..] {
             service.get_store().set_capacity(0);
             service.set_sources(get_page_format(MODEL_HASH), sources.clone().into());

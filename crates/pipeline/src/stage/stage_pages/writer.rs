@@ -308,7 +308,7 @@ mod tests {
         assert_eq!(row_count, 20);
         assert!(memory.row_layout.pack_rows(&restored, 0..20) == memory.row_layout.pack_rows(&page, 0..20));
         assert_eq!(read_segments(&memory, &keys[..19]).await.1, 11);
-        store.delete_segments(&keys, 0..2);
+        store.delete_segments(&keys, memory.sections.clone());
         assert_eq!((read_segments(&memory, &keys).await.1, store.get_status().stored_bytes), (0, 0));
     }
 }
