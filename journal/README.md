@@ -133,6 +133,7 @@ the day; `docs/` has the current ones.
 - [A command that exits with 0 is durable](durable-commands.md)
 - [The fields of the current SDKs](sdk-fields.md)
 - [Images and documents in chats](images.md)
+- [The layout of a PDF's text: positions instead of structure](pdf-layout.md)
 - [Added models and embeddings](added-models.md)
 
 ## Testing

@@ -61,6 +61,8 @@ prompt rows only. Its first token had an error of 0.0001, and later ones up to 1
 
 ## The text of a PDF
 
+The order and the tables of this section were [replaced by positions](pdf-layout.md).
+
 The first version [lost structure silently](bugs/pdf-text-loses-structure.md). PDFium and Poppler do this job, but each is a C++ library that every machine would need.
 
 - **Order.** Lines keep their drawing order, since sorting a page by position interleaves its columns. Only a line with right-to-left letters is sorted, and `unicode-bidi` reorders it, glyph by glyph so that ligatures stay intact.

@@ -1,6 +1,6 @@
 # Fixes of the PDF reader moved and dropped text, and formulas changed their value
 
-Status: partly fixed. Matrices, binomials and displayed limits are read line by line, most with a note. An overline above a whole number is dropped, and the centered headings of two close tables without borders leave their columns unless both have the same ones. A fraction with the geometry of a total has only a note. Each has an expected failure.
+Status: partly fixed. Matrices, binomials and displayed limits are read line by line, most with a note. An overline above a whole number is dropped. A fraction with the geometry of a total has only a note. Each has an expected failure. The rules below for lines, cells and marks are those of [the former layout](../pdf-layout.md).
 
 **Found by** a model-run tester, at 9a8a042d. The first six rows are regressions from the fixes of G30, G32 and G33.
 

@@ -1,6 +1,6 @@
 # Values in a PDF left their sentence, label or column
 
-Status: partly fixed; see the remainders. [Drawings and wrapped cells](pdf-drawings-not-read.md) and [this fix's regressions](pdf-fixes-move-text.md) have files of their own.
+Status: fixed by [a reader that preserves positions](../pdf-layout.md). The fixes below were those of the former reader.
 
 **Found by** a model-run tester, at aaf55d4e. Known as G32.
 
@@ -24,8 +24,8 @@ Their tests are `test_centered_heading_of_two_lines_stays_above_its_values`, `te
 
 Another model-run tester found that the headings `2026` and `Q1` counted as values, so their columns stayed empty. A number that is centered between rules is now a heading, unless a later rule divides its column. A heading without values no longer disables the fix for `colspan` (`test_years_and_a_heading_without_values_keep_their_columns`). Of that tester's 3,000 random tables from three producers, 48 had fewer misplaced cells and 3 had more, all 3 with merged cells. One of those had been exact.
 
-**Failed attempt.** Aligning every centered cell of every row with its rules also repaired a second row of headings, but made 137 of those tables worse, and 194 better. That row can therefore still leave its values (`test_second_row_of_headings_stays_above_its_values`, an expected failure), and about 3 in 10 of the random tables, which favor merged and wrapped cells, have a misplaced or split cell.
+**Failed attempt.** Aligning every centered cell of every row with its rules also repaired a second row of headings, but made 137 of those tables worse, and 194 better. That row could therefore still leave its values (`test_second_row_of_headings_stays_above_its_values`), and about 3 in 10 of the random tables, which favor merged and wrapped cells, had a misplaced or split cell.
 
-**Remainders.** Three or more values in words that are drawn after all labels still follow them, unless those end with a colon. Two addresses side by side have the same operators, and the failed attempt interleaved them. Prices with `float: right` are drawn before their labels and precede them; no fix of that was attempted. `test_three_values_in_words_stay_beside_labels_without_a_colon` and `test_floated_prices_stay_beside_their_labels` are the expected failures.
+**What that reader never fixed.** Three or more values in words that were drawn after all labels followed them, unless those ended with a colon. Prices with `float: right` are drawn before their labels, and preceded them. `test_three_values_in_words_stay_beside_labels_without_a_colon` and `test_floated_prices_stay_beside_their_labels` now pass.
 
 **Test.** `test_text_is_read_as_it_is_drawn`, `test_text_is_read_as_chromium_shows_it` and `test_columns_of_prose_stay_apart` in tests/clients/media/test_documents.py.

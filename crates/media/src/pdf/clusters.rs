@@ -1,7 +1,7 @@
 //! Joins glyphs that are drawn apart and read together: a letter with its accent, and a column of vertical text.
 
 use super::glyphs::Glyph;
-use super::lines::measure_gap;
+use super::words::measure_gap;
 use std::ops::RangeInclusive;
 use unicode_normalization::UnicodeNormalization;
 

@@ -4,9 +4,9 @@ use super::annotations::decode_text_string;
 use super::clusters::{join_accents, join_vertical_text};
 use super::formulas::{join_formulas, join_scripts, list_stack_notes};
 use super::glyphs::{Glyph, LETTER_HEIGHT};
-use super::graphics::{Figure, Graphics, SymbolNumbers};
+use super::graphics::{Graphics, SymbolNumbers};
+use super::layout::Overlay;
 use super::marks::SmallShapes;
-use super::placement::insert_marks;
 use super::rules::Rules;
 use super::spacing::{
     SPACED_TEXT_TAG, UNCERTAIN_SPACING_TAG, list_spaced_digits, measure_median_spacing, separate_numbers,
@@ -57,7 +57,7 @@ struct DrawnGlyph {
 pub struct VisibleContent {
     /// In the order in which they were drawn.
     pub glyphs: Vec<Glyph>,
-    pub figures: Vec<Figure>,
+    pub overlay: Overlay,
     /// Each states what is uncertain about `glyphs`.
     pub notes: Vec<String>,
 }
@@ -157,15 +157,16 @@ impl GlyphCollector {
         let (symbols, figures) = symbol_numbers
             .map(|numbers| self.graphics.list_unread(&glyphs, &marks, self.areas.get_page_area(), numbers))
             .unwrap_or_default();
-        insert_marks(&marks, &mut glyphs);
-        insert_marks(&symbols, &mut glyphs);
-        self.rules.mark_separated_glyphs(&mut glyphs);
-        VisibleContent { glyphs, figures, notes }
+        let insets = marks.into_iter().chain(symbols).collect();
+        VisibleContent { glyphs, overlay: Overlay { insets, figures, rules: self.rules.into_bounds() }, notes }
+    }
+
+    pub fn has_bars(&self) -> bool {
+        !self.bars.is_empty()
     }
 
     /// It replaces an earlier glyph that it repeats.
     fn add_glyph(&mut self, mut glyph: Glyph, mut is_colorless: bool, is_invisible: bool) {
-        glyph.draw_index = self.glyphs.len();
         glyph.run_index = self.open_sequences.iter().find_map(|sequence| match sequence {
             Sequence::SpacedText { first_glyph_index } => Some(*first_glyph_index),
             _ => None,
@@ -311,8 +312,8 @@ impl Device<'_> for GlyphCollector {
         }
         let is_clipped = self.areas.is_clipped(bounds);
         if !is_clipped {
-            self.shapes.add_path(&path, &properties.paint, mode, half_width, self.glyphs.len());
-            self.graphics.add_path(&path, &properties, mode, &self.areas, self.glyphs.len());
+            self.shapes.add_path(&path, &properties.paint, mode, half_width);
+            self.graphics.add_path(&path, &properties, mode, &self.areas);
         }
         self.areas.add_path(&path, &properties, mode, half_width, cover);
         if !is_colorless(&properties) {
@@ -349,7 +350,7 @@ impl Device<'_> for GlyphCollector {
             self.has_page_sized_image |= cover.bounds.area() >= MIN_SCAN_AREA_FRACTION * self.areas.get_page_area();
         }
         self.shapes.add_unknown_shape(bounds);
-        self.graphics.add_image(&image, shown_bounds, self.glyphs.len());
+        self.graphics.add_image(&image, shown_bounds);
         self.areas.add_backdrop(bounds, false);
         self.add_drawing(bounds);
     }

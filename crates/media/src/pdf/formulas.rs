@@ -1,7 +1,7 @@
 //! Writes the parts of a formula that are not on its line as text: fractions, roots, and an index below an exponent.
 
 use super::glyphs::Glyph;
-use super::lines::{MAX_BASELINE_SHIFT, MAX_SCRIPT_SIZE, MIN_SCRIPT_SIZE, measure_gap, write_words};
+use super::words::{MAX_BASELINE_SHIFT, MAX_SCRIPT_SIZE, MIN_SCRIPT_SIZE, measure_gap, write_words};
 use hayro_interpret::kurbo::Rect;
 use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};

@@ -1,7 +1,6 @@
 //! The text and the position of a glyph.
 
 use hayro_interpret::kurbo::{Affine, Rect, Vec2};
-use std::ops::Range;
 
 /// Distances in font sizes.
 pub const LETTER_HEIGHT: f64 = 0.5;
@@ -21,14 +20,6 @@ pub struct Glyph {
     pub right: f64,
     pub baseline: f64,
     pub font_size: f64,
-    /// In a table row with wrapped cells, the distance from `baseline` down to the row's last line.
-    pub row_depth: f64,
-    /// A ruled line, or the gap between two columns, separates it from the glyph before it.
-    pub starts_cell: bool,
-    /// If it starts a word, the space between the nearest ruled lines to its left and its right.
-    pub ruled_extent: Option<Range<f64>>,
-    /// How many glyphs were drawn before it.
-    pub draw_index: usize,
     /// Identifies the run of text that it belongs to, if the file's producer is known to write such runs.
     pub run_index: Option<usize>,
 }

@@ -1,9 +1,10 @@
 //! Images and drawings whose content is not read. Each leaves a marker in the text, since it may have text or a state.
 
 use super::glyphs::Glyph;
-use super::lines::Line;
+use super::labels::is_beside_text;
 use super::marks::SEGMENT_SAMPLES;
-use super::placement::{Mark, is_beside_text};
+use super::rows::Inset;
+use super::shading::{Fill, list_shaded_cells};
 use super::visibility::{PaintedAreas, is_colorless};
 use hayro_interpret::hayro_syntax::object::{Dict, Name};
 use hayro_interpret::kurbo::{BezPath, ParamCurve, PathEl, Point, Rect, Shape, segments};
@@ -45,29 +46,6 @@ const DRAWN_ANNOTATIONS: [&str; 7] = ["Ink", "Line", "PolyLine", "Polygon", "Cir
 /// The number of each symbol of a document, by its fingerprint.
 pub type SymbolNumbers = HashMap<u64, usize>;
 
-/// A graphic that is no part of a line of text.
-pub struct Figure {
-    bounds: Rect,
-    pub marker: &'static str,
-}
-
-impl Figure {
-    /// The index of the line that it precedes. It follows the nearest line above it, if possible one of its own column.
-    pub fn find_line_index(&self, lines: &[Line]) -> usize {
-        let candidates = lines.iter().enumerate().filter_map(|(index, line)| {
-            let (first, bounds) = (&line[0], line[0].convert_from_page_axes(self.bounds));
-            let is_in_column = first.left < bounds.x1 && line.iter().any(|glyph| glyph.right > bounds.x0);
-            (first.baseline > bounds.y1 - first.font_size / 2.0).then_some((
-                !is_in_column,
-                first.baseline - bounds.y1,
-                index,
-            ))
-        });
-        let nearest = candidates.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
-        nearest.map_or(0, |(.., index)| index + 1)
-    }
-}
-
 /// Of a group of graphics, the greatest counts.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
@@ -84,8 +62,6 @@ struct Graphic {
     kind: Kind,
     /// Graphics with equal values look equal.
     fingerprint: u64,
-    /// As `Mark::draw_index`.
-    draw_index: Option<usize>,
 }
 
 #[derive(Default)]
@@ -95,20 +71,13 @@ pub struct Graphics {
     large_drawings: Vec<Graphic>,
     large_images: Vec<Graphic>,
     /// The filled rectangles, some of which may form a chart.
-    bars: Vec<Rect>,
+    fills: Vec<Fill>,
     field_bounds: Vec<Rect>,
 }
 
 impl Graphics {
     /// `path` is in the page's units, and `areas` are those below it.
-    pub fn add_path(
-        &mut self,
-        path: &BezPath,
-        properties: &DrawProps,
-        mode: &DrawMode,
-        areas: &PaintedAreas,
-        draw_index: usize,
-    ) {
+    pub fn add_path(&mut self, path: &BezPath, properties: &DrawProps, mode: &DrawMode, areas: &PaintedAreas) {
         let bounds = areas.clip_bounds(path.bounding_box());
         let size = bounds.size();
         let kind = match path.subpaths().all(is_line_or_box) {
@@ -123,8 +92,12 @@ impl Graphics {
                 let is_bar = matches!(mode, DrawMode::Fill(_) | DrawMode::FillAndStroke(..))
                     && size.min_side() > MAX_LINE_THICKNESS
                     && path.subpaths().nth(1).is_none();
-                if is_bar && !is_colorless(properties) && self.bars.len() < MAX_GRAPHIC_COUNT {
-                    self.bars.push(bounds);
+                if is_bar && !is_colorless(properties) && self.fills.len() < MAX_GRAPHIC_COUNT {
+                    let color = match &properties.paint {
+                        Paint::Color(color) => Some(color.to_rgba().to_rgba8()),
+                        Paint::Pattern(_) => None,
+                    };
+                    self.fills.push(Fill { bounds, color });
                 }
                 return;
             }
@@ -142,11 +115,11 @@ impl Graphics {
             let offset = (point - bounds.origin()) / size.max_side();
             [offset.x, offset.y].map(|value| (value * GRID_SIZE + GRID_OFFSET) as i64).hash(&mut hasher);
         }
-        self.add_graphic(Graphic { bounds, kind, fingerprint: hasher.finish(), draw_index: Some(draw_index) });
+        self.add_graphic(Graphic { bounds, kind, fingerprint: hasher.finish() });
     }
 
     /// `bounds` are those of its visible part.
-    pub fn add_image(&mut self, image: &Image, bounds: Rect, draw_index: usize) {
+    pub fn add_image(&mut self, image: &Image, bounds: Rect) {
         let stream = match image {
             Image::Raster(raster) => raster.stream(),
             Image::Stencil(stencil) => stencil.stream(),
@@ -162,19 +135,14 @@ impl Graphics {
             (image.cache_key(), stream.raw_data()).hash(&mut hasher);
         }
         let kind = if stream.dict().contains_key("SMask") { Kind::MaskedImage } else { Kind::Image };
-        self.add_graphic(Graphic { bounds, kind, fingerprint: hasher.finish(), draw_index: Some(draw_index) });
+        self.add_graphic(Graphic { bounds, kind, fingerprint: hasher.finish() });
     }
 
     pub fn add_annotation(&mut self, bounds: Rect, annotation: &Dict) {
         match annotation.get::<Name>("Subtype").as_ref().map(Name::as_str) {
             Some("Widget") => self.field_bounds.push(bounds),
             Some(name) if DRAWN_ANNOTATIONS.contains(&name) => {
-                self.add_graphic(Graphic {
-                    bounds,
-                    kind: Kind::Drawing,
-                    fingerprint: bounds.cache_key() as u64,
-                    draw_index: None,
-                });
+                self.add_graphic(Graphic { bounds, kind: Kind::Drawing, fingerprint: bounds.cache_key() as u64 });
             }
             _ => {}
         }
@@ -195,7 +163,7 @@ impl Graphics {
         for graphics in [&mut self.small_groups, &mut self.large_drawings, &mut self.large_images] {
             graphics.retain(|graphic| !is_removed(graphic.bounds));
         }
-        self.bars.retain(|&bounds| !is_removed(bounds));
+        self.fills.retain(|fill| !is_removed(fill.bounds));
     }
 
     /// Removes the images that a glyph with one of `transcript_bounds` transcribes.
@@ -222,7 +190,7 @@ impl Graphics {
         let select_peers = |bars: &[Rect]| {
             Vec::from_iter(bars.iter().copied().filter(|bar| bars.iter().any(|other| are_peers(bar, other))))
         };
-        let mut bars = select_peers(&self.bars);
+        let mut bars = select_peers(&Vec::from_iter(self.fills.iter().map(|fill| fill.bounds)));
         bars.retain(|bar| !glyphs.iter().any(|glyph| !glyph.is_blank() && bar.contains(glyph.get_bounds().center())));
         select_peers(&bars)
     }
@@ -231,10 +199,10 @@ impl Graphics {
     pub fn list_unread(
         &self,
         glyphs: &[Glyph],
-        marks: &[Mark],
+        marks: &[Inset],
         page_area: f64,
         numbers: &mut SymbolNumbers,
-    ) -> (Vec<Mark>, Vec<Figure>) {
+    ) -> (Vec<Inset>, Vec<Inset>) {
         let (mut symbols, mut figures) = (Vec::new(), Vec::new());
         let is_read = |graphic: &&Graphic| {
             let mut read_bounds = marks.iter().map(|mark| &mark.bounds).chain(&self.field_bounds);
@@ -251,13 +219,13 @@ impl Graphics {
                 && !self.large_drawings.iter().any(|drawing| drawing.bounds.overlaps(bounds))
                 && is_beside_text(bounds, glyphs, MAX_SYMBOL_OFFSET)
         };
-        let has_text = has_readable_text(glyphs.iter());
+        let has_text = has_readable_text(glyphs.iter().map(|glyph| glyph.text.as_str()));
         let small_groups = self.small_groups.iter().filter(|graphic| !is_read(graphic));
         for graphic in small_groups.chain(&self.large_drawings).chain(&self.large_images) {
             if has_text && is_symbol(graphic) {
                 let next_number = numbers.len() + 1;
                 let text = format!("[Unread symbol {}]", numbers.entry(graphic.fingerprint).or_insert(next_number));
-                symbols.push(Mark { bounds: graphic.bounds, text, draw_index: graphic.draw_index });
+                symbols.push(Inset { bounds: graphic.bounds, text });
             } else if graphic.kind != Kind::Box && !is_ornament(graphic) {
                 // A background must not absorb the figures above it.
                 let is_background = graphic.bounds.area() >= MIN_BACKGROUND_AREA_FRACTION * page_area;
@@ -267,7 +235,7 @@ impl Graphics {
         figures.extend(
             self.list_chart_bars(glyphs)
                 .into_iter()
-                .map(|bounds| (false, Graphic { bounds, kind: Kind::Drawing, fingerprint: 0, draw_index: None })),
+                .map(|bounds| (false, Graphic { bounds, kind: Kind::Drawing, fingerprint: 0 })),
         );
         let mut groups = [Vec::new(), Vec::new()];
         for (is_background, graphic) in figures {
@@ -277,19 +245,25 @@ impl Graphics {
         let is_large = |graphic: &Graphic| {
             graphic.bounds.size().min_side() > MAX_LINE_THICKNESS && graphic.bounds.size().max_side() >= MIN_FIGURE_SIZE
         };
-        let build_figure = |Graphic { bounds, kind, .. }| Figure {
+        let build_figure = |Graphic { bounds, kind, .. }| Inset {
             bounds,
-            marker: if kind == Kind::Drawing { "[Unread drawing]" } else { "[Unread image]" },
+            text: if kind == Kind::Drawing { "[Unread drawing]" } else { "[Unread image]" }.into(),
         };
-        (symbols, groups.into_iter().flatten().filter(is_large).map(build_figure).collect())
+        let figures = Vec::from_iter(groups.into_iter().flatten().filter(is_large).map(build_figure));
+        if has_text {
+            let bounds = marks.iter().chain(&symbols).chain(&figures).map(|inset| inset.bounds);
+            let other_bounds = Vec::from_iter(bounds.chain(self.field_bounds.iter().copied()));
+            symbols.extend(list_shaded_cells(&self.fills, glyphs, &other_bounds));
+        }
+        (symbols, figures)
     }
 }
 
 /// The letters of a marker must not make a page without text, or with unknown characters, pass as readable.
-pub fn has_readable_text<'a>(glyphs: impl Iterator<Item = &'a Glyph>) -> bool {
+pub fn has_readable_text<'a>(texts: impl Iterator<Item = &'a str>) -> bool {
     let score_character =
         |character: char| i64::from(character.is_alphanumeric()) - i64::from(character == char::REPLACEMENT_CHARACTER);
-    glyphs.flat_map(|glyph| glyph.text.chars()).map(score_character).sum::<i64>() > 0
+    texts.flat_map(str::chars).map(score_character).sum::<i64>() > 0
 }
 
 /// Joins `graphic` with those of `groups` that are within `max_gap` of it.
@@ -299,7 +273,7 @@ fn merge_graphic(groups: &mut Vec<Graphic>, mut graphic: Graphic, max_gap: f64) 
         let mut hasher = DefaultHasher::new();
         (other.fingerprint, graphic.fingerprint).hash(&mut hasher);
         let (bounds, kind) = (graphic.bounds.union(other.bounds), graphic.kind.max(other.kind));
-        graphic = Graphic { bounds, kind, fingerprint: hasher.finish(), draw_index: other.draw_index };
+        graphic = Graphic { bounds, kind, fingerprint: hasher.finish() };
     }
     groups.push(graphic);
 }

@@ -1,7 +1,8 @@
 //! Check boxes, radio buttons, check marks and crosses that are drawn as paths beside text.
 
 use super::glyphs::Glyph;
-use super::placement::{MAX_VERTICAL_OFFSET, Mark, find_stacked_label, is_beside_text};
+use super::labels::{MAX_VERTICAL_OFFSET, has_stacked_label, is_beside_text};
+use super::rows::Inset;
 use hayro_interpret::hayro_syntax::object::{Dict, Name};
 use hayro_interpret::kurbo::{Affine, BezPath, ParamCurve, PathSeg, Point, Rect, Shape as _, Vec2, segments};
 use hayro_interpret::{DrawMode, Paint};
@@ -51,8 +52,6 @@ struct Shape {
     path: BezPath,
     is_filled: bool,
     lightness: f64,
-    /// As `Mark::draw_index`.
-    draw_index: Option<usize>,
 }
 
 #[derive(Default)]
@@ -65,7 +64,7 @@ pub struct SmallShapes {
 
 impl SmallShapes {
     /// `path` is in the page's units, and a stroke extends `half_width` beyond it.
-    pub fn add_path(&mut self, path: &BezPath, paint: &Paint, mode: &DrawMode, half_width: f64, draw_index: usize) {
+    pub fn add_path(&mut self, path: &BezPath, paint: &Paint, mode: &DrawMode, half_width: f64) {
         let [red, green, blue, alpha] = match paint {
             Paint::Color(color) => color.to_rgba().to_rgba8().map(|value| f64::from(value) / 255.0),
             _ => [0.5, 0.5, 0.5, 1.0],
@@ -73,18 +72,18 @@ impl SmallShapes {
         if alpha > 0.0 {
             let lightness = 1.0 - alpha * (1.0 - (red + green + blue) / 3.0);
             let bounds = path.bounding_box().inflate(half_width, half_width);
-            self.add_shape(bounds, path, !matches!(mode, DrawMode::Stroke(_)), lightness, Some(draw_index));
+            self.add_shape(bounds, path, !matches!(mode, DrawMode::Stroke(_)), lightness);
         }
     }
 
     pub fn add_unknown_shape(&mut self, bounds: Rect) {
-        self.add_shape(bounds, &BezPath::new(), true, 0.0, None);
+        self.add_shape(bounds, &BezPath::new(), true, 0.0);
     }
 
-    fn add_shape(&mut self, bounds: Rect, path: &BezPath, is_filled: bool, lightness: f64, draw_index: Option<usize>) {
+    fn add_shape(&mut self, bounds: Rect, path: &BezPath, is_filled: bool, lightness: f64) {
         if SHAPE_SIZES.contains(&bounds.size().max_side()) && self.shapes.len() <= MAX_SHAPE_COUNT {
             let path = if path.elements().len() > MAX_ELEMENT_COUNT { BezPath::new() } else { path.clone() };
-            self.shapes.push(Shape { bounds, path, is_filled, lightness, draw_index });
+            self.shapes.push(Shape { bounds, path, is_filled, lightness });
         }
     }
 
@@ -103,7 +102,7 @@ impl SmallShapes {
     }
 
     /// The marks that have a label among `glyphs`, and cover none of them.
-    pub fn list_marks(&self, glyphs: &[Glyph]) -> Vec<Mark> {
+    pub fn list_marks(&self, glyphs: &[Glyph]) -> Vec<Inset> {
         let Some(middle_glyph) = glyphs.get(glyphs.len() / 2).filter(|_| self.shapes.len() <= MAX_SHAPE_COUNT) else {
             return Vec::new();
         };
@@ -113,9 +112,8 @@ impl SmallShapes {
         join_diagonals(&mut shapes);
         let all_bounds = Vec::from_iter(shapes.iter().map(|(shape, _)| shape.bounds));
         let (mut marks, mut uncertain_marks) = (Vec::new(), Vec::new());
-        let has_label = |bounds| {
-            is_beside_text(bounds, glyphs, MAX_VERTICAL_OFFSET) || find_stacked_label(bounds, glyphs).is_some()
-        };
+        let has_label =
+            |bounds| is_beside_text(bounds, glyphs, MAX_VERTICAL_OFFSET) || has_stacked_label(bounds, glyphs);
         // The largest shape of a group is its box.
         while let Some((first, kind)) = select_next_shape(&shapes) {
             let (bounds, size) = (first.bounds, first.bounds.size().max_side());
@@ -136,7 +134,7 @@ impl SmallShapes {
                 (shape.bounds.width() >= MIN_CONCENTRIC_SIZE * size && shape.lightness < MAX_DOT_LIGHTNESS)
                     .then_some(if is_round { "●" } else { "■" })
             });
-            let build_mark = |symbol: &str| Mark { bounds, text: symbol.into(), draw_index: first.draw_index };
+            let build_mark = |symbol: &str| Inset { bounds, text: symbol.into() };
             match select_symbol(&parts, size) {
                 _ if is_field => {}
                 Some(symbol) if touches_other_shape => uncertain_marks.push(build_mark(symbol)),

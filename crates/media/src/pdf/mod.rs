@@ -1,34 +1,39 @@
-//! The text of a PDF. Lines keep the order in which they are drawn, which is the reading order also of several columns.
+//! The text of a PDF. `collector` finds what a page shows, and `layout` writes each text at its position.
 
 mod annotations;
 mod bidi;
 mod clusters;
 mod collector;
+mod columns;
 mod formulas;
 mod glyphs;
 mod graphics;
+mod grid;
+mod headings;
 mod integrity;
-mod late_cells;
-mod late_text;
+mod labels;
 mod layout;
-mod lines;
 mod marks;
-mod placement;
+mod phrases;
+mod rows;
 mod rules;
+mod shading;
 mod spacing;
 mod visibility;
-mod wrapped_rows;
+mod words;
 
 use collector::{GlyphCollector, VisibleContent};
 use glyphs::Glyph;
 use graphics::{SymbolNumbers, has_readable_text};
 use hayro_interpret::hayro_syntax::content::TypedIter;
-use hayro_interpret::hayro_syntax::object::{Dict, Name};
+use hayro_interpret::hayro_syntax::object::Dict;
 use hayro_interpret::hayro_syntax::page::{Page, Resources};
 use hayro_interpret::hayro_syntax::{LoadPdfError, Pdf};
 use hayro_interpret::kurbo::{Affine, Rect};
 use hayro_interpret::{Context, InterpreterCache, InterpreterSettings, InterpreterWarning, RectExt, interpret};
 use integrity::{Damage, IntegrityChecker};
+use layout::{ProducerStyle, write_page};
+use rows::Inset;
 use spacing::SpacingStyle;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -84,8 +89,10 @@ pub fn extract_pdf_text(file: Vec<u8>, max_text_bytes: usize) -> Result<String, 
         cache: InterpreterCache::new(),
         checker: IntegrityChecker::default(),
         form_resources: catalog.get::<Dict>("AcroForm").and_then(|form| form.get("DR")).map(Resources::new),
-        names_typed_characters: TYPED_CHARACTER_PRODUCERS.iter().any(|name| producer.contains(name)),
-        spacing_style: SpacingStyle::from_producer(&producer),
+        style: ProducerStyle {
+            names_typed_characters: TYPED_CHARACTER_PRODUCERS.iter().any(|name| producer.contains(name)),
+            spacing_style: SpacingStyle::from_producer(&producer),
+        },
         symbol_numbers: SymbolNumbers::new(),
     };
     let (mut text, mut text_page_count, mut has_unreadable_page) = (String::new(), 0, false);
@@ -119,8 +126,7 @@ struct PageReader<'a> {
     checker: IntegrityChecker,
     /// Of the fields whose appearance has none.
     form_resources: Option<Resources<'a>>,
-    names_typed_characters: bool,
-    spacing_style: SpacingStyle,
+    style: ProducerStyle,
     symbol_numbers: SymbolNumbers,
 }
 
@@ -129,17 +135,14 @@ impl<'a> PageReader<'a> {
         integrity::check_page_streams(page.raw())?;
         let crop_box = page.intersected_crop_box().to_kurbo();
         let page_bounds = if crop_box.is_zero_area() { page.media_box().to_kurbo() } else { crop_box };
-        let annotations = annotations::list_annotations(page.raw())?;
-        let VisibleContent { glyphs, mut figures, mut notes } = self
+        let mut annotations = annotations::list_annotations(page.raw())?;
+        annotations.retain(|(_, annotation)| !self.is_on_hidden_layer(page, annotation));
+        let VisibleContent { glyphs, mut overlay, mut notes } = self
             .read_content(page, page.page_stream().unwrap_or_default(), page.resources(), Some(page_bounds))?
             .into_visible_content(&annotations, Some(&mut self.symbol_numbers));
-        let is_link = |annotation: &Dict| annotation.get::<Name>("Subtype").is_some_and(|name| name.as_str() == "Link");
-        let annotation_bounds =
-            Vec::from_iter(annotations.iter().filter(|(_, each)| !is_link(each)).map(|&(bounds, _)| bounds));
-        let (mut lines, has_space_glyphs) = lines::group_lines(glyphs.clone(), self.spacing_style, &annotation_bounds);
         let read_area = |area: Rect| {
             let is_inside = |glyph: &&Glyph| area.contains(glyph.get_bounds().center());
-            lines::write_words(&Vec::from_iter(glyphs.iter().filter(is_inside).cloned()), false)
+            words::write_words(&Vec::from_iter(glyphs.iter().filter(is_inside).cloned()), false)
         };
         for (bounds, annotation) in annotations {
             if !bounds.overlaps(page_bounds) {
@@ -150,14 +153,24 @@ impl<'a> PageReader<'a> {
                 Some(text) => text,
                 None => self.read_appearance(page, &annotation)?,
             };
-            lines::insert_annotation(&mut lines, bounds, text);
+            overlay.insets.extend((!text.is_empty()).then_some(Inset { bounds, text }));
         }
-        if !has_readable_text(lines.iter().flatten()) {
-            figures.clear();
+        let inset_texts = overlay.insets.iter().map(|inset| inset.text.as_str());
+        if !has_readable_text(glyphs.iter().map(|glyph| glyph.text.as_str()).chain(inset_texts)) {
+            overlay.figures.clear();
             notes.clear();
         }
-        notes.push(layout::write_lines(lines, &figures, has_space_glyphs, self.names_typed_characters));
+        notes.push(write_page(glyphs, overlay, self.style));
         Ok(notes.join("\n"))
+    }
+
+    /// The interpreter keeps the states of the layers to itself, so it is asked to draw a bar on that of `annotation`.
+    fn is_on_hidden_layer(&mut self, page: &Page<'a>, annotation: &Dict<'a>) -> bool {
+        let resources = Resources { properties: annotation.clone(), ..Resources::new(Dict::default()) };
+        annotation.contains_key("OC")
+            && self
+                .read_content(page, b"/OC /OC BDC 0 0 9 1 re f EMC", &resources, None)
+                .is_ok_and(|drawn| !drawn.has_bars())
     }
 
     /// Empty if `annotation` has none.
@@ -171,8 +184,8 @@ impl<'a> PageReader<'a> {
         };
         let glyphs =
             read_glyphs(page.resources()).or_else(|damage| read_glyphs(form_resources.as_ref().ok_or(damage)?))?;
-        let (lines, has_space_glyphs) = lines::group_lines(glyphs, self.spacing_style, &[]);
-        Ok(layout::write_lines(lines, &[], has_space_glyphs, self.names_typed_characters))
+        let text = write_page(glyphs, Default::default(), self.style);
+        Ok(Vec::from_iter(text.lines().map(|line| Vec::from_iter(line.split_whitespace()).join(" "))).join("\n"))
     }
 
     fn read_content(
@@ -191,7 +204,7 @@ impl<'a> PageReader<'a> {
         let mut context =
             Context::new(Affine::IDENTITY, page.media_box().to_kurbo(), &self.cache, page.xref(), settings);
         let mut collector = GlyphCollector::new(bounds);
-        let content = spacing::mark_spaced_text(content, self.spacing_style);
+        let content = spacing::mark_spaced_text(content, self.style.spacing_style);
         interpret(TypedIter::new(&content), resources, &mut context, &mut collector);
         match has_unreadable_font.load(Relaxed) {
             true => Err(Damage::Font),

@@ -2,8 +2,7 @@
 
 use super::bidi::has_right_to_left_text;
 use super::glyphs::Glyph;
-use super::lines::{KERNING_RANGE, MAX_BASELINE_SHIFT, measure_gap};
-use hayro_interpret::kurbo::{BezPath, PathSeg, Point, Rect, Shape};
+use hayro_interpret::kurbo::{BezPath, PathSeg, Rect, Shape};
 use hayro_interpret::{DrawMode, Paint};
 use std::ops::RangeInclusive;
 
@@ -15,8 +14,6 @@ const MAX_RULE_SLANT: f64 = 0.1;
 /// A page with more is a drawing, and has none.
 const MAX_RULE_COUNT: usize = 8192;
 /// Distances in font sizes.
-const MAX_UNDERLINE_DEPTH: f64 = 0.25;
-const LETTER_MIDDLE: f64 = 0.25;
 const STRIKE_HEIGHTS: RangeInclusive<f64> = 0.15..=0.45;
 /// That of a wavy line.
 const MAX_STRIKE_HEIGHT: f64 = 0.35;
@@ -108,34 +105,7 @@ impl Rules {
         }
     }
 
-    /// Sets `Glyph::starts_cell` and `Glyph::ruled_extent`.
-    pub fn mark_separated_glyphs(&self, glyphs: &mut [Glyph]) {
-        if self.bounds.len() > MAX_RULE_COUNT {
-            return;
-        }
-        for index in 0..glyphs.len() {
-            let (previous, glyph) = (glyphs[..index].last(), &glyphs[index]);
-            let gap = previous.map(|previous| measure_gap(previous, glyph));
-            if gap.is_some_and(|gap| KERNING_RANGE.contains(&gap.x) && gap.y.abs() <= MAX_BASELINE_SHIFT) {
-                continue;
-            }
-            let center = Point::new(glyph.left.midpoint(glyph.right), glyph.baseline + LETTER_MIDDLE * glyph.font_size);
-            // The nearest rules to the left, to the right and above.
-            let (mut left, mut right, mut top) = (f64::MIN, f64::MAX, f64::MAX);
-            for rule in self.bounds.iter().map(|rule| glyph.convert_from_page_axes(*rule)) {
-                if rule.height() > rule.width() && (rule.y0..=rule.y1).contains(&center.y) {
-                    (left, right) =
-                        if rule.x1 < center.x { (left.max(rule.x1), right) } else { (left, right.min(rule.x0)) };
-                } else if rule.width() > rule.height() && (rule.x0..=rule.x1).contains(&center.x) && rule.y0 > center.y
-                {
-                    top = top.min(rule.y0);
-                }
-            }
-            glyphs[index].starts_cell = previous.is_some_and(|previous| {
-                (previous.left..center.x).contains(&left)
-                    || top < previous.baseline - MAX_UNDERLINE_DEPTH * previous.font_size
-            });
-            glyphs[index].ruled_extent = (left > f64::MIN && right < f64::MAX).then_some(left..right);
-        }
+    pub fn into_bounds(self) -> Vec<Rect> {
+        if self.bounds.len() > MAX_RULE_COUNT { Vec::new() } else { self.bounds }
     }
 }

@@ -3,7 +3,7 @@
 //! Positions cannot tell `120` with spaced digits from the list `1 2 0`, and the interpreter reports only positions.
 
 use super::glyphs::Glyph;
-use super::lines::{KERNING_RANGE, measure_gap};
+use super::words::{KERNING_RANGE, measure_gap};
 use hayro_interpret::hayro_syntax::content::UntypedIter;
 use hayro_interpret::hayro_syntax::object::Object;
 use std::ops::RangeInclusive;

@@ -1,13 +1,8 @@
-//! Groups glyphs into lines, and writes the text of a part of a line.
+//! Writes the text of glyphs on one line, with its spaces, exponents and indexes.
 
-use super::bidi::{has_right_to_left_text, restore_logical_order};
+use super::bidi::restore_logical_order;
 use super::glyphs::Glyph;
-use super::late_cells::join_late_cells;
-use super::late_text::merge_lines;
-use super::layout::has_space_glyphs;
-use super::spacing::SpacingStyle;
-use super::wrapped_rows::join_wrapped_rows;
-use hayro_interpret::kurbo::{Affine, Rect, Vec2};
+use hayro_interpret::kurbo::Vec2;
 use std::ops::RangeInclusive;
 use unicode_normalization::char::is_combining_mark;
 
@@ -31,94 +26,17 @@ const MAX_MARK_OVERHANG: f64 = 0.1;
 
 const EXPONENT_OPERATORS: [char; 9] = ['+', '-', '−', '/', '*', '×', '·', '⋅', '='];
 
-/// At least one glyph. All have the same `direction`.
-pub type Line = Vec<Glyph>;
-
 /// From the end of `previous` to the start of `next`, in the font size of `previous`.
 pub fn measure_gap(previous: &Glyph, next: &Glyph) -> Vec2 {
     Vec2::new(next.left - previous.right, next.baseline - previous.baseline) / previous.font_size
 }
 
-/// From the last baseline of the line or table row of `previous` to that of `next`, in the font size of `previous`.
-pub fn measure_line_spacing(previous: &Glyph, next: &Glyph) -> f64 {
-    (previous.baseline - previous.row_depth - next.baseline).abs() / previous.font_size
-}
-
-/// Also returns `has_space_glyphs`, which joined cells would hide.
-pub fn group_lines(glyphs: Vec<Glyph>, spacing_style: SpacingStyle, annotation_bounds: &[Rect]) -> (Vec<Line>, bool) {
-    let (mut lines, mut previous) = (Vec::<Line>::new(), None::<Glyph>);
-    for glyph in glyphs {
-        let continuation = previous.replace(glyph.clone()).zip(lines.last_mut()).and_then(|(previous, line)| {
-            let mut next = glyph.clone();
-            next.rotate_axes(previous.direction);
-            // This straightens text that follows a curve.
-            let last = line.last()?;
-            let (x_shift, y_shift) = (last.right - previous.right, last.baseline - previous.baseline);
-            let (left, right, baseline) = (next.left + x_shift, next.right + x_shift, next.baseline + y_shift);
-            let next = Glyph { direction: last.direction, left, right, baseline, ..next };
-            let is_in_line = measure_gap(last, &next).y.abs() <= MAX_BASELINE_SHIFT && glyph.is_parallel_to(&previous);
-            is_in_line.then_some((line, next))
-        });
-        match continuation {
-            Some((line, next)) => line.push(next),
-            None => lines.push(vec![glyph]),
-        }
-    }
-    lines.retain(|line| !line.iter().all(Glyph::is_blank));
-    let has_space_glyphs = spacing_style == SpacingStyle::TextObjects || has_space_glyphs(&lines);
-    let mut lines =
-        merge_lines(join_wrapped_rows(join_late_cells(lines, has_space_glyphs), has_space_glyphs, annotation_bounds));
-    // Programs draw such a line from either end, or word by word.
-    for line in lines.iter_mut().filter(|line| line.iter().any(|glyph| has_right_to_left_text(&glyph.text))) {
-        sort_glyphs(line);
-    }
-    (lines, has_space_glyphs)
-}
-
 /// Sorts from left to right, and joins combining marks to their letters.
-pub fn sort_glyphs(line: &mut Line) {
+pub fn sort_glyphs(line: &mut Vec<Glyph>) {
     let is_mark = |glyph: &Glyph| glyph.text.starts_with(is_combining_mark);
     let get_position = |glyph: &Glyph| glyph.left + f64::from(is_mark(glyph)) * MAX_MARK_OVERHANG * glyph.font_size;
     line.sort_by(|left, right| get_position(left).total_cmp(&get_position(right)));
     line.dedup_by(|glyph, letter| is_mark(glyph).then(|| letter.text += &glyph.text).is_some());
-}
-
-/// Puts `text` into the nearest line that passes through `bounds`, or else after the nearest line above.
-pub fn insert_annotation(lines: &mut Vec<Line>, bounds: Rect, text: String) {
-    if text.is_empty() {
-        return;
-    }
-    let rotate_bounds = |Vec2 { x, y }| Affine::new([x, -y, y, x, 0.0, 0.0]).transform_rect_bbox(bounds);
-    let candidates = lines.iter().enumerate().filter_map(|(index, line)| {
-        let (first, bounds) = (&line[0], rotate_bounds(line[0].direction));
-        let x_distance = (first.left - bounds.x1).max(bounds.x0 - line[line.len() - 1].right).max(0.0);
-        let y_distance = (first.baseline - first.row_depth - bounds.y1).max(0.0);
-        let is_below = first.baseline + first.font_size / 2.0 < bounds.y0;
-        (!is_below).then_some((y_distance > 0.0, x_distance + y_distance + (bounds.y1 - first.baseline).abs(), index))
-    });
-    let nearest = candidates.min_by(|left, right| left.0.cmp(&right.0).then(left.1.total_cmp(&right.1)));
-    let build_glyph = |direction, baseline: Option<f64>, font_size: f64| {
-        let Rect { x0: left, x1: right, y0, y1 } = rotate_bounds(direction);
-        let baseline = baseline.unwrap_or((y1 - font_size).max(y0));
-        let text = format!(" {text} ");
-        Glyph { text, is_actual_text: true, direction, left, right, baseline, font_size, ..Glyph::default() }
-    };
-    let Some((is_above, _, index)) = nearest else {
-        return lines.insert(0, vec![build_glyph(Vec2::new(1.0, 0.0), None, bounds.height().max(1.0))]);
-    };
-    let Glyph { direction, baseline, font_size, row_depth, .. } = lines[index][0];
-    let glyph = build_glyph(direction, (!is_above).then_some(baseline), font_size);
-    if is_above {
-        return lines.insert(index + 1, vec![glyph]);
-    }
-    let line = &mut lines[index];
-    let is_word_start = |index: usize| {
-        index == 0
-            || line[index - 1].is_blank()
-            || !KERNING_RANGE.contains(&measure_gap(&line[index - 1], &line[index]).x)
-    };
-    let next_index = (0..line.len()).find(|&index| line[index].left > glyph.left && is_word_start(index));
-    line.insert(next_index.unwrap_or(line.len()), Glyph { row_depth, ..glyph });
 }
 
 /// The words of `glyphs` in logical order, with single spaces between them.
