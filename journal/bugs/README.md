@@ -252,6 +252,9 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 - [Brackets, accents, vertical text and UTF-16LE values of PDFs were garbled](pdf-scripts-and-encodings-garbled.md)
 - [The PDF reader changed exponents and fractions, and read invisible text](pdf-changes-values-and-adds-hidden-text.md)
 - [Values in a PDF left their sentence, label or column](pdf-values-leave-labels.md)
+- [A PDF's shaded cells and the levels of its lists were not read](pdf-layout-not-read.md)
+- [A comment on a hidden layer of a PDF was read](pdf-comment-on-hidden-layer.md)
+- [A failed download was read as a PDF, and a reload dropped a file without a word](failed-download-read-as-pdf.md)
 - [The PDF reader joined words of one character](pdf-joins-single-characters.md)
 - [The PDF reader dropped letters and whole runs](pdf-drops-overlapping-text.md)
 - [Texts of a history were replaced, dropped or fused](history-text-lost-or-fused.md)
@@ -602,8 +605,6 @@ Each file says how one bug showed, its cause, the fix and its test. Its second p
 
 ## Open, and not grouped
 
-- [A comment on a hidden layer of a PDF is read](pdf-comment-on-hidden-layer.md)
-- [A PDF's shaded cells and the levels of its lists are not read](pdf-layout-not-read.md)
 - [A loss during the load of a longer context does not bring back the former one](moved-answers-confirm-context.md)
 - [`drain` waits for long answers while a change of model is pending](drain-awaits-answers-during-model-set.md)
 - [Scripted fault cases fail outside CI](scripted-cases-fail.md)

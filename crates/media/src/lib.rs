@@ -12,7 +12,7 @@ mod tiling;
 mod worker;
 
 pub use decoder::PIXEL_VERSION;
-pub use document::normalize_text;
+pub use document::{describe_false_pdf, normalize_text};
 pub use tiling::TilePlan;
 pub use worker::{MEDIA_WORKER_COMMAND, MediaWorker, enable_media_workers, run_media_worker};
 

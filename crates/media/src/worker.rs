@@ -43,6 +43,7 @@ enum Task {
     MeasureImage,
     RenderTiles(TilePlan),
     ExtractText { max_text_bytes: usize },
+    ExtractPdfText { max_text_bytes: usize },
 }
 
 impl Task {
@@ -73,8 +74,11 @@ impl MediaWorker<'_> {
         self.run_task(Task::RenderTiles(plan.clone()))
     }
 
-    pub fn extract_text(self, max_text_bytes: usize) -> Result<String, MediaError> {
-        let output = self.run_task(Task::ExtractText { max_text_bytes })?;
+    /// Unless `requires_pdf`, the file may also be UTF-8 text.
+    pub fn extract_text(self, max_text_bytes: usize, requires_pdf: bool) -> Result<String, MediaError> {
+        let task =
+            if requires_pdf { Task::ExtractPdfText { max_text_bytes } } else { Task::ExtractText { max_text_bytes } };
+        let output = self.run_task(task)?;
         String::from_utf8(output).map_err(|error| MediaError::WorkerUnavailable(error.to_string()))
     }
 
@@ -166,7 +170,8 @@ fn perform_task(task: Task, mut base64_file: Vec<u8>) -> Result<Vec<u8>, String>
     match task {
         Task::MeasureImage => postcard::to_stdvec(&decode_image(file)?.size).map_err(|error| error.to_string()),
         Task::RenderTiles(plan) => Ok(plan.render_tiles(decode_image(file)?)),
-        Task::ExtractText { max_text_bytes } => extract_text(file, max_text_bytes).map(String::into_bytes),
+        Task::ExtractText { max_text_bytes } => extract_text(file, max_text_bytes, false).map(String::into_bytes),
+        Task::ExtractPdfText { max_text_bytes } => extract_text(file, max_text_bytes, true).map(String::into_bytes),
     }
 }
 

@@ -63,6 +63,36 @@ testPage("a question waits for its file, and is not sent if the file is refused"
   assert.deepEqual([await getComposer(page).inputValue(), requests], ["Summarize it", []]);
 });
 
+testPage("leaving asks first while a file is read, and the file is named until the draft is sent", async (page) => {
+  const isLeavingPrevented = () => page.evaluate(() => !dispatchEvent(new Event("beforeunload", { cancelable: true })));
+  await page.goto(SCRIPTED_CHAT_URL);
+  await holdDocuments(page);
+  await attachFiles(page, [PDF_FILE]);
+  await page.getByText("Reading report.pdf").waitFor();
+  assert.equal(await isLeavingPrevented(), true);
+  for (let count = 0; count < 2; count++) {
+    await page.reload();
+    await page.getByText("“report.pdf” is not attached").waitFor();
+  }
+  assert.equal(await isLeavingPrevented(), false);
+  await completeTurn(page, "Hello");
+  await page.goto(SCRIPTED_CHAT_URL);
+  await attachFiles(page, [{ name: "a.txt", mimeType: "text/plain", buffer: Buffer.from("Oak") }]);
+  await waitForAttachment(page, "a.txt");
+  await page.reload();
+  await waitForAttachment(page, "a.txt");
+  assert.equal(await page.locator(".editor-problem").textContent(), "");
+});
+
+testPage("an empty file, a web page or other text that is named as a PDF is refused", async (page) => {
+  await page.goto(SCRIPTED_CHAT_URL);
+  for (const [content, reason] of [["", "is empty"], ["<!DOCTYPE html><h1>Not found</h1>", "is a web page"], ["Access denied", "is not a PDF"]]) {
+    await attachFiles(page, [{ ...PDF_FILE, buffer: Buffer.from(content) }]);
+    await page.getByText(`“report.pdf” cannot be read. The file ${reason}`).waitFor();
+    assert.equal(await page.locator(".attachments li").count(), 0);
+  }
+});
+
 testPage("a PDF above the node's limit is refused with the largest file size", async (page) => {
   await page.goto(SCRIPTED_CHAT_URL);
   (await holdDocuments(page, { message: "the request body is larger than 20000000 bytes", code: "body_too_large", retryable: false }))();

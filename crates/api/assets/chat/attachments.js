@@ -88,7 +88,7 @@ async function hasSupportedSignature(file) {
  * @returns {Promise<string>}
  */
 async function fetchPdfText(file) {
-  const input = [{ role: "user", content: [{ type: "input_file", file_data: await readDataUrl(file) }] }];
+  const input = [{ role: "user", content: [{ type: "input_file", filename: file.name, file_data: await readDataUrl(file) }] }];
   try {
     return (await fetchJson("/chat/document", { input }, AbortSignal.timeout(PDF_TIMEOUT_MILLISECONDS))).text;
   } catch (error) {

@@ -8,6 +8,9 @@ import { getSelectedModelId } from "./model.js";
 
 /** @import {Draft} from "./conversation.js" */
 
+/** With a draft id, the `sessionStorage` key of the names of the files that this tab is reading or has failed to read. */
+const UNREAD_KEY_PREFIX = "unreadFiles:";
+
 /** @type {Map<string, Editor>} By draft id, those that are reading a file or submitting. */
 const busyEditors = new Map();
 
@@ -42,7 +45,10 @@ class Editor {
   /** @type {Promise<unknown>} Of `#unreadFiles`. */
   #pendingFiles = Promise.resolve();
   #refusedFileCount = 0;
+  /** @type {File[]} Those that `#problem` names. A reload fails the running reads before it leaves the page. */
+  #refusedFiles = [];
   #isDiscarded = false;
+  #preventLeaving = (/** @type {Event} */ event) => event.preventDefault();
 
   /**
    * @param {string} draftId
@@ -72,6 +78,9 @@ class Editor {
       event.preventDefault();
       this.#submitDraft();
     };
+    /** @type {string[]} */
+    const lostNames = JSON.parse(sessionStorage.getItem(UNREAD_KEY_PREFIX + draftId) ?? "[]");
+    this.#problem.textContent = lostNames.map((name) => `“${name}” is not attached, since it could not be read before the page was left.`).join(" ");
   }
 
   /**
@@ -104,6 +113,8 @@ class Editor {
     this.#isDiscarded = true;
     busyEditors.delete(this.#draftId);
     deleteDraft(this.#draftId);
+    [this.#unreadFiles, this.#refusedFiles] = [[], []];
+    this.#recordUnreadFiles();
   }
 
   /**
@@ -136,9 +147,10 @@ class Editor {
    * @returns {Promise<void>}
    */
   async attachFiles(files) {
-    if (this.#unreadFiles.length === 0) this.#problem.textContent = "";
+    if (this.#unreadFiles.length === 0) [this.#problem.textContent, this.#refusedFiles] = ["", []];
     this.#unreadFiles.push(...files);
     this.#updateBusyState();
+    this.#recordUnreadFiles();
     this.#renderAttachments();
     await (this.#pendingFiles = this.#pendingFiles.then(() => this.#readFiles(files)));
   }
@@ -153,10 +165,12 @@ class Editor {
     if (this.#isDiscarded) return;
     const problems = results.flatMap((result) => (result.status === "rejected" ? result.reason.message : []));
     this.#refusedFileCount += problems.length;
+    this.#refusedFiles.push(...files.filter((_, index) => results[index].status === "rejected"));
     this.#problem.textContent = [this.#problem.textContent, ...problems].filter(Boolean).join(" ");
     const attachments = results.flatMap((result) => (result.status === "fulfilled" ? result.value : []));
     this.#changeDraft({ attachments: [...this.#draft.attachments, ...attachments] });
     this.#updateBusyState();
+    this.#recordUnreadFiles();
     if (!document.activeElement?.matches("textarea, dialog *")) this.field.focus();
   }
 
@@ -169,6 +183,21 @@ class Editor {
     const hasUnseenProblem = this.#problem.textContent && !this.element.isConnected;
     if (this.field.readOnly || this.#unreadFiles.length > 0 || hasUnseenProblem) busyEditors.set(this.#draftId, this);
     else busyEditors.delete(this.#draftId);
+  }
+
+  /**
+   * The browser asks before it leaves a file unread. The record outlasts a reload, until the user attaches a file or sends the draft.
+   * @returns {void}
+   */
+  #recordUnreadFiles() {
+    const files = [...this.#refusedFiles, ...this.#unreadFiles];
+    try {
+      if (files.length === 0) sessionStorage.removeItem(UNREAD_KEY_PREFIX + this.#draftId);
+      else sessionStorage.setItem(UNREAD_KEY_PREFIX + this.#draftId, JSON.stringify(files.map(({ name }) => name)));
+    } catch {
+      // With a full storage, only the browser's question before leaving remains.
+    }
+    (this.#unreadFiles.length > 0 ? addEventListener : removeEventListener)("beforeunload", this.#preventLeaving);
   }
 
   /** @returns {boolean} */
@@ -187,6 +216,8 @@ class Editor {
     const isComplete = !this.#isDiscarded && this.#refusedFileCount === refusedFileCount && !this.isEmpty();
     if (isComplete && (await this.#handleSubmit(draft))) {
       deleteDraft(this.#draftId, true);
+      this.#refusedFiles = [];
+      this.#recordUnreadFiles();
       this.field.value = this.#problem.textContent = "";
       this.#changeDraft({ content: "", attachments: this.#draft.attachments.filter((each) => !draft.attachments.includes(each)) });
     }

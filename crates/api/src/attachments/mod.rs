@@ -79,9 +79,9 @@ impl AttachmentList {
                     }
                     result.map(|(size, file)| build_text_part(images.add_image(file, size, &vision, is_low_detail)))
                 }
-                (Content::Document { file, header }, _) => {
+                (Content::Document { file, header, claim }, _) => {
                     async {
-                        let text = reader.extract_text(&file?, max_text_bytes).await?;
+                        let text = reader.extract_text(&file?, claim, max_text_bytes).await?;
                         Ok(build_text_part(parts::format_document(&header, &text)))
                     }
                     .await

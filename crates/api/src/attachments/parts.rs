@@ -1,6 +1,6 @@
 //! Finds the content parts of all chat protocols that hold an image or a document.
 
-use super::reader::{EncodedFile, FileError};
+use super::reader::{EncodedFile, FileError, PdfClaim};
 use crate::error::ApiError;
 use crate::protocols::replace_lone_surrogates;
 use axum::body::Bytes;
@@ -63,7 +63,7 @@ pub(super) struct Attachment {
 
 pub(super) enum Content {
     Image { file: Result<EncodedFile, FileError>, is_low_detail: bool, oversize_mode: Option<String> },
-    Document { file: Result<EncodedFile, FileError>, header: String },
+    Document { file: Result<EncodedFile, FileError>, header: String, claim: PdfClaim },
     Text(String),
 }
 
@@ -160,7 +160,11 @@ impl Search<'_> {
             vec![self.read_image(part, type_name)]
         } else if DOCUMENT_TYPES.contains(&type_name) {
             self.read_document(part, type_name).unwrap_or_else(|reason| {
-                vec![Content::Document { file: Err(FileError::Refused(reason.into())), header: String::new() }]
+                vec![Content::Document {
+                    file: Err(FileError::Refused(reason.into())),
+                    header: String::new(),
+                    claim: PdfClaim::None,
+                }]
             })
         } else {
             Vec::new()
@@ -191,7 +195,9 @@ impl Search<'_> {
                 (file, media_type) if media_type.starts_with("image") && !media_type.contains("svg") => {
                     Content::Image { file: Ok(file), is_low_detail: false, oversize_mode: None }
                 }
-                (file, _) => Content::Document { file: Ok(file), header },
+                (file, media_type) => {
+                    Content::Document { file: Ok(file), header, claim: find_pdf_claim(part, &source, &media_type) }
+                }
             }]);
         }
         if let Some(text) = source.get_text("data").or(source.get_text("content")) {
@@ -221,6 +227,18 @@ impl Search<'_> {
             media_type => media_type.unwrap_or_default(),
         };
         Ok((EncodedFile::new(self.body.slice_ref(data.as_bytes())), media_type.into()))
+    }
+}
+
+/// `url_media_type` is that of the data URL in `source`.
+fn find_pdf_claim(part: &RawObject, source: &RawObject, url_media_type: &str) -> PdfClaim {
+    let [(_, name), _] = list_header_attributes(part, source);
+    if name.is_some_and(|name| name.trim_end().to_lowercase().ends_with(".pdf")) {
+        PdfClaim::FileName
+    } else if source.get_text("media_type").as_deref().unwrap_or(url_media_type).contains("/pdf") {
+        PdfClaim::MediaType
+    } else {
+        PdfClaim::None
     }
 }
 

@@ -7,7 +7,7 @@ use crate::fair_cache::FairCache;
 use axum::body::Bytes;
 use axum::http::StatusCode;
 use layerpool_grammar::lend_worker_memory;
-use layerpool_media::{MediaError, MediaWorker, TilePlan};
+use layerpool_media::{MediaError, MediaWorker, TilePlan, describe_false_pdf};
 use layerpool_types::{CacheScope, ContentHash, GridSize, MAX_OPEN_TILE_COUNT};
 use parking_lot::Mutex;
 use std::sync::Arc;
@@ -25,6 +25,15 @@ const TEXT_ENTRY_BYTES: usize = 1024;
 pub(super) struct EncodedFile {
     json: Bytes,
     pub hash: ContentHash,
+}
+
+/// What says that a document is a PDF.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum PdfClaim {
+    None,
+    /// Clients also send plain text with that type, since OpenAI accepts no other.
+    MediaType,
+    FileName,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -162,23 +171,33 @@ pub(super) struct ScopedReader<'a> {
 
 impl ScopedReader<'_> {
     pub async fn measure_image(&self, file: &EncodedFile) -> Result<GridSize, FileError> {
-        self.read_file(file, 0, &self.reader.sizes, |worker| worker.measure_image()).await
+        self.read_file(file, (0, false), &self.reader.sizes, |worker| worker.measure_image()).await
     }
 
-    pub async fn extract_text(&self, file: &EncodedFile, max_text_bytes: usize) -> Result<Arc<str>, FileError> {
-        let run_task = move |worker: MediaWorker| worker.extract_text(max_text_bytes).map(Arc::from);
-        self.read_file(file, max_text_bytes, &self.reader.texts, run_task).await
+    pub async fn extract_text(
+        &self,
+        file: &EncodedFile,
+        claim: PdfClaim,
+        max_text_bytes: usize,
+    ) -> Result<Arc<str>, FileError> {
+        let requires_pdf = claim == PdfClaim::FileName;
+        let run_task = move |worker: MediaWorker| worker.extract_text(max_text_bytes, requires_pdf).map(Arc::from);
+        let text: Arc<str> = self.read_file(file, (max_text_bytes, requires_pdf), &self.reader.texts, run_task).await?;
+        match describe_false_pdf(text.as_bytes()) {
+            Some(reason) if claim == PdfClaim::MediaType => Err(FileError::Refused(reason.into())),
+            _ => Ok(text),
+        }
     }
 
-    /// Dropping the future ends the worker.
+    /// Dropping the future ends the worker. `task_options` are those of `run_task`, and a part of the cache key.
     async fn read_file<T: Clone + Send + 'static>(
         &self,
         file: &EncodedFile,
-        max_text_bytes: usize,
+        task_options: (usize, bool),
         cache: &RecentValues<T>,
         run_task: impl Fn(MediaWorker) -> Result<T, MediaError> + Send + 'static,
     ) -> Result<T, FileError> {
-        let (key, file) = (ContentHash::hash_value(&(self.scope, file.hash, max_text_bytes)), file.clone());
+        let (key, file) = (ContentHash::hash_value(&(self.scope, file.hash, task_options)), file.clone());
         if let Some(value) = cache.find_value(key) {
             return Ok(value);
         }
