@@ -34,6 +34,7 @@ mod state;
 mod storage;
 mod table;
 mod view;
+pub mod worker;
 
 pub use access::{AccessView, Link};
 pub use added_models::{AddedModel, AddedModelView};

@@ -36,7 +36,7 @@ pub use layerpool_grammar::GrammarCompiler;
 pub use layerpool_kernels::Isa;
 pub use layerpool_types::MAX_LOGIT_ROWS;
 pub use pool::{ComputePool, DEFAULT_SPIN_DURATION, MAX_THREAD_COUNT, TaskCounter};
-pub use profile::{MAX_CONCURRENT_LOAD_COUNT, build_profile, count_share_bytes, list_workspace_rows};
+pub use profile::{MAX_CONCURRENT_LOAD_COUNT, build_profile, list_workspace_rows};
 pub use reference::{Reference, load_all_shards};
 pub use sampler::Sampler;
 pub use shard::{LoadedShard, load_shard};

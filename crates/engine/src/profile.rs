@@ -203,12 +203,6 @@ fn add_attention_costs(
     ShardProfile { attention_operations: attention_operations as u64, selection, ..profile }
 }
 
-/// The memory that `load_shard` allocates for `share` of the shard `key`.
-pub fn count_share_bytes(header: &ModelHeader, key: ShardKey, share: Share) -> Result<u64, EngineError> {
-    Ok(profile_weights(header, &ShardLayout::new(header, key, share)?).resident_bytes)
-}
-
-/// `layout` is that of the whole shard.
 pub(crate) fn profile_weights(header: &ModelHeader, layout: &ShardLayout) -> ShardProfile {
     let mut profile = ShardProfile {
         disk_bytes: header.count_shard_bytes(layout.key),

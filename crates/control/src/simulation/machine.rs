@@ -174,6 +174,7 @@ impl Machine {
             availability: self.availability,
             resume_count: self.resume_count,
             is_terminating: self.is_terminating,
+            drafter_outcome: self.process.as_ref().and_then(|process| process.worker.drafter_outcome.clone()),
             holdings: self.shards.clone().into_iter().collect(),
             ..NodeFacts::default()
         })
@@ -181,7 +182,7 @@ impl Machine {
 
     pub fn start_process(&mut self, now: Duration, is_new_cluster: bool, random: &mut impl Rng) {
         self.disks.extend(is_new_cluster.then(|| DurableState::create_cluster(self.id)));
-        self.is_terminating = false;
+        (self.process, self.is_terminating) = (None, false);
         let start_id = (now.as_millis() as u64) << 12 | random.random_range(0..1 << 12);
         let link = AccessLink { uplink: Some(self.link), downlink: Some(self.link), ..AccessLink::default() };
         let member =
@@ -190,7 +191,7 @@ impl Machine {
         let durable = self.disks.last().cloned().unwrap_or_default();
         let mut control = ControlNode::new(self.id, durable, is_new_cluster, random.random());
         control.set_members(swim.build_member_map().into());
-        let (worker, view) = Default::default();
+        let (worker, view) = (Worker::new(self.id), Arc::default());
         self.process = Some(Process {
             start_id,
             start_time: now,

@@ -1,6 +1,6 @@
 //! A seeded, deterministic simulation of whole clusters.
 //!
-//! It runs the shipped gossip core, control node and planner. The network, disks, clocks and workers are models.
+//! It runs the shipped gossip core, control node, planner and worker. The network, disks, clocks and stages are models.
 //! `scenarios` has the tests, and the other modules are their harness.
 //! `LAYERPOOL_SEEDS=FIRST..END` selects the seeds of the randomized tests.
 
@@ -12,6 +12,7 @@ mod queries;
 mod scenarios;
 pub mod seeds;
 mod selections;
+mod stage_links;
 #[cfg(test)]
 mod steps;
 mod streams;

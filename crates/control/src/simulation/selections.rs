@@ -52,9 +52,12 @@ impl World {
         (selection.clone(), Request::ChangeSelection(SelectionChange::Select { selection, replaced, is_provisional }))
     }
 
-    /// Selects model 0 with `model` as its draft model.
+    /// Selects model 0 with `model`, whose files machine 0 has, as its draft model.
     #[cfg(test)]
     pub fn select_draft(&mut self, model: layerpool_types::DraftModel) {
+        let shards = layerpool_planner::list_weight_shards(&model.profile).chain([layerpool_types::ShardKey::Metadata]);
+        self.machines[0].shards.insert(model.hash, shards.collect());
+        self.publish_facts(0);
         let request = self.start_draft_command(super::build_workload(0), model);
         self.run_request(0, request).unwrap();
     }

@@ -1,141 +1,234 @@
-//! A model of a node's worker: it fetches, reserves memory for, loads and links each chain of its confirmed view.
+//! Drives a process's `WorkerCore` against models of its disk, its memory ledger and its stages.
 
-use super::{build_workload, world::World};
-use crate::{ChainView, coordinator::list_hops, view::is_chain_for};
-use layerpool_planner::{compute_node_bytes, get_usable_bytes};
+use super::{build_workload, stage_links::StageLinks, world::World};
+use crate::{
+    ControlView,
+    worker::{Assignment, AttemptId, Conditions, Effect, Event, TaskId, WorkerCore},
+};
+use layerpool_membership::MemberState;
+use layerpool_planner::{compute_node_bytes, get_usable_bytes, sum_shard_disk_bytes};
 use layerpool_types::{
-    Availability, Chain, ChainId, ChainPhase, ChainReport, ChainUsage, ContentHash, HopFault, NodeId, ShardKey,
-    StreamSummary, WorkerReport,
+    Chain, ChainId, ChainPhase, ChainReport, ContentHash, DrafterOutcome, ModelProfile, NodeId, ShardKey, WorkerReport,
 };
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub const LOAD_TIME: Duration = Duration::from_millis(300);
-/// How long a chain link stays silent before its stage gives it up. A closed link is noticed at once.
-pub const SILENCE_TIMEOUT: Duration = Duration::from_millis(4500);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Activity {
-    Fetching,
-    Loading { end_time: Duration },
-    Loaded,
+    Idle,
+    /// One shard arrives in each tick from `next_tick` on.
+    Fetching {
+        next_tick: u32,
+    },
+    Reserving {
+        budget_bytes: u64,
+    },
+    Loading {
+        start_time: Duration,
+        end_time: Duration,
+        loaded_count: usize,
+    },
+    Running,
 }
 
-#[derive(Clone)]
-struct Task {
-    chain: Arc<Chain>,
+struct Attempt {
+    assignment: Arc<Assignment>,
+    profile: Arc<ModelProfile>,
     activity: Activity,
-    /// When the whole chain was last linked, and when this node's own hops last worked.
-    linked_time: Option<Duration>,
-    hop_time: Option<Duration>,
-    /// When the last request ends, once the chain drains.
-    idle_time: Option<Duration>,
-    streams: Option<StreamSummary>,
-    /// The chain of a replaced model has drained since this task began, and has had no stream.
-    is_empty_standby: bool,
+    is_charged: bool,
+    phase: Option<ChainPhase>,
+    links: StageLinks,
+    sent_report: Option<ChainReport>,
 }
 
-#[derive(Default)]
 pub struct Worker {
-    tasks: BTreeMap<ChainId, Task>,
+    core: WorkerCore,
+    attempts: BTreeMap<AttemptId, Attempt>,
+    /// The inputs that `core` has.
+    view: Arc<ControlView>,
+    conditions: Conditions,
     pub report: WorkerReport,
+    pub drafter_outcome: Option<(ContentHash, DrafterOutcome)>,
 }
 
 impl Worker {
-    pub fn is_loaded(&self, id: &ChainId) -> bool {
-        self.tasks.get(id).is_some_and(|task| task.activity == Activity::Loaded)
+    pub fn new(node: NodeId) -> Self {
+        let (attempts, view, conditions, report) = Default::default();
+        Self { core: WorkerCore::new(node, conditions), attempts, view, conditions, report, drafter_outcome: None }
+    }
+
+    /// `None` unless the stages of the chain `id` run.
+    pub(super) fn find_links(&self, id: ChainId) -> Option<&StageLinks> {
+        let mut running = self.attempts.values().filter(|attempt| attempt.activity == Activity::Running);
+        running.find(|attempt| attempt.assignment.id == TaskId::Chain(id)).map(|attempt| &attempt.links)
+    }
+
+    /// The memory of the charged attempts and of `candidate`. Chains of one model share their weights.
+    fn count_charged_bytes(&self, node: NodeId, candidate: Option<AttemptId>) -> u64 {
+        let mut models = BTreeMap::<ContentHash, (&ModelProfile, Vec<&Chain>)>::new();
+        for (_, attempt) in self.attempts.iter().filter(|(id, attempt)| attempt.is_charged || Some(**id) == candidate) {
+            let chain = &*attempt.assignment.chain;
+            models.entry(chain.model).or_insert((&attempt.profile, Vec::new())).1.push(chain);
+        }
+        models.values().map(|(profile, chains)| compute_node_bytes(profile, chains, node)).sum()
     }
 }
 
 impl World {
     /// Advances the worker of a running process by one tick, and returns its report.
     pub fn advance_worker(&mut self, index: usize) -> WorkerReport {
-        let (id, mut report) = (self.machines[index].id, WorkerReport::new());
-        let view = self.get_process(index).view.clone();
-        let is_own = |chain: &&ChainView| view.is_confirmed && chain.chain.stages.iter().any(|stage| stage.node == id);
-        let own_chains: Vec<&ChainView> = view.chains.iter().chain(view.list_added_chains()).filter(is_own).collect();
-        self.get_process(index).worker.tasks.retain(|id, _| own_chains.iter().any(|chain| chain.id == *id));
-        // The workers of a node's chains race for its memory. Here the newest wins, which is the worst order.
-        for chain in own_chains.into_iter().rev() {
-            let built_workload = build_workload(chain.chain.model.0[0]);
-            let workload = view.find_workload(chain.chain.model).map_or(&built_workload, |workload| workload);
-            let fits = |world: &World, chains: &[&Chain]| {
-                compute_node_bytes(&workload.profile, chains, id)
-                    <= get_usable_bytes(world.machines[index].budget_bytes)
-            };
-            let (linked_time, hop_time, idle_time, streams) = Default::default();
-            let task = Task {
-                chain: chain.chain.clone(),
-                activity: Activity::Fetching,
-                linked_time,
-                hop_time,
-                idle_time,
-                streams,
-                is_empty_standby: chain.predecessor.is_some()
-                    && view.chains.contains(chain)
-                    && view.workload.as_ref().is_some_and(|served| !is_chain_for(&chain.chain, served)),
-            };
-            let mut activity = self.get_process(index).worker.tasks.entry(chain.id).or_insert(task).activity;
-            let last_report = &self.get_process(index).worker.report;
-            let is_default = view.chains.iter().any(|other| other.id == chain.id);
-            let is_preempted = is_default
-                && view.chains.iter().any(|other| chain.phase.is_preempted_by(other.phase, last_report.get(&other.id)));
-            if is_preempted {
-                activity = Activity::Fetching;
+        let process = self.get_process(index);
+        let view = process.view.clone();
+        if !Arc::ptr_eq(&std::mem::replace(&mut process.worker.view, view.clone()), &view) {
+            process.worker.core.set_view(&view);
+        }
+        let mut has_input = true;
+        while std::mem::take(&mut has_input) {
+            self.update_conditions(index);
+            let now = self.now;
+            for (id, effect) in self.get_worker(index).core.advance_time(now) {
+                has_input = true;
+                self.apply_worker_effect(index, id, effect);
             }
-            let is_paused = self.machines[index].availability == Availability::Paused;
-            let state = match activity {
-                _ if is_paused || activity == Activity::Fetching && !fits(self, &[&chain.chain]) => {
-                    activity = Activity::Fetching;
-                    ChainReport::Refused { reason: "paused or over budget".into() }
+            // The attempts race for the node's memory. Here the newest wins, which is the worst order.
+            for id in Vec::from_iter(self.get_worker(index).attempts.keys().rev().copied()) {
+                for event in self.advance_attempt(index, id) {
+                    has_input |= !matches!(event, Event::DrafterChecked { .. });
+                    self.get_worker(index).core.handle_event(id, event);
                 }
-                Activity::Fetching => self.fetch_stage_shards(index, &chain.chain).unwrap_or_else(|| {
-                    let tasks = self.machines[index].process.iter().flat_map(|process| process.worker.tasks.values());
-                    let resident = tasks.filter(|task| task.activity != Activity::Fetching).map(|task| &*task.chain);
-                    if is_preempted || !fits(self, &resident.chain([&*chain.chain]).collect::<Vec<_>>()) {
-                        return ChainReport::WaitingForMemory;
-                    }
-                    activity = Activity::Loading { end_time: self.now + self.load_time };
-                    ChainReport::Loading { done_bytes: 0, total_bytes: 1 }
-                }),
-                Activity::Loading { end_time } if self.now < end_time => {
-                    ChainReport::Loading { done_bytes: 0, total_bytes: 1 }
-                }
-                Activity::Loading { .. } | Activity::Loaded => {
-                    activity = Activity::Loaded;
-                    self.checker.record_load(chain.id, id);
-                    self.get_process(index).worker.tasks.entry(chain.id).and_modify(|task| task.activity = activity);
-                    self.advance_link(index, chain).expect("the chain is loaded")
-                }
-            };
-            self.get_process(index).worker.tasks.entry(chain.id).and_modify(|task| task.activity = activity);
-            report.insert(chain.id, state);
+            }
         }
         if let Some(workload) = view.workload.as_ref().filter(|_| self.has_backups) {
             self.fetch_shard(index, workload.model, view.backup_shards.iter().copied());
         }
+        let worker = self.get_worker(index);
+        let (report, outcome) = (worker.core.build_report(), worker.core.build_drafter_outcome());
+        if std::mem::replace(&mut worker.drafter_outcome, outcome) != worker.drafter_outcome {
+            self.publish_facts(index);
+        }
         report
     }
 
-    /// Returns `None` once the machine has all shards of its stages.
-    fn fetch_stage_shards(&mut self, index: usize, chain: &Chain) -> Option<ChainReport> {
-        let id = self.machines[index].id;
-        let stages = chain.stages.iter().filter(|stage| stage.node == id);
-        let missing_count =
-            self.fetch_shard(index, chain.model, stages.flat_map(|stage| stage.list_shards(chain.get_layer_count())));
-        match missing_count {
-            0 => None,
-            _ if self.machines[index].is_disk_full => Some(ChainReport::Refused { reason: "the disk is full".into() }),
-            _ => Some(ChainReport::Fetching { done_bytes: 0, total_bytes: missing_count as u64 }),
+    fn get_worker(&mut self, index: usize) -> &mut Worker {
+        &mut self.get_process(index).worker
+    }
+
+    fn get_attempt(&mut self, index: usize, id: AttemptId) -> &mut Attempt {
+        self.get_worker(index).attempts.get_mut(&id).expect("the attempt is between `Fetch` and `Stop`")
+    }
+
+    fn update_conditions(&mut self, index: usize) {
+        let machine = &self.machines[index];
+        let (node, availability, budget_bytes) = (machine.id, machine.availability, machine.budget_bytes);
+        let worker = self.get_worker(index);
+        let charged_bytes = worker.count_charged_bytes(node, None);
+        let conditions = Conditions { availability, budget_bytes, charged_bytes, is_stalled: false };
+        if std::mem::replace(&mut worker.conditions, conditions) != conditions {
+            worker.core.set_conditions(conditions);
         }
     }
 
-    /// Copies one of `keys` from a reachable holder, and returns how many were missing before.
-    fn fetch_shard(&mut self, index: usize, model: ContentHash, keys: impl Iterator<Item = ShardKey>) -> usize {
-        let has_shard =
-            |holder: usize, key| self.machines[holder].shards.get(&model).is_some_and(|keys| keys.contains(&key));
-        let missing: Vec<ShardKey> = keys.filter(|key| !has_shard(index, *key)).collect();
+    fn apply_worker_effect(&mut self, index: usize, id: AttemptId, effect: Effect) {
+        let (start_time, end_time) = (self.now, self.now + self.load_time);
+        match effect {
+            Effect::Fetch { assignment, .. } => {
+                let profile =
+                    assignment.profile.clone().unwrap_or_else(|| build_workload(assignment.chain.model.0[0]).profile);
+                let links = StageLinks::new(&self.get_worker(index).view, assignment.id);
+                let activity = Activity::Fetching { next_tick: 0 };
+                let attempt =
+                    Attempt { assignment, profile, activity, is_charged: false, phase: None, links, sent_report: None };
+                self.get_worker(index).attempts.insert(id, attempt);
+            }
+            Effect::CheckPaths => {
+                let assignment = self.get_attempt(index, id).assignment.clone();
+                let problem = self.is_fetch_blocked(index, &assignment).then(|| "it cannot fetch shards".into());
+                self.get_worker(index).core.handle_event(id, Event::PathsChecked { problem });
+            }
+            Effect::Reserve { budget_bytes } => {
+                self.get_attempt(index, id).activity = Activity::Reserving { budget_bytes }
+            }
+            Effect::Load => {
+                self.get_attempt(index, id).activity = Activity::Loading { start_time, end_time, loaded_count: 0 };
+            }
+            Effect::Start => {
+                self.get_attempt(index, id).activity = Activity::Running;
+                if let TaskId::Chain(chain_id) = self.get_attempt(index, id).assignment.id {
+                    self.checker.record_load(chain_id, self.machines[index].id);
+                }
+            }
+            Effect::SetPhase(phase) => self.get_attempt(index, id).phase = Some(phase),
+            Effect::Stop => {
+                let worker = self.get_worker(index);
+                if worker.attempts.remove(&id).expect("an attempt stops once").is_charged {
+                    worker.core.handle_event(id, Event::Released);
+                }
+            }
+        }
+    }
+
+    fn advance_attempt(&mut self, index: usize, id: AttemptId) -> Vec<Event> {
+        let (node, now, tick_count) = (self.machines[index].id, self.now, self.tick_count);
+        let attempt = self.get_attempt(index, id);
+        let (assignment, profile) = (attempt.assignment.clone(), attempt.profile.clone());
+        match &mut attempt.activity {
+            Activity::Fetching { next_tick } if *next_tick <= tick_count => {
+                *next_tick = tick_count + 1;
+                let missing = self.fetch_shard(index, assignment.chain.model, assignment.shards.iter().copied());
+                if missing.is_empty() {
+                    self.get_attempt(index, id).activity = Activity::Idle;
+                    return vec![Event::Fetched { profile }];
+                } else if self.machines[index].is_disk_full {
+                    return vec![Event::Failed { reason: "the disk is full".into(), is_corrupt_shard: false }];
+                }
+                let total_bytes = sum_shard_disk_bytes(&profile, assignment.shards.iter().copied());
+                vec![Event::FetchProgress {
+                    done_bytes: total_bytes - sum_shard_disk_bytes(&profile, missing),
+                    total_bytes,
+                }]
+            }
+            Activity::Idle | Activity::Fetching { .. } => Vec::new(),
+            &mut Activity::Reserving { budget_bytes } => {
+                let total_bytes = self.get_worker(index).count_charged_bytes(node, Some(id));
+                let missing_bytes = total_bytes.saturating_sub(get_usable_bytes(budget_bytes));
+                let attempt = self.get_attempt(index, id);
+                (attempt.activity, attempt.is_charged) = (Activity::Idle, missing_bytes == 0);
+                vec![if attempt.is_charged { Event::Reserved } else { Event::Denied { missing_bytes } }]
+            }
+            Activity::Loading { start_time, end_time, loaded_count } => {
+                let shard_count = assignment.shards.len() as u32;
+                let is_loaded = |count: u32| now >= *start_time + (*end_time - *start_time) * count / shard_count;
+                let keys = assignment.shards.iter().zip(1..).skip(*loaded_count).filter(|(_, count)| is_loaded(*count));
+                let events = Vec::from_iter(keys.map(|(&key, _)| Event::ShardLoaded(key)));
+                *loaded_count += events.len();
+                events
+            }
+            Activity::Running => {
+                let (mut links, phase) = (attempt.links, attempt.phase);
+                let view = self.get_worker(index).view.clone();
+                let TaskId::Chain(chain_id) = assignment.id else {
+                    return vec![Event::DrafterChecked { has_link: self.has_drafter_link(node, &view) }];
+                };
+                // An unconfirmed view may lack the chain, whose stages then run on.
+                let Some((_, chain)) = view.iter_chains().find(|(_, chain)| chain.id == chain_id) else {
+                    return Vec::new();
+                };
+                let report = self.advance_links(index, (chain, phase), &mut links);
+                let attempt = self.get_attempt(index, id);
+                attempt.links = links;
+                let is_new = attempt.sent_report.replace(report.clone()).as_ref() != Some(&report);
+                Vec::from_iter(is_new.then_some(Event::StagesChanged(report)))
+            }
+        }
+    }
+
+    /// Copies one of `keys` from a reachable holder, and returns those that were missing before.
+    fn fetch_shard(&mut self, index: usize, model: ContentHash, keys: impl Iterator<Item = ShardKey>) -> Vec<ShardKey> {
+        let missing = Vec::from_iter(keys.filter(|key| !self.has_shard(index, model, *key)));
         let has_source = |key: &&ShardKey| {
-            (0..self.machines.len()).any(|holder| has_shard(holder, **key) && self.can_connect(index, holder))
+            (0..self.machines.len())
+                .any(|holder| self.has_shard(holder, model, **key) && self.can_connect(index, holder))
         };
         let is_due = !(self.machines[index].is_disk_full || self.machines[index].is_fetch_stalled)
             && self.tick_count.is_multiple_of(self.ticks_per_shard);
@@ -144,75 +237,24 @@ impl World {
             self.transfer_count += 1;
             self.publish_facts(index);
         }
-        missing.len()
+        missing
     }
 
-    /// Returns `None` unless this machine has loaded `chain`.
-    fn advance_link(&mut self, index: usize, chain: &ChainView) -> Option<ChainReport> {
-        let (id, now) = (self.machines[index].id, self.now);
-        let is_loaded =
-            |node: NodeId| self.find_process(node).is_some_and(|process| process.worker.is_loaded(&chain.id));
-        let hops = list_hops(&chain.chain);
-        let down_hops: Vec<_> =
-            hops.filter(|&(from, to)| !is_loaded(to) || !self.can_nodes_connect(from, to)).collect();
-        let own_down_hop = down_hops.iter().find(|(from, _)| *from == id).map(|&(_, next)| (next, !is_loaded(next)));
-        let hop_fault = own_down_hop.and_then(|(next, _)| match self.find_process(next) {
-            None => Some((next, HopFault::Closed)),
-            Some(_) => (!self.can_nodes_connect(id, next)).then_some((next, HopFault::Silent)),
-        });
-        let unstable_hop = self.unstable_hop.map(|(from, to)| (self.machines[from].id, self.machines[to].id));
-        let unstable_hop =
-            unstable_hop.filter(|hop| layerpool_planner::list_hops(&chain.chain.stages).any(|own| own == *hop));
-        let is_reset = unstable_hop.is_some() && now.as_millis() % 2000 < 400;
-        let reset_fault = unstable_hop
-            .filter(|(from, _)| *from == id && down_hops.is_empty())
-            .map(|(_, next)| (next, if is_reset { HopFault::Silent } else { HopFault::Unstable }));
-        let (request_time, speed_percent) = (self.request_time, self.machines[index].speed_percent);
-        let is_ring_closed = !chain.chain.stages.iter().all(|stage| is_loaded(stage.node));
-        let first_node = chain.chain.stages[0].node;
-        let serving_count = self.checker.newest.statuses.iter_rows().filter(|(_, status)| status.is_serving()).count();
-        let is_default = self.checker.newest.chains.get_row(&chain.id).is_some();
-        let takes_requests = id == first_node && chain.phase == ChainPhase::Active && is_default;
-        let request_count = u32::from(takes_requests) * self.request_count / serving_count.max(1) as u32;
-        let running_count = request_count.min(chain.chain.slot_count);
-        let load = ChainUsage { running_count, queued_count: request_count - running_count, ..ChainUsage::default() };
-        let first_streams =
-            self.find_process(first_node).and_then(|process| process.worker.tasks.get(&chain.id)?.streams);
-        let task = self.machines[index]
-            .process
-            .as_mut()?
-            .worker
-            .tasks
-            .get_mut(&chain.id)
-            .filter(|task| task.activity == Activity::Loaded)?;
-        let track_time = |time: Option<Duration>, is_up: bool, is_closed: bool| {
-            if is_up { Some(now) } else { time.filter(|time| !is_closed && now < *time + SILENCE_TIMEOUT) }
+    fn has_shard(&self, index: usize, model: ContentHash, key: ShardKey) -> bool {
+        self.machines[index].shards.get(&model).is_some_and(|keys| keys.contains(&key))
+    }
+
+    /// Whether gossip lists live holders for the missing shard that has the fewest, and none is reachable.
+    fn is_fetch_blocked(&mut self, index: usize, assignment: &Assignment) -> bool {
+        let (members, model) = (self.get_process(index).swim.build_member_map(), assignment.chain.model);
+        let list_holders = |&key: &ShardKey| {
+            let live_members = members.iter().filter(|(_, member)| member.state != MemberState::Dead);
+            Vec::from_iter(
+                live_members.filter(|(_, member)| member.facts.can_send_shard(model, key)).map(|(id, _)| *id),
+            )
         };
-        task.linked_time = track_time(task.linked_time, down_hops.is_empty(), is_ring_closed);
-        task.hop_time =
-            track_time(task.hop_time, own_down_hop.is_none(), own_down_hop.is_some_and(|(_, is_closed)| is_closed));
-        let has_streams = self.streams.running.iter().any(|stream| stream.chain_id == chain.id);
-        task.is_empty_standby &= chain.phase == ChainPhase::Draining && !has_streams;
-        if chain.phase == ChainPhase::Draining && !task.is_empty_standby {
-            task.idle_time.get_or_insert(now + request_time);
-        }
-        let is_idle = chain.phase == ChainPhase::Draining && self.streams.idle_chain_ids.contains(&chain.id);
-        let has_requests = !task.is_empty_standby && !is_idle && task.idle_time.is_none_or(|time| now < time);
-        if id == first_node {
-            task.streams = Some(self.streams.summarize_chain(chain, !has_requests));
-        } else if down_hops.is_empty() {
-            task.streams = first_streams;
-        }
-        Some(ChainReport::Loaded {
-            is_linked: task.linked_time.is_some() && !is_reset,
-            hop_fault: hop_fault.filter(|_| task.hop_time.is_none()).or(reset_fault),
-            has_requests,
-            streams: task.streams,
-            load,
-            speed_percent: task
-                .streams
-                .is_some_and(|streams| streams.has_streams && speed_percent > 0)
-                .then_some(speed_percent),
-        })
+        let missing = assignment.shards.iter().filter(|key| !self.has_shard(index, model, **key));
+        let holders = missing.map(list_holders).min_by_key(Vec::len).unwrap_or_default();
+        !holders.is_empty() && holders.iter().all(|holder| !self.can_nodes_connect(self.machines[index].id, *holder))
     }
 }

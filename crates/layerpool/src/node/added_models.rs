@@ -38,15 +38,14 @@ pub struct AddedModels {
 
 impl AddedModels {
     /// `worker` and `router` are those of the default model.
-    pub fn start_service(worker: &Worker, router: &Router) -> Arc<Self> {
-        let worker = Arc::new(Worker { runs_added_models: true, ..worker.clone() });
+    pub fn start_service(worker: &Arc<Worker>, router: &Router) -> Arc<Self> {
+        let worker = worker.clone();
         let (table_sender, routing_table) = watch::channel(RoutingTable::default());
         tokio::spawn(publish_routes(worker.context.clone(), table_sender, |view| {
             let (chains, explanation) =
                 (view.list_added_chains().cloned().collect(), "see `layerpool model list`".into());
             Arc::new(ControlView { chains, explanation, leader: view.leader, ..ControlView::default() })
         }));
-        tokio::spawn(worker.clone().reconcile_chains());
         let router = router.with_table(routing_table.clone());
         let (descriptions, running_commands) = Default::default();
         let tokenizers = TokenizerCache::start_service(worker.clone());

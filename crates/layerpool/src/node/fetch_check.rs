@@ -2,14 +2,12 @@
 //! for a congested source.
 
 use super::{context::NodeContext, names::DisplayNames};
+use layerpool_control::worker::FETCH_CHECK_INTERVAL;
 use layerpool_membership::{HopError, MemberState};
 use layerpool_store::ShardExchange;
 use layerpool_types::{ContentHash, NodeId, ShardSet};
 use rand::seq::IndexedRandom;
-use std::time::Duration;
 
-/// A fetch that averages less than `MIN_PATH_BITS_PER_SECOND` for this long has its paths checked.
-pub const FETCH_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_CHECKED_HOLDER_COUNT: usize = 4;
 
 /// Checks the paths to the holders of the missing shard that has the fewest, and says why if all have failed.

@@ -18,9 +18,6 @@ pub struct MemoryLedger {
     charged_bytes: watch::Sender<u64>,
     /// The part of `charged_bytes` that chains have reserved for tokenizers and grammar workers.
     vocabulary_bytes: watch::Sender<u64>,
-    /// The part of `charged_bytes` whose holder frees it after a change of `revocations`.
-    revocable_bytes: watch::Sender<u64>,
-    revocations: watch::Sender<()>,
     shards: Mutex<HashMap<(ContentHash, ShardKey, Share), Weak<ResidentShard>>>,
     /// Held while the uncharged part of the budget is in temporary use.
     free_memory_lock: tokio::sync::Mutex<()>,
@@ -56,8 +53,6 @@ pub struct Reservation {
     /// Dropped first, so that no byte counts as both reserved and free.
     _vocabulary_charge: Charge,
     _charge: Charge,
-    /// Dropped last.
-    revocable_charge: Option<Charge>,
 }
 
 /// What this node's stages in one chain need beside their weights.
@@ -146,48 +141,15 @@ impl MemoryLedger {
         FreeMemoryGuard { free_bytes, shards, _guard }
     }
 
-    /// Charges `stage_bytes` and those of `parts` that are not resident, or nothing if that exceeds the budget.
-    /// Revokes the revocable reservation if that makes room.
+    /// Charges `stage_bytes` and those of `parts` that are not resident. The error is the excess over the budget.
     pub async fn try_reserve(
         &self,
         budget_bytes: u64,
         model: ContentHash,
         parts: &[ShardPart],
         stage_bytes: StageBytes,
-    ) -> Option<Reservation> {
-        let _guard = self.free_memory_lock.lock().await;
-        let charge_memory = || self.charge_memory(budget_bytes, model, parts, stage_bytes);
-        match charge_memory() {
-            Err(excess_bytes) if excess_bytes <= *self.revocable_bytes.borrow() => self.revocations.send_replace(()),
-            result => return result.ok(),
-        }
-        self.revocable_bytes.subscribe().wait_for(|&byte_count| byte_count == 0).await.ok()?;
-        charge_memory().ok()
-    }
-
-    /// Like `try_reserve`, for memory that yields to chains: drop the reservation when the receiver changes.
-    pub async fn try_reserve_revocable(
-        &self,
-        budget_bytes: u64,
-        model: ContentHash,
-        parts: &[ShardPart],
-        stage_bytes: StageBytes,
-    ) -> Option<(Reservation, watch::Receiver<()>)> {
-        let _guard = self.free_memory_lock.lock().await;
-        let mut reservation = self.charge_memory(budget_bytes, model, parts, stage_bytes).ok()?;
-        let weight_bytes: u64 = parts.iter().map(|part| part.resident_bytes).sum();
-        reservation.revocable_charge = Some(Charge::new(&self.revocable_bytes, weight_bytes + stage_bytes.total_bytes));
-        Some((reservation, self.revocations.subscribe()))
-    }
-
-    /// The error is the excess over the budget.
-    fn charge_memory(
-        &self,
-        budget_bytes: u64,
-        model: ContentHash,
-        parts: &[ShardPart],
-        stage_bytes: StageBytes,
     ) -> Result<Reservation, u64> {
+        let _guard = self.free_memory_lock.lock().await;
         let mut index = self.shards.lock();
         index.retain(|_, shard| shard.strong_count() > 0);
         let residents: Vec<_> = parts
@@ -209,7 +171,7 @@ impl MemoryLedger {
         let shards = residents.into_iter().map(|(part, shard)| shard.unwrap_or_else(|| create_shard(part))).collect();
         let _charge = Charge::new(&self.charged_bytes, stage_bytes.total_bytes);
         let _vocabulary_charge = Charge::new(&self.vocabulary_bytes, stage_bytes.vocabulary_bytes);
-        Ok(Reservation { shards, _vocabulary_charge, _charge, revocable_charge: None })
+        Ok(Reservation { shards, _vocabulary_charge, _charge })
     }
 }
 
@@ -244,27 +206,12 @@ mod tests {
                 .expect("no memory is lent")
         };
         let old = reserve_layers(0..3, 100).unwrap();
-        assert!(reserve_layers(1..4, 71).is_none(), "971 bytes exceed 97% of the budget");
+        assert_eq!(reserve_layers(1..4, 71).err(), Some(1), "971 bytes exceed 97% of the budget");
         let new = reserve_layers(1..4, 70).unwrap();
         drop(old);
         assert_eq!((*ledger.charged_bytes.borrow(), *ledger.vocabulary_bytes.borrow()), (670, 20));
         drop(new);
         assert_eq!((*ledger.charged_bytes.borrow(), *ledger.vocabulary_bytes.borrow()), (0, 0));
-    }
-
-    #[tokio::test]
-    async fn revocable_memory_is_revoked_only_if_that_makes_room() {
-        let ledger = MemoryLedger::default();
-        let build_bytes = |total_bytes| StageBytes { total_bytes, vocabulary_bytes: 0 };
-        let (revocable, revocations) = ledger.try_reserve_revocable(1000, MODEL, &[], build_bytes(300)).await.unwrap();
-        for (total_bytes, fits) in [(670, true), (971, false)] {
-            assert_eq!(ledger.try_reserve(1000, MODEL, &[], build_bytes(total_bytes)).await.is_some(), fits);
-            assert!(!revocations.has_changed().unwrap());
-        }
-        let mut reservation = std::pin::pin!(ledger.try_reserve(1000, MODEL, &[], build_bytes(671)));
-        assert!(futures::poll!(&mut reservation).is_pending() && revocations.has_changed().unwrap());
-        drop(revocable);
-        assert!(reservation.await.is_some());
     }
 
     #[tokio::test]
@@ -278,6 +225,6 @@ mod tests {
         let mut second = std::pin::pin!(reserve_bytes(670));
         assert!(futures::poll!(&mut second).is_pending());
         drop(guard);
-        assert!(second.await.is_some());
+        assert!(second.await.is_ok());
     }
 }

@@ -4,7 +4,6 @@ mod access;
 mod added_models;
 mod admin;
 mod backend;
-mod chain_worker;
 mod context;
 mod cpu_shortage;
 pub mod data_directory;
@@ -12,7 +11,6 @@ pub mod defaults;
 mod disk_budget;
 mod doctor;
 mod draft_status;
-mod draft_worker;
 mod fetch_check;
 mod key_usage;
 mod ledger;
@@ -176,7 +174,6 @@ impl Node {
         let page_cache = PageCache::start_service(context.clone(), pages, host.clone(), router.clone());
         let progress = LoadProgress::start_service(context.clone(), reports.subscribe());
         let worker = Arc::new(Worker {
-            runs_added_models: false,
             context: context.clone(),
             shards: shards.clone(),
             host: host.clone(),
@@ -186,8 +183,7 @@ impl Node {
             isa,
             load_thread_count: thread_count.min(MAX_CONCURRENT_LOAD_COUNT),
         });
-        tokio::spawn(worker.clone().reconcile_chains());
-        tokio::spawn(worker.clone().reconcile_drafter());
+        tokio::spawn(worker.clone().run_core());
         tokio::spawn(worker.clone().publish_load_state());
         if let Some(speed_monitor) = speed_monitor {
             tokio::spawn(speed_monitor.repeat_measurements(worker.clone()));

@@ -1,26 +1,28 @@
-//! Makes this node run exactly its part of the committed chains.
+//! Drives `WorkerCore`, which makes this node run exactly its part of the committed state.
+
+mod attempt;
+mod stages;
 
 use super::{
-    chain_worker::ChainWorker, context::NodeContext, ledger::MemoryLedger, models::ShardSupply, owner::Limits,
+    context::NodeContext, ledger::MemoryLedger, models::ShardSupply, owner::Limits, stall::wait_for_stall_state,
 };
-use layerpool_control::ControlView;
+use attempt::Attempt;
+use layerpool_control::{
+    ControlView,
+    worker::{Conditions, Effect, WorkerCore},
+};
 use layerpool_engine::Isa;
 use layerpool_pipeline::StageHost;
-use layerpool_types::{ChainId, ChainPhase, ChainReport, WorkerReport};
+use layerpool_types::{ChainPhase, ChainReport, WorkerReport};
 use std::{collections::BTreeMap, sync::Arc};
-use tokio::sync::watch;
+use tokio::{
+    sync::{mpsc, watch},
+    time::{Instant, sleep_until},
+};
 use tokio_util::task::AbortOnDropHandle;
 
-struct RunningChain {
-    phase: watch::Sender<ChainPhase>,
-    _task: AbortOnDropHandle<()>,
-}
-
-/// What the workers of all of this node's chains share.
-#[derive(Clone)]
+/// What this node's stages and its drafter share.
 pub struct Worker {
-    /// The default model's chains have a worker of their own. Both write to the same `reports`.
-    pub runs_added_models: bool,
     pub context: NodeContext,
     pub shards: Arc<ShardSupply>,
     pub host: Arc<StageHost>,
@@ -32,60 +34,62 @@ pub struct Worker {
 }
 
 impl Worker {
-    pub async fn reconcile_chains(self: Arc<Self>) {
-        let mut views = self.context.control.watch_view();
-        let mut running: BTreeMap<ChainId, RunningChain> = BTreeMap::new();
+    pub async fn run_core(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
+        let (mut views, mut limits) = (self.context.control.watch_view(), self.limits.clone());
+        let (mut charged_bytes, mut is_stalled) = (self.ledger.watch_charged_bytes(), false);
+        let read_conditions = |is_stalled| {
+            let Limits { availability, budget_bytes, .. } = *self.limits.borrow();
+            let charged_bytes = *self.ledger.watch_charged_bytes().borrow();
+            Conditions { availability, budget_bytes, charged_bytes, is_stalled }
+        };
+        let wait_for_stall_change = |is_stalled: bool| wait_for_stall_state(!is_stalled, || self.host.is_stalled());
+        let mut stall_change = std::pin::pin!(wait_for_stall_change(is_stalled));
+        let (event_sender, mut events) = mpsc::unbounded_channel();
+        let (mut core, start_time) = (WorkerCore::new(self.context.get_id(), read_conditions(false)), Instant::now());
+        let (mut attempts, mut published_outcome) = (BTreeMap::new(), None);
+        views.mark_changed();
         loop {
-            let view = views.borrow_and_update().clone();
-            self.shards.update_pins();
-            // The view of a removed node is unconfirmed, and has no chains.
-            if view.is_confirmed || view.is_removed {
-                let mut previous = std::mem::take(&mut running);
-                let chains = match self.runs_added_models {
-                    true => Vec::from_iter(self.context.list_own_added_chains(&view)),
-                    false => Vec::from_iter(self.context.list_own_chains(&view)),
-                };
-                for chain in chains {
-                    // New chains start before old ones stop, so that they can take over resident shards.
-                    let entry = previous.remove(&chain.id).unwrap_or_else(|| {
-                        let profile = view.find_workload(chain.chain.model).map(|workload| workload.profile.clone());
-                        let report = ChainReport::Fetching { done_bytes: 0, total_bytes: 0 };
-                        self.reports.send_modify(|reports| _ = reports.insert(chain.id, report));
-                        let (phase, phases) = watch::channel(chain.phase);
-                        let worker = ChainWorker::new(self.clone(), chain, profile, phases);
-                        RunningChain { phase, _task: AbortOnDropHandle::new(tokio::spawn(worker.run_chain())) }
-                    });
-                    entry.phase.send_if_modified(|phase| std::mem::replace(phase, chain.phase) != chain.phase);
-                    running.insert(chain.id, entry);
-                }
-                self.host
-                    .retain_leases(|id| view.chains.iter().chain(view.list_added_chains()).any(|chain| chain.id == id));
-                if !previous.is_empty() {
-                    self.reports.send_modify(|reports| reports.retain(|id, _| !previous.contains_key(id)));
-                }
-            }
-            if views.changed().await.is_err() {
-                return;
-            }
-        }
-    }
-
-    /// Whether a chain with a higher priority than the chain `id` waits for this node's memory.
-    pub fn is_preempted(&self, id: ChainId) -> bool {
-        let (view, reports) = (self.context.get_view(), self.reports.borrow());
-        let Some(chain) = view.chains.iter().find(|chain| chain.id == id) else { return false };
-        view.chains.iter().any(|other| chain.phase.is_preempted_by(other.phase, reports.get(&other.id)))
-    }
-
-    pub async fn wait_for_preemption(&self, id: ChainId) -> Result<(), watch::error::RecvError> {
-        let (mut views, mut reports) = (self.context.control.watch_view(), self.reports.subscribe());
-        while !self.is_preempted(id) {
+            let deadline = core.get_deadline();
             tokio::select! {
-                result = views.changed() => result?,
-                result = reports.changed() => result?,
+                result = views.changed() => {
+                    result?;
+                    let view = views.borrow_and_update().clone();
+                    self.shards.update_pins();
+                    core.set_view(&view);
+                    if view.is_confirmed || view.is_removed {
+                        self.host.retain_leases(|id| view.iter_chains().any(|(_, chain)| chain.id == id));
+                    }
+                }
+                result = limits.changed() => result.map(|()| core.set_conditions(read_conditions(is_stalled)))?,
+                result = charged_bytes.changed() => result.map(|()| core.set_conditions(read_conditions(is_stalled)))?,
+                () = &mut stall_change, if core.has_tasks() || is_stalled => {
+                    is_stalled = !is_stalled;
+                    stall_change.set(wait_for_stall_change(is_stalled));
+                    core.set_conditions(read_conditions(is_stalled));
+                }
+                Some((id, event)) = events.recv() => core.handle_event(id, event),
+                () = sleep_until(start_time + deadline.unwrap_or_default()), if deadline.is_some() => {}
+            }
+            for (id, effect) in core.advance_time(start_time.elapsed()) {
+                match effect {
+                    Effect::Fetch { assignment, inherits_shards } => {
+                        let (effects, receiver) = mpsc::unbounded_channel();
+                        let attempt =
+                            Attempt::new(self.clone(), (id, event_sender.clone()), assignment, inherits_shards);
+                        attempts
+                            .insert(id, (effects, AbortOnDropHandle::new(tokio::spawn(attempt.run_effects(receiver)))));
+                    }
+                    Effect::Stop => _ = attempts.remove(&id),
+                    // The attempt may have failed meanwhile.
+                    effect => _ = attempts[&id].0.send(effect),
+                }
+            }
+            let (report, outcome) = (core.build_report(), core.build_drafter_outcome());
+            self.reports.send_if_modified(|current| std::mem::replace(current, report) != *current);
+            if std::mem::replace(&mut published_outcome, outcome.clone()) != outcome {
+                self.context.membership.update_facts(|facts| facts.drafter_outcome = outcome);
             }
         }
-        Ok(())
     }
 
     /// Keeps `NodeFacts::has_unloaded_stage` current.

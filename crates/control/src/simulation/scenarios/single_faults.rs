@@ -3,8 +3,9 @@
 use crate::simulation::{
     machine::{SESSION_COUNT, WIRED_LINK, WIRELESS_LINK, build_workload, compute_budget_bytes, get_machine_index},
     seeds::assert_seeds_pass,
+    stage_links::SILENCE_TIMEOUT,
     steps::WIRED_FLEET,
-    worker::{LOAD_TIME, SILENCE_TIMEOUT},
+    worker::LOAD_TIME,
     world::World,
 };
 use crate::{ChainView, ControlError, commands::Request};
