@@ -8,8 +8,8 @@ use layerpool_grammar::GrammarCompiler;
 use layerpool_model::{ModelError, ModelMetadata, SamplingDefaults, VisionConfig};
 use layerpool_tokenizer::{Tokenizer, WordPieceTokenizer};
 use layerpool_types::{
-    ChainId, ContentHash, GenerationError, GenerationEvent, GenerationRequest, ModelBinding, ModelKey, ModelNameHash,
-    ResolvedName, SamplingParameters,
+    ChainId, ContentHash, DeploymentId, GenerationError, GenerationEvent, GenerationRequest, ModelBinding, ModelKey,
+    ModelNameHash, ResolvedName, SamplingParameters,
 };
 use std::sync::Arc;
 use tokio::sync::mpsc;
@@ -143,7 +143,9 @@ impl ServedModel {
     }
 
     pub fn get_binding(&self) -> ModelBinding {
-        ModelBinding { key: ModelKey { hash: self.hash, context_tokens: self.context_tokens }, is_added: self.is_added }
+        let deployment =
+            if self.is_added { DeploymentId::Added(ModelNameHash::new(&self.name)) } else { DeploymentId::Default };
+        ModelBinding { key: ModelKey { hash: self.hash, context_tokens: self.context_tokens }, deployment }
     }
 
     /// `body` is that of a request which has selected this model.

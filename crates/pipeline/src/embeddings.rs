@@ -182,7 +182,10 @@ mod tests {
     async fn request_without_a_chain_waits_as_long_as_one_for_generation() {
         let transports = create_loopback_cluster(1).await;
         let key = ModelKey { hash: ContentHash([1; 32]), context_tokens: 8 };
-        let name = ResolvedName { name: ModelNameHash::new("encoder"), binding: ModelBinding { key, is_added: true } };
+        let name = ResolvedName {
+            name: ModelNameHash::new("encoder"),
+            binding: ModelBinding { key, deployment: Default::default() },
+        };
         tokio::time::pause();
         for (loading_models, expected) in [(vec![], UNAVAILABLE_TIMEOUT), (vec![key], LOADING_TIMEOUT)] {
             let (table, start_time) =
@@ -200,7 +203,10 @@ mod tests {
         let (chain, first_node) = (ChainId { epoch: 1, hash: key.hash }, NodeId([2; 32]));
         let routes = vec![Route { chain, model: key, first_node, is_broken: false }];
         let table = watch::Sender::new(RoutingTable { routes, ..RoutingTable::default() });
-        let name = ResolvedName { name: ModelNameHash::new("encoder"), binding: ModelBinding { key, is_added: true } };
+        let name = ResolvedName {
+            name: ModelNameHash::new("encoder"),
+            binding: ModelBinding { key, deployment: Default::default() },
+        };
         tokio::time::pause();
         let start_time = Instant::now();
         fetch_embeddings(&transports[0], table.subscribe(), name, 0, &[vec![1]]).await.unwrap_err();
@@ -218,7 +224,7 @@ mod tests {
         let (chain, first_node) = (ChainId { epoch: 1, hash: key.hash }, transports[1].get_node_id());
         let routes = vec![Route { chain, model: key, first_node, is_broken: false }];
         let table = watch::Sender::new(RoutingTable { routes, ..RoutingTable::default() });
-        let binding = ModelBinding { key, is_added: true };
+        let binding = ModelBinding { key, deployment: Default::default() };
         let name = ResolvedName { name: ModelNameHash::new("encoder"), binding };
         let (mut connections, mut bytes) = (transports[1].listen_for_service(Service::Embeddings), Vec::new());
         write_message(&mut bytes, &Some(&expected)).await.unwrap();

@@ -1,6 +1,6 @@
 //! Which model a request's `model` parameter selects.
 
-use crate::{Chain, ContentHash};
+use crate::{Chain, ContentHash, DeploymentId};
 use serde::{Deserialize, Serialize};
 
 /// Equal for names that differ only in letter case or in the whitespace around them.
@@ -37,8 +37,8 @@ impl Chain {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ModelBinding {
     pub key: ModelKey,
-    /// An added model can have the default model's key.
-    pub is_added: bool,
+    /// Two deployments can have one key.
+    pub deployment: DeploymentId,
 }
 
 /// The name that a client gave, and what it selected on the client's node. That node's state may be outdated, so the

@@ -1,6 +1,6 @@
 //! What a worker tells the leader about the chains that it is part of.
 
-use crate::{ChainId, ChainPhase, NodeId};
+use crate::{ChainId, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -79,18 +79,6 @@ impl StreamSummary {
     /// Several nodes share each bit.
     pub fn compute_router_bit(router: NodeId) -> u64 {
         1 << (router.0[0] % 64)
-    }
-}
-
-impl ChainPhase {
-    /// Whether a chain in this phase must hold no memory on a node on which a chain in `other_phase` has
-    /// `other_report`. Active chains have the highest priority for memory, and pending ones the lowest.
-    pub fn is_preempted_by(self, other_phase: Self, other_report: Option<&ChainReport>) -> bool {
-        let has_lower_priority = matches!(
-            (self, other_phase),
-            (Self::Pending, Self::Draining | Self::Active) | (Self::Draining, Self::Active)
-        );
-        has_lower_priority && other_report == Some(&ChainReport::WaitingForMemory)
     }
 }
 

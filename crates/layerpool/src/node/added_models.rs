@@ -1,4 +1,4 @@
-//! This node's part in the added models: their stages, their routes and their tokenizers.
+//! The added models' commands, descriptions and tokenizers. Their stages and routes are those of any deployment.
 
 mod capacity;
 mod commands;
@@ -8,10 +8,9 @@ mod tokenizer_cache;
 
 pub use status::describe_added_models;
 
-use super::{routes::publish_routes, worker::Worker};
+use super::worker::Worker;
 use layerpool_api::{ModelDescription, ServedModel};
-use layerpool_control::{AddedModelView, ControlView};
-use layerpool_pipeline::{Router, RoutingTable};
+use layerpool_control::AddedModelView;
 use layerpool_types::ContentHash;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use tokenizer_cache::TokenizerCache;
@@ -29,27 +28,16 @@ fn get_model_key(model: &AddedModelView) -> ModelKey {
 
 pub struct AddedModels {
     worker: Arc<Worker>,
-    pub router: Router,
-    pub routing_table: watch::Receiver<RoutingTable>,
     descriptions: watch::Sender<BTreeMap<ModelKey, ModelDescription>>,
     tokenizers: Arc<TokenizerCache>,
     running_commands: running_commands::RunningCommands,
 }
 
 impl AddedModels {
-    /// `worker` and `router` are those of the default model.
-    pub fn start_service(worker: &Arc<Worker>, router: &Router) -> Arc<Self> {
-        let worker = worker.clone();
-        let (table_sender, routing_table) = watch::channel(RoutingTable::default());
-        tokio::spawn(publish_routes(worker.context.clone(), table_sender, |view| {
-            let (chains, explanation) =
-                (view.list_added_chains().cloned().collect(), "see `layerpool model list`".into());
-            Arc::new(ControlView { chains, explanation, leader: view.leader, ..ControlView::default() })
-        }));
-        let router = router.with_table(routing_table.clone());
+    pub fn start_service(worker: Arc<Worker>) -> Arc<Self> {
         let (descriptions, running_commands) = Default::default();
         let tokenizers = TokenizerCache::start_service(worker.clone());
-        let models = Arc::new(Self { worker, router, routing_table, descriptions, tokenizers, running_commands });
+        let models = Arc::new(Self { worker, descriptions, tokenizers, running_commands });
         tokio::spawn(models.clone().load_descriptions());
         models
     }

@@ -50,7 +50,7 @@ impl Backend for Node {
     }
 
     fn start_generation(&self, model: ModelBinding, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
-        (if model.is_added { &self.added_models.router } else { &self.router }).start_request(model.key, request)
+        self.routes.select_router(model.deployment).start_request(model.key, request)
     }
 
     fn resume_generation(
@@ -60,8 +60,7 @@ impl Backend for Node {
         origin: (u64, ChainId),
         tokens: &[u32],
     ) -> Option<mpsc::Receiver<GenerationEvent>> {
-        let router = if model.is_added { &self.added_models.router } else { &self.router };
-        router.resume_request(model.key, request.clone(), origin, tokens.to_vec())
+        self.routes.select_router(model.deployment).resume_request(model.key, request.clone(), origin, tokens.to_vec())
     }
 
     fn list_added_models(&self) -> Vec<ModelDescription> {
@@ -88,7 +87,7 @@ impl Backend for Node {
         user_key: u64,
         sequences: &[Vec<u32>],
     ) -> Result<Vec<Vec<f32>>, GenerationError> {
-        let (table, mut views) = (self.added_models.routing_table.clone(), self.context.control.watch_view());
+        let (table, mut views) = (self.routes.watch_table(name.binding.deployment), self.context.control.watch_view());
         let wait_for_change =
             async { while self.worker.host.name_resolver.has_same_encoder(name) && views.changed().await.is_ok() {} };
         tokio::select! {
@@ -98,9 +97,11 @@ impl Backend for Node {
     }
 
     fn store_prefix(&self, epoch: u64, request: &GenerationRequest, tokens: Vec<u32>) {
-        let is_added = self.context.get_view().list_added_chains().any(|chain| chain.epoch == epoch);
-        let router = if is_added { &self.added_models.router } else { &self.router };
-        router.store_prefix(epoch, request, tokens);
+        let view = self.context.get_view();
+        let deployment = view.deployments.iter().find(|each| each.plans.iter().any(|plan| plan.epoch == epoch));
+        self.routes
+            .select_router(deployment.map(|each| each.id).unwrap_or_default())
+            .store_prefix(epoch, request, tokens);
     }
 
     fn is_serving(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use super::data_directory::DataDirectory;
 use anyhow::Context;
-use layerpool_control::{ChainView, Control, ControlView, StoredState};
+use layerpool_control::{ChainView, Control, ControlView, DeploymentView, StoredState};
 use layerpool_membership::{MemberMap, Membership, MembershipConfig, has_always_been_alone};
 use layerpool_transport::{Admission, ClusterCredentials, Identity, Transport};
 use layerpool_types::{Chain, NodeFacts, NodeId, ShardKey, ShardSet, Share, Stage, WorkerReport};
@@ -87,12 +87,21 @@ impl NodeContext {
         self.get_view().nodes.iter().filter(|(_, record)| !record.is_removed).map(|(id, _)| *id).eq([self.get_id()])
     }
 
-    pub fn list_own_chains<'a>(&'a self, view: &'a ControlView) -> impl Iterator<Item = &'a ChainView> {
-        view.chains.iter().filter(|chain| self.list_own_stages(&chain.chain).next().is_some())
+    pub fn has_stage(&self, chain: &ChainView) -> bool {
+        self.list_own_stages(&chain.chain).next().is_some()
     }
 
-    pub fn list_own_added_chains<'a>(&'a self, view: &'a ControlView) -> impl Iterator<Item = &'a ChainView> {
-        view.list_added_chains().filter(|chain| self.list_own_stages(&chain.chain).next().is_some())
+    /// The chains of all deployments in which this node has a stage.
+    pub fn iter_own_chains<'a>(
+        &'a self,
+        view: &'a ControlView,
+    ) -> impl Iterator<Item = (&'a DeploymentView, &'a ChainView)> {
+        view.iter_chains().filter(|(_, chain)| self.has_stage(chain))
+    }
+
+    /// The same for the default model alone.
+    pub fn list_own_chains<'a>(&'a self, view: &'a ControlView) -> impl Iterator<Item = &'a ChainView> {
+        view.chains.iter().filter(|chain| self.has_stage(chain))
     }
 
     pub fn list_own_stages<'a>(&self, chain: &'a Chain) -> impl Iterator<Item = (usize, &'a Stage)> + use<'a> {

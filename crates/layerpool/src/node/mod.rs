@@ -43,7 +43,7 @@ use data_directory::DataDirectory;
 use layerpool_api::ServedModel;
 use layerpool_engine::{Isa, MAX_CONCURRENT_LOAD_COUNT};
 use layerpool_page_store::{PageService, PageStore};
-use layerpool_pipeline::{ComputeThread, Router, SchedulerOptions, StageHost};
+use layerpool_pipeline::{ComputeThread, SchedulerOptions, StageHost};
 use layerpool_planner::get_usable_bytes;
 use layerpool_store::{ShardExchange, Store};
 use layerpool_transport::ClusterCredentials;
@@ -55,6 +55,7 @@ use page_cache::PageCache;
 use progress::LoadProgress;
 use replan::PlanCommands;
 use request_directory::RequestDirectory;
+use routes::Routes;
 use speed::SpeedMonitor;
 use status::StatusBuilder;
 use std::sync::Arc;
@@ -71,7 +72,7 @@ pub struct Node {
     pub plan_commands: PlanCommands,
     owner: Arc<OwnerControls>,
     worker: Arc<Worker>,
-    router: Router,
+    routes: Arc<Routes>,
     added_models: Arc<added_models::AddedModels>,
     /// The error says why there is none.
     served_model: watch::Receiver<Result<Arc<ServedModel>, String>>,
@@ -160,10 +161,7 @@ impl Node {
         let views = context.control.watch_view();
         let resolve_name = move |name, use_case| model_names::resolve_name(&views.borrow(), name, use_case);
         host.name_resolver.set_function(Box::new(resolve_name));
-        let routing_table = watch::Sender::default();
-        let router =
-            Router::new(transport.clone(), routing_table.subscribe()).with_name_resolver(host.name_resolver.clone());
-        tokio::spawn(routes::publish_routes(context.clone(), routing_table, std::convert::identity));
+        let routes = Routes::start_service(context.clone(), host.name_resolver.clone());
         tokio::spawn(cpu_shortage::publish_cpu_shortages(context.clone(), thread_count));
         tokio::spawn(traffic::publish_traffic(context.clone(), host.clone()));
 
@@ -171,7 +169,7 @@ impl Node {
         let owner = OwnerControls::start_service(context.clone(), ledger.clone(), budget_bytes);
         tokio::spawn(ledger.clone().update_grammar_budget(owner.watch_limits()));
         let shards = ShardSupply::start_service(context.clone(), store, exchange);
-        let page_cache = PageCache::start_service(context.clone(), pages, host.clone(), router.clone());
+        let page_cache = PageCache::start_service(context.clone(), pages, host.clone(), routes.router.clone());
         let progress = LoadProgress::start_service(context.clone(), reports.subscribe());
         let worker = Arc::new(Worker {
             context: context.clone(),
@@ -190,7 +188,7 @@ impl Node {
         }
         let requests = RequestDirectory::start_service(context.clone(), worker.reports.subscribe());
         let node = Arc::new(Self {
-            added_models: added_models::AddedModels::start_service(&worker, &router),
+            added_models: added_models::AddedModels::start_service(worker.clone()),
             access: AccessManager::start_service(context.clone()),
             served_model: metadata::follow_served_model(context.clone(), shards.clone(), owner.watch_limits()),
             status: StatusBuilder {
@@ -213,7 +211,7 @@ impl Node {
             shards,
             owner,
             worker,
-            router,
+            routes,
             page_cache,
         });
         tokio::spawn(node.clone().serve_start_options());

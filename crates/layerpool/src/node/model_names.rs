@@ -1,7 +1,7 @@
 //! Which model a name selects. The API and the first stage both apply these rules, each to its own node's view.
 
 use layerpool_control::{AddedModelView, ControlView, Workload};
-use layerpool_types::{ModelBinding, ModelKey, ModelNameHash, ModelUse};
+use layerpool_types::{DeploymentId, ModelBinding, ModelKey, ModelNameHash, ModelUse};
 
 pub fn get_workload_key(workload: &Workload) -> ModelKey {
     ModelKey { hash: workload.model, context_tokens: workload.context_tokens }
@@ -49,7 +49,12 @@ pub fn resolve_name(view: &ControlView, name: ModelNameHash, use_case: ModelUse)
     if find_name_conflict(view, name, use_case).is_some() {
         return None;
     }
-    let added_key = select_added_model(view, name, use_case).map(|model| get_workload_key(&model.workload));
-    let key = added_key.or(get_default_key(view).filter(|_| use_case == ModelUse::Generation))?;
-    Some(ModelBinding { key, is_added: added_key.is_some() })
+    match select_added_model(view, name, use_case) {
+        Some(model) => Some(ModelBinding {
+            key: get_workload_key(&model.workload),
+            deployment: DeploymentId::Added(ModelNameHash::new(&model.name)),
+        }),
+        None if use_case == ModelUse::Embedding => None,
+        None => Some(ModelBinding { key: get_default_key(view)?, deployment: DeploymentId::Default }),
+    }
 }

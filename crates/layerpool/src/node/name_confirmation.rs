@@ -9,7 +9,7 @@ use layerpool_control::{ChainSummary, ControlError, ControlView, Workload};
 use layerpool_membership::{Member, MemberState};
 use layerpool_pipeline::fetch_bindings;
 use layerpool_transport::Service;
-use layerpool_types::{ModelNameHash, ModelUse, NodeId, UpgradePhase};
+use layerpool_types::{DeploymentId, ModelNameHash, ModelUse, NodeId, UpgradePhase};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeSet,
@@ -156,12 +156,11 @@ pub async fn confirm_default_model(
 }
 
 fn list_chains(view: &ControlView) -> impl Iterator<Item = ChainSummary> {
-    let added_chains =
-        view.added_models.iter().flat_map(|model| model.chains.iter().map(|chain| (Some(model.name.as_str()), chain)));
-    let removed_chains = view.removed_model_chains.iter().map(|(name, chain)| (Some(name.as_str()), chain));
-    let chains = view.chains.iter().map(|chain| (None, chain)).chain(added_chains).chain(removed_chains);
-    let chains = chains.filter(|(_, chain)| !view.lost_chain_ids.contains(&chain.id));
-    chains.map(|(name, chain)| ChainSummary::new(name, &chain.chain))
+    let chains = view.iter_chains().filter(|(_, chain)| !view.lost_chain_ids.contains(&chain.id));
+    chains.map(|(deployment, chain)| match deployment.id {
+        DeploymentId::Default => ChainSummary::new(None, &chain.chain),
+        DeploymentId::Added(name) => ChainSummary { added_name: Some(name), ..ChainSummary::new(None, &chain.chain) },
+    })
 }
 
 async fn query_node(

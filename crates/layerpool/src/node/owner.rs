@@ -176,10 +176,7 @@ impl OwnerControls {
             self.update_conditions(|conditions| {
                 (conditions.is_on_battery, conditions.has_memory_pressure) = (is_on_battery, has_memory_pressure);
             });
-            if is_networked
-                && !is_on_battery
-                && (self.has_own_layers() || self.has_added_stage() || self.is_supplying_shards())
-            {
+            if is_networked && !is_on_battery && (self.has_stage() || self.is_supplying_shards()) {
                 // A failure is kept too, so that it is not repeated at every sample.
                 sleep_block.get_or_insert_with(|| {
                     IdleSleepBlock::acquire_block()
@@ -217,13 +214,13 @@ impl OwnerControls {
                 .is_some_and(|own| !own.facts.storage.source_models.is_empty())
     }
 
-    /// Whether a chain names this node, and its owner lets it run.
+    /// Whether a chain of the default model names this node, and its owner lets it run.
     pub fn has_own_layers(&self) -> bool {
         !self.is_paused() && self.context.list_own_chains(&self.context.get_view()).next().is_some()
     }
 
-    fn has_added_stage(&self) -> bool {
-        !self.is_paused() && self.context.list_own_added_chains(&self.context.get_view()).next().is_some()
+    fn has_stage(&self) -> bool {
+        !self.is_paused() && self.context.iter_own_chains(&self.context.get_view()).next().is_some()
     }
 
     pub fn is_paused(&self) -> bool {

@@ -9,10 +9,10 @@ use super::{
 };
 use anyhow::{Context, bail, ensure};
 use departure::RequestRefusal;
-use layerpool_control::{ChainView, ControlView};
+use layerpool_control::ControlView;
 use layerpool_pipeline::StageHost;
 use layerpool_planner::sum_assigned_bytes;
-use layerpool_types::{ChainPhase, format_size};
+use layerpool_types::{ChainPhase, DeploymentId, format_size};
 use model_change::RunningChanges;
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -102,17 +102,20 @@ impl PlanCommands {
     /// The view in which the added models that have a stage here take the place of the default model.
     fn build_added_view(&self) -> Arc<ControlView> {
         let view = self.context.get_view();
-        let is_own = |chain: &ChainView| self.context.list_own_stages(&chain.chain).next().is_some();
-        let models = Vec::from_iter(view.added_models.iter().filter(|model| model.chains.iter().any(is_own)));
-        let removed_chains = view.removed_model_chains.iter().map(|(_, chain)| chain).filter(|chain| is_own(chain));
-        let chains = Vec::from_iter(models.iter().flat_map(|model| &model.chains).chain(removed_chains).cloned());
+        let deployments = view.deployments.iter().filter(|deployment| {
+            deployment.id != DeploymentId::Default
+                && deployment.chains.iter().any(|chain| self.context.has_stage(chain))
+        });
+        let chains = Vec::from_iter(deployments.flat_map(|deployment| &deployment.chains).cloned());
+        let models =
+            view.added_models.iter().filter(|model| model.chains.iter().any(|chain| self.context.has_stage(chain)));
         let stages = chains.iter().filter(|chain| !chain.is_broken).flat_map(|chain| &chain.chain.stages);
         let shortfall_bytes = sum_assigned_bytes(stages, self.context.get_id());
         let explanation = match view.missing_voters.is_empty() {
             true => format!(
                 "no other machine has {} free for {}: add one, or run `layerpool model remove`",
                 format_size(shortfall_bytes),
-                Vec::from_iter(models.iter().map(|model| model.name.as_str())).join(", ")
+                Vec::from_iter(models.map(|model| model.name.as_str())).join(", ")
             ),
             false => view.explanation.clone(),
         };

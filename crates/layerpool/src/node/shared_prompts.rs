@@ -91,8 +91,8 @@ impl Node {
             Ok(requests) => requests,
             Err(problem) => return Ok(PromptModelStatus { problem: Some(problem), ..status }),
         };
-        let (router, requests) = (self.get_prompt_router(model.is_added), &requests);
-        let mut routes = router.watch_table().borrow().routes.clone();
+        let (router, requests) = (&self.routes.router, &requests);
+        let mut routes = self.routes.watch_table(model.get_binding().deployment).borrow().routes.clone();
         routes.retain(|route| route.model == model.get_binding().key);
         let count_cached_tokens = |route| async move {
             let mut cached_count = 0;
@@ -116,37 +116,35 @@ impl Node {
     }
 
     pub(super) fn start_prompt_caching(self: &Arc<Self>) {
-        [false, true].into_iter().for_each(|is_added| _ = tokio::spawn(self.clone().follow_own_routes(is_added)));
+        tokio::spawn(self.clone().follow_own_routes());
     }
 
     /// Runs `keep_prompts_cached` for each intact chain that begins on this node. A chain that drains, breaks or has an
     /// exiting node ends its task, so that no command waits for a shared prompt.
-    async fn follow_own_routes(self: Arc<Self>, is_added: bool) -> Result<(), watch::error::RecvError> {
-        let (mut tables, mut policies) = (self.get_prompt_router(is_added).watch_table(), self.access.watch_policy());
+    async fn follow_own_routes(self: Arc<Self>) -> Result<(), watch::error::RecvError> {
+        let (mut own_routes, mut policies) = (self.routes.own_routes.subscribe(), self.access.watch_policy());
         let mut tasks = Vec::<((Route, Publication), AbortOnDropHandle<()>)>::new();
         loop {
-            let (publication, mut routes) = (self.get_publication(), tables.borrow_and_update().routes.clone());
-            routes.retain(|route| {
-                route.first_node == self.context.get_id() && !route.is_broken && !publication.0.is_empty()
-            });
+            let (publication, mut routes) = (self.get_publication(), own_routes.borrow_and_update().clone());
+            routes.retain(|_| !publication.0.is_empty());
             let keys = Vec::from_iter(routes.into_iter().map(|route| (route, publication.clone())));
             tasks.retain(|(key, _)| keys.contains(key));
             for key in keys {
                 if tasks.iter().all(|(other, _)| *other != key) {
-                    let task = tokio::spawn(self.clone().keep_prompts_cached(is_added, key.0, key.1.clone()));
+                    let task = tokio::spawn(self.clone().keep_prompts_cached(key.0, key.1.clone()));
                     tasks.push((key, AbortOnDropHandle::new(task)));
                 }
             }
             tokio::select! {
-                result = tables.changed() => result?,
+                result = own_routes.changed() => result?,
                 result = policies.changed() => result?,
             }
         }
     }
 
-    async fn keep_prompts_cached(self: Arc<Self>, is_added: bool, route: Route, publication: Publication) {
+    async fn keep_prompts_cached(self: Arc<Self>, route: Route, publication: Publication) {
         let table = watch::Sender::new(RoutingTable { routes: vec![route], ..RoutingTable::default() });
-        let router = self.get_prompt_router(is_added).with_table(table.subscribe());
+        let router = self.routes.router.with_table(table.subscribe());
         loop {
             let next_refresh_seconds = (get_unix_seconds() + 1).next_multiple_of(REFRESH_INTERVAL_SECONDS);
             match self.compute_prompts(&router, route, &publication).await {
@@ -185,10 +183,6 @@ impl Node {
         let policy = self.access.watch_policy();
         let policy = policy.borrow();
         (policy.shared_prompts.clone(), policy.cache_generation)
-    }
-
-    fn get_prompt_router(&self, is_added: bool) -> &Router {
-        if is_added { &self.added_models.router } else { &self.router }
     }
 
     /// `None` is the default model.

@@ -18,7 +18,7 @@ pub fn check_tokenizer_memory(
     model: ContentHash,
 ) -> Result<(), String> {
     let Some(retained) = view.list_retained_models().into_iter().find(|each| each.hash == model) else { return Ok(()) };
-    let chains = Vec::from_iter(view.chains.iter().chain(view.list_added_chains()).map(|each| &*each.chain));
+    let chains = Vec::from_iter(view.iter_chains().map(|(_, each)| &*each.chain));
     match count_missing_bytes(&chains, node, budget_bytes, (model, &retained.profile)) {
         0 => Ok(()),
         byte_count => Err(format!(

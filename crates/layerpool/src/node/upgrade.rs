@@ -270,7 +270,12 @@ fn check_readiness(context: &NodeContext, members: &MemberMap) -> anyhow::Result
         needed.extend(absent_voters);
     }
     // An added model whose machine is off has no service to lose.
-    let added_chains = view.list_added_chains().filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
+    let added_chains = view
+        .deployments
+        .iter()
+        .skip(1)
+        .flat_map(|deployment| &deployment.chains)
+        .filter(|chain| chain.phase == ChainPhase::Active && !chain.is_broken);
     needed.extend(added_chains.flat_map(|chain| &chain.chain.stages).map(|stage| stage.node).filter(is_outdated));
     if !needed.is_empty() {
         let names = format_nodes(context, members, needed);

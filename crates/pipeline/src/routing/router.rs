@@ -92,10 +92,6 @@ impl Router {
         Self { table, ..self.clone() }
     }
 
-    pub fn watch_table(&self) -> watch::Receiver<RoutingTable> {
-        self.table.clone()
-    }
-
     /// Runs `request` on a chain of `model`. Dropping the receiver cancels it.
     pub fn start_request(&self, model: ModelKey, request: GenerationRequest) -> mpsc::Receiver<GenerationEvent> {
         self.spawn_request(move |router, client| async move { router.run_request(model, &request, client).await })

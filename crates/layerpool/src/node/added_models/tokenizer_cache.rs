@@ -83,7 +83,7 @@ impl TokenizerCache {
     }
 
     fn count_unreserved_bytes(&self, view: &ControlView, key: &ModelKey) -> u64 {
-        let has_stage = self.worker.context.list_own_added_chains(view).any(|chain| chain.chain.model == key.1);
+        let has_stage = self.worker.context.iter_own_chains(view).any(|(_, chain)| chain.chain.model == key.1);
         let model = view.added_models.iter().find(|model| model.workload.model == key.1);
         model.filter(|_| !has_stage).map_or(0, |model| model.workload.profile.tokenizer_bytes)
     }

@@ -170,11 +170,8 @@ fn add_stage_nodes(
     model: &RetainedModel,
     id: NodeId,
 ) {
-    let chains = view
-        .chains
-        .iter()
-        .chain(view.list_added_chains())
-        .filter(|chain| !chain.is_broken && chain.chain.model == model.hash);
+    let chains =
+        view.iter_chains().map(|(_, chain)| chain).filter(|chain| !chain.is_broken && chain.chain.model == model.hash);
     let stages = chains.flat_map(|chain| &chain.chain.stages);
     for stage in stages.filter(|stage| stage.node != id && !is_removed(view, &stage.node)) {
         for key in stage.list_shards(model.profile.layers.len() as u32) {
@@ -194,7 +191,7 @@ fn format_loss(model: &RetainedModel, shard_count: usize) -> Option<String> {
 mod tests {
     use super::*;
     use layerpool_api::Progress;
-    use layerpool_control::ChainView;
+    use layerpool_control::{ChainView, DeploymentView};
     use layerpool_types::{Chain, ChainPhase, NodeFacts, Stage, StorageFacts};
 
     #[test]
@@ -217,8 +214,9 @@ mod tests {
             is_replaced: false,
             hops: Vec::new(),
         }];
+        let deployments = vec![DeploymentView { chains, ..DeploymentView::default() }];
         let mut holders = BTreeMap::from([0, 1].map(|layer| (ShardKey::Layer(layer), Vec::new())));
-        add_stage_nodes(&mut holders, &ControlView { chains, ..ControlView::default() }, &retained, departing);
+        add_stage_nodes(&mut holders, &ControlView { deployments, ..ControlView::default() }, &retained, departing);
         assert_eq!(Vec::from_iter(holders.into_values()), [vec![], vec![other]]);
     }
 

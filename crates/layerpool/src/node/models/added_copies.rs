@@ -108,8 +108,7 @@ impl ShardSupply {
 /// Whether this module makes the second copy of a shard now. The leader assigns the default model's while it has a
 /// chain, and no copy competes with the transfers of a chain that loads.
 fn is_copied_here(view: &ControlView, model: &RetainedModel, key: ShardKey, has_no_chain: bool) -> bool {
-    let mut chains = view.chains.iter().chain(view.list_added_chains());
-    if chains.any(|chain| chain.chain.model == model.hash && chain.phase == ChainPhase::Pending) {
+    if view.iter_chains().any(|(_, chain)| chain.chain.model == model.hash && chain.phase == ChainPhase::Pending) {
         return false;
     }
     let is_served = view.active_epoch > 0 && view.workload.as_ref().is_some_and(|served| served.model == model.hash);

@@ -45,7 +45,7 @@ impl ShardSupply {
     }
 
     fn build_assignment(&self, view: &ControlView, model: RetainedModel) -> Assignment {
-        let chains = self.context.list_own_chains(view).chain(self.context.list_own_added_chains(view));
+        let chains = self.context.iter_own_chains(view).map(|(_, chain)| chain);
         let chains = chains.filter(|chain| chain.phase == ChainPhase::Active && chain.chain.model == model.hash);
         let mut stage_keys = ShardSet::from_iter(chains.flat_map(|chain| self.context.list_own_shards(&chain.chain)));
         if view.drafters.get(&self.context.get_id()).is_some_and(|drafter| drafter.model == model.hash) {

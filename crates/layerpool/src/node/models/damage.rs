@@ -16,25 +16,13 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_secs(10);
 
 /// Each damaged model, and the node that found the damage. The settings stand in for a node without gossip.
-pub(super) fn list_damaged_models(context: &NodeContext, members: &MemberMap) -> BTreeMap<ContentHash, NodeId> {
+pub fn list_damaged_models(context: &NodeContext, members: &MemberMap) -> BTreeMap<ContentHash, NodeId> {
     let mut models = context.data_directory.get_settings().models.damaged_models;
     models.retain(|(_, finder)| *finder == context.get_id() || !members.contains_key(finder));
     let others = members.iter().filter(|(id, _)| **id != context.get_id());
     let announced =
         others.flat_map(|(&id, member)| member.facts.storage.damaged_models.iter().map(move |&hash| (hash, id)));
     announced.chain(models).collect()
-}
-
-/// `view` without the chains of damaged models.
-pub fn remove_damaged_chains(context: &NodeContext, view: Arc<ControlView>, members: &MemberMap) -> Arc<ControlView> {
-    let models = list_damaged_models(context, members);
-    if view.chains.iter().all(|chain| !models.contains_key(&chain.chain.model)) {
-        return view;
-    }
-    let mut view = Arc::unwrap_or_clone(view);
-    view.chains.retain(|chain| !models.contains_key(&chain.chain.model));
-    view.explanation = "the model's files are damaged, and intact ones have yet to replace them".into();
-    view.into()
 }
 
 impl ShardSupply {
@@ -116,9 +104,10 @@ impl ShardSupply {
             if models.is_empty() && self.get_settings().damaged_models.is_empty() || !view.is_confirmed {
                 continue;
             }
-            let (retained, chains) = (view.list_retained_models(), view.chains.iter().chain(view.list_added_chains()));
-            let hashes =
-                Vec::from_iter(retained.iter().map(|model| model.hash).chain(chains.map(|chain| chain.chain.model)));
+            let (retained, chains) = (view.list_retained_models(), view.iter_chains());
+            let hashes = Vec::from_iter(
+                retained.iter().map(|model| model.hash).chain(chains.map(|(_, chain)| chain.chain.model)),
+            );
             models.retain(|hash, _| hashes.contains(hash));
             let (stored, id) = (self.get_settings().damaged_models, self.context.get_id());
             // Own entries may have been added since `models` was read.

@@ -19,7 +19,7 @@ mod selection;
 mod startup;
 mod supply;
 
-pub use damage::remove_damaged_chains;
+pub use damage::list_damaged_models;
 pub use download::convert_progress;
 pub use request::{ModelOptions, ModelRequest, format_absolute_source, parse_draft_source, refuse_embedding_model};
 pub use selection::{ModelSettings, UnfinishedStart};

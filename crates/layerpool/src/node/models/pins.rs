@@ -1,9 +1,9 @@
 //! Tells the store which models are retained, and which of their shards this node uses.
 
 use super::ShardSupply;
-use layerpool_control::{ChainView, ControlView, RetainedModel};
+use layerpool_control::{ChainView, ControlView, DeploymentView, RetainedModel};
 use layerpool_membership::MemberState;
-use layerpool_types::{ChainPhase, NodeId, ShardSet};
+use layerpool_types::{ChainPhase, DeploymentId, NodeId, ShardSet};
 use std::collections::BTreeMap;
 
 impl ShardSupply {
@@ -17,9 +17,8 @@ impl ShardSupply {
         let models = view.list_retained_models().into_iter();
         let pins = models.map(|model| (model.hash, list_used_shards(&view, &model).remove(&id).unwrap_or_default()));
         // The model of a draining chain may no longer be retained.
-        let chains =
-            self.context.list_own_chains(&view).chain(self.context.list_own_added_chains(&view).filter(keeps_shards));
-        let chain_pins = chains.map(|chain| (chain.chain.model, self.context.list_own_shards(&chain.chain)));
+        let chains = self.context.iter_own_chains(&view).filter(keeps_shards);
+        let chain_pins = chains.map(|(_, chain)| (chain.chain.model, self.context.list_own_shards(&chain.chain)));
         self.store.set_backups(view.workload.as_ref().map(|workload| (workload.model, view.backup_shards.clone())));
         self.update_retention();
         let recorded_pins = self.list_recorded_models(&view).into_iter().map(|model| (model, ShardSet::new()));
@@ -36,15 +35,15 @@ impl ShardSupply {
 }
 
 /// The draining chain of an added model finishes from memory, since it may drain to free the disk.
-fn keeps_shards(chain: &&ChainView) -> bool {
-    chain.phase != ChainPhase::Draining
+fn keeps_shards((deployment, chain): &(&DeploymentView, &ChainView)) -> bool {
+    deployment.id == DeploymentId::Default || chain.phase != ChainPhase::Draining
 }
 
 /// The shards of `model` that each node's stages and drafter need.
 pub(super) fn list_used_shards(view: &ControlView, model: &RetainedModel) -> BTreeMap<NodeId, ShardSet> {
     let drafters = view.drafters.iter().filter(|(_, drafter)| drafter.model == model.hash);
     let mut shards = BTreeMap::from_iter(drafters.map(|(&id, _)| (id, model.list_drafter_shards())));
-    let chains = view.chains.iter().chain(view.list_added_chains().filter(keeps_shards)).map(|chain| &chain.chain);
+    let chains = view.iter_chains().filter(keeps_shards).map(|(_, chain)| &chain.chain);
     for chain in chains.filter(|chain| chain.model == model.hash) {
         for stage in &chain.stages {
             shards.entry(stage.node).or_default().extend(stage.list_shards(chain.get_layer_count()));

@@ -178,7 +178,7 @@ impl PlanCommands {
             sleep(POLL_INTERVAL).await;
             self.context.membership.update_facts(|facts| facts.is_exiting = true);
             let view = self.context.get_view();
-            let chains = self.context.list_own_chains(&view).chain(self.context.list_own_added_chains(&view));
+            let chains = self.context.iter_own_chains(&view).map(|(_, chain)| chain);
             let chains = chains.filter(|chain| !chain.is_replaced && !self.owner.is_paused());
             if !join_all(Vec::from_iter(chains.map(|chain| self.host.suspend_admission(chain.id))))
                 .await

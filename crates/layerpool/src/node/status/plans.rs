@@ -21,10 +21,11 @@ impl StatusBuilder {
         if let Some(plan) = view.added_plans.iter().find(|plan| plan.epoch == epoch) {
             return Some(self.describe_record(&view, &members, &names, plan));
         }
-        let plan = view.plans.iter().find(|plan| plan.epoch == epoch)?;
-        let newest_chains = view.list_plan_chains(view.plans.last()?)?;
-        let chains = view.list_plan_chains(plan)?.into_iter().map(|(id, chain)| {
-            match view.chains.iter().find(|current| current.id == id) {
+        let (deployment, plan) = (view.deployments.iter())
+            .find_map(|deployment| Some((deployment, deployment.plans.iter().find(|plan| plan.epoch == epoch)?)))?;
+        let newest_chains = deployment.list_plan_chains(deployment.plans.last()?)?;
+        let chains = deployment.list_plan_chains(plan)?.into_iter().map(|(id, chain)| {
+            match deployment.chains.iter().find(|current| current.id == id) {
                 Some(current) => {
                     api::ChainStatus { epoch: id.epoch, ..self.describe_current_chain(current, &members, &names) }
                 }
@@ -44,7 +45,7 @@ impl StatusBuilder {
         plan: &PlanRecord,
     ) -> api::PlanRecord {
         let describe_recorded = |chain: &Chain| {
-            let mut chains = view.chains.iter().chain(view.list_added_chains());
+            let mut chains = view.iter_chains().map(|(_, chain)| chain);
             let status = match chains.find(|current| *current.chain == *chain && current.epoch <= plan.epoch) {
                 Some(current) => self.describe_current_chain(current, members, names),
                 None => describe_chain(chain, api::ChainState::Retired, names),

@@ -9,7 +9,7 @@ use layerpool_control::{
 };
 use layerpool_pipeline::{LoadedEncoder, RunningStage};
 use layerpool_planner::estimate_layer_seconds;
-use layerpool_types::{ChainId, ChainPhase, ChainReport, ChainUsage, ModelProfile, StreamSummary};
+use layerpool_types::{ChainId, ChainPhase, ChainReport, ChainUsage, ModelProfile, StreamSummary, list_group_speeds};
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 const SPEED_SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
@@ -69,8 +69,7 @@ fn apply_view(attempt: &Attempt, id: ChainId, view: &ControlView, stages: &[(usi
     let Some((deployment, own)) = view.iter_chains().find(|(_, chain)| chain.id == id) else { return };
     let members = attempt.worker.context.get_members();
     let speeds =
-        own.chain.stages.iter().filter_map(|stage| Some((stage.layer_count, members.get(&stage.node)?.facts.speed?)));
-    let speeds = Vec::from_iter(speeds);
+        list_group_speeds(&own.chain.stages, |stage| members.get(&stage.node)?.facts.speed).unwrap_or_default();
     for (_, stage) in stages {
         stage.set_drafter(view.find_drafter(id));
         stage.set_stage_speeds(speeds.clone());
