@@ -197,9 +197,15 @@ impl OpenRequests {
         self.charge_bytes(request, byte_count, max_bytes)?;
         let state = Some(RequestState::Waiting);
         let progress = &mut *request.progress.lock();
-        let is_exempt = progress.is_exempt;
-        *progress =
-            RequestProgress { state, prompt_tokens, charged_bytes: byte_count, is_exempt, ..Default::default() };
+        let (is_exempt, model_name) = (progress.is_exempt, std::mem::take(&mut progress.model_name));
+        *progress = RequestProgress {
+            state,
+            model_name,
+            prompt_tokens,
+            charged_bytes: byte_count,
+            is_exempt,
+            ..Default::default()
+        };
         self.arrivals.notify_one();
         Ok(())
     }
