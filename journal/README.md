@@ -135,6 +135,7 @@ the day; `docs/` has the current ones.
 - [Images and documents in chats](images.md)
 - [The layout of a PDF's text: positions instead of structure](pdf-layout.md)
 - [Added models and embeddings](added-models.md)
+- [One worker without I/O for every model](one-worker.md)
 
 ## Testing
 
