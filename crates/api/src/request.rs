@@ -44,6 +44,7 @@ pub struct ParameterNames {
     pub response_schema: &'static str,
 }
 
+#[derive(Clone)]
 pub struct ValidRequest {
     pub model: Arc<ServedModel>,
     pub generation: GenerationRequest,

@@ -22,6 +22,8 @@ use tokio_util::task::AbortOnDropHandle;
 pub struct Completion {
     pub request: ValidRequest,
     pub id: String,
+    /// Among the `Choices` of its request.
+    pub choice_index: usize,
     pub created_unix_seconds: u64,
     /// Known from `Update::Started` on.
     pub epoch: Option<u64>,
@@ -126,6 +128,7 @@ impl Completion {
     ) -> Self {
         Self {
             id: hex::encode(rand::random::<[u8; 12]>()),
+            choice_index: 0,
             created_unix_seconds: crate::get_unix_seconds(),
             epoch: None,
             plan_hash: None,

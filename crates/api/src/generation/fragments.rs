@@ -26,36 +26,42 @@ pub enum Fragment {
 impl Completion {
     /// Stands for the encoder's fragment `index`. Neither the request nor the model's output can contain the random id.
     pub fn build_placeholder(&self, index: usize) -> Value {
-        format!("{}:{index}", self.id).into()
+        format!("{}:{index}:{}", self.id, self.choice_index).into()
     }
 }
 
 /// Text, with its placeholders replaced.
 #[derive(Clone)]
 pub struct FragmentList {
-    fragments: Vec<Fragment>,
+    /// Each with the tokens of its choice.
+    fragments: Vec<(Fragment, Option<Arc<TokenList>>)>,
     model: Arc<ServedModel>,
-    tokens: Arc<Vec<(SampledToken, usize)>>,
 }
 
+/// Tokens with their text offsets.
+type TokenList = Vec<(SampledToken, usize)>;
+
 impl FragmentList {
+    /// A whole response has an entry of `choice_tokens` for each choice.
     pub fn new(
         completion: &Completion,
         text: String,
         replacements: &[Fragment],
-        tokens: Vec<(SampledToken, usize)>,
+        choice_tokens: Vec<TokenList>,
     ) -> Self {
         let (prefix, mut fragments) = (format!("\"{}:", completion.id), Vec::new());
-        let mut remainder = &text[..];
+        let (mut remainder, choice_tokens) = (&text[..], Vec::from_iter(choice_tokens.into_iter().map(Arc::new)));
         while let Some((before, after)) = remainder.split_once(&prefix)
-            && let Some((index, after)) = after.split_once('"')
+            && let Some((indexes, after)) = after.split_once('"')
+            && let Some((index, choice_index)) = indexes.split_once(':')
             && let Some(replacement) = index.parse().ok().and_then(|index: usize| replacements.get(index))
         {
-            fragments.extend([Fragment::Text(before.to_owned().into()), replacement.clone()]);
+            let tokens = choice_index.parse().ok().and_then(|index: usize| choice_tokens.get(index).cloned());
+            fragments.extend([(Fragment::Text(before.to_owned().into()), None), (replacement.clone(), tokens)]);
             remainder = after;
         }
-        fragments.push(Fragment::Text(remainder.to_owned().into()));
-        Self { fragments, model: completion.request.model.clone(), tokens: Arc::new(tokens) }
+        fragments.push((Fragment::Text(remainder.to_owned().into()), None));
+        Self { fragments, model: completion.request.model.clone() }
     }
 
     /// Encodes every array once, and keeps none of it.
@@ -64,17 +70,19 @@ impl FragmentList {
     }
 
     pub fn encode_chunks(self) -> impl Stream<Item = Bytes> {
-        let Self { fragments, model, tokens } = self;
-        stream::iter(fragments).flat_map(move |fragment| match fragment {
+        let Self { fragments, model } = self;
+        stream::iter(fragments).flat_map(move |(fragment, tokens)| match fragment {
             Fragment::Text(text) => stream::iter([text]).left_stream(),
-            Fragment::TokenArray(builder) => encode_array(model.clone(), tokens.clone(), builder).right_stream(),
+            Fragment::TokenArray(builder) => {
+                encode_array(model.clone(), tokens.unwrap_or_default(), builder).right_stream()
+            }
         })
     }
 }
 
 fn encode_array(
     model: Arc<ServedModel>,
-    tokens: Arc<Vec<(SampledToken, usize)>>,
+    tokens: Arc<TokenList>,
     build_element: ElementBuilder,
 ) -> impl Stream<Item = Bytes> {
     let chunks = stream::iter((0..tokens.len()).step_by(TOKENS_PER_CHUNK)).then(move |start_index| {

@@ -3,6 +3,7 @@
 //! It is tokenized (`crate::request`), again if the model changes while it waits (`resubmission`). Its tokens are turned into
 //! text (`completion`), and a protocol's encoder writes the text into a streamed or whole response (`response`).
 
+mod choices;
 mod completion;
 mod fragments;
 mod relay;
@@ -10,6 +11,7 @@ mod response;
 mod resubmission;
 mod stop;
 
+pub use choices::Choices;
 pub use completion::{Completion, Output, StopReason, ToolCall};
 pub use fragments::{ElementBuilder, Fragment};
 pub use response::{Encoder, build_response};

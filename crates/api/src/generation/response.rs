@@ -1,5 +1,6 @@
 //! Streamed and whole responses, with keep-alives. Neither can end cleanly without a stop reason or an error.
 
+use super::choices::Choices;
 use super::completion::{ChainUse, Completion, Output, Update};
 use super::fragments::{Fragment, FragmentList};
 use crate::error::{ApiError, convert_failure};
@@ -28,7 +29,7 @@ pub trait Encoder: Send + 'static {
     /// Directly precedes the first output.
     fn encode_start(&mut self, completion: &Completion) -> String;
 
-    /// Ends the stream if `output` has a stop reason.
+    /// Ends the stream if `output` has the last stop reason of the request's choices.
     fn encode_output(&mut self, completion: &Completion, output: &Output) -> String;
 
     /// An event without output, for clients whose idle timeout ignores comments. It may precede `encode_start`.
@@ -39,11 +40,19 @@ pub trait Encoder: Send + 'static {
     /// Ends the stream, in a way on which the protocol's clients raise an error.
     fn encode_error(&mut self, completion: &Completion, error: &ApiError) -> String;
 
+    /// Precedes `build_whole_response` for each choice after the first, in their order.
+    fn add_choice(&mut self, _: &Completion, _: &Output) {}
+
     fn build_whole_response(self, completion: &Completion, output: &Output) -> Self::WholeResponse;
 
     /// What the placeholders in the encoder's JSON stand for, by index.
     fn get_fragments(&self) -> &[Fragment] {
         &[]
+    }
+
+    /// The completions that the request asks for.
+    fn count_choices(&self) -> usize {
+        1
     }
 
     /// The size of what the encoder keeps of the request.
@@ -52,32 +61,34 @@ pub trait Encoder: Send + 'static {
     }
 }
 
-pub async fn build_response(completion: Completion, encoder: impl Encoder) -> Result<Response, ApiError> {
-    match completion.request.is_streamed {
-        true => build_streamed_response(completion, encoder).await,
-        false => build_whole_response(completion, encoder).await,
+pub async fn build_response(choices: Choices, encoder: impl Encoder) -> Result<Response, ApiError> {
+    match choices.get_current().request.is_streamed {
+        true => build_streamed_response(choices, encoder).await,
+        false => build_whole_response(choices, encoder).await,
     }
 }
 
-async fn build_streamed_response(mut completion: Completion, mut encoder: impl Encoder) -> Result<Response, ApiError> {
+async fn build_streamed_response(mut choices: Choices, mut encoder: impl Encoder) -> Result<Response, ApiError> {
     // A refusal is the first event, and becomes an HTTP status on which SDKs retry.
-    let first_update = receive_or_idle(&mut completion).await?;
-    let first_text = encode_comment("seed", &completion.request.seed)
-        + &encode_update(&completion, &mut encoder, Ok(first_update)).0;
-    let first_text = FragmentList::new(&completion, first_text, encoder.get_fragments(), Vec::new());
-    let later_texts = stream::unfold(Some((completion, encoder, Instant::now())), async |state| {
-        let (mut completion, mut encoder, mut last_event_time) = state?;
-        let update = receive_or_idle(&mut completion).await;
+    let first_update = receive_or_idle(&mut choices).await?;
+    let completion = choices.get_current();
+    let first_text =
+        encode_comment("seed", &completion.request.seed) + &encode_update(&choices, &mut encoder, Ok(first_update)).0;
+    let first_text = FragmentList::new(completion, first_text, encoder.get_fragments(), Vec::new());
+    let later_texts = stream::unfold(Some((choices, encoder, Instant::now())), async |state| {
+        let (mut choices, mut encoder, mut last_event_time) = state?;
+        let update = receive_or_idle(&mut choices).await;
+        let completion = choices.get_current();
         let is_event = matches!(update, Err(_) | Ok(Some(Update::Started | Update::Output(_))));
-        let (mut text, is_last) = encode_update(&completion, &mut encoder, update);
+        let (mut text, is_last) = encode_update(&choices, &mut encoder, update);
         let max_silence =
             if completion.get_fingerprint().is_some() { KEEP_ALIVE_INTERVAL } else { FIRST_EVENT_TIMEOUT };
         if is_event || last_event_time.elapsed() >= max_silence {
-            text.extend((!is_event).then(|| encoder.encode_heartbeat(&completion)));
+            text.extend((!is_event).then(|| encoder.encode_heartbeat(completion)));
             last_event_time = Instant::now();
         }
-        let text = FragmentList::new(&completion, text, encoder.get_fragments(), Vec::new());
-        Some((text, (!is_last).then_some((completion, encoder, last_event_time))))
+        let text = FragmentList::new(completion, text, encoder.get_fragments(), Vec::new());
+        Some((text, (!is_last).then_some((choices, encoder, last_event_time))))
     });
     let headers = [
         (header::CONTENT_TYPE, "text/event-stream"),
@@ -89,11 +100,14 @@ async fn build_streamed_response(mut completion: Completion, mut encoder: impl E
 }
 
 /// Returns the next update that has something to send, or `None` after `KEEP_ALIVE_INTERVAL`.
-async fn receive_or_idle(completion: &mut Completion) -> Result<Option<Update>, ApiError> {
+async fn receive_or_idle(choices: &mut Choices) -> Result<Option<Update>, ApiError> {
     let receive_visible_update = async {
         loop {
-            match completion.receive_update().await? {
+            match choices.receive_update().await? {
                 Update::Output(output) if !output.has_content() && output.stop_reason.is_none() => {}
+                // Comments describe the first choice.
+                Update::Queued { .. } | Update::Prefill(_) | Update::Waiting(_) | Update::Chain(_)
+                    if choices.get_current().choice_index > 0 => {}
                 update => return Ok(update),
             }
         }
@@ -103,10 +117,11 @@ async fn receive_or_idle(completion: &mut Completion) -> Result<Option<Update>, 
 
 /// Returns server-sent events, and whether they end the stream.
 fn encode_update(
-    completion: &Completion,
+    choices: &Choices,
     encoder: &mut impl Encoder,
     update: Result<Option<Update>, ApiError>,
 ) -> (String, bool) {
+    let completion = choices.get_current();
     match update {
         Err(error) => (encoder.encode_error(completion, &error), true),
         Ok(None) => (": keep-alive\n\n".to_owned(), false),
@@ -122,7 +137,7 @@ fn encode_update(
         Ok(Some(Update::Waiting(reason))) => (encode_comment("waiting", json!({"reason": reason.get_code()})), false),
         Ok(Some(Update::Started)) => (encoder.encode_start(completion), false),
         Ok(Some(Update::Chain(chain))) => (encode_comment("chain", json!(chain)), false),
-        Ok(Some(Update::Output(output))) => (encoder.encode_output(completion, &output), output.stop_reason.is_some()),
+        Ok(Some(Update::Output(output))) => (encoder.encode_output(completion, &output), choices.has_ended()),
     }
 }
 
@@ -131,8 +146,8 @@ fn encode_comment(name: &str, value: impl std::fmt::Display) -> String {
     format!(": {name} {value}\n\n")
 }
 
-async fn build_whole_response(completion: Completion, encoder: impl Encoder) -> Result<Response, ApiError> {
-    let mut collection = Box::pin(collect_response(completion, encoder));
+async fn build_whole_response(choices: Choices, encoder: impl Encoder) -> Result<Response, ApiError> {
+    let mut collection = Box::pin(collect_response(choices, encoder));
     if let Ok(result) = timeout(STATUS_TIMEOUT, &mut collection).await {
         let text = result?;
         let length = [(header::CONTENT_LENGTH, text.count_bytes().await)];
@@ -161,15 +176,17 @@ struct WholeResponse<'a, Fields> {
     chains: &'a [ChainUse],
 }
 
-async fn collect_response(mut completion: Completion, encoder: impl Encoder) -> Result<FragmentList, ApiError> {
-    let mut whole_output = Output::default();
-    while whole_output.stop_reason.is_none() {
-        if let Update::Output(output) = completion.receive_update().await? {
-            whole_output.append_output(output);
+async fn collect_response(mut choices: Choices, mut encoder: impl Encoder) -> Result<FragmentList, ApiError> {
+    let mut outputs = Vec::from_iter(choices.get_completions().iter().map(|_| Output::default()));
+    while !choices.has_ended() {
+        if let Update::Output(output) = choices.receive_update().await? {
+            outputs[choices.get_current().choice_index].append_output(output);
         }
     }
-    let fragments = encoder.get_fragments().to_vec();
-    let fields = encoder.build_whole_response(&completion, &whole_output);
-    let text = serde_json::to_string(&WholeResponse { fields, chains: &completion.chains });
-    Ok(FragmentList::new(&completion, text.map_err(convert_failure)?, &fragments, whole_output.tokens))
+    let (completions, fragments) = (choices.get_completions(), encoder.get_fragments().to_vec());
+    completions.iter().zip(&outputs).skip(1).for_each(|(completion, output)| encoder.add_choice(completion, output));
+    let fields = encoder.build_whole_response(&completions[0], &outputs[0]);
+    let text = serde_json::to_string(&WholeResponse { fields, chains: &completions[0].chains });
+    let choice_tokens = outputs.into_iter().map(|output| output.tokens).collect();
+    Ok(FragmentList::new(&completions[0], text.map_err(convert_failure)?, &fragments, choice_tokens))
 }

@@ -21,7 +21,7 @@ use responses::Responses;
 
 use crate::caller::Caller;
 use crate::error::ApiError;
-use crate::generation::{BodyParser, Completion, Encoder, Resubmission, build_response};
+use crate::generation::{BodyParser, Choices, Completion, Encoder, Resubmission, build_response};
 use crate::intake::{RequestSize, receive_request};
 use crate::listener::Connection;
 use crate::open_requests::OutputCharge;
@@ -103,14 +103,29 @@ async fn generate_response(
             Ok(((request, encoder, body.original.clone()), size))
         })
         .await?;
-    // The check is part of the response, so that a stream sends keep-alives while it waits.
-    let check = state.grammar_queue.clone().check_grammar(&request);
-    let (backend, model, generation) = (state.backend.clone(), request.model.get_binding(), request.generation.clone());
-    let events = async move { check.await.map(|()| backend.start_generation(model, generation)) };
-    let charge = OutputCharge::new(state.open_requests.clone(), tracker.request.clone(), state.capacity.prompt_bytes);
-    let (state, caller, encoder_bytes) = (state.clone(), caller.clone(), encoder.count_retained_bytes());
-    let resubmission = Resubmission { state, caller, body, parse_body, encoder_bytes, attempt_count: 0 };
-    build_response(Completion::new(request, events, tracker, charge, resubmission), encoder).await
+    let (encoder_bytes, mut trackers) = (encoder.count_retained_bytes(), vec![tracker]);
+    for _ in 1..encoder.count_choices() {
+        let open_request = state.open_requests.open_request(caller, state.capacity.request_count)?;
+        RequestSize::new(&request, body.len())?.charge_request(state, &open_request)?;
+        open_request.record_model_name(&request.model.name);
+        trackers.push(state.activity.track_request(open_request));
+    }
+    let requests = std::iter::repeat_n(request, trackers.len());
+    let completions = requests.zip(trackers).zip(0..).map(|((mut request, tracker), choice_index)| {
+        request.generation.sampling.seed = request.generation.sampling.seed.wrapping_add(choice_index);
+        // The check is part of the response, so that a stream sends keep-alives while it waits.
+        let check = state.grammar_queue.clone().check_grammar(&request);
+        let (backend, model, generation) =
+            (state.backend.clone(), request.model.get_binding(), request.generation.clone());
+        let events = async move { check.await.map(|()| backend.start_generation(model, generation)) };
+        let charge =
+            OutputCharge::new(state.open_requests.clone(), tracker.request.clone(), state.capacity.prompt_bytes);
+        let (state, caller, body, parse_body) = (state.clone(), caller.clone(), body.clone(), parse_body.clone());
+        let resubmission = Resubmission { state, caller, body, parse_body, encoder_bytes, attempt_count: 0 };
+        Completion::new(request, events, tracker, charge, resubmission)
+    });
+    let choices = Choices::new(completions.collect());
+    build_response(choices, encoder).await
 }
 
 /// Also answers for a prompt that exceeds the context.

@@ -256,3 +256,45 @@ async fn metrics_count_tokens_and_outcomes() {
         assert!(metrics.lines().any(|actual| actual == line), "{line} is missing from {metrics}");
     }
 }
+
+#[tokio::test]
+async fn choices_have_consecutive_seeds_their_own_tokens_and_one_usage() {
+    let mut fixture = Fixture::start_server(None).await;
+    for is_streamed in [false, true] {
+        let fields = json!({"n": 3, "seed": 5, "logprobs": true, "stream": is_streamed, "stream_options": {"include_usage": true}});
+        let (job, response) = fixture.start_job(CHAT_PATH, build_chat(fields)).await;
+        let mut jobs = [job, fixture.jobs.recv().await.unwrap(), fixture.jobs.recv().await.unwrap()];
+        jobs.sort_by_key(|job| job.request.sampling.seed);
+        assert_eq!(jobs.each_ref().map(|job| job.request.sampling.seed), [5, 6, 7]);
+        let answers = ["a", "bcd", "ef"];
+        for index in [1, 2, 0] {
+            jobs[index].send_events(jobs[index].build_answer(answers[index])).await;
+        }
+        let response = response.await;
+        let mut events = if is_streamed { read_events(response).await } else { vec![read_json(response).await] };
+        assert_eq!(events.pop_if(|event| event == "[DONE]").is_some(), is_streamed);
+        let choices = Vec::from_iter(events.iter().flat_map(|event| event["choices"].as_array().unwrap().clone()));
+        for (index, answer) in answers.into_iter().enumerate() {
+            let parts = Vec::from_iter(choices.iter().filter(|choice| choice["index"] == index).cloned());
+            let entries = parts.iter().filter_map(|part| part["logprobs"]["content"].as_array()).flatten().cloned();
+            assert_eq!(join_field(&Vec::from_iter(entries), "/token"), answer);
+            assert_eq!(join_field(&parts, if is_streamed { "/delta/content" } else { "/message/content" }), answer);
+            assert_eq!(join_field(&parts, "/finish_reason"), "stop");
+        }
+        let usage = &events.last().unwrap()["usage"];
+        assert_eq!([&usage["prompt_tokens"], &usage["completion_tokens"]], [jobs[0].request.prompt.len(), 9]);
+        assert!(events.iter().all(|event| event["id"] == events[0]["id"] && event["seed"] == 5));
+    }
+}
+
+#[tokio::test]
+async fn error_of_one_choice_ends_the_stream_without_done() {
+    let mut fixture = Fixture::start_server(None).await;
+    let (job, response) = fixture.start_job(CHAT_PATH, build_chat(json!({"n": 2, "stream": true}))).await;
+    let other_job = fixture.jobs.recv().await.unwrap();
+    job.send_events(job.build_answer("abc")).await;
+    let response = response.await;
+    other_job.send_events([GenerationEvent::Failed(GenerationError::ChainFailed("lost".to_owned()))]).await;
+    let events = read_events(response).await;
+    assert!(!events.contains(&json!("[DONE]")) && events.last().unwrap()["error"]["code"] == "chain_failed");
+}

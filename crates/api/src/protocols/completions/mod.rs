@@ -12,6 +12,7 @@ use crate::request::{Input, ParameterNames, Request};
 use response::CompletionEncoder;
 use serde_json::{Value, json};
 
+const MAX_CHOICE_COUNT: usize = 16;
 const MAX_TOP_LOGPROB_COUNT: u8 = 20;
 /// OpenAI's default for `/v1/completions`. Chat has none.
 const DEFAULT_TEXT_MAX_TOKENS: u64 = 16;
@@ -33,6 +34,7 @@ impl Protocol for Endpoint {
     ) -> Result<(Request, CompletionEncoder), ApiError> {
         let includes_usage =
             fields.take_object_or_empty("stream_options")?.take_optional("include_usage")?.unwrap_or(false);
+        let choice_count = fields.take_in_range("n", 1..=MAX_CHOICE_COUNT)?.unwrap_or(1);
         let top_logprob_count = take_top_logprob_count(&mut fields, *self)?;
         let max_tokens = parameters::take_max_tokens(&mut fields, &["max_tokens", "max_completion_tokens"])?;
         let (input_name, input, max_tokens) = match self {
@@ -42,7 +44,7 @@ impl Protocol for Endpoint {
         let names = ParameterNames { input: input_name, stop: "stop", response_schema: "response_format" };
         let mut request = parameters::build_request(fields, input, names, max_tokens, model)?;
         request.sampling.top_logprob_count = top_logprob_count;
-        Ok((request, CompletionEncoder { endpoint: *self, includes_usage }))
+        Ok((request, CompletionEncoder::new(*self, includes_usage, choice_count)))
     }
 }
 

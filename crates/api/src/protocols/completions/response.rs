@@ -24,8 +24,19 @@ static FRAGMENTS: LazyLock<[Fragment; 5]> =
     LazyLock::new(|| LOGPROB_ARRAYS.map(|(_, _, build_element)| Fragment::TokenArray(build_element)));
 
 pub struct CompletionEncoder {
-    pub endpoint: Endpoint,
-    pub includes_usage: bool,
+    endpoint: Endpoint,
+    includes_usage: bool,
+    choice_count: usize,
+    /// Of the choices that have ended.
+    usages: Vec<Usage>,
+    /// Those of a whole response after the first.
+    later_choices: Vec<Value>,
+}
+
+struct Usage {
+    cached_token_count: u32,
+    output_token_count: u32,
+    reasoning_token_count: u32,
 }
 
 impl Encoder for CompletionEncoder {
@@ -49,8 +60,12 @@ impl Encoder for CompletionEncoder {
         }
         if let Some(reason) = &output.stop_reason {
             events += &encode_event(self.build_chunk(completion, &Output::default(), json!({}), Some(reason)));
+            self.record_usage(completion);
+        }
+        if self.usages.len() == self.choice_count {
             if self.includes_usage {
-                events += &encode_event(self.build_envelope(completion, Vec::new(), Some(build_usage(completion))));
+                events +=
+                    &encode_event(self.build_envelope(completion, Vec::new(), Some(self.build_usage(completion))));
             }
             events += "data: [DONE]\n\n";
         }
@@ -61,14 +76,21 @@ impl Encoder for CompletionEncoder {
         encode_event(error.build_body())
     }
 
-    fn build_whole_response(self, completion: &Completion, output: &Output) -> Value {
-        let mut choice = self.build_choice(completion, output, output.stop_reason.as_ref());
-        if self.endpoint == Endpoint::Chat {
-            let content = (!output.text.is_empty() || output.tool_calls.is_empty()).then_some(&output.text);
-            choice["message"] = json!({"role": "assistant", "content": content, "refusal": null});
-            add_reasoning_and_calls(completion, output, &mut choice["message"]);
-        }
-        self.build_envelope(completion, vec![choice], Some(build_usage(completion)))
+    fn add_choice(&mut self, completion: &Completion, output: &Output) {
+        let mut choice = self.build_whole_choice(completion, output);
+        // A choice may start under a later plan than the first.
+        choice["system_fingerprint"] = completion.get_fingerprint().into();
+        self.later_choices.push(choice);
+    }
+
+    fn build_whole_response(mut self, completion: &Completion, output: &Output) -> Value {
+        let mut choices = vec![self.build_whole_choice(completion, output)];
+        choices.append(&mut self.later_choices);
+        self.build_envelope(completion, choices, Some(self.build_usage(completion)))
+    }
+
+    fn count_choices(&self) -> usize {
+        self.choice_count
     }
 
     fn get_fragments(&self) -> &[Fragment] {
@@ -77,6 +99,39 @@ impl Encoder for CompletionEncoder {
 }
 
 impl CompletionEncoder {
+    pub fn new(endpoint: Endpoint, includes_usage: bool, choice_count: usize) -> Self {
+        Self { endpoint, includes_usage, choice_count, usages: Vec::new(), later_choices: Vec::new() }
+    }
+
+    fn build_whole_choice(&mut self, completion: &Completion, output: &Output) -> Value {
+        self.record_usage(completion);
+        let mut choice = self.build_choice(completion, output, output.stop_reason.as_ref());
+        if self.endpoint == Endpoint::Chat {
+            let content = (!output.text.is_empty() || output.tool_calls.is_empty()).then_some(&output.text);
+            choice["message"] = json!({"role": "assistant", "content": content, "refusal": null});
+            add_reasoning_and_calls(completion, output, &mut choice["message"]);
+        }
+        choice
+    }
+
+    fn record_usage(&mut self, completion: &Completion) {
+        let &Completion { cached_token_count, output_token_count, reasoning_token_count, .. } = completion;
+        self.usages.push(Usage { cached_token_count, output_token_count, reasoning_token_count });
+    }
+
+    /// The prompt counts once, with the cached tokens of the choice that has computed it.
+    fn build_usage(&self, completion: &Completion) -> Value {
+        let list_counts = |get_count: fn(&Usage) -> u32| self.usages.iter().map(get_count);
+        let output_token_count: u32 = list_counts(|usage| usage.output_token_count).sum();
+        json!({
+            "prompt_tokens": completion.prompt_token_count,
+            "completion_tokens": output_token_count,
+            "total_tokens": completion.prompt_token_count + output_token_count,
+            "prompt_tokens_details": {"cached_tokens": list_counts(|usage| usage.cached_token_count).min()},
+            "completion_tokens_details": {"reasoning_tokens": list_counts(|usage| usage.reasoning_token_count).sum::<u32>()},
+        })
+    }
+
     fn build_chunk(
         &self,
         completion: &Completion,
@@ -121,7 +176,7 @@ impl CompletionEncoder {
             StopReason::ToolCalls => "tool_calls",
             StopReason::MaxTokens | StopReason::ContextFull | StopReason::NoOutputRequested => "length",
         });
-        let mut choice = json!({"index": 0, "logprobs": null, "finish_reason": finish_reason});
+        let mut choice = json!({"index": completion.choice_index, "logprobs": null, "finish_reason": finish_reason});
         if self.endpoint == Endpoint::Text {
             choice["text"] = output.text.as_str().into();
         }
@@ -155,16 +210,6 @@ fn add_reasoning_and_calls(completion: &Completion, output: &Output, message: &m
     if !output.tool_calls.is_empty() {
         message["tool_calls"] = output.tool_calls.iter().map(build_call).collect();
     }
-}
-
-fn build_usage(completion: &Completion) -> Value {
-    json!({
-        "prompt_tokens": completion.prompt_token_count,
-        "completion_tokens": completion.output_token_count,
-        "total_tokens": completion.prompt_token_count + completion.output_token_count,
-        "prompt_tokens_details": {"cached_tokens": completion.cached_token_count},
-        "completion_tokens_details": {"reasoning_tokens": completion.reasoning_token_count},
-    })
 }
 
 fn build_logprobs(endpoint: Endpoint, completion: &Completion, output: &Output) -> Value {
