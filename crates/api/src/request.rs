@@ -125,6 +125,8 @@ impl Request {
             is_follow_up: prompt.is_follow_up,
             is_flex: self.is_flex,
             was_accepted: false,
+            may_end_early: !self.stop_strings.is_empty()
+                || matches!(&self.input, Input::Chat(input) if !input.allows_parallel_tool_calls),
             resolved_name: Some(model.build_resolved_name(json)),
         };
         let allows_parallel_tool_calls = matches!(&self.input, Input::Chat(input) if input.allows_parallel_tool_calls);

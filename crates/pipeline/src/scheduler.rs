@@ -13,6 +13,7 @@ mod drafting;
 pub mod fair_queue;
 mod issue;
 mod outage;
+mod overload;
 mod preemption;
 pub mod prefix_cache;
 mod progress;
@@ -21,6 +22,7 @@ pub mod prompt_priority;
 mod ranking;
 mod reuse;
 mod session;
+mod session_limit;
 mod snapshot_cache;
 mod snapshot_reuse;
 mod snapshots;
@@ -51,17 +53,18 @@ use draft_link::DraftLink;
 use drafting::{Calibration, DrafterFactory, NgramDrafter, RemoteDrafter};
 use layerpool_page_store::{PageFormat, PageKey};
 use layerpool_types::{
-    CacheHits, Chain, DrafterKind, GenerationEvent, ModelProfile, PageScopes, StateCapacity, count_groups, count_pages,
-    count_window_rows,
+    CacheHits, Chain, DrafterKind, GenerationEvent, ModelProfile, PageScopes, StateCapacity, count_max_sessions,
+    count_pages, count_window_rows, list_groups,
 };
 use progress::PrefillRate;
 use reuse::RecentConversations;
 use serde::{Deserialize, Serialize};
 use session::{Session, WaitingRequest};
+use session_limit::SessionLimit;
 use snapshot_cache::SnapshotCache;
 use std::{collections::VecDeque, time::Instant};
 
-/// Requests that may wait for a slot of one chain.
+/// The requests that a chain holds beyond its most sessions.
 const QUEUE_CAPACITY: usize = 128;
 
 pub type RequestId = u64;
@@ -102,9 +105,12 @@ impl SchedulerConfig {
     /// Speculation is disabled.
     pub fn new(chain: &Chain, profile: &ModelProfile, vocabulary_size: u32) -> Self {
         let states = profile.has_state().then(|| StateCapacity::from_slot_count(chain.slot_count));
-        let max_session_count = chain.get_max_session_count().min(states.map_or(u32::MAX, |states| states.state_count));
+        // Each session has a decode row in the stages' buffers. Further ones take at most a third of those.
+        let buffered_count = count_max_sessions(chain.slot_count).max(count_window_rows(profile.max_batch_rows, 1) / 3);
+        let max_session_count =
+            chain.get_max_session_count().min(buffered_count).min(states.map_or(u32::MAX, |states| states.state_count));
         let chunk_rows = profile.get_max_prompt_rows(chain.slot_count);
-        let group_count = count_groups(&chain.stages);
+        let group_count = list_groups(&chain.stages).count();
         let count_prompt_rows = |group_count| {
             count_window_rows(profile.max_batch_rows, group_count).saturating_sub(max_session_count).max(chunk_rows)
         };
@@ -235,7 +241,12 @@ pub struct Scheduler {
     queue: FairQueue<WaitingRequest>,
     turn_count: u64,
     prefill_rate: PrefillRate,
+    /// As many as the session limit has ever been.
     slots: Vec<Option<Session>>,
+    session_limit: SessionLimit,
+    overload: overload::Overload,
+    /// `count_shared_pages` of all sessions, or less.
+    shared_page_count: u32,
     /// Prompt and draft rows in flight.
     window_row_count: u32,
     /// At least the prompt rows that the first stage holds.
@@ -257,6 +268,8 @@ pub struct Scheduler {
 
 impl Scheduler {
     pub fn new(config: SchedulerConfig) -> Self {
+        let session_limit =
+            SessionLimit::new(count_max_sessions(config.slot_count) as usize, config.max_session_count as usize);
         let mut scheduler = Self {
             config,
             cache: PrefixCache::new(config.count_pages(), config.first_page_version),
@@ -268,7 +281,10 @@ impl Scheduler {
             prefill_rate: PrefillRate::new(config.prompt_cost),
             queue: FairQueue::default(),
             turn_count: 0,
-            slots: (0..config.max_session_count).map(|_| None).collect(),
+            slots: (0..session_limit.get_session_count()).map(|_| None).collect(),
+            session_limit,
+            overload: Default::default(),
+            shared_page_count: 0,
             window_row_count: 0,
             buffered_row_count: 0,
             overtaking_row_count: 0,
@@ -376,7 +392,12 @@ impl Scheduler {
     }
 
     fn advance_sessions(&mut self, now: Instant) {
+        let earlier_shared_count = self.shared_page_count;
         self.extend_reservations();
+        let has_room = self.update_session_limit(now) || self.shared_page_count > earlier_shared_count;
+        if has_room && self.count_queued() > 0 {
+            self.admit_requests(now);
+        }
         while self.release_sessions(now) {
             self.admit_requests(now);
         }

@@ -105,7 +105,7 @@ impl<'a> Ring<'a> {
     }
 
     pub fn cancel_request(&mut self, id: RequestId) {
-        self.scheduler.handle_cancellation(id, self.now);
+        self.scheduler.handle_client_cancellation(id, self.now);
     }
 
     /// Advances the clock to the next event of any request.

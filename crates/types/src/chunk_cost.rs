@@ -3,7 +3,7 @@
 //! Each chunk reads the weights anew, so long chunks take the least time of the stages. Short chunks run on more stages
 //! at once, and each of them selects fewer experts. See `journal/chain-simulation.md`.
 
-use crate::{ComputeSpeed, ModelProfile, Stage, WINDOW_BATCH_COUNT};
+use crate::{ComputeSpeed, ModelProfile, Stage, WINDOW_BATCH_COUNT, list_groups};
 use std::ops::Range;
 
 /// Operations that a typical CPU performs while it reads one byte from memory.
@@ -19,11 +19,6 @@ const STAGE_IMBALANCE: f32 = 1.5;
 
 /// The largest fraction of the stages' time that is attributed to other sessions.
 const MAX_LOAD: f32 = 0.55;
-
-/// The depth of the pipeline of `stages`. A stage with whole layers is a group of one.
-pub fn count_groups(stages: &[Stage]) -> usize {
-    stages.iter().filter(|stage| stage.share.is_first()).count()
-}
 
 /// The most prompt and draft rows in flight in a pipeline of `group_count` groups. A stage holds at most those of one group.
 ///
@@ -55,7 +50,7 @@ pub fn list_group_speeds(
             ComputeSpeed::combine_speeds(&speeds, |times| times.into_iter().fold(0.0, f64::max)),
         ))
     };
-    stages.chunk_by(|stage, _| !stage.share.is_last()).map(combine_members).collect()
+    list_groups(stages).map(combine_members).collect()
 }
 
 /// The other sessions of a chain.

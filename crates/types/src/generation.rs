@@ -131,6 +131,8 @@ pub struct GenerationRequest {
     pub is_flex: bool,
     /// The request has lost its place in a queue to a change or an outage. If the next queue is full, it waits in its router.
     pub was_accepted: bool,
+    /// Its node may cancel it at a stop string or after a tool call, which then is no sign of a client's timeout.
+    pub may_end_early: bool,
     /// `None` for a request that did not come through the API.
     pub resolved_name: Option<ResolvedName>,
 }
@@ -153,6 +155,7 @@ impl GenerationRequest {
             is_follow_up: false,
             is_flex: false,
             was_accepted: false,
+            may_end_early: false,
             resolved_name: None,
         }
     }

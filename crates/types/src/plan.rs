@@ -157,7 +157,15 @@ impl Chain {
 
     /// Sessions that may run at once. Those beyond `slot_count` use pages that the others leave free.
     pub fn get_max_session_count(&self) -> u32 {
+        /// With this many rows, a batch of a mixture of experts multiplies for about as long as it reads.
+        const SESSIONS_PER_GROUP: u32 = 96;
+        /// A short prompt and its answer.
+        const MIN_PAGES_PER_SESSION: u32 = 8;
+        let group_count = list_groups(&self.stages).count() as u32;
+        // A prediction layer has memory of its own for each session.
+        let page_count = if self.has_prediction_layer() { 0 } else { self.get_page_count() };
         count_max_sessions(self.slot_count)
+            .max((page_count / MIN_PAGES_PER_SESSION).min(SESSIONS_PER_GROUP * (group_count + 1)))
     }
 
     pub fn has_prediction_layer(&self) -> bool {
@@ -169,9 +177,9 @@ impl Chain {
     }
 }
 
+/// The sessions that a chain runs whatever its load, and for which a prediction layer has memory.
 pub fn count_max_sessions(slot_count: u32) -> u32 {
     const SESSIONS_PER_SLOT: u32 = 8;
-    /// Batches of more sessions hardly raise the chain's throughput, so each would only slow down the others.
     const MAX_BATCHED_SESSION_COUNT: u32 = 64;
     let batched_count = MAX_BATCHED_SESSION_COUNT.min(slot_count.saturating_mul(SESSIONS_PER_SLOT));
     batched_count.max(slot_count + slot_count.div_ceil(2))

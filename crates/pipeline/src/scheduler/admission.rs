@@ -6,13 +6,16 @@
 use super::{
     Output, QUEUE_CAPACITY, RequestId, Scheduler, SchedulerConfig,
     ranking::{Rank, Turn},
-    session::{EarlierOutput, ExitReason, RESERVED_TOKENS, Session, WaitingRequest, count_session_pages, get_owner},
+    session::{
+        EarlierOutput, ExitReason, RESERVED_TOKENS, Session, WaitingRequest, count_session_pages, find_finish_reason,
+        get_owner,
+    },
 };
 use crate::ring::frame::PageMessage;
 use layerpool_types::{
     CacheScope, ChainUsage, GenerationError, GenerationEvent, GenerationRequest, WaitReason, get_token_id,
 };
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 /// Part of the process's fixed overhead. It holds `QUEUE_CAPACITY` prompts of 40,000 tokens.
 const QUEUE_CAPACITY_BYTES: usize = 20 << 20;
@@ -42,14 +45,15 @@ impl Scheduler {
         if waiting.has_output() {
             waiting.stream.turn = Turn::Taken(waiting.stream.start_time, 0);
             self.suspend_stream(waiting, WaitReason::Resuming);
+        } else if !self.accept_arrival(&mut waiting) {
+            return self.emit_event(id, GenerationEvent::Failed(GenerationError::QueueFull));
         } else {
             let (owner, arrival_time) = (get_owner(&waiting.request), waiting.stream.start_time);
             let was_accepted = waiting.request.was_accepted;
             self.queue.push_item(owner, waiting, arrival_time);
             // Its router tries again, whereas a request that it evicted would fail.
             if was_accepted && self.find_excess_weight().is_some() {
-                self.queue.retain_items(|other| other.stream.id != id);
-                self.emit_event(id, GenerationEvent::Failed(GenerationError::QueueFull));
+                self.refuse_queued_request(id);
             }
             while let Some(evicted) = self.evict_excess_request(owner) {
                 self.emit_event(evicted.stream.id, GenerationEvent::Failed(GenerationError::QueueFull));
@@ -71,7 +75,7 @@ impl Scheduler {
     }
 
     /// Those that are not of the flex tier.
-    fn list_ordinary_sessions(&self) -> impl Iterator<Item = &Session> {
+    fn list_ordinary_sessions(&self) -> impl Iterator<Item = &Session> + Clone {
         self.slots.iter().flatten().filter(|session| !session.request.is_flex)
     }
 
@@ -88,13 +92,21 @@ impl Scheduler {
 
     /// Whether a request with `prompt_length` tokens would start without waiting, and preempt only flex requests.
     pub(super) fn has_room_for(&self, prompt_length: usize) -> bool {
-        let page_counts =
-            self.list_ordinary_sessions().map(|session| session.count_needed_pages(HEADROOM_TOKENS, &self.config));
         let load = self.get_load();
         load.queued_count == 0
-            && (load.running_count as usize) < self.slots.len()
-            && page_counts.sum::<u32>() + count_session_pages(prompt_length + HEADROOM_TOKENS, &self.config)
+            && (load.running_count as usize) < self.session_limit.get_session_count()
+            && self.sum_needed_pages(self.list_ordinary_sessions(), HEADROOM_TOKENS)
+                + count_session_pages(prompt_length + HEADROOM_TOKENS, &self.config)
                 <= self.config.count_pages()
+    }
+
+    /// Returns whether the limit has risen.
+    pub(super) fn update_session_limit(&mut self, now: Instant) -> bool {
+        let (request_count, step_duration) =
+            (self.count_running() + self.count_queued(), Duration::from_secs_f32(self.ring_times.round_trip));
+        let has_risen = self.session_limit.update_limit(request_count, step_duration, now);
+        self.slots.resize_with(self.slots.len().max(self.session_limit.get_session_count()), || None);
+        has_risen
     }
 
     /// Removes a request of the user who has the most of what the queue has too much of.
@@ -107,7 +119,8 @@ impl Scheduler {
     fn find_excess_weight(&self) -> Option<fn(&WaitingRequest) -> usize> {
         let unstarted = self.suspended_requests.iter().filter(|waiting| !waiting.has_output());
         let unstarted_bytes: usize = unstarted.clone().map(WaitingRequest::count_bytes).sum();
-        if unstarted.count() + self.queue.count_items() > QUEUE_CAPACITY {
+        let capacity = QUEUE_CAPACITY + self.session_limit.count_spare_sessions(self.count_running());
+        if unstarted.count() + self.queue.count_items() > capacity {
             Some(|_| 1)
         } else if unstarted_bytes + self.queue.sum_weights(WaitingRequest::count_bytes) > QUEUE_CAPACITY_BYTES {
             Some(WaitingRequest::count_bytes)
@@ -138,6 +151,10 @@ impl Scheduler {
         let mut has_released = false;
         for slot in 0..self.slots.len() {
             let Some(mut session) = self.slots[slot].take_if(|session| session.can_release()) else { continue };
+            let output = &session.request.prompt[session.prompt_length..];
+            if !session.request.is_flex && find_finish_reason(&session.request, output).is_some() {
+                self.overload.record_completion();
+            }
             let store_request = session.build_final_store_request(&self.cache, now);
             self.outputs.extend(store_request.map(PageMessage::Store).map(Output::Pages));
             self.outputs
@@ -166,6 +183,7 @@ impl Scheduler {
             let slot = self.slots.iter().position(Option::is_none).expect("a request that fits has a free slot");
             self.slots[slot] = Some(Session::new(waiting, &self.config, now));
             self.search_prefix(slot, now);
+            self.update_shared_pages();
         }
         self.preempt_surplus_sessions();
         self.report_waits();
@@ -179,7 +197,9 @@ impl Scheduler {
         let mut requests = Vec::from_iter(unstarted.chain(self.queue.list_items()));
         requests.sort_by_key(|waiting| waiting.request.is_flex);
         for (waiting, position) in requests.into_iter().zip(1..) {
-            self.outputs.push_back(Output::Event(waiting.stream.id, GenerationEvent::Queued { position }));
+            if waiting.reported_position.replace(position) != position {
+                self.outputs.push_back(Output::Event(waiting.stream.id, GenerationEvent::Queued { position }));
+            }
         }
     }
 

@@ -5,7 +5,10 @@
 //! of the user's turns, however many scopes there are.
 
 use layerpool_types::CacheScope;
-use std::{collections::VecDeque, time::Instant};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Instant,
+};
 
 /// The front entry is served next. No entry's queue is empty.
 type RoundRobin<K, V> = VecDeque<(K, VecDeque<V>)>;
@@ -83,6 +86,11 @@ impl<T> FairQueue<T> {
         self.remove_empty_queues();
     }
 
+    /// In no particular order.
+    pub fn iter_items(&self) -> impl Iterator<Item = &T> {
+        self.users.iter().flat_map(|(_, scopes)| scopes).flat_map(|(_, items)| items).map(|entry| &entry.item)
+    }
+
     /// The items in the order in which `pop_item` would return them.
     pub fn list_items(&self) -> impl Iterator<Item = &T> {
         let users = self.users.iter().map(|(user_key, scopes)| {
@@ -98,8 +106,8 @@ impl<T> FairQueue<T> {
     /// Those of `list_items` that are the oldest of their scope, which `take_item` can serve.
     pub fn list_oldest_items(&self) -> impl Iterator<Item = &T> {
         let scopes = self.users.iter().flat_map(|(_, scopes)| scopes);
-        let oldest_items = Vec::from_iter(scopes.map(|(_, items)| &items[0].item));
-        self.list_items().filter(move |&item| oldest_items.iter().any(|&oldest| std::ptr::eq(oldest, item)))
+        let oldest_items = BTreeSet::from_iter(scopes.map(|(_, items)| std::ptr::from_ref(&items[0].item)));
+        self.list_items().filter(move |&item| oldest_items.contains(&std::ptr::from_ref(item)))
     }
 
     fn remove_empty_queues(&mut self) {

@@ -33,11 +33,11 @@ impl Scheduler {
     /// Decode steps go first, and drafts may directly follow a prompt's last chunk.
     /// Prompts follow in the order of `select_prompt`, until the window has no room for the next.
     pub(super) fn issue_rows(&mut self, now: Instant) {
+        let (_, costs) = self.select_batch_policy();
         for slot in 0..self.slots.len() {
-            while self.slots[slot]
-                .as_ref()
-                .is_some_and(|session| self.can_issue(session) && session.has_issued_prompt())
-                && let Some(plan) = self.plan_work(slot)
+            while self.slots[slot].as_ref().is_some_and(|session| {
+                self.can_issue(session) && session.has_issued_prompt() && session.may_have_next_row(costs)
+            }) && let Some(plan) = self.plan_work(slot)
                 && !self.wait_for_draft(slot, &plan, now)
             {
                 self.issue_work(slot, plan, now);

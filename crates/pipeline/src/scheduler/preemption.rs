@@ -6,12 +6,43 @@
 use super::{
     Scheduler,
     ranking::{Rank, Ranking},
-    session::{ExitReason, RESERVED_TOKENS, Session, WaitingRequest, get_owner},
+    session::{ExitReason, RESERVED_TOKENS, Session, SessionState, WaitingRequest, get_owner},
 };
+
+/// Each session keeps the tokens of its shared pages. Those of this many take 8 MiB of the process's fixed overhead.
+const MAX_SHARED_PAGE_COUNT: u32 = 32_768;
+
+/// The references of `sessions` to pages, beyond one for each page. Only a session that has found its prefix counts, since
+/// that one keeps its pages until it frees its slot.
+fn count_shared_pages<'a>(sessions: impl Iterator<Item = &'a Session>) -> u32 {
+    let sessions = sessions.filter(|session| session.state == SessionState::Running);
+    let mut tables = Vec::from_iter(sessions.map(|session| &session.table.pages));
+    // Pages form a tree, so a table shares the most with its neighbour in this order.
+    tables.sort_unstable();
+    let count_common =
+        |pair: &[&Vec<u32>]| pair[0].iter().zip(pair[1]).take_while(|(left, right)| left == right).count();
+    MAX_SHARED_PAGE_COUNT.min(tables.windows(2).map(count_common).sum::<usize>() as u32)
+}
 
 impl Scheduler {
     pub(super) fn count_free_pages(&self) -> u32 {
-        self.config.count_pages() - self.slots.iter().flatten().map(|session| session.reserved_page_count).sum::<u32>()
+        let reserved_count: u32 = self.slots.iter().flatten().map(|session| session.reserved_page_count).sum();
+        (self.config.count_pages() + self.shared_page_count).saturating_sub(reserved_count)
+    }
+
+    /// Call this after a session has freed its slot, before `count_free_pages`.
+    pub(super) fn update_shared_pages(&mut self) {
+        self.shared_page_count = count_shared_pages(self.slots.iter().flatten());
+    }
+
+    /// The distinct pages of `sessions` after `token_count` more tokens of each.
+    pub(super) fn sum_needed_pages<'a>(
+        &self,
+        sessions: impl Iterator<Item = &'a Session> + Clone,
+        token_count: usize,
+    ) -> u32 {
+        let page_counts = sessions.clone().map(|session| session.count_needed_pages(token_count, &self.config));
+        page_counts.sum::<u32>() - count_shared_pages(sessions)
     }
 
     /// Whether `waiting` can run beside `sessions` until each has generated `token_count` more tokens.
@@ -22,15 +53,16 @@ impl Scheduler {
         token_count: usize,
     ) -> bool {
         let config = &self.config;
-        let page_count: u32 = sessions.clone().map(|session| session.count_needed_pages(token_count, config)).sum();
-        let grammar_count = sessions.clone().filter(|session| session.request.sampling.grammar.is_some()).count();
-        sessions.count() < self.slots.len()
-            && page_count + waiting.count_needed_pages(token_count, config) <= config.count_pages()
-            && (waiting.request.sampling.grammar.is_none() || grammar_count < config.get_max_grammar_count())
+        let count_grammars = || sessions.clone().filter(|session| session.request.sampling.grammar.is_some()).count();
+        sessions.clone().count() < self.session_limit.get_session_count()
+            && (waiting.request.sampling.grammar.is_none() || count_grammars() < config.get_max_grammar_count())
+            && self.sum_needed_pages(sessions.clone(), token_count) + waiting.count_needed_pages(token_count, config)
+                <= config.count_pages()
     }
 
     /// Reserves pages for the next `RESERVED_TOKENS` of each session, so that it continues while a preemption frees more.
     pub(super) fn extend_reservations(&mut self) {
+        self.update_shared_pages();
         let (mut free_count, mut lacks_pages) = (self.count_free_pages(), false);
         for session in self.slots.iter_mut().flatten().filter(|session| session.exit_reason.is_none()) {
             let missing_count = session.count_needed_pages(RESERVED_TOKENS, &self.config) - session.reserved_page_count;

@@ -4,7 +4,7 @@ use super::{
     Output, RequestId, SchedulerConfig,
     checkpoints::hash_prompt,
     draft_wait::DraftWait,
-    drafting::{Calibration, RetryDrafter, StreamDrafts},
+    drafting::{Calibration, Draft, DraftCosts, RetryDrafter, StreamDrafts},
     ranking::Turn,
     snapshots::SessionSnapshots,
     storage::StoredPrefix,
@@ -22,6 +22,7 @@ use layerpool_types::{
 };
 use serde::{Deserialize, Serialize};
 use std::{
+    cell::Cell,
     collections::VecDeque,
     time::{Duration, Instant},
 };
@@ -52,6 +53,8 @@ pub(super) struct Stream {
     /// Of `EarlierOutput::draft_tokens`.
     draft_token_count: usize,
     pub start_time: Instant,
+    /// The requests that the chain had at its arrival, without the flex tier.
+    pub earlier_request_count: usize,
     pub turn: Turn,
     /// The page index and key of each segment that the stages may have on disk.
     pub segments: Vec<(usize, PageKey)>,
@@ -65,6 +68,8 @@ pub(super) struct WaitingRequest {
     pub request: GenerationRequest,
     /// The latest that its client was told.
     pub wait_reason: Option<WaitReason>,
+    /// The same for its position in the queue, or zero.
+    pub reported_position: Cell<u32>,
 }
 
 impl WaitingRequest {
@@ -92,17 +97,20 @@ impl WaitingRequest {
                 drafts,
                 draft_token_count,
                 start_time: now.checked_sub(earlier.age).unwrap_or(now),
+                earlier_request_count: 0,
                 turn: Turn::Queued,
                 segments: Vec::new(),
                 snapshot_keys: [None; 2],
             },
             request,
             wait_reason: None,
+            reported_position: Cell::new(0),
         }
     }
 
     /// Returns the event for the client, if the reason has changed.
     pub fn set_wait_reason(&mut self, reason: WaitReason) -> Option<Output> {
+        self.reported_position.set(0);
         (self.wait_reason.replace(reason) != Some(reason))
             .then_some(Output::Event(self.stream.id, GenerationEvent::Waiting(reason)))
     }
@@ -194,7 +202,7 @@ pub(super) struct Session {
     pub request: GenerationRequest,
     /// At admission.
     pub prompt_length: usize,
-    /// At least the pages of `table`. The sum over all sessions is at most the page count.
+    /// At least the pages of `table`. The sum over all sessions, without `count_shared_pages`, is at most the page count.
     pub reserved_page_count: u32,
     pub state: SessionState,
     pub exit_reason: Option<ExitReason>,
@@ -304,6 +312,15 @@ impl Session {
         self.request.prompt.len().saturating_sub(self.issued_count) as u32
     }
 
+    /// Whether a known token follows the issued rows, or a draft that may repay a work of its own.
+    pub fn may_have_next_row(&self, costs: DraftCosts) -> bool {
+        let drafts = &self.stream.drafts;
+        let is_useful = |Draft { confidence, .. }| {
+            confidence >= 1.0 || costs.is_work_profitable(drafts.compute_issued_probability() * confidence)
+        };
+        self.count_unissued_rows() > 0 || drafts.list_drafts(&self.request.prompt).next().is_some_and(is_useful)
+    }
+
     /// The issued positions whose tokens are known, so that no later row replaces their KV.
     pub fn count_valid_rows(&self) -> usize {
         self.issued_count.min(self.request.prompt.len())
@@ -358,7 +375,12 @@ impl Session {
         self.request.max_tokens -= (self.request.prompt.len() - self.prompt_length) as u32;
         self.stream.segments.extend(self.deleted_segments);
         self.stream.drafts.clear_issued_drafts();
-        WaitingRequest { stream: self.stream, request: self.request, wait_reason: None }
+        WaitingRequest {
+            stream: self.stream,
+            request: self.request,
+            wait_reason: None,
+            reported_position: Cell::new(0),
+        }
     }
 }
 

@@ -5,6 +5,7 @@ mod admission;
 mod cancellation;
 mod checkpoints;
 mod durability;
+mod overload;
 mod public_prefixes;
 mod resumption;
 mod reuse;

@@ -145,8 +145,10 @@ impl RequestTable {
             true => leases.release_lease(stream),
             false => leases.detach_lease(stream, now),
         }
-        if !is_finished {
-            self.scheduler.handle_cancellation(id, now);
+        match (is_finished, is_released) {
+            (true, _) => {}
+            (false, true) => self.scheduler.handle_client_cancellation(id, now),
+            (false, false) => self.scheduler.handle_cancellation(id, now),
         }
     }
 

@@ -4,26 +4,26 @@ use super::{durability::create_request, *};
 use layerpool_types::WaitReason;
 
 /// Three slots of 32 pages.
-const WIDE_CONFIG: SchedulerConfig =
+pub(super) const WIDE_CONFIG: SchedulerConfig =
     SchedulerConfig { max_session_count: 24, context_tokens: 2048, is_speculation_enabled: false, ..CONFIG };
 
 /// Requests get their indexes as ids.
-struct Clients {
-    chain: MockChain,
+pub(super) struct Clients {
+    pub chain: MockChain,
     requests: Vec<GenerationRequest>,
     random: ChaCha8Rng,
 }
 
 impl Clients {
-    fn new(config: SchedulerConfig, seed: u64) -> Self {
+    pub fn new(config: SchedulerConfig, seed: u64) -> Self {
         Self { chain: MockChain::new(config), requests: Vec::new(), random: ChaCha8Rng::seed_from_u64(seed) }
     }
 
-    fn submit_request(&mut self, user_key: u64, prompt_length: usize, max_tokens: u32) -> RequestId {
+    pub fn submit_request(&mut self, user_key: u64, prompt_length: usize, max_tokens: u32) -> RequestId {
         self.submit_modified(prompt_length, max_tokens, |request| request.user_key = user_key)
     }
 
-    fn submit_modified(
+    pub fn submit_modified(
         &mut self,
         prompt_length: usize,
         max_tokens: u32,
@@ -38,11 +38,11 @@ impl Clients {
         id
     }
 
-    fn run_steps(&mut self, step_count: usize) {
+    pub fn run_steps(&mut self, step_count: usize) {
         self.chain.run_steps(step_count, &mut self.random);
     }
 
-    fn has_finished(&self, id: RequestId) -> bool {
+    pub fn has_finished(&self, id: RequestId) -> bool {
         self.chain.events[&id].last().is_some_and(GenerationEvent::is_final)
     }
 
@@ -50,7 +50,7 @@ impl Clients {
         (0..self.requests.len() as RequestId).filter(|&id| self.chain.has_waited(id, WaitReason::Preempted)).collect()
     }
 
-    fn check_outputs(&mut self) {
+    pub fn check_outputs(&mut self) {
         self.chain.check_all_outputs(&self.requests);
     }
 }
@@ -265,4 +265,35 @@ fn flex_requests_count_as_load_only_for_other_flex_requests() {
         assert_eq!((estimate.request_count, estimate.has_room), (ordinary_count + 7, false));
         clients.submit_request(1, 20, 300);
     }
+}
+
+#[test]
+fn samples_of_one_long_prompt_all_run_at_once_and_finish_exactly_when_their_own_pages_run_out() {
+    for (seed, max_tokens) in [(0, 40), (1, 40), (2, 700), (3, 700)] {
+        let mut clients = Clients::new(SchedulerConfig { is_speculation_enabled: seed % 2 == 0, ..WIDE_CONFIG }, seed);
+        // The prompt takes 20 of the 96 pages, and a sample three more, or at first ten.
+        let prompt = create_request(&mut clients.random, &[], 1280, 1).prompt;
+        (0..16).for_each(|_| _ = clients.submit_modified(1, max_tokens, |request| request.prompt = prompt.clone()));
+        let mut peak_count = 0;
+        while clients.chain.run_step(&mut clients.random) {
+            peak_count = peak_count.max(clients.chain.scheduler.count_running());
+            assert!(
+                clients.chain.scheduler.cache.count_used_pages() + clients.chain.scheduler.count_free_pages() as usize
+                    <= 96
+            );
+        }
+        assert!(if max_tokens == 40 { peak_count == 16 } else { peak_count > 4 }, "seed {seed}: {peak_count}");
+        clients.check_outputs();
+    }
+}
+
+#[test]
+fn crowd_beyond_the_base_count_runs_at_once_after_a_few_steps() {
+    let config = SchedulerConfig { max_session_count: 90, context_tokens: 8192, window_rows: 400, ..WIDE_CONFIG };
+    let mut clients = Clients::new(config, 0);
+    (0..90 + QUEUE_CAPACITY as u64).for_each(|user_key| _ = clients.submit_request(user_key, 5, 50));
+    assert_eq!(clients.chain.scheduler.count_running(), 24);
+    clients.run_steps(200);
+    assert_eq!(clients.chain.scheduler.count_running(), 90);
+    clients.check_outputs();
 }
