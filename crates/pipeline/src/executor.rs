@@ -284,7 +284,7 @@ impl Executor {
         let out_of_order = || Violation::OutOfOrder { slot: work.slot, start_position: work.start_position };
         let slot = self.slots.get_mut(work.slot as usize).ok_or_else(out_of_order)?;
         match &work.session_setup {
-            Some(session_setup) if self.queue.slots[work.slot as usize].is_empty() => {
+            Some(session_setup) if !self.queue.has_jobs_of(work.slot) => {
                 let (context, fence) = (self.context.clone(), self.fence.expect("jobs exist only under a fence"));
                 let sampler = SessionSampler::start_session(
                     SessionSetup::clone(session_setup),

@@ -1,8 +1,13 @@
 //! The time that a machine takes for one layer or the head. `journal/chain-simulation.md` compares it with measurements.
 
 use layerpool_fleet::Machine;
-use layerpool_types::{ComputeSpeed, ModelProfile};
+use layerpool_types::{ComputeSpeed, ModelProfile, ShardProfile};
 use std::ops::Range;
+
+/// The part of a dense layer's weights that its attention block has.
+const DENSE_ATTENTION_FRACTION: f64 = 0.25;
+/// Assumed for packing, adding and applying the sums of one value, on one thread.
+const EXCHANGE_SECONDS_PER_VALUE: f64 = 2e-9;
 
 /// Reads and arithmetic that overlap.
 #[derive(Clone, Copy, Default)]
@@ -17,9 +22,22 @@ struct Phase {
 pub struct PassCost {
     /// Shared weights, routed experts and attention.
     phases: [Phase; 3],
+    /// On one thread.
+    serial_seconds: f64,
 }
 
 impl PassCost {
+    /// What a member of a group does for one block of this layer, with `row_count` rows.
+    pub fn select_block(mut self, block_index: u32, profile: &ModelProfile, row_count: u32) -> Self {
+        let shared = if self.phases[1].bytes > 0.0 { 1.0 } else { DENSE_ATTENTION_FRACTION };
+        let fractions = if block_index == 0 { [shared, 0.0, 1.0] } else { [1.0 - shared, 1.0, 0.0] };
+        for (phase, fraction) in self.phases.iter_mut().zip(fractions) {
+            *phase = Phase { bytes: fraction * phase.bytes, arithmetic_seconds: fraction * phase.arithmetic_seconds };
+        }
+        let value_count = f64::from(row_count) * profile.activation_bytes_per_token as f64 / size_of::<f32>() as f64;
+        Self { serial_seconds: self.serial_seconds / 2.0 + EXCHANGE_SECONDS_PER_VALUE * value_count, ..self }
+    }
+
     pub fn count_bytes(&self) -> f64 {
         self.phases.iter().map(|phase| phase.bytes).sum()
     }
@@ -27,6 +45,7 @@ impl PassCost {
 
 impl std::ops::AddAssign for PassCost {
     fn add_assign(&mut self, other: Self) {
+        self.serial_seconds = self.serial_seconds.max(other.serial_seconds);
         for (phase, other) in self.phases.iter_mut().zip(other.phases) {
             phase.bytes += other.bytes;
             phase.arithmetic_seconds += other.arithmetic_seconds;
@@ -81,10 +100,9 @@ impl MachineCosts {
     pub fn compute_layer_cost(
         &self,
         profile: &ModelProfile,
-        layer: u32,
+        shard: &ShardProfile,
         segments: impl Iterator<Item = Range<u32>>,
     ) -> PassCost {
-        let shard = &profile.layers[layer as usize];
         let (mut row_count, mut attention) = (0.0, Phase::default());
         let (SharingOptions { session_exponent, batch_exponent, .. }, mut unrelated_row_count) =
             (self.sharing, 0.0_f64);
@@ -106,14 +124,18 @@ impl MachineCosts {
             bytes: expert_bytes * (1.0 - (1.0 - active_fraction).powf(unrelated_row_count.powf(batch_exponent))),
             arithmetic_seconds: matrix_seconds * (1.0 - shared_fraction),
         };
-        PassCost { phases: [shared, experts, attention] }
+        self.create_cost([shared, experts, attention])
     }
 
-    pub fn compute_head_cost(&self, profile: &ModelProfile, row_count: usize) -> PassCost {
-        let operations = row_count as f64 * profile.head.matrix_operations as f64;
+    pub fn compute_head_cost(&self, head: &ShardProfile, row_count: usize) -> PassCost {
+        let operations = row_count as f64 * head.matrix_operations as f64;
         let arithmetic_seconds = operations / self.speed.matrix_operations_per_second as f64;
-        let weights = Phase { bytes: profile.head.shared_read_bytes as f64, arithmetic_seconds };
-        PassCost { phases: [weights, Phase::default(), Phase::default()] }
+        let weights = Phase { bytes: head.shared_read_bytes as f64, arithmetic_seconds };
+        self.create_cost([weights, Phase::default(), Phase::default()])
+    }
+
+    fn create_cost(&self, phases: [Phase; 3]) -> PassCost {
+        PassCost { phases, serial_seconds: self.speed.layer_overhead_nanoseconds as f64 * 1e-9 }
     }
 
     /// The time of `cost` on `thread_count` threads, while the other threads read nothing.
@@ -121,6 +143,6 @@ impl MachineCosts {
         let read_rate = self.get_bandwidth().min(thread_count as f64 * self.thread_bytes_per_second);
         let thread_fraction = thread_count as f64 / self.thread_count as f64;
         let time_phase = |phase: &Phase| (phase.bytes / read_rate).hypot(phase.arithmetic_seconds / thread_fraction);
-        cost.phases.iter().map(time_phase).sum::<f64>() + self.speed.layer_overhead_nanoseconds as f64 * 1e-9
+        cost.phases.iter().map(time_phase).sum::<f64>() + cost.serial_seconds
     }
 }

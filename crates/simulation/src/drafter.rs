@@ -56,12 +56,12 @@ impl<'a> SimulatedDrafter<'a> {
         let (profile, segments) = (&self.layout.model.profile, step.segments.iter());
         let mut cost = machine.compute_layer_cost(
             profile,
-            step.layer,
+            &profile.layers[step.layer as usize],
             segments.map(|(_, rows)| rows.start as u32..rows.end as u32),
         );
         let sampled = step.segments.iter().filter(|(id, rows)| rows.end == self.scheduler.get_tokens(*id).0.len());
         if let (true, row_count @ 1..) = (step.layer as usize + 1 == profile.layers.len(), sampled.count()) {
-            cost += machine.compute_head_cost(profile, row_count);
+            cost += machine.compute_head_cost(&profile.head, row_count);
         }
         Some((step, cost))
     }

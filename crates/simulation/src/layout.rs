@@ -9,8 +9,13 @@ use layerpool_planner::{
     predict_first_token_seconds, predict_tokens_per_second, scale_fleet,
 };
 use layerpool_testbed::bench::scale_to_model;
-use layerpool_types::{Chain, ContentHash, DraftModel, LinkEstimate, ModelProfile, TrafficTotals};
-use std::{collections::BTreeSet, path::PathBuf, sync::Arc, time::Duration};
+use layerpool_types::{Chain, ContentHash, DraftModel, LinkEstimate, ModelProfile, Share, TrafficTotals};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 /// Of the matrix rate, as nodes with AVX2 measure it.
 const ATTENTION_RATE_FRACTION: f64 = 0.62;
@@ -29,9 +34,9 @@ pub struct LayoutOptions {
     /// Scale the fleet's budgets, threads and links to this model, as `testbed chat` does
     #[arg(long = "one-machine", conflicts_with = "scale")]
     is_on_one_machine: bool,
-    /// The chain, in place of the planner's choice
-    #[arg(long, value_name = "NAME=LAYERS,...", value_delimiter = ',', value_parser = parse_stage)]
-    stages: Option<Vec<ForcedStage>>,
+    /// The chain, in place of the planner's choice. Machines joined by + form a group with equal shares
+    #[arg(long, value_name = "NAME[+NAME...]=LAYERS,...", value_delimiter = ',', value_parser = parse_group)]
+    stages: Option<Vec<ForcedGroup>>,
     /// The requests in flight
     #[arg(long = "sessions", value_name = "N", default_value_t = 6, value_parser = clap::value_parser!(u32).range(1..))]
     session_count: u32,
@@ -54,9 +59,14 @@ pub struct LayoutOptions {
     draft_acceptance: u8,
 }
 
-fn parse_stage(text: &str) -> Result<ForcedStage> {
-    let (name, layer_count) = text.split_once('=').ok_or(anyhow::anyhow!("expected NAME=LAYERS"))?;
-    Ok(ForcedStage::new(name.to_owned(), layer_count.parse()?))
+#[derive(Clone)]
+struct ForcedGroup(Vec<ForcedStage>);
+
+fn parse_group(text: &str) -> Result<ForcedGroup> {
+    let (names, layer_count) = text.split_once('=').context("expected NAME=LAYERS")?;
+    let (shares, layer_count) = (Share::divide_whole(&vec![1.0; names.split('+').count()]), layer_count.parse()?);
+    let create_member = |(name, share): (&str, _)| ForcedStage { node: name.to_owned(), layer_count, share };
+    Ok(ForcedGroup(names.split('+').zip(shares).map(create_member).collect()))
 }
 
 pub struct StageHost {
@@ -89,6 +99,8 @@ pub struct Layout {
     pub chain: Chain,
     /// One for each of `chain.stages`.
     pub hosts: Vec<StageHost>,
+    /// By the stage indexes of the sender and the receiver, which are members of one group.
+    pub member_links: BTreeMap<(usize, usize), LinkEstimate>,
     pub draft: Option<DraftLayout>,
     workload: Workload,
     pool: Pool,
@@ -126,7 +138,8 @@ impl LayoutOptions {
         }
         let (model, context_tokens) =
             (ContentHash::hash_value(&profile), self.context_tokens.min(profile.context_limit));
-        let (session_count, forced_placement) = (self.session_count, self.stages.clone());
+        let list_stages = |groups: Vec<ForcedGroup>| groups.into_iter().flat_map(|group| group.0).collect();
+        let (session_count, forced_placement) = (self.session_count, self.stages.clone().map(list_stages));
         let workload = Workload { model, profile: profile.clone(), session_count, context_tokens, forced_placement };
         if self.is_on_one_machine {
             scale_to_model(&mut fleet, &profile, session_count, context_tokens);
@@ -164,7 +177,11 @@ impl LayoutOptions {
                 stage_index: chain.stages.iter().position(|stage| stage.node == node).unwrap_or(indexes.len()),
             })
         };
+        let member_pairs = (0..indexes.len()).flat_map(|from| chain.list_peer_members(from).map(move |to| (from, to)));
         Ok(Layout {
+            member_links: member_pairs
+                .map(|(from, to)| ((from, to), fleet.estimate_path(indexes[from], indexes[to])))
+                .collect(),
             draft: draft.map(place_draft).transpose()?,
             profile,
             workspace_rows: layerpool_engine::list_workspace_rows(&header)

@@ -4,6 +4,7 @@
 
 mod cost;
 mod drafter;
+mod exchange;
 mod layout;
 mod loads;
 mod ring;
@@ -90,7 +91,8 @@ impl Runs {
 fn print_chat(layout: &Layout, runs: &Runs) {
     for (index, (host, stage)) in layout.hosts.iter().zip(&layout.chain.stages).enumerate() {
         let busy_percent = runs.compute_mean(|_, run| 100.0 * run.busy_fractions[index]);
-        println!("stage {}: {} layers, {busy_percent:.0}% busy in chat", host.name, stage.layer_count);
+        let share = if stage.share.is_whole() { String::new() } else { format!("{} of ", stage.share) };
+        println!("stage {}: {share}{} layers, {busy_percent:.0}% busy in chat", host.name, stage.layer_count);
     }
     if let Some(draft) = &layout.draft {
         let busy_percent = runs.compute_mean(|_, run| 100.0 * run.busy_fractions[draft.stage_index]);

@@ -112,6 +112,7 @@ pub fn simulate_crowd(layout: &Layout, chat_count: usize, paste_count: usize, se
 }
 
 /// Of the second half of a run, as fractions of the capacity.
+#[derive(Debug)]
 pub struct OverloadResult {
     pub goodput: f64,
     pub refused: f64,

@@ -1,13 +1,16 @@
 //! The product's `Scheduler`, and the ring of stages and links that its work travels around.
 
 use crate::drafter::{SimulatedDrafter, sample_token};
+use crate::exchange::Payload;
 use crate::layout::{Layout, StageHost};
 use crate::stage::{BusyTimes, Frame, SimulatedStage, draw_noise_factor};
 use anyhow::{Context, Result};
 use layerpool_pipeline::scheduling::{
     BufferDemand, BufferLimits, BulkQueue, ChunkBuffer, Completion, Output, RequestId, Scheduler, SchedulerConfig, Work,
 };
-use layerpool_types::{GenerationEvent, GenerationRequest, SampledToken, TrafficTotals, list_group_speeds};
+use layerpool_types::{
+    GenerationEvent, GenerationRequest, LinkEstimate, SampledToken, TrafficTotals, list_group_speeds,
+};
 use rand::{SeedableRng, rngs::SmallRng};
 use std::{
     collections::BTreeMap,
@@ -19,6 +22,14 @@ pub const VOCABULARY_SIZE: u32 = 1 << 16;
 /// The receiver index of the scheduler.
 const SCHEDULER_INDEX: usize = usize::MAX;
 
+/// Frames of one sender that arrive in order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Lane {
+    Slot(u32),
+    /// With the receiver's index, and whether they are bulk.
+    Member(usize, bool),
+}
+
 pub struct Ring<'a> {
     layout: &'a Layout,
     scheduler: Scheduler,
@@ -26,8 +37,8 @@ pub struct Ring<'a> {
     stages: Vec<SimulatedStage<'a>>,
     /// When each stage must be advanced next.
     wake_times: Vec<Option<Instant>>,
-    /// When each link has sent the prompt chunks that it was given, and when the last of them arrives.
-    bulk_times: Vec<(Instant, Instant)>,
+    /// When each stage has sent the decode rows, and the bulk frames, that it was given.
+    sent_times: Vec<[Instant; 2]>,
     /// The chunks that each stage holds, the rows that it had released at its latest report, and the frames for its link.
     buffers: Vec<(ChunkBuffer, u64, BulkQueue<Frame>)>,
     /// The stages that may have released rows since their latest report.
@@ -37,8 +48,8 @@ pub struct Ring<'a> {
     /// By arrival time and serial number, with the index of the receiver.
     frames: BTreeMap<(Instant, u64), (usize, Frame)>,
     frame_count: u64,
-    /// By sender and slot, the latest.
-    arrival_times: BTreeMap<(usize, u32), Instant>,
+    /// By sender, the latest.
+    arrival_times: BTreeMap<(usize, Lane), Instant>,
     start_time: Instant,
     now: Instant,
     random: SmallRng,
@@ -76,7 +87,7 @@ impl<'a> Ring<'a> {
             scheduler,
             wake_times: vec![None; stages.len()],
             stages,
-            bulk_times: vec![(now, now); hosts.len()],
+            sent_times: vec![[now; 2]; hosts.len()],
             buffers: hosts.iter().map(|_| (ChunkBuffer::default(), 0, BulkQueue::new(limits))).collect(),
             advanced_indexes: Vec::new(),
             peak_buffered_rows: 0,
@@ -191,13 +202,20 @@ impl<'a> Ring<'a> {
     fn deliver_frame(&mut self, index: usize, frame: Frame) -> Result<()> {
         match (self.stages.get_mut(index), frame) {
             (Some(stage), frame) => {
+                if let Frame::Work(work) = &frame
+                    && !self.layout.chain.stages[index].share.is_last()
+                {
+                    stage.finished_works.push(Work::clone(work));
+                }
                 stage.receive_frame(frame, self.now);
                 self.advance_stage(index);
             }
             (None, Frame::Work(work)) => self.complete_work(&work)?,
             (None, Frame::Flush(slot)) => self.scheduler.handle_flushed_slot(slot, self.now),
             (None, Frame::Drafts(id, run)) => self.scheduler.handle_model_drafts(id, run, self.now),
-            (None, Frame::Verdict(_) | Frame::DraftCommand(..)) => unreachable!("the scheduler only sends these"),
+            (None, Frame::Verdict(_) | Frame::DraftCommand(..) | Frame::Payload(_)) => {
+                unreachable!("only stages get these")
+            }
         }
         Ok(())
     }
@@ -225,6 +243,14 @@ impl<'a> Ring<'a> {
                 true => self.buffers[index].2.push_frame(demand, Frame::Work(Box::new(work))),
                 false => self.send_frame(index, Frame::Work(Box::new(work)), delay_factor),
             }
+        }
+        while let Some(payload) = self.stages[index].member.as_mut().and_then(|member| member.poll_payload()) {
+            let Payload { receiver_index, is_bulk, .. } = payload;
+            let (link, row_count) =
+                (self.layout.member_links[&(index, receiver_index)], payload.count_activation_rows());
+            let arrival_time = self.transmit_rows((index, link), row_count, is_bulk, delay_factor);
+            let arrival_time = self.order_arrival((index, Lane::Member(receiver_index, is_bulk)), arrival_time);
+            self.schedule_frame(arrival_time, receiver_index, Frame::Payload(payload));
         }
         for slot in std::mem::take(&mut self.stages[index].flushed_slots) {
             self.buffers[index].2.push_frame(BufferDemand { slot, ..Default::default() }, Frame::Flush(slot));
@@ -259,11 +285,14 @@ impl<'a> Ring<'a> {
             Frame::Flush(slot) => (*slot, self.now + self.layout.hosts[index].get_delay()),
             _ => unreachable!("no other frame passes every stage"),
         };
-        if let Some(last_time) = self.arrival_times.get(&(index, slot)).filter(|&&time| time > arrival_time) {
-            return self.schedule_frame(*last_time, next_index, frame);
-        }
-        self.arrival_times.insert((index, slot), arrival_time);
+        let arrival_time = self.order_arrival((index, Lane::Slot(slot)), arrival_time);
         self.schedule_frame(arrival_time, next_index, frame);
+    }
+
+    fn order_arrival(&mut self, key: (usize, Lane), arrival_time: Instant) -> Instant {
+        let latest_time = self.arrival_times.entry(key).or_insert(arrival_time);
+        *latest_time = arrival_time.max(*latest_time);
+        *latest_time
     }
 
     /// Of the first `link_count` links.
@@ -271,21 +300,25 @@ impl<'a> Ring<'a> {
         self.layout.hosts[..link_count].iter().map(StageHost::get_delay).sum()
     }
 
-    /// Returns the arrival time. Decode rows overtake prompt chunks, which stay in order.
+    /// Returns the arrival time.
     fn transmit_work(&mut self, sender_index: usize, work: &Work, delay_factor: f64) -> Instant {
         let Some(link) = self.layout.hosts[sender_index].link else { return self.now };
-        let row_count = if sender_index + 1 == self.layout.hosts.len() { 0 } else { u64::from(work.row_count) };
-        let bit_count = 8 * row_count * self.layout.profile.activation_bytes_per_token;
-        let transmission_time = Duration::from_secs_f64(bit_count as f64 / link.bits_per_second as f64);
-        let round_trip = Duration::from_micros(link.round_trip_microseconds.into());
-        let delay = round_trip.mul_f64(0.5 * delay_factor);
-        if work.is_decode() {
-            return self.now + transmission_time + delay;
-        }
-        let (sent_time, arrival_time) = &mut self.bulk_times[sender_index];
-        *sent_time = self.now.max(*sent_time) + transmission_time;
-        *arrival_time = (*sent_time + delay).max(*arrival_time);
-        *arrival_time
+        let row_count = if self.is_last_stage(sender_index) { 0 } else { work.row_count };
+        self.transmit_rows((sender_index, link), row_count.into(), !work.is_decode(), delay_factor)
+    }
+
+    /// Returns the arrival time. A machine sends one frame of each kind at a time, and decode rows overtake bulk frames.
+    fn transmit_rows(
+        &mut self,
+        (sender_index, link): (usize, LinkEstimate),
+        row_count: f64,
+        is_bulk: bool,
+        delay_factor: f64,
+    ) -> Instant {
+        let bit_count = 8.0 * row_count * self.layout.profile.activation_bytes_per_token as f64;
+        let sent_time = &mut self.sent_times[sender_index][usize::from(is_bulk)];
+        *sent_time = self.now.max(*sent_time) + Duration::from_secs_f64(bit_count / link.bits_per_second as f64);
+        *sent_time + Duration::from_micros(link.round_trip_microseconds.into()).mul_f64(0.5 * delay_factor)
     }
 
     fn schedule_frame(&mut self, arrival_time: Instant, receiver_index: usize, frame: Frame) {

@@ -2,10 +2,12 @@
 
 use crate::cost::{MachineCosts, PassCost};
 use crate::drafter::SimulatedDrafter;
+use crate::exchange::{GroupMember, Payload};
 use layerpool_pipeline::scheduling::{
     Batch, BatchLimits, DraftCommand, DraftRun, DraftStep, Job, JobQueue, RequestId, RowCapacity, Step, Verdict, Work,
+    WorkKey,
 };
-use layerpool_types::{Chain, ModelProfile};
+use layerpool_types::{Chain, ModelProfile, ShardKey, Stage};
 use rand::{Rng, rngs::SmallRng};
 use std::time::{Duration, Instant};
 
@@ -26,6 +28,7 @@ pub enum Frame {
     Work(Box<Work>),
     Verdict(Verdict),
     Flush(u32),
+    Payload(Payload),
     DraftCommand(RequestId, DraftCommand),
     Drafts(RequestId, DraftRun),
 }
@@ -44,6 +47,8 @@ enum Activity {
     Waking(Instant),
     Layer(Batch, Pass),
     Head(Vec<Job>, Pass),
+    /// A member's part of a divided head, for these jobs and row counts.
+    HeadSlice(Vec<(WorkKey, usize)>, Pass),
     Draft(DraftStep, Pass),
     /// Runs background tasks until the pass ends, or until `poll_time`.
     Background {
@@ -73,7 +78,10 @@ impl BusyTimes {
 pub struct SimulatedStage<'a> {
     profile: &'a ModelProfile,
     machine: MachineCosts,
+    stage: &'a Stage,
+    has_divided_head: bool,
     queue: JobQueue,
+    pub member: Option<GroupMember>,
     activity: Activity,
     activity_start: Instant,
     /// One for each of `queue.background_batches`, with the rows of its workspace.
@@ -97,16 +105,22 @@ pub struct SimulatedStage<'a> {
 impl<'a> SimulatedStage<'a> {
     pub fn new(
         (profile, workspace_rows): (&'a ModelProfile, &[u32]),
-        (chain, stage_index): (&Chain, usize),
+        (chain, stage_index): (&'a Chain, usize),
         machine: MachineCosts,
         random: SmallRng,
         now: Instant,
     ) -> Self {
         let limits = BatchLimits::from_profile(profile, chain, machine.thread_count);
+        let stage = &chain.stages[stage_index];
+        let queue = JobQueue::new(stage.get_layers(), limits, chain.get_max_session_count(), now);
+        let (member, queue) = GroupMember::new(chain, stage_index, queue);
         Self {
             profile,
             machine,
-            queue: JobQueue::new(chain.stages[stage_index].get_layers(), limits, chain.get_max_session_count(), now),
+            stage,
+            has_divided_head: chain.is_head_divided() && stage.get_layers().end == chain.get_layer_count(),
+            queue,
+            member,
             activity: Activity::Idle,
             activity_start: now,
             background_passes: Vec::new(),
@@ -133,6 +147,8 @@ impl<'a> SimulatedStage<'a> {
 
     pub fn receive_frame(&mut self, frame: Frame, now: Instant) {
         match self.activity {
+            // A member that awaits an exchange spins.
+            Activity::Idle if self.queue.has_exchanges() => self.activity = Activity::Waking(now),
             Activity::Idle => self.activity = Activity::Waking(now + MAX_WAKE_TIME.mul_f64(self.random.random())),
             Activity::Background { poll_time: None } => {
                 let poll_time = Some(now + self.get_task_time().mul_f64(self.random.random()));
@@ -151,7 +167,7 @@ impl<'a> SimulatedStage<'a> {
             Activity::Idle | Activity::Waking(_) => {}
             Activity::Layer(..) => self.busy_times.foreground += elapsed.as_secs_f64(),
             Activity::Background { .. } => self.busy_times.background += elapsed.as_secs_f64(),
-            Activity::Head(..) => self.busy_times.head += elapsed.as_secs_f64(),
+            Activity::Head(..) | Activity::HeadSlice(..) => self.busy_times.head += elapsed.as_secs_f64(),
             Activity::Draft(..) => self.busy_times.drafter += elapsed.as_secs_f64(),
         }
         for pass in self.get_running_passes().into_iter().flatten() {
@@ -160,9 +176,10 @@ impl<'a> SimulatedStage<'a> {
         let has_ended = match &self.activity {
             Activity::Idle => false,
             Activity::Waking(wake_time) => *wake_time == now,
-            Activity::Layer(_, pass) | Activity::Head(_, pass) | Activity::Draft(_, pass) => {
-                pass.remaining_fraction <= 0.0
-            }
+            Activity::Layer(_, pass)
+            | Activity::Head(_, pass)
+            | Activity::HeadSlice(_, pass)
+            | Activity::Draft(_, pass) => pass.remaining_fraction <= 0.0,
             Activity::Background { poll_time } => self.has_background_ended() || *poll_time == Some(now),
         };
         if has_ended {
@@ -183,7 +200,10 @@ impl<'a> SimulatedStage<'a> {
     /// The foreground and the background pass.
     fn get_running_passes(&mut self) -> [Option<&mut Pass>; 2] {
         let foreground = match &mut self.activity {
-            Activity::Layer(_, pass) | Activity::Head(_, pass) | Activity::Draft(_, pass) => Some(pass),
+            Activity::Layer(_, pass)
+            | Activity::Head(_, pass)
+            | Activity::HeadSlice(_, pass)
+            | Activity::Draft(_, pass) => Some(pass),
             _ => None,
         };
         let background = self.background_passes.last_mut().map(|(pass, _)| pass);
@@ -222,10 +242,25 @@ impl<'a> SimulatedStage<'a> {
     /// The counterpart of the product's `Executor::advance_jobs`. Returns whether there was a step.
     fn start_step(&mut self, now: Instant) -> bool {
         self.activity_start = now;
+        let mut finished_jobs = Vec::new();
         for (frame, arrival_time, wake_time) in self.received_frames.drain(..) {
             match frame {
-                Frame::Work(work) => self.queue.push_job(Job::new(*work, Vec::new(), arrival_time, wake_time)),
-                Frame::Verdict(verdict) => self.queue.apply_verdict(verdict, now),
+                Frame::Work(work) => {
+                    let mut job = Job::new(*work, Vec::new(), arrival_time, wake_time);
+                    job.head_rows = 0..if self.has_divided_head { job.work.count_sampled_rows() } else { 0 };
+                    let key = job.get_key();
+                    self.queue.push_job(job);
+                    self.member.iter_mut().for_each(|member| member.synchronize_exchanges(&mut self.queue, key));
+                }
+                Frame::Verdict(verdict) => {
+                    self.queue.apply_verdict(verdict, now);
+                    let key = (verdict.slot, verdict.next_id);
+                    self.member.iter_mut().for_each(|member| member.synchronize_exchanges(&mut self.queue, key));
+                }
+                Frame::Payload(payload) => {
+                    let member = self.member.as_mut().expect("only members get payloads");
+                    finished_jobs.extend(member.handle_payload(&mut self.queue, payload, arrival_time));
+                }
                 Frame::Flush(slot) => self.flushing_slots.push(slot),
                 Frame::DraftCommand(id, command) => self
                     .finished_drafts
@@ -233,12 +268,21 @@ impl<'a> SimulatedStage<'a> {
                 Frame::Drafts(..) => unreachable!("drafts go to the scheduler"),
             }
         }
-        self.flushed_slots
-            .extend(self.flushing_slots.extract_if(.., |slot| self.queue.slots[*slot as usize].is_empty()));
+        if !finished_jobs.is_empty() {
+            self.complete_jobs(finished_jobs, now);
+            return true;
+        }
+        self.flushed_slots.extend(self.flushing_slots.extract_if(.., |slot| !self.queue.has_jobs_of(*slot)));
         if self.has_background_ended() {
             self.workspace_rows.extend(self.background_passes.pop().map(|(_, row_count)| row_count));
             let batch = self.queue.background_batches.pop().expect("each background pass has a batch");
             self.finish_layer(&batch, now);
+            return true;
+        }
+        let head_jobs = Vec::from_iter(self.queue.list_head_jobs().map(|job| (job.get_key(), job.head_rows.len())));
+        if !head_jobs.is_empty() {
+            let pass = self.create_head_pass(head_jobs.iter().map(|(_, row_count)| row_count).sum());
+            self.activity = Activity::HeadSlice(head_jobs, pass);
             return true;
         }
         let other_priority = self.queue.compute_max_priority();
@@ -272,8 +316,17 @@ impl<'a> SimulatedStage<'a> {
     }
 
     fn create_layer_pass(&mut self, batch: &Batch) -> Pass {
-        let cost = self.machine.compute_layer_cost(self.profile, batch.layer, self.queue.list_positions(batch));
+        let shard = self.profile.select_layer_share(batch.layer, self.stage.share);
+        let mut cost = self.machine.compute_layer_cost(self.profile, &shard, self.queue.list_positions(batch));
+        if self.member.is_some() {
+            cost = cost.select_block(batch.block_index, self.profile, self.queue.count_rows(batch));
+        }
         self.create_pass(cost)
+    }
+
+    fn create_head_pass(&mut self, row_count: usize) -> Pass {
+        let head = self.profile.select_head_share(self.stage.get_shard_share(ShardKey::Head));
+        self.create_pass(self.machine.compute_head_cost(&head, row_count))
     }
 
     fn create_pass(&mut self, cost: PassCost) -> Pass {
@@ -292,15 +345,33 @@ impl<'a> SimulatedStage<'a> {
                 self.finished_drafts.extend(self.drafter.iter_mut().flat_map(|drafter| drafter.finish_step(&step)))
             }
             Activity::Head(jobs, _) => self.emit_jobs(jobs, elapsed, now),
+            Activity::HeadSlice(head_jobs, _) => {
+                head_jobs
+                    .iter()
+                    .for_each(|&(key, row_count)| self.queue.finish_head_rows(key, row_count, elapsed, now));
+                let member = self.member.as_mut().expect("only a group divides the head");
+                let jobs = member.gather_logits(&mut self.queue, head_jobs, now);
+                self.complete_jobs(jobs, now);
+            }
             Activity::Background { .. } => self.queue.record_prompt_time(elapsed.as_secs_f32()),
         }
     }
 
     fn finish_layer(&mut self, batch: &Batch, now: Instant) {
-        let jobs = self.queue.finish_layer(batch, now);
+        let indexes = self.queue.locate_jobs(batch).into_iter();
+        let keys = Vec::from_iter(indexes.map(|(slot, index)| self.queue.slots[slot][index].get_key()));
+        let mut jobs = self.queue.finish_layer(batch, now);
+        if let Some(member) = &mut self.member {
+            jobs = member.start_exchanges(&mut self.queue, keys, now);
+        }
+        self.complete_jobs(jobs, now);
+    }
+
+    /// `jobs` have passed all layers of the stage.
+    fn complete_jobs(&mut self, jobs: Vec<Job>, now: Instant) {
         let sampled_row_count = jobs.iter().map(|job| job.work.count_sampled_rows()).sum();
-        if batch.layer as usize + 1 == self.profile.layers.len() && sampled_row_count > 0 {
-            let pass = self.create_pass(self.machine.compute_head_cost(self.profile, sampled_row_count));
+        if self.stage.is_last(self.profile.layers.len() as u32) && !self.has_divided_head && sampled_row_count > 0 {
+            let pass = self.create_head_pass(sampled_row_count);
             self.activity = Activity::Head(jobs, pass);
         } else {
             self.emit_jobs(jobs, Duration::ZERO, now);
@@ -310,7 +381,7 @@ impl<'a> SimulatedStage<'a> {
     fn emit_jobs(&mut self, jobs: Vec<Job>, head_time: Duration, now: Instant) {
         for mut job in jobs {
             self.queue.record_timing(&mut job, head_time, now);
-            self.finished_works.push(job.work);
+            self.finished_works.extend(self.stage.share.is_last().then_some(job.work));
         }
     }
 }

@@ -128,3 +128,22 @@ fn long_prompts_keep_a_long_chain_busy_and_no_stage_exceeds_its_buffer() {
     let peak_rows = simulate_burst(&layout, 6, (4000, 1), 0).unwrap().peak_buffered_rows;
     assert!((buffer_rows / 2..=buffer_rows).contains(&peak_rows), "{peak_rows}");
 }
+
+#[test]
+fn group_divides_the_reads_of_a_lone_token_and_adds_two_exchanges_for_each_layer() {
+    let (layout, _) = plan_twenty("--model=synthetic:studio,layers=4 --stages=fast-0+fast-1+fast-2+fast-3=4");
+    let run = simulate_burst(&layout, 1, (32, 200), 0).unwrap();
+    let read_seconds = (4.0 * 418e6 + layout.profile.head.shared_read_bytes as f64) / (4.0 * 95e9);
+    // A work reaches the last member after three hops. Eight exchanges, the logits and the token take one each.
+    let expected_seconds = read_seconds + 13.0 * 2.5e-3;
+    let seconds = LoadSummary::from_records(&run.records, 1).gap_seconds.p50;
+    assert!((1.0..1.2).contains(&(seconds / expected_seconds)), "{seconds} s, expected {expected_seconds} s");
+}
+
+#[test]
+fn goodput_survives_an_overload_and_a_crowd_that_waits_is_not_refused() {
+    let (layout, _) = plan_twenty("--model=synthetic:moe,layers=24 --stages=fast-0=12,fast-1=12");
+    let overload = simulate_overload(&layout, 3.0, 7.0, 1).unwrap();
+    assert!(overload.goodput > 0.8 && overload.abandoned < overload.refused, "{overload:?}");
+    assert_eq!(simulate_crowd(&layout, 250, 0, 1).unwrap().refusal_count, 0);
+}

@@ -14,8 +14,8 @@ impl Executor {
     /// Call this again after each background layer, which a dropped job has to finish.
     pub(super) fn finish_flushes(&mut self) {
         let Some(fence) = self.fence else { return };
-        for ((slot, jobs), index) in self.slots.iter_mut().zip(&self.queue.slots).zip(0..) {
-            if jobs.is_empty() && std::mem::take(&mut slot.is_flushing) {
+        for (slot, index) in self.slots.iter_mut().zip(0..) {
+            if !self.queue.has_jobs_of(index) && std::mem::take(&mut slot.is_flushing) {
                 self.context.send_frame(Frame::Flush(fence, index));
             }
         }

@@ -200,7 +200,8 @@ impl Executor {
 
     /// The slots whose runs should grow when no decode row waits.
     pub(super) fn list_idle_drafts(&self) -> impl Iterator<Item = u32> {
-        let predictors = self.slots.iter().zip(0..).filter_map(|(slot, index)| Some((slot.predictor.as_ref()?, index)));
+        let slots = self.slots.iter().take(self.queue.slots.len());
+        let predictors = slots.zip(0..).filter_map(|(slot, index)| Some((slot.predictor.as_ref()?, index)));
         predictors.filter(|(predictor, _)| predictor.needs_idle_draft(&self.draft_history)).map(|(_, index)| index)
     }
 

@@ -89,7 +89,7 @@ impl Job {
 pub struct JobQueue {
     pub(super) layers: Range<u32>,
     pub(super) limits: BatchLimits,
-    /// By slot. A job runs only with or after those before it, whose KV it reads.
+    /// By slot, up to the highest that has had a job, since each step scans them. A job runs only with or after those before it, whose KV it reads.
     pub slots: Vec<VecDeque<Job>>,
     /// By slot, the latest.
     verdicts: Vec<Verdict>,
@@ -114,7 +114,7 @@ impl JobQueue {
         Self {
             layers,
             limits,
-            slots: (0..slot_count).map(|_| VecDeque::new()).collect(),
+            slots: Vec::new(),
             verdicts: vec![Verdict::default(); slot_count as usize],
             background_batches: Vec::new(),
             prompt_credit_seconds: 0.0,
@@ -139,6 +139,7 @@ impl JobQueue {
     /// The jobs of one slot must come in the order of their ids.
     pub fn push_job(&mut self, job: Job) {
         let (slot, branch, now) = (job.work.slot, job.work.id.branch, job.received_at);
+        self.slots.resize_with(self.slots.len().max(slot as usize + 1), VecDeque::new);
         self.slots[slot as usize].push_back(job);
         // A datagram can overtake the verdict that has ended the previous branch.
         self.apply_verdict(Verdict { slot, next_id: WorkId { branch, sequence: 0 }, surprisal: 0.0 }, now);
@@ -150,11 +151,16 @@ impl JobQueue {
         let Some(latest) = self.verdicts.get_mut(slot) else { return };
         *latest = std::cmp::max_by_key(*latest, verdict, |verdict| verdict.next_id);
         self.speculative_times.apply_verdict(Verdict { slot: verdict.slot, ..*latest });
-        self.slots[slot].retain_mut(|job| {
+        let Some(jobs) = self.slots.get_mut(slot) else { return };
+        jobs.retain_mut(|job| {
             job.needed_since = job.needed_since.or((job.work.id == latest.next_id).then_some(now));
             job.state == JobState::InBackground || job.work.id >= latest.next_id
         });
         self.update_holds();
+    }
+
+    pub fn has_jobs_of(&self, slot: u32) -> bool {
+        self.slots.get(slot as usize).is_some_and(|jobs| !jobs.is_empty())
     }
 
     /// The works of `slot` before this one are complete or dropped.
