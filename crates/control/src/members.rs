@@ -1,7 +1,7 @@
 //! Questions about the member list that gossip maintains.
 
 use layerpool_membership::{Member, MemberState};
-use layerpool_types::{Chain, NodeId, ShardKey};
+use layerpool_types::{Chain, NodeId, ShardKey, Share};
 
 pub use layerpool_membership::MemberMap as Members;
 
@@ -27,16 +27,22 @@ pub fn has_same_live_members(first: &Members, second: &Members) -> bool {
 /// Whether no live member can send one of the shards that `node` needs for `chain`.
 pub fn lacks_shard_source(members: &Members, chain: &Chain, node: NodeId) -> bool {
     let stages = chain.stages.iter().filter(|stage| stage.node == node);
-    let mut keys = stages.flat_map(|stage| stage.list_shards(chain.get_layer_count())).chain([ShardKey::Metadata]);
-    keys.any(|key| {
-        !members.iter().any(|(id, member)| member.facts.can_send_shard(chain.model, key) && is_alive(members, id))
+    let parts = stages.flat_map(|stage| stage.list_shard_shares(chain.get_layer_count()));
+    parts.chain([(ShardKey::Metadata, Share::WHOLE)]).any(|(key, share)| {
+        let can_supply = |id: &NodeId, member: &Member| {
+            member.facts.can_send_shard(chain.model, key)
+                || *id == node && member.facts.has_share(chain.model, key, share)
+        };
+        !members.iter().any(|(id, member)| can_supply(id, member) && is_alive(members, id))
     })
 }
 
 /// Whether every node of `chain` has the shards of its stages.
 pub fn has_stage_shards(members: &Members, chain: &Chain) -> bool {
     chain.stages.iter().all(|stage| {
-        let mut keys = stage.list_shards(chain.get_layer_count());
-        members.get(&stage.node).is_some_and(|member| keys.all(|key| member.facts.has_shard(chain.model, key)))
+        let mut parts = stage.list_shard_shares(chain.get_layer_count());
+        members
+            .get(&stage.node)
+            .is_some_and(|member| parts.all(|(key, share)| member.facts.has_share(chain.model, key, share)))
     })
 }

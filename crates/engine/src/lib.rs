@@ -39,7 +39,7 @@ pub use pool::{ComputePool, DEFAULT_SPIN_DURATION, MAX_THREAD_COUNT, TaskCounter
 pub use profile::{MAX_CONCURRENT_LOAD_COUNT, build_profile, list_workspace_rows};
 pub use reference::{Reference, load_all_shards};
 pub use sampler::Sampler;
-pub use shard::{LoadedShard, load_shard};
+pub use shard::{LoadedShard, load_selected_bytes, load_shard, select_share_bytes};
 pub use speed::{SpeedMeasurement, combine_measured_speeds, measure_speed};
 pub use stage::{DraftState, ImageRows, OwnedSegment, StageModel};
 pub use streaming_reference::{RecordedAnswer, StreamingReference, divide_answers};

@@ -4,10 +4,11 @@ use crate::EngineError;
 use crate::arena::{allocate_buffer, reserve_buffer};
 use crate::encoder::{text::TextLayers, vision::VisionTower};
 use crate::layout::{ShardLayout, Storage};
+use crate::slices::LayerSlices;
 use layerpool_kernels::{GROUP_ROWS, Isa, MatrixShape};
 use layerpool_model::ModelHeader;
 use layerpool_platform::HugePageBuffer;
-use layerpool_types::{ShardKey, Share};
+use layerpool_types::{ByteSelection, ShardKey, Share};
 use parking_lot::Mutex;
 use std::io::{self, Read};
 use std::sync::Arc;
@@ -36,10 +37,25 @@ pub fn load_shard(
     isa: Isa,
     reader: &mut dyn Read,
 ) -> Result<LoadedShard, EngineError> {
+    load_selected_bytes(header, key, share, isa, &mut select_share_bytes(header, key, share).filter_reader(reader))
+}
+
+/// The bytes of the shard `key` that `share` computes with.
+pub fn select_share_bytes(header: &ModelHeader, key: ShardKey, share: Share) -> ByteSelection {
+    LayerSlices::new(header, key, share).select_bytes(header.get_tensors(key))
+}
+
+/// Like `load_shard`, for a `reader` that has only the bytes of `select_share_bytes`.
+pub fn load_selected_bytes(
+    header: &ModelHeader,
+    key: ShardKey,
+    share: Share,
+    isa: Isa,
+    reader: &mut dyn Read,
+) -> Result<LoadedShard, EngineError> {
     let layout = ShardLayout::new(header, key, share)?;
     let mut weights = allocate_buffer(layout.byte_count)?;
-    let selection = layout.slices.select_bytes(header.get_tensors(key));
-    read_tensors(header, &layout, isa, &mut selection.filter_reader(reader), &mut weights)
+    read_tensors(header, &layout, isa, reader, &mut weights)
         .map_err(|source| EngineError::ShardRead { key, source })?;
     let tower = VisionTower::find_in_shard(&header.config, &layout)?.map(Arc::new);
     let text_bytes = TextLayers::find_in_shard(&header.config, &layout)?.map(|layers| layers.count_workspace_bytes());

@@ -65,14 +65,17 @@ impl Assignment<'_> {
         let min_rate = slowest_member.map_or(0.0, get_rate) * WELL_CONNECTED_FRACTION;
         let mut successors = BTreeSet::new();
         standbys.iter().for_each(|standby| successors.extend(self.list_holdings(&standby.stages)));
-        for (member, key) in self.list_holdings(&chain.stages) {
+        // A slice is no copy, so a group gets two: one for its first member and one for its last.
+        let stages = chain.stages.iter().filter(|stage| stage.share.is_first() || stage.share.is_last());
+        for (member, key) in self.list_holdings(&Vec::from_iter(stages.cloned())) {
             let byte_count = get_shard_disk_bytes(&context.workload.profile, key);
             let get_preference = |id: &NodeId| {
                 let backup_count = self.backups.get(id).map_or(0, ShardSet::len);
                 let is_holder = nodes[id].shards.contains(&key);
                 (get_rate(id) >= min_rate, successors.contains(&(*id, key)), is_holder, std::cmp::Reverse(backup_count))
             };
-            let with_room = self.free_bytes.iter_mut().filter(|(id, free)| **id != member && **free >= byte_count);
+            let has_copy = |id: &NodeId| *id == member || self.backups.get(id).is_some_and(|keys| keys.contains(&key));
+            let with_room = self.free_bytes.iter_mut().filter(|(id, free)| !has_copy(id) && **free >= byte_count);
             if let Some((&id, free)) = with_room.max_by_key(|(id, _)| get_preference(id)) {
                 *free -= byte_count;
                 self.backups.entry(id).or_default().insert(key);
@@ -83,8 +86,12 @@ impl Assignment<'_> {
     /// Adds the shards of `standby` if all of them fit, since a part avoids no wait for a transfer.
     fn add_standby(&mut self, standby: &ChainLayout) {
         let mut missing = BTreeMap::<NodeId, ShardSet>::new();
-        for (id, key) in self.list_holdings(&standby.stages) {
-            if !self.context.is_assigned(id, key) && self.backups.get(&id).is_none_or(|keys| !keys.contains(&key)) {
+        let layer_count = self.context.layer_count as u32;
+        let parts =
+            standby.stages.iter().flat_map(|stage| stage.list_shard_shares(layer_count).map(|part| (stage.node, part)));
+        for (id, (key, share)) in parts {
+            let is_stored = self.context.is_assigned(id, key) && self.context.has_share(id, key, share);
+            if !is_stored && self.backups.get(&id).is_none_or(|keys| !keys.contains(&key)) {
                 missing.entry(id).or_default().insert(key);
             }
         }

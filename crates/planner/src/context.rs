@@ -2,7 +2,7 @@
 
 use crate::{
     ChainLayout, Hop, Inputs, PolicyState, Pool, PoolNode, Traffic, Workload, compute_member_memory, cost::CostModel,
-    get_shard_disk_bytes, get_usable_bytes, links::Links, objective::Horizon,
+    get_shard_disk_bytes, get_share_disk_bytes, get_usable_bytes, links::Links, objective::Horizon,
 };
 use layerpool_types::{Availability, Chain, ComputeSpeed, LinkEstimate, NodeId, ShardKey, ShardSet, Share, Stage};
 use std::{
@@ -44,6 +44,8 @@ pub(crate) struct Context<'a> {
     hop_penalty_limit: f64,
     /// Each node's shards in the current chains of these weights. They stay on its disk during a change.
     assigned_shards: Arc<BTreeMap<NodeId, ShardSet>>,
+    /// Those of them of which a node uses only one share. Without the whole shard, it stores a slice.
+    pub assigned_slices: Arc<BTreeMap<NodeId, BTreeSet<(ShardKey, Share)>>>,
     contested_nodes: BTreeSet<NodeId>,
 }
 
@@ -68,10 +70,14 @@ impl<'a> Context<'a> {
         let Inputs { workload, pool, chains } = inputs;
         let layer_count = workload.profile.layers.len();
         let mut assigned_shards: BTreeMap<NodeId, ShardSet> = BTreeMap::new();
+        let mut assigned_slices: BTreeMap<NodeId, BTreeSet<_>> = BTreeMap::new();
         let has_same_weights = |model| model == workload.model || pool.equivalent_models.contains(&model);
         for current in chains.iter().filter(|current| has_same_weights(current.chain.model)) {
             for stage in &current.chain.stages {
                 assigned_shards.entry(stage.node).or_default().extend(stage.list_shards(layer_count as u32));
+                for slice in stage.list_shard_shares(layer_count as u32).filter(|(_, share)| !share.is_whole()) {
+                    assigned_slices.entry(stage.node).or_default().insert(slice);
+                }
             }
         }
         let (mut used_nodes, mut contested_nodes) = (BTreeSet::new(), BTreeSet::new());
@@ -98,6 +104,7 @@ impl<'a> Context<'a> {
             node_penalty_limit: f64::INFINITY,
             hop_penalty_limit: f64::INFINITY,
             assigned_shards: assigned_shards.into(),
+            assigned_slices: assigned_slices.into(),
             contested_nodes,
         }
     }
@@ -239,31 +246,43 @@ impl<'a> Context<'a> {
         layouts.iter().map(|layout| self.predict_throughput(layout.slot_count, &layout.stages)).sum()
     }
 
-    /// The shards that each node of `layouts` must fetch.
-    pub fn list_missing_shards(&self, layouts: &[ChainLayout]) -> Vec<(NodeId, ShardKey)> {
+    /// Whether the node has the whole shard, or a current chain makes it store the slice of `share`.
+    pub fn has_share(&self, id: NodeId, key: ShardKey, share: Share) -> bool {
+        self.pool.nodes[&id].shards.contains(&key)
+            || self.assigned_slices.get(&id).is_some_and(|slices| slices.contains(&(key, share)))
+    }
+
+    /// The shards that each node of `layouts` must fetch, and the bytes of its share.
+    fn list_missing_shards(&self, layouts: &[ChainLayout]) -> Vec<(NodeId, ShardKey, u64)> {
         let stages = layouts.iter().flat_map(|layout| &layout.stages);
-        let shards = stages.flat_map(|stage| stage.list_shards(self.layer_count as u32).map(|key| (stage.node, key)));
-        shards.filter(|(node, key)| !self.pool.nodes[node].shards.contains(key)).collect()
+        let parts =
+            stages.flat_map(|stage| stage.list_shard_shares(self.layer_count as u32).map(|part| (stage.node, part)));
+        let missing = parts.filter(|&(node, (key, share))| !self.has_share(node, key, share));
+        missing
+            .map(|(node, (key, share))| (node, key, get_share_disk_bytes(&self.workload.profile, key, share)))
+            .collect()
     }
 
     pub fn sum_missing_bytes(&self, layouts: &[ChainLayout]) -> u64 {
-        let missing = self.list_missing_shards(layouts);
-        missing.iter().map(|&(_, key)| get_shard_disk_bytes(&self.workload.profile, key)).sum()
+        self.list_missing_shards(layouts).iter().map(|&(.., byte_count)| byte_count).sum()
     }
 
-    /// The time of the busiest link, when each missing shard leaves its best connected holder once.
+    /// The time of the busiest link, when the missing part of each shard leaves its best connected holder once.
     pub fn estimate_transfer_seconds(&self, layouts: &[ChainLayout]) -> f64 {
-        let get_bits = |key| 8.0 * get_shard_disk_bytes(&self.workload.profile, key) as f64;
-        let missing = self.list_missing_shards(layouts);
         let (mut download_bits, mut upload_seconds) = (BTreeMap::<NodeId, Vec<f64>>::new(), BTreeMap::new());
-        missing.iter().for_each(|&(id, key)| download_bits.entry(id).or_default().push(get_bits(key)));
+        let mut upload_bytes = BTreeMap::<ShardKey, u64>::new();
+        for (id, key, byte_count) in self.list_missing_shards(layouts) {
+            download_bits.entry(id).or_default().push(8.0 * byte_count as f64);
+            *upload_bytes.entry(key).or_default() += byte_count;
+        }
         let download_seconds = download_bits
             .iter()
             .map(|(id, bits)| bits.iter().sum::<f64>() / self.pool.nodes[id].estimate_download_rate());
-        for key in missing.iter().map(|&(_, key)| key).collect::<ShardSet>() {
+        for (key, byte_count) in upload_bytes {
+            let bits = 8.0 * byte_count.min(get_shard_disk_bytes(&self.workload.profile, key)) as f64;
             let holders = self.pool.nodes.iter().filter(|(_, node)| node.is_present && node.shards.contains(&key));
             if let Some((rate, id)) = holders.map(|(&id, node)| (node.get_uplink().bits_per_second, id)).max() {
-                *upload_seconds.entry(id).or_insert(0.0) += get_bits(key) / rate.max(1) as f64;
+                *upload_seconds.entry(id).or_insert(0.0) += bits / rate.max(1) as f64;
             }
         }
         download_seconds.chain(upload_seconds.into_values()).fold(0.0, f64::max)

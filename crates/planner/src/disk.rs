@@ -3,7 +3,7 @@
 use crate::{
     ChainLayout,
     context::{Context, list_nodes},
-    get_shard_disk_bytes, list_weight_shards,
+    get_shard_disk_bytes, get_share_disk_bytes, list_weight_shards,
 };
 use layerpool_types::{ModelProfile, NodeId, ShardKey, Stage};
 use std::collections::BTreeMap;
@@ -23,11 +23,17 @@ impl Context<'_> {
         self.sum_pinned_bytes(id).map_or(u64::MAX, |bytes| self.pool.nodes[&id].disk_budget_bytes.saturating_sub(bytes))
     }
 
-    /// The size of the node's shards in `stages` that are not pinned.
+    /// The size of the node's shards and slices in `stages` that are not pinned. A member that has a whole shard loads
+    /// its share from that, and so pins it.
     pub fn sum_added_disk_bytes(&self, stages: &[Stage], id: NodeId) -> u64 {
-        let stages = stages.iter().filter(|stage| stage.node == id);
-        let keys = stages.flat_map(|stage| stage.list_shards(self.layer_count as u32));
-        sum_shard_disk_bytes(&self.workload.profile, keys.filter(|&key| !self.is_pinned(id, key)))
+        let (stages, profile) = (stages.iter().filter(|stage| stage.node == id), &self.workload.profile);
+        let count_added_bytes = |(key, share)| match self.pool.nodes[&id].shards.contains(&key) {
+            true if self.is_assigned(id, key) => 0,
+            true => get_shard_disk_bytes(profile, key),
+            false if self.has_share(id, key, share) => 0,
+            false => get_share_disk_bytes(profile, key, share),
+        };
+        stages.flat_map(|stage| stage.list_shard_shares(self.layer_count as u32)).map(count_added_bytes).sum()
     }
 
     /// The disk budget that each node needs for the change to `layouts`, leaving out those that add no shard.
@@ -45,8 +51,10 @@ impl Context<'_> {
     fn sum_pinned_bytes(&self, id: NodeId) -> Option<u64> {
         let (node, profile) = (&self.pool.nodes[&id], &self.workload.profile);
         let pinned = node.shards.iter().copied().filter(|&key| self.is_assigned(id, key));
-        list_weight_shards(profile)
-            .any(|key| !node.shards.contains(&key))
-            .then(|| node.other_model_disk_bytes + profile.metadata_bytes + sum_shard_disk_bytes(profile, pinned))
+        let slices = self.assigned_slices.get(&id).into_iter().flatten().filter(|(key, _)| !node.shards.contains(key));
+        let slice_bytes: u64 = slices.map(|&(key, share)| get_share_disk_bytes(profile, key, share)).sum();
+        list_weight_shards(profile).any(|key| !node.shards.contains(&key)).then(|| {
+            node.other_model_disk_bytes + profile.metadata_bytes + sum_shard_disk_bytes(profile, pinned) + slice_bytes
+        })
     }
 }

@@ -134,7 +134,7 @@ impl Pool {
     pub(crate) fn include_chain_shards(&self, chains: &[CurrentChain]) -> Cow<'_, Self> {
         let has_shards = |CurrentChain { chain, .. }: &CurrentChain| {
             chain.stages.iter().all(|stage| {
-                let mut keys = stage.list_shards(chain.get_layer_count());
+                let mut keys = stage.list_whole_shards(chain.get_layer_count());
                 self.nodes.get(&stage.node).is_none_or(|node| keys.all(|key| node.shards.contains(&key)))
             })
         };
@@ -145,11 +145,11 @@ impl Pool {
         pool
     }
 
-    /// Gives each node the shards of its stages in `chains`.
+    /// Gives each node the whole shards of its stages in `chains`.
     pub fn add_chain_shards(&mut self, chains: &[CurrentChain]) {
         for CurrentChain { chain, .. } in chains {
             for stage in &chain.stages {
-                let keys = stage.list_shards(chain.get_layer_count());
+                let keys = stage.list_whole_shards(chain.get_layer_count());
                 self.nodes.entry(stage.node).and_modify(|node| node.shards.extend(keys));
             }
         }

@@ -3,7 +3,7 @@
 use crate::{Store, StoreError};
 use layerpool_types::ShardKey;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::Write,
     path::Path,
@@ -50,8 +50,10 @@ impl Store {
         let files = BTreeMap::from_iter(
             shards.filter(|shard| index.has_file(shard.get_hash())).map(|shard| (shard.get_hash(), shard)),
         );
-        let has_weights = files.values().any(|shard| shard.get_key() != ShardKey::Metadata);
-        files.values().filter(|_| has_weights).map(|shard| shard.get_manifest().byte_count).sum()
+        let slices = index.list_pinned_slices().filter(|&hash| index.has_file(hash));
+        let slice_bytes: u64 = BTreeSet::from_iter(slices).iter().map(|hash| index.files[hash].byte_count).sum();
+        let has_weights = slice_bytes > 0 || files.values().any(|shard| shard.get_key() != ShardKey::Metadata);
+        slice_bytes + files.values().filter(|_| has_weights).map(|shard| shard.get_manifest().byte_count).sum::<u64>()
     }
 
     pub fn get_disk_budget(&self) -> DiskBudget {

@@ -176,7 +176,9 @@ impl Store {
                 last.modification_time != check.modification_time || last.check_time.elapsed() >= MAX_REREAD_DELAY
             });
             let mut index = self.lock_index();
-            let shard = index.models.values().flat_map(Model::list_shards).find(|shard| shard.get_hash() == hash);
+            let slices = index.list_slices().map(|(_, slice)| slice);
+            let shard =
+                index.models.values().flat_map(Model::list_shards).chain(slices).find(|shard| shard.get_hash() == hash);
             if let Some(shard) = shard.filter(|shard| is_due && metadata.len() >= shard.get_manifest().byte_count) {
                 index.missing_files.entry(hash).and_modify(|last_check| *last_check = Some(check));
                 drop(index);
@@ -310,7 +312,7 @@ impl ShardExchange {
     pub(crate) async fn confirm_copy(&self, shard: &Shard, peer: NodeId, connections: &mut ConnectionCache) -> bool {
         let request = Request::Confirm { model: shard.model.hash, key: shard.get_key(), departure: None };
         matches!(
-            self.request_confirmation(peer, &request, shard.get_manifest().byte_count, connections).await,
+            self.request_confirmation(peer, &request, shard.get_whole_manifest().byte_count, connections).await,
             Ok(true)
         )
     }

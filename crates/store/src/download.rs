@@ -9,7 +9,7 @@ use crate::{
     swarm::ShardQueue,
 };
 use layerpool_transport::Connection;
-use layerpool_types::{ContentHash, MAX_DOWNLOAD_COUNT, NodeId, ShardKey};
+use layerpool_types::{ByteSelection, ContentHash, MAX_DOWNLOAD_COUNT, NodeId, ShardKey};
 use rand::seq::IteratorRandom;
 use std::{
     io,
@@ -58,6 +58,8 @@ pub(crate) struct Downloader {
     /// Peers that were too slow for an earlier shard. They are tried last.
     pub slow_peers: Vec<NodeId>,
     pub burst: Burst,
+    /// Present while it downloads a slice.
+    pub selection: Option<ByteSelection>,
 }
 
 /// The reads of a background download since it was last ahead of its rate.
@@ -101,8 +103,12 @@ impl Route {
 }
 
 impl Downloader {
-    /// A received shard is synced to disk while the next one arrives.
     pub async fn fetch_queue(mut self, queue: Arc<ShardQueue>) -> Result<(), StoreError> {
+        self.drain_queue(&queue).await
+    }
+
+    /// A received shard is synced to disk while the next one arrives.
+    pub async fn drain_queue(&mut self, queue: &ShardQueue) -> Result<(), StoreError> {
         let mut sync_tasks = JoinSet::new();
         while let Some((shard, offering_peer)) = queue.take_shard(&self.exchange, &self.slow_peers).await {
             let mut route = Route { offering_peer, ..Route::default() };
@@ -185,9 +191,10 @@ impl Downloader {
                 return Ok(None);
             };
             let (offset, rejected) = (partial.get_offset(), route.rejected.clone());
-            let request = match offering_peer {
-                Some(_) => Request::OfferedShard { model, key, offset },
-                None => Request::Shard { model, key, offset, priority: self.priority, rejected },
+            let request = match (self.selection.clone(), offering_peer) {
+                (Some(selection), _) => Request::Slice { model, key, selection, offset },
+                (None, Some(_)) => Request::OfferedShard { model, key, offset },
+                (None, None) => Request::Shard { model, key, offset, priority: self.priority, rejected },
             };
             let answer = self.connections.ask_peer(&self.exchange, peer, &request, IO_TIMEOUT);
             match run_unless_stalled(&self.exchange, peer, (model, key), answer).await {

@@ -255,7 +255,7 @@ fn list_protected(index: &Index, requested: &[Shard]) -> BTreeSet<ContentHash> {
     let is_pinned =
         |shard: &Shard| index.pins.get(&shard.model.hash).is_some_and(|keys| keys.contains(&shard.get_key()));
     let pinned = list_current_shards(index, requested).filter(is_pinned);
-    pinned.chain(requested.iter().cloned()).map(|shard| shard.get_hash()).collect()
+    pinned.chain(requested.iter().cloned()).map(|shard| shard.get_hash()).chain(index.list_pinned_slices()).collect()
 }
 
 /// Whether `hash` has an unverified file that no download is replacing.
@@ -268,7 +268,7 @@ fn knows_current_models(index: &Index) -> bool {
     index.are_pins_confirmed && !index.pins.is_empty() && index.pins.keys().all(|hash| index.models.contains_key(hash))
 }
 
-/// Abandoned downloads, and the shards of no current model.
+/// Abandoned downloads, slices that no chain uses, and the shards of no current model.
 fn list_unneeded_files(index: &Index, requested: &[Shard]) -> Vec<ContentHash> {
     let mut current = BTreeSet::from_iter(list_current_shards(index, requested).map(|shard| shard.get_hash()));
     // A command stores the metadata before its model is selected.
@@ -278,7 +278,7 @@ fn list_unneeded_files(index: &Index, requested: &[Shard]) -> Vec<ContentHash> {
     let unneeded = index.files.iter().filter(|(hash, file)| match file.state {
         FileState::Partial => !protected.contains(hash),
         FileState::Writing => false,
-        FileState::Complete => !current.contains(hash),
+        FileState::Complete => !current.contains(hash) && !protected.contains(hash),
     });
     unneeded.map(|(&hash, _)| hash).collect()
 }

@@ -1,7 +1,7 @@
 //! The interface for fetching shards.
 
 use crate::{
-    Store, StoreError,
+    SliceRequest, Store, StoreError,
     download::{Downloader, run_unless_stalled},
     peer_history::PeerHistory,
     protocol::{IO_TIMEOUT, Request, Response, run_blocking, send_request},
@@ -96,9 +96,22 @@ impl ShardExchange {
         priority: Priority,
         progress: impl Fn(u64, u64) + Send + Sync,
     ) -> Result<(), StoreError> {
+        self.fetch_parts(model, (keys, &[]), priority, progress).await
+    }
+
+    /// Like `fetch_shards`, and also fetches those of `slices` whose whole shard the store lacks.
+    pub async fn fetch_parts(
+        &self,
+        model: ContentHash,
+        (keys, slices): (&ShardSet, &[SliceRequest]),
+        priority: Priority,
+        progress: impl Fn(u64, u64) + Send + Sync,
+    ) -> Result<(), StoreError> {
         let _fetch = self.fetches.subscribe();
         loop {
-            let Err(error) = self.attempt_fetch(model, keys, priority, &progress).await else { return Ok(()) };
+            let Err(error) = self.attempt_fetch(model, (keys, slices), priority, &progress).await else {
+                return Ok(());
+            };
             // The space for a shard may be that of its damaged file, which the budget does not add to the download.
             if error.is_storage_full() {
                 let requested = Vec::from_iter(keys.iter().filter_map(|&key| self.store.find_shard(model, key)));
@@ -117,13 +130,13 @@ impl ShardExchange {
     async fn attempt_fetch(
         &self,
         model: ContentHash,
-        keys: &ShardSet,
+        (keys, slices): (&ShardSet, &[SliceRequest]),
         priority: Priority,
         progress: impl Fn(u64, u64),
     ) -> Result<(), StoreError> {
         let mut first_connections = ConnectionCache::default();
         let model = self.fetch_model(model, &mut first_connections).await?;
-        let find_shard = |&key| model.find_shard(key).ok_or(StoreError::Missing { model: model.hash, key });
+        let find_shard = |&key: &ShardKey| model.find_shard(key).ok_or(StoreError::Missing { model: model.hash, key });
         let shards: Arc<[Shard]> = keys.iter().map(find_shard).collect::<Result<_, _>>()?;
         let mut missing: Vec<Shard> =
             shards.iter().filter(|shard| !self.store.lock_index().is_fetched(shard, priority)).cloned().collect();
@@ -135,9 +148,16 @@ impl ShardExchange {
         }
         // Nodes that need the same shards take them in different orders, and so can serve each other sooner.
         missing.shuffle(&mut rand::rng());
-        let total_bytes: u64 = shards.iter().map(|shard| shard.get_manifest().byte_count).sum();
+        let pair_slice = |request: &SliceRequest| Ok::<_, StoreError>((find_shard(&request.key)?, request.clone()));
+        let mut slices: Vec<_> = slices.iter().map(pair_slice).collect::<Result<_, _>>()?;
+        let sum_slice_bytes = |slices: &[(Shard, SliceRequest)]| -> u64 {
+            slices.iter().map(|(_, request)| request.get_selection().count_selected_bytes()).sum()
+        };
+        let total_bytes =
+            shards.iter().map(|shard| shard.get_manifest().byte_count).sum::<u64>() + sum_slice_bytes(&slices);
+        slices.retain(|(shard, _)| !self.store.lock_index().has_shard(shard));
         let missing_bytes: u64 = missing.iter().map(|shard| shard.get_manifest().byte_count).sum();
-        let done_bytes = Arc::new(AtomicU64::new(total_bytes - missing_bytes));
+        let done_bytes = Arc::new(AtomicU64::new(total_bytes - missing_bytes - sum_slice_bytes(&slices)));
 
         let downloader_count = match priority {
             Priority::Foreground => (missing_bytes / MIN_CONNECTION_BYTES).clamp(1, MAX_DOWNLOAD_COUNT as u64),
@@ -150,17 +170,22 @@ impl ShardExchange {
         let queue = Arc::new(ShardQueue::new(missing, peers));
         // Separate tasks let several threads decrypt.
         let mut downloads = JoinSet::new();
+        let mut create_downloader = || Downloader {
+            exchange: self.clone(),
+            requested: shards.clone(),
+            priority,
+            done_bytes: done_bytes.clone(),
+            connections: std::mem::take(&mut first_connections),
+            slow_peers: Vec::new(),
+            burst: Default::default(),
+            selection: None,
+        };
         for _ in 0..downloader_count {
-            let downloader = Downloader {
-                exchange: self.clone(),
-                requested: shards.clone(),
-                priority,
-                done_bytes: done_bytes.clone(),
-                connections: std::mem::take(&mut first_connections),
-                slow_peers: Vec::new(),
-                burst: Default::default(),
-            };
-            downloads.spawn(downloader.fetch_queue(queue.clone()));
+            downloads.spawn(create_downloader().fetch_queue(queue.clone()));
+        }
+        let (slice_count, slices) = (slices.len(), Arc::new(Mutex::new(slices.into_iter())));
+        for _ in 0..slice_count.min(MAX_DOWNLOAD_COUNT) {
+            downloads.spawn(create_downloader().fetch_slices(slices.clone()));
         }
         loop {
             progress(done_bytes.load(Ordering::Relaxed), total_bytes);

@@ -2,11 +2,12 @@
 
 use crate::{Departure, Priority};
 use layerpool_transport::{Connection, read_message, write_message};
-use layerpool_types::{ContentHash, MAX_UPLOAD_COUNT, Manifest, NodeId, ShardKey};
+use layerpool_types::{ByteSelection, ContentHash, MAX_UPLOAD_COUNT, Manifest, NodeId, ShardKey, ShardManifest};
 use serde::{Deserialize, Serialize};
 use std::{io, sync::Arc, time::Duration};
 
-pub(crate) const MAX_REQUEST_BYTES: usize = 4096;
+/// Above the selections of a group in a layer with 512 experts of 48 terms.
+pub(crate) const MAX_REQUEST_BYTES: usize = 2 << 20;
 pub(crate) const MAX_REJECTED_COUNT: usize = 64;
 /// A manifest with a million chunks.
 const MAX_RESPONSE_BYTES: usize = 32 << 20;
@@ -39,6 +40,20 @@ pub(crate) enum Request {
     },
     /// The removal was refused.
     CancelDeparture(Departure),
+    /// The manifest of the slice `selections[member_index]`. The answer is `Busy` until the peer has hashed its shard.
+    SliceManifest {
+        model: ContentHash,
+        key: ShardKey,
+        selections: Vec<ByteSelection>,
+        member_index: usize,
+    },
+    /// `offset` counts the selected bytes. It is never redirected, since recipients do not have the whole shard.
+    Slice {
+        model: ContentHash,
+        key: ShardKey,
+        selection: ByteSelection,
+        offset: u64,
+    },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -52,6 +67,7 @@ pub(crate) enum Response {
     Busy,
     Missing,
     Confirmed,
+    SliceManifest(ShardManifest),
 }
 
 pub(crate) async fn send_request(

@@ -1,15 +1,16 @@
-//! The index of what this node has: `manifests/HASH`, `shards/HASH`, `shards/HASH.part`, and sources.
+//! The index of what this node has: `manifests/HASH`, `shards/HASH`, `shards/HASH.part`, `slices/HASH`, and sources.
 
 use crate::{
     Departure, DiskBudget, DiskCache, Priority, StoreError,
     copies::{ReturnCheck, UnreadableFile},
     removal::UndeletableFile,
+    slices::{Slice, Slices, read_slices},
     sources::Source,
     verify::ShardReader,
 };
 use layerpool_transport::{read_state_file, write_state_file};
 use layerpool_types::{
-    ContentHash, Manifest, ShardKey, ShardManifest, ShardSet, ShardSource, get_transfer_buffer_bytes,
+    ContentHash, Manifest, ShardKey, ShardManifest, ShardSet, ShardSource, Share, get_transfer_buffer_bytes,
 };
 use parking_lot::{Mutex, MutexGuard};
 use std::{
@@ -45,22 +46,28 @@ pub(crate) struct Shared {
     pub directory_loss_time: Mutex<Option<Instant>>,
 }
 
-/// The values of `NodeFacts::holdings`, `NodeFacts::volatile_holdings` and `NodeFacts::equivalent_models`.
+/// The values of `NodeFacts::holdings`, `NodeFacts::volatile_holdings`, `NodeFacts::slice_holdings` and
+/// `NodeFacts::equivalent_models`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Holdings {
     pub durable: Vec<(ContentHash, ShardSet)>,
     pub volatile: Vec<(ContentHash, ShardSet)>,
+    pub slices: Vec<(ContentHash, Share, ShardSet)>,
     pub equivalent_models: Vec<Vec<ContentHash>>,
 }
 
 impl Holdings {
-    /// Whether `self` differs from `earlier` only by further durable shards of the same models.
+    /// Whether `self` differs from `earlier` only by further durable shards of the same models, and further slices.
     pub fn extends_holdings(&self, earlier: &Self) -> bool {
         let is_kept = |(model, keys): &(ContentHash, ShardSet)| {
             self.durable.iter().any(|(own_model, own_keys)| own_model == model && own_keys.is_superset(keys))
         };
+        let is_slice_kept = |(model, share, keys): &(ContentHash, Share, ShardSet)| {
+            self.slices.iter().any(|own| (own.0, own.1) == (*model, *share) && own.2.is_superset(keys))
+        };
         self.durable.len() == earlier.durable.len()
             && earlier.durable.iter().all(is_kept)
+            && earlier.slices.iter().all(is_slice_kept)
             && (&self.volatile, &self.equivalent_models) == (&earlier.volatile, &earlier.equivalent_models)
     }
 }
@@ -72,6 +79,8 @@ pub(crate) struct Index {
     pub models: BTreeMap<ContentHash, Arc<Model>>,
     /// By the id of their handle. A source supplies its shards to every model that has them.
     pub sources: BTreeMap<u64, Source>,
+    pub slices: Slices,
+    pub slice_pins: Vec<(ContentHash, ShardKey, Share)>,
     pub files: BTreeMap<ContentHash, ShardFile>,
     pub unreadable_files: BTreeMap<ContentHash, UnreadableFile>,
     /// Complete files that have disappeared or are half copied. They count again once they are intact.
@@ -125,11 +134,12 @@ pub(crate) struct Model {
     pub buffer_bytes: usize,
 }
 
-/// One shard of one model.
+/// One shard of one model, or a slice of it.
 #[derive(Clone)]
 pub(crate) struct Shard {
     pub model: Arc<Model>,
     index: usize,
+    slice: Option<Arc<Slice>>,
 }
 
 /// Unverified random access to a shard.
@@ -142,7 +152,7 @@ impl Store {
     /// Indexes the manifests and shards in `directory`, without reading shard contents.
     pub fn open_directory(directory: &Path, disk_budget_bytes: u64) -> Result<Self, StoreError> {
         let budget = DiskBudget { configured_bytes: disk_budget_bytes, capacity_bytes: None };
-        let mut index = Index { budget, ..Index::default() };
+        let mut index = Index { budget, slices: read_slices(directory)?, ..Index::default() };
         for (hash, path, _) in list_files(&directory.join(MANIFEST_DIRECTORY))? {
             match Model::read_manifest(&path, hash) {
                 Some(model) => drop(index.models.insert(hash, model)),
@@ -235,8 +245,11 @@ impl Store {
     /// Reads a shard and verifies every chunk, so the caller must read all of it. After an `InvalidData` error,
     /// fetch the shard again: a corrupt one has been dropped from the store. Reads block.
     pub fn open_shard(&self, model: ContentHash, key: ShardKey) -> Result<impl Read + use<>, StoreError> {
-        let shard = self.find_shard(model, key).ok_or(StoreError::Missing { model, key })?;
-        let reader = ShardReader::new(self.clone(), shard.clone(), self.open_data(&shard)?);
+        self.open_verified(&self.find_shard(model, key).ok_or(StoreError::Missing { model, key })?)
+    }
+
+    pub(crate) fn open_verified(&self, shard: &Shard) -> Result<BufReader<ShardReader>, StoreError> {
+        let reader = ShardReader::new(self.clone(), shard.clone(), self.open_data(shard)?);
         Ok(BufReader::with_capacity(shard.model.buffer_bytes, reader))
     }
 
@@ -396,7 +409,7 @@ impl Index {
             groups.entry(self.models[hash].weight_hash).or_default().push(*hash);
         }
         let equivalent_models = groups.into_values().filter(|models| models.len() > 1).collect();
-        Holdings { durable, volatile, equivalent_models }
+        Holdings { durable, volatile, slices: self.list_slice_holdings(), equivalent_models }
     }
 }
 
@@ -420,26 +433,34 @@ impl Model {
     }
 
     pub fn list_shards(self: &Arc<Self>) -> impl Iterator<Item = Shard> {
-        (0..self.shard_hashes.len()).map(|index| Shard { model: self.clone(), index })
+        (0..self.shard_hashes.len()).map(|index| Shard { model: self.clone(), index, slice: None })
     }
 
     pub fn find_shard(self: &Arc<Self>, key: ShardKey) -> Option<Shard> {
         let index = self.manifest.shards.binary_search_by_key(&key, |shard| shard.key).ok()?;
-        Some(Shard { model: self.clone(), index })
+        Some(Shard { model: self.clone(), index, slice: None })
     }
 }
 
 impl Shard {
+    pub fn with_slice(&self, slice: Arc<Slice>) -> Self {
+        Self { slice: Some(slice), ..self.clone() }
+    }
+
     pub fn get_manifest(&self) -> &ShardManifest {
+        self.slice.as_ref().map_or(self.get_whole_manifest(), |slice| &slice.record.manifest)
+    }
+
+    pub fn get_whole_manifest(&self) -> &ShardManifest {
         &self.model.manifest.shards[self.index]
     }
 
     pub fn get_key(&self) -> ShardKey {
-        self.get_manifest().key
+        self.get_whole_manifest().key
     }
 
     pub fn get_hash(&self) -> ContentHash {
-        self.model.shard_hashes[self.index]
+        self.slice.as_ref().map_or(self.model.shard_hashes[self.index], |slice| slice.hash)
     }
 }
 

@@ -7,11 +7,12 @@
 use crate::{
     Priority, Store,
     protocol::{IO_TIMEOUT, MAX_REQUEST_BYTES, Request, Response, get_confirmation_timeout, run_blocking},
+    slice_source::{SelectionReader, SliceHasher, is_selection_of},
     store::{FileState, Shard},
     swarm::MAX_SWARM_UPLOAD_COUNT,
 };
 use layerpool_transport::{Connection, read_message, write_message};
-use layerpool_types::{ContentHash, MAX_UPLOAD_COUNT, NodeId};
+use layerpool_types::{ByteSelection, ContentHash, MAX_UPLOAD_COUNT, NodeId};
 use parking_lot::Mutex;
 use std::{
     collections::BTreeMap,
@@ -45,6 +46,7 @@ const RESERVED_UPLOAD_COUNT: usize = MAX_UPLOAD_COUNT - 2;
 pub(crate) struct Uploader {
     store: Store,
     permits: Semaphore,
+    slice_hasher: SliceHasher,
     /// For each shard hash, the nodes that it was or is being sent to, and when.
     recipients: Mutex<BTreeMap<ContentHash, Vec<(NodeId, Instant)>>>,
     /// For each model, the last read that has timed out. The entry has an owner until that read returns.
@@ -54,7 +56,13 @@ pub(crate) struct Uploader {
 impl Uploader {
     pub fn new(store: Store) -> Arc<Self> {
         let (recipients, overdue_reads) = Default::default();
-        Arc::new(Self { store, permits: Semaphore::new(MAX_UPLOAD_COUNT), recipients, overdue_reads })
+        Arc::new(Self {
+            store,
+            permits: Semaphore::new(MAX_UPLOAD_COUNT),
+            slice_hasher: SliceHasher::new(),
+            recipients,
+            overdue_reads,
+        })
     }
 
     pub fn count_uploads(&self) -> usize {
@@ -96,11 +104,25 @@ impl Uploader {
                 Request::OfferedShard { model, key, offset } => match self.store.find_shard(model, key) {
                     Some(shard) if offset <= shard.get_manifest().byte_count => match self.permits.try_acquire() {
                         Ok(_permit) if self.count_uploads() <= MAX_SWARM_UPLOAD_COUNT => {
-                            self.send_bytes(&mut connection, &shard, offset).await.map(|()| None)?
+                            self.send_bytes(&mut connection, &shard, None, offset).await.map(|()| None)?
                         }
                         _ => Some(Response::Busy),
                     },
                     _ => Some(Response::Missing),
+                },
+                Request::SliceManifest { model, key, selections, member_index } => {
+                    Some(match self.store.find_shard(model, key) {
+                        Some(shard) => {
+                            self.slice_hasher
+                                .answer_request((&self.store, shard), selections, member_index, QUEUE_TIMEOUT)
+                                .await
+                        }
+                        None => Response::Missing,
+                    })
+                }
+                Request::Slice { model, key, selection, offset } => match self.store.find_shard(model, key) {
+                    Some(shard) => self.serve_slice(&mut connection, &shard, selection, offset).await?,
+                    None => Some(Response::Missing),
                 },
                 Request::CancelDeparture(departure) => {
                     self.store.lock_index().departures.remove(&departure);
@@ -152,7 +174,22 @@ impl Uploader {
             self.permits.acquire().await
         };
         let Ok(_permit) = timeout(QUEUE_TIMEOUT, wait_for_upload).await else { return Ok(Some(Response::Busy)) };
-        self.send_bytes(connection, shard, offset).await.map(|()| None)
+        self.send_bytes(connection, shard, None, offset).await.map(|()| None)
+    }
+
+    /// Sends the bytes of `selection`, or returns the response that says why not.
+    async fn serve_slice(
+        &self,
+        connection: &mut Connection,
+        shard: &Shard,
+        selection: ByteSelection,
+        offset: u64,
+    ) -> io::Result<Option<Response>> {
+        if !is_selection_of(&selection, shard) || !self.store.lock_index().has_shard(shard) {
+            return Ok(Some(Response::Missing));
+        }
+        let Ok(_permit) = timeout(QUEUE_TIMEOUT, self.permits.acquire()).await else { return Ok(Some(Response::Busy)) };
+        self.send_bytes(connection, shard, Some(selection), offset).await.map(|()| None)
     }
 
     /// Admits `peer` to the queue of uploads, or returns the response that refuses it.
@@ -211,7 +248,13 @@ impl Uploader {
         result.inspect_err(|_| _ = self.overdue_reads.lock().insert(model, weak_guard))?
     }
 
-    async fn send_bytes(&self, connection: &mut Connection, shard: &Shard, mut offset: u64) -> io::Result<()> {
+    async fn send_bytes(
+        &self,
+        connection: &mut Connection,
+        shard: &Shard,
+        selection: Option<ByteSelection>,
+        mut offset: u64,
+    ) -> io::Result<()> {
         let (store, opened_shard) = (self.store.clone(), shard.clone());
         let model = shard.model.hash;
         let mut data = self
@@ -219,12 +262,22 @@ impl Uploader {
             .await?
             .map_err(io::Error::other)?;
         timeout(IO_TIMEOUT, write_message(connection, &Response::Bytes)).await??;
-        let (end, mut buffer) = (shard.get_manifest().byte_count, vec![0; shard.model.buffer_bytes]);
+        let end = selection.as_ref().map_or(shard.get_manifest().byte_count, ByteSelection::count_selected_bytes);
+        // A selection needs a second buffer.
+        let buffer_bytes = shard.model.buffer_bytes / if selection.is_some() { 2 } else { 1 };
+        let (mut reader, mut buffer) =
+            (selection.map(|selection| SelectionReader::new(selection, buffer_bytes)), vec![0; buffer_bytes]);
         while offset < end {
             buffer.truncate((end - offset).min(buffer.len() as u64) as usize);
+            let read_buffer = move || {
+                let result = match &mut reader {
+                    Some(reader) => reader.read_at(&mut data, offset, &mut buffer),
+                    None => data.read_at(offset, &mut buffer),
+                };
+                (result, data, reader, buffer)
+            };
             let result;
-            (result, data, buffer) =
-                self.run_read(model, IO_TIMEOUT, move || (data.read_at(offset, &mut buffer), data, buffer)).await?;
+            (result, data, reader, buffer) = self.run_read(model, IO_TIMEOUT, read_buffer).await?;
             if let Err(error) = result {
                 // Closing a file that has been removed frees its blocks.
                 let (store, shard) = (self.store.clone(), shard.clone());

@@ -1,10 +1,11 @@
 //! The bytes of a shard that one member of a group needs.
 
+use serde::{Deserialize, Serialize};
 use std::io::{self, Read};
 use std::ops::Range;
 
 /// `run_count` ranges of `run_bytes` each, which start `stride_bytes` apart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StridedRange {
     pub offset: u64,
     pub run_bytes: u64,
@@ -13,7 +14,7 @@ pub struct StridedRange {
 }
 
 /// Disjoint parts of `total_bytes` bytes, in ascending order.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ByteSelection {
     pub ranges: Vec<StridedRange>,
     pub total_bytes: u64,
@@ -24,10 +25,13 @@ impl ByteSelection {
     pub fn append_rows(&mut self, run_count: u64, stride_bytes: u64, selected: Range<u64>) {
         let (offset, run_bytes) = (self.total_bytes + selected.start, selected.end - selected.start);
         self.total_bytes += run_count * stride_bytes;
+        if run_bytes == 0 {
+            return;
+        }
         if run_bytes == stride_bytes {
             let run_bytes = run_count * run_bytes;
             self.ranges.push(StridedRange { offset, run_bytes, stride_bytes: run_bytes, run_count: 1 });
-        } else if run_bytes > 0 {
+        } else {
             self.ranges.push(StridedRange { offset, run_bytes, stride_bytes, run_count });
         }
     }
@@ -36,17 +40,28 @@ impl ByteSelection {
         self.ranges.iter().map(|range| range.run_count * range.run_bytes).sum()
     }
 
-    pub fn list_runs(&self) -> impl Iterator<Item = Range<u64>> + Send {
-        self.ranges.iter().flat_map(|range| {
-            let starts = (0..range.run_count).map(|index| range.offset + index * range.stride_bytes);
-            starts.map(|start| start..start + range.run_bytes)
+    /// Whether the runs are not empty, ascend without overlap, and end within `total_bytes`.
+    pub fn is_valid(&self) -> bool {
+        let append_range = |end: u64, range: &StridedRange| {
+            let last_start =
+                range.run_count.checked_sub(1)?.checked_mul(range.stride_bytes)?.checked_add(range.offset)?;
+            let is_valid = range.offset >= end && (1..=range.stride_bytes).contains(&range.run_bytes);
+            last_start.checked_add(range.run_bytes).filter(|_| is_valid)
+        };
+        self.ranges.iter().try_fold(0, append_range).is_some_and(|end| end <= self.total_bytes)
+    }
+
+    pub fn into_runs(self) -> impl Iterator<Item = Range<u64>> {
+        self.ranges.into_iter().flat_map(|range| {
+            let starts = (0..range.run_count).map(move |index| range.offset + index * range.stride_bytes);
+            starts.map(move |start| start..start + range.run_bytes)
         })
     }
 
     /// Reads all of `reader`, and passes on the selected bytes and any beyond `total_bytes`.
-    pub fn filter_reader(&self, reader: impl Read) -> impl Read {
-        let runs = self.list_runs().chain(std::iter::once(self.total_bytes..u64::MAX));
-        SelectionReader { reader: io::BufReader::new(reader), runs, run: 0..0 }
+    pub fn filter_reader<R: Read>(self, reader: R) -> impl Read + use<R> {
+        let tail = self.total_bytes..u64::MAX;
+        SelectionReader { reader: io::BufReader::new(reader), runs: self.into_runs().chain([tail]), run: 0..0 }
     }
 }
 

@@ -34,6 +34,8 @@ pub struct NodeFacts {
     pub holdings: Vec<(ContentHash, ShardSet)>,
     /// Further shards that it still reads from a model file that was deleted or changed. They count as no copy.
     pub volatile_holdings: Vec<(ContentHash, ShardSet)>,
+    /// The shards of which it stores only one share. They count as no copy, and it sends them to no other node.
+    pub slice_holdings: Vec<(ContentHash, crate::Share, ShardSet)>,
     /// Groups of the models in `holdings` that differ in their metadata alone.
     pub equivalent_models: Vec<Vec<ContentHash>>,
     /// The port on which this node serves the cluster's share link.
@@ -139,6 +141,13 @@ impl NodeFacts {
 
     pub fn has_shard(&self, model: ContentHash, key: ShardKey) -> bool {
         contains_shard(&self.holdings, model, key)
+    }
+
+    /// Whether this node could load `share` of the shard after a restart.
+    pub fn has_share(&self, model: ContentHash, key: ShardKey, share: crate::Share) -> bool {
+        let has_slice =
+            |(hash, own_share, keys): &(_, _, ShardSet)| (*hash, *own_share) == (model, share) && keys.contains(&key);
+        self.has_shard(model, key) || self.slice_holdings.iter().any(has_slice)
     }
 
     pub fn can_send_shard(&self, model: ContentHash, key: ShardKey) -> bool {

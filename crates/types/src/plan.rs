@@ -78,6 +78,16 @@ impl Stage {
         }
     }
 
+    /// Each of `list_shards` with its share.
+    pub fn list_shard_shares(&self, model_layer_count: u32) -> impl Iterator<Item = (ShardKey, Share)> {
+        self.list_shards(model_layer_count).map(|key| (key, self.get_shard_share(key)))
+    }
+
+    /// Those of `list_shards` that make this stage's node a holder. A member stores only slices of the others.
+    pub fn list_whole_shards(&self, model_layer_count: u32) -> impl Iterator<Item = ShardKey> {
+        self.list_shards(model_layer_count).filter(|&key| self.get_shard_share(key).is_whole())
+    }
+
     /// The weight shards of this stage in a model of `model_layer_count` layers.
     pub fn list_shards(&self, model_layer_count: u32) -> impl Iterator<Item = ShardKey> + use<> {
         let embedding = (self.is_first() || self.has_prediction_layer).then_some(ShardKey::Embedding);

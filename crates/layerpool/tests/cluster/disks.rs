@@ -3,6 +3,7 @@
 mod copies;
 mod default_budget;
 mod retained_models;
+mod slices;
 
 use anyhow::{Result, ensure};
 use layerpool_testbed::{

@@ -1,6 +1,7 @@
 //! Stores that exchange shards over loopback connections.
 
 mod copies;
+mod slices;
 
 use futures::future::join_all;
 use layerpool_store::{DiskCache, PeerDirectory, Priority, ShardExchange, SourceHandle, Store, StoreError};

@@ -174,7 +174,7 @@ fn add_stage_nodes(
         view.iter_chains().map(|(_, chain)| chain).filter(|chain| !chain.is_broken && chain.chain.model == model.hash);
     let stages = chains.flat_map(|chain| &chain.chain.stages);
     for stage in stages.filter(|stage| stage.node != id && !is_removed(view, &stage.node)) {
-        for key in stage.list_shards(model.profile.layers.len() as u32) {
+        for key in stage.list_whole_shards(model.profile.layers.len() as u32) {
             if let Some(nodes) = holders.get_mut(&key).filter(|nodes| !nodes.contains(&stage.node)) {
                 nodes.push(stage.node);
             }

@@ -34,10 +34,10 @@ impl ShardSupply {
         let mut holdings = self.store.watch_holdings();
         loop {
             let published = holdings.borrow_and_update().clone();
-            let Holdings { durable, volatile, equivalent_models } = published.clone();
+            let Holdings { durable, volatile, slices, equivalent_models } = published.clone();
             self.context.membership.update_facts(|facts| {
                 (facts.holdings, facts.volatile_holdings) = (durable, volatile);
-                facts.equivalent_models = equivalent_models;
+                (facts.slice_holdings, facts.equivalent_models) = (slices, equivalent_models);
             });
             holdings.changed().await?;
             let member_count = self.context.get_members().len().saturating_sub(SMALL_CLUSTER_SIZE);

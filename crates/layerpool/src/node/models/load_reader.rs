@@ -1,7 +1,7 @@
 //! Reads a shard on a thread of its own, so that a cancelled load frees its memory although its disk or hub hangs.
 
 use super::ShardSupply;
-use layerpool_types::{ContentHash, ShardKey};
+use layerpool_types::{ByteSelection, ContentHash, ShardKey, Share};
 use std::{
     io::{self, Cursor, Read},
     sync::mpsc::{Receiver, RecvTimeoutError, sync_channel},
@@ -20,15 +20,16 @@ struct LoadReader {
 }
 
 impl ShardSupply {
-    /// Like `Store::open_shard`, but a read that waits fails after `cancellation`.
+    /// Like `Store::open_share`, but a read that waits fails after `cancellation`.
     pub fn open_shard_for_load(
         &self,
         model: ContentHash,
         key: ShardKey,
+        part: (Share, ByteSelection),
         cancellation: CancellationToken,
     ) -> io::Result<impl Read + use<>> {
         let store = self.store.clone();
-        LoadReader::start_thread(move || store.open_shard(model, key).map_err(io::Error::other), cancellation)
+        LoadReader::start_thread(move || store.open_share(model, key, part).map_err(io::Error::other), cancellation)
     }
 }
 

@@ -16,6 +16,7 @@ mod pin_record;
 mod pins;
 mod request;
 mod selection;
+pub(super) mod slices;
 mod startup;
 mod supply;
 

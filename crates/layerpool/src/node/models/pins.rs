@@ -18,6 +18,11 @@ impl ShardSupply {
         let pins = models.map(|model| (model.hash, list_used_shards(&view, &model).remove(&id).unwrap_or_default()));
         // The model of a draining chain may no longer be retained.
         let chains = self.context.iter_own_chains(&view).filter(keeps_shards);
+        let slice_pins =
+            self.context.iter_own_chains(&view).filter(keeps_shards).flat_map(|(_, ChainView { chain, .. })| {
+                self.context.list_own_shares(chain).into_iter().map(|(key, share)| (chain.model, key, share))
+            });
+        self.store.set_slice_pins(slice_pins.filter(|(.., share)| !share.is_whole()).collect());
         let chain_pins = chains.map(|(_, chain)| (chain.chain.model, self.context.list_own_shards(&chain.chain)));
         self.store.set_backups(view.workload.as_ref().map(|workload| (workload.model, view.backup_shards.clone())));
         self.update_retention();

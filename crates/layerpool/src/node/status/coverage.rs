@@ -4,7 +4,7 @@ use crate::node::{names::DisplayNames, peers::is_wireless};
 use layerpool_api as api;
 use layerpool_control::{ChainView, ControlView};
 use layerpool_membership::{MemberMap, MemberState};
-use layerpool_planner::{MAX_EXTRA_TRANSFER_SECONDS, is_over_budget, sum_shard_disk_bytes};
+use layerpool_planner::{MAX_EXTRA_TRANSFER_SECONDS, get_share_disk_bytes, is_over_budget};
 use layerpool_types::{Availability, Chain, ChainPhase, NodeId, Stage};
 use std::{cmp::Reverse, collections::BTreeSet};
 
@@ -48,10 +48,12 @@ pub(super) fn describe_coverage(
         let sum_missing_bytes = |standby: &Chain, stage: &Stage| {
             let facts = &members.get(&stage.node).filter(|member| member.state != MemberState::Dead)?.facts;
             let is_spare = facts.availability == Availability::Available && !used_nodes.contains(&stage.node);
-            let keys = stage.list_shards(standby.get_layer_count()).filter(|key| !facts.has_shard(standby.model, *key));
+            let parts = stage.list_shard_shares(standby.get_layer_count());
+            let missing = parts.filter(|&(key, share)| !facts.has_share(standby.model, key, share));
+            let sizes = missing.map(|(key, share)| get_share_disk_bytes(&workload.profile, key, share));
             ((is_spare || own_nodes.contains(&stage.node))
                 && !is_over_budget(&standby.stages, stage.node, facts.budget_bytes))
-            .then(|| if chain.chain.stages.contains(stage) { 0 } else { sum_shard_disk_bytes(&workload.profile, keys) })
+            .then(|| if chain.chain.stages.contains(stage) { 0 } else { sizes.sum() })
         };
         let usable = Vec::from_iter(view.list_standbys(chain.id).filter_map(|standby| {
             let (mut shard_bytes, mut transfer_seconds) = (0, 0.0f64);

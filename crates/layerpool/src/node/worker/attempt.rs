@@ -4,6 +4,7 @@ use super::{
     Worker,
     stages::{serve_drafts, serve_embeddings, serve_stages},
 };
+use crate::node::models::slices::list_required_parts;
 use crate::node::{
     fetch_check::find_fetch_problem,
     ledger::{Reservation, ResidentShard, ShardPart, StageBytes},
@@ -11,7 +12,9 @@ use crate::node::{
 use anyhow::{Context, bail};
 use futures::{StreamExt, TryStreamExt};
 use layerpool_control::worker::{Assignment, AttemptId, Effect, Event, TaskId};
-use layerpool_engine::{EngineError, LoadedShard, StageModel, TextEncoder, build_profile, load_shard};
+use layerpool_engine::{
+    EngineError, LoadedShard, StageModel, TextEncoder, build_profile, load_selected_bytes, select_share_bytes,
+};
 use layerpool_model::{ModelHeader, ModelMetadata};
 use layerpool_pipeline::{LoadedEncoder, StageResources};
 use layerpool_planner::{MemoryCheck, check_chain, compute_vocabulary_bytes, get_share_resident_bytes};
@@ -114,7 +117,7 @@ impl Attempt {
 
     /// Checks a chain against the profile of the model's own manifest, and then fetches the weights.
     async fn fetch_shards(&self) -> anyhow::Result<FetchedModel> {
-        let (Assignment { id, chain, shards, .. }, supply) = (&*self.assignment, &self.worker.shards);
+        let (Assignment { id, chain, .. }, supply) = (&*self.assignment, &self.worker.shards);
         let is_chain = *id != TaskId::Drafter;
         if is_chain {
             self.worker.check_tokenizer_memory(chain.model).map_err(anyhow::Error::msg)?;
@@ -129,7 +132,8 @@ impl Attempt {
         let priority = if self.assignment.is_backup() { Priority::Background } else { Priority::Foreground };
         let report_progress =
             |done_bytes, total_bytes| self.events.send_event(Event::FetchProgress { done_bytes, total_bytes });
-        supply.exchange.fetch_shards(chain.model, shards, priority, report_progress).await?;
+        let (keys, slices) = list_required_parts(&header, chain, self.worker.context.get_id());
+        supply.exchange.fetch_parts(chain.model, (&keys, &slices), priority, report_progress).await?;
         Ok(FetchedModel { header, profile: profile.into(), metadata })
     }
 
@@ -177,8 +181,10 @@ impl Attempt {
                 let shard = &memory.reservation.shards[index];
                 let mut weights = shard.weights.lock();
                 if weights.is_none() {
-                    let mut reader = worker.shards.open_shard_for_load(model, shard.key, cancellation)?;
-                    *weights = Some(Arc::new(load_shard(&header, shard.key, shard.share, worker.isa, &mut reader)?));
+                    let part = (shard.share, select_share_bytes(&header, shard.key, shard.share));
+                    let mut reader = worker.shards.open_shard_for_load(model, shard.key, part, cancellation)?;
+                    *weights =
+                        Some(Arc::new(load_selected_bytes(&header, shard.key, shard.share, worker.isa, &mut reader)?));
                 }
                 weights.clone().context("the shard was loaded")
             })

@@ -1,0 +1,25 @@
+//! Which bytes of its shards a node fetches as a member of a group.
+
+use layerpool_engine::select_share_bytes;
+use layerpool_model::ModelHeader;
+use layerpool_store::SliceRequest;
+use layerpool_types::{Chain, NodeId, ShardSet};
+
+/// The whole shards and the slices that the stages of `node` in `chain` load.
+pub fn list_required_parts(header: &ModelHeader, chain: &Chain, node: NodeId) -> (ShardSet, Vec<SliceRequest>) {
+    let (mut keys, mut slices) = (ShardSet::new(), Vec::new());
+    for (stage_index, stage) in chain.stages.iter().enumerate().filter(|(_, stage)| stage.node == node) {
+        let members = &chain.stages[chain.locate_group(stage_index)];
+        for (key, share) in stage.list_shard_shares(chain.get_layer_count()) {
+            if share.is_whole() {
+                keys.insert(key);
+                continue;
+            }
+            let shares = members.iter().map(|member| member.get_shard_share(key)).filter(|share| !share.is_whole());
+            let member_index = shares.clone().take_while(|&other| other != share).count();
+            let selections = shares.map(|share| select_share_bytes(header, key, share)).collect();
+            slices.push(SliceRequest { key, share, selections, member_index });
+        }
+    }
+    (keys, slices)
+}
