@@ -125,6 +125,8 @@ the day; `docs/` has the current ones.
 - [A chat page that loses no text](chat-page.md)
 - [Pause, drain and changes of model](owner-controls.md)
 - [Keys, cache scopes, and revocation on a full disk](keys.md)
+- [Shared prompts](shared-prompts.md)
+- [No client gives up on a working request](client-timeouts.md)
 - [One address and one request list for the cluster](sharing.md)
 - [One client must not stop the others](client-limits.md)
 - [Response times at `55df319`](response-times.md)

@@ -43,7 +43,7 @@ async def stream_turn(client: AsyncOpenAI, model: str, messages: list[ChatComple
     timed_chunks = [(time.monotonic(), chunk) async for chunk in stream]
     choices = [(arrival, choice) for arrival, chunk in timed_chunks for choice in chunk.choices]
     pieces = [(arrival, choice.delta.content) for arrival, choice in choices if choice.delta.content]
-    fingerprints = {chunk.system_fingerprint for _, chunk in timed_chunks}
+    fingerprints = {chunk.system_fingerprint for arrival, chunk in timed_chunks if arrival >= pieces[0][0]}
     finish_reason = choices[-1][1].finish_reason
     usage = timed_chunks[-1][1].usage
     check_condition(len(fingerprints) == 1, f"one stream has the fingerprints {fingerprints}")

@@ -206,3 +206,22 @@ def test_anthropic_stream_has_all_blocks_and_an_explicit_end() -> None:
     assert messages.create(**build_chat("[[abc]]", max_tokens=1)).stop_reason == "max_tokens"
     with pytest.raises(anthropic.APIError, match="a stage was lost"):
         list(messages.create(**build_chat("[fail] [[abc]]", stream=True)))
+
+
+def test_heartbeats_carry_queued_requests_of_langchain_and_anthropic() -> None:
+    prompt = f"[wait {os.environ['WAIT_SECONDS']}] [[late]]"
+    model = ChatOpenAI(model="any", base_url=f"{SCRIPTED_URL}/v1", api_key="unused", max_retries=0)
+
+    async def stream_with_langchain() -> str:
+        # Only asynchronous streams have a timeout between chunks.
+        return "".join([chunk.text async for chunk in model.astream(prompt)])
+
+    def stream_with_anthropic() -> str:
+        with create_anthropic_client(SCRIPTED_URL).messages.stream(**build_chat(prompt)) as stream:
+            assert stream.get_final_message().usage.cache_read_input_tokens == 3
+            return stream.get_final_text()
+
+    async def run_streams() -> list[str]:
+        return list(await asyncio.gather(stream_with_langchain(), asyncio.to_thread(stream_with_anthropic)))
+
+    assert asyncio.run(run_streams()) == ["late", "late"]

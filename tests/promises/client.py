@@ -5,7 +5,7 @@ import json
 import time
 
 CHAT, COMPLETIONS, RESPONSES, MESSAGES = "/v1/chat/completions", "/v1/completions", "/v1/responses", "/v1/messages"
-# A stream has a comment every 10 s, and a whole response withholds its status line for 240 s.
+# A stream has a comment every 10 s, and a whole response withholds its status line for up to 240 s.
 STREAM_TIMEOUT_SECONDS, WHOLE_TIMEOUT_SECONDS = 30, 270
 
 
@@ -133,8 +133,8 @@ def apply_message(record, payload):
     for block in payload.get("content") or [payload.get("delta", {})]:
         record["text"] += block.get("text", "")
         record["call"] += json.dumps(block["input"]) if "input" in block else block.get("partial_json", "")
-    if usage := payload.get("usage"):
-        record["finish"] = payload.get("delta", payload)["stop_reason"]
+    if (usage := payload.get("usage")) and (stop_reason := payload.get("delta", payload)["stop_reason"]):
+        record["finish"] = stop_reason
         record["cached_tokens"] = usage["cache_read_input_tokens"]
         record["token_counts"] = [usage["input_tokens"] + record["cached_tokens"], usage["output_tokens"]]
     if payload["type"] in ("message", "message_stop"):

@@ -4,6 +4,7 @@ use crate::caller::{Caller, FORWARDING_HEADERS};
 use crate::error::ApiError;
 use crate::exposure::Exposure;
 use crate::key_format::KEY_PREFIX;
+use crate::listener::Connection;
 use crate::state::ApiState;
 use crate::{KeyStatus, KeyType};
 use axum::Extension;
@@ -56,13 +57,15 @@ pub async fn authenticate_request(
     State((state, exposure)): State<(Arc<ApiState>, Exposure)>,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
     Extension(local_end): Extension<LocalEnd>,
+    Extension(connection): Extension<Arc<Connection>>,
     mut request: Request,
     next: Next,
 ) -> Result<Response, ApiError> {
     let identify = |headers: &HeaderMap| identify_caller(&state, headers, peer.ip().to_canonical());
     let mut identity = identify(request.headers());
     let is_remote = exposure != Exposure::Loopback || is_forwarded_from_network(request.headers());
-    let is_presumed_proxy = !is_remote && identity.is_none() && is_local_proxy(peer, local_end).await;
+    let is_presumed_proxy =
+        !is_remote && identity.is_none() && connection.protect_during(is_local_proxy(peer, local_end)).await;
     let needs_key = is_remote || is_presumed_proxy;
     // An unconfirmed state may lack a key that has since been created and revoked, which loopback refuses too.
     if identity.is_none() && (needs_key || state.policy.borrow().is_unconfirmed) {

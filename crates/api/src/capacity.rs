@@ -4,8 +4,10 @@
 const RESERVED_DESCRIPTOR_COUNT: u64 = 192;
 const MIN_CONNECTION_COUNT: u64 = 16;
 const MAX_CONNECTION_COUNT: u64 = 1280;
+/// Each admission scans the open requests.
+const MAX_OVERFLOW_COUNT: u64 = 4096;
 /// Measured for a connection that is uploading.
-const CONNECTION_BYTES: u64 = 56 << 10;
+pub const CONNECTION_BYTES: u64 = 56 << 10;
 /// The parts of the process's fixed overhead that connections and prompts may use.
 const CONNECTION_OVERHEAD_BYTES: u64 = 24 << 20;
 const PROMPT_OVERHEAD_BYTES: u64 = 16 << 20;
@@ -14,6 +16,8 @@ const PROMPT_OVERHEAD_BYTES: u64 = 16 << 20;
 pub struct Capacity {
     pub connection_count: usize,
     pub request_count: usize,
+    /// Embedding requests that may wait beyond `request_count`, as far as `prompt_bytes` covers their connections.
+    pub overflow_count: usize,
     pub prompt_bytes: u64,
 }
 
@@ -27,7 +31,14 @@ impl Capacity {
             count_by_descriptors.min(count_by_memory).clamp(MIN_CONNECTION_COUNT, MAX_CONNECTION_COUNT) as usize;
         // The remaining connections serve status, administration and refusals.
         let request_count = connection_count * 4 / 5;
-        Self { connection_count, request_count, prompt_bytes: PROMPT_OVERHEAD_BYTES + headroom_bytes / 2 }
+        let overflow_count =
+            count_by_descriptors.saturating_sub(connection_count as u64).min(MAX_OVERFLOW_COUNT) as usize;
+        Self {
+            connection_count,
+            request_count,
+            overflow_count,
+            prompt_bytes: PROMPT_OVERHEAD_BYTES + headroom_bytes / 2,
+        }
     }
 }
 

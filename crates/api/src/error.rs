@@ -79,23 +79,20 @@ impl ApiError {
         }
         body
     }
+}
 
-    /// `body` is this error in the shape of some protocol.
-    pub fn build_response(&self, body: Value) -> Response {
-        let mut response = (self.status, axum::Json(body)).into_response();
+/// The response has the error as an extension, from which `protocols::convert_errors` builds other shapes.
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, axum::Json(self.build_body())).into_response();
         if self.is_retryable() {
             response.headers_mut().insert(header::RETRY_AFTER, RETRY_AFTER_SECONDS.into());
         }
         if self.status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
+        response.extensions_mut().insert(self);
         response
-    }
-}
-
-impl IntoResponse for ApiError {
-    fn into_response(self) -> Response {
-        self.build_response(self.build_body())
     }
 }
 

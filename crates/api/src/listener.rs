@@ -9,7 +9,7 @@ use crate::exposure::Exposure;
 use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::ConnectInfo;
-use axum::http::{HeaderValue, Version, header};
+use axum::http::{HeaderName, HeaderValue, Version, header};
 use hyper::body::{Frame, Incoming, SizeHint};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -39,6 +39,9 @@ const MAX_BUFFER_BYTES: usize = 16 << 10;
 /// Left to itself the kernel buffers megabytes, which would hide a client that has stopped reading.
 const SEND_BUFFER_BYTES: usize = 64 << 10;
 const BACKLOG_LENGTH: i32 = 1024;
+/// Those that OpenAI's and Anthropic's SDKs read.
+const REQUEST_ID_HEADERS: [HeaderName; 2] =
+    [HeaderName::from_static("x-request-id"), HeaderName::from_static("request-id")];
 
 /// Dropping it stops accepting, and closes each connection after its current response.
 pub struct Listener {
@@ -170,6 +173,9 @@ async fn serve_connection(
             if response.headers().get(header::CONTENT_TYPE).is_some_and(|value| value == "text/event-stream") {
                 connection.record_stream();
             }
+            let request_id = format!("{:016x}", connection.find_request_id().unwrap_or_else(rand::random));
+            let request_id = HeaderValue::try_from(request_id).expect("hexadecimal digits are a valid header value");
+            response.headers_mut().extend(REQUEST_ID_HEADERS.map(|name| (name, request_id.clone())));
             // Otherwise a client could keep its connections from eviction by reusing them often.
             if table.is_full() {
                 table.record_closing_response();

@@ -1,6 +1,7 @@
 //! The generation requests that are open on this node: their progress, their limits and their cancellation.
 
 use crate::caller::Caller;
+use crate::capacity::{CONNECTION_BYTES, Capacity};
 use crate::error::ApiError;
 use crate::key_usage::{KeyUsage, KeyUsageTable};
 use axum::http::StatusCode;
@@ -47,7 +48,9 @@ impl Drop for AdmissionBlock {
 
 /// A request is open until the last reference to this is dropped.
 pub(crate) struct OpenRequest {
-    id: u64,
+    pub id: u64,
+    /// See `OpenRequests::open_overflow_request`.
+    pub is_overflow: bool,
     caller: Caller,
     key_usage: Arc<KeyUsageTable>,
     start_time: Instant,
@@ -66,6 +69,8 @@ struct RequestProgress {
     queue_position: Option<u32>,
     /// The latest event has said that no chain can run the request.
     lacks_chain: bool,
+    /// It is queued or computed, or its model is loading.
+    is_progressing: bool,
     model_name: String,
     prompt_tokens: u32,
     output_tokens: u32,
@@ -163,18 +168,41 @@ impl OpenRequests {
     }
 
     pub(crate) fn open_request(&self, caller: &Caller, max_count: usize) -> Result<Arc<OpenRequest>, ApiError> {
+        self.insert_request(caller, false, |requests| check_count_share(requests, caller, false, max_count as u64))
+    }
+
+    /// Opens a request beyond `Capacity::request_count`. Its connection is charged like a prompt, and must leave the
+    /// connection table. It must not use a second descriptor while it waits.
+    pub(crate) fn open_overflow_request(
+        &self,
+        caller: &Caller,
+        capacity: Capacity,
+    ) -> Result<Arc<OpenRequest>, ApiError> {
+        self.insert_request(caller, true, |requests| {
+            check_count_share(requests, caller, true, capacity.overflow_count as u64)?;
+            check_byte_share(requests, caller, CONNECTION_BYTES, capacity.prompt_bytes)
+        })
+    }
+
+    fn insert_request(
+        &self,
+        caller: &Caller,
+        is_overflow: bool,
+        check_limits: impl Fn(&[Weak<OpenRequest>]) -> Result<(), ApiError>,
+    ) -> Result<Arc<OpenRequest>, ApiError> {
         let mut requests = self.requests.lock();
         if self.is_admission_blocked() {
             return Err(GenerationError::Unavailable("this node is shutting down".into()).into());
         }
         requests.retain(|request| request.strong_count() > 0);
-        while let Err(error) = check_count_share(&requests, caller, max_count as u64) {
+        while let Err(error) = check_limits(&requests) {
             if !evict_stalled_request(&mut requests) {
                 return Err(error);
             }
         }
         let request = Arc::new(OpenRequest {
             id: rand::random(),
+            is_overflow,
             caller: caller.clone(),
             key_usage: self.key_usage.clone(),
             start_time: Instant::now(),
@@ -239,8 +267,13 @@ fn is_within_share(own_amount: u64, total_amount: u64, limit: u64) -> bool {
 }
 
 /// A caller's first request needs only a `max_count` that is not yet reached.
-fn check_count_share(requests: &[Weak<OpenRequest>], caller: &Caller, max_count: u64) -> Result<(), ApiError> {
-    let (own_count, total_count) = sum_amounts(requests, caller, |_| 1);
+fn check_count_share(
+    requests: &[Weak<OpenRequest>],
+    caller: &Caller,
+    is_overflow: bool,
+    max_count: u64,
+) -> Result<(), ApiError> {
+    let (own_count, total_count) = sum_amounts(requests, caller, |each| (each.is_overflow == is_overflow).into());
     match (own_count == 0 && total_count < max_count) || is_within_share(own_count + 1, total_count + 1, max_count) {
         true => Ok(()),
         false => Err(build_limit_error(own_count, total_count, max_count, "open requests")),
@@ -367,9 +400,17 @@ impl OpenRequest {
         &self.caller
     }
 
+    pub fn get_age(&self) -> Duration {
+        self.start_time.elapsed()
+    }
+
+    pub fn is_progressing(&self) -> bool {
+        self.progress.lock().is_progressing
+    }
+
     fn count_bytes(&self) -> u64 {
-        let progress = self.progress.lock();
-        progress.output_bytes + if progress.is_exempt { 0 } else { progress.charged_bytes }
+        let (progress, connection_bytes) = (self.progress.lock(), if self.is_overflow { CONNECTION_BYTES } else { 0 });
+        connection_bytes + progress.output_bytes + if progress.is_exempt { 0 } else { progress.charged_bytes }
     }
 
     /// Returns a part of what `charge_request` has charged.
@@ -395,6 +436,7 @@ impl OpenRequest {
         progress.queue_position = None;
         progress.lacks_chain =
             matches!(event, GenerationEvent::Waiting(WaitReason::ModelLoading | WaitReason::StageUnavailable));
+        progress.is_progressing = *event != GenerationEvent::Waiting(WaitReason::StageUnavailable);
         progress.state = match *event {
             GenerationEvent::Prefill(_) => Some(RequestState::Prefilling),
             GenerationEvent::Queued { position, .. } => {
@@ -426,7 +468,8 @@ impl OpenRequest {
 
     /// An embedding request has no events.
     pub fn record_encoding_start(&self) {
-        self.progress.lock().state = Some(RequestState::Prefilling);
+        let progress = &mut *self.progress.lock();
+        (progress.state, progress.is_progressing) = (Some(RequestState::Prefilling), true);
     }
 
     /// The request no longer waits or runs, although its client may not have read the whole response.

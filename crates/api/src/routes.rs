@@ -62,6 +62,7 @@ pub fn build_router(state: &Arc<ApiState>, exposure: Exposure, share_router: Opt
             refuse_route(StatusCode::METHOD_NOT_ALLOWED, &method, &uri)
         })
         .layer(from_fn_with_state((state.clone(), exposure), authenticate_request))
+        .layer(from_fn(protocols::convert_errors))
         .layer(from_fn(allow_cross_origin))
         .with_state(state.clone())
 }

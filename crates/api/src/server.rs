@@ -1,6 +1,6 @@
 //! Starts the API.
 
-use crate::body_queue::BodyQueues;
+use crate::body_queue::{BodyQueues, FairSemaphore};
 use crate::capacity::Capacity;
 use crate::exposure::Exposure;
 use crate::files::{ADDRESS_FILE_NAME, ADMIN_KEY_FILE_NAME, ApiFiles, CHAT_KEY_FILE_NAME};
@@ -68,6 +68,7 @@ async fn start_server(
         item_cache: ItemCache::default(),
         capacity,
         body_queues: BodyQueues::default(),
+        overflow_permits: FairSemaphore::new(16, 8),
         file_reader: Arc::default(),
         grammar_queue: Arc::default(),
         connections: Arc::new(ConnectionTable::new(capacity.connection_count)),

@@ -2,7 +2,7 @@
 
 use crate::activity::Activity;
 use crate::attachments::FileReader;
-use crate::body_queue::BodyQueues;
+use crate::body_queue::{BodyQueues, FairSemaphore};
 use crate::capacity::Capacity;
 use crate::files::ApiFiles;
 use crate::grammar_queue::GrammarQueue;
@@ -27,6 +27,8 @@ pub struct ApiState {
     pub open_requests: Arc<OpenRequests>,
     pub capacity: Capacity,
     pub body_queues: BodyQueues,
+    /// Limits the overflow requests that have a connection to their model.
+    pub overflow_permits: FairSemaphore,
     pub file_reader: Arc<FileReader>,
     pub grammar_queue: Arc<GrammarQueue>,
     pub connections: Arc<ConnectionTable>,

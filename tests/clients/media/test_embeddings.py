@@ -2,8 +2,10 @@
 
 import array
 import contextlib
+import http.client
 import json
 import math
+import resource
 import shutil
 import signal
 import time
@@ -195,3 +197,30 @@ def test_status_reports_weights_that_are_missing_after_a_restart(tmp_path):
         wait_until(lambda: "no running machine has its weights" in node.run_command("model", "list"))
         node.run_command("model", "add", moved_directory.rename(model_directory))
         assert embed_texts(node, [SENTENCE]) == expected
+
+
+def test_simultaneous_chunks_beyond_the_limit_of_open_requests_are_all_embedded(tmp_path):
+    """The node has 1,280 connections for 1,024 open requests, of which one caller gets 819."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    with LocalCluster(tmp_path) as cluster:
+        node, encoder = cluster.start_nodes(["4GB", "5GB"], "--model", "synthetic:micro", "--context", 256)
+        node.run_command("model", "add", download_model(NAME))
+        [expected] = embed_texts(node, [SENTENCE])
+        [encoder_name] = node.wait_for_added_model("serving")["nodes"]
+        node, encoder = (node, encoder) if encoder_name == "node-1" else (encoder, node)
+        embed_texts(node, [SENTENCE])
+        connections = [http.client.HTTPConnection(node.url.removeprefix("http://"), timeout=90) for _ in range(1500)]
+        with encoder.freeze_process():
+            for connection in connections:
+                connection.request("POST", "/v1/embeddings", json.dumps({"input": SENTENCE}))
+            assert node.fetch_json("/v1/models")["data"]
+        for connection in connections:
+            with contextlib.closing(connection):
+                assert array.array("f", json.load(connection.getresponse())["data"][0]["embedding"]) == expected
+
+
+def test_anthropic_sdk_pages_through_the_models(node):
+    ids = [model.id for model in node.openai.models.list()]
+    assert len(ids) == 2 and [model.id for model in node.anthropic.models.list(limit=1)] == ids
+    page = node.anthropic.models.list(before_id=ids[1])
+    assert ([model.id for model in page.data], page.first_id, page.has_more) == (ids[:1], ids[0], False)

@@ -67,5 +67,8 @@ function parseLine(line) {
   if (comment) return [{ name: comment[1], value: JSON.parse(comment[2]) }];
   if (!line.startsWith("data: {")) return [];
   const chunk = JSON.parse(line.slice("data: ".length));
+  // A heartbeat must not replace the notice that says why the answer waits.
+  const [choice] = chunk.choices ?? [];
+  if (choice && !choice.finish_reason && (!chunk.system_fingerprint || Object.keys(choice.delta).length === 0)) return [];
   return [chunk.error ? { name: "error", value: chunk.error } : { name: "chunk", value: chunk }];
 }

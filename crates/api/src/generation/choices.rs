@@ -34,6 +34,11 @@ impl Choices {
         &self.completions
     }
 
+    /// One that has no stop reason yet.
+    pub fn find_open_completion(&self) -> Option<&Completion> {
+        self.open_indexes.iter().min().map(|&index| &self.completions[index])
+    }
+
     pub fn has_ended(&self) -> bool {
         self.open_indexes.is_empty()
     }

@@ -6,7 +6,7 @@ use super::stop::{StopFilter, count_tokens_before_stop};
 use crate::Backend;
 use crate::activity::RequestTracker;
 use crate::error::{ApiError, convert_failure};
-use crate::open_requests::OutputCharge;
+use crate::open_requests::{OpenRequest, OutputCharge};
 use crate::request::ValidRequest;
 use axum::http::StatusCode;
 use layerpool_chat::{OutputEvent, OutputParser};
@@ -152,6 +152,10 @@ impl Completion {
             has_stop_token: false,
             request,
         }
+    }
+
+    pub fn get_open_request(&self) -> &Arc<OpenRequest> {
+        &self.tracker.request
     }
 
     /// Names the plan whose chain computes the request.

@@ -4,38 +4,33 @@ use super::choices::Choices;
 use super::completion::{ChainUse, Completion, Output, Update};
 use super::fragments::{Fragment, FragmentList};
 use crate::error::{ApiError, convert_failure};
-use axum::body::{Body, Bytes};
-use axum::http::{HeaderName, header};
+use crate::keep_alive::{KEEP_ALIVE_INTERVAL, UNBUFFERED_HEADER, send_line_feeds_until};
+use axum::body::Body;
+use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use serde::Serialize;
 use serde_json::json;
 use std::convert::Infallible;
 use std::time::Duration;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout_at};
 
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(10);
-/// How long a whole response withholds its status line, so that a failure can still be an HTTP error. Node's `fetch`
-/// waits 300 s for headers, and the OpenAI SDKs wait 600 s.
-const STATUS_TIMEOUT: Duration = Duration::from_secs(240);
-/// How long a stream that has not started sends only comments. Codex ignores those, and waits 300 s for an event.
-const FIRST_EVENT_TIMEOUT: Duration = Duration::from_secs(240);
-const LINE_FEED: Bytes = Bytes::from_static(b"\n");
+/// How long a stream that has not started sends only comments. Some clients wait for an event: LangChain for 120 s,
+/// Codex for 300 s and Claude Code for 600 s.
+const FIRST_EVENT_TIMEOUT: Duration = Duration::from_secs(100);
 
 /// Writes one response in a protocol's format. The `encode_` methods return server-sent events.
 pub trait Encoder: Send + 'static {
     type WholeResponse: Serialize;
 
-    /// Directly precedes the first output.
+    /// Precedes the first output.
     fn encode_start(&mut self, completion: &Completion) -> String;
 
     /// Ends the stream if `output` has the last stop reason of the request's choices.
     fn encode_output(&mut self, completion: &Completion, output: &Output) -> String;
 
     /// An event without output, for clients whose idle timeout ignores comments. It may precede `encode_start`.
-    fn encode_heartbeat(&mut self, _: &Completion) -> String {
-        String::new()
-    }
+    fn encode_heartbeat(&mut self, completion: &Completion) -> String;
 
     /// Ends the stream, in a way on which the protocol's clients raise an error.
     fn encode_error(&mut self, completion: &Completion, error: &ApiError) -> String;
@@ -68,76 +63,83 @@ pub async fn build_response(choices: Choices, encoder: impl Encoder) -> Result<R
     }
 }
 
-async fn build_streamed_response(mut choices: Choices, mut encoder: impl Encoder) -> Result<Response, ApiError> {
+async fn build_streamed_response(choices: Choices, encoder: impl Encoder) -> Result<Response, ApiError> {
+    let mut events = EventStream { choices, encoder, last_event_time: Instant::now() };
     // A refusal is the first event, and becomes an HTTP status on which SDKs retry.
-    let first_update = receive_or_idle(&mut choices).await?;
-    let completion = choices.get_current();
-    let first_text =
-        encode_comment("seed", &completion.request.seed) + &encode_update(&choices, &mut encoder, Ok(first_update)).0;
-    let first_text = FragmentList::new(completion, first_text, encoder.get_fragments(), Vec::new());
-    let later_texts = stream::unfold(Some((choices, encoder, Instant::now())), async |state| {
-        let (mut choices, mut encoder, mut last_event_time) = state?;
-        let update = receive_or_idle(&mut choices).await;
-        let completion = choices.get_current();
-        let is_event = matches!(update, Err(_) | Ok(Some(Update::Started | Update::Output(_))));
-        let (mut text, is_last) = encode_update(&choices, &mut encoder, update);
-        let max_silence =
-            if completion.get_fingerprint().is_some() { KEEP_ALIVE_INTERVAL } else { FIRST_EVENT_TIMEOUT };
-        if is_event || last_event_time.elapsed() >= max_silence {
-            text.extend((!is_event).then(|| encoder.encode_heartbeat(completion)));
-            last_event_time = Instant::now();
-        }
-        let text = FragmentList::new(completion, text, encoder.get_fragments(), Vec::new());
-        Some((text, (!is_last).then_some((choices, encoder, last_event_time))))
+    let first_text = events.receive_text().await?;
+    let first_text = encode_comment("seed", &events.choices.get_completions()[0].request.seed) + &first_text;
+    let first_text = events.build_fragments(first_text);
+    let later_texts = stream::unfold(Some(events), async |events| {
+        let mut events = events?;
+        let (text, is_last) = match events.receive_text().await {
+            Ok(text) => (text, events.choices.has_ended()),
+            Err(error) => (events.encoder.encode_error(events.choices.get_current(), &error), true),
+        };
+        Some((events.build_fragments(text), (!is_last).then_some(events)))
     });
-    let headers = [
-        (header::CONTENT_TYPE, "text/event-stream"),
-        (header::CACHE_CONTROL, "no-cache"),
-        (HeaderName::from_static("x-accel-buffering"), "no"),
-    ];
+    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache"), UNBUFFERED_HEADER];
     let texts = stream::iter([first_text]).chain(later_texts).flat_map(FragmentList::encode_chunks);
     Ok((headers, Body::from_stream(texts.map(Ok::<_, Infallible>))).into_response())
 }
 
-/// Returns the next update that has something to send, or `None` after `KEEP_ALIVE_INTERVAL`.
-async fn receive_or_idle(choices: &mut Choices) -> Result<Option<Update>, ApiError> {
-    let receive_visible_update = async {
-        loop {
-            match choices.receive_update().await? {
-                Update::Output(output) if !output.has_content() && output.stop_reason.is_none() => {}
-                // Comments describe the first choice.
-                Update::Queued { .. } | Update::Prefill(_) | Update::Waiting(_) | Update::Chain(_)
-                    if choices.get_current().choice_index > 0 => {}
-                update => return Ok(update),
-            }
-        }
-    };
-    timeout(KEEP_ALIVE_INTERVAL, receive_visible_update).await.ok().transpose()
+/// Silence is measured on the encoder's text, since a token can add none: in a call, or in omitted reasoning.
+struct EventStream<E> {
+    choices: Choices,
+    encoder: E,
+    /// Comments are not events.
+    last_event_time: Instant,
 }
 
-/// Returns server-sent events, and whether they end the stream.
-fn encode_update(
-    choices: &Choices,
-    encoder: &mut impl Encoder,
-    update: Result<Option<Update>, ApiError>,
-) -> (String, bool) {
-    let completion = choices.get_current();
-    match update {
-        Err(error) => (encoder.encode_error(completion, &error), true),
-        Ok(None) => (": keep-alive\n\n".to_owned(), false),
-        Ok(Some(Update::Queued { position })) => (encode_comment("queue-position", position), false),
-        Ok(Some(Update::Prefill(progress))) => {
-            let progress = json!({
-                "done_tokens": progress.processed_tokens,
-                "total_tokens": progress.prompt_tokens,
-                "remaining_seconds": progress.remaining_seconds.map(|seconds| seconds.ceil() as u32),
-            });
-            (encode_comment("prefill", progress), false)
+impl<E: Encoder> EventStream<E> {
+    /// Returns text that is not empty within `KEEP_ALIVE_INTERVAL`.
+    async fn receive_text(&mut self) -> Result<String, ApiError> {
+        let (deadline, mut text) = (Instant::now() + KEEP_ALIVE_INTERVAL, String::new());
+        while text.is_empty() {
+            text = match timeout_at(deadline, self.choices.receive_update()).await {
+                Ok(update) => self.encode_update(update?),
+                Err(_) => ": keep-alive\n\n".to_owned(),
+            };
         }
-        Ok(Some(Update::Waiting(reason))) => (encode_comment("waiting", json!({"reason": reason.get_code()})), false),
-        Ok(Some(Update::Started)) => (encoder.encode_start(completion), false),
-        Ok(Some(Update::Chain(chain))) => (encode_comment("chain", json!(chain)), false),
-        Ok(Some(Update::Output(output))) => (encoder.encode_output(completion, &output), choices.has_ended()),
+        if let Some(completion) = self.choices.find_open_completion() {
+            let max_silence = if completion.epoch.is_some() { KEEP_ALIVE_INTERVAL } else { FIRST_EVENT_TIMEOUT };
+            if self.last_event_time.elapsed() >= max_silence {
+                text += &self.encoder.encode_heartbeat(completion);
+                self.last_event_time = Instant::now();
+            }
+        }
+        Ok(text)
+    }
+
+    fn encode_update(&mut self, update: Update) -> String {
+        let completion = self.choices.get_current();
+        let events = match update {
+            Update::Started => self.encoder.encode_start(completion),
+            Update::Output(output) if output.has_content() || output.stop_reason.is_some() => {
+                self.encoder.encode_output(completion, &output)
+            }
+            Update::Output(_) => String::new(),
+            // Comments describe the first choice.
+            _ if completion.choice_index > 0 => String::new(),
+            Update::Queued { position } => return encode_comment("queue-position", position),
+            Update::Prefill(progress) => {
+                let progress = json!({
+                    "done_tokens": progress.processed_tokens,
+                    "total_tokens": progress.prompt_tokens,
+                    "remaining_seconds": progress.remaining_seconds.map(|seconds| seconds.ceil() as u32),
+                });
+                return encode_comment("prefill", progress);
+            }
+            Update::Waiting(reason) => return encode_comment("waiting", json!({"reason": reason.get_code()})),
+            Update::Chain(chain) => return encode_comment("chain", json!(chain)),
+        };
+        if !events.is_empty() {
+            self.last_event_time = Instant::now();
+        }
+        events
+    }
+
+    fn build_fragments(&self, text: String) -> FragmentList {
+        FragmentList::new(self.choices.get_current(), text, self.encoder.get_fragments(), Vec::new())
     }
 }
 
@@ -147,25 +149,14 @@ fn encode_comment(name: &str, value: impl std::fmt::Display) -> String {
 }
 
 async fn build_whole_response(choices: Choices, encoder: impl Encoder) -> Result<Response, ApiError> {
-    let mut collection = Box::pin(collect_response(choices, encoder));
-    if let Ok(result) = timeout(STATUS_TIMEOUT, &mut collection).await {
-        let text = result?;
+    let request = choices.get_current().get_open_request().clone();
+    let response = async {
+        let text = collect_response(choices, encoder).await?;
         let length = [(header::CONTENT_LENGTH, text.count_bytes().await)];
         let body = Body::from_stream(text.encode_chunks().map(Ok::<_, Infallible>));
-        return Ok(([(header::CONTENT_TYPE, "application/json")], length, body).into_response());
-    }
-    // JSON allows leading whitespace. Under a status of 200 an SDK would take an error object for a completion, so a
-    // failure aborts the chunked body instead.
-    let later_texts = stream::unfold(Some(collection), async |collection| {
-        let mut collection = collection?;
-        Some(match timeout(KEEP_ALIVE_INTERVAL, &mut collection).await {
-            Err(_) => (stream::iter([Ok(LINE_FEED)]).boxed(), Some(collection)),
-            Ok(Ok(text)) => (text.encode_chunks().map(Ok).boxed(), None),
-            Ok(Err(error)) => (stream::iter([Err(error.message)]).boxed(), None),
-        })
-    });
-    let body = Body::from_stream(stream::iter([Ok(LINE_FEED)]).chain(later_texts.flatten()));
-    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
+        Ok(([(header::CONTENT_TYPE, "application/json")], length, body).into_response())
+    };
+    send_line_feeds_until(&request, response).await
 }
 
 #[derive(Serialize)]

@@ -67,7 +67,8 @@ pub async fn receive_request<T: Send + 'static>(
     (body, use_case): (Body, ModelUse),
     parse_body: impl FnOnce(&ResolvedBody, Arc<ServedModel>, &Caller) -> Result<(T, RequestSize), ApiError> + Send + 'static,
 ) -> Result<(T, RequestTracker), ApiError> {
-    let (mut tracker, permit) = match admit_request(state, caller, connection, body.size_hint().exact()).await {
+    let (mut tracker, permit) = match admit_request(state, caller, connection, use_case, body.size_hint().exact()).await
+    {
         Ok(admission) => admission,
         Err(error) => {
             discard_body(body).await;
@@ -149,10 +150,15 @@ async fn admit_request<'a>(
     state: &'a ApiState,
     caller: &Caller,
     connection: &Connection,
+    use_case: ModelUse,
     body_bytes: Option<u64>,
 ) -> Result<(RequestTracker, BodyPermit<'a>), ApiError> {
-    let mut tracker =
-        state.activity.track_request(state.open_requests.open_request(caller, state.capacity.request_count)?);
+    let request = match state.open_requests.open_request(caller, state.capacity.request_count) {
+        // Clients send all chunks of a document at once, and do not retry.
+        Err(_) if use_case == ModelUse::Embedding => state.open_requests.open_overflow_request(caller, state.capacity),
+        result => result,
+    };
+    let mut tracker = state.activity.track_request(request?);
     connection.attach_request(tracker.request.clone());
     confirm_key(state, caller, CONFIRMATION_TIMEOUT).await.inspect_err(|error| tracker.outcome = error.code)?;
     // The limit of the body depends on the model's context. `select_model` reports the error.

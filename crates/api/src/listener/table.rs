@@ -52,7 +52,8 @@ pub struct Connection {
     pub(super) shutdown: CancellationToken,
     /// Closes it at once.
     pub(super) abort: CancellationToken,
-    _permit: OwnedSemaphorePermit,
+    /// Its entry in the table.
+    permit: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 struct Usage {
@@ -94,10 +95,28 @@ impl Connection {
         self.usage.lock().is_protected = true;
     }
 
+    /// Exempts the connection from eviction while it waits for `work`, whose duration its client does not control.
+    pub async fn protect_during<T>(&self, work: impl Future<Output = T>) -> T {
+        self.protect_response();
+        let result = work.await;
+        let usage = &mut *self.usage.lock();
+        (usage.is_protected, usage.eviction_time) = (false, Instant::now() + MIN_REQUEST_TIME);
+        result
+    }
+
     /// As `protect_response`, and keeps `request` open, and therefore charged, for that time.
     pub fn attach_request(&self, request: Arc<OpenRequest>) {
         self.protect_response();
+        if request.is_overflow {
+            // Without an entry, the connection may last only as long as the request that is charged for it.
+            self.permit.lock().take();
+            self.shutdown.cancel();
+        }
         self.usage.lock().request = Some(request);
+    }
+
+    pub(super) fn find_request_id(&self) -> Option<u64> {
+        self.usage.lock().request.as_ref().map(|request| request.id)
     }
 
     pub(super) fn record_stream(&self) {
@@ -176,7 +195,7 @@ impl ConnectionTable {
         let mut acquisition = pin!(self.permits.clone().acquire_owned());
         // A client may be about to reuse an idle connection, and would get an error if that is evicted.
         let mut defers_eviction = self.closing_response_time.lock().is_some_and(|time| time.elapsed() < TURNOVER_TIME);
-        let _permit = loop {
+        let permit = loop {
             if let std::task::Poll::Ready(permit) = futures::poll!(&mut acquisition) {
                 break permit.ok()?;
             }
@@ -198,7 +217,8 @@ impl ConnectionTable {
         };
         let usage =
             Mutex::new(Usage::new(Phase::Idle, 0, FIRST_REQUEST_TIME_PER_ENTRY * self.max_connection_count as u32));
-        let connection = Arc::new(Connection { peer, usage, shutdown, abort: CancellationToken::new(), _permit });
+        let permit = Mutex::new(Some(permit));
+        let connection = Arc::new(Connection { peer, usage, shutdown, abort: CancellationToken::new(), permit });
         let mut connections = self.connections.lock();
         connections.retain(|each| each.strong_count() > 0);
         connections.push(Arc::downgrade(&connection));

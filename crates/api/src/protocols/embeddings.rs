@@ -5,6 +5,7 @@ use super::fields::Fields;
 use crate::caller::Caller;
 use crate::error::{ApiError, convert_failure};
 use crate::intake::{RequestSize, receive_request};
+use crate::keep_alive::send_line_feeds_until;
 use crate::listener::Connection;
 use crate::state::ApiState;
 use crate::{ModelUse, ServedModel};
@@ -12,6 +13,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::{Extension, State};
 use axum::response::{IntoResponse, Response};
+use futures::future::OptionFuture;
 use serde::Serialize;
 use serde_json::{Value, json};
 use std::sync::Arc;
@@ -68,14 +70,24 @@ pub async fn create_embeddings(
         .await?;
     tracker.set_running(true);
     tracker.request.record_encoding_start();
-    let result = tokio::select! {
-        result = state.backend.compute_embeddings(name, caller.get_queue_key(), &request.sequences) => result.map_err(ApiError::from),
-        error = tracker.request.wait_for_cancellation() => Err(error),
+    let open_request = tracker.request.clone();
+    let response = async move {
+        let compute_vectors = async {
+            let acquisition =
+                tracker.request.is_overflow.then(|| state.overflow_permits.acquire_permits(caller.get_queue_key()));
+            let _permits = OptionFuture::from(acquisition).await;
+            state.backend.compute_embeddings(name, caller.get_queue_key(), &request.sequences).await
+        };
+        let result = tokio::select! {
+            result = compute_vectors => result.map_err(ApiError::from),
+            error = tracker.request.wait_for_cancellation() => Err(error),
+        };
+        tracker.outcome = result.as_ref().map_or_else(|error| error.code, |_| "embedded");
+        let vectors = result?;
+        tracker.request.record_prompt_usage();
+        tokio::task::spawn_blocking(move || request.build_response(vectors)).await.map_err(convert_failure)
     };
-    tracker.outcome = result.as_ref().map_or_else(|error| error.code, |_| "embedded");
-    let vectors = result?;
-    tracker.request.record_prompt_usage();
-    tokio::task::spawn_blocking(move || request.build_response(vectors)).await.map_err(convert_failure)
+    send_line_feeds_until(&open_request, response).await
 }
 
 fn parse_request(mut fields: Fields, model: Arc<ServedModel>) -> Result<(EmbeddingRequest, RequestSize), ApiError> {

@@ -30,7 +30,9 @@ use crate::state::ApiState;
 use crate::{ModelUse, ServedModel};
 use axum::body::Body;
 use axum::extract::{Extension, State};
-use axum::response::{IntoResponse, Response};
+use axum::http::header;
+use axum::middleware::Next;
+use axum::response::Response;
 use axum::routing::{MethodRouter, get, post};
 use axum::{Json, Router};
 use fields::Fields;
@@ -46,10 +48,6 @@ trait Protocol: Clone + Send + Sync + 'static {
         model: &ServedModel,
         caller: &Caller,
     ) -> Result<(Request, Self::Encoder), ApiError>;
-
-    fn build_error_body(error: &ApiError) -> Value {
-        error.build_body()
-    }
 }
 
 pub fn build_router(state: &ApiState) -> Router<Arc<ApiState>> {
@@ -72,16 +70,24 @@ fn serve_protocol<P: Protocol>(protocol: P) -> MethodRouter<Arc<ApiState>> {
         move |State(state): State<Arc<ApiState>>,
               Extension(caller): Extension<Caller>,
               Extension(connection): Extension<Arc<Connection>>,
-              body: Body| async move {
-            generate_response(protocol, &state, &caller, &connection, body)
-                .await
-                .unwrap_or_else(build_error_response::<P>)
-        },
+              body: Body| async move { generate_response(protocol, &state, &caller, &connection, body).await },
     )
 }
 
-fn build_error_response<P: Protocol>(error: ApiError) -> Response {
-    error.build_response(P::build_error_body(&error))
+/// Gives every error the shape of its client's protocol, also one from a middleware or for an unknown route.
+pub async fn convert_errors(request: axum::extract::Request, next: Next) -> Response {
+    let is_anthropic =
+        request.uri().path().starts_with("/v1/messages") || request.headers().contains_key("anthropic-version");
+    let response = next.run(request).await;
+    match response.extensions().get::<ApiError>() {
+        Some(error) if is_anthropic => replace_body(messages::build_error_body(error), response),
+        _ => response,
+    }
+}
+
+fn replace_body(body: Value, mut response: Response) -> Response {
+    response.headers_mut().remove(header::CONTENT_LENGTH);
+    response.map(|_| body.to_string().into())
 }
 
 async fn generate_response(
@@ -134,16 +140,12 @@ async fn count_message_tokens(
     Extension(caller): Extension<Caller>,
     Extension(connection): Extension<Arc<Connection>>,
     body: Body,
-) -> Response {
+) -> Result<Json<Value>, ApiError> {
     let result = receive_request(&state, &caller, &connection, (body, ModelUse::Generation), |body, model, caller| {
         let (request, _) = messages::Messages.parse_request(body::parse_body(&body.json)?, &model, caller)?;
         Ok((request.count_prompt_tokens(&body.images, &model)?, RequestSize::default()))
     });
-    match result.await {
-        Ok((token_count, mut tracker)) => {
-            tracker.outcome = "counted";
-            Json(json!({"input_tokens": token_count})).into_response()
-        }
-        Err(error) => build_error_response::<messages::Messages>(error),
-    }
+    let (token_count, mut tracker) = result.await?;
+    tracker.outcome = "counted";
+    Ok(Json(json!({"input_tokens": token_count})))
 }

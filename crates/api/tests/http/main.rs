@@ -4,6 +4,7 @@ mod access;
 mod chat_format;
 mod connections;
 mod histories;
+mod keep_alives;
 mod memory_cluster;
 mod model_changes;
 mod parameters;

@@ -239,3 +239,21 @@ async fn impossible_unsupported_and_huge_schemas_are_refused() {
         }
     }
 }
+
+#[tokio::test]
+async fn errors_have_their_protocols_shape_and_every_response_a_request_id() {
+    let fixture = Fixture::start_server(None).await;
+    let mut request_ids = std::collections::HashSet::new();
+    for (path, header_name, expected_types) in [
+        ("/v1/messages/batches", "accept", json!(["error", "not_found_error"])),
+        ("/v1/models/other", "anthropic-version", json!(["error", "not_found_error"])),
+        ("/v1/models/other", "accept", json!([null, "invalid_request_error"])),
+    ] {
+        let response =
+            fixture.build_request(reqwest::Method::GET, path).header(header_name, "*/*").send().await.unwrap();
+        assert_eq!(response.headers()["request-id"], response.headers()["x-request-id"]);
+        assert!(request_ids.insert(response.headers()["request-id"].clone()));
+        let body = read_json(response).await;
+        assert_eq!(json!([body["type"], body["error"]["type"]]), expected_types, "{path}");
+    }
+}

@@ -74,7 +74,7 @@ pub struct RequestRecord {
     pub chains: Vec<ChainUse>,
     pub text: String,
     pub logprobs: Vec<Value>,
-    /// Every distinct `system_fingerprint`. A chunk without one adds the empty string.
+    /// Every distinct `system_fingerprint`. A chunk without one adds the empty string, unless it is a heartbeat before the first token.
     pub fingerprints: BTreeSet<String>,
     pub finish_reason: Option<String>,
     pub usage: Option<Usage>,
@@ -275,8 +275,14 @@ impl RequestRecord {
             *outcome = Outcome::ErrorEvent(message.to_owned());
             return Ok(());
         }
-        self.fingerprints.insert(chunk["system_fingerprint"].as_str().unwrap_or_default().to_owned());
         let choice = &chunk["choices"][0];
+        // A stream that waits long for its first token has empty chunks before it belongs to a plan.
+        let has_text = choice["delta"]["content"].as_str().is_some_and(|content| !content.is_empty());
+        let is_empty = !has_text
+            && [&choice["logprobs"], &choice["finish_reason"], &chunk["usage"]].iter().all(|value| value.is_null());
+        if !(is_empty && self.fingerprints.is_empty() && chunk["system_fingerprint"].is_null()) {
+            self.fingerprints.insert(chunk["system_fingerprint"].as_str().unwrap_or_default().to_owned());
+        }
         if let Some(content) = choice["delta"]["content"].as_str().filter(|content| !content.is_empty()) {
             ensure!(self.finish_reason.is_none(), "text follows the finish reason");
             self.chunk_times.push(get_unix_time());

@@ -6,6 +6,7 @@ use crate::error::ApiError;
 use crate::generation::{Completion, ElementBuilder, Encoder, Fragment, Output, StopReason, ToolCall};
 use layerpool_types::SampledToken;
 use serde_json::{Value, json};
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 
 /// JSON has no negative infinity; this is OpenAI's stand-in for it.
@@ -27,6 +28,8 @@ pub struct CompletionEncoder {
     endpoint: Endpoint,
     includes_usage: bool,
     choice_count: usize,
+    /// Of the choices whose role has been sent.
+    started_indexes: BTreeSet<usize>,
     /// Of the choices that have ended.
     usages: Vec<Usage>,
     /// Those of a whole response after the first.
@@ -44,10 +47,22 @@ impl Encoder for CompletionEncoder {
 
     /// The chunk that names the role; raw completions have none.
     fn encode_start(&mut self, completion: &Completion) -> String {
-        let delta = json!({"role": "assistant", "content": ""});
-        match self.endpoint {
-            Endpoint::Chat => encode_event(self.build_chunk(completion, &Output::default(), delta, None)),
-            Endpoint::Text => String::new(),
+        match self.endpoint == Endpoint::Chat && self.started_indexes.insert(completion.choice_index) {
+            true => {
+                let delta = json!({"role": "assistant", "content": ""});
+                encode_event(self.build_chunk(completion, &Output::default(), delta, None))
+            }
+            false => String::new(),
+        }
+    }
+
+    /// Clients take the role from the first chunk, and some concatenate a repeated one.
+    fn encode_heartbeat(&mut self, completion: &Completion) -> String {
+        match self.encode_start(completion) {
+            start if start.is_empty() => {
+                encode_event(self.build_chunk(completion, &Output::default(), json!({}), None))
+            }
+            start => start,
         }
     }
 
@@ -100,7 +115,14 @@ impl Encoder for CompletionEncoder {
 
 impl CompletionEncoder {
     pub fn new(endpoint: Endpoint, includes_usage: bool, choice_count: usize) -> Self {
-        Self { endpoint, includes_usage, choice_count, usages: Vec::new(), later_choices: Vec::new() }
+        Self {
+            endpoint,
+            includes_usage,
+            choice_count,
+            started_indexes: BTreeSet::new(),
+            usages: Vec::new(),
+            later_choices: Vec::new(),
+        }
     }
 
     fn build_whole_choice(&mut self, completion: &Completion, output: &Output) -> Value {

@@ -2,6 +2,8 @@
 
 mod response;
 
+pub use response::build_error_body;
+
 use super::chat_input::{self, Conversation, MessageBoundaries, ToolSelection};
 use super::fields::Fields;
 use super::{Protocol, parameters};
@@ -75,10 +77,6 @@ impl Protocol for Messages {
             (user, user_id) => user_id.or(user.clone()),
         };
         Ok((Request { user, ..request }, encoder))
-    }
-
-    fn build_error_body(error: &ApiError) -> Value {
-        response::build_error_body(error)
     }
 }
 

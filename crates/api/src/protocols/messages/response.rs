@@ -17,6 +17,7 @@ pub struct MessageEncoder {
     blocks: Vec<Block>,
     /// For `thinking.display: "omitted"`.
     omits_reasoning: bool,
+    has_started: bool,
 }
 
 #[derive(Serialize)]
@@ -39,14 +40,15 @@ impl Encoder for MessageEncoder {
     type WholeResponse = Message;
 
     fn encode_start(&mut self, completion: &Completion) -> String {
-        encode_named_event("message_start", json!({"message": self.build_message(completion, None)}))
+        match std::mem::replace(&mut self.has_started, true) {
+            true => String::new(),
+            false => encode_named_event("message_start", json!({"message": self.build_message(completion, None)})),
+        }
     }
 
     fn encode_output(&mut self, completion: &Completion, output: &Output) -> String {
         let mut events = String::new();
         for (index, event) in append_output(&mut self.blocks, output) {
-            let encode_delta =
-                |delta| encode_named_event("content_block_delta", json!({"index": index, "delta": delta}));
             let encode_stop = || encode_named_event("content_block_stop", json!({"index": index}));
             events += &match (event, &self.blocks[index].kind) {
                 (BlockEvent::Start, kind) => encode_named_event(
@@ -54,14 +56,11 @@ impl Encoder for MessageEncoder {
                     json!({"index": index, "content_block": self.build_block(kind, "")}),
                 ),
                 (BlockEvent::Delta(_), BlockKind::Reasoning) if self.omits_reasoning => String::new(),
-                (BlockEvent::Delta(text), BlockKind::Reasoning) => {
-                    encode_delta(json!({"type": "thinking_delta", "thinking": text}))
-                }
-                (BlockEvent::Delta(text), BlockKind::Text) => encode_delta(json!({"type": "text_delta", "text": text})),
-                (BlockEvent::Delta(text), _) => encode_delta(json!({"type": "input_json_delta", "partial_json": text})),
+                (BlockEvent::Delta(text), kind) => encode_block_delta(index, build_text_delta(kind, text)),
                 (BlockEvent::End, BlockKind::Reasoning) => {
                     let signature = self.build_signature(&self.blocks[index].text);
-                    encode_delta(json!({"type": "signature_delta", "signature": signature})) + &encode_stop()
+                    encode_block_delta(index, json!({"type": "signature_delta", "signature": signature}))
+                        + &encode_stop()
                 }
                 (BlockEvent::End, _) => encode_stop(),
             };
@@ -69,14 +68,24 @@ impl Encoder for MessageEncoder {
         if let Some(reason) = &output.stop_reason {
             let (name, sequence) = convert_stop_reason(reason);
             let delta = json!({"stop_reason": name, "stop_sequence": sequence});
-            events += &encode_named_event("message_delta", json!({"delta": delta, "usage": build_usage(completion)}));
+            // A heartbeat sends `message_start` before the plan and the cached tokens are known.
+            let data = json!({"delta": delta, "usage": build_usage(completion), "system_fingerprint": completion.get_fingerprint(), "plan_hash": completion.plan_hash});
+            events += &encode_named_event("message_delta", data);
             events += &encode_named_event("message_stop", json!({}));
         }
         events
     }
 
-    fn encode_heartbeat(&mut self, _: &Completion) -> String {
-        encode_named_event("ping", json!({}))
+    /// Claude Code ignores `ping`, so this is a delta that changes nothing.
+    fn encode_heartbeat(&mut self, completion: &Completion) -> String {
+        let event = match self.blocks.iter().enumerate().next_back() {
+            Some((index, block)) => encode_block_delta(index, build_text_delta(&block.kind, "")),
+            None => {
+                let delta = json!({"stop_reason": null, "stop_sequence": null});
+                encode_named_event("message_delta", json!({"delta": delta, "usage": {"output_tokens": 0}}))
+            }
+        };
+        self.encode_start(completion) + &event
     }
 
     fn encode_error(&mut self, _: &Completion, error: &ApiError) -> String {
@@ -91,7 +100,7 @@ impl Encoder for MessageEncoder {
 
 impl MessageEncoder {
     pub fn new(omits_reasoning: bool) -> Self {
-        Self { blocks: Vec::new(), omits_reasoning }
+        Self { blocks: Vec::new(), omits_reasoning, has_started: false }
     }
 
     fn build_signature(&self, reasoning: &str) -> String {
@@ -139,6 +148,18 @@ impl MessageEncoder {
     }
 }
 
+fn encode_block_delta(index: usize, delta: Value) -> String {
+    encode_named_event("content_block_delta", json!({"index": index, "delta": delta}))
+}
+
+fn build_text_delta(kind: &BlockKind, text: &str) -> Value {
+    match kind {
+        BlockKind::Reasoning => json!({"type": "thinking_delta", "thinking": text}),
+        BlockKind::Text => json!({"type": "text_delta", "text": text}),
+        BlockKind::ToolCall { .. } => json!({"type": "input_json_delta", "partial_json": text}),
+    }
+}
+
 /// The reasoning in the signature of a block whose `thinking` was omitted.
 pub fn decode_signature(signature: &str) -> Option<String> {
     String::from_utf8(hex::decode(signature.strip_prefix(OMITTED_SIGNATURE_PREFIX)?).ok()?).ok()
@@ -169,6 +190,7 @@ pub fn build_error_body(error: &ApiError) -> Value {
     let mut body = error.build_body();
     body["type"] = "error".into();
     body["error"]["type"] = match error.status {
+        StatusCode::NOT_FOUND => "not_found_error".into(),
         StatusCode::PAYLOAD_TOO_LARGE => "request_too_large".into(),
         StatusCode::SERVICE_UNAVAILABLE => "overloaded_error".into(),
         status if status.is_server_error() => "api_error".into(),
