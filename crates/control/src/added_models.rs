@@ -1,24 +1,14 @@
-//! The models that `layerpool model add` has put beside the default one. Their chains are in no plan of the default model,
-//! so its planner sees their memory as free.
+//! The commands that put models beside the default one. Each name is a deployment.
 
 use crate::{
-    ChainView, DeploymentView, DiscardedHistory, PlanRecord, Revision, SelectedSource,
-    chain_status::{ChainState, ChainStatus},
-    listing::PLAN_HISTORY_LENGTH,
-    members::{Members, is_alive},
+    ChainView, DeploymentView, DiscardedHistory, Revision, SelectedSource,
     selection::{add_known_revisions, is_known_revision},
     state::State,
 };
 use layerpool_planner::Workload;
-use layerpool_types::{Chain, ChainId, ChainPhase, ContentHash, DeploymentId, ModelNameHash, NodeId};
+use layerpool_types::{ContentHash, DeploymentId, ModelNameHash, NodeId};
 use serde::{Deserialize, Serialize};
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
-
-/// Each chain of an added model is a plan of its own, whose epoch exceeds that of the default model by at least this.
-const FIRST_ADDED_EPOCH: u64 = 1_000_000_000;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// The result of the latest `model add` or `model remove` of one name. The higher revision remains, also in a merge.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +28,10 @@ pub struct AddedModel {
 impl AddedModel {
     pub(crate) fn compute_key(&self) -> ContentHash {
         ContentHash::hash_value(&self.name.to_ascii_lowercase())
+    }
+
+    pub(crate) fn get_deployment_id(&self) -> DeploymentId {
+        DeploymentId::Added(ModelNameHash::new(&self.name))
     }
 
     pub(crate) fn find_workload(&self) -> Option<&Arc<Workload>> {
@@ -88,100 +82,6 @@ impl AddedModel {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct AddedPlacement {
-    /// Oldest first. There are several only during a move.
-    pub chains: Vec<AddedChain>,
-    /// The nodes that are avoided, each with the cluster time of its failure and the reason.
-    pub failures: BTreeMap<NodeId, (u64, String)>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct AddedChain {
-    pub id: ChainId,
-    pub chain: Arc<Chain>,
-    pub phase: ChainPhase,
-    /// As in `ChainStatus`.
-    #[serde(default)]
-    pub outage_start_ms: Option<u64>,
-    /// On the cluster clock, while the chain drains.
-    #[serde(default)]
-    pub drain_start_ms: u64,
-}
-
-impl AddedChain {
-    pub fn new(chain: Chain) -> Self {
-        let (id, chain) = (chain.compute_id(), chain.into());
-        Self { id, chain, phase: ChainPhase::Pending, outage_start_ms: None, drain_start_ms: 0 }
-    }
-
-    pub fn start_drain(&mut self, clock_ms: u64) {
-        if std::mem::replace(&mut self.phase, ChainPhase::Draining) != ChainPhase::Draining {
-            self.drain_start_ms = clock_ms;
-        }
-    }
-
-    /// The status that a chain of the default model would have in this phase.
-    pub fn build_status(&self) -> ChainStatus {
-        let state = match self.phase {
-            ChainPhase::Pending => ChainState::Pending { is_repair: false, is_blocked: false, stream_epoch: None },
-            ChainPhase::Active => ChainState::Active,
-            ChainPhase::Draining => ChainState::Draining { start_ms: self.drain_start_ms, is_final: true },
-        };
-        ChainStatus {
-            state,
-            epoch: self.id.epoch,
-            outage_start_ms: self.outage_start_ms,
-            min_stream_epoch: self.id.epoch,
-            predecessor: None,
-            successors: Vec::new(),
-            hops: Vec::new(),
-        }
-    }
-
-    /// `members` is present while there is no leader, when gossip is the only evidence of an outage.
-    fn build_view(&self, members: Option<&Members>) -> ChainView {
-        let has_absent_stage = |members| self.chain.stages.iter().any(|stage| !is_alive(members, &stage.node));
-        ChainView {
-            id: self.id,
-            chain: self.chain.clone(),
-            epoch: self.id.epoch,
-            request_epoch: self.id.epoch,
-            predecessor: None,
-            phase: self.phase,
-            is_broken: members.map_or_else(|| self.build_status().is_broken(), has_absent_stage),
-            is_replaced: false,
-            hops: Vec::new(),
-        }
-    }
-}
-
-impl State {
-    pub(crate) fn iter_added_chains(&self) -> impl Iterator<Item = &AddedChain> {
-        self.added_placements.iter_rows().flat_map(|(_, placement)| &placement.chains)
-    }
-
-    /// It follows `Header::get_next_epoch`, so it also exceeds the epochs that an old disk or a recovery has lost.
-    pub(crate) fn get_next_added_epoch(&self) -> u64 {
-        let recorded = self.added_plans.iter_rows().next_back().map(|(epoch, _)| epoch);
-        let epochs = self.iter_added_chains().map(|added| added.id.epoch).chain(recorded);
-        epochs.map(|epoch| epoch + 1).fold(FIRST_ADDED_EPOCH + self.header.get_next_epoch(), u64::max)
-    }
-
-    /// Records the plan of `chain`, and shortens the history by plans whose chain has left service.
-    pub(crate) fn record_added_plan(&mut self, name: &str, chain: Arc<Chain>, unix_seconds: u64) {
-        let (epoch, node_names) = (chain.epoch, self.join_node_names(chain.stages.iter().map(|stage| &stage.node)));
-        let reason = format!("placed the added model {name} on {node_names}");
-        tracing::info!("committing plan {epoch}: {reason}");
-        self.added_plans.insert_row(epoch, PlanRecord { epoch, unix_seconds, reason, chains: vec![chain] });
-        for (epoch, _) in self.added_plans.clone().iter_rows().rev().skip(PLAN_HISTORY_LENGTH) {
-            if self.iter_added_chains().all(|added| added.id.epoch != epoch) {
-                self.added_plans.remove_row(&epoch);
-            }
-        }
-    }
-}
-
 #[derive(Clone, Debug, PartialEq)]
 pub struct AddedModelView {
     pub name: String,
@@ -192,51 +92,19 @@ pub struct AddedModelView {
     pub failure: Option<(NodeId, String)>,
 }
 
-/// In the order of their addition. `members` is as for `AddedChain::build_view`.
-pub(crate) fn build_views(state: &State, members: Option<&Members>) -> Vec<AddedModelView> {
-    let mut models = Vec::from_iter(state.added_models.iter_rows());
-    models.sort_by_key(|(_, model)| model.first_revision);
-    let build_view = |(key, model): (ContentHash, &Arc<AddedModel>)| {
-        let (workload, source) = model.selection.clone()?;
-        let placement = state.added_placements.get_row(&key).cloned().unwrap_or_default();
-        let failure = placement.failures.first_key_value().map(|(node, (_, reason))| (*node, reason.clone()));
-        let chains = placement.chains.iter().map(|added| added.build_view(members)).collect();
-        Some(AddedModelView {
-            name: model.name.clone(),
-            first_revision: model.first_revision,
-            workload,
-            source,
-            chains,
-            failure,
-        })
-    };
-    models.into_iter().filter_map(build_view).collect()
+impl State {
+    pub(crate) fn find_added_model(&self, id: DeploymentId) -> Option<&Arc<AddedModel>> {
+        self.added_models.iter_rows().map(|(_, model)| model).find(|model| model.get_deployment_id() == id)
+    }
 }
 
-/// The chains that finish their requests after `model remove`.
-pub(crate) fn list_removed_chains(state: &State, members: Option<&Members>) -> Vec<(String, ChainView)> {
-    let removed_models = state.added_models.iter_rows().filter(|(_, model)| model.selection.is_none());
-    let placements =
-        removed_models.filter_map(|(key, model)| Some((&model.name, state.added_placements.get_row(&key)?)));
-    let chains = placements.flat_map(|(name, placement)| placement.chains.iter().map(move |added| (name, added)));
-    chains.map(|(name, added)| (name.clone(), added.build_view(members))).collect()
-}
-
-/// In the order of their addition. `members` is as for `AddedChain::build_view`.
-pub(crate) fn build_deployment_views(state: &State, members: Option<&Members>) -> impl Iterator<Item = DeploymentView> {
-    let mut models = Vec::from_iter(state.added_models.iter_rows());
-    models.sort_by_key(|(_, model)| model.first_revision);
-    models.into_iter().filter_map(move |(key, model)| {
-        let chains = &state.added_placements.get_row(&key)?.chains;
-        let active_chains = chains.iter().filter(|added| added.phase != ChainPhase::Pending);
-        Some(DeploymentView {
-            id: DeploymentId::Added(ModelNameHash::new(&model.name)),
-            workload: model.find_workload().cloned(),
-            active_epoch: active_chains.map(|added| added.id.epoch).max().unwrap_or(0),
-            chains: chains.iter().map(|added| added.build_view(members)).collect(),
-            plans: chains.iter().filter_map(|added| state.added_plans.get_row(&added.id.epoch).cloned()).collect(),
-            listings: Vec::new(),
-            complete_epoch: u64::MAX,
-        })
-    })
+impl AddedModelView {
+    /// `None` for the default model and for a removed one.
+    pub(crate) fn from_deployment(state: &State, deployment: &DeploymentView) -> Option<Self> {
+        let AddedModel { name, first_revision, selection, .. } =
+            AddedModel::clone(state.find_added_model(deployment.id)?);
+        let ((workload, source), chains) = (selection?, deployment.chains.clone());
+        let failure = state.get_placement(deployment.id).get_summary().exclusion.clone();
+        Some(Self { name, first_revision, workload, source, chains, failure })
+    }
 }

@@ -67,6 +67,11 @@ impl ChainStatus {
         matches!(self.state, ChainState::Pending { is_repair: true, .. })
     }
 
+    /// Whether the chain is pending, and requests or streams wait for it.
+    pub fn is_awaited(&self) -> bool {
+        self.is_pending_repair() || self.find_waiting_epoch().is_some()
+    }
+
     /// The oldest plan among the streams that wait for a pending chain.
     pub fn find_waiting_epoch(&self) -> Option<u64> {
         match self.state {

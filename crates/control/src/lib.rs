@@ -9,6 +9,7 @@ mod cluster_clock;
 mod commands;
 mod consensus;
 mod coordinator;
+mod deployment;
 mod deployment_view;
 mod distribution;
 mod driver;

@@ -3,14 +3,14 @@
 //! A chain is listed by every plan of its model from `Chain::epoch` until it is dropped for good. So a stream may use any
 //! chain in service whose epoch is at most that of its own plan, and no plan needs a list of its own.
 
-use crate::{chain_status::ChainStatus, state::State};
+use crate::{chain_status::ChainStatus, deployment::Placement};
 use layerpool_planner::ChainLayout;
-use layerpool_types::{Chain, ChainId, Stage};
+use layerpool_types::{Chain, ChainId, ModelKey, Stage};
 use serde::{Deserialize, Serialize};
 use std::{ops::Range, sync::Arc};
 
 /// Plans and ended listings that no stream needs are kept up to these numbers.
-pub(crate) const PLAN_HISTORY_LENGTH: usize = 64;
+const PLAN_HISTORY_LENGTH: usize = 64;
 const ENDED_LISTING_COUNT: usize = 32;
 /// A chain that outlives many spares keeps the standbys of this many plans.
 const MAX_CURRENT_LISTING_COUNT: usize = 8;
@@ -84,7 +84,7 @@ impl ListingView {
     }
 }
 
-impl State {
+impl Placement {
     pub fn iter_listings(&self) -> impl Iterator<Item = ListingView> {
         self.listings.iter_rows().filter_map(|((chain_id, epoch), listing)| {
             let chain = listing.former_chain.as_ref().or(self.chains.get_row(&chain_id))?.clone();
@@ -98,15 +98,20 @@ impl State {
     }
 
     /// The oldest plan whose streams can move from `chain` to the chain `id`. With another context, only those of the plan
-    /// that put `id` into service are known to fit, since `ControlView::limit_context` applies from its activation on.
+    /// that put `id` into service are known to fit, since `DeploymentView::limit_context` applies from its activation on.
     pub fn find_move_epoch(&self, chain: &Chain, id: &ChainId) -> Option<u64> {
-        let (other, status) = self.chains.get_row(id).zip(self.statuses.get_row(id))?;
+        let (other, status) = self.find_chain(id)?;
         match other.can_exchange_streams(chain) {
             true => Some(id.epoch),
-            false => {
-                Some(status.epoch).filter(|epoch| other.model == chain.model && *epoch <= self.header.active_epoch)
-            }
+            false => Some(status.epoch)
+                .filter(|epoch| other.model == chain.model && *epoch <= self.get_summary().active_epoch),
         }
+    }
+
+    /// The listed chains that are not in service, and have the model and the context of `key`.
+    pub fn list_reserve_chains(&self, key: ModelKey) -> Vec<Chain> {
+        let listings = self.iter_open_listings().filter(|listing| listing.chain.get_model_key() == key);
+        listings.flat_map(|listing| listing.list_chains()).filter(|chain| !self.is_in_service(chain)).collect()
     }
 
     pub fn is_in_service(&self, chain: &Chain) -> bool {
@@ -117,7 +122,7 @@ impl State {
     pub fn add_listing(&mut self, id: ChainId, standbys: &[ChainLayout]) {
         let Some(chain) = self.chains.get_row(&id) else { return };
         let standbys = standbys.iter().map(|layout| Standby::from_layout(chain, layout)).collect();
-        let epoch = self.header.epoch;
+        let epoch = self.get_summary().epoch;
         self.listings.insert_row((id, epoch), Listing { state: ListingState::Current, former_chain: None, standbys });
         let current =
             Vec::from_iter(self.iter_listings().filter(|listing| listing.chain_id == id && listing.is_current()));
@@ -129,8 +134,8 @@ impl State {
     /// Puts `chain` into service without a plan. An open listing must have it, so that no plan's list changes.
     pub fn add_listed_chain(&mut self, chain: Chain, status: ChainStatus) {
         let id = chain.compute_id();
-        if self.listings.get_row(&(id, self.header.epoch)).is_none() {
-            self.listings.insert_row((id, self.header.epoch), Listing::default());
+        if self.listings.get_row(&(id, self.get_summary().epoch)).is_none() {
+            self.listings.insert_row((id, self.get_summary().epoch), Listing::default());
         }
         self.chains.insert_row(id, chain);
         self.statuses.insert_row(id, status);
@@ -138,7 +143,7 @@ impl State {
 
     /// Takes the chain `id` out of service. With `has_streams`, it and its standbys stay listed for those.
     pub fn remove_chain(&mut self, id: &ChainId, has_streams: bool) {
-        let next_epoch = self.header.epoch + 1;
+        let next_epoch = self.get_summary().epoch + 1;
         let state = if has_streams { ListingState::Superseded(next_epoch) } else { ListingState::Ended(next_epoch) };
         for view in Vec::from_iter(self.iter_listings().filter(|listing| listing.chain_id == *id)) {
             self.listings.update_row((*id, view.epoch), |listing| {
@@ -153,11 +158,11 @@ impl State {
     /// Leaves what only streams before `oldest_stream_epoch` could use out of the plan that this draft adds, and
     /// shortens the history.
     pub fn prune_plans(&mut self, oldest_stream_epoch: u64) {
-        let mut ended = Vec::new();
+        let (new_epoch, mut ended) = (self.get_summary().epoch, Vec::new());
         for (id, listing) in self.listings.clone().iter_rows() {
             match listing.state {
                 ListingState::Superseded(epoch) if epoch <= oldest_stream_epoch => {
-                    self.listings.update_row(id, |listing| listing.state = ListingState::Ended(self.header.epoch));
+                    self.listings.update_row(id, |listing| listing.state = ListingState::Ended(new_epoch));
                 }
                 ListingState::Ended(epoch) if epoch <= oldest_stream_epoch => ended.push((epoch, id)),
                 _ => {}
@@ -166,7 +171,7 @@ impl State {
         ended.sort();
         for (epoch, id) in ended.into_iter().rev().skip(ENDED_LISTING_COUNT) {
             self.listings.remove_row(&id);
-            self.header.complete_epoch = self.header.complete_epoch.max(epoch);
+            self.update_summary(|summary| summary.complete_epoch = summary.complete_epoch.max(epoch));
         }
         let epochs = self.plans.iter_rows().rev().skip(PLAN_HISTORY_LENGTH).map(|(epoch, _)| epoch);
         for epoch in Vec::from_iter(epochs.filter(|epoch| *epoch < oldest_stream_epoch)) {
@@ -189,7 +194,7 @@ mod tests {
 
     #[test]
     fn standbys_of_a_thousand_nodes_take_less_than_100_kilobytes() {
-        let mut state = State::default();
+        let mut state = Placement::default();
         let memory = StageMemory { weight_bytes: 44 << 30, cache_bytes: 8 << 30, scratch_bytes: 1 << 30 };
         let build_sized_layout = |nodes| {
             let mut layout = build_layout(nodes);

@@ -217,14 +217,21 @@ fn lacks_secret(state: &State, secret: &ClusterSecret) -> bool {
 /// Returns the newest plan of `replaced` that `adopted` lacks, and a description of all such plans.
 fn describe_discarded_plans(replaced: &State, adopted: &State) -> Option<(u64, String)> {
     // Older plans have expired from the state.
-    let oldest_epoch = adopted.plans.iter_rows().next().map_or(0, |(epoch, _)| epoch);
-    let mut epochs = (replaced.plans.iter_rows())
-        .filter(|(epoch, plan)| *epoch >= oldest_epoch && adopted.plans.get_row(epoch) != Some(plan))
+    let oldest_epoch = adopted.get_default_placement().plans.iter_rows().next().map_or(0, |(epoch, _)| epoch);
+    let mut epochs = (replaced.get_default_placement().plans.iter_rows())
+        .filter(|(epoch, plan)| {
+            *epoch >= oldest_epoch && adopted.get_default_placement().plans.get_row(epoch) != Some(plan)
+        })
         .map(|(epoch, _)| epoch);
     let first_epoch = epochs.next()?;
     // A migrated state presumes every earlier selection to be of its own history, so only the plans show another's.
     let has_plan = |state: &State, model| {
-        state.plans.iter_rows().flat_map(|(_, plan)| &plan.chains).any(|chain| chain.model == model)
+        state
+            .get_default_placement()
+            .plans
+            .iter_rows()
+            .flat_map(|(_, plan)| &plan.chains)
+            .any(|chain| chain.model == model)
     };
     let selection = replaced.get_model().map(|model| &model.confirmed).filter(|selection| {
         let model = selection.workload.model;
@@ -315,7 +322,7 @@ mod tests {
                 state
                     .models
                     .insert_row((), ModelState::new(ModelSelection { revision, workload, source: None, draft: None }));
-                state.plans.insert_row(2, plan);
+                state.placements.entry(Default::default()).or_default().plans.insert_row(2, plan);
             })
         };
         let (_, description) = describe_discarded_plans(&build_history(1), &build_history(2)).unwrap();

@@ -212,7 +212,11 @@ mod tests {
 
     fn build_reply(byte_count: usize) -> Message {
         let mut draft = State::default();
-        draft.update_summary(|summary| summary.problem = "x".repeat(byte_count));
+        draft
+            .placements
+            .entry(Default::default())
+            .or_default()
+            .update_summary(|summary| summary.problem = "x".repeat(byte_count));
         let entry = Entry::default().build_successor(draft, 1);
         Message::FetchReply {
             start_id: 0,

@@ -185,8 +185,9 @@ impl ControlNode {
     /// The machine of `node` has answered that no process listens.
     pub fn handle_refused_connection(&mut self, now: Duration, node: NodeId) {
         let committed = self.consensus.get_committed();
-        let mut chains =
-            committed.list_chains().filter(|(_, _, status)| !status.is_pending() && status.outage_start_ms.is_none());
+        let mut chains = committed
+            .iter_all_chains()
+            .filter(|(_, _, status)| !status.is_pending() && status.outage_start_ms.is_none());
         let is_sole_stage = chains.any(|(_, chain, _)| chain.stages.iter().all(|stage| stage.node == node));
         drop(chains);
         if let Some(leader) = committed.header.leader.filter(|_| is_sole_stage && now >= self.refusal_notice_due) {

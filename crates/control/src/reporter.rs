@@ -4,7 +4,6 @@ use crate::{
     members::{Members, is_alive, list_live_peers},
     message::{Message, Outbox},
     state::{State, Version},
-    view::has_only_pending_chains,
 };
 use layerpool_transport::compute_next_tick;
 use layerpool_types::{Chain, ChainReport, NodeId, WorkerReport};
@@ -209,7 +208,10 @@ impl Reporter {
                 && chain.stages.iter().any(|stage| stage.node != self.id)
         };
         if !state.header.voters.is_only_voter(self.id)
-            || !state.list_chains().any(|(_, chain, status)| status.is_serving() && is_shared(chain))
+            || !state
+                .get_default_placement()
+                .list_chains()
+                .any(|(_, chain, status)| status.is_serving() && is_shared(chain))
         {
             return;
         }
@@ -225,9 +227,11 @@ impl Reporter {
     /// voters can commit without this node unless it is the only one, so it is no sufficient witness for itself.
     fn confirm_with_stages(&mut self, state: &State, members: &Members, outbox: &mut Outbox) {
         // Pending chains serve only where there is no other.
-        let has_only_pending_chains = has_only_pending_chains(state);
-        let loaded_chains =
-            state.list_chains().filter(|(_, _, status)| !status.is_pending() || has_only_pending_chains);
+        let has_only_pending_chains = state.get_default_placement().has_only_pending_chains();
+        let loaded_chains = state
+            .get_default_placement()
+            .list_chains()
+            .filter(|(_, _, status)| !status.is_pending() || has_only_pending_chains);
         let stage_sets = loaded_chains.map(|(_, chain, _)| chain.stages.iter().map(|stage| stage.node).collect());
         let live_sets = stage_sets.filter(|nodes: &BTreeSet<NodeId>| nodes.iter().all(|node| is_alive(members, node)));
         let Some(mut nodes) = live_sets.max_by_key(|nodes| nodes.contains(&self.id)) else { return };

@@ -56,7 +56,7 @@ impl ReportedVersions {
                 draft.retired_chains.remove_row(&id);
             }
         }
-        if draft.chains.has_changes() || draft.added_placements.has_changes() {
+        if draft.placements.values().any(|placement| placement.chains.has_changes()) {
             let remaining_ids = BTreeSet::from_iter(list_chains(draft).map(|(id, ..)| id));
             for (id, added_name, chain) in list_chains(committed).filter(|(id, ..)| !remaining_ids.contains(id)) {
                 let chain = ChainSummary::new(added_name, chain);
@@ -92,9 +92,8 @@ impl State {
 }
 
 fn list_chains(state: &State) -> impl Iterator<Item = (ChainId, Option<&str>, &Chain)> {
-    let added_chains = state.added_placements.iter_rows().flat_map(|(key, placement)| {
-        let name = state.added_models.get_row(&key).map(|model| model.name.as_str());
-        placement.chains.iter().map(move |added| (added.id, name, &*added.chain))
-    });
-    state.chains.iter_rows().map(|(id, chain)| (id, None, &**chain)).chain(added_chains)
+    state.placements.iter().flat_map(|(deployment_id, placement)| {
+        let name = state.find_added_model(*deployment_id).map(|model| model.name.as_str());
+        placement.chains.iter_rows().map(move |(id, chain)| (id, name, &**chain))
+    })
 }

@@ -4,8 +4,8 @@
 //! selections the one with the higher revision remains, within one history and in a merge.
 
 use crate::{AddedModel, DiscardedHistory, state::State};
-use layerpool_planner::{ChainError, MemoryCheck, Workload, check_chain};
-use layerpool_types::{Chain, ContentHash, DraftModel, ModelProfile, NodeId};
+use layerpool_planner::Workload;
+use layerpool_types::{ContentHash, DeploymentId, DraftModel, ModelProfile, NodeId};
 use serde::{Deserialize, Serialize};
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -294,7 +294,8 @@ impl SelectionChange {
             }
         }
         if *model.get_requested() != previous_request {
-            state.update_summary(|summary| (summary.problem, summary.shortfall_bytes) = Default::default());
+            let placement = state.placements.entry(DeploymentId::Default).or_default();
+            placement.update_summary(|summary| (summary.problem, summary.shortfall_bytes) = Default::default());
         }
         state.models.insert_row((), model);
     }
@@ -311,17 +312,6 @@ impl State {
 
     pub fn get_served_workload(&self) -> Option<&Arc<Workload>> {
         Some(&self.get_model()?.get_served()?.workload)
-    }
-
-    /// The requested and the served workload.
-    pub fn iter_current_workloads(&self) -> impl Iterator<Item = &Arc<Workload>> {
-        self.get_requested_workload().into_iter().chain(self.get_served_workload())
-    }
-
-    /// Why `chain` must not serve. A draining chain of a replaced model has no profile here, so only its stages check it.
-    pub fn find_chain_error(&self, chain: &Chain) -> Option<ChainError> {
-        let workload = self.iter_current_workloads().find(|workload| workload.model == chain.model)?;
-        check_chain(&workload.profile, chain, MemoryCheck::LayersOnly).err()
     }
 
     /// To be called while a chain of the requested selection is active.

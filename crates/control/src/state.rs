@@ -1,17 +1,15 @@
 //! The replicated state. Each Raft entry is a whole state, so there is no log; it travels as a delta.
 
 use crate::{
-    ChainSummary, DiscardedHistory, ModelState, NodeRecord, PlanRecord, Revision, Slowdown,
-    added_models::{AddedModel, AddedPlacement},
-    chain_status::ChainStatus,
-    listing::{Listing, ListingId},
-    table::{Table, TableDelta},
+    AddedModel, ChainSummary, DiscardedHistory, ModelState, NodeRecord, Revision, Slowdown,
+    deployment::{Placement, PlacementDelta},
+    table::{Table, TableDelta, UNSTAMPED},
 };
 use layerpool_membership::Beacon;
 use layerpool_planner::PolicyState;
 use layerpool_transport::{Admission, ClusterSecret};
 use layerpool_types::{
-    Chain, ChainId, ContentHash, DrafterAssignment, KeyId, KeyRecord, NodeId, ShardSet, SharedPromptRecord,
+    ChainId, ContentHash, DeploymentId, DrafterAssignment, KeyId, KeyRecord, NodeId, ShardSet, SharedPromptRecord,
 };
 use serde::{Deserialize, Serialize};
 use std::{
@@ -88,14 +86,10 @@ pub struct Header {
     /// The leader that proposed this state.
     pub leader: Option<NodeId>,
     pub voters: VoterSet,
-    /// The newest committed plan.
+    /// The newest committed plan of any deployment.
     pub epoch: u64,
     /// Exceeds the epochs of any plans that an old disk or a recovery has lost.
     pub min_next_epoch: u64,
-    /// The plan to which new requests belong.
-    pub active_epoch: u64,
-    /// The state has every chain that the plans from this one on have listed.
-    pub complete_epoch: u64,
     /// Replaces the cluster's original secret once a node has been removed.
     pub rotated_secret: Option<ClusterSecret>,
     /// Monotonic cluster time, which each leader continues from its predecessor's last entry.
@@ -111,11 +105,6 @@ impl Header {
 /// The planner's results about the pool as a whole.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
-    /// Why the requested workload cannot be fully placed; empty if it is.
-    pub problem: String,
-    /// Lost nodes for whose return a repair is held back.
-    pub awaited_nodes: Vec<NodeId>,
-    pub shortfall_bytes: u64,
     pub indispensable_nodes: Vec<NodeId>,
     pub slowdowns: BTreeMap<NodeId, Slowdown>,
     /// A hash of the listings and the declarations for which backups were last assigned.
@@ -123,23 +112,6 @@ pub struct Summary {
     /// The chains of which no node has reported since `layerpool recover` declared the absent machines as off.
     #[serde(default)]
     pub lost_chain_ids: BTreeSet<ChainId>,
-    /// By the chain that awaits them. A new leader continues that wait.
-    #[serde(default)]
-    pub moving_streams: BTreeMap<ChainId, Vec<MovingStreams>>,
-    /// The union of `StreamSummary::router_bits` for each chain whose only node has led. Its successor has no other source.
-    #[serde(default)]
-    pub router_bits: BTreeMap<ChainId, u64>,
-}
-
-/// The streams of a chain that has left service, until they have a lease on another.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MovingStreams {
-    /// The oldest plan among them.
-    pub epoch: u64,
-    /// The nodes that may have their clients. A stream moves only while its router answers.
-    pub routers: Vec<NodeId>,
-    /// On the cluster clock.
-    pub loss_ms: u64,
 }
 
 macro_rules! define_state {
@@ -148,6 +120,9 @@ macro_rules! define_state {
         pub struct State {
             pub version: Version,
             pub header: Header,
+            /// An entry is never removed, since a delta omits the unchanged ones.
+            #[serde(default)]
+            pub placements: BTreeMap<DeploymentId, Placement>,
             $($(#[$doc])* pub $table: Table<$key, $value>,)*
         }
 
@@ -158,46 +133,37 @@ macro_rules! define_state {
             base_index: u64,
             checksum: ContentHash,
             header: Header,
+            #[serde(default)]
+            placements: Vec<(DeploymentId, PlacementDelta)>,
             $($table: Option<TableDelta<$key, $value>>,)*
         }
 
         impl State {
-            pub fn has_table_changes(&self) -> bool {
-                false $(|| self.$table.has_changes())*
-            }
-
             pub fn has_changed_after(&self, index: u64) -> bool {
-                false $(|| self.$table.has_changed_after(index))*
+                self.placements.values().any(|placement| placement.has_changed_after(index))
+                    $(|| self.$table.has_changed_after(index))*
             }
 
             fn stamp_changes(&mut self) {
+                self.placements.values_mut().for_each(|placement| placement.stamp_changes(self.version.index));
                 $(self.$table.stamp_changes(self.version.index);)*
             }
-        }
 
-        #[derive(Debug, Serialize)]
-        struct TableHashes {
-            $($table: ContentHash,)*
+            fn compute_checksum(&self) -> ContentHash {
+                let placements = self.placements.iter().filter(|(_, placement)| placement.has_changed_after(0));
+                let placements = Vec::from_iter(placements.map(|(id, placement)| (id, placement.compute_hash())));
+                ContentHash::hash_value(&(self.version, &self.header, placements, &[$(self.$table.compute_hash()),*][..]))
+            }
         }
 
         impl Entry {
-            /// Hashes only the tables that differ from those of `base`.
-            fn seal_state(state: State, base: Option<&Entry>) -> Self {
-                let table_hashes = Arc::new(TableHashes {
-                    $($table: match base {
-                        Some(base) if state.$table.is_clone_of(&base.$table) => base.table_hashes.$table,
-                        _ => ContentHash::hash_value(&state.$table),
-                    },)*
-                });
-                let checksum = ContentHash::hash_value(&(state.version, &state.header, &table_hashes));
-                Self { state: Arc::new(state), table_hashes, checksum }
-            }
-
             /// The delta for a node whose committed state is `base`.
             pub fn compute_delta(&self, base: Version) -> Box<Delta> {
                 let is_ancestor = base.generation == self.version.generation && base.index < self.version.index;
                 let base_index = if is_ancestor { base.index } else { 0 };
+                let placements = self.placements.iter().filter(|(_, placement)| placement.has_changed_after(base_index));
                 Box::new(Delta {
+                    placements: placements.map(|(id, placement)| (*id, placement.compute_delta(base_index))).collect(),
                     version: self.version,
                     base_index,
                     checksum: self.checksum,
@@ -220,7 +186,10 @@ macro_rules! define_state {
                 let mut state = if delta.base_index == 0 { State::default() } else { State::clone(self) };
                 (state.version, state.header) = (delta.version, delta.header);
                 $(state.$table.apply_delta(delta.$table);)*
-                Self::seal_state(state, Some(self))
+                for (id, placement_delta) in delta.placements {
+                    state.placements.entry(id).or_default().apply_delta(placement_delta);
+                }
+                state.into()
             }
         }
     };
@@ -230,20 +199,10 @@ define_state! {
     models: () => ModelState,
     /// Every node that was ever admitted.
     nodes: NodeId => NodeRecord,
-    chains: ChainId => Chain,
-    /// Has the keys of `chains`. It is separate so that a change of phase does not resend the chain.
-    statuses: ChainId => ChainStatus,
-    /// Every chain in `chains` has at least one.
-    listings: ListingId => Listing,
     backups: NodeId => ShardSet,
     drafters: NodeId => DrafterAssignment,
     /// By `AddedModel::compute_key`.
     added_models: ContentHash => AddedModel,
-    added_placements: ContentHash => AddedPlacement,
-    plans: u64 => PlanRecord,
-    /// Each has one chain of an added model.
-    #[serde(default)]
-    added_plans: u64 => PlanRecord,
     policy: () => PolicyState,
     summary: () => Summary,
     keys: KeyId => KeyRecord,
@@ -275,8 +234,8 @@ pub enum DeltaError {
 }
 
 impl State {
-    pub fn list_chains(&self) -> impl Iterator<Item = (ChainId, &Arc<Chain>, &Arc<ChainStatus>)> {
-        self.chains.iter_rows().zip(self.statuses.iter_rows()).map(|((id, chain), (_, status))| (id, chain, status))
+    pub fn has_table_changes(&self) -> bool {
+        self.has_changed_after(UNSTAMPED - 1)
     }
 
     /// Multiplies timeouts and retry intervals. In a large cluster some node is always slow, every retry is sent a
@@ -344,7 +303,6 @@ impl State {
 #[derive(Clone, Debug)]
 pub struct Entry {
     state: Arc<State>,
-    table_hashes: Arc<TableHashes>,
     checksum: ContentHash,
 }
 
@@ -355,7 +313,7 @@ impl Entry {
         draft.version.index += 1;
         draft.version.term = term;
         draft.stamp_changes();
-        Self::seal_state(draft, Some(self))
+        draft.into()
     }
 
     #[cfg(any(test, fuzzing))]
@@ -372,7 +330,7 @@ impl Default for Entry {
 
 impl From<State> for Entry {
     fn from(state: State) -> Self {
-        Self::seal_state(state, None)
+        Self { checksum: state.compute_checksum(), state: Arc::new(state) }
     }
 }
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use std::{path::Path, time::UNIX_EPOCH};
 
 /// `Record` is MessagePack with named fields, so a new field with `#[serde(default)]` needs no new version.
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 const FILE_NAME: &str = "control.redb";
 
 #[derive(Serialize, Deserialize)]

@@ -2,11 +2,15 @@
 //!
 //! The released storage formats contain these structs, so their encoding must not change.
 
+use layerpool_types::ContentHash;
 use serde::{Deserialize, Serialize};
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 /// Marks a change that [`Table::stamp_changes`] has not yet given an index.
-const UNSTAMPED: u64 = u64::MAX;
+pub const UNSTAMPED: u64 = u64::MAX;
 
 #[derive(Debug, Serialize, Deserialize)]
 struct Row<V> {
@@ -26,6 +30,9 @@ pub struct Table<K: Ord, V> {
     rows: Arc<BTreeMap<K, Row<V>>>,
     changed_index: u64,
     removal_index: u64,
+    /// The result of `compute_hash`, which every change clears.
+    #[serde(skip)]
+    hash: OnceLock<ContentHash>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,11 +46,22 @@ pub struct TableDelta<K, V> {
 
 impl<K: Ord, V> Default for Table<K, V> {
     fn default() -> Self {
-        Self { rows: Arc::default(), changed_index: 0, removal_index: 0 }
+        Self { rows: Arc::default(), changed_index: 0, removal_index: 0, hash: OnceLock::new() }
     }
 }
 
 impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
+    /// A table whose whole content has changed at the state `index`.
+    pub fn from_rows(index: u64, rows: impl IntoIterator<Item = (K, V)>) -> Self {
+        let rows = rows.into_iter().map(|(key, value)| (key, Row { changed_index: index, value: Arc::new(value) }));
+        Self { rows: Arc::new(rows.collect()), changed_index: index, removal_index: index, hash: OnceLock::new() }
+    }
+
+    fn edit_rows(&mut self) -> &mut BTreeMap<K, Row<V>> {
+        self.hash.take();
+        Arc::make_mut(&mut self.rows)
+    }
+
     pub fn get_row(&self, key: &K) -> Option<&Arc<V>> {
         self.rows.get(key).map(|row| &row.value)
     }
@@ -61,10 +79,12 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
         self.changed_index > index
     }
 
-    /// Whether `self` is a clone of `other` that has not been changed.
-    pub fn is_clone_of(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.rows, &other.rows)
-            && (self.changed_index, self.removal_index) == (other.changed_index, other.removal_index)
+    /// A clone that has not been changed reuses the result.
+    pub fn compute_hash(&self) -> ContentHash
+    where
+        Self: Serialize,
+    {
+        *self.hash.get_or_init(|| ContentHash::hash_value(self))
     }
 
     /// Whether the row `key` of `self` is no newer than the latest removal from `other`, which may have removed it.
@@ -76,7 +96,7 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
     pub fn insert_row(&mut self, key: K, value: impl Into<Arc<V>>) {
         let value = value.into();
         if self.get_row(&key) != Some(&value) {
-            Arc::make_mut(&mut self.rows).insert(key, Row { changed_index: UNSTAMPED, value });
+            self.edit_rows().insert(key, Row { changed_index: UNSTAMPED, value });
             self.changed_index = UNSTAMPED;
         }
     }
@@ -94,7 +114,7 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
 
     pub fn remove_row(&mut self, key: &K) {
         if self.rows.contains_key(key) {
-            Arc::make_mut(&mut self.rows).remove(key);
+            self.edit_rows().remove(key);
             (self.changed_index, self.removal_index) = (UNSTAMPED, UNSTAMPED);
         }
     }
@@ -105,7 +125,8 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
             let (key, value) = convert(*key, &row.value)?;
             Some((key, Row { changed_index: row.changed_index, value: Arc::new(value) }))
         });
-        Table { rows: Arc::new(rows.collect()), changed_index: self.changed_index, removal_index: self.removal_index }
+        let Self { changed_index, removal_index, .. } = *self;
+        Table { rows: Arc::new(rows.collect()), changed_index, removal_index, hash: OnceLock::new() }
     }
 
     pub fn convert_values<W>(&self, convert: impl Fn(&V) -> W) -> Table<K, W> {
@@ -115,7 +136,7 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
     /// A table whose only row is `value`, which last changed when this table did.
     pub fn convert_to_row<W>(&self, value: Option<W>) -> Table<(), W> {
         let rows = value.map(|value| ((), Row { changed_index: self.changed_index, value: Arc::new(value) }));
-        Table { rows: Arc::new(rows.into_iter().collect()), changed_index: self.changed_index, removal_index: 0 }
+        Table { rows: Arc::new(rows.into_iter().collect()), changed_index: self.changed_index, ..Table::default() }
     }
 
     pub fn has_changes(&self) -> bool {
@@ -125,10 +146,8 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
     /// Attributes every change since the previous call to the state `index`.
     pub fn stamp_changes(&mut self, index: u64) {
         if self.has_changes() {
-            let rows = Arc::make_mut(&mut self.rows).values_mut().map(|row| &mut row.changed_index);
-            for stamp in rows.chain([&mut self.changed_index, &mut self.removal_index]) {
-                *stamp = index.min(*stamp);
-            }
+            self.edit_rows().values_mut().for_each(|row| row.changed_index = index.min(row.changed_index));
+            (self.changed_index, self.removal_index) = (index, index.min(self.removal_index));
         }
     }
 
@@ -147,7 +166,7 @@ impl<K: Ord + Copy, V: PartialEq> Table<K, V> {
     /// `self` must be at least as new as the base of `delta`.
     pub fn apply_delta(&mut self, delta: Option<TableDelta<K, V>>) {
         let Some(delta) = delta else { return };
-        let rows = Arc::make_mut(&mut self.rows);
+        let rows = self.edit_rows();
         if let Some(retained_keys) = delta.retained_keys {
             rows.retain(|key, _| retained_keys.binary_search(key).is_ok());
         }

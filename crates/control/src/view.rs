@@ -2,7 +2,7 @@
 
 use crate::{
     AccessView, DeploymentView, ListingView, ModelState, Revision,
-    chain_status::ChainState,
+    chain_status::ChainStatus,
     members::{Members, is_alive},
     state::State,
 };
@@ -42,7 +42,7 @@ pub struct ControlView {
     /// `None` until a command has selected a model.
     pub model: Option<Arc<ModelState>>,
     /// By descending priority: the default model, and then the added ones in the order of their addition. A removed one
-    /// remains while it has chains or plans.
+    /// remains, without a workload.
     pub deployments: Vec<DeploymentView>,
     /// The chains in service, ordered by `ChainView::epoch`.
     pub chains: Vec<ChainView>,
@@ -51,10 +51,6 @@ pub struct ControlView {
     /// The nodes that have the draft model of `ModelState::get_current`.
     pub drafters: BTreeMap<NodeId, Arc<DrafterAssignment>>,
     pub added_models: Vec<crate::AddedModelView>,
-    /// They finish their requests after `model remove`. Each has the name of its model.
-    pub removed_model_chains: Vec<(String, ChainView)>,
-    /// The most recent plans of added models, oldest first.
-    pub added_plans: Vec<Arc<PlanRecord>>,
     /// The models of a discarded history that the leader has yet to merge.
     pub unmerged_models: Vec<crate::RetainedModel>,
     /// That of the latest `model add` or `model remove` of each name, including removed ones.
@@ -63,8 +59,6 @@ pub struct ControlView {
     pub retired_chains: Vec<Arc<crate::ChainSummary>>,
     /// The chains in the state whose machines `layerpool recover` has declared as off.
     pub lost_chain_ids: BTreeSet<ChainId>,
-    /// `listings` is complete for the plans from this one on.
-    pub complete_epoch: u64,
     pub condition: ClusterCondition,
     /// One sentence on what the cluster is doing or waiting for.
     pub explanation: String,
@@ -118,29 +112,20 @@ impl ControlView {
         self.workload.iter().chain(&self.requested_workload).find(|workload| workload.model == model)
     }
 
-    /// Shortens the context of `key` to that of each pending chain to which a new answer may have to move.
+    /// `DeploymentView::limit_context` for the default model.
     pub fn limit_context(&self, key: ModelKey) -> ModelKey {
-        let successors = self.chains.iter().filter(|other| {
-            other.phase == ChainPhase::Pending && other.epoch <= self.active_epoch && other.chain.model == key.hash
-        });
-        let context_tokens = successors.map(|other| other.chain.context_tokens).fold(key.context_tokens, u32::min);
-        ModelKey { context_tokens, ..key }
+        self.find_deployment(DeploymentId::Default).map_or(key, |deployment| deployment.limit_context(key))
     }
 
-    /// `None` once the plan has left `plans` or `added_plans`.
+    /// `None` once the plan has left the history.
     pub fn find_plan_hash(&self, epoch: u64) -> Option<String> {
-        self.added_plans.iter().chain(&self.plans).rfind(|plan| plan.epoch == epoch).map(|plan| plan.compute_hash())
-    }
-
-    /// Every chain on which a request of `plan` may run, unless some have left the history.
-    pub fn list_plan_chains(&self, plan: &PlanRecord) -> Option<BTreeMap<ChainId, Chain>> {
-        (plan.epoch >= self.complete_epoch).then(|| plan.select_chains(&self.listings))
+        let mut plans = self.deployments.iter().flat_map(|deployment| &deployment.plans);
+        plans.find(|plan| plan.epoch == epoch).map(|plan| plan.compute_hash())
     }
 
     /// The standbys that are meant for the chain `id`.
     pub fn list_standbys(&self, id: ChainId) -> impl Iterator<Item = Chain> {
-        let listings = self.listings.iter().filter(move |listing| listing.chain_id == id && listing.is_current());
-        listings.flat_map(ListingView::list_standbys)
+        self.deployments.iter().flat_map(move |deployment| deployment.list_standbys(id))
     }
 
     /// The node that drafts for the chain `id`, and its model.
@@ -153,13 +138,6 @@ impl ControlView {
 
     pub fn find_added_model(&self, name: &str) -> Option<&crate::AddedModelView> {
         self.added_models.iter().find(|model| model.name.eq_ignore_ascii_case(name.trim()))
-    }
-
-    pub fn list_added_chains(&self) -> impl Iterator<Item = &ChainView> {
-        self.added_models
-            .iter()
-            .flat_map(|model| &model.chains)
-            .chain(self.removed_model_chains.iter().map(|(_, chain)| chain))
     }
 
     /// That of the latest `model add` or `model remove`.
@@ -301,11 +279,6 @@ pub(crate) fn is_chain_for(chain: &Chain, workload: &Workload) -> bool {
     chain.model == workload.model && chain.context_tokens == workload.context_tokens
 }
 
-/// Whether a plan has served, and its chains are gone although no successor has activated.
-pub(crate) fn has_only_pending_chains(state: &State) -> bool {
-    state.header.active_epoch > 0 && state.statuses.iter_rows().all(|(_, status)| status.is_pending())
-}
-
 pub(crate) fn build_view(
     id: NodeId,
     state: &State,
@@ -316,51 +289,13 @@ pub(crate) fn build_view(
         nodes.filter(|node| leader.is_none() && !is_alive(members, node)).collect()
     };
     let is_removed = exclusion == Some(Exclusion::Removed);
-    let has_absent_stage = |chain: &Chain| !list_absent(&mut chain.stages.iter().map(|stage| stage.node)).is_empty();
-    // Without a leader no pending chain can activate, so draining chains serve unless an active one can.
-    let suspends_drains = leader.is_none()
-        && state
-            .list_chains()
-            .all(|(_, chain, status)| status.get_phase() != ChainPhase::Active || has_absent_stage(chain));
-    let resumed_workload = state.get_served_workload().filter(|_| suspends_drains);
-    // Once the last draining chain is gone, only the pending ones can serve. Their first stages admit when linked.
-    let is_complete = |chain: &Chain, workload: &Workload| is_chain_for(chain, workload) && !has_absent_stage(chain);
-    let pending_workload = state
-        .iter_current_workloads()
-        .filter(|_| leader.is_none() && is_confirmed && has_only_pending_chains(state))
-        .find(|workload| state.chains.iter_rows().any(|(_, chain)| is_complete(chain, workload)));
-    // Without a leader the committed flags are stale, and gossip is the only evidence.
-    let chains = state.list_chains().filter(|_| !is_removed).map(|(id, chain, status)| {
-        let is_resumed = status.get_phase() == ChainPhase::Draining
-            && resumed_workload.is_some_and(|served| is_chain_for(chain, served));
-        let is_activated = pending_workload.is_some_and(|workload| is_complete(chain, workload));
-        let phase = if is_resumed || is_activated { ChainPhase::Active } else { status.get_phase() };
-        let is_broken = if leader.is_some() { status.is_broken() } else { has_absent_stage(chain) }
-            || state.find_chain_error(chain).is_some();
-        let mut active_plans = state.plans.iter_rows().rev().filter(|(epoch, _)| *epoch <= state.header.active_epoch);
-        let is_awaited =
-            |epoch: u64| state.statuses.iter_rows().any(|(_, other)| other.is_pending() && other.epoch == epoch);
-        let newest_plan = active_plans.find(|(epoch, plan)| {
-            plan.chains.first().is_some_and(|own| own.can_exchange_streams(chain))
-                || plan.has_same_model(chain) && is_awaited(*epoch)
-        });
-        ChainView {
-            id,
-            chain: chain.clone(),
-            epoch: status.epoch,
-            request_epoch: newest_plan.map_or(0, |(epoch, _)| epoch).max(status.epoch),
-            predecessor: status.predecessor,
-            phase,
-            is_broken,
-            is_replaced: status.state == ChainState::Replaced,
-            hops: status.hops.clone(),
-        }
-    });
-    let mut chains = Vec::from_iter(chains);
-    chains.sort_by_key(|chain| chain.epoch);
-    let requested_workload = state.get_requested_workload().cloned();
-    let summary = state.summary.get_row(&()).cloned().unwrap_or_default();
+    let deployments = state.list_deployments().into_iter().filter(|each| each.is_default() || !is_removed);
     let gossip = leader.is_none().then_some(members);
+    let mut deployments = Vec::from_iter(deployments.map(|each| DeploymentView::new(&each, gossip, is_confirmed)));
+    deployments[0].chains.retain(|_| !is_removed);
+    let DeploymentView { workload, active_epoch, chains, listings, plans, .. } = deployments[0].clone();
+    let pool_summary = state.summary.get_row(&()).cloned().unwrap_or_default();
+    let summary = state.get_default_placement().get_summary();
     let mut view = ControlView {
         is_confirmed,
         is_confirmed_by_leader,
@@ -368,37 +303,33 @@ pub(crate) fn build_view(
         leader,
         voters: state.header.voters.iter_nodes().collect(),
         missing_voters: list_absent(&mut state.header.voters.iter_nodes()),
-        active_epoch: state.header.active_epoch,
-        workload: pending_workload.or(state.get_served_workload()).cloned().or(requested_workload.clone()),
-        requested_workload,
+        active_epoch,
+        workload,
+        requested_workload: state.get_requested_workload().cloned(),
         model: state.get_model().cloned(),
         chains,
-        listings: state.iter_listings().collect(),
+        listings,
         added_revisions: (state.added_models.iter_rows())
             .map(|(_, model)| (ModelNameHash::new(&model.name), model.revision))
             .collect(),
         retired_chains: state.retired_chains.iter_rows().map(|(_, chain)| chain.clone()).collect(),
-        added_models: if is_removed { Vec::new() } else { crate::added_models::build_views(state, gossip) },
-        removed_model_chains: if is_removed {
-            Vec::new()
-        } else {
-            crate::added_models::list_removed_chains(state, gossip)
-        },
-        added_plans: state.added_plans.iter_rows().map(|(_, plan)| plan.clone()).collect(),
+        added_models: deployments
+            .iter()
+            .filter_map(|each| crate::AddedModelView::from_deployment(state, each))
+            .collect(),
         drafters: state.drafters.iter_rows().filter(|_| !is_removed).map(|(id, row)| (id, row.clone())).collect(),
-        lost_chain_ids: summary.lost_chain_ids.clone(),
-        complete_epoch: state.header.complete_epoch,
+        lost_chain_ids: pool_summary.lost_chain_ids.clone(),
         placement_problem: Some(summary.problem.clone()).filter(|problem| !problem.is_empty()),
         shortfall_bytes: summary.shortfall_bytes,
         is_awaiting_stage: leader.is_some() && !summary.awaited_nodes.is_empty(),
         allows_extra_slots: state.policy.get_row(&()).is_some_and(|policy| policy.demand.is_some()),
-        indispensable_nodes: summary.indispensable_nodes.clone(),
-        slowdowns: summary.slowdowns.clone(),
+        indispensable_nodes: pool_summary.indispensable_nodes.clone(),
+        slowdowns: pool_summary.slowdowns.clone(),
         nodes: state.nodes.iter_rows().map(|(id, record)| (id, record.clone())).collect(),
         backup_shards: state.backups.get_row(&id).map(|shards| ShardSet::clone(shards)).unwrap_or_default(),
         backups: state.backups.iter_rows().map(|(node, shards)| (node, shards.clone())).collect(),
         failed_paths: state.list_failed_paths().collect(),
-        plans: state.plans.iter_rows().map(|(_, plan)| plan.clone()).collect(),
+        plans,
         access: state.into(),
         discarded_histories: state.discarded_histories.iter_rows().map(|(_, history)| history.clone()).collect(),
         discarded_selections: state.discarded_selections.iter_rows().map(|(_, record)| record.clone()).collect(),
@@ -407,16 +338,7 @@ pub(crate) fn build_view(
         is_removed,
         ..ControlView::default()
     };
-    view.deployments.push(DeploymentView {
-        id: DeploymentId::Default,
-        workload: view.workload.clone(),
-        active_epoch: view.active_epoch,
-        chains: view.chains.clone(),
-        listings: view.listings.clone(),
-        plans: view.plans.clone(),
-        complete_epoch: view.complete_epoch,
-    });
-    view.deployments.extend(crate::added_models::build_deployment_views(state, gossip).filter(|_| !is_removed));
+    view.deployments = deployments;
     let (condition, activity) = describe_activity(&view, state, members);
     let lacks_slots = condition == ClusterCondition::Serving
         && view.workload.as_ref().is_some_and(|workload| view.count_serving_slots() < workload.session_count)
@@ -461,9 +383,9 @@ fn describe_activity(view: &ControlView, state: &State, members: &Members) -> (C
     let pending_chains = view.chains.iter().filter(|chain| chain.phase == ChainPhase::Pending);
     let pending_epoch = pending_chains.map(|chain| chain.epoch).max();
     let has_served = view.active_epoch > 0;
-    let is_repair = state.list_chains().any(|(_, _, status)| status.is_pending_repair());
-    let is_blocked = view.placement_problem.is_some()
-        || state.summary.get_row(&()).is_some_and(|summary| !summary.awaited_nodes.is_empty());
+    let placement = state.get_default_placement();
+    let is_repair = placement.has_any_status(ChainStatus::is_pending_repair);
+    let is_blocked = view.placement_problem.is_some() || !placement.get_summary().awaited_nodes.is_empty();
     let can_load = |node: &NodeId| is_alive(members, node) && !members[node].facts.availability.has_freed_memory();
     let can_reconnect = view.chains.iter().any(|chain| chain.chain.stages.iter().all(|stage| can_load(&stage.node)));
     match (&view.workload, pending_epoch) {

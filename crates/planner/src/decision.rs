@@ -1,6 +1,6 @@
 //! What the planner answers.
 
-use crate::{Hop, Workload};
+use crate::{CurrentChain, Hop, Workload};
 use layerpool_types::{Chain, NodeId, ShardKey, Stage, format_size};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -54,6 +54,25 @@ pub struct Change {
     /// Hops of the added chains that were never measured. Measure them and decide again before committing.
     pub unmeasured_hops: Vec<Hop>,
     pub reason: String,
+}
+
+impl Change {
+    pub fn count_added_slots(&self) -> u32 {
+        self.added.iter().map(|layout| layout.slot_count).sum()
+    }
+
+    /// Whether the added chains have as many slots as the replaced ones among `chains`.
+    pub fn keeps_slots(&self, chains: &[CurrentChain]) -> bool {
+        self.count_added_slots() >= self.replaced.iter().map(|index| chains[*index].chain.slot_count).sum()
+    }
+
+    /// Whether an added chain is a standby on which the streams of a replaced one among `chains` can continue.
+    pub fn saves_streams(&self, chains: &[CurrentChain]) -> bool {
+        self.replaced.iter().map(|index| &chains[*index]).any(|current| {
+            let mut standbys = current.standbys.iter().filter(|standby| Some(standby.epoch) <= current.stream_epoch);
+            standbys.any(|standby| self.added.contains(&standby.into()))
+        })
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

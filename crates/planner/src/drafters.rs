@@ -1,9 +1,9 @@
 //! Where the draft model runs: in the memory that the chains leave, once for each chain if that is possible.
 
 use crate::{
-    ChainLayout, Pool, PoolNode, Workload, compute_node_bytes, compute_stage_memory,
+    ChainLayout, Pool, PoolNode, Workload, compute_stage_memory,
     context::{Context, Host, list_nodes},
-    get_shard_disk_bytes, get_usable_bytes, list_weight_shards,
+    get_required_budget_bytes, get_shard_disk_bytes, get_usable_bytes, list_weight_shards,
     pass_time::Batch,
     sum_assigned_bytes,
 };
@@ -11,7 +11,7 @@ use layerpool_types::{
     Availability, Chain, ComputeSpeed, DraftModel, DrafterAssignment, ModelProfile, NodeId, PAGE_TOKENS, Stage,
     StageMemory, count_pages,
 };
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A drafter beside a stage gets only that stage's idle time, and takes it from speculative works.
 const SHARED_NODE_FACTOR: f64 = 4.0;
@@ -31,9 +31,9 @@ pub type DrafterAssignments = BTreeMap<NodeId, DrafterAssignment>;
 
 pub struct DrafterInputs<'a> {
     pub workload: &'a Workload,
-    /// Its shards are those of its `draft`, and `other_model_disk_bytes` counts those of the chains and their standbys.
+    /// Its shards are those of its `draft`, and its budgets are what the chains of all models and their standbys leave.
     pub pool: &'a Pool,
-    /// All that hold memory. Those of `workload` get drafts.
+    /// All of the default model. Those of `workload` get drafts.
     pub chains: &'a [&'a Chain],
     /// The number of chains once the pending ones have activated.
     pub drafter_count: usize,
@@ -96,6 +96,10 @@ pub fn plan_drafters(inputs: &DrafterInputs) -> DrafterAssignments {
 /// The drafters of a new plan of `layouts`, without a backup. The disks are not checked.
 pub fn predict_drafters(workload: &Workload, pool: &Pool, layouts: &[ChainLayout]) -> DrafterAssignments {
     let chains = Vec::from_iter(layouts.iter().map(|layout| layout.clone().into_chain(0, workload)));
+    let pool = &mut pool.clone();
+    for stage in layouts.iter().flat_map(|layout| &layout.stages) {
+        pool.nodes.entry(stage.node).and_modify(|node| node.reserve_memory(stage.memory.get_total_bytes()));
+    }
     let (chains, current) = (&Vec::from_iter(&chains), &DrafterAssignments::new());
     let mut assignments =
         plan_drafters(&DrafterInputs { workload, pool, chains, drafter_count: layouts.len(), current });
@@ -154,6 +158,12 @@ impl<'a> Context<'a> {
 }
 
 impl PoolNode {
+    /// Lowers the budget so that its usable part shrinks by `byte_count`.
+    pub fn reserve_memory(&mut self, byte_count: u64) {
+        let free_bytes = get_usable_bytes(self.budget_bytes).saturating_sub(byte_count);
+        self.budget_bytes = get_required_budget_bytes(free_bytes).min(self.budget_bytes);
+    }
+
     fn can_draft(&self) -> bool {
         self.can_hold_layers() && self.availability == Availability::Available
     }
@@ -168,23 +178,17 @@ struct Candidate {
 
 impl DrafterInputs<'_> {
     fn list_candidates(&self) -> Vec<Candidate> {
-        let mut chains_by_node = BTreeMap::<NodeId, Vec<&Chain>>::new();
-        for &chain in self.chains {
-            chain.stages.iter().for_each(|stage| chains_by_node.entry(stage.node).or_default().push(chain));
-        }
+        let stage_nodes =
+            BTreeSet::from_iter(self.chains.iter().flat_map(|chain| &chain.stages).map(|stage| stage.node));
         let max_page_count = self.chains.iter().map(|chain| chain.get_page_count()).max().unwrap_or(0);
-        let build_candidate = |(&id, node): (&NodeId, &PoolNode)| {
-            let mut chains = chains_by_node.remove(&id).unwrap_or_default();
-            chains.dedup();
-            self.build_candidate((id, node), &chains, max_page_count)
-        };
+        let build_candidate = |(&id, node)| self.build_candidate((id, node), stage_nodes.contains(&id), max_page_count);
         self.pool.nodes.iter().filter_map(build_candidate).collect()
     }
 
     fn build_candidate(
         &self,
         (id, node): (NodeId, &PoolNode),
-        chains: &[&Chain],
+        has_stage: bool,
         max_page_count: u32,
     ) -> Option<Candidate> {
         let (DraftModel { hash, profile }, workload) = (self.pool.draft.as_ref()?, self.workload);
@@ -194,11 +198,7 @@ impl DrafterInputs<'_> {
         if missing_bytes > node.disk_budget_bytes.saturating_sub(node.other_model_disk_bytes) {
             return None;
         }
-        let (own_chains, other_chains): (Vec<&Chain>, Vec<&Chain>) =
-            chains.iter().partition(|chain| chain.model == workload.model);
-        let used_bytes = compute_node_bytes(&workload.profile, &own_chains, id)
-            + sum_assigned_bytes(other_chains.iter().flat_map(|chain| &chain.stages), id)
-            + compute_drafter_memory(profile, 0).get_total_bytes();
+        let used_bytes = compute_drafter_memory(profile, 0).get_total_bytes();
         let free_bytes = get_usable_bytes(node.budget_bytes).saturating_sub(used_bytes);
         let fitting_count =
             (free_bytes / compute_drafter_memory(profile, 1).cache_bytes.max(1)).min(max_page_count.into()) as u32;
@@ -211,7 +211,7 @@ impl DrafterInputs<'_> {
         let page_count =
             current_count.filter(|&count| count <= fitting_count && count > fitting_count / 2).unwrap_or(fitting_count);
         let seconds = estimate_draft_seconds(profile, &speed, f64::from(workload.context_tokens) / 4.0)
-            * if chains.is_empty() { 1.0 } else { SHARED_NODE_FACTOR }
+            * if has_stage { SHARED_NODE_FACTOR } else { 1.0 }
             + if node.get_downlink().is_wired() { 0.0 } else { WIRELESS_ROUND_TRIP_SECONDS };
         let move_factor = match current_count {
             Some(1..) => 1.0,

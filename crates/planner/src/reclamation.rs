@@ -2,7 +2,7 @@
 //! The streams of those later chains may use the standby too, since it is older.
 
 use crate::{
-    ChainLayout, Change, ChangeKind, Inputs, PolicyState,
+    ChainLayout, ChangeKind, Inputs,
     context::Context,
     policy::{Health, Proposal, describe_repair_cause, sum_slots},
     standby::list_usable_standbys,
@@ -28,13 +28,6 @@ pub(crate) fn propose_reclamation(
     let cause = describe_repair_cause(context, &chains[index].chain);
     let reason = format!("{cause}; its standby takes the machines of a later chain");
     Some(Proposal { kind: ChangeKind::Repair, replaced, added: vec![layout], reason })
-}
-
-/// The same for a draining chain, which is the last of `inputs` and is not among the replaced ones.
-pub fn plan_reclamation(state: &PolicyState, now_ms: u64, inputs: Inputs, reason: String) -> Option<Change> {
-    let context = Context::new(state, now_ms, inputs);
-    let (replaced, layout) = select_standby(&context, inputs, inputs.chains.len().checked_sub(1)?)?;
-    Some(Proposal { kind: ChangeKind::Repair, replaced, added: vec![layout], reason }.into_change(&context))
 }
 
 /// The standby for the streams of the chain at `index` that displaces the fewest slots, and the chains that have those.

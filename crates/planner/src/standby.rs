@@ -1,12 +1,11 @@
 //! Standby chains: which ones a plan lists, and which one replaces a chain. `journal/standby-chains.md` has the options.
 
 use crate::{
-    ChainLayout, Change, ChangeKind, CurrentChain, Inputs, MemoryCheck, PolicyState, Pool,
+    ChainLayout, CurrentChain, Inputs, MemoryCheck, PolicyState, Pool,
     context::{Context, Host, list_nodes, list_slot_counts},
     forced::check_budgets,
     list_hops,
     objective::Horizon,
-    policy::Proposal,
     repair::{FailureOutcome, RepairGoal, assess_failure, repair_chain},
 };
 use layerpool_types::{Chain, NodeId, ShardSet, Stage};
@@ -80,7 +79,7 @@ fn is_wireless(pool: &Pool, id: &NodeId) -> bool {
 /// For each of the chains at `indexes`, the standbys that cover a loss with more slots than its own usable ones do.
 /// The absence of `awaited_nodes` makes none of those unusable. A chain of another workload gets none.
 pub fn plan_standbys(inputs: Inputs, indexes: &[usize], awaited_nodes: &BTreeSet<NodeId>) -> Vec<Vec<ChainLayout>> {
-    if inputs.workload.forced_placement.is_some() {
+    if inputs.workload.forced_placement.is_some() || inputs.workload.profile.layers.is_empty() {
         return vec![Vec::new(); indexes.len()];
     }
     // By the time of a loss, pending chains have fetched their shards.
@@ -225,17 +224,4 @@ pub(crate) fn choose_replacement<'a>(
         (chain.epoch.max(current.stream_epoch.unwrap_or(0)), Reverse(estimate_tokens(&chain.into()).to_bits()))
     });
     standbys.into_iter().map(ChainLayout::from).find(is_acceptable).or_else(|| repair.clone())
-}
-
-/// Replaces the chain at `index` by the best of its standbys whose shards arrive soon, whatever its own condition.
-pub fn plan_takeover(state: &PolicyState, now_ms: u64, inputs: Inputs, index: usize, reason: String) -> Option<Change> {
-    let (context, members) = (Context::new(state, now_ms, inputs), inputs.list_members());
-    let current = &inputs.chains[index];
-    let standbys = list_usable_standbys(&context, current, |id| !members.contains(&id), &BTreeSet::new());
-    let layouts = standbys.into_iter().map(|chain| [ChainLayout::from(chain)]);
-    let layouts = layouts.filter(|layouts| context.estimate_transfer_seconds(layouts) <= MAX_EXTRA_TRANSFER_SECONDS);
-    let estimate_tokens =
-        |layouts: &[_; 1]| context.estimate_tokens(layouts, current.chain.slot_count, Horizon::REPAIR);
-    let added = layouts.max_by(|a, b| estimate_tokens(a).total_cmp(&estimate_tokens(b)))?.into();
-    Some(Proposal { kind: ChangeKind::Repair, replaced: vec![index], added, reason }.into_change(&context))
 }

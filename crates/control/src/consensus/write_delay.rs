@@ -21,17 +21,22 @@ pub(super) fn compute_write_delay(id: NodeId, old: &State, new: &State) -> Durat
         return Duration::ZERO;
     }
     let list_essentials = |state: &State| {
-        let own_chains = state.list_chains().filter(|(_, chain, _)| chain.stages.iter().any(|stage| stage.node == id));
+        let own_chains =
+            state.iter_all_chains().filter(|(_, chain, _)| chain.stages.iter().any(|stage| stage.node == id));
         (
-            (state.version.generation, state.version.term, state.header.active_epoch > 0),
-            Header { epoch: 0, active_epoch: 0, clock_milliseconds: 0, ..state.header.clone() },
+            (
+                state.version.generation,
+                state.version.term,
+                state.get_default_placement().get_summary().active_epoch > 0,
+            ),
+            Header { epoch: 0, clock_milliseconds: 0, ..state.header.clone() },
             (state.nodes.iter_rows().len(), count_removed_nodes(state)),
             Vec::from_iter(own_chains.map(|(chain_id, _, status)| (chain_id, status.get_phase()))),
         )
     };
     let mut rest = new.clone();
-    (rest.nodes, rest.chains, rest.statuses, rest.listings, rest.backups) = Default::default();
-    (rest.plans, rest.policy, rest.summary, rest.failed_paths, rest.drafters) = Default::default();
+    (rest.nodes, rest.placements, rest.backups) = Default::default();
+    (rest.policy, rest.summary, rest.failed_paths, rest.drafters) = Default::default();
     let is_urgent = rest.has_changed_after(old.version.index) || list_essentials(old) != list_essentials(new);
     delay * u32::from(!is_urgent)
 }
@@ -49,7 +54,7 @@ mod tests {
             let old = Entry::default().build_successor(state, 1);
             let mut draft = State::clone(&old);
             change(&mut draft);
-            draft.update_summary(|summary| summary.shortfall_bytes = 1);
+            draft.update_summary(|summary| summary.indispensable_nodes.push(NodeId([1; 32])));
             compute_write_delay(NodeId([0; 32]), &old, &old.build_successor(draft, 1)).as_secs()
         };
         assert_eq!([32, 132].map(|node_count| compute_seconds(node_count, |state| state.header.epoch += 1)), [0, 10]);

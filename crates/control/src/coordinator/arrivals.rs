@@ -4,7 +4,7 @@
 //! does not list, or an optional change could replace the only chain that it does list.
 
 use super::{Step, health::Health, timer::Timer};
-use crate::state::MovingStreams;
+use crate::deployment::MovingStreams;
 use std::time::Duration;
 
 pub(super) struct Arrival {

@@ -5,10 +5,10 @@ use super::{
     Step,
     health::Health,
     preconditions::{Preconditions, adds_slots},
-    succession::{Replacement, list_target_chains},
+    succession::Replacement,
     timer::Timer,
 };
-use crate::{message::Message, state::State};
+use crate::{deployment::Placement, message::Message};
 use layerpool_planner::{ChainLayout, Workload, get_usable_bytes, sum_assigned_bytes};
 use layerpool_types::{NodeId, Stage, format_size};
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -47,7 +47,7 @@ impl Candidate {
         replacements: Vec<Replacement>,
     ) -> Self {
         let is_kept = |id| !replacements.iter().any(|replacement| replacement.replaced.contains(&id));
-        let kept_chains = list_target_chains(&step.draft).filter(|(id, _, _)| is_kept(*id));
+        let kept_chains = step.deployment.list_target_chains().filter(|(id, _, _)| is_kept(*id));
         let kept_stages = kept_chains.flat_map(|(_, chain, _)| &chain.stages);
         let stages: Vec<&Stage> = replacements.iter().flat_map(list_stages).chain(kept_stages).collect();
         let mut parts = BTreeMap::new();
@@ -64,10 +64,12 @@ impl Candidate {
     }
 
     /// Whether `other` needs a chain or a node of this candidate, or both would add the missing slots.
-    pub fn overlaps_replacement(&self, state: &State, other: &Replacement) -> bool {
+    pub fn overlaps_replacement(&self, placement: &Placement, other: &Replacement) -> bool {
         self.replacements.iter().any(|own| {
             own.replaced.iter().any(|id| other.replaced.contains(id))
-                || [own, other].iter().all(|replacement| adds_slots(state, &replacement.replaced, &replacement.added))
+                || [own, other]
+                    .iter()
+                    .all(|replacement| adds_slots(placement, &replacement.replaced, &replacement.added))
                 || list_stages(own).any(|stage| list_stages(other).any(|other_stage| other_stage.node == stage.node))
         })
     }
@@ -98,9 +100,9 @@ impl Candidate {
     }
 
     /// Discards the replacements that `current` no longer allows.
-    pub fn check_preconditions(&mut self, state: &State, current: &Preconditions) {
+    pub fn check_preconditions(&mut self, placement: &Placement, current: &Preconditions) {
         self.replacements.retain(|Replacement { replaced, added, .. }| {
-            self.preconditions.allows_change(current, state, replaced, added)
+            self.preconditions.allows_change(current, placement, replaced, added)
         });
     }
 

@@ -1,6 +1,6 @@
 //! Turns the first stages' request counts into the `SlotDemand` that the planner follows.
 
-use super::{Step, succession::list_target_chains, timer::Timer, verdict::Verdicts};
+use super::{Step, timer::Timer, verdict::Verdicts};
 use layerpool_planner::SlotDemand;
 use layerpool_types::{ChainReport, ChainUsage};
 use std::time::Duration;
@@ -40,7 +40,7 @@ impl DemandMeter {
         let Some(session_count) = step.draft.get_served_workload().map(|workload| workload.session_count) else {
             return;
         };
-        let slot_count: u32 = list_target_chains(&step.draft).map(|(_, chain, _)| chain.slot_count).sum();
+        let slot_count: u32 = step.deployment.list_target_chains().map(|(_, chain, _)| chain.slot_count).sum();
         let loads = list_loads(step, verdicts);
         let request_count: u32 = loads.iter().map(|load| load.running_count + load.queued_count).sum();
         let has_queue = request_count > slot_count && loads.iter().any(|load| load.queued_count > 0)
@@ -92,7 +92,7 @@ impl DemandMeter {
 
 /// Of the linked chains. Requests that wait for a broken one call for its repair.
 fn list_loads(step: &Step, verdicts: &Verdicts) -> Vec<ChainUsage> {
-    let loads = step.draft.chains.iter_rows().filter_map(|(id, chain)| {
+    let loads = step.deployment.chains.iter_rows().filter_map(|(id, chain)| {
         let observation = &verdicts.get_verdict(&id)?.observation;
         match observation.reports.get(&chain.stages.first()?.node)? {
             ChainReport::Loaded { load, .. } => observation.is_linked.then_some(*load),

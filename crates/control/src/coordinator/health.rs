@@ -4,7 +4,7 @@
 
 use super::{Step, timer::Timer};
 use crate::{members::is_alive, message::Message};
-use layerpool_types::{Availability, ChainId, ChainReport, NodeFacts, NodeId, WorkerReport};
+use layerpool_types::{Availability, ChainId, ChainReport, DeploymentId, NodeFacts, NodeId, WorkerReport};
 use std::{collections::BTreeMap, time::Duration};
 
 /// A start id with the number of that process's suspensions. It changes whenever the process has not run for a while.
@@ -60,15 +60,14 @@ struct NodeHealth {
     return_time: Option<Duration>,
     /// When it last reported a suspension of its process.
     suspension_time: Option<Duration>,
-    exclusion: Option<Exclusion>,
-    backoff: Option<Backoff>,
+    /// A failure of one deployment's chain excludes the node from no other.
+    exclusions: BTreeMap<DeploymentId, Exclusion>,
+    backoffs: BTreeMap<DeploymentId, Backoff>,
     /// The start id under which gossip reported the node alive at the previous step.
     live_start_id: Option<u64>,
     availability: Availability,
     /// The start id and `NodeFacts::resume_count` at the previous step.
     resume_id: Option<(u64, u64)>,
-    /// Whether the current step is the first to see a resume.
-    has_resumed: bool,
 }
 
 #[derive(Default)]
@@ -141,10 +140,6 @@ impl Health {
         self.nodes.get(id).is_some_and(|node| node.has_refused_connection)
     }
 
-    pub fn has_resumed(&self, id: &NodeId) -> bool {
-        self.nodes.get(id).is_some_and(|node| node.has_resumed)
-    }
-
     /// Repeats pings, and records a penalty for each death, restart and memory shortage that gossip shows.
     /// A resume clears it.
     pub fn update_nodes(&mut self, step: &mut Step) {
@@ -160,14 +155,16 @@ impl Health {
                 step.update_policy(|policy, clock_ms| policy.record_node_failure(*id, clock_ms));
             }
             let resume_id = (member.start_id, member.facts.resume_count);
-            node.has_resumed =
+            let has_resumed =
                 node.resume_id.replace(resume_id).is_some_and(|known| known != resume_id) && resume_id.1 > 0;
-            if node.has_resumed {
+            if has_resumed {
                 step.update_policy(|policy, _| policy.clear_penalties(*id));
             }
             (node.live_start_id, node.availability) = (live_start_id, availability);
             let declaration = get_declaration(&member.facts);
-            node.exclusion.take_if(|exclusion| step.now >= exclusion.end_time || exclusion.declaration != declaration);
+            // A node's refusal during a short pause can precede its gossip, which then shows only the resume.
+            node.exclusions
+                .retain(|_, each| step.now < each.end_time && each.declaration == declaration && !has_resumed);
         }
         for (id, node) in &mut self.nodes {
             let Some(ping) = node.ping.as_mut().filter(|ping| step.now >= ping.retry_due) else { continue };
@@ -199,41 +196,46 @@ impl Health {
     pub fn exclude_node(&mut self, step: &Step, id: NodeId, duration: Timer, chain: Option<ChainId>, reason: String) {
         if let Some(member) = step.members.get(&id) {
             let (end_time, declaration) = (step.now + duration, get_declaration(&member.facts));
-            self.nodes.entry(id).or_default().exclusion = Some(Exclusion { end_time, declaration, chain, reason });
+            let exclusion = Exclusion { end_time, declaration, chain, reason };
+            self.nodes.entry(id).or_default().exclusions.insert(step.deployment.id, exclusion);
         }
     }
 
     pub fn readmit_node(&mut self, id: NodeId, linked_chain: ChainId) {
-        self.nodes.entry(id).or_default().exclusion.take_if(|exclusion| exclusion.chain == Some(linked_chain));
+        self.nodes.entry(id).or_default().exclusions.retain(|_, exclusion| exclusion.chain != Some(linked_chain));
     }
 
     /// The reason for each excluded node.
-    pub fn list_exclusions(&self) -> BTreeMap<NodeId, String> {
-        self.nodes.iter().filter_map(|(id, node)| Some((*id, node.exclusion.as_ref()?.reason.clone()))).collect()
+    pub fn list_exclusions(&self, step: &Step) -> BTreeMap<NodeId, String> {
+        self.nodes
+            .iter()
+            .filter_map(|(id, node)| Some((*id, node.exclusions.get(&step.deployment.id)?.reason.clone())))
+            .collect()
     }
 
     /// The first failure delays nothing, and each further one doubles the delay.
-    pub fn record_failed_plan(&mut self, now: Duration, id: NodeId, reason: String) {
-        let backoff = &mut self.nodes.entry(id).or_default().backoff;
-        let (failure_count, delay) = backoff.as_ref().map_or((1, Duration::ZERO), |backoff| {
+    pub fn record_failed_plan(&mut self, step: &Step, id: NodeId, reason: String) {
+        let backoffs = &mut self.nodes.entry(id).or_default().backoffs;
+        let (failure_count, delay) = backoffs.get(&step.deployment.id).map_or((1, Duration::ZERO), |backoff| {
             (backoff.failure_count + 1, Timer::MaxBackoff.get_duration().min(2 * backoff.delay + Timer::MinBackoff))
         });
-        *backoff = Some(Backoff { failure_count, delay, reason, failure_time: now });
+        backoffs.insert(step.deployment.id, Backoff { failure_count, delay, reason, failure_time: step.now });
     }
 
     /// The nodes on which a plan last failed for `reason`, and none has activated since.
-    pub fn list_failed_nodes(&self, reason: &str) -> Vec<NodeId> {
-        let has_failed = |node: &NodeHealth| node.backoff.as_ref().is_some_and(|backoff| backoff.reason == reason);
+    pub fn list_failed_nodes(&self, step: &Step, reason: &str) -> Vec<NodeId> {
+        let has_failed =
+            |node: &NodeHealth| node.backoffs.get(&step.deployment.id).is_some_and(|last| last.reason == reason);
         self.nodes.iter().filter(|(_, node)| has_failed(node)).map(|(id, _)| *id).collect()
     }
 
-    pub fn record_activation(&mut self, id: NodeId) {
-        self.nodes.entry(id).or_default().backoff = None;
+    pub fn record_activation(&mut self, step: &Step, id: NodeId) {
+        self.nodes.entry(id).or_default().backoffs.remove(&step.deployment.id);
     }
 
     /// Present while no plan may name `id`.
-    pub fn find_backoff(&self, now: Duration, id: &NodeId) -> Option<&Backoff> {
-        self.nodes.get(id)?.backoff.as_ref().filter(|backoff| now < backoff.failure_time + backoff.delay)
+    pub fn find_backoff(&self, step: &Step, id: &NodeId) -> Option<&Backoff> {
+        self.nodes.get(id)?.backoffs.get(&step.deployment.id).filter(|last| step.now < last.failure_time + last.delay)
     }
 
     pub fn is_busy(&self, now: Duration) -> bool {
@@ -251,8 +253,8 @@ impl Health {
         self.nodes.get(id).and_then(|node| node.ping.as_ref()).is_some_and(|ping| ping.has_timed_out(now, timeout))
     }
 
-    pub fn is_excluded(&self, id: &NodeId) -> bool {
-        self.nodes.get(id).is_some_and(|node| node.exclusion.is_some())
+    pub fn is_excluded(&self, step: &Step, id: &NodeId) -> bool {
+        self.nodes.get(id).is_some_and(|node| node.exclusions.contains_key(&step.deployment.id))
     }
 
     /// Whether `id` has reported at any time in this leader's term.

@@ -1,7 +1,7 @@
 //! Direct measurements between the nodes of proposed and committed chains.
 
 use super::{Step, paths::Paths};
-use crate::state::State;
+use crate::deployment::Placement;
 use layerpool_planner::{Hop, HopMeasurement};
 use layerpool_types::{Chain, LinkEstimate, NodeId};
 use std::collections::{BTreeMap, BTreeSet};
@@ -45,10 +45,10 @@ impl Hops {
     }
 
     /// Corrects the links that status and `plan` show, which one disturbed probe may have set at the commit.
-    pub fn publish_links(&self, state: &mut State) {
-        let chains = state.list_chains().map(|(id, chain, status)| (id, self.correct_links(chain, &status.hops)));
+    pub fn publish_links(&self, placement: &mut Placement) {
+        let chains = placement.list_chains().map(|(id, chain, status)| (id, self.correct_links(chain, &status.hops)));
         for (id, links) in Vec::from_iter(chains) {
-            state.statuses.update_row(id, |status| status.hops = links);
+            placement.statuses.update_row(id, |status| status.hops = links);
         }
     }
 

@@ -1,29 +1,32 @@
 //! Calls of the planner. They can take a second, so they run outside the loop that sends heartbeats.
 
 mod continuity;
-mod disk_budget;
 mod other_models;
 mod pool_report;
+mod relocation;
 mod served_repair;
-mod slowdown;
-mod stream_takeover;
 
 pub(super) use pool_report::PoolReport;
 
 use super::{
     preconditions::{ChainCondition, Preconditions},
+    reservations::Reservations,
     succession::Replacement,
 };
 use crate::{
+    deployment::{Deployment, Placement},
     members::{Members, is_alive, is_reachable},
     state::State,
     view::is_chain_for,
 };
 use layerpool_planner::{
-    ChainLayout, ChangeKind, CurrentChain, Decision, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState,
-    Pool, PoolNode, Workload, plan_standbys, sum_shard_disk_bytes,
+    ChainLayout, CurrentChain, Decision, Hop, HopMeasurement, Inputs, PlacementError, Planner, PolicyState, Pool,
+    PoolNode, Workload, sum_shard_disk_bytes,
 };
-use layerpool_types::{Availability, Chain, ChainId, ChainPhase, NodeFacts, NodeId, ShardKey, ShardSet, StorageFacts};
+use layerpool_types::{
+    Availability, Chain, ChainId, ChainPhase, ContentHash, DeploymentId, NodeFacts, NodeId, ShardKey, ShardSet,
+    StorageFacts,
+};
 use std::{
     collections::{BTreeMap, BTreeSet},
     panic::AssertUnwindSafe,
@@ -45,18 +48,17 @@ pub(super) enum Task {
 }
 
 pub struct PlanJob {
-    pub(super) term: u64,
     pub(super) task: Task,
     pub(super) preconditions: Preconditions,
     pub(super) state: State,
+    pub(super) deployment: Deployment,
+    pub(super) reservations: Reservations,
     pub(super) members: Arc<Members>,
     pub(super) present_nodes: BTreeSet<NodeId>,
     /// Those of `present_nodes` that do not answer or are excluded, and are present only as stages of a working chain.
     pub(super) unusable_nodes: BTreeSet<NodeId>,
     /// Nodes that have only just become absent, so that their standby chains still count.
     pub(super) awaited_nodes: BTreeSet<NodeId>,
-    /// See `Verdicts::list_overdue_chains`.
-    pub(super) overdue_chains: BTreeMap<ChainId, u64>,
     /// Why each of these running nodes is not among `present_nodes`.
     pub(super) exclusions: BTreeMap<NodeId, String>,
     pub(super) hops: BTreeMap<Hop, HopMeasurement>,
@@ -67,6 +69,7 @@ pub struct PlanJob {
 
 pub struct PlanOutcome {
     pub(super) term: u64,
+    pub(super) deployment_id: DeploymentId,
     pub(super) result: PlanResult,
 }
 
@@ -101,13 +104,13 @@ pub(super) struct Proposal {
 
 impl Proposal {
     /// Keeps the changes that `current` still allows. Returns `None` if nothing of the proposal holds.
-    pub fn drop_outdated_changes(mut self, state: &State, current: &Preconditions) -> Option<Self> {
+    pub fn drop_outdated_changes(mut self, placement: &Placement, current: &Preconditions) -> Option<Self> {
         if self.preconditions == *current {
             return Some(self);
         }
         self.decision.changes.retain(|change| {
             let replaced = Vec::from_iter(change.replaced.iter().map(|index| self.chain_ids[*index]));
-            self.preconditions.allows_change(current, state, &replaced, &change.added)
+            self.preconditions.allows_change(current, placement, &replaced, &change.added)
         });
         (!self.decision.changes.is_empty() && self.conflicting_chains.is_empty()).then_some(self)
     }
@@ -125,7 +128,7 @@ impl PlanJob {
             Task::Standbys(id, ..) => TaskKind::Standbys(id),
             Task::PoolReport => TaskKind::PoolReport,
         };
-        let failure = PlanOutcome { term: self.term, result: PlanResult::Panic(kind) };
+        let failure = self.build_outcome(PlanResult::Panic(kind));
         std::panic::catch_unwind(AssertUnwindSafe(|| self.run_planner())).unwrap_or(failure)
     }
 
@@ -142,14 +145,18 @@ impl PlanJob {
             }
             Task::PoolReport => PlanResult::PoolReport(self.build_pool_report(&policy, &chains)),
         };
-        PlanOutcome { term: self.term, result }
+        self.build_outcome(result)
+    }
+
+    fn build_outcome(&self, result: PlanResult) -> PlanOutcome {
+        PlanOutcome { term: self.state.version.term, deployment_id: self.deployment.id, result }
     }
 
     fn list_current_chains(&self, conditions: &BTreeMap<ChainId, ChainCondition>) -> Vec<CurrentChain> {
-        let serving = self.state.list_chains().filter(|(_, _, status)| status.is_serving());
+        let serving = self.deployment.list_chains().filter(|(_, _, status)| status.is_serving());
         let successors: BTreeSet<&ChainId> = serving.flat_map(|(_, _, status)| &status.successors).collect();
-        let listings = Vec::from_iter(self.state.iter_open_listings());
-        let chains = self.state.list_chains().filter_map(|(id, chain, status)| {
+        let listings = Vec::from_iter(self.deployment.iter_open_listings());
+        let chains = self.deployment.list_chains().filter_map(|(id, chain, status)| {
             let ChainCondition { is_faulty: is_broken, stream_epoch } = *conditions.get(&id)?;
             // Streams that have moved before may return to a former chain, or use one of its standbys.
             let listings = listings.iter().filter(|listing| match listing.is_current() {
@@ -157,7 +164,9 @@ impl PlanJob {
                 false => stream_epoch.is_some() && listing.chain.can_exchange_streams(chain),
             });
             let mut standbys = Vec::from_iter(listings.flat_map(|listing| listing.list_chains()));
-            standbys.retain(|standby| !self.state.is_in_service(standby));
+            standbys.retain(|standby| !self.deployment.is_in_service(standby));
+            // Backups go to the first standby that covers a loss.
+            standbys.sort_by_cached_key(|standby| self.reservations.find_conflicts(&self.members, &standby.stages));
             let (chain, phase, has_serving_predecessor) =
                 (Chain::clone(chain), status.get_phase(), successors.contains(&id));
             Some(CurrentChain { chain, phase, is_broken, has_serving_predecessor, standbys, stream_epoch })
@@ -180,84 +189,65 @@ impl PlanJob {
             added.iter().map(|layout| CurrentChain::new(layout.clone().into_chain(0, workload), ChainPhase::Pending)),
         );
         // By the time of a loss, the replaced chains have released their disk space.
-        let mut state = self.state.clone();
-        replaced.iter().for_each(|id| state.remove_chain(id, false));
-        let inputs = Inputs { workload, pool: &self.build_pool_for_state(&state, workload), chains: &chains };
-        added.into_iter().zip(plan_standbys(inputs, &indexes, &self.awaited_nodes)).collect()
+        let mut placement = self.deployment.placement.clone();
+        replaced.iter().for_each(|id| placement.remove_chain(id, false));
+        let inputs = Inputs { workload, pool: &self.build_pool_for_placement(&placement, workload), chains: &chains };
+        added.into_iter().zip(self.plan_standbys(inputs, &indexes)).collect()
     }
 
     /// The served workload while `chains` still belong to it, and otherwise the requested one.
     fn get_current_workload(&self, chains: &[CurrentChain]) -> &Arc<Workload> {
         let requested = &self.preconditions.workloads[0];
         let is_adopted = chains.iter().any(|current| is_chain_for(&current.chain, requested));
-        self.state.get_served_workload().filter(|_| !is_adopted).unwrap_or(requested)
+        self.deployment.served.as_ref().filter(|_| !is_adopted).unwrap_or(requested)
     }
 
     fn build_proposal(&self, planners: &mut Planners, policy: &PolicyState, chains: &[CurrentChain]) -> Proposal {
-        if let Some(proposal) = self.plan_drain_takeover(policy, chains) {
-            return proposal;
-        }
-        let decide = |planner: &mut Planner, workload: &Workload| {
-            planner.decide_changes(policy, self.clock_ms, Inputs { workload, pool: &self.build_pool(workload), chains })
-        };
-        let mut workload = &self.preconditions.workloads[0];
-        let mut decision = decide(&mut planners[0], workload);
-        if let Some(proposal) = self.plan_served_repair(&mut planners[1], policy, &decision) {
-            return proposal;
-        }
-        let (mut problem, shortfall_bytes) =
-            decision.error.as_ref().map(|error| self.describe_error(error)).unwrap_or_default();
-        let current_workload = self.get_current_workload(chains);
-        if decision.changes.is_empty() && current_workload != workload {
-            problem = format!("the change to {} waits, because {problem}", workload.profile.name);
-            workload = current_workload;
-            decision = decide(&mut planners[1], workload);
-        }
-        if decision.changes.is_empty() && decision.error.is_some() {
-            decision.changes = self.plan_repair_with_draining_nodes(policy, workload, chains);
-        }
-        if decision.changes.is_empty()
-            && decision.error.is_some()
-            && let Some(fallback) = self.plan_fallback(policy, chains)
-        {
-            (workload, decision.changes) = fallback;
-        }
-        if decision.changes.iter().all(|change| change.kind != ChangeKind::Repair)
-            && let Some(change) = self
-                .plan_fetch_takeover(policy, workload, chains)
-                .or_else(|| self.plan_overdue_takeover(policy, workload, chains))
-        {
-            decision.changes = vec![change];
-        }
-        if decision.changes.is_empty() {
-            decision.changes = self.plan_memory_release(policy, workload, chains);
-        }
-        if decision.changes.is_empty() && decision.error.is_none() && problem.is_empty() {
-            decision.changes = self.plan_disk_drains(&mut planners[1], policy, workload, chains);
-        }
-        if decision.changes.is_empty() {
-            let Decision { changes, stale_hops, .. } =
-                self.plan_slowdown_changes(&mut planners[0], policy, workload, chains);
-            decision.changes = changes;
-            decision.stale_hops.splice(..0, stale_hops);
-        }
-        Proposal {
+        let mut proposal = Proposal {
             preconditions: self.preconditions.clone(),
-            workload: workload.clone(),
-            decision,
+            workload: self.preconditions.workloads[0].clone(),
+            decision: Decision::default(),
             chain_ids: self.preconditions.chains.keys().copied().collect(),
             conflicting_chains: Vec::new(),
-            problem,
-            shortfall_bytes,
+            problem: String::new(),
+            shortfall_bytes: 0,
+        };
+        let Proposal { workload, decision, problem, shortfall_bytes, .. } = &mut proposal;
+        let mut pool = self.build_pool(workload);
+        if !self.deployment.is_default() {
+            *decision = self.decide_added_change(policy, Inputs { workload, pool: &pool, chains });
+            return proposal;
         }
+        *decision = planners[0].decide_changes(policy, self.clock_ms, Inputs { workload, pool: &pool, chains });
+        if let Some(proposal) = self.plan_served_repair(&mut planners[1], policy, decision) {
+            return proposal;
+        }
+        (*problem, *shortfall_bytes) =
+            decision.error.as_ref().map(|error| self.describe_error(error)).unwrap_or_default();
+        if decision.changes.is_empty() && self.get_current_workload(chains) != workload {
+            *problem = format!("the change to {} waits, because {problem}", workload.profile.name);
+            *workload = self.get_current_workload(chains).clone();
+            pool = self.build_pool(workload);
+            *decision = planners[1].decide_changes(policy, self.clock_ms, Inputs { workload, pool: &pool, chains });
+        }
+        let inputs = Inputs { workload, pool: &pool, chains };
+        if !decision.changes.is_empty() {
+            self.avoid_preemption(policy, inputs, &mut decision.changes);
+        } else if let Some(restart) = decision.error.as_ref().and_then(|_| self.plan_restart(policy, workload, chains))
+        {
+            (*workload, decision.changes) = restart;
+        } else {
+            self.plan_relocations(planners, policy, inputs, (decision, problem.is_empty()));
+        }
+        proposal
     }
 
     fn build_pool(&self, workload: &Workload) -> Pool {
-        self.build_pool_for_state(&self.state, workload)
+        self.build_pool_for_placement(&self.deployment, workload)
     }
 
-    /// The chains of `state` determine which shards of other models the disks must keep.
-    fn build_pool_for_state(&self, state: &State, workload: &Workload) -> Pool {
+    /// The chains of `placement` determine which shards of other models the disks must keep.
+    fn build_pool_for_placement(&self, placement: &Placement, workload: &Workload) -> Pool {
         // A node announces its shards for a model only once it has that model's manifest.
         let groups = self.members.values().flat_map(|member| &member.facts.equivalent_models);
         let models = groups.filter(|models| models.contains(&workload.model)).flatten().copied();
@@ -281,14 +271,18 @@ impl PlanJob {
         });
         let mut pool = Pool::from_measurements(nodes.collect(), self.hops.clone());
         self.apply_slowdowns(&mut pool);
-        self.offer_draining_stages(state, &mut pool);
+        self.offer_draining_stages(placement, &mut pool);
         pool.exclusions.clone_from(&self.exclusions);
         pool.equivalent_models = equivalent_models;
+        if !self.deployment.is_default() {
+            self.limit_added_pool(&mut pool, workload);
+            return pool;
+        }
         let mut selections = self.state.get_model().into_iter().flat_map(|model| model.iter_selections());
         let selection = selections.find(|selection| selection.workload.model == workload.model);
         pool.draft = selection.and_then(|selection| Some(selection.draft.as_ref()?.model.clone()));
         for other in self.preconditions.workloads.iter().filter(|other| other.model != workload.model) {
-            self.charge_pinned_shards(state, &mut pool, other);
+            self.charge_pinned_shards(placement, &mut pool, other);
         }
         let other_model_bytes = self.sum_other_model_bytes(&pool, other_models::DiskUse::Stage);
         other_models::charge_disks(&mut pool, &other_model_bytes);
@@ -296,29 +290,33 @@ impl PlanJob {
     }
 
     /// Counts the shards that the chains of `other` keep on each node's disk.
-    fn charge_pinned_shards(&self, state: &State, pool: &mut Pool, other: &Workload) {
+    fn charge_pinned_shards(&self, placement: &Placement, pool: &mut Pool, other: &Workload) {
         let mut pinned = BTreeMap::<NodeId, ShardSet>::new();
         // The planner itself counts the weights that both models have.
         let has_other_weights = !pool.equivalent_models.contains(&other.model);
-        for (_, chain) in state.chains.iter_rows().filter(|(_, chain)| has_other_weights && chain.model == other.model)
+        for (_, chain) in
+            placement.chains.iter_rows().filter(|(_, chain)| has_other_weights && chain.model == other.model)
         {
             for stage in &chain.stages {
                 pinned.entry(stage.node).or_default().extend(stage.list_shards(chain.get_layer_count()));
             }
         }
-        let is_source =
-            |id| self.members.get(id).is_some_and(|member| member.facts.storage.source_models.contains(&other.model));
-        for (id, node) in pool.nodes.iter_mut().filter(|(id, _)| !is_source(*id)) {
+        for (id, node) in pool.nodes.iter_mut().filter(|(id, _)| !self.is_source(id, other.model)) {
             let keys = pinned.remove(id).into_iter().flatten().chain([ShardKey::Metadata]);
             node.other_model_disk_bytes += sum_shard_disk_bytes(&other.profile, keys);
         }
+    }
+
+    /// Whether the node `id` reads `model` from its source, and so needs no disk space for it.
+    fn is_source(&self, id: &NodeId, model: ContentHash) -> bool {
+        self.members.get(id).is_some_and(|member| member.facts.storage.source_models.contains(&model))
     }
 
     /// Whether a node runs and still has layers that its owner wants moved.
     fn is_draining_stage(&self, id: &NodeId) -> bool {
         is_alive(&self.members, id)
             && self.members[id].facts.availability == Availability::Draining
-            && self.state.chains.iter_rows().flat_map(|(_, chain)| &chain.stages).any(|stage| stage.node == *id)
+            && self.deployment.chains.iter_rows().flat_map(|(_, chain)| &chain.stages).any(|stage| stage.node == *id)
     }
 
     /// Returns the cause and remedy of `error`, and the memory that the pool lacks if that is the cause.

@@ -2,16 +2,15 @@
 //!
 //! Everything here is rebuilt by each new leader. What must survive a change of leader is in the replicated state.
 //!
-//! In each step, `observation` reads a chain's reports, `verdict` decides what is at fault, and `transition` changes
-//! its state. `planning` then asks the planner, waits as `grace` says, checks the `candidate`, and `succession` adds it.
+//! Each step reconciles the deployments in the order of their priority, within the `reservations` of the earlier ones.
+//! `observation` reads a chain's reports, `verdict` decides what is at fault, and `transition` changes its state.
+//! `planning` then asks the planner, waits as `grace` says, checks the `candidate`, and `succession` adds it.
 
-mod added_models;
 mod arrivals;
 mod barriers;
 mod candidate;
 mod demand;
 mod drafters;
-mod drain_takeover;
 mod grace;
 mod health;
 mod hop_faults;
@@ -20,10 +19,11 @@ mod job;
 mod merges;
 mod observation;
 mod paths;
-mod pinned_disk;
 mod planning;
 mod preconditions;
+mod reservations;
 mod slowdown;
+mod standby;
 mod succession;
 mod timer;
 mod transition;
@@ -43,24 +43,26 @@ use crate::{
     cluster_clock::ClusterClock,
     commands::compute_removal_key,
     consensus::Consensus,
+    deployment::Deployment,
     members::{Members, is_alive},
     message::{Command, Message, Outbox},
     node::Effects,
     retired_chains::ReportedVersions,
     state::State,
 };
-use added_models::AddedModels;
 use barriers::Barriers;
 use demand::DemandMeter;
 use health::Health;
 use layerpool_membership::HopError;
 use layerpool_planner::{Hop, PolicyState};
 use layerpool_transport::{ClusterSecret, compute_next_tick};
-use layerpool_types::{LinkEstimate, NodeId};
+use layerpool_types::{DeploymentId, LinkEstimate, NodeFacts, NodeId};
 use merges::Merges;
+use paths::Paths;
 use planning::Planning;
 use rand::Rng;
 use rand_chacha::ChaCha8Rng;
+use reservations::Reservations;
 use slowdown::Slowdowns;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use timer::Timer;
@@ -87,6 +89,9 @@ struct Step<'a> {
     members: &'a Arc<Members>,
     /// The next state, which is proposed if it differs from the committed one.
     draft: State,
+    /// The deployment that is being reconciled. Its placement then replaces the one in `draft`.
+    deployment: Deployment,
+    reservations: Reservations,
     outbox: &'a mut Outbox,
 }
 
@@ -96,6 +101,10 @@ impl Step<'_> {
         Duration::from_millis(self.clock_ms.saturating_sub(start_ms))
     }
 
+    fn find_facts(&self, node: &NodeId) -> Option<&NodeFacts> {
+        self.members.get(node).map(|member| &*member.facts)
+    }
+
     fn update_policy(&mut self, change: impl FnOnce(&mut PolicyState, u64)) {
         let mut policy = self.draft.policy.get_row(&()).map(|policy| PolicyState::clone(policy)).unwrap_or_default();
         change(&mut policy, self.clock_ms);
@@ -103,8 +112,16 @@ impl Step<'_> {
     }
 }
 
+/// What this leader has observed and is planning for one deployment.
+struct Controller {
+    verdicts: Verdicts,
+    planning: Planning,
+}
+
 pub struct Coordinator {
     term: u64,
+    start_time: Duration,
+    is_cold_start: bool,
     random: ChaCha8Rng,
     clock: ClusterClock,
     earliest_step_time: Duration,
@@ -115,16 +132,16 @@ pub struct Coordinator {
     /// Nodes to remove, with the time of the latest request, whether the node leaves by itself, and the condition.
     removals: BTreeMap<NodeId, (Duration, bool, Option<u64>)>,
     access_changes: Vec<AccessChange>,
-    added_models: AddedModels,
+    controllers: BTreeMap<DeploymentId, Controller>,
     barriers: Barriers,
     demand: DemandMeter,
     health: Health,
     merges: Merges,
     reported_versions: ReportedVersions,
-    verdicts: Verdicts,
+    reservations: Reservations,
     slowdowns: Slowdowns,
     voter_selector: VoterSelector,
-    planning: Planning,
+    paths: Paths,
 }
 
 impl Coordinator {
@@ -132,6 +149,8 @@ impl Coordinator {
     pub fn new(now: Duration, clock: ClusterClock, committed: &State, is_cold_start: bool, random: ChaCha8Rng) -> Self {
         Self {
             term: committed.version.term,
+            start_time: now,
+            is_cold_start,
             random,
             clock,
             earliest_step_time: now,
@@ -141,16 +160,16 @@ impl Coordinator {
             selection_changes: Vec::new(),
             removals: BTreeMap::new(),
             access_changes: Vec::new(),
-            added_models: AddedModels::new(),
+            controllers: BTreeMap::new(),
             barriers: Barriers::default(),
             demand: DemandMeter::new(now),
             health: Health::default(),
             merges: Merges::default(),
             reported_versions: ReportedVersions::default(),
-            verdicts: Verdicts::default(),
+            reservations: Reservations::default(),
             slowdowns: Slowdowns::default(),
             voter_selector: VoterSelector::default(),
-            planning: Planning::new(now, committed, is_cold_start),
+            paths: Paths::from_state(now, committed),
         }
     }
 
@@ -177,7 +196,11 @@ impl Coordinator {
                     return;
                 }
             }
-            Message::BudgetCheckReply { check_id, result } => self.planning.handle_budget_reply(from, check_id, result),
+            Message::BudgetCheckReply { check_id, result } => {
+                self.controllers
+                    .values_mut()
+                    .for_each(|each| each.planning.handle_budget_reply(from, check_id, &result));
+            }
             Message::Command(Command::ChangeSelection(change)) if !self.selection_changes.contains(&change) => {
                 self.selection_changes.push(change);
             }
@@ -199,18 +222,23 @@ impl Coordinator {
     }
 
     pub fn handle_plan_outcome(&mut self, now: Duration, outcome: PlanOutcome) {
-        if self.planning.handle_outcome(now, outcome) {
+        let controller = self.controllers.get_mut(&outcome.deployment_id).filter(|_| outcome.term == self.term);
+        if controller.is_some_and(|controller| controller.planning.handle_result(now, outcome.result)) {
             self.request_step();
         }
     }
 
     pub fn handle_hop_result(&mut self, now: Duration, hop: Hop, result: Result<LinkEstimate, HopError>) {
-        self.planning.handle_hop_result(now, self.clock.read_ms(now), hop, result);
+        if matches!(result, Err(HopError::Blocked(_))) {
+            self.paths.record_failure(now, hop);
+        }
+        let (clock_ms, link) = (self.clock.read_ms(now), result.ok());
+        self.controllers.values_mut().for_each(|each| each.planning.handle_hop_result(clock_ms, hop, link));
         self.request_step();
     }
 
     pub fn handle_path_check(&mut self, hop: Hop, result: Result<(), HopError>) {
-        self.planning.paths.handle_check_result(hop, result);
+        self.paths.handle_check_result(hop, result);
         self.request_step();
     }
 
@@ -232,40 +260,33 @@ impl Coordinator {
         self.earliest_step_time = now + Timer::MinStepInterval;
         let (committed, clock_ms) = (consensus.get_committed().clone(), self.clock.read_ms(now));
         let mut outbox = std::mem::take(&mut consensus.outbox);
-        let draft = State::clone(&committed);
-        let mut step = Step { now, clock_ms, unix_seconds, members, draft, outbox: &mut outbox };
+        let (draft, deployment) = (State::clone(&committed), Deployment::default());
+        let reservations = std::mem::take(&mut self.reservations).start_step();
+        let mut step =
+            Step { now, clock_ms, unix_seconds, members, draft, deployment, reservations, outbox: &mut outbox };
 
         let has_barrier = self.barriers.advance_requests(committed.version, step.outbox);
         self.merges.apply_changes(&mut step, &mut self.random);
         self.apply_commands(&mut step);
-        validation::remove_invalid_chains(&mut step.draft);
         self.admit_members(&mut step);
-        // A new leader would prolong the wait, since it must first observe the fault itself.
-        let awaits_stage = step.draft.summary.get_row(&()).is_some_and(|summary| !summary.awaited_nodes.is_empty());
-        // It would not know of the streams that are still moving, either.
-        let keeps_leader = awaits_stage || self.planning.is_preparing_change() || self.verdicts.awaits_streams(now);
+        // A new leader would have to observe the fault, the arrivals or the moving streams itself, and so prolong the wait.
+        let keeps_leader = step.draft.placements.values().any(|each| !each.get_summary().awaited_nodes.is_empty())
+            || self
+                .controllers
+                .values()
+                .any(|each| each.planning.is_preparing_change() || each.verdicts.awaits_streams(now));
         let is_leaving = |node: &NodeId| self.removals.contains_key(node) || self.merges.removes_node(node);
         self.voter_selector.update_voters(&mut step, consensus, keeps_leader, is_leaving);
         self.health.update_nodes(&mut step);
-        self.verdicts.update_chains(&mut step, &mut self.health, &self.planning.paths);
-        self.slowdowns.update_nodes(&mut step, &self.verdicts);
-        let raises_stream_epochs = now >= self.stream_epoch_due;
-        if raises_stream_epochs {
-            self.stream_epoch_due = now + Timer::StreamEpochInterval * (committed.get_timeout_factor() - 1);
-        }
-        drain_takeover::take_over_drains(&mut step, &self.health, &mut self.verdicts);
-        transition::advance_chains(&mut step, &self.verdicts, &self.added_models.blocked_nodes, raises_stream_epochs);
-        self.demand.update_demand(&mut step, &self.verdicts);
-        self.planning.advance_planning(&mut step, &mut self.health, &self.verdicts, effects);
-        self.verdicts.record_moving_streams(&mut step, &mut self.health);
+        self.reconcile_deployments(&mut step, effects);
         drafters::update_drafters(&mut step, &self.health);
-        self.added_models.update_models(&mut step, &mut self.health, &self.planning.paths, &self.verdicts);
 
         let mut draft = step.draft;
+        self.reservations = step.reservations;
         self.reported_versions.is_recovery |= std::mem::take(&mut consensus.is_recovering);
         self.reported_versions.update_retired_chains(&committed, &mut draft);
         consensus.outbox = outbox;
-        let is_busy = self.health.is_busy(now) || self.planning.is_busy();
+        let is_busy = self.health.is_busy(now) || self.controllers.values().any(|each| each.planning.is_busy());
         self.step_due = if is_busy {
             now + Timer::BusyStepInterval
         } else {
@@ -279,6 +300,44 @@ impl Coordinator {
                 + entry_interval.clamp(Timer::MinStepInterval.get_duration(), Timer::MaxEntryInterval.get_duration());
             self.step_due = self.earliest_step_time;
             consensus.propose_state(now, draft);
+        }
+    }
+
+    fn reconcile_deployments(&mut self, step: &mut Step, effects: &mut Effects) {
+        let raises_stream_epochs = step.now >= self.stream_epoch_due;
+        if raises_stream_epochs {
+            self.stream_epoch_due = step.now + Timer::StreamEpochInterval * (step.draft.get_timeout_factor() - 1);
+        }
+        let mut deployments = step.draft.list_deployments();
+        deployments.retain(|each| each.is_default() || each.requested.is_some() || each.chains.iter_rows().len() > 0);
+        self.controllers.retain(|id, _| deployments.iter().any(|deployment| deployment.id == *id));
+        let has_other_models = deployments.len() > 1 || drafters::find_draft_model(&step.draft).is_some();
+        for deployment in deployments {
+            step.reservations.remove_deployment(deployment.id);
+            step.deployment = deployment;
+            let Controller { verdicts, planning } = self.controllers.entry(step.deployment.id).or_insert_with(|| {
+                let planning = Planning::new(step, self.start_time, self.is_cold_start);
+                Controller { verdicts: Verdicts::default(), planning }
+            });
+            validation::remove_invalid_chains(&mut step.deployment);
+            verdicts.update_chains(step, &mut self.health, &self.paths);
+            let recovered_ids = transition::record_observations(step, verdicts, raises_stream_epochs);
+            standby::activate_standbys(step, &self.health, verdicts, &planning.hops);
+            transition::reconcile_chains(step, verdicts, &recovered_ids);
+            if step.deployment.is_default() {
+                self.slowdowns.update_nodes(step, verdicts);
+                self.demand.update_demand(step, verdicts);
+            }
+            self.paths.update_paths(step, &mut self.health, verdicts, &mut effects.path_checks);
+            planning.advance_planning(step, &mut self.health, verdicts, &self.paths, effects);
+            verdicts.record_moving_streams(step, &mut self.health);
+            if has_other_models {
+                reservations::reserve_deployment(step, verdicts);
+            }
+            if cfg!(debug_assertions) && step.deployment.statuses.has_changes() {
+                step.deployment.assert_invariants();
+            }
+            step.draft.placements.insert(step.deployment.id, step.deployment.placement.clone());
         }
     }
 

@@ -170,11 +170,11 @@ impl Paths {
     }
 
     fn review_chains(&mut self, step: &Step, health: &Health, verdicts: &Verdicts) {
-        for (id, chain, status) in step.draft.list_chains() {
+        for (id, chain, status) in step.deployment.list_chains() {
             let Some(verdict) = verdicts.get_verdict(&id) else { continue };
             verdict.failed_hops.keys().for_each(|hop| self.record_failure(step.now, *hop));
             self.new_suspects.extend(verdict.failed_hops.keys().flat_map(|&(from, to)| [from, to]));
-            self.new_suspects.extend(verdict.refusals.keys().filter(|node| health.is_excluded(node)));
+            self.new_suspects.extend(verdict.refusals.keys().filter(|node| health.is_excluded(step, node)));
             for hop in list_hops(&chain.stages) {
                 if verdict.observation.is_linked && !verdict.failed_hops.contains_key(&hop) {
                     self.paths.remove(&sort_hop(hop));
@@ -199,7 +199,7 @@ impl Paths {
                 self.return_times.insert(*id, step.now);
             } else if member.state == MemberState::Alive
                 && health.has_missed_pings(step.now, id, Timer::GossipSuspicionDelay)
-                && step.draft.chains.iter_rows().flat_map(|(_, chain)| &chain.stages).all(|stage| stage.node != *id)
+                && step.draft.iter_all_chains().flat_map(|(_, chain, _)| &chain.stages).all(|stage| stage.node != *id)
             {
                 self.new_suspects.insert(*id);
             }

@@ -6,12 +6,11 @@ use super::{
     grace::{RepairCost, compute_remaining_grace},
     health::Health,
     hops::Hops,
-    job::{PlanJob, PlanOutcome, PlanResult, Planners, PoolReport, Proposal, Task, TaskKind},
+    job::{PlanJob, PlanResult, Planners, PoolReport, Proposal, Task, TaskKind},
     paths::Paths,
     preconditions::Preconditions,
     succession::{
-        Replacement, commit_plan, commit_standbys, find_reserve_chain, list_reserve_chains, list_target_chains,
-        remove_pending_chain,
+        Replacement, commit_plan, commit_standbys, find_reserve_chain, list_reserve_chains, remove_pending_chain,
     },
     timer::Timer,
     transition::{ends_streams, mark_blocked_chains},
@@ -21,13 +20,11 @@ use super::{
 use crate::{
     members::{is_reachable, lacks_shard_source},
     node::Effects,
-    state::State,
     view::is_chain_for,
 };
-use layerpool_membership::HopError;
 use layerpool_planner::{ChainLayout, Change, ChangeKind, Hop};
 use layerpool_transport::compute_next_tick;
-use layerpool_types::{Availability, Chain, ChainId, LinkEstimate, NodeId};
+use layerpool_types::{Availability, Chain, ChainId, ContentHash, LinkEstimate, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -45,7 +42,8 @@ struct PlanningInputs {
     present_nodes: BTreeMap<NodeId, Declaration>,
     unusable_nodes: BTreeSet<NodeId>,
     awaited_nodes: BTreeSet<NodeId>,
-    overdue_chains: BTreeMap<ChainId, u64>,
+    /// The memory of the other deployments.
+    reserved_bytes: BTreeMap<NodeId, u64>,
 }
 
 #[derive(Default, PartialEq)]
@@ -56,7 +54,6 @@ struct Declaration {
 }
 
 pub(super) struct Planning {
-    term: u64,
     start_time: Duration,
     is_cold_start: bool,
     /// The plan that was active at `start_time`, or else the first one.
@@ -86,35 +83,33 @@ pub(super) struct Planning {
     /// Since when a change has been waiting for arrivals to end, and for hops.
     settle_time: Option<Duration>,
     measurement_time: Option<Duration>,
-    hops: Hops,
-    pub paths: Paths,
+    pub hops: Hops,
 }
 
 impl Planning {
-    pub fn new(now: Duration, committed: &State, is_cold_start: bool) -> Self {
+    /// For the current deployment of `step`. This node has led since `start_time`.
+    pub fn new(step: &Step, start_time: Duration, is_cold_start: bool) -> Self {
         Self {
-            term: committed.version.term,
-            start_time: now,
+            start_time,
             is_cold_start,
-            start_epoch: committed.header.active_epoch.max(1),
+            start_epoch: step.deployment.get_summary().active_epoch.max(1),
             planners: Some(Planners::default()),
             proposal: None,
             has_panicked: false,
             pool_report: None,
             candidates: Vec::new(),
             candidate_count: 0,
-            departure_times: committed.nodes.iter_rows().map(|(id, _)| (id, now)).collect(),
+            departure_times: step.draft.nodes.iter_rows().map(|(id, _)| (id, start_time)).collect(),
             inputs: PlanningInputs::default(),
-            decision_due: now,
-            pool_report_time: Some(now),
+            decision_due: start_time,
+            pool_report_time: Some(start_time),
             is_pool_report_outdated: true,
             unsettled_chain_ids: BTreeSet::new(),
-            arrival_time: now,
+            arrival_time: start_time,
             arrival_count: 0,
             settle_time: None,
             measurement_time: None,
             hops: Hops::default(),
-            paths: Paths::from_state(now, committed),
         }
     }
 
@@ -127,9 +122,9 @@ impl Planning {
         !self.candidates.is_empty()
     }
 
-    pub fn handle_budget_reply(&mut self, from: NodeId, check_id: u64, result: Result<u64, String>) {
+    pub fn handle_budget_reply(&mut self, from: NodeId, check_id: u64, result: &Result<u64, String>) {
         if let Some(candidate) = self.find_candidate(check_id) {
-            candidate.handle_reply(from, result);
+            candidate.handle_reply(from, result.clone());
         }
     }
 
@@ -138,9 +133,8 @@ impl Planning {
     }
 
     /// Returns whether the next step is urgent.
-    pub fn handle_outcome(&mut self, now: Duration, outcome: PlanOutcome) -> bool {
-        match outcome.result {
-            _ if outcome.term != self.term => false,
+    pub fn handle_result(&mut self, now: Duration, result: PlanResult) -> bool {
+        match result {
             PlanResult::PoolReport(pool_report) => {
                 self.pool_report = Some(pool_report);
                 true
@@ -167,17 +161,8 @@ impl Planning {
         }
     }
 
-    pub fn handle_hop_result(
-        &mut self,
-        now: Duration,
-        clock_ms: u64,
-        hop: Hop,
-        result: Result<LinkEstimate, HopError>,
-    ) {
-        if matches!(result, Err(HopError::Blocked(_))) {
-            self.paths.record_failure(now, hop);
-        }
-        if self.hops.handle_result(clock_ms, hop, result.ok()) {
+    pub fn handle_hop_result(&mut self, clock_ms: u64, hop: Hop, link: Option<LinkEstimate>) {
+        if self.hops.handle_result(clock_ms, hop, link) {
             self.decision_due = Duration::ZERO;
         }
     }
@@ -187,15 +172,16 @@ impl Planning {
         step: &mut Step,
         health: &mut Health,
         verdicts: &Verdicts,
+        paths: &Paths,
         effects: &mut Effects,
     ) {
-        self.paths.update_paths(step, health, verdicts, &mut effects.path_checks);
         self.update_inputs(step, health, verdicts);
         if std::mem::take(&mut self.has_panicked) {
-            step.draft.update_summary(|summary| summary.problem = "the planner failed: see the leader's log".into());
+            step.deployment
+                .update_summary(|summary| summary.problem = "the planner failed: see the leader's log".into());
         }
         for candidate in &mut self.candidates {
-            candidate.check_preconditions(&step.draft, &self.inputs.preconditions);
+            candidate.check_preconditions(&step.deployment, &self.inputs.preconditions);
             // Streams may have been handed over to a replaced chain since the review.
             candidate.replacements.retain(|replacement| {
                 !replacement.is_optional || !replacement.replaced.iter().any(|id| is_resuming(step, verdicts, id))
@@ -205,13 +191,17 @@ impl Planning {
         if let Some(proposal) = self
             .proposal
             .take()
-            .and_then(|proposal| proposal.drop_outdated_changes(&step.draft, &self.inputs.preconditions))
+            .and_then(|proposal| proposal.drop_outdated_changes(&step.deployment, &self.inputs.preconditions))
         {
-            self.review_proposal(step, health, verdicts, proposal, &mut effects.plan_jobs);
+            self.review_proposal(step, (health, paths), verdicts, proposal, &mut effects.plan_jobs);
         }
         for candidate in &mut self.candidates {
             candidate.request_replies(step);
             let mut accepted = candidate.take_accepted(step, health);
+            // Another deployment may have taken the memory since the decision.
+            let fits =
+                |layout: &ChainLayout| step.fits_reservations(&layout.clone().into_chain(0, &candidate.workload));
+            accepted.retain(|replacement| step.deployment.is_default() || replacement.added.iter().all(fits));
             for standbys in accepted.iter_mut().flat_map(|replacement| &mut replacement.standbys) {
                 retain_valid_standbys(step, &candidate.workload, standbys);
             }
@@ -222,7 +212,7 @@ impl Planning {
         if self.candidates.extract_if(.., |candidate| candidate.replacements.is_empty()).count() > 0 {
             self.decision_due = Duration::ZERO;
         }
-        if step.draft.chains.has_changes() {
+        if step.deployment.chains.has_changes() {
             self.update_inputs(step, health, verdicts);
         }
         if let Some(pool_report) = self.pool_report.take() {
@@ -231,9 +221,9 @@ impl Planning {
         if !self.inputs.preconditions.workloads.is_empty()
             && self.candidates.iter().all(|candidate| candidate.is_independent)
         {
-            self.start_jobs(step, health, verdicts, &mut effects.plan_jobs);
+            self.start_jobs(step, (health, paths), verdicts, &mut effects.plan_jobs);
         }
-        self.hops.publish_links(&mut step.draft);
+        self.hops.publish_links(&mut step.deployment);
         self.hops.start_measurements(step.members.len(), &mut effects.hops);
     }
 
@@ -243,13 +233,14 @@ impl Planning {
             PlanningInputs { preconditions: Preconditions::from_verdicts(step, verdicts), ..PlanningInputs::default() };
         // The planner takes a chain with an absent node for broken, so the nodes of a working chain are present.
         let mut working_nodes = BTreeSet::new();
-        for (id, chain, status) in list_target_chains(state) {
+        for (id, chain, status) in step.deployment.list_target_chains() {
             let is_faulty = inputs.preconditions.chains[&id].is_faulty;
             inputs.is_loading |= status.is_pending();
             working_nodes.extend(chain.stages.iter().map(|stage| stage.node).filter(|_| !is_faulty));
         }
-        let is_usable =
-            |id: &NodeId| is_reachable(step.members, id) && !health.is_silent(step.now, id) && !health.is_excluded(id);
+        let is_usable = |id: &NodeId| {
+            is_reachable(step.members, id) && !health.is_silent(step.now, id) && !health.is_excluded(step, id)
+        };
         if !inputs.preconditions.served_chains.is_empty() {
             inputs.unusable_nodes.extend(working_nodes.iter().filter(|id| !is_usable(id)));
         }
@@ -278,12 +269,13 @@ impl Planning {
         self.departure_times
             .retain(|id, time| !is_ready(current, id) && step.now < *time + Timer::StandbyAbsenceTimeout);
         inputs.awaited_nodes.extend(self.departure_times.keys());
-        inputs.overdue_chains = verdicts.list_overdue_chains(step.now);
+        inputs.reserved_bytes = step.reservations.list_other_bytes();
         if self.arrival_count > inputs.present_nodes.len() / NODES_PER_STRAGGLER {
             (self.arrival_time, self.arrival_count) = (step.now, 0);
         }
         if inputs != self.inputs {
             if inputs.preconditions != self.inputs.preconditions
+                || !step.deployment.is_default()
                 || inputs.preconditions.chains.values().any(|condition| condition.is_faulty)
             {
                 self.decision_due = Duration::ZERO;
@@ -301,14 +293,14 @@ impl Planning {
             return;
         }
         let mut standbys = std::mem::take(&mut pool_report.standbys);
-        pool_report.apply_to_state(&mut step.draft);
+        pool_report.node_report.into_iter().for_each(|report| report.apply_to_state(&mut step.draft));
         self.is_pool_report_outdated |= !standbys.is_empty();
         standbys.retain(|id, layouts| {
             retain_valid_standbys(step, &workload, layouts);
             !layouts.is_empty()
                 && !self.unsettled_chain_ids.contains(id)
-                && step.draft.chains.get_row(id).is_some_and(|chain| is_chain_for(chain, &workload))
-                && step.draft.statuses.get_row(id).is_some_and(|status| status.is_target() && status.is_serving())
+                && step.deployment.chains.get_row(id).is_some_and(|chain| is_chain_for(chain, &workload))
+                && step.deployment.has_status(id, |status| status.is_target() && status.is_serving())
         });
         if !standbys.is_empty()
             && self.candidates.is_empty()
@@ -319,10 +311,16 @@ impl Planning {
         }
     }
 
-    fn start_jobs(&mut self, step: &Step, health: &Health, verdicts: &Verdicts, jobs: &mut Vec<PlanJob>) {
+    fn start_jobs(
+        &mut self,
+        step: &Step,
+        (health, paths): (&Health, &Paths),
+        verdicts: &Verdicts,
+        jobs: &mut Vec<PlanJob>,
+    ) {
         if let Some(planners) = self.planners.take_if(|_| step.now >= self.decision_due) {
             self.decision_due = compute_next_tick(step.now, Timer::DecisionInterval.get_duration());
-            jobs.push(self.build_job(step, health, Task::Decision(planners)));
+            jobs.push(self.build_job(step, health, paths, Task::Decision(planners)));
         }
         let interval = match self.is_pool_report_outdated {
             true => Timer::MinPoolReportInterval * step.draft.get_timeout_factor(),
@@ -332,31 +330,31 @@ impl Planning {
             self.is_pool_report_outdated = false;
             let is_unsettled = |id: &ChainId| {
                 verdicts.get_verdict(id).is_some_and(|Verdict { observation, return_time, .. }| {
-                    observation.nodes.iter().any(|node| self.paths.has_recent_failure(step.now, *node, *return_time))
+                    observation.nodes.iter().any(|node| paths.has_recent_failure(step.now, *node, *return_time))
                 })
             };
             self.unsettled_chain_ids = self.inputs.preconditions.chains.keys().copied().filter(is_unsettled).collect();
-            jobs.push(self.build_job(step, health, Task::PoolReport));
+            jobs.push(self.build_job(step, health, paths, Task::PoolReport));
         }
     }
 
-    fn build_job(&mut self, step: &Step, health: &Health, task: Task) -> PlanJob {
+    fn build_job(&mut self, step: &Step, health: &Health, paths: &Paths, task: Task) -> PlanJob {
         PlanJob {
-            term: self.term,
             task,
             preconditions: self.inputs.preconditions.clone(),
             state: step.draft.clone(),
+            deployment: step.deployment.clone(),
+            reservations: step.reservations.clone(),
             members: step.members.clone(),
             present_nodes: self.inputs.present_nodes.keys().copied().collect(),
             unusable_nodes: self.inputs.unusable_nodes.clone(),
             awaited_nodes: self.inputs.awaited_nodes.clone(),
-            overdue_chains: self.inputs.overdue_chains.clone(),
-            exclusions: health.list_exclusions(),
-            hops: self.hops.collect_measurements(step, &self.paths),
+            exclusions: health.list_exclusions(step),
+            hops: self.hops.collect_measurements(step, paths),
             clock_ms: step.clock_ms,
             is_starting: self.is_cold_start
                 && step.now < self.start_time + Timer::ColdGrace
-                && step.draft.header.active_epoch <= self.start_epoch,
+                && step.deployment.get_summary().active_epoch <= self.start_epoch,
         }
     }
 
@@ -364,14 +362,14 @@ impl Planning {
     fn review_proposal(
         &mut self,
         step: &mut Step,
-        health: &Health,
+        (health, paths): (&Health, &Paths),
         verdicts: &Verdicts,
         proposal: Proposal,
         jobs: &mut Vec<PlanJob>,
     ) {
         let Proposal { preconditions, workload, decision, chain_ids, conflicting_chains, mut problem, shortfall_bytes } =
             proposal;
-        mark_blocked_chains(&mut step.draft, verdicts, decision.error.as_ref());
+        mark_blocked_chains(&mut step.deployment, verdicts, decision.error.as_ref());
         let is_optional = |change: &Change| change.kind != ChangeKind::Repair;
         let is_settled = self.check_settled(step.now, decision.changes.iter().any(is_optional));
         let needs_hops = |change: &Change| is_settled && is_optional(change) && !change.unmeasured_hops.is_empty();
@@ -381,7 +379,7 @@ impl Planning {
 
         self.hops.queue = decision.stale_hops;
         let reserve_chains =
-            if decision.changes.is_empty() { Vec::new() } else { list_reserve_chains(&step.draft, &workload) };
+            if decision.changes.is_empty() { Vec::new() } else { list_reserve_chains(&step.deployment, &workload) };
         let (mut replacements, mut awaited_nodes) = (Vec::new(), BTreeSet::<&NodeId>::new());
         for change in decision.changes {
             if let Err(error) =
@@ -399,7 +397,7 @@ impl Planning {
                 awaited_nodes.extend(routers.filter(|router| health.is_silent(step.now, router)));
             }
             // More slots can wait until the repair has brought service back.
-            let mut statuses = replaced.iter().filter_map(|id| step.draft.statuses.get_row(id));
+            let mut statuses = replaced.iter().filter_map(|id| step.deployment.statuses.get_row(id));
             if change.kind == ChangeKind::Restoration && statuses.any(|status| status.is_pending())
                 || is_optional(&change) && replaced.iter().any(|id| is_resuming(step, verdicts, id))
                 || only_ends_streams(step, verdicts, &replaced, &change.added)
@@ -416,35 +414,38 @@ impl Planning {
             } else if let Some(text) = nodes.iter().find_map(|node| describe_backoff(step, health, node)) {
                 problem = text;
             } else if needs_hops(&change) && !may_skip_hops
-                || nodes.iter().any(|node| self.paths.is_suspect(step.now, health, *node))
+                || nodes.iter().any(|node| paths.is_suspect(step.now, health, *node))
             {
                 self.hops.queue.extend(change.unmeasured_hops);
             } else if is_settled || !is_optional(&change) {
                 replacements.extend(split_change(replaced, change));
             }
         }
-        step.draft.update_summary(|summary| {
+        let exclusion = health.list_exclusions(step).pop_first().filter(|_| !step.deployment.is_default());
+        step.deployment.update_summary(|summary| {
             (summary.problem, summary.shortfall_bytes) = (problem, shortfall_bytes);
+            summary.exclusion = exclusion;
             summary.awaited_nodes = awaited_nodes.into_iter().copied().collect();
         });
         // The next decision repeats what has to wait for a candidate.
         replacements.retain(|replacement| {
             let is_independent = preconditions.is_independent(&replacement.replaced);
             self.candidates.iter().all(|other| {
-                is_independent && other.is_independent && !other.overlaps_replacement(&step.draft, replacement)
+                is_independent && other.is_independent && !other.overlaps_replacement(&step.deployment, replacement)
             })
         });
         if !replacements.is_empty() && !conflicting_chains.is_empty() {
             // The next decision proposes the repair again, and a later one the aborted change.
             for id in conflicting_chains {
                 tracing::info!("aborting the chain {id}: a broken chain is repaired first");
-                remove_pending_chain(&mut step.draft, id, &[]);
+                remove_pending_chain(&mut step.deployment, id, &[]);
             }
             self.candidates.clear();
         } else if !replacements.is_empty() {
             self.candidate_count += 1;
-            let id = self.term << 32 | self.candidate_count;
-            jobs.push(self.build_job(step, health, Task::Standbys(id, workload.clone(), replacements.clone())));
+            let hash = ContentHash::hash_value(&(step.draft.version, step.deployment.id, self.candidate_count));
+            let id = u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]));
+            jobs.push(self.build_job(step, health, paths, Task::Standbys(id, workload.clone(), replacements.clone())));
             self.candidates.push(Candidate::new(step, id, workload, preconditions, replacements));
         }
     }
@@ -469,21 +470,17 @@ impl Planning {
         (change, replaced): (&Change, &[ChainId]),
         reserve_chains: &[Chain],
     ) -> Duration {
-        let (state, &Change { transfer_seconds, reload_seconds, .. }) = (&step.draft, change);
+        let (state, &Change { transfer_seconds, reload_seconds, .. }) = (&step.deployment, change);
         let old_slot_count: u32 =
             replaced.iter().filter_map(|id| state.chains.get_row(id)).map(|chain| chain.slot_count).sum();
-        let loses_slots = change.added.iter().map(|layout| layout.slot_count).sum::<u32>() < old_slot_count;
+        let loses_slots = change.count_added_slots() < old_slot_count;
         let listed =
             Vec::from_iter(change.added.iter().filter_map(|layout| find_reserve_chain(reserve_chains, layout)));
-        let drain_epoch = self.inputs.preconditions.faulty_drains.values().max();
-        if listed.iter().any(|chain| Some(&chain.epoch) <= drain_epoch) {
-            return Duration::ZERO;
-        }
         let cold_timer =
             if change.transfer_bytes > 0 || loses_slots { Timer::ColdGrace } else { Timer::ColdTakeoverGrace };
         let compute_chain_grace = |id: &ChainId| {
             let verdict = verdicts.get_verdict(id).filter(|verdict| verdict.refusals.is_empty())?;
-            let (chain, status) = state.chains.get_row(id).zip(state.statuses.get_row(id))?;
+            let (chain, status) = state.find_chain(id)?;
             let takes_streams =
                 |other: &&Chain| Some(other.epoch) <= verdict.stream_epoch && other.can_exchange_streams(chain);
             let ends_streams = !listed.iter().any(takes_streams) && ends_streams(state, *id, verdict, replaced);
@@ -499,7 +496,7 @@ impl Planning {
 
 /// Whether streams wait for the chain `id` to load, or for their router to reach it, so that replacing it would end them.
 fn is_resuming(step: &Step, verdicts: &Verdicts, id: &ChainId) -> bool {
-    verdicts.get_verdict(id).zip(step.draft.statuses.get_row(id)).is_some_and(|(verdict, status)| {
+    verdicts.get_verdict(id).zip(step.deployment.statuses.get_row(id)).is_some_and(|(verdict, status)| {
         // At first a returned stage reports no shards.
         let may_reload =
             |start_ms| verdict.observation.is_fetched() || step.get_age(start_ms) < Timer::MaxGrace.get_duration();
@@ -511,7 +508,7 @@ fn is_resuming(step: &Step, verdicts: &Verdicts, id: &ChainId) -> bool {
         };
         let is_reloading = status.outage_start_ms.is_some_and(may_reload)
             && (verdict.observation.is_fetched()
-                || !step.draft.chains.get_row(id).is_some_and(|chain| has_lost_source(chain)));
+                || !step.deployment.chains.get_row(id).is_some_and(|chain| has_lost_source(chain)));
         // The verdict precedes a handover of this step.
         let has_streams = verdict.stream_epoch.is_some() || status.find_waiting_epoch().is_some();
         !verdict.is_faulty()
@@ -526,15 +523,16 @@ fn only_ends_streams(step: &Step, verdicts: &Verdicts, replaced: &[ChainId], add
         !verdict.failed_hops.is_empty() && verdict.refusals.is_empty() && verdict.stream_epoch.is_some()
     };
     verdicts.get_verdict(id).is_some_and(is_reconnecting)
-        && step.draft.statuses.get_row(id).is_some_and(|status| !status.is_pending())
-        && step.draft.chains.get_row(id).is_some_and(|chain| {
-            ChainLayout::from(&**chain) == *layout
-                && step.draft.get_requested_workload().is_some_and(|workload| is_chain_for(chain, workload))
-        })
+        && step.deployment.has_status(id, |status| !status.is_pending())
+        && step
+            .deployment
+            .chains
+            .get_row(id)
+            .is_some_and(|chain| ChainLayout::from(&**chain) == *layout && step.deployment.is_requested(chain))
 }
 
 fn describe_backoff(step: &Step, health: &Health, node: &NodeId) -> Option<String> {
-    let (backoff, name) = (health.find_backoff(step.now, node)?, step.draft.get_node_name(node));
+    let (backoff, name) = (health.find_backoff(step, node)?, step.draft.get_node_name(node));
     Some(format!(
         "{} plans in a row failed on {name}, so the next one waits {} s: {}",
         backoff.failure_count,

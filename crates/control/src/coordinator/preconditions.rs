@@ -1,14 +1,9 @@
 //! The facts on which a decision rests. A change is discarded if they no longer hold by the time it would commit.
 
-use super::{
-    Step,
-    succession::{abort_planned_changes, list_target_chains},
-    transition::ends_streams,
-    verdict::Verdicts,
-};
-use crate::state::State;
+use super::{Step, succession::abort_planned_changes, verdict::Verdicts};
+use crate::deployment::Placement;
 use layerpool_planner::{ChainLayout, Workload};
-use layerpool_types::{ChainId, ChainPhase, NodeId};
+use layerpool_types::{ChainId, NodeId};
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
@@ -24,8 +19,6 @@ pub(super) struct Preconditions {
     pub slot_count: u32,
     /// `chains` without planned changes. It is empty unless one of those chains needs a repair or is one.
     pub served_chains: BTreeMap<ChainId, ChainCondition>,
-    /// The draining chains whose streams need a standby, each with the oldest plan among those.
-    pub faulty_drains: BTreeMap<ChainId, u64>,
     /// See `Reclamations`.
     pub reserved_bytes: BTreeMap<NodeId, u64>,
     pub full_nodes: BTreeSet<NodeId>,
@@ -40,8 +33,7 @@ pub(super) struct ChainCondition {
 
 impl Preconditions {
     pub fn from_verdicts(step: &Step, verdicts: &Verdicts) -> Self {
-        let has_freed_memory =
-            |node| step.members.get(node).is_some_and(|member| member.facts.availability.has_freed_memory());
+        let has_freed_memory = |node| step.find_facts(node).is_some_and(|facts| facts.availability.has_freed_memory());
         let get_condition = |id: &ChainId| match verdicts.get_verdict(id).filter(|verdict| verdict.is_faulty()) {
             None => ChainCondition::default(),
             Some(verdict) => {
@@ -52,41 +44,43 @@ impl Preconditions {
                 ChainCondition { is_faulty: true, stream_epoch: verdict.stream_epoch.filter(|_| is_down) }
             }
         };
-        let list_conditions = |state| list_target_chains(state).map(|(id, _, _)| (id, get_condition(&id))).collect();
-        let (served_state, _) = abort_planned_changes(&step.draft);
-        let has_outage = list_target_chains(&served_state)
+        let list_conditions =
+            |placement: &Placement| placement.list_target_chains().map(|(id, _, _)| (id, get_condition(&id))).collect();
+        let (served_placement, _) = abort_planned_changes(&step.deployment);
+        let has_outage = served_placement
+            .list_target_chains()
             .any(|(id, _, status)| status.is_pending() || status.is_broken() && get_condition(&id).is_faulty);
-        let drains = step.draft.statuses.iter_rows().filter(|(_, status)| status.get_phase() == ChainPhase::Draining);
-        let faulty_drains = drains.filter_map(|(id, _)| {
-            let epoch = get_condition(&id).stream_epoch?;
-            ends_streams(&step.draft, id, verdicts.get_verdict(&id)?, &[]).then_some((id, epoch))
-        });
         Self {
-            faulty_drains: faulty_drains.collect(),
             reserved_bytes: verdicts.reclamations.reserved_bytes.clone(),
             full_nodes: verdicts.reclamations.full_nodes.clone(),
-            workloads: step.draft.iter_current_workloads().cloned().collect(),
-            chains: list_conditions(&step.draft),
-            slot_count: list_target_chains(&step.draft).map(|(_, chain, _)| chain.slot_count).sum(),
-            served_chains: if has_outage { list_conditions(&served_state) } else { BTreeMap::new() },
+            workloads: step.deployment.iter_workloads().cloned().collect(),
+            chains: list_conditions(&step.deployment),
+            slot_count: step.deployment.list_target_chains().map(|(_, chain, _)| chain.slot_count).sum(),
+            served_chains: if has_outage { list_conditions(&served_placement) } else { BTreeMap::new() },
         }
     }
 
-    /// Whether a change that was decided under `self` may commit in `state`, whose preconditions are `current`.
+    /// Whether a change that was decided under `self` may commit in `placement`, whose preconditions are `current`.
     /// An independent one only needs its own chain to be as it was, its nodes to be free, and any slots that it adds
     /// to be still missing.
-    pub fn allows_change(&self, current: &Self, state: &State, replaced: &[ChainId], added: &[ChainLayout]) -> bool {
+    pub fn allows_change(
+        &self,
+        current: &Self,
+        placement: &Placement,
+        replaced: &[ChainId],
+        added: &[ChainLayout],
+    ) -> bool {
         let has_free_nodes = || {
             let nodes =
                 BTreeSet::<NodeId>::from_iter(added.iter().flat_map(|layout| &layout.stages).map(|stage| stage.node));
-            let others = list_target_chains(state).filter(|(id, _, _)| !replaced.contains(id));
+            let others = placement.list_target_chains().filter(|(id, _, _)| !replaced.contains(id));
             others.flat_map(|(_, chain, _)| &chain.stages).all(|stage| !nodes.contains(&stage.node))
         };
         self == current
             || self.is_independent(replaced)
                 && self.workloads == current.workloads
                 && replaced.iter().all(|id| self.chains.get(id) == current.chains.get(id))
-                && (current.slot_count <= self.slot_count || !adds_slots(state, replaced, added))
+                && (current.slot_count <= self.slot_count || !adds_slots(placement, replaced, added))
                 && has_free_nodes()
     }
 
@@ -96,7 +90,8 @@ impl Preconditions {
     }
 }
 
-pub(super) fn adds_slots(state: &State, replaced: &[ChainId], added: &[ChainLayout]) -> bool {
-    let old_count: u32 = replaced.iter().filter_map(|id| state.chains.get_row(id)).map(|chain| chain.slot_count).sum();
+pub(super) fn adds_slots(placement: &Placement, replaced: &[ChainId], added: &[ChainLayout]) -> bool {
+    let old_count: u32 =
+        replaced.iter().filter_map(|id| placement.chains.get_row(id)).map(|chain| chain.slot_count).sum();
     added.iter().map(|layout| layout.slot_count).sum::<u32>() > old_count
 }

@@ -94,7 +94,7 @@ impl Slowdowns {
 fn list_percentages(step: &Step, verdicts: &Verdicts) -> BTreeMap<NodeId, Option<u16>> {
     let mut percentages = BTreeMap::<NodeId, Option<u16>>::new();
     let statuses =
-        step.draft.statuses.iter_rows().filter(|(_, status)| !status.is_pending() || status.is_pending_repair());
+        step.deployment.statuses.iter_rows().filter(|(_, status)| !status.is_pending() || status.is_pending_repair());
     for observation in statuses.filter_map(|(id, _)| Some(&verdicts.get_verdict(&id)?.observation)) {
         for node in &observation.nodes {
             let percent = percentages.entry(*node).or_default();

@@ -69,8 +69,6 @@ define_timers! {
     /// The same for a node whose last plan stalled, when a later one stalls elsewhere. It is shorter, so that without
     /// other nodes they take turns.
     EarlierStallExclusion = 15_000,
-    /// Cluster clock. The same for one added model, whose failure excludes the node for no other model.
-    AddedModelExclusion = 60_000,
     /// The delay of a plan that names a node on which the last two have failed.
     MinBackoff = 1_000,
     /// Further failures double that delay up to this.
@@ -130,7 +128,7 @@ define_timers! {
     // Drains.
     /// A superseded chain with streams keeps its place for this long after a fault, so that a standby can be planned.
     StandbyDecisionTimeout = 2_000,
-    /// The same for a superseded or draining chain whose streams' plan lists a standby without its refusing nodes.
+    /// It keeps its place for this long if a node has refused it. A draining standby awaits the commit of a repair as long.
     StandbyCommitTimeout = 10_000,
     /// The standby of a replaced model waits this long for a plan that frees its memory.
     ReclamationTimeout = 20_000,
@@ -189,7 +187,7 @@ define_timers! {
     VoterRepairDelay = 500,
     /// The same for one that replaces a working voter.
     VoterUpgradeDelay = 5_000,
-    /// The same for one with fewer voters.
+    /// The same for one with fewer voters, unless it survives more losses.
     VoterShrinkDelay = 30_000,
 }
 

@@ -1,30 +1,19 @@
-//! Moves the chains in service through their `ChainState`s.
+//! Moves the chains in service through their `ChainState`s, of which ARCHITECTURE.md has a diagram.
 //!
-//! | From | To | When |
-//! | --- | --- | --- |
-//! | `Pending` | `Active` | It has linked |
-//! | `Active`, `Outgoing` | `Replaced` | It is broken, and a plan replaces it (`succession.rs`) |
-//! | `Replaced` | `Active` | It has linked again |
-//! | `Active` | `Outgoing` | Its successor needs its memory, and can continue only the streams of newer plans |
-//! | `Active`, `Outgoing` | `Draining` | Its successors serve, or need its memory and can continue no stream |
-//! | `Draining` | `Outgoing` | Its streams keep new requests waiting |
-//! | `Draining` | `Active` | No pending chain is ready for its memory, one waits for an added model, or its streams need a standby first |
-//! | A standby | `Draining` | The streams of a draining chain need it (`drain_takeover.rs`) |
-//! | Any | Removed | It is aborted or drained, or its streams move or have failed |
+//! `reconcile_chain` decides without changing anything, and `apply_transition` carries out its result.
 
 use super::{
     Step,
-    drain_takeover::is_overdue,
     grace::{RepairCost, compute_remaining_grace},
-    succession::{hand_over_chain, list_overlapping_chains, list_target_chains, remove_pending_chain, supersede_chain},
+    standby::is_overdue,
+    succession::{hand_over_chain, list_overlapping_chains, remove_pending_chain, supersede_chain},
     timer::Timer,
     verdict::{Verdict, Verdicts},
 };
 use crate::{
-    ListingView, SlowdownState,
+    SlowdownState,
     chain_status::{ChainState, ChainStatus},
-    state::State,
-    view::is_chain_for,
+    deployment::Placement,
 };
 use layerpool_planner::PlacementError;
 use layerpool_types::{Chain, ChainId, ChainPhase, NodeId, StreamSummary};
@@ -33,152 +22,187 @@ use std::{
     sync::Arc,
 };
 
-/// A chain with its status at the start of one pass.
+#[derive(Debug)]
+enum Transition {
+    Activate,
+    Abort(&'static str),
+    /// New requests belong to this plan, which lists a pending successor with another context.
+    ActivatePlan(u64),
+    /// With a continuation, new requests belong to a plan that lists it, so they do not prolong the change.
+    MakeOutgoing {
+        continuation: Option<ChainId>,
+    },
+    Drain {
+        is_final: bool,
+    },
+    Reactivate,
+    /// The chain's streams wait for these pending chains.
+    Remove {
+        successors: Vec<ChainId>,
+    },
+}
+
+/// A chain with everything that its next transition depends on.
 struct Subject<'a> {
     id: ChainId,
-    chain: Arc<Chain>,
-    status: Arc<ChainStatus>,
+    chain: &'a Arc<Chain>,
+    status: &'a ChainStatus,
     verdict: &'a Verdict,
-}
-
-impl Subject<'_> {
-    /// The streams of a linked chain, whose first stage has them all.
-    fn find_streams(&self) -> Option<StreamSummary> {
-        self.verdict.observation.streams.filter(|_| self.verdict.observation.is_linked)
-    }
-
-    fn awaits_any_node(&self, nodes: &BTreeSet<NodeId>) -> bool {
-        self.chain
-            .stages
-            .iter()
-            .any(|stage| nodes.contains(&stage.node) && !self.verdict.observation.is_loaded(&stage.node))
-    }
-
-    fn holds_any_node(&self, nodes: &BTreeSet<NodeId>) -> bool {
-        self.chain.stages.iter().any(|stage| nodes.contains(&stage.node))
-    }
-}
-
-fn list_subjects<'a>(
-    state: &State,
+    step: &'a Step<'a>,
     verdicts: &'a Verdicts,
-    is_included: impl Fn(&ChainStatus) -> bool,
-) -> Vec<Subject<'a>> {
-    let chains = state.list_chains().filter(|(_, _, status)| is_included(status));
-    let subjects = chains.filter_map(|(id, chain, status)| {
-        Some(Subject { id, chain: chain.clone(), status: status.clone(), verdict: verdicts.get_verdict(&id)? })
-    });
-    subjects.collect()
 }
 
-/// On `blocked_nodes`, the chain of an added model still finishes its requests.
-pub(super) fn advance_chains(
-    step: &mut Step,
-    verdicts: &Verdicts,
-    blocked_nodes: &BTreeSet<NodeId>,
-    raises_stream_epochs: bool,
-) {
-    let recovered_ids = record_outages(step, verdicts);
-    record_stream_epochs(&mut step.draft, verdicts, raises_stream_epochs);
-    for subject in list_subjects(&step.draft, verdicts, ChainStatus::is_pending) {
-        advance_pending_chain(&mut step.draft, &subject, &recovered_ids);
-    }
-    update_served_workload(step, verdicts);
-    let waiting_nodes = list_waiting_nodes(&step.draft, verdicts, blocked_nodes);
-    for subject in list_subjects(&step.draft, verdicts, |status| !status.is_target()) {
-        let is_memory_needed = subject.holds_any_node(&waiting_nodes);
-        match subject.status.state {
-            ChainState::Draining { start_ms, is_final } => {
-                advance_drain(step, verdicts, &subject, (start_ms, is_final), is_memory_needed, blocked_nodes);
-            }
-            _ => advance_superseded_chain(step, verdicts, &subject, is_memory_needed),
+/// Records each chain's outage and oldest stream. Returns the replaced chains that have linked again.
+pub(super) fn record_observations(step: &mut Step, verdicts: &Verdicts, raises_stream_epochs: bool) -> Vec<ChainId> {
+    // The epochs are rounded down to a plan that has listed standbys for the chain, so that few streams cause a commit.
+    let mut min_epochs = BTreeMap::new();
+    for ((id, epoch), _) in step.deployment.listings.iter_rows() {
+        if let Some(streams) = verdicts.get_verdict(&id).and_then(|verdict| verdict.observation.streams) {
+            let min_epoch = min_epochs.entry(id).or_insert(id.epoch);
+            *min_epoch = if epoch <= streams.oldest_epoch { epoch } else { *min_epoch };
         }
     }
-    update_served_workload(step, verdicts);
-}
-
-/// Returns the replaced chains that have linked again.
-fn record_outages(step: &mut Step, verdicts: &Verdicts) -> Vec<ChainId> {
     let mut recovered_ids = Vec::new();
-    for Subject { id, verdict, .. } in list_subjects(&step.draft, verdicts, |status| !status.is_pending()) {
-        step.draft.statuses.update_row(id, |status| {
-            verdict.record_outage(&mut status.outage_start_ms, step.clock_ms);
-            if verdict.observation.is_linked && status.state == ChainState::Replaced {
+    for (id, Verdict { observation, .. }) in verdicts.iter_verdicts().filter(|(_, verdict)| !verdict.is_pending()) {
+        step.deployment.statuses.update_row(id, |status| {
+            if observation.is_interrupted {
+                status.outage_start_ms.get_or_insert(step.clock_ms);
+            } else if observation.is_linked {
+                status.outage_start_ms = None;
+            }
+            if observation.is_linked && status.state == ChainState::Replaced {
                 status.state = ChainState::Active;
                 recovered_ids.push(id);
             }
+            let min_epoch =
+                min_epochs.get(&id).filter(|epoch| raises_stream_epochs || **epoch < status.min_stream_epoch);
+            status.min_stream_epoch = *min_epoch.unwrap_or(&status.min_stream_epoch);
         });
     }
     recovered_ids
 }
 
-/// Rounds down to a plan that has listed standbys for the chain, so that few streams cause a commit.
-fn record_stream_epochs(state: &mut State, verdicts: &Verdicts, may_raise: bool) {
-    let mut epochs = BTreeMap::new();
-    for ((id, epoch), _) in state.listings.iter_rows() {
-        if let Some(streams) = verdicts.get_verdict(&id).and_then(|verdict| verdict.observation.streams) {
-            let min_epoch = epochs.entry(id).or_insert(id.epoch);
-            *min_epoch = if epoch <= streams.oldest_epoch { epoch } else { *min_epoch };
+/// Pending chains go first, since their activation retires others.
+pub(super) fn reconcile_chains(step: &mut Step, verdicts: &Verdicts, recovered_ids: &[ChainId]) {
+    let run_pass = |step: &mut Step, is_included: fn(&ChainStatus) -> bool| {
+        let waiting_nodes = list_waiting_nodes(step, verdicts);
+        for (id, _) in step.deployment.statuses.clone().iter_rows().filter(|(_, status)| is_included(status)) {
+            let subject = Subject::new(step, verdicts, id);
+            if let Some(transition) = subject.and_then(|subject| subject.reconcile_chain(&waiting_nodes, recovered_ids))
+            {
+                apply_transition(step, verdicts, id, transition);
+            }
         }
+        update_served_workload(step)
+    };
+    run_pass(step, ChainStatus::is_pending);
+    if run_pass(step, |status| !status.is_pending()) {
+        run_pass(step, |status| status.get_phase() == ChainPhase::Active);
     }
-    for (id, epoch) in epochs {
-        let is_outdated = |committed: u64| epoch < committed || may_raise && epoch > committed;
-        if state
-            .statuses
-            .get_row(&id)
-            .is_some_and(|status| !status.is_pending() && is_outdated(status.min_stream_epoch))
-        {
-            state.statuses.update_row(id, |status| status.min_stream_epoch = epoch);
+}
+
+fn apply_transition(step: &mut Step, verdicts: &Verdicts, id: ChainId, transition: Transition) {
+    let deployment = &mut step.deployment;
+    let ChainStatus { state, epoch, .. } = **deployment.statuses.get_row(&id).expect("the chain is in service");
+    let set_state = |placement: &mut Placement, state| placement.statuses.update_row(id, |status| status.state = state);
+    let is_draining = matches!(state, ChainState::Draining { .. });
+    let needs_pending = matches!(transition, Transition::Activate | Transition::Abort(_));
+    assert_eq!(
+        matches!(state, ChainState::Pending { .. }),
+        needs_pending,
+        "{transition:?} of {id} in the state {state:?}"
+    );
+    if is_draining && matches!(transition, Transition::Reactivate | Transition::MakeOutgoing { .. }) {
+        tracing::info!("a draining chain of plan {epoch} takes requests again, since its successor cannot load yet");
+        let pending_ids = Vec::from_iter(iter_pending_chains(deployment, verdicts).map(|(id, _)| id));
+        set_state(deployment, ChainState::Active);
+        supersede_chain(deployment, id, &pending_ids);
+    }
+    match transition {
+        Transition::Activate => {
+            set_state(deployment, ChainState::Active);
+            activate_plan(deployment, epoch);
+        }
+        Transition::Abort(reason) => {
+            tracing::info!("aborting a chain of plan {epoch}: {reason}");
+            remove_pending_chain(deployment, id, &[]);
+        }
+        Transition::ActivatePlan(epoch) => activate_plan(deployment, epoch),
+        Transition::MakeOutgoing { continuation } => {
+            let is_reactivated = is_draining || state == ChainState::Outgoing { is_reactivated: true };
+            set_state(deployment, ChainState::Outgoing { is_reactivated });
+            activate_plan(deployment, continuation.map_or(0, |id| id.epoch));
+        }
+        Transition::Drain { is_final } => {
+            assert!(!is_draining, "a second drain of {id} would reset its deadline");
+            let state = ChainState::Draining { start_ms: step.clock_ms, is_final };
+            deployment.statuses.update_row(id, |status| (status.state, status.successors) = (state, Vec::new()));
+        }
+        Transition::Reactivate => assert!(is_draining, "the chain {id} is reactivated in the state {state:?}"),
+        Transition::Remove { successors } => {
+            hand_over_chain(
+                deployment,
+                id,
+                verdicts.get_verdict(&id).and_then(|verdict| verdict.stream_epoch),
+                &successors,
+            );
         }
     }
 }
 
-fn advance_pending_chain(state: &mut State, subject: &Subject, recovered_ids: &[ChainId]) {
-    let observation = &subject.verdict.observation;
-    if let Some(reason) = find_abort_reason(state, subject, recovered_ids) {
-        tracing::info!("aborting a chain of plan {}: {reason}", subject.status.epoch);
-        remove_pending_chain(state, subject.id, &[]);
-    } else if observation.is_linked && observation.is_fetched() {
-        state.statuses.update_row(subject.id, |status| status.state = ChainState::Active);
-        activate_plan(state, subject.status.epoch);
-    }
-}
-
-fn activate_plan(state: &mut State, epoch: u64) {
-    if epoch > state.header.active_epoch {
+fn activate_plan(placement: &mut Placement, epoch: u64) {
+    if epoch > placement.get_summary().active_epoch {
         tracing::info!("activating plan {epoch}");
-        state.header.active_epoch = epoch;
+        placement.update_summary(|summary| summary.active_epoch = epoch);
     }
 }
 
-fn find_abort_reason(state: &State, subject: &Subject, recovered_ids: &[ChainId]) -> Option<&'static str> {
-    let predecessors =
-        Vec::from_iter(state.statuses.iter_rows().filter(|(_, status)| status.successors.contains(&subject.id)));
-    let stream_epoch = subject.status.find_waiting_epoch();
-    if !state.iter_current_workloads().any(|workload| is_chain_for(&subject.chain, workload)) {
-        Some("the model changed")
-    } else if !predecessors.iter().any(|(id, _)| stream_epoch.is_none_or(|epoch| id.is_listed_by(epoch))) {
-        // With nothing to fall back to, for its streams too, a faulty pending chain stays as the base of its own repair.
-        None
-    } else if subject.verdict.is_faulty() {
-        Some("a node refused, stalled or failed")
-    } else {
-        let has_same_plan =
-            |id: &ChainId| state.statuses.get_row(id).is_some_and(|other| other.epoch == subject.status.epoch);
-        let can_stay = |status: &ChainStatus| status.is_serving() && status.successors.iter().all(has_same_plan);
-        let has_recovered = subject.status.is_pending_repair()
-            && predecessors.iter().any(|(id, _)| recovered_ids.contains(id))
-            && predecessors.iter().all(|(_, status)| can_stay(status));
-        (has_recovered && !subject.verdict.observation.is_linked).then_some("the broken chain recovered")
+/// Requests are tokenized for one workload, so the first active chain of the requested one makes it the served one. So does
+/// a pending chain of another context once streams wait for it, since a withdrawal of the change would end those. Returns
+/// whether the served workload has changed.
+fn update_served_workload(step: &mut Step) -> bool {
+    let deployment = &step.deployment;
+    let is_serving = deployment.list_chains().any(|(_, chain, status)| {
+        let has_other_context = || {
+            deployment.served.as_ref().is_some_and(|served| served.model == chain.model) && !deployment.is_served(chain)
+        };
+        deployment.is_requested(chain)
+            && (status.get_phase() == ChainPhase::Active
+                || status.find_waiting_epoch().is_some() && has_other_context())
+    });
+    if !is_serving || !deployment.is_default() {
+        return false;
     }
+    step.draft.serve_requested_selection();
+    std::mem::replace(&mut step.deployment.served, step.deployment.requested.clone()) != step.deployment.served
+}
+
+/// Omits the chains that the current step has added.
+fn iter_pending_chains<'a>(
+    placement: &'a Placement,
+    verdicts: &'a Verdicts,
+) -> impl Iterator<Item = (ChainId, &'a Verdict)> {
+    verdicts.iter_verdicts().filter(|(id, _)| placement.has_status(id, ChainStatus::is_pending))
+}
+
+/// The nodes on which a pending chain needs nothing more than the memory of an older chain of its deployment.
+fn list_waiting_nodes(step: &Step, verdicts: &Verdicts) -> BTreeSet<NodeId> {
+    let pending = iter_pending_chains(&step.deployment, verdicts).map(|(_, verdict)| &verdict.observation);
+    pending
+        .filter(|observation| {
+            observation.is_fetched() && !step.iter_blocked_nodes().any(|node| observation.is_waiting(node))
+        })
+        .flat_map(|observation| observation.nodes.iter().filter(|node| observation.is_waiting(node)))
+        .copied()
+        .collect()
 }
 
 /// A pending chain is blocked while it is fetching and a shard has no source, or it is faulty and the planner's `error`
 /// prevents its repair.
-pub(super) fn mark_blocked_chains(state: &mut State, verdicts: &Verdicts, error: Option<&PlacementError>) {
+pub(super) fn mark_blocked_chains(placement: &mut Placement, verdicts: &Verdicts, error: Option<&PlacementError>) {
     let lacks_source = matches!(error, Some(PlacementError::NoSource { .. }));
-    for Subject { id, verdict, .. } in list_subjects(state, verdicts, ChainStatus::is_pending) {
-        state.statuses.update_row(id, |status| {
+    for (id, verdict) in verdicts.iter_verdicts() {
+        placement.statuses.update_row(id, |status| {
             if let ChainState::Pending { is_blocked, .. } = &mut status.state {
                 *is_blocked =
                     lacks_source && !verdict.observation.is_fetched() || error.is_some() && verdict.is_faulty();
@@ -187,279 +211,233 @@ pub(super) fn mark_blocked_chains(state: &mut State, verdicts: &Verdicts, error:
     }
 }
 
-/// Requests are tokenized for one model, so the first active chain of a new one retires all chains of the old one.
-/// So does a pending chain of another context once streams wait for it, since a withdrawal of the change would end those.
-fn update_served_workload(step: &mut Step, verdicts: &Verdicts) {
-    let Some(requested) = step.draft.get_requested_workload().cloned() else { return };
-    let active = list_subjects(&step.draft, verdicts, |status| status.get_phase() == ChainPhase::Active);
-    let (current, outdated): (Vec<_>, Vec<_>) =
-        active.iter().partition(|subject| is_chain_for(&subject.chain, &requested));
-    let has_moved_streams = step.draft.list_chains().any(|(_, chain, status)| {
-        status.find_waiting_epoch().is_some()
-            && is_chain_for(chain, &requested)
-            && step
-                .draft
-                .get_served_workload()
-                .is_some_and(|served| served.model == chain.model && !is_chain_for(chain, served))
-    });
-    if !current.is_empty() || has_moved_streams {
-        step.draft.serve_requested_selection();
-        outdated.into_iter().for_each(|subject| retire_chain(step, subject, false));
-    }
-}
-
-/// The nodes on which a pending chain needs nothing more than an older chain's memory.
-fn list_waiting_nodes(state: &State, verdicts: &Verdicts, blocked_nodes: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-    let pending = list_subjects(state, verdicts, ChainStatus::is_pending).into_iter();
-    let fetched = pending.map(|subject| &subject.verdict.observation).filter(|observation| observation.is_fetched());
-    fetched
-        .filter(|observation| !blocked_nodes.iter().any(|node| observation.is_waiting(node)))
-        .flat_map(|observation| observation.nodes.iter().filter(|node| observation.is_waiting(node)))
-        .copied()
-        .collect()
-}
-
-/// A superseded chain serves until its successors have activated, or until they need nothing more than its memory.
-/// A broken one serves nobody, so it goes as soon as any chain needs nothing more than its memory.
-fn advance_superseded_chain(step: &mut Step, verdicts: &Verdicts, subject: &Subject, is_memory_needed: bool) {
-    let is_pending = |id: &&ChainId| step.draft.statuses.get_row(id).is_some_and(|status| status.is_pending());
-    let pending_ids = Vec::from_iter(subject.status.successors.iter().filter(is_pending));
-    let is_fetched = |id: &&ChainId| verdicts.get_verdict(id).is_some_and(|verdict| verdict.observation.is_fetched());
-    if pending_ids.is_empty() || is_memory_needed && subject.status.state == ChainState::Replaced {
-        return retire_chain(step, subject, false);
-    } else if !is_memory_needed || !subject.status.is_broken() && !pending_ids.iter().all(is_fetched) {
-        return;
-    }
-    if subject.status.state == (ChainState::Outgoing { is_reactivated: true }) {
-        activate_other_context(&mut step.draft, subject);
-    }
-    let (continuation, streams) = (find_continuation(&step.draft, subject), subject.find_streams());
-    if continuation.is_some_and(|id| can_move_streams(&step.draft, subject, id)) {
-        hand_over_chain(&mut step.draft, subject.id, subject.verdict.stream_epoch, continuation.as_slice());
-    } else if subject.status.is_broken() && subject.verdict.stream_epoch.is_some() {
-        // The planner first gets its chance to abort the change for a standby.
-        let has_no_standby =
-            subject.verdict.fault_time.is_none_or(|time| step.now >= time + Timer::StandbyDecisionTimeout);
-        if has_no_standby && has_lost_streams(step, verdicts, subject) {
-            hand_over_chain(&mut step.draft, subject.id, subject.verdict.stream_epoch, continuation.as_slice());
-        }
-    } else if !matches!(subject.status.state, ChainState::Outgoing { .. }) {
-        match continuation.filter(|_| streams.is_some_and(|streams| streams.has_streams)) {
-            Some(id) => make_outgoing(&mut step.draft, subject, Some(id)),
-            None => retire_chain(step, subject, false),
-        }
-    } else if continuation.is_some() {
-        // A fault or a later command may have given it another successor.
-        make_outgoing(&mut step.draft, subject, continuation);
-    } else if streams.is_some_and(|streams| !streams.has_early_stream) {
-        retire_chain(step, subject, subject.status.state == ChainState::Outgoing { is_reactivated: true });
-    }
-}
-
-/// Streams that are still open when a drain times out end with an error.
-fn advance_drain(
-    step: &mut Step,
-    verdicts: &Verdicts,
-    subject: &Subject,
-    (start_ms, is_final): (u64, bool),
-    is_memory_needed: bool,
-    blocked_nodes: &BTreeSet<NodeId>,
-) {
-    let drain_age = step.get_age(start_ms);
-    let has_lasted = |timer: Timer| drain_age >= timer.get_duration();
-    let has_serving_chain = step.draft.statuses.iter_rows().any(|(_, status)| status.is_serving());
-    let awaits_memory = verdicts.reclamations.waiting_chain_ids.contains(&subject.id)
-        && !(is_memory_needed && step.draft.statuses.iter_rows().any(|(_, status)| status.is_pending_repair()));
-    let pending_continuation = find_continuation(&step.draft, subject);
-    let continuation = pending_continuation.filter(|_| is_memory_needed);
-    if has_drain_ended(step, subject.verdict, start_ms, is_memory_needed && !has_serving_chain)
-        || has_lost_streams(step, verdicts, subject) && !awaits_memory
-        || continuation
-            .or(find_urgent_successor(step, verdicts, subject))
-            .is_some_and(|id| can_move_streams(&step.draft, subject, id))
-    {
-        let successors = pending_continuation.as_slice();
-        return hand_over_chain(&mut step.draft, subject.id, subject.verdict.stream_epoch, successors);
-    } else if !can_reactivate(&step.draft, subject) {
-        return;
-    }
-    let pending = list_subjects(&step.draft, verdicts, ChainStatus::is_pending);
-    if !subject.verdict.observation.is_linked {
-        // As an active chain, it gets its standby before the planned change continues.
-        if subject.verdict.is_faulty() && has_standby(&step.draft, subject) {
-            step.draft.statuses.update_row(subject.id, |status| {
-                (status.state, status.successors) =
-                    (ChainState::Active, pending.iter().map(|other| other.id).collect());
-            });
-        }
-        return;
-    }
-    let blocks_requests = subject.find_streams().is_some_and(|streams| match continuation {
-        Some(_) => streams.has_streams,
-        None => is_memory_needed && streams.has_early_stream && !is_final && has_lasted(Timer::ReactivationDelay),
-    });
-    let lacks_successor = has_lasted(Timer::FetchReactivationDelay)
-        && pending.iter().all(|other| step.now >= other.verdict.fetched_time + Timer::FetchReactivationDelay);
-    let awaits_added_model = !is_memory_needed && pending.iter().any(|other| other.awaits_any_node(blocked_nodes));
-    if blocks_requests || lacks_successor || awaits_added_model {
-        let epoch = subject.status.epoch;
-        tracing::info!("a draining chain of plan {epoch} takes requests again, since its successor cannot load yet");
-        step.draft.statuses.update_row(subject.id, |status| status.state = ChainState::Active);
-        supersede_chain(&mut step.draft, subject.id, &Vec::from_iter(pending.iter().map(|other| other.id)));
-    }
-    if blocks_requests {
-        make_outgoing(&mut step.draft, subject, continuation);
-    }
-}
-
-/// Whether a drain that began at `start_ms` has no request left, or has timed out. One that `is_blocking` keeps others waiting.
-pub(super) fn has_drain_ended(step: &Step, verdict: &Verdict, start_ms: u64, is_blocking: bool) -> bool {
-    let has_lasted = |timer: Timer| step.get_age(start_ms) >= timer.get_duration();
-    let is_overdue = match is_blocking {
-        true => has_lasted(Timer::BlockingDrainTimeout),
-        false => has_lasted(Timer::DrainTimeout) && verdict.stream_epoch.is_none(),
-    };
-    !verdict.observation.has_requests && !verdict.has_arrivals() || is_overdue
-}
-
-/// The oldest pending chain that needs nodes of `subject` and can continue streams of its model.
-fn find_continuation(state: &State, subject: &Subject) -> Option<ChainId> {
-    let chains = state.list_chains();
-    let pending =
-        chains.filter(|(id, _, status)| status.is_pending() && state.find_move_epoch(&subject.chain, id).is_some());
-    list_overlapping_chains(state, &subject.chain, &Vec::from_iter(pending.map(|(id, _, _)| id))).first().copied()
-}
-
-/// Lets the new requests of a reactivated chain belong to the plan of its successor with another context, so that they
-/// can move there. A drain is tried first, because it leaves the change revocable until the new chain serves.
-fn activate_other_context(state: &mut State, subject: &Subject) {
-    let successors = state.list_chains().filter(|(id, chain, status)| {
-        subject.status.successors.contains(id)
-            && status.is_pending()
-            && chain.model == subject.chain.model
-            && !chain.can_exchange_streams(&subject.chain)
-    });
-    if let Some(epoch) = successors.map(|(_, _, status)| status.epoch).max() {
-        activate_plan(state, epoch);
-    }
-}
-
-/// The serving successor of a chain whose streams should not finish on it: it has a slow stage, or a standby needs its memory.
-/// Once an owner's wait is overdue, any serving chain of their plan counts.
-fn find_urgent_successor(step: &Step, verdicts: &Verdicts, subject: &Subject) -> Option<ChainId> {
-    let state = &step.draft;
-    if is_overdue(step, &subject.chain, &subject.status, subject.verdict) {
-        let serving = list_target_chains(state).filter(|(_, _, status)| status.is_serving());
-        return serving.map(|(id, ..)| id).find(|id| can_move_streams(state, subject, *id));
-    }
-    let has_slow_stage = state.summary.get_row(&())?.slowdowns.iter().any(|(node, slowdown)| {
-        slowdown.state == SlowdownState::Confirmed && subject.verdict.observation.nodes.contains(node)
-    });
-    if !has_slow_stage && !subject.holds_any_node(&verdicts.reclamations.full_nodes) {
-        return None;
-    }
-    let mut successors = list_target_chains(state).filter(|(_, _, status)| status.predecessor == Some(subject.id));
-    let successor =
-        successors.find(|(_, chain, status)| status.is_serving() && chain.can_exchange_streams(&subject.chain));
-    successor.map(|(id, _, _)| id)
-}
-
-/// Whether `continuation` is listed by the plan of every stream that `subject` has or may still admit.
-fn can_move_streams(state: &State, subject: &Subject, continuation: ChainId) -> bool {
-    let move_epoch = state.find_move_epoch(&subject.chain, &continuation);
-    subject.verdict.observation.streams.zip(move_epoch).is_some_and(|(streams, epoch)| streams.oldest_epoch >= epoch)
-}
-
-/// With a `continuation`, new requests belong to a plan that lists it, so they do not prolong the change.
-fn make_outgoing(state: &mut State, subject: &Subject, continuation: Option<ChainId>) {
-    let is_reactivated =
-        matches!(subject.status.state, ChainState::Draining { .. } | ChainState::Outgoing { is_reactivated: true });
-    state.statuses.update_row(subject.id, |status| status.state = ChainState::Outgoing { is_reactivated });
-    activate_plan(state, continuation.map_or(0, |id| id.epoch));
-}
-
-fn has_lost_streams(step: &Step, verdicts: &Verdicts, subject: &Subject) -> bool {
-    let Subject { id, status, verdict, .. } = subject;
-    // A paused or removed node gets no grace, during which the standby could be committed.
-    let awaits_standby = verdict.fault_time.is_some_and(|time| step.now < time + Timer::StandbyCommitTimeout)
-        && !verdict.refusals.is_empty()
-        && has_standby(&step.draft, subject)
-        && ends_streams(&step.draft, *id, verdict, &[]);
-    !awaits_standby
-        && is_outage_final(step, status, verdict, || {
-            // The chain may recover before another has fetched its shards.
-            let pending = list_subjects(&step.draft, verdicts, ChainStatus::is_pending).into_iter();
-            let fetching_ids =
-                Vec::from_iter(pending.filter(|other| !other.verdict.observation.is_fetched()).map(|other| other.id));
-            ends_streams(&step.draft, *id, verdict, &fetching_ids)
-        })
-}
-
-/// Whether an interrupted chain that gets no repair has no stream that could still complete on it.
-/// One that cannot start to reload, for lack of shards or memory, is awaited no longer than an absent stage.
-pub(super) fn is_outage_final(
-    step: &Step,
-    status: &ChainStatus,
-    verdict: &Verdict,
-    ends_streams: impl FnOnce() -> bool,
-) -> bool {
-    let observation = &verdict.observation;
-    let Some(start_ms) = status.outage_start_ms.filter(|_| observation.is_interrupted) else { return false };
-    if verdict.is_faulty() {
-        let cost = RepairCost { ends_streams: ends_streams(), ..RepairCost::default() };
-        return compute_remaining_grace(step, status, verdict, cost).is_zero();
-    }
-    let is_reloading = observation.is_fetched() && !observation.has_waiting_node();
-    !is_reloading && step.get_age(start_ms) >= Timer::MaxGrace.get_duration()
+/// Whether a chain of the current deployment serves, or drains and can take requests again.
+pub(super) fn can_serve_requests(step: &Step, verdicts: &Verdicts) -> bool {
+    step.deployment.has_any_status(ChainStatus::is_serving)
+        || verdicts
+            .iter_verdicts()
+            .filter_map(|(id, _)| Subject::new(step, verdicts, id))
+            .any(|each| each.can_reactivate())
 }
 
 /// Whether the chain `id` has a stream whose plan lists no other chain that serves or loads, apart from `excluded_ids`.
-pub(super) fn ends_streams(state: &State, id: ChainId, verdict: &Verdict, excluded_ids: &[ChainId]) -> bool {
-    let Some((chain, epoch)) = state.chains.get_row(&id).zip(verdict.stream_epoch) else { return false };
-    !list_target_chains(state).any(|(other_id, other, status)| {
+pub(super) fn ends_streams(placement: &Placement, id: ChainId, verdict: &Verdict, excluded_ids: &[ChainId]) -> bool {
+    let Some((chain, epoch)) = placement.chains.get_row(&id).zip(verdict.stream_epoch) else { return false };
+    !placement.list_target_chains().any(|(other_id, other, status)| {
         let is_other = other_id != id && !excluded_ids.contains(&other_id);
         is_other && other.epoch <= epoch && other.can_exchange_streams(chain) && !status.is_broken()
     })
 }
 
-/// Whether the plan of the streams of `subject` lists a standby, or a former chain, without its silent and refusing nodes.
-fn has_standby(state: &State, Subject { id, chain, verdict, .. }: &Subject) -> bool {
-    let is_lost = |node| verdict.observation.silent_nodes.contains(&node) || verdict.refusals.contains_key(&node);
-    let list_standbys = |listing: ListingView| match listing.chain_id == *id {
-        true => listing.list_standbys(),
-        false if listing.is_current() || !listing.chain.can_exchange_streams(chain) => Vec::new(),
-        false => Vec::from_iter(listing.list_chains().into_iter().filter(|other| !state.is_in_service(other))),
-    };
-    state.iter_open_listings().flat_map(list_standbys).any(|standby| {
-        Some(standby.epoch) <= verdict.stream_epoch && !standby.stages.iter().any(|stage| is_lost(stage.node))
-    })
-}
-
-/// Whether a draining chain can take requests again while its successor waits.
-pub(super) fn can_reactivate_any_chain(state: &State, verdicts: &Verdicts) -> bool {
-    let draining = list_subjects(state, verdicts, |status| status.get_phase() == ChainPhase::Draining);
-    draining.iter().any(|subject| subject.verdict.observation.is_linked && can_reactivate(state, subject))
-}
-
-/// Whether a draining chain has the served workload, no chain of the newest plan is active, and only pending chains
-/// share its nodes, or draining ones that run beside it.
-fn can_reactivate(state: &State, Subject { id, chain, verdict, .. }: &Subject) -> bool {
-    let runs_beside = |status: &ChainStatus| {
-        verdict.observation.is_linked && status.get_phase() == ChainPhase::Draining && status.outage_start_ms.is_none()
-    };
-    let others =
-        state.list_chains().filter(|(other, _, status)| other != id && !status.is_pending() && !runs_beside(status));
-    state.get_served_workload().is_some_and(|served| is_chain_for(chain, served))
-        && list_target_chains(state).all(|(_, _, status)| status.is_pending())
-        && list_overlapping_chains(state, chain, &Vec::from_iter(others.map(|(id, _, _)| id))).is_empty()
-}
-
-/// A broken chain drains only if it has streams that no repair has taken, so that they get the usual wait.
-fn retire_chain(step: &mut Step, Subject { id, status, verdict, .. }: &Subject, is_final: bool) {
-    if status.state == ChainState::Replaced || status.is_broken() && verdict.stream_epoch.is_none() {
-        return hand_over_chain(&mut step.draft, *id, verdict.stream_epoch, &status.successors);
+impl<'a> Subject<'a> {
+    fn new(step: &'a Step<'a>, verdicts: &'a Verdicts, id: ChainId) -> Option<Self> {
+        let (chain, status) = step.deployment.find_chain(&id)?;
+        Some(Self { id, chain, status, verdict: verdicts.get_verdict(&id)?, step, verdicts })
     }
-    step.draft.statuses.update_row(*id, |status| {
-        (status.state, status.successors) = (ChainState::Draining { start_ms: step.clock_ms, is_final }, Vec::new());
-    });
+
+    /// `waiting_nodes` is the result of `list_waiting_nodes`, and `recovered_ids` that of `record_observations`.
+    fn reconcile_chain(&self, waiting_nodes: &BTreeSet<NodeId>, recovered_ids: &[ChainId]) -> Option<Transition> {
+        let (observation, is_memory_needed) = (&self.verdict.observation, self.holds_any_node(waiting_nodes));
+        match self.status.state {
+            ChainState::Pending { .. } => (self.find_abort_reason(recovered_ids).map(Transition::Abort))
+                .or((observation.is_linked && observation.is_fetched()).then_some(Transition::Activate)),
+            ChainState::Draining { start_ms, is_final } => self.reconcile_drain(start_ms, is_final, is_memory_needed),
+            _ if self.verdict.preemption.is_some() || !self.step.deployment.is_served(self.chain) => {
+                Some(self.retire_chain(false))
+            }
+            _ if self.status.is_target() => None,
+            _ => self.reconcile_superseded_chain(is_memory_needed),
+        }
+    }
+
+    fn find_abort_reason(&self, recovered_ids: &[ChainId]) -> Option<&'static str> {
+        let (deployment, stream_epoch) = (&self.step.deployment, self.status.find_waiting_epoch());
+        let predecessors =
+            Vec::from_iter(deployment.statuses.iter_rows().filter(|(_, status)| status.successors.contains(&self.id)));
+        if !deployment.is_requested(self.chain) && !deployment.is_served(self.chain) {
+            Some("the model changed")
+        } else if self.verdict.preemption.is_some() {
+            Some("a model of higher priority needs its memory or disk space")
+        } else if !predecessors.iter().any(|(id, _)| stream_epoch.is_none_or(|epoch| id.is_listed_by(epoch))) {
+            // With nothing to fall back to, for its streams too, a faulty pending chain stays as the base of its own repair.
+            None
+        } else if self.verdict.is_faulty() {
+            Some("a node refused, stalled or failed")
+        } else {
+            let has_same_plan = |id: &ChainId| deployment.has_status(id, |other| other.epoch == self.status.epoch);
+            let has_recovered = self.status.is_pending_repair()
+                && predecessors.iter().any(|(id, _)| recovered_ids.contains(id))
+                && predecessors
+                    .iter()
+                    .all(|(_, status)| status.is_serving() && status.successors.iter().all(has_same_plan));
+            (has_recovered && !self.verdict.observation.is_linked).then_some("the broken chain recovered")
+        }
+    }
+
+    /// A superseded chain serves until its successors have activated, or until they need nothing more than its memory.
+    /// A broken one serves nobody, so it goes as soon as any chain needs nothing more than its memory.
+    fn reconcile_superseded_chain(&self, is_memory_needed: bool) -> Option<Transition> {
+        let (Self { status, verdict, step, .. }, deployment) = (self, &self.step.deployment);
+        let pending_ids =
+            Vec::from_iter(status.successors.iter().filter(|id| deployment.has_status(id, ChainStatus::is_pending)));
+        if pending_ids.is_empty() || is_memory_needed && status.state == ChainState::Replaced {
+            return Some(self.retire_chain(false));
+        } else if !is_memory_needed || !status.is_broken() && !pending_ids.iter().all(|id| self.verdicts.is_fetched(id))
+        {
+            return None;
+        }
+        // A drain is tried before the plan of another context, because it leaves the change revocable.
+        let is_reactivated = status.state == ChainState::Outgoing { is_reactivated: true };
+        let successors = pending_ids.iter().filter_map(|id| deployment.find_chain(id));
+        let other_contexts =
+            successors.filter(|(other, _)| other.model == self.chain.model && !other.can_exchange_streams(self.chain));
+        let other_epoch = other_contexts.map(|(_, other)| other.epoch).max().unwrap_or(0);
+        let (continuation, streams) = (self.find_continuation(), self.find_streams());
+        let removal = Transition::Remove { successors: Vec::from_iter(continuation) };
+        if is_reactivated && other_epoch > deployment.get_summary().active_epoch {
+            Some(Transition::ActivatePlan(other_epoch))
+        } else if continuation.is_some_and(|id| self.can_move_streams(id)) {
+            Some(removal)
+        } else if status.is_broken() && verdict.stream_epoch.is_some() {
+            // The planner first gets its chance to abort the change for a standby. A refusal gets no grace for that.
+            let timeout =
+                if verdict.refusals.is_empty() { Timer::StandbyDecisionTimeout } else { Timer::StandbyCommitTimeout };
+            (verdict.fault_time.is_none_or(|time| step.now >= time + timeout) && self.has_lost_streams())
+                .then_some(removal)
+        } else if matches!(status.state, ChainState::Outgoing { .. }) && continuation.is_none() {
+            streams.is_some_and(|streams| !streams.has_early_stream).then(|| self.retire_chain(is_reactivated))
+        } else if status.state != ChainState::Active
+            || continuation.is_some() && streams.is_some_and(|streams| streams.has_streams)
+        {
+            // A fault or a later command may have given an outgoing chain another successor.
+            Some(Transition::MakeOutgoing { continuation })
+        } else {
+            Some(self.retire_chain(false))
+        }
+    }
+
+    /// Streams that are still open when a drain times out end with an error.
+    fn reconcile_drain(&self, start_ms: u64, is_final: bool, is_memory_needed: bool) -> Option<Transition> {
+        let (Self { verdict, step, .. }, deployment) = (self, &self.step.deployment);
+        let has_lasted = |timer: Timer| step.get_age(start_ms) >= timer.get_duration();
+        let is_blocking =
+            is_memory_needed && !deployment.has_any_status(ChainStatus::is_serving) || verdict.preemption.is_some();
+        let has_timed_out = match is_blocking {
+            true => has_lasted(Timer::BlockingDrainTimeout),
+            false => has_lasted(Timer::DrainTimeout) && verdict.stream_epoch.is_none(),
+        };
+        let awaits_memory = self.verdicts.reclamations.waiting_chain_ids.contains(&self.id)
+            && !(is_memory_needed && deployment.has_any_status(ChainStatus::is_pending_repair));
+        let pending_continuation = self.find_continuation();
+        let continuation = pending_continuation.filter(|_| is_memory_needed);
+        if !verdict.observation.has_requests && !verdict.has_arrivals()
+            || has_timed_out
+            || self.has_lost_streams() && !awaits_memory
+            || continuation.or(self.find_urgent_successor()).is_some_and(|id| self.can_move_streams(id))
+        {
+            return Some(Transition::Remove { successors: Vec::from_iter(pending_continuation) });
+        } else if !self.can_reactivate() {
+            return None;
+        }
+        let blocks_requests = self.find_streams().is_some_and(|streams| match continuation {
+            Some(_) => streams.has_streams,
+            None => is_memory_needed && streams.has_early_stream && !is_final && has_lasted(Timer::ReactivationDelay),
+        });
+        let pending = Vec::from_iter(iter_pending_chains(deployment, self.verdicts).map(|(_, other)| other));
+        let lacks_successor = has_lasted(Timer::FetchReactivationDelay)
+            && pending.iter().all(|other| step.now >= other.fetched_time + Timer::FetchReactivationDelay);
+        let awaits_node =
+            |other: &&Verdict, node| other.observation.nodes.contains(node) && !other.observation.is_loaded(node);
+        let awaits_preemption = !is_memory_needed
+            && step.iter_blocked_nodes().any(|node| pending.iter().any(|other| awaits_node(other, node)));
+        match blocks_requests {
+            true => Some(Transition::MakeOutgoing { continuation }),
+            false => (lacks_successor || awaits_preemption).then_some(Transition::Reactivate),
+        }
+    }
+
+    /// A broken chain drains only if it has streams that no repair has taken, so that they get the usual wait.
+    fn retire_chain(&self, is_final: bool) -> Transition {
+        match self.status.state == ChainState::Replaced
+            || self.status.is_broken() && self.verdict.stream_epoch.is_none()
+        {
+            true => Transition::Remove { successors: self.status.successors.clone() },
+            false => Transition::Drain { is_final },
+        }
+    }
+
+    /// The streams of a linked chain, whose first stage has them all.
+    fn find_streams(&self) -> Option<StreamSummary> {
+        self.verdict.observation.streams.filter(|_| self.verdict.observation.is_linked)
+    }
+
+    fn holds_any_node(&self, nodes: &BTreeSet<NodeId>) -> bool {
+        self.chain.stages.iter().any(|stage| nodes.contains(&stage.node))
+    }
+
+    /// The oldest pending chain that needs nodes of this one and can continue streams of its model.
+    fn find_continuation(&self) -> Option<ChainId> {
+        let deployment = &self.step.deployment;
+        let chains = deployment.list_chains();
+        let pending = chains
+            .filter(|(id, _, status)| status.is_pending() && deployment.find_move_epoch(self.chain, id).is_some());
+        list_overlapping_chains(deployment, self.chain, &Vec::from_iter(pending.map(|(id, ..)| id))).first().copied()
+    }
+
+    /// The serving successor of a chain whose streams should not finish on it: it has a slow stage, or a standby needs its
+    /// memory. Once an owner's wait is overdue, any serving chain of their plan counts.
+    fn find_urgent_successor(&self) -> Option<ChainId> {
+        let mut serving = self.step.deployment.list_target_chains().filter(|(_, _, status)| status.is_serving());
+        if is_overdue(self.step, self.chain, self.status, self.verdict) {
+            return serving.map(|(id, ..)| id).find(|id| self.can_move_streams(*id));
+        }
+        let has_slow_stage = self.step.draft.summary.get_row(&())?.slowdowns.iter().any(|(node, slowdown)| {
+            slowdown.state == SlowdownState::Confirmed && self.verdict.observation.nodes.contains(node)
+        });
+        let successor = serving
+            .find(|(_, chain, status)| status.predecessor == Some(self.id) && chain.can_exchange_streams(self.chain));
+        successor
+            .map(|(id, ..)| id)
+            .filter(|_| has_slow_stage || self.holds_any_node(&self.verdicts.reclamations.full_nodes))
+    }
+
+    /// Whether `continuation` is listed by the plan of every stream that this chain has or may still admit.
+    fn can_move_streams(&self, continuation: ChainId) -> bool {
+        let move_epoch = self.step.deployment.find_move_epoch(self.chain, &continuation);
+        self.verdict.observation.streams.zip(move_epoch).is_some_and(|(streams, epoch)| streams.oldest_epoch >= epoch)
+    }
+
+    /// Whether the chain is interrupted, and has no stream that could still complete on it. One that cannot start to reload,
+    /// for lack of shards or memory, is awaited no longer than an absent stage.
+    fn has_lost_streams(&self) -> bool {
+        let (Self { status, verdict, step, .. }, observation) = (self, &self.verdict.observation);
+        let Some(start_ms) = status.outage_start_ms.filter(|_| observation.is_interrupted) else { return false };
+        if !verdict.is_faulty() {
+            let is_reloading = observation.is_fetched() && !observation.has_waiting_node();
+            return !is_reloading && step.get_age(start_ms) >= Timer::MaxGrace.get_duration();
+        }
+        // The chain may recover before another has fetched its shards.
+        let fetching =
+            step.deployment.list_chains().filter(|(id, _, other)| other.is_pending() && !self.verdicts.is_fetched(id));
+        let ends_streams =
+            ends_streams(&step.deployment, self.id, verdict, &Vec::from_iter(fetching.map(|(id, ..)| id)));
+        compute_remaining_grace(step, status, verdict, RepairCost { ends_streams, ..RepairCost::default() }).is_zero()
+    }
+
+    /// Whether a draining chain works and has the served workload, no chain of the newest plan is active, and only pending
+    /// chains share its nodes, or draining ones that run beside it.
+    fn can_reactivate(&self) -> bool {
+        let deployment = &self.step.deployment;
+        let runs_beside =
+            |status: &ChainStatus| status.get_phase() == ChainPhase::Draining && status.outage_start_ms.is_none();
+        let others = deployment
+            .list_chains()
+            .filter(|(id, _, status)| *id != self.id && !status.is_pending() && !runs_beside(status));
+        self.status.get_phase() == ChainPhase::Draining
+            && self.verdict.observation.is_linked
+            && self.verdict.preemption.is_none()
+            && deployment.is_served(self.chain)
+            && deployment.list_target_chains().all(|(_, _, status)| status.is_pending())
+            && list_overlapping_chains(deployment, self.chain, &Vec::from_iter(others.map(|(id, ..)| id))).is_empty()
+    }
 }

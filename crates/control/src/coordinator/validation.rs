@@ -4,7 +4,7 @@ use super::{
     Step,
     succession::{find_reserve_chain, remove_pending_chain},
 };
-use crate::state::State;
+use crate::deployment::Deployment;
 use layerpool_planner::{ChainError, ChainLayout, MemoryCheck, Workload, is_over_budget};
 use layerpool_types::{Chain, Stage};
 
@@ -38,12 +38,12 @@ pub(super) fn retain_valid_standbys(step: &Step, workload: &Workload, standbys: 
 
 /// Takes the invalid chains that an earlier release has committed out of service. Their streams end with an error,
 /// and the planner replaces their slots.
-pub(super) fn remove_invalid_chains(state: &mut State) {
-    for (id, chain, status) in state.clone().list_chains() {
-        if let Some(error) = state.find_chain_error(chain) {
+pub(super) fn remove_invalid_chains(deployment: &mut Deployment) {
+    for (id, chain, status) in deployment.clone().list_chains() {
+        if let Some(error) = deployment.find_chain_error(chain) {
             tracing::warn!("removing the chain {id} of plan {}: {error}", status.epoch);
-            remove_pending_chain(state, id, &[]);
-            state.remove_chain(&id, false);
+            remove_pending_chain(deployment, id, &[]);
+            deployment.remove_chain(&id, false);
         }
     }
 }

@@ -1,13 +1,13 @@
 //! Judges each chain by its observations over time: which nodes and hops are at fault, and which streams it has.
 
 use super::{
-    Step, arrivals::Arrival, drain_takeover::Reclamations, health::Health, hop_faults::HopFaults,
-    observation::Observation, paths::Paths, timer::Timer,
+    Step, arrivals::Arrival, health::Health, hop_faults::HopFaults, observation::Observation, paths::Paths,
+    reservations::Preemption, standby::Reclamations, timer::Timer,
 };
 use crate::{
     chain_status::{ChainState, ChainStatus},
+    deployment::{Deployment, MovingStreams},
     members::{is_alive, lacks_shard_source},
-    state::{MovingStreams, State},
 };
 use layerpool_planner::{Hop, is_over_budget};
 use layerpool_types::{
@@ -41,8 +41,7 @@ pub(super) struct Verdict {
     pub outgoing_time: Option<Duration>,
     /// The model and the context.
     model_key: Option<(ContentHash, u32)>,
-    /// The chain of an added model. Its faults exclude no node from the default model's plans, and delay none of those.
-    is_added: bool,
+    pub preemption: Option<Preemption>,
     history: History,
 }
 
@@ -58,23 +57,15 @@ struct History {
     committed_router_bits: u64,
     /// The time of the activation, if streams have waited for it.
     move_start_time: Option<Duration>,
-    /// The nodes that are blamed for a stall of an added model's chain.
-    stalled_nodes: Vec<NodeId>,
 }
 
 #[derive(Default)]
 pub(super) struct Verdicts {
     verdicts: BTreeMap<ChainId, Verdict>,
-    has_added_chains: bool,
     pub reclamations: Reclamations,
 }
 
 impl Verdicts {
-    /// The default is for the chains of the default model.
-    pub fn for_added_models() -> Self {
-        Self { has_added_chains: true, ..Self::default() }
-    }
-
     /// Returns `None` for a chain that the current step has added.
     pub fn get_verdict(&self, id: &ChainId) -> Option<&Verdict> {
         self.verdicts.get(id)
@@ -84,12 +75,12 @@ impl Verdicts {
         self.verdicts.values().filter_map(|verdict| verdict.stream_epoch).min()
     }
 
-    /// The outgoing chains whose streams have delayed a change for `Timer::OutgoingTimeout`, each with their oldest plan.
-    pub fn list_overdue_chains(&self, now: Duration) -> BTreeMap<ChainId, u64> {
-        let is_overdue =
-            |verdict: &Verdict| verdict.outgoing_time.is_some_and(|time| now >= time + Timer::OutgoingTimeout);
-        let overdue = self.verdicts.iter().filter(|(_, verdict)| is_overdue(verdict) && verdict.observation.is_linked);
-        overdue.filter_map(|(id, verdict)| Some((*id, verdict.stream_epoch?))).collect()
+    pub fn iter_verdicts(&self) -> impl Iterator<Item = (ChainId, &Verdict)> {
+        self.verdicts.iter().map(|(id, verdict)| (*id, verdict))
+    }
+
+    pub fn is_fetched(&self, id: &ChainId) -> bool {
+        self.get_verdict(id).is_some_and(|verdict| verdict.observation.is_fetched())
     }
 
     pub fn awaits_streams(&self, now: Duration) -> bool {
@@ -98,25 +89,24 @@ impl Verdicts {
 
     /// Gives each chain of the draft a verdict, and passes on the streams of those that have left it.
     fn follow_draft(&mut self, step: &Step, health: &mut Health) {
-        let (is_added, chains) = (self.has_added_chains, list_chains(&step.draft, self.has_added_chains));
-        let is_committed = |id: &ChainId| chains.contains_key(id);
+        let summary = step.deployment.get_summary();
+        let is_committed = |id: &ChainId| step.deployment.chains.get_row(id).is_some();
         let ended = self.verdicts.iter().filter(|(id, _)| !is_committed(id)).map(|(_, verdict)| verdict);
-        for verdict in ended.filter(|verdict| !is_added && verdict.history.phase == Some(ChainPhase::Pending)) {
+        for verdict in ended.filter(|verdict| verdict.is_pending()) {
             for (node, reason) in verdict.list_faulty_nodes(step) {
-                health.record_failed_plan(step.now, node, reason);
+                health.record_failed_plan(step, node, reason);
             }
         }
         let ended = self.verdicts.extract_if(.., |id, _| !is_committed(id));
         let lost_chains = Vec::from_iter(ended.filter(|(_, verdict)| verdict.stream_epoch.is_some()));
-        for (&id, &(chain, ref status)) in &chains {
+        for (id, chain, status) in step.deployment.list_chains() {
             let verdict = self.verdicts.entry(id).or_insert_with(|| {
-                let inherited = step.draft.summary.get_row(&()).and_then(|summary| summary.moving_streams.get(&id));
-                let arrivals = inherited.into_iter().flatten().map(|streams| Arrival::new(step.now, streams.clone()));
+                let inherited = summary.moving_streams.get(&id).into_iter().flatten();
+                let arrivals = inherited.map(|streams| Arrival::new(step.now, streams.clone()));
                 let history = History { arrivals: arrivals.collect(), ..History::default() };
-                Verdict { fetched_time: step.now, is_added, history, ..Verdict::default() }
+                Verdict { fetched_time: step.now, history, ..Verdict::default() }
             });
-            let committed_bits = step.draft.summary.get_row(&()).and_then(|summary| summary.router_bits.get(&id));
-            verdict.history.committed_router_bits = committed_bits.copied().unwrap_or(0);
+            verdict.history.committed_router_bits = summary.router_bits.get(&id).copied().unwrap_or(0);
             verdict.model_key = Some((chain.model, chain.context_tokens));
             let can_take_streams = |lost: &Verdict| {
                 lost.model_key.is_some_and(|(model, context_tokens)| {
@@ -148,28 +138,32 @@ impl Verdicts {
             let streams = Vec::from_iter(streams.filter(|streams| is_draining || !streams.routers.is_empty()).cloned());
             (!streams.is_empty()).then_some((id, streams))
         };
-        let moving_streams = BTreeMap::from_iter(step.draft.statuses.iter_rows().filter_map(list_streams));
-        let Some(summary) = step.draft.summary.get_row(&()) else { return };
+        let moving_streams = BTreeMap::from_iter(step.deployment.statuses.iter_rows().filter_map(list_streams));
         let header = &step.draft.header;
         let router_bits = BTreeMap::from_iter(self.verdicts.iter().filter_map(|(id, verdict)| {
             let is_leader_only = header.voters.current.len() > 1 && verdict.observation.nodes.iter().eq(&header.leader);
             let new_bits = verdict.history.streams.filter(|_| is_leader_only).map_or(0, |streams| streams.router_bits);
             Some((*id, verdict.history.committed_router_bits | new_bits)).filter(|(_, bits)| *bits != 0)
         }));
-        if (&summary.moving_streams, &summary.router_bits) != (&moving_streams, &router_bits) {
-            step.draft.update_summary(|summary| {
-                (summary.moving_streams, summary.router_bits) = (moving_streams, router_bits)
-            });
-        }
+        step.deployment
+            .update_summary(|summary| (summary.moving_streams, summary.router_bits) = (moving_streams, router_bits));
     }
 
     pub fn update_chains(&mut self, step: &mut Step, health: &mut Health, paths: &Paths) {
         self.follow_draft(step, health);
-        let state = step.draft.clone();
-        for (id, (chain, ref status)) in list_chains(&state, self.has_added_chains) {
-            let observation = Observation::from_reports(step, health, paths, (id, chain, status));
+        for (id, chain, status) in step.deployment.clone().list_chains() {
+            let mut observation = Observation::from_reports(step, health, paths, (id, chain, status));
             observation.request_reports(step, health, status.get_phase());
             let verdict = self.verdicts.get_mut(&id).expect("each chain of the draft has a verdict");
+            verdict.preemption = step.find_preemption(chain, status, observation.is_interrupted);
+            // For its streams, an immediate preemption is the loss of that node.
+            let evicted_node = match (verdict.preemption, status.get_phase()) {
+                (Some(Preemption::Immediate(node)), ChainPhase::Draining) => Some(node),
+                _ => None,
+            };
+            if evicted_node.is_some() {
+                (observation.is_linked, observation.is_interrupted) = (false, true);
+            }
             verdict.record_observation(step, health, status, observation);
             verdict.update_failed_hops(step, health, status);
             if verdict.observation.is_linked && !verdict.failed_hops.is_empty() {
@@ -177,26 +171,17 @@ impl Verdicts {
             }
             let find_refusal = |node: &NodeId| Some((*node, verdict.check_refusal(step, health, id, chain, *node)?));
             verdict.refusals = verdict.observation.nodes.iter().filter_map(find_refusal).collect();
+            verdict.refusals.extend(evicted_node.map(|node| (node, "a model of higher priority needs it".into())));
             verdict.check_progress(step, health, id, chain);
             verdict.fault_time = verdict.is_faulty().then(|| verdict.fault_time.unwrap_or(step.now));
         }
         // Spares may have failed together with the stages, and each one in a repair costs `Timer::BudgetReplyTimeout`.
         if self.verdicts.values().any(|verdict| !verdict.observation.is_linked) {
-            let members = step.members;
+            let (members, state) = (step.members, step.draft.clone());
             for id in members.keys().filter(|id| is_alive(members, id) && state.is_admitted(id)) {
                 health.request_report(step, *id, Timer::MaxReportAge.get_duration());
             }
         }
-    }
-}
-
-/// The chains of the added models, or else those of the default model.
-fn list_chains(state: &State, is_added: bool) -> BTreeMap<ChainId, (&Chain, Arc<ChainStatus>)> {
-    match is_added {
-        true => {
-            state.iter_added_chains().map(|added| (added.id, (&*added.chain, added.build_status().into()))).collect()
-        }
-        false => state.list_chains().map(|(id, chain, status)| (id, (&**chain, status.clone()))).collect(),
     }
 }
 
@@ -220,13 +205,9 @@ impl Verdict {
             && self.relink_time.is_some_and(|time| now < time + Timer::MaxHopGrace)
     }
 
-    /// Starts or ends the outage of a chain that has activated.
-    pub fn record_outage(&self, outage_start_ms: &mut Option<u64>, clock_ms: u64) {
-        if self.observation.is_interrupted {
-            outage_start_ms.get_or_insert(clock_ms);
-        } else if self.observation.is_linked {
-            *outage_start_ms = None;
-        }
+    /// Whether the chain was pending when it was last observed.
+    pub fn is_pending(&self) -> bool {
+        self.history.phase == Some(ChainPhase::Pending)
     }
 
     /// Whether a stage has reported the chain's streams. Otherwise `stream_epoch` is an assumption.
@@ -236,9 +217,9 @@ impl Verdict {
 
     /// The time since a later plan followed that of the oldest reported stream. Zero if none has.
     pub fn estimate_answer_age(&self, step: &Step) -> Duration {
-        let epoch = self.stream_epoch.filter(|_| self.has_stream_report() && !self.is_added).unwrap_or(u64::MAX);
-        let next_plan = step.draft.plans.iter_rows().find(|(other, _)| *other > epoch);
-        let next_plan = next_plan.filter(|(other, _)| *other <= step.draft.header.active_epoch);
+        let epoch = self.stream_epoch.filter(|_| self.has_stream_report()).unwrap_or(u64::MAX);
+        let next_plan = step.deployment.plans.iter_rows().find(|(other, _)| *other > epoch);
+        let next_plan = next_plan.filter(|(other, _)| *other <= step.deployment.get_summary().active_epoch);
         Duration::from_secs(next_plan.map_or(0, |(_, plan)| step.unix_seconds.saturating_sub(plan.unix_seconds)))
     }
 
@@ -291,8 +272,8 @@ impl Verdict {
         let (history, phase) = (&mut self.history, status.get_phase());
         let was_pending = history.phase == Some(ChainPhase::Pending);
         let is_new_phase = history.phase.replace(phase) != Some(phase);
-        if is_new_phase && phase == ChainPhase::Active && !self.is_added {
-            observation.nodes.iter().for_each(|node| health.record_activation(*node));
+        if is_new_phase && phase == ChainPhase::Active {
+            observation.nodes.iter().for_each(|node| health.record_activation(step, *node));
         }
         if was_pending && is_new_phase && self.stream_epoch.is_some() {
             history.move_start_time = Some(step.now);
@@ -336,7 +317,7 @@ impl Verdict {
         chain: &Chain,
         node: NodeId,
     ) -> Option<String> {
-        let (observation, facts) = (&self.observation, step.members.get(&node).map(|member| &member.facts));
+        let (observation, facts) = (&self.observation, step.find_facts(&node));
         // A node that lowers its budget keeps its layers for the running streams, unless its own process exits.
         let has_streams = self.history.phase == Some(ChainPhase::Draining)
             || !observation.is_linked && self.stream_epoch.is_some()
@@ -354,12 +335,9 @@ impl Verdict {
             _ => is_over_budget(&chain.stages, node, facts.budget_bytes).then_some("it lowered its memory budget"),
         });
         if let Some(ChainReport::Refused { reason }) = observation.reports.get(&node) {
-            if facts.is_some_and(|facts| supplies_only_replacement(&step.draft, facts, chain)) {
+            if facts.is_some_and(|facts| supplies_only_replacement(&step.deployment, facts, chain)) {
                 health.readmit_node(node, id);
-            } else if !self.is_added
-                && declared_reason.is_none()
-                && facts.is_none_or(|facts| facts.storage.disk_problem.is_none())
-            {
+            } else if declared_reason.is_none() && facts.is_none_or(|facts| facts.storage.disk_problem.is_none()) {
                 health.exclude_node(step, node, Timer::RefusalExclusion, Some(id), reason.clone());
             }
             return Some(reason.clone());
@@ -367,9 +345,8 @@ impl Verdict {
         if observation.is_linked {
             health.readmit_node(node, id);
         }
-        let is_blamed =
-            if self.is_added { self.history.stalled_nodes.contains(&node) } else { health.is_excluded(&node) };
-        let is_stalled = observation.is_interrupted && self.is_stalled(step.now, chain) && is_blamed;
+        let is_stalled =
+            observation.is_interrupted && self.is_stalled(step.now, chain) && health.is_excluded(step, &node);
         let removal = step.draft.is_removed(&node).then_some("it was removed");
         // Its links may predate its firewall, but other nodes open a connection for each request.
         let is_blocked = chain.stages.first().is_some_and(|first| first.node == node)
@@ -409,16 +386,16 @@ impl Verdict {
             stalled.extend(chain.stages.first().map(|stage| &stage.node).filter(|_| stalled.is_empty()));
             if stalled.iter().any(|node| lacks_shard_source(step.members, chain, **node)) {
                 return self.history.progress_time = step.now;
-            } else if self.is_added {
-                return self.history.stalled_nodes = stalled.into_iter().copied().collect();
             }
             for node in stalled {
                 health.exclude_node(step, *node, Timer::RefusalExclusion, Some(id), STALL_REASON.into());
-                step.update_policy(|policy, clock_ms| policy.record_node_failure(*node, clock_ms));
+                if step.deployment.is_default() {
+                    step.update_policy(|policy, clock_ms| policy.record_node_failure(*node, clock_ms));
+                }
             }
             // This attempt has outlasted their exclusions, and the next one should try other nodes first.
-            for node in health.list_failed_nodes(STALL_REASON) {
-                if !health.is_excluded(&node) && !observation.nodes.contains(&node) {
+            for node in health.list_failed_nodes(step, STALL_REASON) {
+                if !health.is_excluded(step, &node) && !observation.nodes.contains(&node) {
                     health.exclude_node(step, node, Timer::EarlierStallExclusion, None, STALL_REASON.into());
                 }
             }
@@ -428,8 +405,8 @@ impl Verdict {
 
 /// Whether a node has a source of the requested model and none of the model of `chain`. Its refusal of `chain` then does
 /// not apply to the requested model, for which it needs no disk space.
-fn supplies_only_replacement(state: &State, facts: &NodeFacts, chain: &Chain) -> bool {
-    let (requested, models) = (state.get_requested_workload(), &facts.storage.source_models);
+fn supplies_only_replacement(deployment: &Deployment, facts: &NodeFacts, chain: &Chain) -> bool {
+    let (requested, models) = (deployment.requested.as_ref(), &facts.storage.source_models);
     requested.is_some_and(|requested| models.contains(&requested.model)) && !models.contains(&chain.model)
 }
 

@@ -104,9 +104,11 @@ impl VoterSelector {
             self.difference_time = None;
             return;
         }
+        // Three working voters survive a loss, and five of which two have failed do not.
+        let gains_tolerance = chosen.len() > 1 && current.difference(&lagging).count() <= current.len() / 2 + 1;
         let delay = if current.iter().any(is_leaving) {
             Duration::ZERO
-        } else if chosen.len() < current.len() {
+        } else if chosen.len() < current.len() && !gains_tolerance {
             Timer::VoterShrinkDelay.get_duration()
         } else if chosen.len() > current.len() || !current.is_disjoint(&lagging) {
             Timer::VoterRepairDelay.get_duration()
@@ -138,7 +140,8 @@ impl VoterSelector {
 
 /// The node that runs every stage of every chain, if there is one.
 fn find_sole_stage_node(state: &State) -> Option<NodeId> {
-    let mut nodes = state.list_chains().flat_map(|(_, chain, _)| &chain.stages).map(|stage| stage.node);
+    let mut nodes =
+        state.get_default_placement().list_chains().flat_map(|(_, chain, _)| &chain.stages).map(|stage| stage.node);
     nodes.next().filter(|first| nodes.all(|node| node == *first))
 }
 
@@ -149,7 +152,7 @@ fn has_spare(step: &Step, stage_node: NodeId) -> bool {
     let is_held = |chain: &Chain| {
         others().any(|(_, member)| !is_over_budget(&chain.stages, stage_node, member.facts.budget_bytes))
     };
-    step.draft.list_chains().any(|(_, chain, _)| is_held(chain))
+    step.draft.get_default_placement().list_chains().any(|(_, chain, _)| is_held(chain))
 }
 
 fn rate_member(member: &Member) -> Suitability {

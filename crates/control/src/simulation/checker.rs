@@ -4,6 +4,7 @@ use super::{machine::build_workload, selections::SelectionRecord, world::World};
 use crate::{
     ControlView,
     coordinator::{INVALID_PROPOSAL_TEXT, list_hops},
+    deployment::Placement,
     state::{Entry, State, Version},
 };
 use layerpool_planner::get_shard_disk_bytes;
@@ -59,16 +60,18 @@ impl Checker {
     }
 
     /// Requires that no plan's list changes, and that it has each chain that routers and stages would use for it.
-    fn check_listings(&mut self, state: &State) -> Result<(), String> {
-        let listings = Vec::from_iter(state.iter_listings());
-        for (epoch, plan) in state.plans.iter_rows().filter(|(epoch, _)| *epoch >= state.header.complete_epoch) {
+    fn check_listings(&mut self, placement: &Placement) -> Result<(), String> {
+        let listings = Vec::from_iter(placement.iter_listings());
+        for (epoch, plan) in
+            placement.plans.iter_rows().filter(|(epoch, _)| *epoch >= placement.get_summary().complete_epoch)
+        {
             let listed = plan.select_chains(&listings);
             listed.values().try_for_each(check_layers)?;
             if *self.plan_chains.entry(epoch).or_insert_with(|| listed.clone()) != listed {
                 return Err(format!("the chains of plan {epoch} have changed since its commit"));
             }
             let mut usable =
-                state.chains.iter_rows().filter(|(id, chain)| id.is_listed_by(epoch) && plan.has_same_model(chain));
+                placement.chains.iter_rows().filter(|(id, chain)| id.is_listed_by(epoch) && plan.has_same_model(chain));
             if let Some((id, _)) = usable.find(|(id, _)| !listed.contains_key(id)) {
                 return Err(format!("streams of plan {epoch} could use the chain {id}, which it does not list"));
             }
@@ -77,26 +80,28 @@ impl Checker {
     }
 
     fn check_new_state(&mut self, state: &State) -> Result<(), String> {
-        for (epoch, plan) in state.plans.iter_rows().rev().take(2).chain(state.added_plans.iter_rows()) {
+        let is_descendant = state.version.generation == self.newest.version.generation
+            && state.version > self.newest.version
+            && !self.expects_fork;
+        self.selections.check_state(state, is_descendant.then_some(&*self.newest))?;
+        state.placements.values().try_for_each(|placement| self.check_placement(state, placement))
+    }
+
+    fn check_placement(&mut self, state: &State, placement: &Placement) -> Result<(), String> {
+        for (epoch, plan) in placement.plans.iter_rows().rev().take(2) {
             let hash = ContentHash::hash_value(plan);
             if *self.plans.entry(epoch).or_insert(hash) != hash {
                 return Err(format!("epoch {epoch} names two plans"));
             }
         }
-        if let Some(summary) =
-            state.summary.get_row(&()).filter(|summary| summary.problem.contains(INVALID_PROPOSAL_TEXT))
-        {
-            return Err(summary.problem.clone());
+        if placement.get_summary().problem.contains(INVALID_PROPOSAL_TEXT) {
+            return Err(placement.get_summary().problem.clone());
         }
-        let is_descendant = state.version.generation == self.newest.version.generation
-            && state.version > self.newest.version
-            && !self.expects_fork;
-        self.selections.check_state(state, is_descendant.then_some(&*self.newest))?;
-        if self.checked_listings.insert(ContentHash::hash_value(&(&state.listings, &state.chains))) {
-            self.check_listings(state)?;
+        if self.checked_listings.insert(ContentHash::hash_value(&(&placement.listings, &placement.chains))) {
+            self.check_listings(placement)?;
         }
         let (mut active_models, mut target_chains) = (BTreeSet::new(), BTreeMap::new());
-        for (id, chain, status) in state.list_chains() {
+        for (id, chain, status) in placement.list_chains() {
             // Nothing would ever free the memory that one of the two waits for.
             if status.is_target()
                 && chain.stages.iter().any(|stage| *target_chains.entry(stage.node).or_insert(id) != id)
@@ -104,6 +109,9 @@ impl Checker {
                 return Err(format!("a chain of epoch {} shares a node with another that is to remain", id.epoch));
             }
             if self.known_chains.insert(id) {
+                if !self.plan_chains.get(&id.epoch).is_some_and(|listed| listed.contains_key(&id)) {
+                    return Err(format!("no plan lists the chain {id}"));
+                }
                 check_layers(chain)?;
                 chain.stages.iter().try_for_each(|stage| check_budget(state, stage.node))?;
             }
@@ -112,20 +120,6 @@ impl Checker {
                 if !chain.stages.iter().all(|stage| self.loaded_stages.contains(&(id, stage.node))) {
                     return Err(format!("a chain of epoch {} is active before its stages have loaded", id.epoch));
                 }
-            }
-        }
-        for added in state.iter_added_chains() {
-            if self.known_chains.insert(added.id) {
-                check_layers(&added.chain)?;
-                added.chain.stages.iter().try_for_each(|stage| check_budget(state, stage.node))?;
-            }
-            let has_loaded =
-                added.chain.stages.iter().all(|stage| self.loaded_stages.contains(&(added.id, stage.node)));
-            if added.phase != ChainPhase::Pending && !has_loaded {
-                return Err(format!("the added chain {} is active before its stages have loaded", added.id));
-            } else if state.added_plans.get_row(&added.id.epoch).is_none_or(|plan| plan.chains != [added.chain.clone()])
-            {
-                return Err(format!("no plan lists the added chain {}", added.id));
             }
         }
         if active_models.len() > 1 { Err("chains of two models are active".into()) } else { Ok(()) }
@@ -148,12 +142,7 @@ fn check_layers(chain: &Chain) -> Result<(), String> {
 /// Counts weights and cache from each chain's model, without the planner's accounting.
 fn check_budget(state: &State, node: NodeId) -> Result<(), String> {
     let mut assigned_bytes = state.drafters.get_row(&node).map_or(0, |drafter| drafter.memory.get_total_bytes());
-    let targets = state.list_chains().filter(|(_, _, status)| status.is_target()).map(|(_, chain, _)| chain);
-    // A new chain may wait for the memory of a draining or a faulty one.
-    let added_chains = state
-        .iter_added_chains()
-        .filter(|added| added.phase != ChainPhase::Draining && added.outage_start_ms.is_none());
-    for chain in targets.chain(added_chains.map(|added| &added.chain)) {
+    for (_, chain, _) in state.iter_all_chains().filter(|(_, _, status)| status.is_target()) {
         for stage in chain.stages.iter().filter(|stage| stage.node == node) {
             let profile = get_profile(chain);
             let keys = stage.list_shards(profile.layers.len() as u32);
@@ -188,6 +177,7 @@ impl World {
         };
         self.checker
             .newest
+            .get_default_placement()
             .chains
             .iter_rows()
             .filter(|(id, chain)| is_serving(id, chain))

@@ -4,8 +4,9 @@ use super::{
     World,
     machine::{LAYER_COUNT, SESSION_COUNT, get_machine_index},
 };
-use layerpool_types::{ChainId, ChainPhase, ChainReport, NodeId, ShardSet};
-use std::collections::BTreeSet;
+use crate::chain_status::ChainStatus;
+use layerpool_types::{Chain, ChainId, ChainPhase, ChainReport, DeploymentId, NodeId, ShardSet};
+use std::{collections::BTreeSet, sync::Arc};
 
 impl World {
     pub fn is_fully_serving(&self) -> bool {
@@ -15,26 +16,31 @@ impl World {
     /// One line for each plan and each chain in service.
     pub fn describe_plans(&self) -> String {
         let state = &self.checker.newest;
-        let plans = state.plans.iter_rows().map(|(epoch, plan)| format!("plan {epoch}: {}\n", plan.reason));
-        let chains = state.list_chains().map(|(id, chain, status)| {
+        let plans = state.placements.values().flat_map(|placement| placement.plans.iter_rows());
+        let chains = state.iter_all_chains().map(|(id, chain, status)| {
             let indexes = Vec::from_iter(chain.stages.iter().map(|stage| get_machine_index(stage.node)));
-            format!("chain {id} on {indexes:?}: {:?}\n", status.state)
+            format!("chain {id} of model {} on {indexes:?}: {:?}\n", chain.model.0[0], status.state)
         });
-        let added_chains = state.iter_added_chains().map(|added| {
-            let indexes = Vec::from_iter(added.chain.stages.iter().map(|stage| get_machine_index(stage.node)));
-            format!("added chain {} on {indexes:?}: {:?}\n", added.id, added.phase)
-        });
-        plans.chain(chains).chain(added_chains).collect()
+        plans.map(|(epoch, plan)| format!("plan {epoch}: {}\n", plan.reason)).chain(chains).collect()
+    }
+
+    /// The chains of all added models.
+    pub fn iter_added_chains(&self) -> impl Iterator<Item = (ChainId, &Arc<Chain>, &Arc<ChainStatus>)> {
+        let placements = self.checker.newest.placements.iter().filter(|(id, _)| **id != DeploymentId::Default);
+        placements.flat_map(|(_, placement)| placement.list_chains())
     }
 
     /// The active chain of each added model, if its first stage has linked.
-    pub fn list_serving_added_chains(&self) -> Vec<&crate::added_models::AddedChain> {
-        let chains = self.checker.newest.iter_added_chains().filter(|added| {
-            let report =
-                self.find_process(added.chain.stages[0].node).and_then(|process| process.worker.report.get(&added.id));
-            added.phase == ChainPhase::Active && matches!(report, Some(ChainReport::Loaded { is_linked: true, .. }))
-        });
-        chains.collect()
+    pub fn list_serving_added_chains(&self) -> Vec<ChainId> {
+        let active = self.iter_added_chains().filter(|(_, _, status)| status.get_phase() == ChainPhase::Active);
+        active.map(|(id, ..)| id).filter(|id| self.is_chain_linked(*id)).collect()
+    }
+
+    /// Starts a stream on each chain of `list_serving_added_chains`.
+    pub fn start_added_streams(&mut self) {
+        let ids = self.list_serving_added_chains();
+        let streams = Vec::from_iter(ids.into_iter().filter_map(|id| self.build_stream(id)));
+        self.streams.added = streams;
     }
 
     pub fn get_epoch(&self) -> u64 {
@@ -43,7 +49,7 @@ impl World {
 
     /// Whether a plan has replaced a chain of the first one, as opposed to listing more standbys.
     pub fn has_new_chain(&self) -> bool {
-        self.checker.newest.statuses.iter_rows().any(|(_, status)| status.epoch > 1)
+        self.checker.newest.get_default_placement().statuses.iter_rows().any(|(_, status)| status.epoch > 1)
     }
 
     /// Whether no stream has failed, and each is on a linked chain.
@@ -55,11 +61,12 @@ impl World {
     }
 
     pub fn list_chain_ids(&self) -> Vec<ChainId> {
-        self.checker.newest.chains.iter_rows().map(|(id, _)| id).collect()
+        self.checker.newest.get_default_placement().chains.iter_rows().map(|(id, _)| id).collect()
     }
 
     pub fn list_stage_machines(&self) -> Vec<usize> {
-        let stages = self.checker.newest.chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
+        let stages =
+            self.checker.newest.get_default_placement().chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
         stages.map(|stage| get_machine_index(stage.node)).collect()
     }
 
@@ -78,7 +85,12 @@ impl World {
     }
 
     pub fn list_phase_machines(&self, phase: ChainPhase) -> Vec<usize> {
-        let chains = self.checker.newest.list_chains().filter(|(_, _, status)| status.get_phase() == phase);
+        let chains = self
+            .checker
+            .newest
+            .get_default_placement()
+            .list_chains()
+            .filter(|(_, _, status)| status.get_phase() == phase);
         chains.flat_map(|(_, chain, _)| &chain.stages).map(|stage| get_machine_index(stage.node)).collect()
     }
 
@@ -87,7 +99,8 @@ impl World {
     }
 
     pub fn list_stage_shards(&self, index: usize) -> ShardSet {
-        let stages = self.checker.newest.chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
+        let stages =
+            self.checker.newest.get_default_placement().chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
         let own_stages = stages.filter(|stage| get_machine_index(stage.node) == index);
         own_stages.flat_map(|stage| stage.list_shards(LAYER_COUNT)).collect()
     }
@@ -97,8 +110,8 @@ impl World {
     }
 
     pub fn is_chain_linked(&self, id: ChainId) -> bool {
-        let first_process =
-            self.checker.newest.chains.get_row(&id).and_then(|chain| self.find_process(chain.stages[0].node));
+        let chain = self.checker.newest.iter_all_chains().find(|(other_id, ..)| *other_id == id);
+        let first_process = chain.and_then(|(_, chain, _)| self.find_process(chain.stages[0].node));
         let report = first_process.and_then(|process| process.worker.report.get(&id));
         matches!(report, Some(ChainReport::Loaded { is_linked: true, .. }))
     }

@@ -74,8 +74,15 @@ impl World {
         let (request_time, speed_percent) = (self.request_time, self.machines[index].speed_percent);
         let is_ring_closed = !chain.chain.stages.iter().all(|stage| is_loaded(stage.node));
         let first_node = chain.chain.stages[0].node;
-        let serving_count = self.checker.newest.statuses.iter_rows().filter(|(_, status)| status.is_serving()).count();
-        let is_default = self.checker.newest.chains.get_row(&chain.id).is_some();
+        let serving_count = self
+            .checker
+            .newest
+            .get_default_placement()
+            .statuses
+            .iter_rows()
+            .filter(|(_, status)| status.is_serving())
+            .count();
+        let is_default = self.checker.newest.get_default_placement().chains.get_row(&chain.id).is_some();
         let takes_requests = id == first_node && chain.phase == ChainPhase::Active && is_default;
         let request_count = u32::from(takes_requests) * self.request_count / serving_count.max(1) as u32;
         let running_count = request_count.min(chain.chain.slot_count);

@@ -34,11 +34,9 @@ fn describe_chain(chain: &Chain) -> String {
 impl Transcript {
     /// Adds one line if `state` has changed a chain or a drafter.
     pub fn record_state(&mut self, state: &State) {
-        let added_chains = state.iter_added_chains().map(|added| (added.id, &added.chain, added.build_status().state));
-        let chains = state.list_chains().map(|(id, chain, status)| (id, chain, status.state)).chain(added_chains);
         let (mut previous_states, mut changes) = (std::mem::take(&mut self.states), Vec::new());
-        for (id, chain, chain_state) in chains {
-            let text = *self.states.entry(id).or_insert(describe_state(chain_state));
+        for (id, chain, status) in state.iter_all_chains() {
+            let text = *self.states.entry(id).or_insert(describe_state(status.state));
             match previous_states.remove(&id) {
                 None => changes.push(format!("{} {text} {}", self.assign_name(id), describe_chain(chain))),
                 Some(previous) if previous != text => changes.push(format!("{} {text}", self.assign_name(id))),

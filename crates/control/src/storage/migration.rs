@@ -1,7 +1,8 @@
-//! Rewrites a file of a released format (1, 2 or 4) in the current one.
+//! Rewrites a file of a released format (1, 2, 4 or 5) in the current one.
 
 mod conversion;
 mod types;
+mod version_5;
 
 use super::{FILE_NAME, FORMAT_VERSION, RowFile, Storage, StorageError};
 use crate::{
@@ -78,7 +79,7 @@ fn migrate_file(
     let enforced = state.build_enforced_state();
     let is_known = |id: &KeyId| state.accepted.keys.get_row(id).is_some() || enforced.keys.get_row(id).is_some();
     match (access.link.filter(|(id, _)| !is_known(id)), released_row) {
-        (Some((id, address)), Some(_)) => {
+        (Some((id, address)), Some((..5, _))) => {
             let kind = KeyKind::Link { node, listener: LinkListener { address, tls: None } };
             let created_unix_seconds = crate::driver::get_unix_seconds();
             let record = KeyRecord { kind, created_unix_seconds, is_revoked: false, origin: Default::default() };
@@ -86,7 +87,7 @@ fn migrate_file(
             state.unmerged.imported_link = Some(ImportedLink { id, record, revoked_link_count }.into());
         }
         // The file is older than the state, which may have a `share --stop` that ended the link.
-        (Some((_, address)), None) => tracing::warn!(
+        (Some((_, address)), _) => tracing::warn!(
             "this machine's share link was not committed before the upgrade; `layerpool share --listen {address}` opens \
              it again"
         ),
@@ -111,6 +112,7 @@ fn decode_released_record(version: u32, bytes: &[u8]) -> Result<(Option<ClusterI
         1 => types::version_1::decode_record(bytes).map(add_defaults),
         2 => types::version_2::decode_record(bytes).map(add_defaults),
         4 => decode_version_4(bytes),
+        5 => return version_5::decode_record(bytes).map(|(id, state)| (Some(id), state)).ok_or(StorageError::Corrupt),
         _ => return Err(StorageError::UnknownVersion(version)),
     };
     let (cluster_id, Record { term, voted_for, accepted, committed }, unmerged) =

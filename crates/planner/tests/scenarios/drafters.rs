@@ -24,7 +24,13 @@ fn build_stage(simulation: &Simulation, node_index: usize, first_layer: u32, lay
 fn assign_drafters(simulation: &Simulation, current: &DrafterAssignments) -> DrafterAssignments {
     let Simulation { workload, pool, .. } = simulation;
     let chains = &Vec::from_iter(simulation.chains.iter().map(|current| &current.chain));
-    let assignments = plan_drafters(&DrafterInputs { workload, pool, chains, drafter_count: chains.len(), current });
+    let mut leftover = pool.clone();
+    leftover
+        .nodes
+        .iter_mut()
+        .for_each(|(id, node)| node.reserve_memory(compute_node_bytes(&workload.profile, chains, *id)));
+    let assignments =
+        plan_drafters(&DrafterInputs { workload, pool: &leftover, chains, drafter_count: chains.len(), current });
     for (&node, assignment) in &assignments {
         let byte_count = compute_node_bytes(&workload.profile, chains, node) + assignment.memory.get_total_bytes();
         assert!(byte_count <= get_usable_bytes(pool.nodes[&node].budget_bytes));

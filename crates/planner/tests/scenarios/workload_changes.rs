@@ -59,7 +59,6 @@ fn every_entry_point_accepts_foreign_and_invalid_chains() {
                     let mut planner = Planner::default();
                     let mut changes = planner.decide_changes(&state, 0, inputs).changes;
                     changes.extend(planner.slowdown.decide_changes(&state, 0, inputs, [node].into()).changes);
-                    changes.extend(plan_takeover(&state, 0, inputs, chains.len() - 1, String::new()));
                     for layout in changes.iter().flat_map(|change| &change.added) {
                         let chain = layout.clone().into_chain(0, workload);
                         assert_eq!(workload.check_chain(&chain, MemoryCheck::Sufficient), Ok(()));

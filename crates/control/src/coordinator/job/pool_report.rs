@@ -7,7 +7,7 @@ use super::{
 use crate::state::State;
 use layerpool_planner::{
     ChainLayout, CurrentChain, Inputs, PolicyState, Workload, assess_failure, assign_backups, explain_nodes,
-    plan_standbys, sum_model_disk_bytes,
+    sum_model_disk_bytes,
 };
 use layerpool_types::{ChainId, ChainPhase, ContentHash, NodeId, ShardSet, StorageFacts};
 use std::{
@@ -22,12 +22,17 @@ const MAX_ASSESSED_NODE_COUNT: usize = 32;
 pub(in crate::coordinator) struct PoolReport {
     /// The workload that the results are for.
     pub workload: Arc<Workload>,
+    /// For the losses that have become coverable since a chain was committed.
+    pub standbys: BTreeMap<ChainId, Vec<ChainLayout>>,
+    /// Only for the default model.
+    pub node_report: Option<NodeReport>,
+}
+
+pub(in crate::coordinator) struct NodeReport {
     reasons: BTreeMap<NodeId, String>,
     /// `None` while a chain is loading or faulty, since the copies would compete with its transfers.
     /// Also `None` if the key is unchanged, so that noise in link estimates moves no copies.
     backups: Option<(ContentHash, BTreeMap<NodeId, ShardSet>)>,
-    /// For the losses that have become coverable since a chain was committed.
-    pub standbys: BTreeMap<ChainId, Vec<ChainLayout>>,
     indispensable_nodes: Vec<NodeId>,
 }
 
@@ -84,12 +89,32 @@ impl PlanJob {
         let inputs = Inputs { workload, pool: &self.build_pool(workload), chains };
         let is_intact = |index: &usize| chains[*index].phase == ChainPhase::Active && !chains[*index].is_broken;
         let intact_indexes = Vec::from_iter((0..chains.len()).filter(is_intact));
-        let statuses = || self.state.statuses.iter_rows().map(|(_, status)| status);
+        let statuses = || self.deployment.statuses.iter_rows().map(|(_, status)| status);
         let is_complete = intact_indexes.len() == chains.len() && statuses().all(|status| !status.is_broken());
         // Of many chains, one is nearly always being repaired.
         let is_stable = is_complete
             || 2 * intact_indexes.len() > chains.len()
                 && statuses().all(|status| !status.is_pending() || status.is_pending_repair());
+        let (chain_ids, indexes) =
+            (Vec::from_iter(self.preconditions.chains.keys()), if is_stable { &intact_indexes[..] } else { &[] });
+        let standbys = indexes.iter().map(|index| *chain_ids[*index]).zip(self.plan_standbys(inputs, indexes));
+        PoolReport {
+            workload: workload.clone(),
+            standbys: standbys.filter(|(_, layouts)| !layouts.is_empty()).collect(),
+            node_report: self
+                .deployment
+                .is_default()
+                .then(|| self.build_node_report(policy, inputs, is_complete, is_stable)),
+        }
+    }
+
+    fn build_node_report(
+        &self,
+        policy: &PolicyState,
+        inputs: Inputs,
+        is_complete: bool,
+        is_stable: bool,
+    ) -> NodeReport {
         // The pool already counts a part of what backups leave to the other models.
         let mut other_model_bytes = self.sum_other_model_bytes(inputs.pool, DiskUse::Backup);
         let backup_key = self.compute_backup_key(inputs, &other_model_bytes, false);
@@ -111,15 +136,9 @@ impl PlanJob {
             && inputs.pool.nodes.values().any(|node| !node.is_present || node.speed.and(node.uplink).is_none());
         let is_outdated = old_key.is_none_or(|key| ![backup_key, measured_key].contains(&key) && !awaits_nodes);
         let is_assessed = is_complete && inputs.pool.nodes.len() <= MAX_ASSESSED_NODE_COUNT;
-        let stages = chains.iter().filter(|_| is_assessed).flat_map(|current| &current.chain.stages);
+        let stages = inputs.chains.iter().filter(|_| is_assessed).flat_map(|current| &current.chain.stages);
         let nodes: BTreeSet<NodeId> = stages.map(|stage| stage.node).collect();
-        let (chain_ids, indexes) =
-            (Vec::from_iter(self.preconditions.chains.keys()), if is_stable { &intact_indexes[..] } else { &[] });
-        let standbys =
-            indexes.iter().map(|index| *chain_ids[*index]).zip(plan_standbys(inputs, indexes, &self.awaited_nodes));
-        PoolReport {
-            workload: workload.clone(),
-            standbys: standbys.filter(|(_, layouts)| !layouts.is_empty()).collect(),
+        NodeReport {
             reasons: explain_nodes(policy, self.clock_ms, inputs),
             backups: (is_stable && is_outdated).then(|| (backup_key, assign_free_disk())),
             indispensable_nodes: nodes
@@ -130,7 +149,7 @@ impl PlanJob {
     }
 }
 
-impl PoolReport {
+impl NodeReport {
     pub fn apply_to_state(self, state: &mut State) {
         state.update_summary(|summary| summary.indispensable_nodes = self.indispensable_nodes);
         for (node, reason) in self.reasons {

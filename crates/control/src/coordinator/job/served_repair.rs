@@ -3,7 +3,7 @@
 use super::{PlanJob, Proposal, is_chain_for};
 use crate::{
     coordinator::{preconditions::Preconditions, succession::abort_planned_changes},
-    state::State,
+    deployment::Placement,
 };
 use layerpool_planner::{
     ChainLayout, ChangeKind, Decision, Inputs, PlacementError, Planner, PolicyState, Workload,
@@ -26,12 +26,12 @@ impl PlanJob {
         requested_decision: &Decision,
     ) -> Option<Proposal> {
         let conditions = Some(&self.preconditions.served_chains).filter(|conditions| !conditions.is_empty())?;
-        let (state, conflicting_chains) = abort_planned_changes(&self.state);
+        let (deployment, conflicting_chains) = abort_planned_changes(&self.deployment);
         let formation = requested_decision.changes.iter().find(|change| change.kind == ChangeKind::Formation);
         let requested = &self.preconditions.workloads[0];
         let change_seconds = match formation {
             Some(formation) => formation.transfer_seconds,
-            None if conflicting_chains.is_empty() || self.has_independent_repairs(&state, requested_decision) => {
+            None if conflicting_chains.is_empty() || self.has_independent_repairs(&deployment, requested_decision) => {
                 return None;
             }
             None if conflicting_chains
@@ -43,7 +43,7 @@ impl PlanJob {
             None => self.estimate_fetch_seconds(policy, &conflicting_chains),
         };
 
-        let (served, chains) = (state.get_served_workload()?, self.list_current_chains(conditions));
+        let (served, chains) = (deployment.served.as_ref()?, self.list_current_chains(conditions));
         let has_streams = chains.iter().any(|current| current.stream_epoch.is_some());
         if change_seconds == 0.0 && !has_streams || !chains.iter().all(|current| is_chain_for(&current.chain, served)) {
             return None;
@@ -51,7 +51,7 @@ impl PlanJob {
         // A lower session count becomes the served one before its chains are active.
         let session_count = served.session_count.max(chains.iter().map(|current| current.chain.slot_count).sum());
         let workload = Arc::new(Workload { session_count, ..Workload::clone(served) });
-        let mut pool = self.build_pool_for_state(&state, &workload);
+        let mut pool = self.build_pool_for_placement(&deployment, &workload);
         let working_stages =
             chains.iter().filter(|current| !current.is_broken).flat_map(|current| &current.chain.stages);
         let working_nodes = BTreeSet::from_iter(working_stages.map(|stage| stage.node));
@@ -66,13 +66,7 @@ impl PlanJob {
         let added = changes.iter().flat_map(|change| change.added.clone());
         let layouts = Vec::from_iter(loading.map(|current| ChainLayout::from(&current.chain)).chain(added));
         let repair_seconds = estimate_transfer_seconds(policy, self.clock_ms, inputs, &layouts);
-        let saves_streams = changes.iter().any(|change| {
-            change.replaced.iter().map(|index| &chains[*index]).any(|current| {
-                let mut standbys =
-                    current.standbys.iter().filter(|standby| Some(standby.epoch) <= current.stream_epoch);
-                standbys.any(|standby| change.added.contains(&standby.into()))
-            })
-        });
+        let saves_streams = changes.iter().any(|change| change.saves_streams(&chains));
         let is_sooner = repair_seconds < change_seconds
             || served.model != requested.model && repair_seconds <= SHORT_TRANSFER_SECONDS;
         let is_possible = !layouts.is_empty() && !matches!(error, Some(PlacementError::NoSource { .. }));
@@ -87,25 +81,25 @@ impl PlanJob {
         })
     }
 
-    /// Whether `decision` repairs every faulty chain of `served_state` beside the planned changes of other chains.
-    fn has_independent_repairs(&self, served_state: &State, decision: &Decision) -> bool {
+    /// Whether `decision` repairs every faulty chain of `served_placement` beside the planned changes of other chains.
+    fn has_independent_repairs(&self, served_placement: &Placement, decision: &Decision) -> bool {
         let Preconditions { chains, served_chains, .. } = &self.preconditions;
         let repairs = decision.changes.iter().filter(|change| change.kind == ChangeKind::Repair);
         let ids = Vec::from_iter(chains.keys());
         let repaired = BTreeSet::from_iter(repairs.flat_map(|change| &change.replaced).map(|index| ids[*index]));
         served_chains.iter().all(|(id, condition)| match condition.is_faulty {
             true => repaired.contains(id),
-            false => {
-                chains.contains_key(id) || served_state.statuses.get_row(id).is_some_and(|status| !status.is_pending())
-            }
+            false => chains.contains_key(id) || served_placement.has_status(id, |status| !status.is_pending()),
         })
     }
 
     /// The remaining transfer time of the pending chains `ids`, each of which may be for either workload.
     fn estimate_fetch_seconds(&self, policy: &PolicyState, ids: &[ChainId]) -> f64 {
         let estimate_seconds = |workload: &Arc<Workload>| {
-            let chains =
-                ids.iter().filter_map(|id| self.state.chains.get_row(id)).filter(|chain| is_chain_for(chain, workload));
+            let chains = ids
+                .iter()
+                .filter_map(|id| self.deployment.chains.get_row(id))
+                .filter(|chain| is_chain_for(chain, workload));
             let layouts = Vec::from_iter(chains.map(|chain| ChainLayout::from(&**chain)));
             let inputs = Inputs { workload, pool: &self.build_pool(workload), chains: &[] };
             estimate_transfer_seconds(policy, self.clock_ms, inputs, &layouts)

@@ -31,7 +31,7 @@ fn start_added_answer(layer_counts: &[u32]) -> World {
     set_added_model(&mut world, Some(build_workload(ADDED_INDEX)));
     world.wait_until(10, |world| find_serving_chain(world).is_some());
     world.request_time = Duration::from_secs(STREAM_SECONDS);
-    world.streams.added_chain_ids.extend(find_serving_chain(&world));
+    world.start_added_streams();
     world.run_seconds(2);
     world
 }
@@ -42,31 +42,56 @@ fn set_added_model(world: &mut World, workload: Option<Workload>) {
 }
 
 fn find_serving_chain(world: &World) -> Option<ChainId> {
-    world.list_serving_added_chains().first().map(|added| added.id)
+    world.list_serving_added_chains().first().copied()
+}
+
+/// Whether no stream has failed, and that of the added model is on a linked chain.
+fn has_running_stream(world: &World) -> bool {
+    world.streams.failure_count == 0 && world.streams.added.iter().any(|stream| world.is_chain_linked(stream.chain_id))
 }
 
 fn list_added_machines(world: &World) -> Vec<usize> {
-    let stages = world.checker.newest.iter_added_chains().flat_map(|added| &added.chain.stages);
+    let stages = world.iter_added_chains().flat_map(|(_, chain, _)| &chain.stages);
     stages.map(|stage| get_machine_index(stage.node)).collect()
 }
 
 /// Requires that the default model serves until the added model's answer has completed, and its chain has ended.
 fn assert_answer_completes(world: &mut World) {
-    let id = world.streams.added_chain_ids[0];
+    let id = world.streams.added[0].chain_id;
     world.assert_throughout(STREAM_SECONDS - 5, |world| world.streams.failure_count == 0 && world.is_fully_serving());
-    world.wait_until(30, |world| world.checker.newest.iter_added_chains().all(|added| added.id != id));
+    world.wait_until(30, |world| world.iter_added_chains().all(|(other_id, ..)| other_id != id));
     world.run_seconds(1);
     assert_eq!(world.streams.failure_count, 0);
 }
 
 #[test]
-fn answer_outlasts_a_short_outage_of_each_stage() {
+fn stream_continues_on_a_standby_after_the_loss_of_each_stage() {
     for (fault, stage_index) in FAULTS.into_iter().flat_map(|fault| [(fault, 0), (fault, 1)]) {
         let mut world = start_added_answer(&[12, 2, 2, 2]);
+        let (default_ids, target) = (world.list_chain_ids(), list_added_machines(&world)[stage_index]);
+        world.start_fault(fault, target);
+        world.wait_until(10, |world| world.streams.move_count == 1 && has_running_stream(world));
+        world.assert_throughout(60, |world| has_running_stream(world) && world.list_chain_ids() == default_ids);
+    }
+}
+
+/// The spare joins after the stream has started, so the stream's plan lists no standby.
+fn start_unprotected_stream() -> World {
+    let mut world = start_added_answer(&[12, 2, 2, 0]);
+    world.machines[4].budget_bytes = compute_budget_bytes(2);
+    world.publish_facts(4);
+    world.run_seconds(5);
+    world
+}
+
+#[test]
+fn answer_outlasts_a_short_outage_of_each_stage() {
+    for (fault, stage_index) in FAULTS.into_iter().flat_map(|fault| [(fault, 0), (fault, 1)]) {
+        let mut world = start_unprotected_stream();
         let (id, target) = (find_serving_chain(&world), list_added_machines(&world)[stage_index]);
         world.start_fault(fault, target);
         world.run_seconds(25);
-        assert!(world.get_process(0).view.list_added_chains().any(|chain| chain.is_broken), "{fault:?}");
+        assert!(world.get_process(0).view.added_models[0].chains.iter().any(|chain| chain.is_broken), "{fault:?}");
         world.end_fault(target);
         world.wait_until(8, |world| find_serving_chain(world) == id);
         world.assert_throughout(60, |world| find_serving_chain(world) == id && world.streams.failure_count == 0);
@@ -76,7 +101,7 @@ fn answer_outlasts_a_short_outage_of_each_stage() {
 #[test]
 fn lasting_outage_moves_the_model_and_excludes_no_healthy_machine() {
     for fault in FAULTS {
-        let mut world = start_added_answer(&[12, 2, 2, 2]);
+        let mut world = start_unprotected_stream();
         let (id, machines) = (find_serving_chain(&world), list_added_machines(&world));
         world.start_fault(fault, machines[1]);
         world.wait_until(50, |world| find_serving_chain(world).is_some_and(|other| Some(other) != id));
@@ -110,7 +135,7 @@ fn planned_change_waits_for_the_answer_and_keeps_the_default_model_serving() {
         let mut world = start_added_answer(&[12, 12]);
         start_change(&mut world);
         world.wait_until(10, |world| {
-            world.checker.newest.iter_added_chains().any(|added| added.phase == ChainPhase::Draining)
+            world.iter_added_chains().any(|(_, _, status)| status.get_phase() == ChainPhase::Draining)
         });
         world.run_seconds(1);
         world.request_time = Duration::ZERO;
@@ -147,8 +172,11 @@ fn answer_outlasts_each_command_that_ends_its_chain() {
         let mut world = start_added_answer(&[16]);
         run_command(&mut world);
         world.run_seconds(2);
-        let chains = world.checker.newest.iter_added_chains();
-        assert_eq!(chains.filter(|added| added.phase != ChainPhase::Draining).count(), usize::from(has_successor));
+        let chains = world.iter_added_chains();
+        assert_eq!(
+            chains.filter(|(_, _, status)| status.get_phase() != ChainPhase::Draining).count(),
+            usize::from(has_successor)
+        );
         assert_answer_completes(&mut world);
         world.run_seconds(5);
         assert_eq!(find_serving_chain(&world).is_some(), has_successor);
@@ -215,7 +243,7 @@ fn epochs_do_not_repeat_after_a_restore_of_the_only_voter() {
         world.run_seconds(15);
         set_added_model(&mut world, Some(build_workload(model_index)));
         world.run_seconds(5);
-        world.get_process(0).view.list_added_chains().next().unwrap().epoch
+        world.get_process(0).view.added_models[0].chains[0].epoch
     });
     assert!(epochs[0] < epochs[1], "{epochs:?}");
 }
@@ -323,7 +351,7 @@ fn answer_outlasts_a_second_command_after_the_former_default_chain_has_ended() {
     world.set_availability(1, Availability::Draining);
     world.wait_until(10, |world| world.list_phase_machines(ChainPhase::Pending) == [2]);
     world.run_seconds(5);
-    assert!(!world.streams.added_chain_ids.is_empty(), "known bug second-command-ends-added-stream");
+    assert!(!world.streams.added.is_empty(), "known bug second-command-ends-added-stream");
 }
 
 /// Returns once `workload` serves on machine 3, while an answer finishes on machine 1. Its standby needs the memory that
@@ -392,4 +420,60 @@ fn stalled_transfers_try_each_machine_before_any_again() {
     }
     machines.sort();
     assert_eq!(machines, [2, 3, 4]);
+}
+
+#[test]
+fn draft_model_never_keeps_the_memory_of_an_added_model() {
+    // Machine 2 holds either of the two, and no other machine has room for one.
+    let mut world = start_added_answer(&[12, 3]);
+    let (id, Workload { model: hash, profile, .. }) = (find_serving_chain(&world), build_workload(5));
+    let has_drafter = |world: &World| world.checker.newest.drafters.iter_rows().any(|(_, each)| each.page_count > 0);
+    world.select_draft(DraftModel { hash, profile });
+    world.assert_throughout(10, |world| find_serving_chain(world) == id && !has_drafter(world));
+    world.set_availability(2, Availability::Paused);
+    world.run_seconds(10);
+    world.set_availability(2, Availability::Available);
+    world.wait_until(5, |world| find_serving_chain(world).is_some() && !has_drafter(world));
+    set_added_model(&mut world, None);
+    world.wait_until(STREAM_SECONDS + 5, has_drafter);
+}
+
+#[test]
+fn takeover_preempts_no_added_model_if_another_standby_has_all_slots() {
+    for (fault, has_default_stream) in FAULTS.into_iter().flat_map(|fault| [(fault, false), (fault, true)]) {
+        // The added model takes the fastest spare, which the default model's first standby names too.
+        let mut world = start_added_answer(&[12, 12, 0, 0]);
+        for index in [3, 4] {
+            world.machines[index].budget_bytes = compute_budget_bytes(6);
+            world.set_cpu_share(index, Some(10));
+        }
+        world.run_seconds(15);
+        world.answer_start_time = has_default_stream.then_some(world.now);
+        world.run_seconds(1);
+        let id = find_serving_chain(&world);
+        assert_eq!((world.list_stage_machines(), list_added_machines(&world)), (vec![1], vec![2]));
+        world.start_fault(fault, 1);
+        world.assert_throughout(30, |world| find_serving_chain(world) == id && world.streams.failure_count == 0);
+        assert!(world.is_fully_serving() && world.streams.move_count == usize::from(has_default_stream));
+    }
+}
+
+#[test]
+fn stream_continues_on_its_standby_when_a_takeover_preempts_its_chain() {
+    for fault in FAULTS {
+        // The default model needs machine 2, and machine 3 holds the added model.
+        let mut world = start_added_answer(&[12, 12, 0]);
+        world.machines[3].budget_bytes = compute_budget_bytes(3);
+        world.publish_facts(3);
+        world.run_seconds(10);
+        world.answer_start_time = Some(world.now);
+        world.start_added_streams();
+        world.run_seconds(1);
+        assert_eq!((world.list_stage_machines(), list_added_machines(&world)), (vec![1], vec![2]));
+        world.start_fault(fault, 1);
+        world.wait_until(15, |world| {
+            world.streams.move_count == 2 && world.is_answer_running() && has_running_stream(world)
+        });
+        assert_eq!((world.list_stage_machines(), list_added_machines(&world)), (vec![2], vec![3]));
+    }
 }

@@ -115,7 +115,7 @@ fn run_short_fault(seed: u64) -> Result<(), String> {
     let resume_time = world.run_until(Duration::from_secs(30), World::is_answer_running)?;
     let loss_time = loss_time.or(world.run_until(end_time - world.now, is_lost)?);
     // The change itself may be moving the resumed answer by now, which takes one load.
-    let mut statuses = world.checker.newest.statuses.iter_rows().map(|(_, status)| status);
+    let mut statuses = world.checker.newest.get_default_placement().statuses.iter_rows().map(|(_, status)| status);
     let is_moving = statuses.all(|status| status.find_waiting_epoch().is_some() && !status.is_pending_repair());
     drop(statuses);
     if is_moving {

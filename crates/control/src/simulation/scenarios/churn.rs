@@ -18,7 +18,8 @@ fn start_replicas(seed: u64, spare_count: usize) -> World {
 
 /// Kills a stage of the newest active chain without the machine `kept_index`, and restarts it after ten seconds.
 fn fail_other_chain(world: &mut World, kept_index: usize) {
-    let chains = world.checker.newest.list_chains().filter(|(_, _, status)| status.is_serving());
+    let chains =
+        world.checker.newest.get_default_placement().list_chains().filter(|(_, _, status)| status.is_serving());
     let indexes =
         chains.map(|(_, chain, _)| Vec::from_iter(chain.stages.iter().map(|stage| get_machine_index(stage.node))));
     let (stages, voters) =
@@ -52,12 +53,19 @@ fn long_load_of_a_drain_outlasts_the_repairs_of_other_chains() {
     world.set_availability(draining_index, Availability::Draining);
     world.wait_until(20, |world| world.has_phase(ChainPhase::Pending));
     world.run_seconds(2);
-    let (id, status) = world.checker.newest.statuses.iter_rows().find(|(_, status)| status.is_pending()).unwrap();
+    let (id, status) = world
+        .checker
+        .newest
+        .get_default_placement()
+        .statuses
+        .iter_rows()
+        .find(|(_, status)| status.is_pending())
+        .unwrap();
     let epoch = status.epoch;
     world.load_time = Duration::from_secs(1);
     for _ in 0..3 {
         fail_other_chain(&mut world, draining_index);
-        let status = world.checker.newest.statuses.get_row(&id);
+        let status = world.checker.newest.get_default_placement().statuses.get_row(&id);
         assert_eq!(status.map(|status| status.epoch), Some(epoch), "{}", world.describe_plans());
         assert!(world.count_serving_slots() >= 3, "{}", world.describe_plans());
     }

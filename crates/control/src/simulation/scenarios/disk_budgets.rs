@@ -24,7 +24,8 @@ impl World {
 
     fn exceeds_disk_budget(&self, index: usize) -> bool {
         let machine = &self.machines[index];
-        let stages = self.checker.newest.chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
+        let stages =
+            self.checker.newest.get_default_placement().chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
         let keys = stages.filter(|stage| stage.node == machine.id).flat_map(|stage| stage.list_shards(LAYER_COUNT));
         sum_shard_disk_bytes(&build_workload(0).profile, keys) > machine.disk_budget_bytes
     }
@@ -81,7 +82,7 @@ fn one_of_two_stages_that_exceed_their_disk_budgets_moves_to_the_only_spare() {
 #[test]
 fn needed_stage_gives_up_the_layers_that_exceed_its_disk_budget() {
     let mut world = World::start_with_spare(&[9, 9, 0]);
-    let stages = world.checker.newest.chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
+    let stages = world.checker.newest.get_default_placement().chains.iter_rows().flat_map(|(_, chain)| &chain.stages);
     let node = stages.max_by_key(|stage| stage.layer_count).unwrap().node;
     let index = get_machine_index(node);
     // Four layers fit, and the other machine could take eight.

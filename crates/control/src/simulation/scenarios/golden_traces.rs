@@ -46,7 +46,7 @@ fn run_command(world: &mut World, command: &str, number: usize) {
         "wait" => world.run_seconds(number as u64),
         "streams" => {
             (world.request_time, world.answer_start_time) = (Duration::from_secs(number as u64), Some(world.now));
-            world.streams.added_chain_ids = world.list_serving_added_chains().iter().map(|added| added.id).collect();
+            world.start_added_streams();
             world.run_seconds(2);
         }
         "requests" => world.request_count = number as u32,

@@ -34,7 +34,7 @@ impl World {
     }
 
     fn is_first_chain_linked(&self) -> bool {
-        self.checker.newest.list_chains().any(|(id, chain, _)| {
+        self.checker.newest.get_default_placement().list_chains().any(|(id, chain, _)| {
             let report = self.find_process(chain.stages[0].node).and_then(|process| process.worker.report.get(&id));
             id.epoch == 1 && matches!(report, Some(ChainReport::Loaded { is_linked: true, .. }))
         })
@@ -156,7 +156,8 @@ fn draining_chain_takes_requests_while_the_voters_have_no_quorum() {
 
 /// Whether the first plan lists a chain with all slots on machines that run, are available and have room for it.
 fn has_usable_standby(world: &World) -> bool {
-    let mut listed = world.checker.newest.iter_open_listings().flat_map(|listing| listing.list_chains());
+    let mut listed =
+        world.checker.newest.get_default_placement().iter_open_listings().flat_map(|listing| listing.list_chains());
     listed.any(|chain| {
         let can_run = |stage: &Stage| {
             let machine = &world.machines[get_machine_index(stage.node)];
@@ -198,7 +199,7 @@ fn interrupt_random_change(seed: u64) -> Result<(), String> {
     if world.run_until(Duration::from_secs(90), World::has_all_slots)?.is_none() {
         // If no chain of the endless answer's plan fits the change, only the answer's end can complete it.
         let is_outgoing = |stream: &Stream| {
-            let status = world.checker.newest.statuses.get_row(&stream.chain_id);
+            let status = world.checker.newest.get_default_placement().statuses.get_row(&stream.chain_id);
             status.is_some_and(|status| matches!(status.state, ChainState::Outgoing { .. }))
         };
         let awaits_answer =

@@ -3,10 +3,10 @@
 use crate::simulation::{
     WIRED_LINK, World,
     seeds::assert_seeds_pass,
-    steps::{UNPROTECTED_EPOCH, build_host_fleet, build_shorter_workload},
+    steps::{Fault, UNPROTECTED_EPOCH, build_host_fleet, build_shorter_workload},
 };
 use layerpool_types::ChainPhase;
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 const OUTAGE_DURATION: Duration = Duration::from_secs(30);
 
@@ -168,5 +168,24 @@ fn spare_replaces_an_idle_leader_at_once_after_a_restart_of_all_nodes() {
             world.run_seconds(25);
             assert!(world.get_epoch() > epoch, "seed {seed}");
         }
+    }
+}
+
+#[test]
+fn quorum_outlasts_three_of_five_voters_that_sleep_fourteen_seconds_apart() {
+    for (seed, leader_position) in (0..12).zip((0..4).cycle()) {
+        let mut world = World::start_serving(seed, &[(12, WIRED_LINK); 5], true);
+        assert_eq!(world.list_voter_machines().len(), 5);
+        let mut awake = BTreeSet::from_iter(0..5);
+        for position in 0..3 {
+            let leader = world.get_leader_index();
+            let follower = *awake.iter().find(|index| **index != leader).unwrap();
+            let target = if position == leader_position { leader } else { follower };
+            world.start_fault(Fault::Freeze, target);
+            awake.remove(&target);
+            world.run_seconds(14);
+        }
+        world.wait_until(30, |world| world.list_views().all(|view| view.leader.is_some()) && world.is_fully_serving());
+        world.wait_until(30, |world| world.list_voter_machines().is_subset(&awake));
     }
 }

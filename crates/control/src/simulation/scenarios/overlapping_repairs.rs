@@ -15,7 +15,7 @@ fn start_two_chains() -> (World, [(ChainId, usize); 2]) {
     });
     (world.request_time, world.answer_start_time) = (Duration::from_secs(600), Some(world.now));
     world.run_seconds(12);
-    let chains = world.checker.newest.chains.iter_rows();
+    let chains = world.checker.newest.get_default_placement().chains.iter_rows();
     let chains = Vec::from_iter(chains.map(|(id, chain)| (id, get_machine_index(chain.stages[0].node))));
     (world, chains.try_into().expect("the plan has two chains"))
 }
@@ -47,7 +47,13 @@ fn reactivated_chain_neither_cancels_the_repair_of_another_nor_loses_its_answers
     let (mut world, [intact, (_, paused_index)]) = start_two_chains();
     world.set_availability(paused_index, Availability::Paused);
     world.wait_until(10, |world| {
-        world.checker.newest.statuses.iter_rows().any(|(_, status)| matches!(status.state, ChainState::Outgoing { .. }))
+        world
+            .checker
+            .newest
+            .get_default_placement()
+            .statuses
+            .iter_rows()
+            .any(|(_, status)| matches!(status.state, ChainState::Outgoing { .. }))
     });
     let repair_epoch = world.get_epoch();
     world.run_seconds(90);
@@ -66,7 +72,7 @@ fn repair_of_a_pending_repair_also_precedes_a_change_of_model() {
     world.load_time = Duration::from_secs(20);
     world.set_availability(target, Availability::Paused);
     world.wait_until(10, |world| {
-        world.checker.newest.statuses.iter_rows().any(|(_, status)| status.is_pending_repair())
+        world.checker.newest.get_default_placement().statuses.iter_rows().any(|(_, status)| status.is_pending_repair())
     });
     world.run_seconds(1);
     world.set_availability(world.list_phase_machines(ChainPhase::Pending)[0], Availability::Paused);

@@ -70,7 +70,7 @@ fn run_changes(seed: u64) -> Result<(), String> {
                 .get_requested_workload()
                 .is_some_and(|workload| world.count_serving_slots() >= workload.session_count)
             && world.list_serving_added_chains().len() == added_count
-            && state.iter_added_chains().count() == added_count
+            && world.iter_added_chains().count() == added_count
     };
     let request = world.start_model_command(0, Workload { session_count: 1, ..build_workload(0) }, false);
     world.submit_request(0, request);

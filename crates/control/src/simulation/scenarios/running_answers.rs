@@ -11,7 +11,12 @@ use std::time::Duration;
 
 impl World {
     fn has_draining_chain(&self) -> bool {
-        self.checker.newest.statuses.iter_rows().any(|(_, status)| status.get_phase() == ChainPhase::Draining)
+        self.checker
+            .newest
+            .get_default_placement()
+            .statuses
+            .iter_rows()
+            .any(|(_, status)| status.get_phase() == ChainPhase::Draining)
     }
 }
 
@@ -233,7 +238,8 @@ fn freeze_stage(world: &mut World, seed: u64, freeze_seconds: &[u64]) -> Result<
 fn sum_hop_penalties(world: &World) -> f64 {
     let state = &world.checker.newest;
     let policy = state.policy.get_row(&()).cloned().unwrap_or_default();
-    let hops = state.chains.iter_rows().flat_map(|(_, chain)| crate::coordinator::list_hops(chain));
+    let hops =
+        state.get_default_placement().chains.iter_rows().flat_map(|(_, chain)| crate::coordinator::list_hops(chain));
     hops.map(|hop| policy.get_hop_penalty(hop, state.header.clock_milliseconds)).sum()
 }
 

@@ -131,7 +131,8 @@ fn backups_follow_a_plan_that_changes_soon_after_a_power_cut() {
     assert_eq!((get_backup_key(&world), world.transfer_count), (earlier_key, transfer_count));
     world.set_availability(world.find_target(), Availability::Draining);
     world.wait_until(30, |world| {
-        world.checker.newest.plans.iter_rows().len() == 2 && get_backup_key(world) != earlier_key
+        world.checker.newest.get_default_placement().plans.iter_rows().len() == 2
+            && get_backup_key(world) != earlier_key
     });
 }
 
@@ -408,7 +409,9 @@ fn backups_follow_a_plan_that_changes_after_a_power_cut_while_a_member_is_off() 
     (0..5).for_each(|index| world.start_process(index));
     world.run_seconds(20);
     world.set_availability(world.find_target(), Availability::Draining);
-    world.wait_until(30, |world| world.checker.newest.plans.iter_rows().len() == 2 && world.has_all_slots());
+    world.wait_until(30, |world| {
+        world.checker.newest.get_default_placement().plans.iter_rows().len() == 2 && world.has_all_slots()
+    });
     let delay = world.wait_until(180, |world| get_backup_key(world) != earlier_key);
     assert!(delay < Duration::from_secs(30), "{delay:?}");
 }

@@ -33,6 +33,7 @@ pub(super) fn start_answer_with_two_spares() -> (World, usize, usize) {
     let standby = world
         .checker
         .newest
+        .get_default_placement()
         .iter_open_listings()
         .flat_map(|listing| listing.list_standbys())
         .map(|chain| Vec::from_iter(chain.stages.iter().map(|stage| get_machine_index(stage.node))));
@@ -222,14 +223,16 @@ fn plan_stays_retrievable_for_its_answer_beyond_the_history() {
     };
     let is_retrievable = |world: &mut World| {
         let view = &world.get_process(0).view;
-        view.plans[0].epoch == 1 && view.list_plan_chains(&view.plans[0]).is_some()
+        view.plans[0].epoch == 1 && view.deployments[0].list_plan_chains(&view.plans[0]).is_some()
     };
     replace_stages(&mut world, 70);
     assert!(world.is_answer_running() && is_retrievable(&mut world));
     world.answer_start_time = None;
     world.run_seconds(1);
     replace_stages(&mut world, 3);
-    assert!(!is_retrievable(&mut world) && world.checker.newest.listings.iter_rows().len() < 40);
+    assert!(
+        !is_retrievable(&mut world) && world.checker.newest.get_default_placement().listings.iter_rows().len() < 40
+    );
 }
 
 #[test]
@@ -238,7 +241,9 @@ fn repair_does_not_wait_for_that_of_another_chain() {
     world.set_model(0, 1);
     world.wait_until(20, |world| world.count_serving_slots() == build_workload(1).session_count);
     world.run_seconds(20);
-    let chains = Vec::from_iter(world.checker.newest.chains.iter_rows().map(|(id, chain)| (id, chain.clone())));
+    let chains = Vec::from_iter(
+        world.checker.newest.get_default_placement().chains.iter_rows().map(|(id, chain)| (id, chain.clone())),
+    );
     let voters = world.list_voter_machines();
     let mut targets = chains.iter().filter_map(|(id, chain)| {
         let mut indexes = chain.stages.iter().map(|stage| get_machine_index(stage.node));

@@ -73,7 +73,13 @@ fn old_model_serves_fewer_slots_if_a_machine_fails_after_its_chain_was_retired()
             Workload { session_count: 1, context_tokens: SESSION_COUNT * CONTEXT_TOKENS, ..build_workload(1) };
         let revision = set_workload(&mut world, 0, &workload);
         world.wait_until(30, |world| {
-            world.checker.newest.statuses.iter_rows().all(|(_, status)| status.get_phase() != ChainPhase::Active)
+            world
+                .checker
+                .newest
+                .get_default_placement()
+                .statuses
+                .iter_rows()
+                .all(|(_, status)| status.get_phase() != ChainPhase::Active)
         });
         world.kill_processes([2]);
         if is_withdrawn {

@@ -2,14 +2,13 @@
 //!
 //! The result depends only on the stored state, so nodes that stored equal states get equal checksums.
 
-use super::types as released;
+use super::{types as released, version_5};
 use crate::{
     DiscardedHistory, ModelSelection, ModelState, NodeRecord, PlanRecord, Revision,
     chain_status::{ChainState, ChainStatus},
     listing::Listing,
     merge::UnmergedChanges,
     state::{Header, State, Version, VoterSet},
-    table::Table,
 };
 use layerpool_planner::{ForcedStage, Workload};
 use layerpool_types::{
@@ -20,26 +19,12 @@ use std::sync::Arc;
 
 pub fn convert_state(state: &released::State) -> State {
     let released::Version { generation, voter_epoch, index, term } = state.version;
-    State {
-        drafters: Table::default(),
-        added_models: Table::default(),
-        added_plans: Default::default(),
-        added_placements: Table::default(),
+    let converted = State {
         version: Version { generation, voter_epoch, index, term },
         header: convert_header(&state.header),
         models: state.workloads.convert_to_row(convert_model(state)),
         nodes: state.nodes.convert_values(convert_node),
-        chains: state.chains.convert_rows(|id, chain| Some((convert_chain_id(state, &id)?, convert_chain(chain)))),
-        statuses: (state.statuses)
-            .convert_rows(|id, status| Some((convert_chain_id(state, &id)?, convert_status(state, id.epoch, status)))),
-        listings: state
-            .chains
-            .convert_rows(|id, _| Some(((convert_chain_id(state, &id)?, id.epoch), Listing::default()))),
         backups: state.backups.convert_values(|shards| shards.iter().map(convert_shard_key).collect()),
-        plans: state.plans.convert_values(convert_plan),
-        // Penalties expire within minutes, and the next leader computes the summary.
-        policy: Table::default(),
-        summary: Table::default(),
         keys: state.keys.convert_values(convert_key),
         cache_generation: state.cache_generation.clone(),
         failed_paths: state.failed_paths.clone(),
@@ -48,11 +33,22 @@ pub fn convert_state(state: &released::State) -> State {
             unix_seconds: history.unix_seconds,
             description: history.description.clone(),
         }),
-        discarded_selections: Table::default(),
-        retired_chains: Table::default(),
-        discarded_additions: Table::default(),
-        shared_prompts: Default::default(),
-    }
+        // Penalties expire within minutes, and the next leader computes the summary.
+        ..State::default()
+    };
+    let active_epoch = state.header.active_epoch;
+    let tables = version_5::Tables {
+        header: version_5::Header { active_epoch, complete_epoch: active_epoch },
+        chains: state.chains.convert_rows(|id, chain| Some((convert_chain_id(state, &id)?, convert_chain(chain)))),
+        statuses: (state.statuses)
+            .convert_rows(|id, status| Some((convert_chain_id(state, &id)?, convert_status(state, id.epoch, status)))),
+        listings: state
+            .chains
+            .convert_rows(|id, _| Some(((convert_chain_id(state, &id)?, id.epoch), Listing::default()))),
+        plans: state.plans.convert_values(convert_plan),
+        ..version_5::Tables::default()
+    };
+    tables.add_placements(converted)
 }
 
 pub fn convert_unmerged_changes(changes: released::UnmergedChanges, committed: &State) -> UnmergedChanges {
@@ -83,8 +79,6 @@ fn convert_header(header: &released::Header) -> Header {
         voters: VoterSet { current: header.current_voters.clone(), outgoing: header.outgoing_voters.clone() },
         epoch: header.epoch,
         min_next_epoch: 0,
-        active_epoch: header.active_epoch,
-        complete_epoch: header.active_epoch,
         rotated_secret: header.rotated_secret,
         clock_milliseconds: header.clock_milliseconds,
     }

@@ -46,8 +46,7 @@ pub fn has_room(
             && member.facts.availability == Availability::Available
     });
     let mut vacancies = BTreeMap::from_iter(available_members.map(|(&node, member)| {
-        let drafter_bytes = view.drafters.get(&node).map_or(0, |drafter| drafter.memory.get_total_bytes());
-        let memory_bytes = get_usable_bytes(member.facts.budget_bytes).saturating_sub(drafter_bytes);
+        let memory_bytes = get_usable_bytes(member.facts.budget_bytes);
         let disk_bytes = compute_free_disk_bytes(view, (node, &member.facts), replaced);
         // This machine has opened the source, which its gossip may not show yet.
         let is_source = node == context.get_id() || member.facts.storage.source_models.contains(&workload.model);
@@ -81,7 +80,7 @@ fn list_other_chains<'a>(
     models.flat_map(|model| model.chains.iter().filter(|chain| is_kept(chain)).map(move |chain| (model, chain)))
 }
 
-/// What the default model's stages and copies, the draft model and the other added models leave of a node's disk budget.
+/// What the default model's stages and copies and the other added models leave of a node's disk budget.
 fn compute_free_disk_bytes(view: &ControlView, (node, facts): (NodeId, &NodeFacts), replaced: &AddedModelView) -> u64 {
     let mut shards = BTreeMap::<ContentHash, ShardSet>::new();
     let chains = view.chains.iter().chain(list_other_chains(view, replaced).map(|(_, chain)| chain));
@@ -96,10 +95,7 @@ fn compute_free_disk_bytes(view: &ControlView, (node, facts): (NodeId, &NodeFact
         shards.entry(workload.model).or_default().extend(keys.iter());
     }
     let sum_model_bytes = |model: RetainedModel| {
-        let mut keys = shards.remove(&model.hash).unwrap_or_default();
-        if view.drafters.get(&node).is_some_and(|drafter| drafter.model == model.hash) {
-            keys.extend(model.list_drafter_shards());
-        }
+        let keys = shards.remove(&model.hash).unwrap_or_default();
         let is_source = facts.storage.source_models.contains(&model.hash);
         if is_source { 0 } else { sum_shard_disk_bytes(&model.profile, keys) }
     };

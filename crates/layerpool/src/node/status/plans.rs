@@ -11,16 +11,15 @@ impl StatusBuilder {
     pub fn list_plans(&self) -> Vec<api::PlanRecord> {
         let (view, members) = (self.context.get_view(), self.context.get_members());
         let names = DisplayNames::new(&view, &members);
-        let plans = view.added_plans.iter().chain(&view.plans);
+        let mut plans = Vec::from_iter(view.deployments.iter().skip(1).flat_map(|deployment| &deployment.plans));
+        plans.sort_by_key(|plan| plan.epoch);
+        let plans = plans.into_iter().chain(&view.plans);
         plans.map(|plan| self.describe_record(&view, &members, &names, plan)).collect()
     }
 
     pub fn find_plan(&self, epoch: u64) -> Option<api::PlanRecord> {
         let (view, members) = (self.context.get_view(), self.context.get_members());
         let names = DisplayNames::new(&view, &members);
-        if let Some(plan) = view.added_plans.iter().find(|plan| plan.epoch == epoch) {
-            return Some(self.describe_record(&view, &members, &names, plan));
-        }
         let (deployment, plan) = (view.deployments.iter())
             .find_map(|deployment| Some((deployment, deployment.plans.iter().find(|plan| plan.epoch == epoch)?)))?;
         let newest_chains = deployment.list_plan_chains(deployment.plans.last()?)?;

@@ -10,6 +10,7 @@ use super::{
     upgrade::prepare_three_nodes,
 };
 use anyhow::{Result, ensure};
+use layerpool_planner::ForcedStage;
 use layerpool_testbed::{
     Endpoint, Reference,
     load::{ChatClient, create_single_turn_request},
@@ -45,8 +46,10 @@ async fn cluster_of_version_5_keeps_its_plan_its_models_and_the_effect_of_every_
         assert_eq!(budgets, [("node-0", 200_000_000), ("node-1", 200_000_000), ("node-2", 150_000_000)]);
         assert_eq!(status.chains[0].id, expected_plans[0]["chains"][0]["id"]);
         let plans: Value = cluster.nodes[2].endpoint.fetch_json("/cluster/plans").await?;
-        for pointer in ["/0/epoch", "/0/hash", "/0/unix_seconds", "/0/reason"] {
-            assert_eq!(plans.pointer(pointer).expect(pointer), expected_plans.pointer(pointer).expect(pointer));
+        // The plans of the added model precede it.
+        let plan = plans.as_array().into_iter().flatten().find(|plan| plan["epoch"] == expected_plans[0]["epoch"]);
+        for field in ["hash", "unix_seconds", "reason"] {
+            assert_eq!(plan.expect("the plan is listed").get(field).expect(field), &expected_plans[0][field]);
         }
         for node in &cluster.nodes {
             for name in ["valid-key", "link-key"] {
@@ -106,7 +109,11 @@ async fn model_option_is_no_command_only_in_the_restart_by_that_release() -> Res
         fs::set_permissions(path, fs::Permissions::from_mode(0o755))?;
     }
     let read_models = |directory: &Path| {
-        anyhow::Ok(serde_json::from_slice::<Value>(&fs::read(directory.join("settings.json"))?)?["models"].take())
+        let mut models = serde_json::from_slice::<Value>(&fs::read(directory.join("settings.json"))?)?["models"].take();
+        // This release stores the default `share` of each stage.
+        let stages = &mut models["start_request"]["options"]["forced_placement"];
+        *stages = json!(serde_json::from_value::<Vec<ForcedStage>>(stages.take())?);
+        anyhow::Ok(models)
     };
     let expected = read_models(&node.data_directory)?;
     for (binary, is_restart) in [(&program, false), (&wrapper_path, false), (&script_path, true), (&script_path, false)]
